@@ -25,9 +25,14 @@ def find_violations(history: RunHistory, model_directory: Path) -> list[str]:
     return [
         *_compare_answers(answered, expected_answers),
         *_check_outcomes(history.clients),
-        *_check_exclusions(history),
-        *(f"{name} ended without being killed" for name in history.crashed_nodes),
+        *check_station_events(history),
     ]
+
+
+def check_station_events(history: RunHistory) -> list[str]:
+    """Returns the violations that concern nodes: wrong or missing exclusions, and crashes."""
+    crashes = [f"{name} ended without being killed" for name in history.crashed_nodes]
+    return [*_check_exclusions(history), *crashes]
 
 
 def _compare_answers(clients: list[ClientHistory], answers: list[list[int]]) -> Iterator[str]:

@@ -19,7 +19,7 @@ def compute_percentile(values: list[float], percent: float) -> float | None:
     return None if math.isinf(value) else value
 
 
-def _summarize_values(values: list[float]) -> JsonObject:
+def summarize_values(values: list[float]) -> JsonObject:
     percents = {"p50": 50, "p99": 99, "max": 100}
     return {name: compute_percentile(values, percent) for name, percent in percents.items()}
 
@@ -61,7 +61,7 @@ def _summarize_intervals(history: RunHistory, clients: list[ClientHistory]) -> l
                 "start_s": start.time_s,
                 "duration_s": end.time_s - start.time_s,
                 "tokens_per_s": token_count / (end.time_s - start.time_s),
-                "gap_s": _summarize_values(gaps_s),
+                "gap_s": summarize_values(gaps_s),
             }
         )
     return intervals
@@ -83,13 +83,13 @@ def summarize_history(history: RunHistory) -> JsonObject:
         "prompt_tokens": sum(len(client.body.get("prompt", [])) for client in clients),
         "cached_prompt_tokens": sum(client.cached_token_count for client in clients),
         "tokens_per_s": token_count / history.duration_s,
-        "completion_s": _summarize_values(
+        "completion_s": summarize_values(
             [_get_completion_time_s(client) for client in clients if client.outcome != "cancelled"]
         ),
-        "first_token_s": _summarize_values(
+        "first_token_s": summarize_values(
             [client.token_times_s[0] - client.submitted_s for client in clients if client.token_ids]
         ),
-        "gap_s": _summarize_values([last - first for first, last in _list_gaps(clients)]),
+        "gap_s": summarize_values([last - first for first, last in _list_gaps(clients)]),
         "bytes_per_output_token": link_bytes / token_count if token_count else None,
         "bytes_per_computed_token": link_bytes / computed_count if computed_count else None,
         "excluded_devices": history.excluded_devices,

@@ -28,6 +28,8 @@ class RunOptions:
     # A client changes replica after this long without a byte.
     read_timeout_s: float = DEFAULT_READ_TIMEOUT_S
     prints_progress: bool = False
+    # Polled with the clients so far and the time. Open requests are cancelled while it is true.
+    should_cancel: Callable[[list[ClientHistory], float], bool] = lambda clients, time_s: False
 
 
 def run_workload(
@@ -57,6 +59,7 @@ class _Run:
             FaultInjector(station, self._progress) if isinstance(station, LocalStation) else None
         )
         self._client_by_id: dict[str, ClientHistory] = {}
+        self._sessions: list[Session] = []
         self._futures: list[Future[None]] = []
         self._state_changed = threading.Event()
         self._executor = ThreadPoolExecutor(2 * len(workload.requests) + SERVICE_THREAD_COUNT)
@@ -139,6 +142,9 @@ class _Run:
             self._state_changed.wait(0.02)
             self._state_changed.clear()
             self._progress.raise_if_aborted()
+            if self._options.should_cancel(self._history.clients, self._progress.get_time_s()):
+                for session in self._sessions:
+                    session.request_cancellation()
             for request_id, threads in list(open_threads.items()):
                 if all(thread.done() for thread in threads):
                     finished_ids.add(request_id)
@@ -160,6 +166,7 @@ class _Run:
                 self._progress,
                 self._options.read_timeout_s,
             )
+            self._sessions.append(session)
             threads.append(self._start_thread(session.run_to_completion))
         return threads
 

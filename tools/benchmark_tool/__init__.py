@@ -1,0 +1,1 @@
+"""The speed measures behind scripts/benchmark; see docs/benchmarks.md."""

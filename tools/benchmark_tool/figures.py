@@ -1,0 +1,61 @@
+"""Formats the figures of one run on one short line."""
+
+import statistics
+from itertools import pairwise
+
+from load_tool.history import ClientHistory, RunHistory
+from load_tool.report import summarize_history, summarize_values
+from load_tool.workload import JsonObject
+
+
+def list_gaps_s(client: ClientHistory, start_s: float, end_s: float) -> list[float]:
+    """Returns the token gaps that end after `start_s` and start before `end_s`."""
+    gaps = pairwise(client.token_times_s)
+    return [last - first for first, last in gaps if last > start_s and first < end_s]
+
+
+def format_gaps(gaps_by_answer_s: list[list[float]]) -> str:
+    """The worst mean shows the answers of one slow owner, which the median of all gaps hides."""
+    gaps_s = [gap_s for answer_gaps_s in gaps_by_answer_s for gap_s in answer_gaps_s]
+    if not gaps_s:
+        return "no token"
+    worst_mean_s = max(statistics.mean(gaps) for gaps in gaps_by_answer_s if gaps)
+    percentiles = _format_percentiles(summarize_values(gaps_s), 2, "p50", "p99", "max")
+    return f"gap {percentiles} s, worst mean {worst_mean_s:.2f} s"
+
+
+def format_throughput(history: RunHistory) -> str:
+    summary = summarize_history(history)
+    gaps = _format_percentiles(summary["gap_s"], 2, "p50", "p99", "max")
+    return f"{summary['tokens_per_s']:.1f} tokens/s, gap {gaps} s, {format_load(history)}"
+
+
+def format_latencies(history: RunHistory) -> str:
+    summary = summarize_history(history)
+    prefilled_count = history.counters.get("codedlm_prefilled_tokens_total", 0)
+    return (
+        f"completion {_format_percentiles(summary['completion_s'], 1, 'p50', 'p99')} s, "
+        f"first token {_format_percentiles(summary['first_token_s'], 1, 'p50', 'p99')} s, "
+        f"prefilled {prefilled_count:.0f} of {summary['prompt_tokens']}, "
+        f"{format_throughput(history)}"
+    )
+
+
+def format_load(history: RunHistory) -> str:
+    """Returns the CPU load of the busiest coordinator and device, the traffic and the hedges."""
+
+    def get_peak_load(kind: str) -> float:
+        usages = [usage for name, usage in history.processes.items() if name.startswith(kind)]
+        return max(usage.cpu_s for usage in usages) / history.duration_s
+
+    round_count = history.counters.get("codedlm_weight_rounds_total") or 1
+    hedge_count = history.counters.get("codedlm_hedged_rounds_total", 0)
+    return (
+        f"CPU {get_peak_load('coordinator'):.0%}/{get_peak_load('device'):.0%}, "
+        f"{summarize_history(history)['bytes_per_computed_token'] / 1e6:.1f} MB, "
+        f"hedged {hedge_count / round_count:.0%}"
+    )
+
+
+def _format_percentiles(values: JsonObject, decimals: int, *names: str) -> str:
+    return "/".join("n/a" if values[n] is None else f"{values[n]:.{decimals}f}" for n in names)

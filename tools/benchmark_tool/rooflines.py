@@ -1,0 +1,86 @@
+"""Measures the limits of the hardware under an idle station: compute, DRAM and links."""
+
+import json
+import os
+import statistics
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from load_tool.errors import LoadToolError
+from load_tool.station import LocalStation, get_binary_path, run_command
+
+MIN_BENCHMARK_TIME_S = 1
+WEIGHT_BIT_COUNTS = (4, 8)
+BATCH_SIZES = (8, 25)
+
+
+def describe_processor() -> str:
+    first_core = Path("/proc/cpuinfo").read_text().partition("\n\n")[0]
+    lines = (line.partition(":") for line in first_core.splitlines())
+    fields = {key.strip(): value.strip() for key, _, value in lines}
+    if "model name" not in fields:
+        return f"CPU part {fields.get('CPU part', 'unknown')}"
+    return f"{fields['model name']}, family {fields.get('cpu family')} model {fields.get('model')}"
+
+
+def measure_rooflines(station: LocalStation, core_count: int) -> str:
+    """Returns the median rates of one core while `core_count` cores run the same benchmark."""
+    cores = sorted(os.sched_getaffinity(0))[:core_count]
+    peak_rate = _measure_rate(cores, "InstructionPeak", "MAC")
+    parts = [f"{len(cores)} cores, instruction peak {_format_rate(peak_rate)} GMAC/s"]
+    for bit_count in WEIGHT_BIT_COUNTS:
+        rates = [
+            _measure_rate(cores, f"Multiply/13b/896x5120/bits:{bit_count}/inputs:{size}", "MAC")
+            for size in BATCH_SIZES
+        ]
+        parts.append(
+            f"{bit_count}-bit kernel at batch {'/'.join(map(str, BATCH_SIZES))} "
+            + "/".join(_format_rate(rate, peak_rate) for rate in rates)
+        )
+    memory_rate = _measure_rate(cores, "MemoryBandwidth/streams:4", "bytes")
+    parts.append(f"DRAM {_format_rate(memory_rate)} GB/s")
+    if "namespace" in station.nodes[0].entry:
+        parts.append(f"link {_measure_link_rate(station) / 1e6:.0f} MB/s")
+    return ", ".join(parts)
+
+
+def _format_rate(rate: float | None, peak_rate: float | None = None) -> str:
+    if rate is None:
+        return "n/a"
+    return f"{rate / 1e9:.1f}" + (f" ({rate / peak_rate:.0%})" if peak_rate else "")
+
+
+def _measure_rate(cores: list[int], benchmark_name: str, counter_name: str) -> float | None:
+    """Returns None if the benchmark skips itself, as InstructionPeak does on AVX2."""
+
+    def run_benchmark(core: int) -> float | None:
+        output = run_command(
+            *("taskset", "--cpu-list", core, get_binary_path().with_name("kernels_benchmark")),
+            f"--benchmark_filter=^{benchmark_name}$",
+            f"--benchmark_min_time={MIN_BENCHMARK_TIME_S}",
+            "--benchmark_format=json",
+        )
+        if not output:
+            raise LoadToolError(f"kernels_benchmark has no benchmark named {benchmark_name}")
+        rate: float | None = json.loads(output)["benchmarks"][0].get(counter_name)
+        return rate
+
+    with ThreadPoolExecutor(len(cores)) as executor:
+        rates = [rate for rate in executor.map(run_benchmark, cores) if rate is not None]
+    return statistics.median(rates) if rates else None
+
+
+def _measure_link_rate(station: LocalStation) -> float:
+    """Returns the bytes per second of a TCP stream from a device's namespace to a coordinator's."""
+    receiver, sender = station.coordinators[0].entry, station.devices[0].entry
+
+    def run_probe(namespace: str, role: str) -> str:
+        probe_path = Path(__file__).with_name("link_probe.py")
+        command = (sys.executable, probe_path, role, receiver["address"])
+        return run_command("ip", "netns", "exec", namespace, *command)
+
+    with ThreadPoolExecutor(1) as executor:
+        received = executor.submit(run_probe, receiver["namespace"], "receive")
+        run_probe(sender["namespace"], "send")
+        return float(received.result())
