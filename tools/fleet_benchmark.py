@@ -2,6 +2,7 @@
 
 `burst` times one station's 25-request burst with and without three idle peers.
 `faults` sends skewed traffic to many stations while some of them are killed or paused.
+`overload` measures one station's throughput with 25 and with 250 simultaneous requests.
 """
 
 import argparse
@@ -27,6 +28,7 @@ from load_tool.station import LocalStation
 from load_tool.workload import parse_workload
 
 BURST_STATION_COUNT = 4
+OVERLOAD_REQUEST_COUNT = 250
 
 
 def pin_station(station: LocalStation, cores: list[int]) -> None:
@@ -77,6 +79,29 @@ def run_burst(stations: list[LocalStation], arguments: argparse.Namespace) -> li
             f"{peer_count} peers: p50 {completion_s['p50']:.1f} s, p99 {completion_s['p99']:.1f} s",
             *(format_totals(station) for station in stations[: peer_count + 1]),
             sep="\n  ",
+            flush=True,
+        )
+    return histories
+
+
+def run_overload(stations: list[LocalStation], arguments: argparse.Namespace) -> list[RunHistory]:
+    histories = []
+    for run_index, outstanding_count in enumerate([25, OVERLOAD_REQUEST_COUNT] * 3):
+        document = generate_peak_workload(
+            arguments.seed + run_index,
+            "small",
+            has_faults=False,
+            request_count=OVERLOAD_REQUEST_COUNT,
+            max_tokens=arguments.max_tokens,
+        )
+        document["expect"]["max_outstanding_requests"] = outstanding_count
+        for request in document["requests"]:
+            request.pop("follows", None)  # A follow-up would wait in the client for its parent.
+        histories.append(run_workload(parse_workload(document), stations[0]))
+        summary = summarize_history(histories[-1])
+        print(
+            f"{outstanding_count} simultaneous requests: {summary['tokens_per_s']:.1f} tokens/s,",
+            f"token gap p99 {summary['gap_s']['p99']:.2f} s",
             flush=True,
         )
     return histories
@@ -136,7 +161,8 @@ def run_faults(stations: list[LocalStation], arguments: argparse.Namespace) -> l
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("mode", choices=["burst", "faults"])
+    run_by_mode = {"burst": run_burst, "faults": run_faults, "overload": run_overload}
+    parser.add_argument("mode", choices=run_by_mode)
     parser.add_argument("--model", type=Path, required=True)
     parser.add_argument("--stations", type=int, default=40, help="for faults")
     parser.add_argument("--requests", type=int, default=20000, help="for faults")
@@ -144,13 +170,13 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=random.randrange(2**31))
     parser.add_argument("up_arguments", nargs="*", help="after --, passed to `codedlm up`")
     arguments = parser.parse_intermixed_args()
-    is_burst = arguments.mode == "burst"
-    layouts = [arguments.up_arguments] * (BURST_STATION_COUNT if is_burst else arguments.stations)
+    station_counts = {"burst": BURST_STATION_COUNT, "faults": arguments.stations, "overload": 1}
+    layouts = [arguments.up_arguments] * station_counts[arguments.mode]
     with (
         tempfile.TemporaryDirectory() as directory,
         start_fleet(arguments.model, Path(directory), layouts) as stations,
     ):
-        histories = (run_burst if is_burst else run_faults)(stations, arguments)
+        histories = run_by_mode[arguments.mode](stations, arguments)
     violations = [text for each in histories for text in find_violations(each, arguments.model)]
     outcomes = Counter(client.outcome for history in histories for client in history.clients)
     print(f"seed {arguments.seed}: {dict(outcomes)}, {len(violations)} violations", *violations[:9])
