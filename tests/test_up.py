@@ -40,9 +40,10 @@ def run_failing_up(model, directory, *arguments):
 
 
 @contextmanager
-def start_restarting_station(model, directory, *arguments):
+def start_restarting_station(model, directory, *arguments, launcher=()):
     """Unlike start_station, lets `up` restart nodes, and also yields its process."""
-    with subprocess.Popen(make_up_command(model, directory, *arguments)) as supervisor:
+    command = [*launcher, *make_up_command(model, directory, *arguments)]
+    with subprocess.Popen(command) as supervisor:
         try:
             cluster_path = directory / "cluster.json"
             wait_until(lambda: cluster_path.exists() or supervisor.poll(), "the station is ready")
@@ -82,6 +83,17 @@ def test_nodes_do_not_outlive_a_killed_supervisor(tiny_model, tmp_path):
         processes = list_processes(station)
         supervisor.kill()
         wait_until(lambda: not any(process.is_running() for process in processes), "all have ended")
+
+
+def test_nodes_started_under_nohup_survive_a_hangup(tiny_model, tmp_path):
+    with start_restarting_station(tiny_model, tmp_path, *FEW_NODES, launcher=["nohup"]) as started:
+        supervisor, station = started
+        processes = list_processes(station)
+        # A shell that loses its terminal signals every process of the job.
+        for process in [supervisor, *processes]:
+            process.send_signal(signal.SIGHUP)
+        assert_reference_answer(station.replicas[0], tiny_model)
+        assert all(process.is_running() for process in processes)
 
 
 def test_an_existing_directory_resumes_with_its_requests(tiny_model, tmp_path):

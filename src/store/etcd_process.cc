@@ -1,23 +1,18 @@
 #include "store/etcd_process.h"
 
-#include <fcntl.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
 #include <csignal>
-#include <cstdlib>
 #include <utility>
 #include <vector>
 
-#include "base/file.h"
+#include "base/child_process.h"
 #include "net/endpoint.h"
 #include "store/key_value_store.h"
 
 namespace codedlm {
 namespace {
 
-constexpr int kExecFailureExitCode = 127;
 constexpr int kSnapshotEntryCount = 2000;
 constexpr int kHeartbeatsPerElectionTimeout = 10;
 
@@ -37,28 +32,6 @@ std::vector<std::string> BuildEnvironment() {
       "ETCD_UNSUPPORTED_ARCH=arm64",  // etcd 3.4 refuses to start without it.
 #endif
   };
-}
-
-std::vector<char*> MakePointerList(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (std::string& text : strings) pointers.push_back(text.data());
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-// Uses vfork, because fork would copy the page tables of gigabytes of cache, and posix_spawn cannot
-// set the parent-death signal. The child makes only system calls.
-pid_t SpawnChild(char* const* arguments, char* const* environment, int output_descriptor) {
-  const pid_t parent_pid = getpid();
-  const pid_t pid = vfork();
-  if (pid != 0) return pid;
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid &&
-      dup2(output_descriptor, STDOUT_FILENO) >= 0 && dup2(output_descriptor, STDERR_FILENO) >= 0) {
-    closefrom(STDERR_FILENO + 1);
-    execve(arguments[0], arguments, environment);
-  }
-  _exit(kExecFailureExitCode);
 }
 
 }  // namespace
@@ -133,18 +106,9 @@ std::vector<std::string> EtcdProcess::BuildArguments(const EtcdLaunch& launch) c
 
 Status EtcdProcess::StartProcess(const EtcdLaunch& launch) {
   CODEDLM_CHECK(!IsStarted());
-  std::vector<std::string> arguments = BuildArguments(launch);
-  std::vector<std::string> environment = BuildEnvironment();
-  // A file, not a pipe: a paused coordinator must not block its member.
-  const int log_descriptor =
-      open(log_file_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
-  if (log_descriptor < 0) return MakeFileError("open", log_file_);
-  const pid_t pid = SpawnChild(MakePointerList(arguments).data(),
-                               MakePointerList(environment).data(), log_descriptor);
-  Status status = pid < 0 ? MakeFileError("start", options_.executable) : Status();
-  close(log_descriptor);
-  if (status.IsOk()) pid_ = pid;
-  return status;
+  CODEDLM_ASSIGN_OR_RETURN(
+      pid_, codedlm::StartProcess(BuildArguments(launch), log_file_, BuildEnvironment()));
+  return {};
 }
 
 void EtcdProcess::StopProcess() {
@@ -156,10 +120,7 @@ std::optional<std::string> EtcdProcess::PollExit() {
   if (!IsStarted() || waitpid(pid_, &wait_status, WNOHANG) == 0) return std::nullopt;
   pid_ = 0;
   if (std::exchange(is_stopping_, false)) return std::nullopt;
-  const std::string cause = WIFSIGNALED(wait_status)
-                                ? fmt::format("signal {}", WTERMSIG(wait_status))
-                                : fmt::format("exit code {}", WEXITSTATUS(wait_status));
-  return fmt::format("etcd ended with {}; see {}", cause, log_file_.string());
+  return fmt::format("etcd {}; see {}", DescribeExit(wait_status), log_file_.string());
 }
 
 }  // namespace codedlm

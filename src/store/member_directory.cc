@@ -63,14 +63,6 @@ Status MemberDirectory::DiscardData() const {
   return RemoveTree(discarded);
 }
 
-void MemberDirectory::RotateLog(uint64_t max_bytes) const {
-  std::error_code error;
-  if (fs::file_size(GetLogFile(), error) <= max_bytes || error) return;
-  // If the copy fails, as on a full disk, the bound matters more than the old lines.
-  fs::copy_file(GetLogFile(), root_ / "etcd.log.1", fs::copy_options::overwrite_existing, error);
-  fs::resize_file(GetLogFile(), 0, error);
-}
-
 uint64_t MemberDirectory::GetFreeBytes() const {
   std::error_code error;
   const fs::space_info space = fs::space(root_, error);

@@ -28,8 +28,6 @@ class MemberDirectory {
   // Leaves either all of the data and the marker, or none, even after a power loss.
   Status DiscardData() const;
 
-  // Keeps each of the two log files near `max_bytes`, while etcd appends to the first.
-  void RotateLog(uint64_t max_bytes) const;
   uint64_t GetFreeBytes() const;
 
  private:

@@ -45,14 +45,5 @@ TEST_F(MemberDirectoryTest, DiscardsTheMarkerWithTheData) {
   EXPECT_TRUE(fs::is_empty(root_.GetPath()));
 }
 
-TEST_F(MemberDirectoryTest, RotatesOnlyALogAboveTheLimit) {
-  std::ofstream(directory_.GetLogFile()) << "12345";
-  directory_.RotateLog(5);
-  EXPECT_EQ(fs::file_size(directory_.GetLogFile()), 5);
-  directory_.RotateLog(4);
-  EXPECT_EQ(fs::file_size(directory_.GetLogFile()), 0);
-  EXPECT_EQ(fs::file_size(root_.GetPath() / "etcd.log.1"), 5);
-}
-
 }  // namespace
 }  // namespace codedlm

@@ -4,6 +4,8 @@
 
 #include <memory>
 
+#include "base/child_process.h"
+
 namespace codedlm {
 namespace {
 
@@ -32,7 +34,7 @@ void MemberMaintenance::CheckDisk() {
   if (std::exchange(is_checking_disk_, true)) return;
   auto free_bytes = std::make_shared<uint64_t>();
   auto measure = [directory = directory_, free_bytes] {
-    directory.RotateLog(kMaxLogBytes);
+    RotateLogFile(directory.GetLogFile(), kMaxLogBytes);
     *free_bytes = directory.GetFreeBytes();
   };
   loop_.RunInBackground(measure, guard_.WrapCallback([this, free_bytes] {

@@ -61,10 +61,10 @@ bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Revision required_re
     // Two lagging members could elect each other, so they catch up one at a time, the
     // higher marker first and then the lower id.
     const bool is_running = state->is_running() && state->is_trusted() && !state->is_learner();
-    const bool goes_first =
+    const bool has_priority =
         std::pair(state->marker(), own_id) > std::pair(voters[own_id]->marker(), id) &&
         state->has_data() && !state->is_failing();
-    if (is_running || goes_first) return false;
+    if (is_running || has_priority) return false;
   }
   return has_current_peer;
 }

@@ -171,8 +171,8 @@ void Connection::Close() {
 
 void Connection::CheckLiveness() {
   pollfd descriptor{.fd = socket_.native_handle(), .events = POLLRDHUP};
-  const bool has_left = state_ == State::kResponding && poll(&descriptor, 1, 0) > 0;
-  if (has_left || (deadline_ && context_.loop.GetTime() >= *deadline_)) Close();
+  const bool is_disconnected = state_ == State::kResponding && poll(&descriptor, 1, 0) > 0;
+  if (is_disconnected || (deadline_ && context_.loop.GetTime() >= *deadline_)) Close();
 }
 
 void Connection::OnHandshake(ErrorCode error, size_t /*size*/) { error ? Close() : ReadHeader(); }

@@ -9,7 +9,6 @@
 #include "base/file.h"
 #include "base/thread_pool.h"
 #include "model/model.h"
-#include "station/local/child_process.h"
 #include "station/local/core_list.h"
 #include "station/local/local_spec.h"
 #include "station/local/namespace_network.h"

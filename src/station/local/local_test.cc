@@ -7,7 +7,6 @@
 
 #include "base/temporary_directory.h"
 #include "net/tcp_listener.h"
-#include "station/local/child_process.h"
 #include "station/local/core_list.h"
 #include "station/local/node_supervisor.h"
 #include "station/local/port_reservation.h"
@@ -45,13 +44,6 @@ TEST(PortReservationTest, ConcurrentReservationsNeverShareAPort) {
   for (size_t count = 0; count < 600; ++count) {
     ASSERT_TRUE(ports.insert(*reservations[count % 2].ReserveFreePort()).second);
   }
-}
-
-TEST(ChildProcessTest, AnErrorHasTheCommandItsExitCodeAndItsOutput) {
-  EXPECT_TRUE(RunProcess({"true"}).IsOk());
-  EXPECT_THAT(RunProcess({"sh", "-c", "echo $((6 * 7)) >&2; exit 3"}).GetMessage(),
-              HasSubstr("exited with code 3: 42"));
-  EXPECT_EQ(RunProcess({"codedlm-absent-program"}).GetCode(), StatusCode::kNotFound);
 }
 
 class NodeSupervisorTest : public testing::Test {

@@ -6,8 +6,8 @@
 
 #include <sstream>
 
+#include "base/child_process.h"
 #include "base/file.h"
-#include "station/local/child_process.h"
 
 namespace codedlm {
 namespace {

@@ -1,15 +1,13 @@
 #include "station/local/node_supervisor.h"
 
-#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
 #include <csignal>
 #include <thread>
 
+#include "base/child_process.h"
 #include "base/file.h"
-#include "station/local/child_process.h"
 
 namespace codedlm {
 namespace {
@@ -47,13 +45,10 @@ Result<size_t> NodeSupervisor::StartDueNodes(TimePoint now) {
   for (Node& node : nodes_) {
     if (node.is_running || now < node.start_time) continue;
     const fs::path& log_file = node.process.log_file;
-    const int log = open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
-    if (log < 0) return MakeFileError("open", log_file);
-    node.log_start_offset = lseek(log, 0, SEEK_END);
-    const Result<pid_t> pid = StartProcess(node.process.command, log);
-    close(log);
-    CODEDLM_RETURN_IF_ERROR(pid.GetStatus());
-    node.pid = *pid;
+    std::error_code error;
+    const uint64_t log_size = fs::file_size(log_file, error);
+    node.log_start_offset = error ? 0 : log_size;
+    CODEDLM_ASSIGN_OR_RETURN(node.pid, StartProcess(node.process.command, log_file));
     node.is_running = true;
     node.start_time = now;
     ++started_count;
@@ -79,14 +74,7 @@ std::vector<NodeSupervisor::NodeExit> NodeSupervisor::CollectExits(TimePoint now
 }
 
 void NodeSupervisor::RotateLogs() const {
-  for (const Node& node : nodes_) {
-    const fs::path& log_file = node.process.log_file;
-    std::error_code error;
-    if (fs::file_size(log_file, error) <= kMaxLogBytes || error) continue;
-    // The node holds the file open for appending, so it is copied and truncated, not renamed.
-    fs::copy_file(log_file, log_file.string() + ".1", fs::copy_options::overwrite_existing, error);
-    fs::resize_file(log_file, 0, error);
-  }
+  for (const Node& node : nodes_) RotateLogFile(node.process.log_file, kMaxLogBytes);
 }
 
 std::string NodeSupervisor::ReadLogTail(size_t node_index) const {

@@ -29,7 +29,6 @@ class SimulatedDevice {
   void ReplaceBoard();
 
   void SetFaults(const FaultConfig& faults);
-  const FaultConfig& GetFaults() const { return faults_; }
   // Of the current generation, over all of its processes.
   uint64_t GetWrongShareCount() const;
   uint32_t GetGeneration() const { return generation_; }
