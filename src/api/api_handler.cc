@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/api_key.h"
-#include "api/http/path_pattern.h"
+#include "net/http/path_pattern.h"
 
 namespace codedlm {
 namespace {

@@ -6,10 +6,10 @@
 #include <variant>
 #include <vector>
 
-#include "api/http/http_server.h"
 #include "api/json_response.h"
 #include "api/rate_limiter.h"
 #include "api/route.h"
+#include "net/http/http_server.h"
 
 namespace codedlm {
 

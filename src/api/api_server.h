@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "api/api_options.h"
-#include "api/http/http_server.h"
 #include "coordinator/log/request_log.h"
+#include "net/http/http_server.h"
 
 namespace codedlm {
 

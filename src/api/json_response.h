@@ -3,9 +3,9 @@
 #include <optional>
 #include <string>
 
-#include "api/http/http_message.h"
 #include "base/status.h"
 #include "model/text/json_input.h"
+#include "net/http/http_message.h"
 
 namespace codedlm {
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "api/api_options.h"
-#include "api/http/http_server.h"
 #include "coordinator/log/request_log.h"
+#include "net/http/http_server.h"
 
 namespace codedlm {
 

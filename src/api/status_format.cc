@@ -1,7 +1,7 @@
 #include "api/status_format.h"
 
-#include "api/http/http_client.h"
 #include "api/json_response.h"
+#include "net/http/http_client.h"
 
 namespace codedlm {
 namespace {

@@ -1,6 +1,6 @@
 #include "api/client/event_stream_parser.h"
-#include "api/http/http_client.h"
-#include "api/http/path_pattern.h"
+#include "net/http/http_client.h"
+#include "net/http/path_pattern.h"
 
 // The events must not depend on where the input is split. The URL parsers get the same input.
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer fixes the name.

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "api/http/http_client.h"
 #include "model/text/json_input.h"
+#include "net/http/http_client.h"
 
 namespace codedlm {
 

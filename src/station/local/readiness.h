@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "api/http/http_client.h"
+#include "net/http/http_client.h"
 
 namespace codedlm {
 

@@ -1,4 +1,4 @@
-#include "api/http/http_server.h"
+#include "net/http/http_server.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -6,8 +6,8 @@
 #include <map>
 #include <vector>
 
-#include "api/http/http_connection.h"
 #include "net/asio_event_loop.h"
+#include "net/http/http_connection.h"
 
 namespace codedlm {
 namespace {

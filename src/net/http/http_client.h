@@ -4,10 +4,10 @@
 #include <memory>
 #include <string>
 
-#include "api/http/http_message.h"
 #include "base/event_loop.h"
 #include "base/status.h"
 #include "net/endpoint.h"
+#include "net/http/http_message.h"
 
 namespace codedlm {
 

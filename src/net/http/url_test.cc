@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "api/http/http_client.h"
-#include "api/http/path_pattern.h"
+#include "net/http/http_client.h"
+#include "net/http/path_pattern.h"
 
 namespace codedlm {
 namespace {

@@ -1,4 +1,4 @@
-#include "api/http/http_client.h"
+#include "net/http/http_client.h"
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/ssl.hpp>

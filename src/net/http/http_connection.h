@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "api/http/http_server.h"
+#include "net/http/http_server.h"
 
 namespace codedlm {
 

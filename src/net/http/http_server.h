@@ -6,10 +6,10 @@
 #include <optional>
 #include <string>
 
-#include "api/http/http_message.h"
 #include "base/event_loop.h"
 #include "base/status.h"
 #include "net/endpoint.h"
+#include "net/http/http_message.h"
 #include "net/tls_context.h"
 
 namespace codedlm {

@@ -1,4 +1,4 @@
-#include "api/http/http_server.h"
+#include "net/http/http_server.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "api/http/http_connection.h"
+#include "net/http/http_connection.h"
 
 #include <poll.h>
 

@@ -1,4 +1,4 @@
-#include "api/http/path_pattern.h"
+#include "net/http/path_pattern.h"
 
 #include <charconv>
 #include <cstdint>
