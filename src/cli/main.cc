@@ -1,10 +1,6 @@
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
-
-#include <csignal>
 #include <map>
 
+#include "base/program.h"
 #include "cli/command.h"
 
 namespace codedlm {
@@ -35,7 +31,7 @@ CLI::App& AddCommand(CLI::App& app, std::string_view path, std::string_view desc
   return AddCommand(*group, verb, description);
 }
 
-int RunCommandLine(int argument_count, char** arguments) {
+Result<int> RunCommandLine(int argument_count, char** arguments) {
   CLI::App app("Verified language model inference on erasure-coded boards", "codedlm");
   app.set_version_flag("--version", CODEDLM_VERSION);
   app.require_subcommand(1);
@@ -45,9 +41,8 @@ int RunCommandLine(int argument_count, char** arguments) {
     parser.callback([&, action = command.define(parser)] { selected_action = action; });
   }
   CLI11_PARSE(app, argument_count, arguments);
-  const Status status = selected_action();
-  if (!status.IsOk()) fmt::print(stderr, "error: {}\n", status.GetMessage());
-  return status.IsOk() ? 0 : 1;
+  CODEDLM_RETURN_IF_ERROR(selected_action());
+  return 0;
 }
 
 }  // namespace
@@ -60,13 +55,5 @@ CommandRegistration::CommandRegistration(std::string_view path, std::string_view
 }  // namespace codedlm
 
 int main(int argument_count, char** arguments) {
-  try {
-    std::signal(SIGPIPE, SIG_IGN);
-    spdlog::set_default_logger(spdlog::stderr_color_mt("codedlm"));
-    spdlog::cfg::load_env_levels();
-    return codedlm::RunCommandLine(argument_count, arguments);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "error: %s\n", error.what());
-    return 1;
-  }
+  return codedlm::RunProgram([=] { return codedlm::RunCommandLine(argument_count, arguments); });
 }

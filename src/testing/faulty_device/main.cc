@@ -1,10 +1,9 @@
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/program.h"
 #include "device/device_process.h"
 #include "station/transports.h"
 #include "testing/faulty_device/fault_injector.h"
@@ -34,31 +33,22 @@ Status RunFaultyDevice(const std::filesystem::path& config_file) {
   return RunDevice(config, loop, injector.GetTransport());
 }
 
-int RunCommandLine(int argument_count, char** arguments) {
+Result<int> RunCommandLine(int argument_count, char** arguments) {
   CLI::App app("A device that lies and stalls as fault.json in its data directory says",
                "codedlm-faulty-device");
   std::filesystem::path config_file;
   app.add_option("--config", config_file, "The device's configuration file")->required();
   app.add_subcommand("device", "Optional, as in `codedlm device`")->fallthrough();
   CLI11_PARSE(app, argument_count, arguments);
-  const Status status = RunFaultyDevice(config_file);
-  if (!status.IsOk()) fmt::print(stderr, "error: {}\n", status.GetMessage());
-  return status.IsOk() ? 0 : 1;
+  CODEDLM_RETURN_IF_ERROR(RunFaultyDevice(config_file));
+  return 0;
 }
 
 }  // namespace
 }  // namespace codedlm
 
 int main(int argument_count, char** arguments) {
-  try {
-    // Until the handler is installed. The file is read after that, so no change is missed.
-    std::signal(SIGHUP, SIG_IGN);
-    std::signal(SIGPIPE, SIG_IGN);
-    spdlog::set_default_logger(spdlog::stderr_color_mt("codedlm"));
-    spdlog::cfg::load_env_levels();
-    return codedlm::RunCommandLine(argument_count, arguments);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "error: %s\n", error.what());
-    return 1;
-  }
+  // Until the handler is installed. The file is read after that, so no change is missed.
+  std::signal(SIGHUP, SIG_IGN);
+  return codedlm::RunProgram([=] { return codedlm::RunCommandLine(argument_count, arguments); });
 }
