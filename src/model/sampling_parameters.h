@@ -9,6 +9,7 @@ using TokenId = uint32_t;
 // Fixed-point sampling parameters, so that every platform and replica reads the same values.
 struct SamplingParameters {
   static constexpr uint32_t kOne = 1U << 16;
+  static constexpr uint32_t kMaxTemperature = 2 * kOne;
 
   uint64_t seed = 0;
   uint32_t temperature = kOne;  // In units of 1 / kOne; 0 selects the largest logit.

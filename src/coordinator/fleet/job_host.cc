@@ -24,7 +24,7 @@ bool JobHost::IsValid(const proto::FleetJob& message) const {
          std::all_of(message.tokens().begin(), message.tokens().end(),
                      [&](TokenId token) { return token < options_.vocabulary_size; }) &&
          message.stop_token_ids_size() <= kMaxStopTokenCount &&
-         message.temperature() <= 2 * SamplingParameters::kOne &&
+         message.temperature() <= SamplingParameters::kMaxTemperature &&
          message.top_p() <= SamplingParameters::kOne &&
          options_.check_memory_fit(message.max_total_token_count()).IsOk();
 }

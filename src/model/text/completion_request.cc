@@ -13,7 +13,8 @@ constexpr uint32_t kDefaultCompletionMaxTokens = 16;
 constexpr uint32_t kDefaultChatMaxTokens = 2048;
 constexpr size_t kMaxStopCount = 16;
 constexpr size_t kMaxStopStringSize = 256;
-constexpr double kMaxTemperature = 2;
+constexpr double kMaxTemperature =
+    double{SamplingParameters::kMaxTemperature} / SamplingParameters::kOne;
 
 Result<std::vector<TokenId>> ParseTokenIds(std::string_view name, const Json& value,
                                            const TextCodec& codec) {
