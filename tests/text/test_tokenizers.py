@@ -92,7 +92,7 @@ def test_unigram_sentencepiece_model_is_refused_by_name(tmp_path):
         ("post_processor", {"type": "BertProcessing"}, 'post_processor "BertProcessing"'),
         ("model", {"type": "Unigram", "vocab": []}, 'unsupported model type "Unigram"'),
         ("model", {"type": "BPE", "vocab": {"a": 0}, "merges": ["a b"]}, "outside the vocabulary"),
-        ("model", {"vocab": {"a": 3e96}, "merges": []}, "malformed tokenizer"),
+        ("model", {"vocab": {"a": 3e96}, "merges": []}, "an unsigned integer, got 3e+96"),
         ("model", {"vocab": {"a": 2**32}, "merges": []}, "has id 4294967295"),
         ("model", {"type": "BPE"}, "key 'vocab' not found"),
     ],

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxAbbreviationSize = 80;
 constexpr size_t kMaxParseErrorSize = 240;
+constexpr int kJsonTypeErrorId = 302;  // The library's id for a value of the wrong type.
 
 bool IsNestedTooDeeply(std::string_view text) {
   int depth = 0;
@@ -64,7 +65,12 @@ const Json& GetMember(const Json& value, std::string_view key) {
 }
 
 TokenId ReadTokenId(const Json& value) {
-  const uint64_t id = value.get_ref<const Json::number_unsigned_t&>();
+  if (!value.is_number_unsigned()) {
+    throw Json::type_error::create(
+        kJsonTypeErrorId, "a token id must be an unsigned integer, got " + AbbreviateJson(value),
+        nullptr);
+  }
+  const auto id = value.get<uint64_t>();
   return static_cast<TokenId>(std::min<uint64_t>(id, std::numeric_limits<TokenId>::max()));
 }
 
