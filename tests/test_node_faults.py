@@ -1,9 +1,12 @@
 """Answers stay right and complete while processes, disks and links fail (P1 to P4, P6)."""
 
+import shutil
+
 import pytest
 
 from load_tool.generators import make_fault
 from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command
 from load_tool.workload import CLIENTS
 from station_checks import make_requests, needs_root, run_checked_traffic, run_checked_workload
 
@@ -169,3 +172,15 @@ def test_slow_and_lossy_links(launch_station):
         traffic.apply_fault("throttle", "device:3,4", packet_loss_fraction=0.1)
         traffic.apply_fault("throttle", "coordinator:1", packet_loss_fraction=0.005)
         traffic.wait_for_tokens(50)
+
+
+def test_overwriting_the_model_file_changes_no_answer(launch_station, tiny_model, tmp_path):
+    model, other_model = shutil.copytree(tiny_model, tmp_path / "model"), tmp_path / "other"
+    generate_command = (get_binary_path(), "model", "generate", "--preset", "tiny")
+    run_command(*generate_command, "--seed", 2, "--output", other_model)
+    with run_checked_traffic(launch_station(model=model)) as traffic:
+        # In place, as `cp` and `scp` write.
+        with (model / "model.bin").open("r+b") as file:
+            file.write((other_model / "model.bin").read_bytes())
+        traffic.wait_for_tokens()
+        shutil.copyfile(tiny_model / "model.bin", model / "model.bin")  # For the reference.

@@ -28,13 +28,14 @@ Result<PackedMatrixView> ParseMatrix(const ModelFileReader& file, uint32_t matri
 struct Model::State {
   ModelFileReader file;
   ModelParameters parameters;
-  std::span<const int8_t> embeddings;
+  // A copy: no round checks an embedding, and a mapping would follow later changes to the file.
+  Bytes embeddings;
 };
 
 Result<Model> Model::Open(const std::filesystem::path& directory) {
   CODEDLM_ASSIGN_OR_RETURN(ModelFileReader file, ModelFileReader::Open(directory));
   CODEDLM_ASSIGN_OR_RETURN(ModelParameters parameters, ReadModelParameters(file));
-  CODEDLM_ASSIGN_OR_RETURN(const ByteView embeddings, file.MapSection(kEmbeddingSection));
+  CODEDLM_ASSIGN_OR_RETURN(Bytes embeddings, file.ReadSection(kEmbeddingSection));
   const ModelConfig& config = file.GetIndex().config;
   const size_t expected_size = size_t{config.vocabulary_size} * config.hidden_size;
   if (embeddings.size() != expected_size) {
@@ -42,7 +43,7 @@ Result<Model> Model::Open(const std::filesystem::path& directory) {
                                  fmt::format("does not have {} bytes", expected_size));
   }
   return Model(std::make_shared<const State>(
-      State{std::move(file), std::move(parameters), ViewElements<int8_t>(embeddings)}));
+      State{std::move(file), std::move(parameters), std::move(embeddings)}));
 }
 
 const Digest& Model::GetDigest() const { return state_->file.GetDigest(); }
@@ -53,7 +54,8 @@ const ModelParameters& Model::GetParameters() const { return state_->parameters;
 std::span<const int8_t> Model::GetEmbedding(TokenId token) const {
   const ModelConfig& config = GetConfig();
   CODEDLM_CHECK(token < config.vocabulary_size);
-  return state_->embeddings.subspan(size_t{token} * config.hidden_size, config.hidden_size);
+  return ViewElements<int8_t>(state_->embeddings)
+      .subspan(size_t{token} * config.hidden_size, config.hidden_size);
 }
 
 Result<Bytes> Model::ReadTextBundle() const { return state_->file.ReadSection(kTextBundleSection); }

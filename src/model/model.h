@@ -35,8 +35,8 @@ class Model {
   const ModelConfig& GetConfig() const;
   // Everything that the graph needs except the matrices and the embeddings.
   const ModelParameters& GetParameters() const;
-  // Returns the hidden_size values of `token`, which must be below vocabulary_size. They are
-  // memory-mapped: at most vocabulary_size * hidden_size bytes become resident.
+  // Returns the hidden_size values of `token`, which must be below vocabulary_size. Open copies
+  // all embeddings, vocabulary_size * hidden_size bytes, into memory.
   std::span<const int8_t> GetEmbedding(TokenId token) const;
 
   // Reads the input of TextCodec::Load and checks its digest.

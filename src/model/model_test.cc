@@ -75,6 +75,16 @@ TEST_F(ModelTest, DamageToTheHeaderOrTheIndexIsDetected) {
   }
 }
 
+TEST_F(ModelTest, LaterDamageDoesNotChangeTheEmbeddingsOfAnOpenModel) {
+  const Model model = CreateModel(kIrregularConfig);
+  const Bytes expected = CopyBytes(ViewBytes(model.GetEmbedding(300)));
+  Bytes bytes = *ReadFile(GetFilePath());
+  for (uint8_t& byte : bytes) byte ^= 1;
+  ReplaceFile(bytes);
+  EXPECT_EQ(CopyBytes(ViewBytes(model.GetEmbedding(300))), expected);
+  EXPECT_EQ(model.ReadMatrix(0).GetStatus().GetCode(), StatusCode::kCorruption);
+}
+
 TEST_F(ModelTest, TruncationIsDetected) {
   CreateModel(kIrregularConfig);
   const Bytes bytes = *ReadFile(GetFilePath());
