@@ -3,18 +3,15 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <numeric>
 #include <span>
 #include <vector>
 
 #include "base/random.h"
-#include "base/temporary_directory.h"
 #include "coding/code.h"
 #include "coding/packed_integers.h"
 #include "coding/share_collector.h"
-#include "model/model.h"
-#include "model/presets.h"
+#include "testing/device_fixtures/generated_model.h"
 
 // Slow, obvious forms of this module's operations, for its tests.
 
@@ -106,25 +103,6 @@ inline void ExpectLiarsToBeOutvoted(SplitMix64& random, const Code& code, const 
   EXPECT_EQ(collector.FindWrongSlots(), liars);
 }
 
-// A generated model in a directory that is removed with this object.
-class TemporaryModel {
- public:
-  explicit TemporaryModel(const ModelConfig& config, uint64_t seed = 1)
-      : model_(CreateModel(config, seed, directory_.GetPath())) {}
-
-  const std::filesystem::path& GetDirectory() const { return directory_.GetPath(); }
-  const Model& GetModel() const { return model_; }
-
- private:
-  static Model CreateModel(const ModelConfig& config, uint64_t seed,
-                           const std::filesystem::path& directory) {
-    ThreadPool pool(1);
-    CODEDLM_CHECK(GenerateModel("test", config, seed, directory, pool).IsOk());
-    return *Model::Open(directory);
-  }
-
-  TemporaryDirectory directory_;
-  Model model_;
-};
+using TemporaryModel = GeneratedModel;
 
 }  // namespace codedlm

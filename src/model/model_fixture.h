@@ -2,12 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <optional>
 #include <vector>
 
 #include "base/random.h"
-#include "base/temporary_directory.h"
-#include "model/model.h"
-#include "model/presets.h"
+#include "testing/device_fixtures/generated_model.h"
 
 namespace codedlm {
 
@@ -29,9 +28,7 @@ class ModelFixture : public testing::Test {
                                                    .has_qk_norm = true};
 
   Model CreateModel(const ModelConfig& config, uint64_t seed = 1) {
-    const Status status = GenerateModel("test", config, seed, directory_.GetPath(), pool_);
-    EXPECT_TRUE(status.IsOk()) << status.GetMessage();
-    return *Model::Open(directory_.GetPath());
+    return generated_.emplace(config, seed, "test").GetModel();
   }
 
   std::vector<TokenId> DrawTokens(size_t count) {
@@ -40,11 +37,12 @@ class ModelFixture : public testing::Test {
     return tokens;
   }
 
-  const std::filesystem::path& GetDirectory() const { return directory_.GetPath(); }
+  // Of the latest model.
+  const std::filesystem::path& GetDirectory() const { return generated_->GetDirectory(); }
   ThreadPool& GetPool() { return pool_; }
 
  private:
-  TemporaryDirectory directory_;
+  std::optional<GeneratedModel> generated_;
   ThreadPool pool_{2};
   SplitMix64 random_{1};
 };

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string_view>
 
 #include "base/temporary_directory.h"
 #include "model/model.h"
+#include "model/presets.h"
 
 namespace codedlm {
 
@@ -21,15 +23,25 @@ inline constexpr ModelConfig kMicroModelConfig{.layer_count = 2,
                                                .weight_bits = 4,
                                                .norm_epsilon = 1 << 23};
 
-// A model with random weights, whose files exist as long as this object.
+// A model with random weights, whose files exist as long as this object. Header-only, so that the
+// tests of the lower layers need not link this module.
 class GeneratedModel {
  public:
-  explicit GeneratedModel(const ModelConfig& config = kMicroModelConfig, uint64_t seed = 1);
+  explicit GeneratedModel(const ModelConfig& config = kMicroModelConfig, uint64_t seed = 1,
+                          std::string_view name = "generated")
+      : model_(*GenerateAndOpenModel(name, config, seed, directory_.GetPath())) {}
 
   const Model& GetModel() const { return model_; }
   const std::filesystem::path& GetDirectory() const { return directory_.GetPath(); }
 
  private:
+  static Result<Model> GenerateAndOpenModel(std::string_view name, const ModelConfig& config,
+                                            uint64_t seed, const std::filesystem::path& directory) {
+    ThreadPool pool(1);
+    CODEDLM_RETURN_IF_ERROR(GenerateModel(name, config, seed, directory, pool));
+    return Model::Open(directory);
+  }
+
   TemporaryDirectory directory_;
   Model model_;
 };
