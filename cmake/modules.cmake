@@ -54,6 +54,9 @@ function(codedlm_add_module name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE codedlm_${name} ${module_TEST_DEPENDS}
                           GTest::gmock_main)
+    # GoogleTest's templates cost more to compile than the tests take to run.
+    set_target_properties(${name}_test PROPERTIES UNITY_BUILD ON)
+    target_compile_options(${name}_test PRIVATE -Og)
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()
   if(CODEDLM_SANITIZERS MATCHES "fuzzer-no-link")
