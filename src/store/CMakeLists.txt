@@ -7,7 +7,9 @@ if(CODEDLM_BUILD_TESTS)
   set_tests_properties(store_test PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=0")
   foreach(shard 1 2 3)
     add_test(NAME store_test_${shard} COMMAND store_test)
-    set_tests_properties(store_test_${shard}
-                         PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+    # ./test names a report directory, in which simultaneous shards would choose one file name.
+    set_tests_properties(store_test_${shard} PROPERTIES
+      ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}"
+      ENVIRONMENT_MODIFICATION "GTEST_OUTPUT=string_append:store_test_${shard}.xml")
   endforeach()
 endif()
