@@ -132,7 +132,7 @@ class EvidenceTest : public testing::Test {
 
   SplitMix64 random_{1};
   Code code_ = *Code::Create(14, 8, 2);
-  TemporaryModel temporary_{*GetPresetConfig("tiny")};
+  GeneratedModel temporary_{*GetPresetConfig("tiny")};
 };
 
 TEST_F(EvidenceTest, VerifiesAWeightRoundFromOneRow) {

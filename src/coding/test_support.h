@@ -11,7 +11,7 @@
 #include "coding/code.h"
 #include "coding/packed_integers.h"
 #include "coding/share_collector.h"
-#include "testing/device_fixtures/generated_model.h"
+#include "model/generated_model.h"
 
 // Slow, obvious forms of this module's operations, for its tests.
 
@@ -102,7 +102,5 @@ inline void ExpectLiarsToBeOutvoted(SplitMix64& random, const Code& code, const 
   EXPECT_TRUE(std::ranges::equal(collector.GetResult(), result));
   EXPECT_EQ(collector.FindWrongSlots(), liars);
 }
-
-using TemporaryModel = GeneratedModel;
 
 }  // namespace codedlm

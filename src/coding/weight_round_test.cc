@@ -45,7 +45,7 @@ INSTANTIATE_TEST_SUITE_P(, WeightRoundTest,
 TEST_P(WeightRoundTest, SharesEncodeThePlainProductAndLiarsAreLocated) {
   const auto [n, k, f, weight_bits] = GetParam();
   const Code code = *Code::Create(n, k, f);
-  const TemporaryModel temporary(MakeWeightConfig(weight_bits));
+  const GeneratedModel temporary(MakeWeightConfig(weight_bits));
   const Model& model = temporary.GetModel();
   const WeightKeys keys = *WeightKeys::Derive(code, model, kTestSecret);
   SplitMix64 random(1);
@@ -71,7 +71,7 @@ TEST_P(WeightRoundTest, HalvesAreRoundsOfTheirOwn) {
   const Code code = *Code::Create(n, k, f);
   ModelConfig config = MakeWeightConfig(weight_bits);
   config.vocabulary_size = 1001;
-  const TemporaryModel temporary(config);
+  const GeneratedModel temporary(config);
   const Model& model = temporary.GetModel();
   const auto path = temporary.GetDirectory() / "keys";
   ASSERT_TRUE(WeightKeys::Derive(code, model, kTestSecret)->SaveToFile(path).IsOk());
@@ -99,7 +99,7 @@ TEST_P(WeightRoundTest, HalvesAreRoundsOfTheirOwn) {
 }
 
 TEST(WeightShardTest, MergedInputsGiveTheSharesOfSeparateRounds) {
-  const TemporaryModel temporary(MakeWeightConfig(4));
+  const GeneratedModel temporary(MakeWeightConfig(4));
   const Bytes bytes = *EncodeWeightShard(*Code::Create(14, 8, 2), temporary.GetModel(), 0, 9);
   const WeightShardView shard = *WeightShardView::Parse(bytes);
   SplitMix64 random(1);
@@ -149,7 +149,7 @@ TEST(WeightShardTest, EstimateIsCloseToTheEncodedSize) {
   for (const uint32_t weight_bits : {4, 8}) {
     ModelConfig config = *GetPresetConfig("tiny");
     config.weight_bits = weight_bits;
-    const TemporaryModel temporary(config);
+    const GeneratedModel temporary(config);
     double size = 0;
     for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
       size += (*EncodeWeightShard(code, temporary.GetModel(), index, 5)).size();
@@ -159,7 +159,7 @@ TEST(WeightShardTest, EstimateIsCloseToTheEncodedSize) {
 }
 
 TEST(WeightShardTest, RejectsDamagedFormat) {
-  const TemporaryModel temporary(MakeWeightConfig(4));
+  const GeneratedModel temporary(MakeWeightConfig(4));
   Bytes shard = *EncodeWeightShard(*Code::Create(14, 8, 2), temporary.GetModel(), 0, 0);
   for (const size_t size : {size_t{0}, size_t{63}, size_t{64}, shard.size() - 64}) {
     EXPECT_FALSE(WeightShardView::Parse(ByteView(shard).first(size)).IsOk()) << size;
@@ -170,7 +170,7 @@ TEST(WeightShardTest, RejectsDamagedFormat) {
 
 TEST(FreivaldsTest, RejectsEveryAlteredValueAndCancellingAlterations) {
   const Code code = *Code::Create(14, 8, 2);
-  const TemporaryModel temporary(MakeWeightConfig(4));
+  const GeneratedModel temporary(MakeWeightConfig(4));
   SplitMix64 random(2);
   // The LM head's last segment is padded.
   const WeightRound round(random, code, temporary.GetModel(), 4);
@@ -192,7 +192,7 @@ TEST(FreivaldsTest, RejectsEveryAlteredValueAndCancellingAlterations) {
 
 TEST(FreivaldsTest, LoadsOnlyItsOwnUndamagedKeyFile) {
   const Code code = *Code::Create(14, 8, 2);
-  const TemporaryModel temporary(MakeWeightConfig(4));
+  const GeneratedModel temporary(MakeWeightConfig(4));
   const Model& model = temporary.GetModel();
   const auto path = temporary.GetDirectory() / "keys";
   const auto load = [&] { return WeightKeys::LoadFromFile(path, code, model, kTestSecret); };
@@ -207,7 +207,7 @@ TEST(FreivaldsTest, LoadsOnlyItsOwnUndamagedKeyFile) {
   ExpectLiarsToBeOutvoted(random, code, round.shape, round.result, *keys.MakeCheck(3, round.input),
                           3);
 
-  const TemporaryModel other(MakeWeightConfig(4), 2);
+  const GeneratedModel other(MakeWeightConfig(4), 2);
   for (const Result<WeightKeys>& result :
        {WeightKeys::LoadFromFile(path, code, other.GetModel(), kTestSecret),
         WeightKeys::LoadFromFile(path, *Code::Create(14, 9, 2), model, kTestSecret),
@@ -222,7 +222,7 @@ TEST(FreivaldsTest, LoadsOnlyItsOwnUndamagedKeyFile) {
 
 TEST(FreivaldsTest, DamagedModelGivesNeitherKeysNorShards) {
   const Code code = *Code::Create(14, 8, 2);
-  const TemporaryModel temporary(MakeWeightConfig(4));
+  const GeneratedModel temporary(MakeWeightConfig(4));
   const Model& model = temporary.GetModel();
   const OwnedMatrix matrix = *model.ReadMatrix(2);
   for (const auto& entry : std::filesystem::directory_iterator(temporary.GetDirectory())) {

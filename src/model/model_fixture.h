@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "testing/device_fixtures/generated_model.h"
+#include "model/generated_model.h"
 
 namespace codedlm {
 

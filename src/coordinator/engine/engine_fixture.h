@@ -11,9 +11,9 @@
 
 #include "coordinator/engine/engine.h"
 #include "device/device.h"
+#include "model/generated_model.h"
 #include "model/presets.h"
 #include "model/reference_generator.h"
-#include "testing/device_fixtures/generated_model.h"
 #include "testing/faulty_device/fault_injector.h"
 #include "testing/simulation/memory_device_storage.h"
 #include "testing/simulation/simulated_network.h"

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "coding/weight_shard.h"
-#include "testing/device_fixtures/generated_model.h"
+#include "model/generated_model.h"
 #include "testing/device_fixtures/scripted_coordinator.h"
 #include "testing/device_fixtures/simulated_device.h"
 

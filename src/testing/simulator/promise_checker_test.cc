@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "testing/device_fixtures/generated_model.h"
+#include "model/generated_model.h"
 
 namespace codedlm {
 namespace {

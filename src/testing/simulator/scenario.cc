@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "testing/device_fixtures/generated_model.h"
+#include "model/generated_model.h"
 #include "testing/simulator/fault_schedule.h"
 
 namespace codedlm {

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "testing/device_fixtures/generated_model.h"
+#include "model/generated_model.h"
 #include "testing/simulator/scenario.h"
 
 namespace codedlm {

@@ -23,8 +23,7 @@ inline constexpr ModelConfig kMicroModelConfig{.layer_count = 2,
                                                .weight_bits = 4,
                                                .norm_epsilon = 1 << 23};
 
-// A model with random weights, whose files exist as long as this object. Header-only, so that the
-// tests of the lower layers need not link this module.
+// For tests: a model with random weights, whose files exist as long as this object.
 class GeneratedModel {
  public:
   explicit GeneratedModel(const ModelConfig& config = kMicroModelConfig, uint64_t seed = 1,
