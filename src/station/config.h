@@ -82,7 +82,7 @@ struct CoordinatorConfig {
 
   // Peer stations (docs/fleet.md). Without a fleet_file there are none.
   std::filesystem::path fleet_file;
-  uint32_t min_local_job_count = 2;
+  uint32_t min_local_job_count = 1;
   uint32_t max_hosting_job_count = 16;
 
   const CoordinatorAddress& GetOwnAddress() const { return coordinators[id]; }

@@ -1,1 +1,1 @@
-codedlm_add_module(fleet DEPENDS codedlm_base TEST_DEPENDS codedlm_log codedlm_simulation)
+codedlm_add_module(fleet DEPENDS codedlm_base codedlm_model TEST_DEPENDS codedlm_log codedlm_simulation)

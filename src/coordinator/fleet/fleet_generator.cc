@@ -15,6 +15,11 @@ constexpr Duration kOfferInterval = std::chrono::milliseconds(500);
 constexpr Duration kPeerTimeout = seconds(3);
 // A shorter pause of the engine moves no job, because a move recomputes the job's cache.
 constexpr Duration kPauseDelay = seconds(1);
+// For this long, a paused engine keeps the jobs that have a standby, which needs no recomputation.
+constexpr Duration kStandbyDelay = seconds(3);
+// The jobs of a burst arrive within this time. Placing them together shortens the longest answer by
+// about a tenth; see journal/fleet.md.
+constexpr Duration kPlacementDelay = std::chrono::milliseconds(250);
 constexpr Duration kEngineTimeout = seconds(30);
 // The delay doubles while a peer returns jobs without producing a token.
 constexpr Duration kMinRetryDelay = seconds(2);
@@ -22,13 +27,6 @@ constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
 // A delegated job without a token for this long, plus a slow prefill of its tokens, is recalled.
 constexpr Duration kProgressTimeout = seconds(60);
 constexpr Duration kPrefillTimePerToken = std::chrono::milliseconds(500);
-constexpr size_t kPrefixTokenCount = 64;  // One cache block.
-constexpr size_t kMaxPrefixHistoryLength = 64;
-
-Digest HashPrefix(const GenerationJob& job) {
-  return ComputeDigest(
-      ViewBytes(std::span(job.tokens).first(std::min(job.tokens.size(), kPrefixTokenCount))));
-}
 
 uint32_t FindMaxTotalTokenCount(const FleetOptions& options) {
   uint32_t token_count = 0;
@@ -103,38 +101,61 @@ PeerStationState FleetGenerator::GetPeerState(uint32_t peer_index) const {
   return has_room ? PeerStationState::kReady : PeerStationState::kBusy;
 }
 
-std::optional<uint32_t> FleetGenerator::ChoosePeer(const GenerationJob& job) const {
-  if (!HasEnginePaused() && CountEngineJobs() < options_.min_local_job_count) return std::nullopt;
-  // The fewest jobs win, except that a cached prefix is worth one and a half jobs.
-  const auto compute_cost = [prefix = HashPrefix(job)](uint64_t job_count,
-                                                       const PrefixHistory& prefixes) {
-    const bool is_cached = std::find(prefixes.begin(), prefixes.end(), prefix) != prefixes.end();
-    return 2 * job_count + (is_cached ? 0 : 3);
-  };
-  std::optional<uint32_t> best_index;
-  uint64_t best_cost =
-      HasEnginePaused() ? UINT64_MAX : compute_cost(CountEngineJobs(), engine_prefixes_);
+bool FleetGenerator::HasReadyPeer() const {
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (GetPeerState(index) == PeerStationState::kReady) return true;
+  }
+  return false;
+}
+
+bool FleetGenerator::IsAwaitingStandby(const OwnJob& own) const {
+  return !own.peer_index && own.standby_id && !IsEngineReady() &&
+         loop_.GetTime() - engine_ready_time_ < kStandbyDelay;
+}
+
+uint64_t FleetGenerator::CountPendingTokens(std::optional<uint32_t> peer_index) const {
+  const uint64_t other_job_count =
+      peer_index ? peers_[*peer_index].offer->other_job_count() : host_.GetJobCount();
+  uint64_t token_count = other_job_count * kExpectedAnswerTokenCount;
+  for (const auto& [request_id, own] : jobs_) {
+    if (own.peer_index != peer_index) continue;
+    token_count += own.prefill_token_count + EstimateAnswerTokenCount(own.job);
+  }
+  return token_count;
+}
+
+std::vector<std::optional<uint32_t>> FleetGenerator::ChoosePeers(
+    std::span<const OwnJob> jobs) const {
+  std::vector<PlacementTarget> targets;
+  std::vector<std::optional<uint32_t>> peer_index_by_target;
+  if (!HasEnginePaused()) {
+    targets.push_back({CountPendingTokens(std::nullopt), UINT32_MAX, UINT32_MAX, &engine_prompts_});
+    peer_index_by_target.emplace_back();
+  }
   for (uint32_t offset = 0; offset < peers_.size(); ++offset) {
     const uint32_t index = (options_.first_peer_index + offset) % peers_.size();
     if (GetPeerState(index) != PeerStationState::kReady) continue;
     const Peer& peer = peers_[index];
-    if (job.max_total_token_count > peer.offer->max_total_token_count()) continue;
-    const uint64_t cost =
-        compute_cost(uint64_t{peer.offer->other_job_count()} + CountOwnJobs(index), peer.prefixes);
-    if (cost >= best_cost) continue;
-    best_cost = cost;
-    best_index = index;
+    targets.push_back({CountPendingTokens(index), peer.offer->job_limit() - CountOwnJobs(index),
+                       peer.offer->max_total_token_count(), &peer.prompts});
+    peer_index_by_target.emplace_back(index);
   }
-  return best_index;
+  std::vector<const GenerationJob*> generation_jobs;
+  for (const OwnJob& own : jobs) generation_jobs.push_back(&own.job);
+  std::vector<std::optional<uint32_t>> peer_indexes;
+  for (const std::optional<size_t> target : PlanPlacement(generation_jobs, targets)) {
+    peer_indexes.push_back(target ? peer_index_by_target[*target] : std::nullopt);
+  }
+  return peer_indexes;
 }
 
 void FleetGenerator::PlaceJob(OwnJob own, std::optional<uint32_t> peer_index) {
   const std::string request_id = own.job.request_id;
   own.peer_index = peer_index;
   own.progress_time = loop_.GetTime();
-  PrefixHistory& prefixes = own.peer_index ? peers_[*own.peer_index].prefixes : engine_prefixes_;
-  prefixes.push_back(HashPrefix(own.job));
-  if (prefixes.size() > kMaxPrefixHistoryLength) prefixes.pop_front();
+  PromptHistory& prompts = peer_index ? peers_[*peer_index].prompts : engine_prompts_;
+  own.prefill_token_count = prompts.CountUncachedTokens(own.job.tokens);
+  prompts.AddPrompt(own.job.tokens);
   if (own.peer_index) {
     own.job_id = ++delegated_job_count_;
     SendMessage(*own.peer_index, MakeStartMessage(own.job, own.job_id, options_.model_digest));
@@ -145,33 +166,46 @@ void FleetGenerator::PlaceJob(OwnJob own, std::optional<uint32_t> peer_index) {
   jobs_[request_id] = std::move(own);
 }
 
-void FleetGenerator::MoveJob(std::string request_id) {
-  OwnJob own = jobs_.at(request_id);
-  StopJob(std::move(request_id));
-  const std::optional<uint32_t> peer_index = ChoosePeer(own.job);
-  PlaceJob(std::move(own), peer_index);
+void FleetGenerator::PlaceJobs(std::vector<OwnJob> jobs) {
+  const std::vector<std::optional<uint32_t>> peer_indexes = ChoosePeers(jobs);
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    PlaceJob(std::move(jobs[index]), peer_indexes[index]);
+  }
 }
 
-void FleetGenerator::MoveJobsFrom(std::optional<uint32_t> peer_index) {
-  std::vector<std::string> request_ids;
+void FleetGenerator::MoveJobsFromEngine() {
+  std::vector<OwnJob> jobs;
   for (const auto& [request_id, own] : jobs_) {
-    if (own.peer_index == peer_index) request_ids.push_back(request_id);
+    if (!own.peer_index && !IsAwaitingStandby(own)) jobs.push_back(own);
   }
-  for (const std::string& request_id : request_ids) {
+  const std::vector<std::optional<uint32_t>> peer_indexes = ChoosePeers(jobs);
+  for (size_t index = 0; index < jobs.size(); ++index) {
     // A job stays on a paused engine, with its cache, unless a peer has room.
-    if (peer_index || ChoosePeer(jobs_.at(request_id).job)) MoveJob(request_id);
+    if (!peer_indexes[index]) continue;
+    StopJob(jobs[index].job.request_id);
+    PlaceJob(std::move(jobs[index]), peer_indexes[index]);
   }
 }
 
 void FleetGenerator::StartJob(GenerationJob job) {
   StopJob(job.request_id);
   // After a failover, the engine probably has the answer's cache state as its standby.
-  const bool stays = job.tokens.size() > job.prompt_token_count && !HasEnginePaused();
-  const std::optional<uint32_t> peer_index = stays ? std::nullopt : ChoosePeer(job);
-  PlaceJob({.job = std::move(job)}, peer_index);
+  const bool is_taken_over = job.tokens.size() > job.prompt_token_count;
+  const bool stays = is_taken_over || CountEngineJobs() < options_.min_local_job_count;
+  if ((stays && !HasEnginePaused()) || !HasReadyPeer()) {
+    return PlaceJob({.job = std::move(job)}, std::nullopt);
+  }
+  if (unplaced_jobs_.empty()) {
+    loop_.ScheduleTask(kPlacementDelay, guard_.WrapCallback([this] {
+      PlaceJobs(std::exchange(unplaced_jobs_, {}));
+    }));
+  }
+  unplaced_jobs_.push_back({.job = std::move(job)});
 }
 
 void FleetGenerator::StopJob(std::string request_id) {
+  std::erase_if(unplaced_jobs_,
+                [&](const OwnJob& own) { return own.job.request_id == request_id; });
   const auto node = jobs_.extract(request_id);
   if (!node) return;
   if (!node.mapped().peer_index) return engine_.StopJob(std::move(request_id));
@@ -181,6 +215,9 @@ void FleetGenerator::StopJob(std::string request_id) {
 }
 
 void FleetGenerator::SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) {
+  for (OwnJob& own : unplaced_jobs_) {
+    if (own.job.request_id == request_id) own.standby_id = coordinator_id;
+  }
   const auto position = jobs_.find(request_id);
   if (position == jobs_.end()) return;
   position->second.standby_id = coordinator_id;
@@ -195,6 +232,7 @@ bool FleetGenerator::AppendToken(OwnJob& own, const GeneratedToken& token) {
   GenerationJob& job = own.job;
   if (token.answer_index != job.tokens.size() - job.prompt_token_count) return false;
   job.tokens.push_back(token.token);
+  own.prefill_token_count = 0;
   if (EndsJob(job, job.tokens.size(), token.token)) jobs_.erase(token.request_id);
   return true;
 }
@@ -216,19 +254,21 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
   recent_start_count_ = 0;
   is_engine_full_ = status.waiting_job_count > 0;
   if (is_engine_ready_) engine_ready_time_ = engine_status_time_;
-  if (HasEnginePaused()) MoveJobsFrom(std::nullopt);
-  bool has_ready_peer = false;
+  if (HasEnginePaused() && HasReadyPeer()) MoveJobsFromEngine();
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     status.peer_stations.push_back({options_.peer_names[index], GetPeerState(index),
                                     CountOwnJobs(index), host_.CountJobs(index)});
-    has_ready_peer |= status.peer_stations.back().state == PeerStationState::kReady;
   }
+  bool is_awaiting_standby = false;
   for (const auto& [request_id, own] : jobs_) {
     if (own.peer_index) status.delegated_request_ids.insert(request_id);
+    is_awaiting_standby |= IsAwaitingStandby(own);
   }
   // For the log, this coordinator is paused only if a present or a new job would have to wait.
-  if (has_ready_peer || (!jobs_.empty() && CountOwnJobs(std::nullopt) == 0))
+  if ((HasReadyPeer() && !is_awaiting_standby) ||
+      (!jobs_.empty() && CountOwnJobs(std::nullopt) == 0)) {
     status.pause_reason.clear();
+  }
   listener_->OnStatus(std::move(status));
 }
 
@@ -267,7 +307,12 @@ void FleetGenerator::DropPeer(uint32_t peer_index) {
   }
   peers_[peer_index].offer.reset();
   host_.ReturnJobs(peer_index);
-  MoveJobsFrom(peer_index);
+  std::vector<OwnJob> jobs;
+  for (const auto& [request_id, own] : jobs_) {
+    if (own.peer_index == peer_index) jobs.push_back(own);
+  }
+  for (const OwnJob& own : jobs) StopJob(own.job.request_id);
+  PlaceJobs(std::move(jobs));
 }
 
 void FleetGenerator::SendOffer(uint32_t peer_index) {
@@ -320,7 +365,9 @@ void FleetGenerator::HandleReturnedJob(uint32_t peer_index, uint64_t job_id) {
     peer.retry_delay = std::clamp(2 * peer.retry_delay, kMinRetryDelay, kMaxRetryDelay);
     peer.retry_time = loop_.GetTime() + peer.retry_delay;
   }
-  MoveJob(own->job.request_id);
+  std::vector<OwnJob> jobs = {*own};
+  StopJob(own->job.request_id);
+  PlaceJobs(std::move(jobs));
 }
 
 void FleetGenerator::OnConnected(const PeerIdentity& peer) { SendOffer(peer.index); }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -11,6 +10,7 @@
 #include "coordinator/engine/generator.h"
 #include "coordinator/fleet/fleet_options.h"
 #include "coordinator/fleet/job_host.h"
+#include "coordinator/fleet/job_placement.h"
 
 namespace codedlm {
 
@@ -42,15 +42,14 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     std::optional<uint32_t> peer_index;  // nullopt on the engine.
     TimePoint progress_time;             // Of its placement, or its last token from a peer.
     uint64_t job_id = 0;                 // At the peer.
+    uint32_t prefill_token_count = 0;    // An estimate; 0 from its next token on.
   };
-  // Identifies the start of a prompt, whose cache blocks a station probably still has.
-  using PrefixHistory = std::deque<Digest>;
   struct Peer {
     std::optional<proto::FleetOffer> offer;  // nullopt while unreachable.
     TimePoint heard_time;
     TimePoint retry_time;  // It gets no job before this.
     Duration retry_delay{};
-    PrefixHistory prefixes;
+    PromptHistory prompts;
   };
 
   bool IsEngineReady() const;
@@ -59,14 +58,18 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   uint32_t CountEngineJobs() const { return CountOwnJobs(std::nullopt) + host_.GetJobCount(); }
   uint32_t CountFreeHostingSlots() const;
   PeerStationState GetPeerState(uint32_t peer_index) const;
+  bool HasReadyPeer() const;
+  // Whether the job is on the paused engine, and the log can still move it to its standby.
+  bool IsAwaitingStandby(const OwnJob& own) const;
 
-  // Returns nullopt for the engine.
-  std::optional<uint32_t> ChoosePeer(const GenerationJob& job) const;
+  uint64_t CountPendingTokens(std::optional<uint32_t> peer_index) const;
+  // Returns a peer index for each job, or nullopt for the engine.
+  std::vector<std::optional<uint32_t>> ChoosePeers(std::span<const OwnJob> jobs) const;
   void PlaceJob(OwnJob own, std::optional<uint32_t> peer_index);
-  void MoveJob(std::string request_id);
+  void PlaceJobs(std::vector<OwnJob> jobs);
   // Returns false, and changes nothing, unless `token` is the job's next one.
   bool AppendToken(OwnJob& own, const GeneratedToken& token);
-  void MoveJobsFrom(std::optional<uint32_t> peer_index);
+  void MoveJobsFromEngine();
   void DropPeer(uint32_t peer_index);
 
   void RunTick();
@@ -90,15 +93,17 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   uint32_t max_total_token_count_;
 
   std::map<std::string, OwnJob> jobs_;  // By request id.
+  std::vector<OwnJob> unplaced_jobs_;   // New jobs, which are placed together.
   uint64_t delegated_job_count_ = 0;
   std::vector<Peer> peers_;
-  PrefixHistory engine_prefixes_;
+  PromptHistory engine_prompts_;
   bool is_engine_ready_ = false;  // These three are from the engine's last status.
   bool is_engine_full_ = false;
   TimePoint engine_status_time_;
   TimePoint engine_ready_time_;
   uint32_t recent_start_count_ = 0;  // Peers' jobs since that status; bounds the engine's queue.
   PeriodicTimer timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace codedlm

@@ -72,18 +72,21 @@ class FleetGeneratorTest : public ::testing::Test {
     stations_[index].reset();
   }
 
-  // A `prefix_token` of 0 gives each job its own prompt.
+  // The jobs share their first `prefix_length` tokens.
   void StartJobs(uint32_t index, int job_count, uint32_t token_count = 1000,
-                 TokenId prefix_token = 0) {
+                 uint32_t prefix_length = 0) {
     for (int count = 0; count < job_count; ++count) {
       const std::string id = std::to_string(++job_count_);
-      const RequestSpec spec{.prompt = {prefix_token != 0 ? prefix_token : 1000 + job_count_, 2},
-                             .max_token_count = token_count,
-                             .sampling = {.seed = job_count_}};
+      RequestSpec spec{.prompt = std::vector<TokenId>(prefix_length, 7),
+                       .max_token_count = token_count,
+                       .sampling = {.seed = job_count_}};
+      spec.prompt.push_back(1000 + job_count_);
+      const uint32_t prompt_length = prefix_length + 1;
       stations_[index]->specs[id] = spec;
-      stations_[index]->fleet.StartJob({id, spec.prompt, 2, 2 + token_count, {}, spec.sampling});
+      stations_[index]->fleet.StartJob(
+          {id, spec.prompt, prompt_length, prompt_length + token_count, {}, spec.sampling});
     }
-    scheduler_.RunFor(milliseconds(200));
+    scheduler_.RunFor(milliseconds(450));
   }
 
   void ExpectFullAnswers(uint32_t index) {
@@ -127,13 +130,15 @@ class FleetGeneratorTest : public ::testing::Test {
 
   Scheduler scheduler_{1};
   SimulatedNetwork network_{scheduler_, {.delay = {milliseconds(39), milliseconds(41)}}};
-  FleetOptions options_{.peer_names = {"a", "b", "c", "d"},
-                        .vocabulary_size = 100000,
-                        .context_length = 8192,
-                        .check_memory_fit = [](uint32_t token_count) {
-                          return token_count <= 4000 ? Status()
-                                                     : Status(StatusCode::kResourceExhausted, "");
-                        }};
+  FleetOptions options_{
+      .peer_names = {"a", "b", "c", "d"},
+      .vocabulary_size = 100000,
+      .context_length = 8192,
+      .check_memory_fit =
+          [](uint32_t token_count) {
+            return token_count <= 4000 ? Status() : Status(StatusCode::kResourceExhausted, "");
+          },
+      .min_local_job_count = 2};
   std::deque<SimulatedLoop> loops_;
   std::array<std::optional<Station>, kStationCount> stations_;
   RecordingHandler script_handler_;
@@ -155,10 +160,36 @@ TEST_F(FleetGeneratorTest, LightLoadStaysAtHomeAndABurstSpreadsEvenly) {
   EXPECT_THAT(stations_[2]->recorder.answers, IsEmpty());
 }
 
-TEST_F(FleetGeneratorTest, JobsWithOnePrefixGoToTheSamePeer) {
+TEST_F(FleetGeneratorTest, JobsFollowTheirCachedPrefix) {
   StartJobs(0, 2);
-  StartJobs(0, 2, 1000, /*prefix_token=*/7);
-  EXPECT_THAT(CountEngineJobs(), ElementsAre(2, 2, 0, 0));
+  StartJobs(0, 1, 1000, /*prefix_length=*/2000);
+  StartJobs(0, 2, 1000, /*prefix_length=*/2000);
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(2, 3, 0, 0));
+  ExpectFullAnswers(0);
+}
+
+TEST_F(FleetGeneratorTest, JobThatAwaitsPlacementKeepsItsStandbyAndCanBeStopped) {
+  StartJobs(0, 2);
+  FleetGenerator& fleet = stations_[0]->fleet;
+  fleet.StartJob({"stopped", {1, 2}, 2, 1000});
+  fleet.StartJob({"too long for peers", {1, 2}, 2, 5000});
+  fleet.StopJob("stopped");
+  fleet.SetStandby("too long for peers", 2);
+  scheduler_.RunFor(seconds(1));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(3, 0, 0, 0));
+  EXPECT_EQ(stations_[0]->engine.standbys["too long for peers"], 2);
+}
+
+TEST_F(FleetGeneratorTest, PausedOwnerLetsTheLogMoveAJobToItsStandbyBeforeItDelegates) {
+  StartJobs(0, 1);
+  stations_[0]->fleet.SetStandby("1", 2);
+  PauseEngine(0);
+  scheduler_.RunFor(milliseconds(2500));
+  EXPECT_EQ(GetStatus(0).pause_reason, "no devices");
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(1, 0, 0, 0));
+  scheduler_.RunFor(seconds(1));
+  EXPECT_EQ(GetStatus(0).pause_reason, "");
+  ExpectFullAnswers(0);
 }
 
 TEST_F(FleetGeneratorTest, StoppedJobsStopAtThePeer) {
@@ -224,6 +255,7 @@ TEST_F(FleetGeneratorTest, TakenOverAnswerStaysWithItsCache) {
   StartJobs(0, 2);
   stations_[0]->recorder.answers["resumed"] = {3};
   stations_[0]->fleet.StartJob({"resumed", {1, 2, 3}, 2, 1000});
+  scheduler_.RunFor(seconds(1));
   EXPECT_THAT(CountEngineJobs(), ElementsAre(3, 0, 0, 0));
 }
 

@@ -23,7 +23,7 @@ struct FleetOptions {
   std::function<Status(uint32_t token_count)> check_memory_fit;
 
   // While it can generate, a coordinator delegates nothing until it runs this many jobs.
-  uint32_t min_local_job_count = 2;
+  uint32_t min_local_job_count = 1;
   // A coordinator accepts a peer's job only while it runs fewer jobs than this; 0 accepts none.
   uint32_t max_hosting_job_count = 16;
 };
