@@ -25,7 +25,7 @@ Device::Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
       options_(options),
       read_temperature_(std::move(read_temperature)),
       connections_(options.coordinator_count),
-      rounds_(options.coordinator_count),
+
       witness_(loop, transport, storage),
       station_timer_(loop, std::chrono::seconds(1), [this] { FollowMajorityStation(); }) {
   if (read_temperature_) UpdateTemperature();
@@ -42,7 +42,7 @@ void Device::OnFrame(uint32_t coordinator_id, Frame frame) {
     spdlog::warn("coordinator {} sent a malformed frame header", coordinator_id);
     transport_.CloseConnection(coordinator_id);
   } else if (message.has_rounds()) {
-    HandleRounds(coordinator_id, *message.mutable_rounds(), frame.payload);
+    HandleRounds(coordinator_id, message.rounds(), frame.payload);
   } else if (message.has_share_fetch()) {
     HandleShareFetch(coordinator_id, message.share_fetch().round_id());
   } else if (message.has_ping()) {
@@ -95,14 +95,15 @@ void Device::HandleHello(uint32_t coordinator_id, const proto::StationHello& hel
   SendStatus(coordinator_id);
 }
 
-void Device::HandleRounds(uint32_t coordinator_id, proto::RoundGroup& group,
+void Device::HandleRounds(uint32_t coordinator_id, const proto::RoundGroup& group,
                           const SharedBytes& payload) {
-  for (proto::RoundGroup::Member& member : *group.mutable_members()) {
+  for (const proto::RoundGroup::Member& member : group.members()) {
     const std::optional<ReplyForm> form = FindReplyForm(member, options_.slot);
     if (!form) continue;
     const uint64_t round_id = member.request().round_id();
     if (connections_[coordinator_id].is_served && member.request().lane() < kMaxLaneCount &&
-        rounds_.PushRound({coordinator_id, std::move(*member.mutable_request()), payload, *form})) {
+        rounds_.PushRound({coordinator_id, member.request(), payload, *form,
+                           service_->EstimateCost(member.request())})) {
       ScheduleNextRound();
     } else {
       SendReply(coordinator_id, round_id, nullptr);
@@ -163,8 +164,11 @@ void Device::ScheduleNextRound() {
 void Device::ServeNextRound() {
   is_round_scheduled_ = false;
   rounds_.PopRounds(options_.max_merged_row_count, served_rounds_);
-  if (served_rounds_.empty()) return;
-  service_->ComputeShares(served_rounds_, served_shares_);
+  if (served_rounds_.empty()) {
+    service_->GetPrefetcher().PrefetchSlice();
+  } else {
+    service_->ComputeShares(served_rounds_, served_shares_);
+  }
   for (size_t index = 0; index < served_rounds_.size(); ++index) {
     const QueuedRound& round = served_rounds_[index];
     const bool can_send = transport_.GetQueuedBytes(round.coordinator_id) <= kMaxUnsentBytes;
@@ -173,7 +177,9 @@ void Device::ServeNextRound() {
   }
   served_rounds_.clear();
   served_shares_.clear();
-  if (!rounds_.IsEmpty()) ScheduleNextRound();
+  if (!rounds_.IsEmpty() || !service_->GetPrefetcher().GetRemainingBytes().empty()) {
+    ScheduleNextRound();
+  }
 }
 
 void Device::StartService(const ServiceSpec& spec) {

@@ -47,7 +47,8 @@ class Device final : private TransportHandler {
   void OnDisconnected(uint32_t coordinator_id) override;
 
   void HandleHello(uint32_t coordinator_id, const proto::StationHello& hello);
-  void HandleRounds(uint32_t coordinator_id, proto::RoundGroup& group, const SharedBytes& payload);
+  void HandleRounds(uint32_t coordinator_id, const proto::RoundGroup& group,
+                    const SharedBytes& payload);
   void HandleShareFetch(uint32_t coordinator_id, uint64_t round_id);
   // Handles the messages that only a served coordinator may send.
   void HandleDataMessage(uint32_t coordinator_id, const proto::CoordinatorMessage& message,

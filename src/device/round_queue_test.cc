@@ -17,10 +17,12 @@ struct RoundFields {
   uint32_t matrix_index = 0;
   uint32_t row_count = 1;
   proto::WeightRound::Part part = proto::WeightRound::WHOLE;
+  uint64_t cost = 1;
 };
 
 bool PushRound(RoundQueue& queue, const RoundFields& fields) {
   QueuedRound round{fields.coordinator_id, {}, ShareBytes(Bytes(fields.payload_bytes))};
+  round.cost = fields.cost;
   round.request.set_round_id(fields.id);
   round.request.set_lane(fields.lane);
   round.request.set_stage(fields.stage);
@@ -47,7 +49,7 @@ std::vector<uint64_t> PopRoundIds(RoundQueue& queue) {
 }
 
 TEST(RoundQueueTest, MergesRoundsForSameMatrixRowsWithinLimit) {
-  RoundQueue queue(3);
+  RoundQueue queue;
   PushRound(queue, {.id = 1, .row_count = 4});
   PushRound(queue, {.id = 2, .coordinator_id = 1, .matrix_index = 1});
   PushRound(queue, {.id = 3, .coordinator_id = 1, .part = proto::WeightRound::FIRST_HALF});
@@ -58,7 +60,7 @@ TEST(RoundQueueTest, MergesRoundsForSameMatrixRowsWithinLimit) {
 }
 
 TEST(RoundQueueTest, SupersedesOnlyLowerStagesOfSameLaneAndCoordinator) {
-  RoundQueue queue(2);
+  RoundQueue queue;
   PushRound(queue, {.id = 1, .stage = 1});
   PushRound(queue, {.id = 2, .lane = 1, .stage = 1});
   PushRound(queue, {.id = 3, .coordinator_id = 1, .stage = 1});
@@ -67,16 +69,27 @@ TEST(RoundQueueTest, SupersedesOnlyLowerStagesOfSameLaneAndCoordinator) {
   EXPECT_THAT(PopRoundIds(queue), ElementsAre(2, 3, 4, 5));
 }
 
-TEST(RoundQueueTest, AlternatesCoordinatorsAndServesBackgroundLast) {
-  RoundQueue queue(3);
+TEST(RoundQueueTest, ServesShortRoundsFirstAndBackgroundLast) {
+  RoundQueue queue;
   PushRound(queue, {.id = 1, .coordinator_id = 1, .is_background = true});
-  for (const uint64_t id : {2, 3, 4}) PushRound(queue, {.id = id});
-  for (const uint64_t id : {5, 6}) PushRound(queue, {.id = id, .coordinator_id = 2});
-  EXPECT_THAT(PopRoundIds(queue), ElementsAre(2, 5, 3, 6, 4, 1));
+  for (const uint64_t id : {2, 3}) PushRound(queue, {.id = id, .cost = 5});
+  for (const uint64_t id : {4, 5}) PushRound(queue, {.id = id, .coordinator_id = 2});
+  EXPECT_THAT(PopRoundIds(queue), ElementsAre(4, 5, 2, 3, 1));
+}
+
+TEST(RoundQueueTest, LongRoundWaitsForAtMostItsOwnCost) {
+  RoundQueue queue;
+  PushRound(queue, {.id = 1, .cost = 3});
+  std::vector<uint64_t> ids;
+  for (const uint64_t id : {2, 3, 4}) {
+    PushRound(queue, {.id = id, .coordinator_id = 1});
+    ids.push_back(PopMergedIds(queue, 0).at(0));
+  }
+  EXPECT_THAT(ids, ElementsAre(2, 3, 1));
 }
 
 TEST(RoundQueueTest, LimitsRoundCountPerCoordinator) {
-  RoundQueue queue(2);
+  RoundQueue queue;
   for (size_t index = 0; index < RoundQueue::kMaxRoundCount; ++index) {
     ASSERT_TRUE(PushRound(queue, {}));
   }
@@ -86,7 +99,7 @@ TEST(RoundQueueTest, LimitsRoundCountPerCoordinator) {
 }
 
 TEST(RoundQueueTest, LimitsPayloadBytes) {
-  RoundQueue queue(1);
+  RoundQueue queue;
   EXPECT_TRUE(PushRound(queue, {.payload_bytes = RoundQueue::kMaxPayloadBytes + 1}));
   EXPECT_FALSE(PushRound(queue, {}));
   EXPECT_TRUE(PushRound(queue, {.stage = 1, .payload_bytes = RoundQueue::kMaxPayloadBytes + 1}));

@@ -5,10 +5,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/kv_block.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
 namespace {
+
+// A round of fewer rows takes no less time, because memory limits it.
+constexpr uint32_t kMemoryBoundRowCount = 8;
 
 bool IsValidRowCount(uint32_t row_count) { return row_count > 0 && row_count <= kMaxRoundRows; }
 
@@ -59,6 +63,17 @@ bool ShareService::StoreBlock(const Digest& name, SharedBytes share) {
   return blocks_.StoreBlock(name, std::move(share));
 }
 
+uint64_t ShareService::EstimateCost(const proto::RoundRequest& request) const {
+  uint64_t value_count = request.cache().block_names().size() / sizeof(Digest) * kBlockPositions *
+                         spec_.config.GetQuerySize();
+  if (request.has_weights() && request.weights().matrix_index() < spec_.config.GetMatrixCount()) {
+    const MatrixShape shape = spec_.config.GetMatrixShape(request.weights().matrix_index());
+    value_count = uint64_t{shape.row_count} * shape.column_count;
+  }
+  const uint32_t row_count = std::max(request.weights().row_count(), request.cache().row_count());
+  return value_count * std::clamp(row_count, kMemoryBoundRowCount, kMaxRoundRows);
+}
+
 void ShareService::ComputeShares(std::span<const QueuedRound> rounds,
                                  std::vector<SharedBytes>& shares) {
   shares.assign(rounds.size(), nullptr);
@@ -86,6 +101,10 @@ void ShareService::ComputeWeightRounds(std::span<const QueuedRound> rounds,
   }
   if (!part || round_inputs_.empty()) return;
   std::vector<Bytes> results = ComputeWeightShares(*shard, *part, round_inputs_, options_.pool);
+  const PackedMatrixView& matrix = shard->GetMatrix();
+  prefetcher_.RecordRound(
+      rounds.front().coordinator_id, work.matrix_index(),
+      matrix.GetBytesFromRow(GetPartRange(matrix.GetRowCount(), *part).first_row));
   auto result = results.begin();
   for (size_t index = 0; index < rounds.size(); ++index) {
     if (is_valid(rounds[index])) shares[index] = ShareBytes(std::move(*result++));

@@ -11,6 +11,7 @@
 #include "device/block_store.h"
 #include "device/round_queue.h"
 #include "device/service_spec.h"
+#include "device/shard_prefetcher.h"
 #include "device/shard_store.h"
 #include "protocol/device.pb.h"
 
@@ -32,6 +33,7 @@ class ShareService {
     uint64_t memory_bytes = 0;          // For shards and blocks together.
     ThreadPool* pool = nullptr;         // Null computes on the loop's thread only.
     uint32_t max_merged_row_count = 0;  // See RoundQueue::PopRounds.
+    uint64_t prefetch_bytes = 0;        // See ShardPrefetcher.
   };
 
   // `on_shards_complete` runs once, when the last shard is loaded.
@@ -42,6 +44,11 @@ class ShareService {
   const ServiceSpec& GetSpec() const { return spec_; }
   ShardStore& GetShards() { return shards_; }
   BlockStore& GetBlocks() { return blocks_; }
+  ShardPrefetcher& GetPrefetcher() { return prefetcher_; }
+
+  // Returns a number that is roughly proportional to the time for `request`, valid or not. Both
+  // halves of a matrix have the cost of the whole, so that they are served one after the other.
+  uint64_t EstimateCost(const proto::RoundRequest& request) const;
 
   // Returns whether `share` is a valid share for this slot and there was room for it.
   bool StoreBlock(const Digest& name, SharedBytes share);
@@ -61,6 +68,7 @@ class ShareService {
   const uint64_t estimated_shard_bytes_;
   ShardStore shards_;
   BlockStore blocks_;
+  ShardPrefetcher prefetcher_{options_.prefetch_bytes};
   // Reused by every round.
   std::vector<std::span<const int8_t>> round_inputs_;
   std::vector<ByteView> round_block_shares_;

@@ -252,6 +252,12 @@ void PackedMatrixView::UnpackRows(size_t first_row, size_t row_count, std::span<
   }
 }
 
+ByteView PackedMatrixView::GetBytesFromRow(size_t first_row) const {
+  const internal::PlaneLayout plane =
+      internal::MatrixLayout(row_count_, column_count_, value_bits_).low;
+  return bytes_.subspan(plane.offset + first_row / kPanelRows * plane.panel_size);
+}
+
 std::span<const OverflowEntry> PackedMatrixView::FindOverflowEntries(size_t first_row,
                                                                      size_t row_count) const {
   const auto find_row = [this](size_t row) {

@@ -47,6 +47,8 @@ class PackedMatrixView {
   int GetValueBits() const { return value_bits_; }
   // Returns the entries of rows [first_row, first_row + row_count), sorted by row, then by column.
   std::span<const OverflowEntry> FindOverflowEntries(size_t first_row, size_t row_count) const;
+  // Returns the stored bytes from where a product that starts at `first_row` begins to read.
+  ByteView GetBytesFromRow(size_t first_row) const;
   // Returns an upper bound on the magnitude of a row's product with any int8 vector.
   int64_t GetResultBound() const { return result_bound_; }
   bool DoResultsFitInt32() const { return result_bound_ <= INT32_MAX; }

@@ -67,11 +67,13 @@ struct CoordinatorConfig {
   uint64_t repair_bytes_per_second = 8'000'000;
 
   // Scheduling. These change speed, never an answer.
-  uint32_t lane_count = 1;
+  uint32_t max_lane_count = 6;
+  uint32_t min_lane_row_count = 8;
   uint32_t spare_share_count = 1;
   uint32_t min_digest_value_count = 2048;
   uint32_t min_split_weight_count = 1 << 20;
   uint32_t prefill_rows_per_prompt = 8;
+  uint32_t max_mixed_prefill_row_count = 40;
   uint32_t max_pass_row_count = 128;
 
   uint32_t max_jobs_per_owner = 32;
@@ -98,6 +100,7 @@ struct DeviceConfig {
   uint32_t busy_poll_microseconds = 0;  // As in CoordinatorConfig.
   // Queued rounds for one matrix share a pass over its shard, up to this many rows in total.
   uint32_t max_merged_row_count = 32;
+  uint32_t prefetch_bytes = 2 << 20;  // Of the next shard, read into the CPU caches while idle.
 };
 
 // Read and validate a file and the secrets that it names. An error names the file, key and value.

@@ -97,7 +97,10 @@ void ReadLimitKeys(TomlReader& reader, CoordinatorConfig& config) {
 }
 
 void ReadSchedulingKeys(TomlReader& reader, CoordinatorConfig& config) {
-  reader.ReadInteger("lane_count", config.lane_count, 1, kMaxLaneCount - 1);
+  reader.ReadInteger("max_lane_count", config.max_lane_count, 1, kMaxLaneCount - 1);
+  reader.ReadInteger("min_lane_row_count", config.min_lane_row_count, 1, kMaxRoundRows);
+  reader.ReadInteger("max_mixed_prefill_row_count", config.max_mixed_prefill_row_count, 1,
+                     kMaxRoundRows);
   reader.ReadInteger("spare_share_count", config.spare_share_count, 0, kMaxDeviceCount);
   reader.ReadInteger("min_digest_value_count", config.min_digest_value_count, 0, UINT32_MAX);
   reader.ReadInteger("min_split_weight_count", config.min_split_weight_count, 0, UINT32_MAX);
@@ -228,6 +231,7 @@ Result<DeviceConfig> ParseDeviceConfig(const toml::table& table, const fs::path&
   ReadVersion(reader);
   reader.ReadInteger("id", config.id, 0, kMaxDeviceCount - 1, Presence::kRequired);
   reader.ReadInteger("max_merged_row_count", config.max_merged_row_count, 0, kMaxRoundRows);
+  reader.ReadInteger("prefetch_bytes", config.prefetch_bytes, 0, 64 << 20);
   ReadNodeKeys(reader, path, config);
   reader.ReadTableArray("coordinators", kMaxCoordinatorCount, [&](TomlReader& element) {
     Endpoint endpoint{.port = CoordinatorAddress().device_port};

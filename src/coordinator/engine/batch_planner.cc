@@ -8,7 +8,8 @@ namespace {
 
 std::tuple<bool, uint64_t> GetPriority(const Session& session) {
   if (session.IsDecoding()) return {false, session.last_pass_number};
-  return {true, session.admission_prefill_count + session.sequence->GetPendingCount()};
+  const uint32_t length = session.awaited_tick_count > 0 ? 0 : session.sequence->GetPendingCount();
+  return {true, session.admission_prefill_count + length};
 }
 
 }  // namespace
@@ -20,7 +21,7 @@ std::vector<SessionChunk> PlanBatch(std::vector<std::shared_ptr<Session>> sessio
   });
   std::vector<SessionChunk> chunks;
   uint32_t free_row_count = limits.max_row_count;
-  uint32_t free_decode_count = limits.max_decode_count;
+
   uint32_t free_yielding_count = limits.max_yielding_row_count;
   for (std::shared_ptr<Session>& session : sessions) {
     const CachedSequence& sequence = *session->sequence;
@@ -28,10 +29,9 @@ std::vector<SessionChunk> PlanBatch(std::vector<std::shared_ptr<Session>> sessio
     if (!limits.can_seal) {
       row_count = std::min(row_count, kBlockPositions - 1 - sequence.GetOpenCount());
     }
-    if (session->IsDecoding() || session->yields_to_answers) {
-      uint32_t& free_count = session->IsDecoding() ? free_decode_count : free_yielding_count;
-      row_count = std::min(row_count, free_count);
-      free_count -= row_count;
+    if (!session->IsDecoding() && session->yields_to_answers) {
+      row_count = std::min(row_count, free_yielding_count);
+      free_yielding_count -= row_count;
     }
     if (row_count == 0) continue;
     free_row_count -= row_count;

@@ -10,7 +10,7 @@ namespace codedlm {
 
 struct BatchLimits {
   uint32_t max_row_count = 0;
-  uint32_t max_decode_count = 0;
+
   uint32_t max_yielding_row_count = 0;  // For prompts that yield to answers, together.
   // If false, no chunk may complete a block.
   bool can_seal = true;
@@ -20,7 +20,8 @@ struct BatchLimits {
 //
 // Decoding sessions come first, least recently served first. Prefills follow in the order of the
 // work done before their admission plus their own remaining tokens: a short or mostly cached prompt
-// overtakes a long one, but only until the long one has waited for its own length.
+// overtakes a long one, but only until the long one has waited for its own length. A prompt
+// whose prefix other sessions wait for counts as empty.
 std::vector<SessionChunk> PlanBatch(std::vector<std::shared_ptr<Session>> sessions,
                                     const BatchLimits& limits);
 

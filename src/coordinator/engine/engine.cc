@@ -31,8 +31,8 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                [this](Accusation accusation) { listener_->OnAccusation(std::move(accusation)); }),
       cache_(devices_, options_.model, options_.secret, options_.memory_plan),
       runner_(loop, devices_, accuser_, options_.model.GetDigest(), options_.tuning.rounds),
-      sessions_(cache_, devices_, peers_, options_.memory_plan, [this] { RequestPasses(); }),
-      repairer_(cache_, devices_, runner_, options_.tuning.lane_count,
+      sessions_(cache_, devices_, peers_, options_.memory_plan, [this] { RequestPass(); }),
+      repairer_(cache_, devices_, runner_, options_.tuning.lanes.max_lane_count,
                 options_.tuning.repair_bytes_per_second,
                 [this] {
                   std::vector<const CachedSequence*> sequences;
@@ -41,28 +41,22 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                   }
                   return sequences;
                 }),
+      pipeline_(options_.model, options_.weight_keys, options_.tuning.lanes, pool, runner_, cache_,
+                std::bind_front(&Engine::EndPass, this)),
       timer_(loop, kTickPeriod, [this] { HandleTick(); }) {
-  CODEDLM_CHECK(options_.tuning.lane_count < kMaxLaneCount &&
+  CODEDLM_CHECK(options_.tuning.lanes.max_lane_count < kMaxLaneCount &&
                 options_.tuning.max_pass_row_count <= kMaxRoundRows);
   devices_.AddObserver(*this);
-  for (uint32_t index = 0; index < options_.tuning.lane_count; ++index) {
-    lanes_.push_back(std::make_unique<Lane>(
-        index, options_.model, options_.weight_keys, options_.tuning.min_split_weight_count, pool,
-        runner_, cache_,
-        [this](Lane& lane, const std::vector<SessionChunk>& chunks, Session* failed_session) {
-          EndPass(lane, chunks, failed_session);
-        }));
-  }
 }
 
 void Engine::StartJob(GenerationJob job) {
   sessions_.AddJob(std::move(job));
-  RequestPasses();
+  RequestPass();
 }
 
 void Engine::StopJob(std::string request_id) {
   sessions_.RemoveJob(request_id);
-  RequestPasses();
+  RequestPass();
 }
 
 void Engine::SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) {
@@ -86,7 +80,7 @@ void Engine::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
   if (message.has_witness_reply() && on_witness_reply_) {
     on_witness_reply_(slot, message.witness_reply());
   }
-  if (message.has_stored_blocks()) RequestPasses();
+  if (message.has_stored_blocks()) RequestPass();
 }
 
 void Engine::HandleTick() {
@@ -96,7 +90,7 @@ void Engine::HandleTick() {
   sessions_.HandleTick();
   cache_.EvictBlocks();
   repairer_.HandleTick();
-  StartPasses();
+  StartPass();
 
   const auto& sessions = sessions_.GetAdmittedSessions();
   if (sessions.empty() || std::any_of(sessions.begin(), sessions.end(), [](const auto& session) {
@@ -107,45 +101,46 @@ void Engine::HandleTick() {
   listener_->OnStatus(MakeStatus());
 }
 
-void Engine::RequestPasses() {
+void Engine::RequestPass() {
   if (std::exchange(is_pass_requested_, true)) return;
   loop_.PostTask(guard_.WrapCallback([this] {
     is_pass_requested_ = false;
-    StartPasses();
+    StartPass();
   }));
 }
 
-void Engine::StartPasses() {
-  if (!devices_.HasQuorum(devices_.GetReadySlots())) return;
+void Engine::StartPass() {
+  if (!pipeline_.IsIdle() || !devices_.HasQuorum(devices_.GetReadySlots())) return;
   const EngineTuning& tuning = options_.tuning;
-  for (const std::unique_ptr<Lane>& lane : lanes_) {
-    if (!lane->IsIdle()) continue;
-    SessionTable::SessionList runnable = sessions_.FindRunnableSessions();
-    const proto::PeerLoad load = sessions_.GetLoad();
-    BatchLimits limits{
-        .max_row_count = tuning.max_pass_row_count,
-        .max_decode_count = DivideRoundingUp(load.decoding_session_count(), tuning.lane_count),
-        .max_yielding_row_count = tuning.max_pass_row_count,
-        .can_seal = !cache_.IsWriteBackFull()};
-    if (sessions_.IsStationDecoding()) {
-      const uint32_t prompt_count = load.session_count() - load.decoding_session_count();
-      limits.max_yielding_row_count =
-          std::max(limits.max_decode_count, prompt_count * tuning.prefill_rows_per_prompt);
-    }
-    std::vector<SessionChunk> chunks = PlanBatch(std::move(runnable), limits);
-    if (chunks.empty()) return;
-    ++pass_count_;
-    for (const SessionChunk& chunk : chunks) chunk.session->last_pass_number = pass_count_;
-    lane->StartPass(std::move(chunks));
+  SessionTable::SessionList runnable = sessions_.FindRunnableSessions();
+  const proto::PeerLoad load = sessions_.GetLoad();
+  const uint32_t decoding_count = load.decoding_session_count();
+  BatchLimits limits{.max_row_count = tuning.max_pass_row_count,
+                     .max_yielding_row_count = tuning.max_pass_row_count,
+                     .can_seal = !cache_.IsWriteBackFull()};
+  if (decoding_count > 0) {
+    limits.max_row_count =
+        std::min(limits.max_row_count,
+                 decoding_count + std::max(decoding_count, tuning.max_mixed_prefill_row_count));
   }
+  if (sessions_.IsStationDecoding()) {
+    const uint32_t prompt_count = load.session_count() - decoding_count;
+    limits.max_yielding_row_count =
+        std::max(decoding_count, prompt_count * tuning.prefill_rows_per_prompt);
+  }
+  std::vector<SessionChunk> chunks = PlanBatch(std::move(runnable), limits);
+  if (chunks.empty()) return;
+  ++pass_count_;
+  for (const SessionChunk& chunk : chunks) chunk.session->last_pass_number = pass_count_;
+  pipeline_.StartPass(std::move(chunks));
 }
 
-void Engine::EndPass(Lane& lane, const std::vector<SessionChunk>& chunks, Session* failed_session) {
+void Engine::EndPass(const std::vector<SessionChunk>& chunks, Session* failed_session) {
   if (failed_session != nullptr) {
-    // The delay doubles, so that a session that keeps failing leaves the lane to the others.
+    // The delay doubles, so that a session that keeps failing leaves the passes to the others.
     const uint32_t exponent = std::min(failed_session->cache_failure_count++, kMaxBackoffExponent);
     failed_session->retry_tick = devices_.GetTick() + (uint64_t{1} << exponent);
-    RequestPasses();
+    RequestPass();
     return;
   }
   std::vector<GeneratedToken> tokens;
@@ -155,13 +150,13 @@ void Engine::EndPass(Lane& lane, const std::vector<SessionChunk>& chunks, Sessio
     CountChunk(session, chunks[i].row_count);
     session.sequence->CommitChunk(chunks[i].row_count);
     if (session.sequence->GetPendingCount() == 0) {
-      tokens.push_back(AppendToken(session, lane.SampleToken(i, session.job.sampling)));
+      tokens.push_back(AppendToken(session, pipeline_.SampleToken(i)));
     }
   }
   progress_tick_ = devices_.GetTick();
   sessions_.UpdateStandbys();
   if (!tokens.empty()) listener_->OnTokens(std::move(tokens));
-  StartPasses();
+  StartPass();
 }
 
 // Updates the statistics for a chunk that is about to be committed.

@@ -2,13 +2,12 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <string>
 #include <vector>
 
 #include "coordinator/cache/block_repairer.h"
 #include "coordinator/engine/generator.h"
-#include "coordinator/engine/lane.h"
+#include "coordinator/engine/pass_pipeline.h"
 #include "coordinator/engine/session_table.h"
 #include "coordinator/provisioning/shard_server.h"
 #include "protocol/frames.h"
@@ -17,14 +16,16 @@ namespace codedlm {
 
 // Choices that affect speed only.
 struct EngineTuning {
-  uint32_t lane_count = 1;  // Below kMaxLaneCount.
+  LaneTuning lanes;
   RoundTuning rounds;
-  // A weight round is split into halves if each shard has this many weights.
-  uint64_t min_split_weight_count = 1 << 20;
+
   uint32_t max_pass_row_count = kMaxRoundRows;
   // Prompts that arrived during running answers get this many rows of a pass for each prompt that
   // waits, or as many as the pass has decoding rows if that is more.
   uint32_t prefill_rows_per_prompt = 8;
+  // All prompts together get this many rows of a pass that has decoding rows, or as many as those
+  // if that is more. It bounds the token gap.
+  uint32_t max_mixed_prefill_row_count = 40;
   uint64_t repair_bytes_per_second = 8'000'000;
 };
 
@@ -65,13 +66,13 @@ class Engine final : public Generator, private DeviceObserver {
   void OnDeviceDisconnected(uint32_t slot) override;
   void OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
                        const SharedBytes& payload) override;
-  void OnAvailabilityChanged() override { RequestPasses(); }
+  void OnAvailabilityChanged() override { RequestPass(); }
 
   void HandleTick();
-  // Calls StartPasses in a later task.
-  void RequestPasses();
-  void StartPasses();
-  void EndPass(Lane& lane, const std::vector<SessionChunk>& chunks, Session* failed_session);
+  // Calls StartPass in a later task.
+  void RequestPass();
+  void StartPass();
+  void EndPass(const std::vector<SessionChunk>& chunks, Session* failed_session);
   void CountChunk(Session& session, uint32_t row_count);
   GeneratedToken AppendToken(Session& session, TokenId token);
   std::string DescribePause() const;
@@ -89,7 +90,7 @@ class Engine final : public Generator, private DeviceObserver {
   RoundRunner runner_;
   SessionTable sessions_;
   BlockRepairer repairer_;
-  std::vector<std::unique_ptr<Lane>> lanes_;
+  PassPipeline pipeline_;
   GeneratorCounters counters_;
   uint64_t pass_count_ = 0;
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.

@@ -14,7 +14,7 @@ using testing::IsEmpty;
 class EngineRoundsTest : public EngineFixture {};
 
 TEST_F(EngineRoundsTest, BatchesOnSeveralLanesMatchTheReference) {
-  tuning_.lane_count = 3;
+  tuning_.lanes = {.max_lane_count = 3, .min_lane_row_count = 1};
   tuning_.max_pass_row_count = 50;
   StartStation();
   for (uint32_t i = 0; i < 9; ++i) {
@@ -34,7 +34,7 @@ TEST_F(EngineRoundsTest, ExcludesExactlyTheLiars) {
 }
 
 TEST_F(EngineRoundsTest, ExcludesLiarsInHalfRoundsAndDigests) {
-  tuning_.min_split_weight_count = 0;
+  tuning_.lanes.min_split_weight_count = 0;
   tuning_.rounds.min_digest_value_count = 0;
   StartStation();
   for (uint32_t slot = 0; slot < 4; ++slot) {
@@ -141,11 +141,22 @@ TEST_F(EngineRoundsTest, PromptYieldsOnlyToAnswersThatStartedBeforeIt) {
   StartJob(0, "answer", MakePrompt(1, 1), 100);
   StartJob(0, "simultaneous", MakePrompt(2, 400), 1);
   WaitForTokens("simultaneous", 1);
-  // One pass runs during the prefix lookup, and four have up to 127 prompt rows.
-  EXPECT_EQ(answers_["answer"].size(), 5);
+  // One pass runs during the prefix lookup.
+  const size_t token_count = 1 + 400 / tuning_.max_mixed_prefill_row_count;
+  EXPECT_EQ(answers_["answer"].size(), token_count);
   StartJob(0, "later", MakePrompt(3, 400), 1);
   WaitForTokens("later", 1);
-  EXPECT_GE(answers_["answer"].size(), 5 + 400 / tuning_.prefill_rows_per_prompt);
+  EXPECT_GE(answers_["answer"].size(), token_count + 400 / tuning_.prefill_rows_per_prompt);
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EngineRoundsTest, AwaitedPrefixOvertakesShorterPrompt) {
+  StartStation();
+  StartJob(0, "shared", MakePrompt(1, 600), 1);
+  StartJob(0, "shorter", MakePrompt(2, 500), 1);
+  StartJob(0, "follower", MakePrompt(1, 600), 1);
+  WaitForTokens("shared", 1);
+  EXPECT_THAT(answers_["shorter"], IsEmpty());
   ExpectReferenceAnswers();
 }
 

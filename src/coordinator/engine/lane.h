@@ -9,40 +9,46 @@
 
 namespace codedlm {
 
-// Runs one forward pass at a time, with the devices as the backend of its linear maps. Several
-// lanes overlap their transfers, device work and local work.
+// Runs the forward pass for some rows of a pass, with the devices as the backend of its linear
+// maps.
 class Lane {
  public:
-  // Receives the pass's chunks. If a cache round of `failed_session` failed, the pass is abandoned
-  // and the sequences are unchanged; otherwise that is null. The lane is idle again, and
-  // SampleToken is valid until its next StartPass.
-  using EndHandler =
-      std::function<void(Lane&, std::vector<SessionChunk> chunks, Session* failed_session)>;
-
+  // `on_progress` is called when a round has completed, and the owner then calls Advance. After
+  // `on_failed`, which names the session whose cache round failed, it calls Cancel.
   Lane(uint32_t index, const Model& model, WeightKeys keys, uint64_t min_split_weight_count,
-       ThreadPool& pool, RoundRunner& runner, const BlockCache& cache, EndHandler on_end);
+       ThreadPool& pool, RoundRunner& runner, const BlockCache& cache,
+       std::function<void()> on_progress, std::function<void(Session&)> on_failed);
   Lane(const Lane&) = delete;
   Lane& operator=(const Lane&) = delete;
 
-  bool IsIdle() const { return chunks_.empty(); }
-  void StartPass(std::vector<SessionChunk> chunks);
-  // For a chunk of a complete pass that reached the end of its sequence.
-  TokenId SampleToken(size_t chunk_index, const SamplingParameters& sampling) {
-    return pass_.SampleToken(chunk_index, sampling);
+  // The sessions of `chunks` have prepared their rows, and outlive the pass.
+  void Start(std::vector<LaneChunk> chunks);
+  // Computes until the lane is done, waits for a round, or reaches the attention of layer
+  // `layer_limit`. Runs no callback.
+  void Advance(uint32_t layer_limit);
+  void Cancel() { runner_.CancelLane(request_.lane()); }
+
+  const std::vector<LaneChunk>& GetChunks() const { return chunks_; }
+  // Returns the number of layers whose keys and values this lane has written to the cache.
+  uint32_t GetStoredLayerCount() const { return stored_layer_count_; }
+  bool IsDone() const { return pass_.GetStage() == ForwardPass::Stage::kDone; }
+  // For a chunk of a lane that is done, which reached the end of its sequence.
+  TokenId SampleToken(size_t chunk_index) {
+    return pass_.SampleToken(chunk_index, chunks_[chunk_index].session->job.sampling);
   }
 
  private:
-  void AdvancePass();
-
-  void EndPass(Session* failed_session);
+  void EndWait();
 
   RoundRunner& runner_;
-  EndHandler on_end_;
+  std::function<void()> on_progress_;
   ForwardPass pass_;
   CodedLinearMap linear_map_;
   LayerAttention attention_;
-  std::vector<SessionChunk> chunks_;
-  proto::RoundRequest request_;  // The lane, the current stage and the pass's flags.
+  std::vector<LaneChunk> chunks_;
+  proto::RoundRequest request_;  // The lane, the current stage and the flags.
+  uint32_t stored_layer_count_ = 0;
+  bool is_waiting_for_rounds_ = false;
 };
 
 }  // namespace codedlm

@@ -22,7 +22,7 @@ LayerAttention::LayerAttention(RoundRunner& runner, const BlockCache& cache,
       on_done_(std::move(on_done)),
       on_failed_(std::move(on_failed)) {}
 
-bool LayerAttention::StartLayer(std::span<const SessionChunk> chunks,
+bool LayerAttention::StartLayer(std::span<const LaneChunk> chunks,
                                 const proto::RoundRequest& request) {
   chunks_ = chunks;
   request_ = request;
@@ -91,7 +91,7 @@ void LayerAttention::StartRemoteChunk(size_t chunk_index) {
 void LayerAttention::StartRound(size_t chunk_index, CacheOperation operation,
                                 std::span<CacheBlock* const> blocks, SharedBytes input,
                                 std::function<void(RoundResult)> on_accepted) {
-  Session* session = chunks_[chunk_index].session.get();
+  Session* session = chunks_[chunk_index].session;
   StartCacheRound(runner_, cache_,
                   {.request = request_,
                    .operation = operation,

@@ -24,7 +24,7 @@ class LayerAttention {
 
   // Returns true if the layer is complete; otherwise a callback follows. `request` gives the lane,
   // stage and flags of its rounds. `chunks` must stay valid until then.
-  bool StartLayer(std::span<const SessionChunk> chunks, const proto::RoundRequest& request);
+  bool StartLayer(std::span<const LaneChunk> chunks, const proto::RoundRequest& request);
 
  private:
   struct ChunkState {
@@ -58,7 +58,7 @@ class LayerAttention {
   std::function<void()> on_done_;
   std::function<void(Session&)> on_failed_;
 
-  std::span<const SessionChunk> chunks_;
+  std::span<const LaneChunk> chunks_;
   proto::RoundRequest request_;
   std::vector<ChunkState> states_;
   std::deque<Fetch> queued_fetches_;

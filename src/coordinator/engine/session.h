@@ -31,6 +31,8 @@ struct Session {
   uint64_t last_pass_number = 0;
   // Whether answers were being decoded at admission. The prompt must then keep their gaps short.
   bool yields_to_answers = false;
+  // Positive while another session, here or on a peer, waits for a block of this prompt.
+  uint32_t awaited_tick_count = 0;
 
   // Positions of the prompt that this owner computed, each counted once.
   uint32_t computed_prompt_count = 0;
@@ -46,6 +48,13 @@ struct Session {
 // The rows that one session contributes to a pass.
 struct SessionChunk {
   std::shared_ptr<Session> session;
+  uint32_t row_count = 0;
+};
+
+// The rows of a SessionChunk that one lane computes.
+struct LaneChunk {
+  Session* session = nullptr;
+  uint32_t first_position = 0;
   uint32_t row_count = 0;
 };
 

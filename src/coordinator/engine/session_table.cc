@@ -4,7 +4,15 @@
 
 #include <algorithm>
 
+#include "coordinator/rounds/tick.h"
+
 namespace codedlm {
+namespace {
+
+// A waiting peer repeats its query on every tick.
+constexpr uint32_t kAwaitedTicks = ConvertToTicks(std::chrono::milliseconds(500));
+
+}  // namespace
 
 SessionTable::SessionTable(BlockCache& cache, const DevicePool& devices, PeerLinks& peers,
                            const MemoryPlan& plan, std::function<void()> on_runnable)
@@ -13,8 +21,9 @@ SessionTable::SessionTable(BlockCache& cache, const DevicePool& devices, PeerLin
       peers_(peers),
       plan_(plan),
       on_runnable_(std::move(on_runnable)),
-      prefixes_(cache, peers,
-                [this](const Digest& name, uint32_t index) { return GetBlockIntent(name, index); }),
+      prefixes_(
+          cache, peers,
+          [this](const Digest& name, uint32_t index) { return AwaitBlockForPeer(name, index); }),
       standby_sender_(peers),
       standby_store_(cache, peers, plan.session_capacity) {}
 
@@ -54,6 +63,7 @@ void SessionTable::HandleTick() {
   for (const auto& session : admitted_) {
     session->unreadable_tick_count =
         IsReadable(*session->sequence) ? 0 : session->unreadable_tick_count + 1;
+    if (session->awaited_tick_count > 0) --session->awaited_tick_count;
   }
   UpdateStandbys();
   cache_.SetLimits(GetOwnLimit(plan_.block_capacity, peers_.SumPeerLoads().reserved_block_count()),
@@ -149,7 +159,7 @@ bool SessionTable::PrepareSession(const std::shared_ptr<Session>& session) {
     break;
   }
   sequence.AttachCachedBlocks();
-  if (IsNextBlockComputedLocally(*session)) return false;
+  if (AwaitLocalBlock(*session)) return false;
 
   if (session->lookup == Session::Lookup::kNotStarted) {
     const bool is_started =
@@ -163,27 +173,32 @@ bool SessionTable::PrepareSession(const std::shared_ptr<Session>& session) {
   return IsReadable(sequence);
 }
 
+// Returns whether an earlier session computes the next block of `session`, and marks it as awaited.
 // A session that has finished its lookup waits only for others that have too. Peers wait for such
 // sessions, so this keeps the waiting free of cycles.
-bool SessionTable::IsNextBlockComputedLocally(const Session& session) const {
+bool SessionTable::AwaitLocalBlock(const Session& session) {
   const std::span<const Digest> names = session.sequence->GetReusableNames();
   if (names.empty()) return false;
   for (const auto& earlier : admitted_) {
     if (earlier.get() == &session) break;
     if ((session.lookup != Session::Lookup::kDone || earlier->lookup == Session::Lookup::kDone) &&
         earlier->sequence->NeedsBlock(names.front(), session.sequence->GetBlocks().size())) {
+      earlier->awaited_tick_count = kAwaitedTicks;
       return true;
     }
   }
   return false;
 }
 
-BlockIntent SessionTable::GetBlockIntent(const Digest& name, uint32_t index) const {
+BlockIntent SessionTable::AwaitBlockForPeer(const Digest& name, uint32_t index) {
   if (!devices_.HasQuorum(devices_.GetReadySlots())) return BlockIntent::kNone;
   BlockIntent intent = BlockIntent::kNone;
   for (const auto& session : admitted_) {
     if (!session->sequence->NeedsBlock(name, index)) continue;
-    if (session->lookup == Session::Lookup::kDone) return BlockIntent::kComputing;
+    if (session->lookup == Session::Lookup::kDone) {
+      session->awaited_tick_count = kAwaitedTicks;
+      return BlockIntent::kComputing;
+    }
     intent = BlockIntent::kLookingUp;
   }
   return intent;

@@ -49,8 +49,8 @@ class SessionTable {
   void AdmitSession(std::shared_ptr<Session> session);
   bool IsReadable(const CachedSequence& sequence) const;
   bool PrepareSession(const std::shared_ptr<Session>& session);
-  bool IsNextBlockComputedLocally(const Session& session) const;
-  BlockIntent GetBlockIntent(const Digest& name, uint32_t index) const;
+  bool AwaitLocalBlock(const Session& session);
+  BlockIntent AwaitBlockForPeer(const Digest& name, uint32_t index);
 
   BlockCache& cache_;
   const DevicePool& devices_;

@@ -56,11 +56,13 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
       .secret = config.station_secret,
       .memory_plan = plan,
       .write_evidence = std::bind_front(SaveEvidence, GetEvidenceDirectory(config), config.id),
-      .tuning = {.lane_count = config.lane_count,
+      .tuning = {.lanes = {config.max_lane_count, config.min_lane_row_count,
+                           config.min_split_weight_count},
                  .rounds = {config.spare_share_count, config.min_digest_value_count},
-                 .min_split_weight_count = config.min_split_weight_count,
+
                  .max_pass_row_count = config.max_pass_row_count,
                  .prefill_rows_per_prompt = config.prefill_rows_per_prompt,
+                 .max_mixed_prefill_row_count = config.max_mixed_prefill_row_count,
                  .repair_bytes_per_second = config.repair_bytes_per_second}};
 }
 

@@ -19,7 +19,7 @@ constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
 // The window in which late replies are still checked.
 constexpr size_t kMaxAcceptedRoundCount = 32;
 constexpr size_t kMaxAcceptedResultBytes = 24 << 20;
-constexpr size_t kMaxFreeRoundCount = 4;
+constexpr size_t kMaxFreeRoundCount = 8;
 
 }  // namespace
 
@@ -269,10 +269,12 @@ void RoundRunner::ReviewRound(uint64_t id) {
       CountSlots(replies | pending) < quorum_size) {
     HedgeRound(round);
   } else if (CountSlots(replies) == DivideRoundingUp(quorum_size, 2)) {
-    const Duration elapsed = loop_.GetTime() - attempt.start_time;
+    // Under load, the other devices may be serving other rounds for an average latency or two.
+    const Duration latency =
+        std::max(loop_.GetTime() - attempt.start_time, selector_.GetAverageLatency());
     SetHedgeTime(
         round, std::min(attempt.hedge_time,
-                        loop_.GetTime() + std::max(kMinHedgeDelay, (kHedgeFactor - 1) * elapsed)));
+                        loop_.GetTime() + std::max(kMinHedgeDelay, (kHedgeFactor - 1) * latency)));
   }
   if (!attempt.is_hedged) return;
 

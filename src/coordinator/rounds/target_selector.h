@@ -34,7 +34,8 @@ class TargetSelector {
   // Returns a moving average.
   Duration GetLatency(uint32_t slot) const { return devices_[slot].latency; }
 
-  // Returns a slowly decaying maximum of the acceptance latency.
+  // Return a moving average and a slowly decaying maximum of the acceptance latency.
+  Duration GetAverageLatency() const { return acceptance_latency_; }
   Duration GetPeakLatency() const { return peak_latency_; }
 
  private:

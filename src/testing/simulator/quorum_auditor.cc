@@ -20,12 +20,10 @@ void QuorumAuditor::SetSlotRecords(const std::vector<SlotRecord>& records) {
 }
 
 bool QuorumAuditor::ConsumeVerifiedRound() {
-  for (auto& [lane, stage] : stages_) {
-    if (stage.is_consumed || !IsStageVerified(stage)) continue;
-    stage.is_consumed = true;
-    return true;
-  }
-  return false;
+  const auto stages = std::exchange(stages_, {});
+  return !stages.empty() && std::ranges::all_of(stages, [](const auto& entry) {
+    return IsStageVerified(entry.second);
+  });
 }
 
 void QuorumAuditor::UpdateQuorum(HeadRound& round) const {
@@ -53,6 +51,11 @@ void QuorumAuditor::SendFrame(uint32_t slot, Frame frame) {
 }
 
 void QuorumAuditor::RecordRequest(const proto::RoundRequest& request, const SharedBytes& input) {
+  // Lane 0 starts every pass. What remains then belongs to an abandoned one.
+  if (request.has_weights() && request.weights().matrix_index() == 0 && request.lane() == 0 &&
+      std::exchange(first_stage_, request.stage()) != request.stage()) {
+    stages_.clear();
+  }
   if (request.weights().matrix_index() != head_matrix_index_) return;
   HeadStage& stage = stages_[request.lane()];
   if (stage.stage != request.stage()) stage = {request.stage()};

@@ -26,9 +26,8 @@ class QuorumAuditor final : public TransportDecorator {
         head_shards_(head_shards) {}
 
   void SetSlotRecords(const std::vector<SlotRecord>& records);
-  // Call when the engine reports the tokens of one pass. Returns whether the latest LM head stage
-  // of some lane has a quorum of correct shares or digests for every row of the matrix, and has not
-  // justified an earlier pass.
+  // Call when the engine reports the tokens of one pass. Returns whether the pass has an LM head
+  // stage, and whether that of each lane has a quorum of correct shares or digests for every row.
   bool ConsumeVerifiedRound();
 
   void SendFrame(uint32_t slot, Frame frame) override;
@@ -43,7 +42,6 @@ class QuorumAuditor final : public TransportDecorator {
   struct HeadStage {
     uint64_t stage = 0;
     std::map<uint64_t, HeadRound> rounds;  // By round id.
-    bool is_consumed = false;
   };
 
   static bool IsStageVerified(const HeadStage& stage);
@@ -56,6 +54,7 @@ class QuorumAuditor final : public TransportDecorator {
   const uint32_t head_matrix_index_;
   const std::vector<Bytes>& head_shards_;
   SlotMask excluded_slots_ = 0;
+  uint64_t first_stage_ = 0;              // Of the current pass, in lane 0.
   std::map<uint32_t, HeadStage> stages_;  // By lane.
 };
 

@@ -124,21 +124,23 @@ std::string DescribeFault(const Fault& fault) {
 
 Scenario GenerateScenario(uint64_t seed) {
   ScenarioRandom random(seed);
-  Scenario scenario{.seed = seed,
-                    .profile = static_cast<Profile>(seed % kProfileCount),
-                    .code = DrawCode(random),
-                    .weight_bits = random.DrawChoice({4U, 8U}),
-                    .resident_block_count =
-                        random.DrawChoice<std::optional<uint32_t>>({0, 0, 1, 3, std::nullopt}),
-                    // 24 is the least that admits a request of the full context.
-                    .device_block_count = random.DrawChoice({24U, 1000U}),
-                    .max_jobs_per_owner = random.DrawChoice({1U, 32U, 32U}),
-                    .tuning = {.lane_count = random.DrawInteger(1, 3),
-                               .rounds = {.spare_share_count = random.DrawChoice({0U, 1U, 2U, 6U}),
-                                          .min_digest_value_count = random.DrawChoice({0U, 2048U})},
-                               .min_split_weight_count = random.DrawChoice({0U, 1U << 20}),
-                               .max_pass_row_count = random.DrawChoice({16U, 50U, kMaxRoundRows})},
-                    .network = {.delay = {100us, random.DrawChoice<Duration>({1ms, 2ms, 3ms})}}};
+  Scenario scenario{
+      .seed = seed,
+      .profile = static_cast<Profile>(seed % kProfileCount),
+      .code = DrawCode(random),
+      .weight_bits = random.DrawChoice({4U, 8U}),
+      .resident_block_count =
+          random.DrawChoice<std::optional<uint32_t>>({0, 0, 1, 3, std::nullopt}),
+      // 24 is the least that admits a request of the full context.
+      .device_block_count = random.DrawChoice({24U, 1000U}),
+      .max_jobs_per_owner = random.DrawChoice({1U, 32U, 32U}),
+      .tuning = {.lanes = {.max_lane_count = random.DrawInteger(1, 4),
+                           .min_lane_row_count = random.DrawChoice({1U, 12U}),
+                           .min_split_weight_count = random.DrawChoice({0U, 1U << 20})},
+                 .rounds = {.spare_share_count = random.DrawChoice({0U, 1U, 2U, 6U}),
+                            .min_digest_value_count = random.DrawChoice({0U, 2048U})},
+                 .max_pass_row_count = random.DrawChoice({16U, 50U, kMaxRoundRows})},
+      .network = {.delay = {100us, random.DrawChoice<Duration>({1ms, 2ms, 3ms})}}};
   if (scenario.profile == Profile::kRepairCollusion) scenario.resident_block_count = 0;
   if (scenario.profile != Profile::kDeviceFaults) {
     scenario.network.loss_fraction = random.DrawChoice({0.0, 0.0, 0.001});
@@ -162,9 +164,10 @@ std::string DescribeScenario(const Scenario& scenario) {
       scenario.seed, GetProfileName(scenario.profile), scenario.code.GetDeviceCount(),
       scenario.code.GetDataShardCount(), scenario.code.GetMaxLiarCount(), scenario.weight_bits,
       scenario.resident_block_count ? std::to_string(*scenario.resident_block_count) : "unlimited",
-      scenario.device_block_count, scenario.max_jobs_per_owner, scenario.tuning.lane_count,
-      scenario.tuning.rounds.spare_share_count, scenario.tuning.max_pass_row_count,
-      scenario.network.delay.max / 1ms, scenario.network.loss_fraction);
+      scenario.device_block_count, scenario.max_jobs_per_owner,
+      scenario.tuning.lanes.max_lane_count, scenario.tuning.rounds.spare_share_count,
+      scenario.tuning.max_pass_row_count, scenario.network.delay.max / 1ms,
+      scenario.network.loss_fraction);
   for (size_t index = 0; index < scenario.requests.size(); ++index) {
     const PlannedRequest& request = scenario.requests[index];
     text += fmt::format(
