@@ -44,9 +44,15 @@ class StationDriver:
                 "a run without faults needs a station that has had none: "
                 "use a new --directory, and list fault-cost first"
             )
+        burst = self._generate_peak(SESSION_COUNT, has_faults)
+        excluded_ids = self.station.fetch_excluded_devices()
+        if not set(excluded_ids) <= set(burst["expect"].get("excluded_devices", [])):
+            raise LoadToolError(
+                f"devices {excluded_ids} are excluded, and are not the liars of seed "
+                f"{self.options.seed}: use a new --directory"
+            )
         if not self._is_warm or is_faulty != has_faults:
-            faults = self._generate_peak(SESSION_COUNT, has_faults)["faults"]
-            initial_faults = [fault for fault in faults if fault["at_fraction"] == 0]
+            initial_faults = [fault for fault in burst["faults"] if fault["at_fraction"] == 0]
             self.run_requests(self.make_requests(SESSION_COUNT, 4, 4), initial_faults)
             self._is_warm = True
 

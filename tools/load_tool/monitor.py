@@ -1,5 +1,6 @@
 """Samples a station's metrics, exclusions and resource use during a run."""
 
+import time
 from collections import defaultdict
 from contextlib import suppress
 
@@ -7,6 +8,9 @@ from load_tool.api_client import CONNECTION_ERRORS
 from load_tool.history import ProcessUsage, RunHistory
 from load_tool.processes import Process, find_children
 from load_tool.station import STATUS_TIMEOUT_S, LocalStation, Station, get_excluded_devices
+
+# A coordinator publishes its engine's counters every 100 ms.
+COUNTER_DELAY_S = 0.25
 
 
 class Monitor:
@@ -25,18 +29,22 @@ class Monitor:
         self.processes.clear()
 
     def take_sample(self) -> None:
-        if isinstance(self._station, LocalStation):
-            self._sample_processes(self._station)
-        self._sample_counters()
-        self.excluded_devices.update(get_excluded_devices(self._station.fetch_statuses()))
+        self._sample_local_processes()
+        self._sample_station()
 
     def complete_history(self, history: RunHistory) -> None:
-        self.take_sample()
+        self._sample_local_processes()
+        time.sleep(COUNTER_DELAY_S)
+        self._sample_station()
         history.counters = dict(self.counters)
         history.processes = dict(self.processes)
         history.excluded_devices = sorted(self.excluded_devices)
         if isinstance(self._station, LocalStation):
             history.crashed_nodes = self._station.list_crashed_nodes()
+
+    def _sample_station(self) -> None:
+        self._sample_counters()
+        self.excluded_devices.update(get_excluded_devices(self._station.fetch_statuses()))
 
     def _sample_counters(self) -> None:
         for replica in self._station.get_responsive_replicas():
@@ -47,8 +55,10 @@ class Monitor:
                         self.counters[name] += value if increase < 0 else increase  # A restart.
                         self._last_counters[replica.url, name] = value
 
-    def _sample_processes(self, station: LocalStation) -> None:
-        for name, process in list_station_processes(station).items():
+    def _sample_local_processes(self) -> None:
+        if not isinstance(self._station, LocalStation):
+            return
+        for name, process in list_station_processes(self._station).items():
             cpu_s = process.read_cpu_s()
             if cpu_s is None:
                 continue
