@@ -76,6 +76,7 @@ struct CoordinatorConfig {
   uint32_t max_mixed_prefill_row_count = 40;
   uint32_t max_pass_row_count = 128;
 
+  uint32_t min_jobs_per_owner = 1;
   uint32_t max_jobs_per_owner = 32;
   uint32_t max_queued_requests = 1000;
   std::chrono::seconds refusal_timeout{120};

@@ -43,8 +43,8 @@ void Assigner::CommitDecisions() {
   if (!committer_.IsIdle() || !peers_.IsAssigner()) return;
   Transaction transaction;
   const std::set<std::string> refused_ids = PlanRefusals(transaction);
-  for (const PlannedAssignment& plan : PlanAssignments(
-           mirror_.GetState(), peers_.GetViews(), options_.max_jobs_per_owner, service_order_)) {
+  for (const PlannedAssignment& plan :
+       PlanAssignments(mirror_.GetState(), peers_.GetViews(), options_, service_order_)) {
     if (!HasRoom(transaction)) break;
     const std::string& id = plan.entry->record->id;
     if (refused_ids.contains(id)) continue;

@@ -58,6 +58,39 @@ TEST_F(AssignerTest, SplitsABurstEvenlyOverSixOwners) {
   ExpectBurstAnswers(milliseconds(1600));
 }
 
+TEST_F(AssignerTest, AddsAnOwnerOnlyWhenTheOthersHaveTheMinimumJobCount) {
+  options_.min_jobs_per_owner = 3;
+  StartStation();
+  const std::vector<std::vector<size_t>> expected_counts = {
+      {1, 0, 0}, {2, 0, 0}, {3, 0, 0}, {3, 1, 0}, {3, 2, 0}, {3, 3, 0},
+      {3, 3, 1}, {3, 3, 2}, {3, 3, 3}, {4, 3, 3}, {4, 4, 3}};
+  for (const std::vector<size_t>& counts : expected_counts) {
+    SubmitRequest(1, MakeSpec(2000));
+    RunFor(0.2);
+    EXPECT_EQ(CountJobs(), counts);
+  }
+}
+
+TEST_F(AssignerTest, MinimumJobCountNeverExceedsTheMaximumOrQueuesARequest) {
+  options_.min_jobs_per_owner = 8;
+  options_.max_jobs_per_owner = 2;
+  StartStation();
+  for (size_t index = 0; index < 5; ++index) SubmitRequest(0, MakeSpec(2000));
+  RunFor(0.2);
+  EXPECT_THAT(CountJobs(), ElementsAre(2, 2, 1));
+}
+
+TEST_F(AssignerTest, OnlyOwnersRequestsMoveEvenlyToTheirIdleStandbys) {
+  options_.min_jobs_per_owner = 25;
+  StartStation();
+  StartBurst({0, 1, 2}, 1);
+  EXPECT_THAT(CountJobs(), ElementsAre(25, 0, 0));
+  KillReplica(0);
+  RunFor(2);
+  EXPECT_THAT(CountJobs(), UnorderedElementsAre(0, 12, 13));
+  ExpectBurstAnswers(milliseconds(1600));
+}
+
 class FailoverTest : public AssignerTest, public ::testing::WithParamInterface<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(EachOwner, FailoverTest, ::testing::Values(0, 1, 2));
 

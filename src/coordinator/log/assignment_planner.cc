@@ -11,8 +11,8 @@ namespace {
 class AssignmentPlanner {
  public:
   AssignmentPlanner(const StationState& state, std::span<const CoordinatorView> views,
-                    uint32_t max_jobs_per_owner)
-      : views_(views), max_jobs_per_owner_(max_jobs_per_owner), loads_(views.size()) {
+                    const RequestLogOptions& options)
+      : views_(views), options_(options), loads_(views.size()) {
     for (const auto& [order, entry] : state.GetActiveRequests()) {
       plans_.push_back({entry, entry->assignment});
       const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
@@ -132,7 +132,7 @@ class AssignmentPlanner {
 
   bool HasFreeCapacity() const {
     for (uint32_t id = 0; id < views_.size(); ++id) {
-      if (views_[id].IsAlive() && loads_[id] < max_jobs_per_owner_) return true;
+      if (views_[id].IsAlive() && loads_[id] < options_.max_jobs_per_owner) return true;
     }
     return false;
   }
@@ -152,11 +152,15 @@ class AssignmentPlanner {
 
   std::optional<uint32_t> ChooseOwner(const std::vector<uint32_t>& candidates,
                                       std::optional<uint32_t> preferred_id) const {
+    const auto get_rank = [this](uint32_t id) {
+      const bool is_underfilled = loads_[id] > 0 && loads_[id] < options_.min_jobs_per_owner;
+      return std::pair(!is_underfilled, loads_[id]);
+    };
     std::optional<uint32_t> best_id;
     for (const uint32_t id : candidates) {
-      if (loads_[id] >= max_jobs_per_owner_) continue;
+      if (loads_[id] >= options_.max_jobs_per_owner) continue;
       if (id == preferred_id) return id;
-      if (!best_id || loads_[id] < loads_[*best_id]) best_id = id;
+      if (!best_id || get_rank(id) < get_rank(*best_id)) best_id = id;
     }
     return best_id;
   }
@@ -184,7 +188,7 @@ class AssignmentPlanner {
   }
 
   std::span<const CoordinatorView> views_;
-  uint32_t max_jobs_per_owner_;
+  const RequestLogOptions& options_;
   std::vector<uint32_t> loads_;           // By coordinator id.
   std::vector<PlannedAssignment> plans_;  // By submission.
 };
@@ -193,9 +197,9 @@ class AssignmentPlanner {
 
 std::vector<PlannedAssignment> PlanAssignments(const StationState& state,
                                                std::span<const CoordinatorView> views,
-                                               uint32_t max_jobs_per_owner,
+                                               const RequestLogOptions& options,
                                                ServiceOrder& service_order) {
-  AssignmentPlanner planner(state, views, max_jobs_per_owner);
+  AssignmentPlanner planner(state, views, options);
   planner.MoveRequests();
   planner.AssignQueuedRequests(service_order);
   for (uint32_t id = 0; id < views.size(); ++id) planner.SpreadStandbys(id);

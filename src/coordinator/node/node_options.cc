@@ -88,6 +88,7 @@ RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const M
                             .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
                             .slot_count = config.device_count,
                             .model_digest = model.GetDigest(),
+                            .min_jobs_per_owner = config.min_jobs_per_owner,
                             .max_jobs_per_owner = config.max_jobs_per_owner,
                             .max_queued_requests = config.max_queued_requests,
                             .refusal_timeout = config.refusal_timeout,
