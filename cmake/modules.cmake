@@ -5,6 +5,8 @@ if(CODEDLM_BUILD_TESTS)
   find_package(GTest REQUIRED)
 endif()
 
+add_custom_target(protobuf_sources)  # Generates them all, and compiles nothing.
+
 # Compiles the .proto files of the current directory into `target`.
 function(codedlm_add_protobuf_sources target)
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
@@ -23,8 +25,13 @@ function(codedlm_add_protobuf_sources target)
       COMMAND ${Protobuf_PROTOC_EXECUTABLE} -I${PROJECT_SOURCE_DIR}/src
               --cpp_out=${output_directory} ${schema}
       DEPENDS ${schemas})
-    target_sources(${target} PRIVATE ${outputs})
+    list(APPEND generated_sources ${outputs})
   endforeach()
+  # Without a target of its own, protoc would wait for every library that `target` links.
+  add_custom_target(${target}_protobuf DEPENDS ${generated_sources})
+  add_dependencies(protobuf_sources ${target}_protobuf)
+  add_dependencies(${target} ${target}_protobuf)
+  target_sources(${target} PRIVATE ${generated_sources})
   target_include_directories(${target} SYSTEM PUBLIC ${output_directory})
   target_link_libraries(${target} PUBLIC protobuf::libprotobuf-lite)
 endfunction()
