@@ -31,6 +31,29 @@ follows the headers and not our code.
 
 The price is that file-local names must be unique within a directory. There were 7 collisions to rename.
 
+### Second pass, at 320 files
+
+The total had only been estimated, at 70 to 85 minutes on 2 cores. Measured by stage with an empty compiler
+cache, it was 75 minutes, and 58% of that was compiling and linting. CPU seconds, one run each:
+
+| Change | Before | After |
+|---|---|---|
+| Release build: test programs as unity builds at -Og, and `src/cli` as a unity build | 1,751 | 1,263 |
+| `arm64`: unity builds at -O0 for all modules but `base`, `kernels` and `model` | 1,173 | 365 |
+| `tidy`: a target that only generates the protobuf sources | 1,391 | 884 |
+
+- In ninja's log of the release build, the test programs fell from 526 to 217 s and `src/cli` from 239 to 32 s.
+  Each of its 14 files had compiled CLI11. The libraries under test keep -O3 and separate files.
+- `tidy` asked ninja for the generated headers, and so compiled 24 libraries with Clang: CMake 3.25 makes a
+  custom command wait for every library that its target links.
+- The first `arm64` run failed on `-Wsubobject-linkage`, which takes an included `.cc` file for a header.
+- The cost: a missing include in a test or a command can be hidden by its neighbours, and a warning that only
+  the arm64 optimizer gives in the other modules now first appears in `packaging/build-packages`.
+
+The sum is now 60 minutes. `peak` is 13 of them, and was left as it is, because it is a fault test. A second
+pytest worker was not tried: the cluster stage already keeps 1.5 of 2 cores busy. The `unit`, `cluster` and
+`asan` tests passed on 2 cores.
+
 ## Fault tests
 
 The first idea was to express every fault test as a workload file. A fault at a fraction of a short
