@@ -19,7 +19,7 @@ bool RoundQueue::PushRound(QueuedRound round) {
     payload_bytes += earlier.round.payload->size();
   }
   if (round_count >= kMaxRoundCount || payload_bytes > kMaxPayloadBytes) return false;
-  const uint64_t deadline = served_cost_ + round.cost;
+  const uint64_t deadline = served_cost_ + kMaxWaitFactor * round.cost;
   entries_.push_back({std::move(round), deadline});
   return true;
 }

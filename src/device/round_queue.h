@@ -19,14 +19,14 @@ struct QueuedRound {
 
 // The rounds that a device has received and not yet served.
 //
-// They are served in the order of the cost served before their arrival plus their own cost. So a
-// short round overtakes a long one, but only until that has waited for its own length, and all
-// devices serve nearly the same order. Background rounds are served only when no other is queued.
+// They are served in the order of the cost served before their arrival plus a multiple of their own
+// cost. So a short round overtakes a long one, but only until that has waited for kMaxWaitFactor times its length, and all devices serve nearly the same order. Background rounds are served only when no other is queued.
 class RoundQueue {
  public:
   // Limits for each coordinator. A round is accepted if the rounds before it are within both.
   static constexpr size_t kMaxRoundCount = 1024;
   static constexpr size_t kMaxPayloadBytes = size_t{32} << 20;
+  static constexpr uint64_t kMaxWaitFactor = 8;
 
   // Drops the rounds that `round` supersedes, and then queues it. Returns false if there is no
   // room.

@@ -77,15 +77,15 @@ TEST(RoundQueueTest, ServesShortRoundsFirstAndBackgroundLast) {
   EXPECT_THAT(PopRoundIds(queue), ElementsAre(4, 5, 2, 3, 1));
 }
 
-TEST(RoundQueueTest, LongRoundWaitsForAtMostItsOwnCost) {
+TEST(RoundQueueTest, ShortRoundsDoNotStarveLongRound) {
   RoundQueue queue;
   PushRound(queue, {.id = 1, .cost = 3});
-  std::vector<uint64_t> ids;
-  for (const uint64_t id : {2, 3, 4}) {
-    PushRound(queue, {.id = id, .coordinator_id = 1});
-    ids.push_back(PopMergedIds(queue, 0).at(0));
+  for (uint64_t index = 0; index < 2 * RoundQueue::kMaxWaitFactor; ++index) {
+    PushRound(queue, {.id = 2, .coordinator_id = 1});
+    ASSERT_THAT(PopMergedIds(queue, 0), ElementsAre(2));
   }
-  EXPECT_THAT(ids, ElementsAre(2, 3, 1));
+  PushRound(queue, {.id = 2, .coordinator_id = 1});
+  EXPECT_THAT(PopRoundIds(queue), ElementsAre(1, 2));
 }
 
 TEST(RoundQueueTest, LimitsRoundCountPerCoordinator) {

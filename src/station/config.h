@@ -71,7 +71,7 @@ struct CoordinatorConfig {
   uint32_t min_lane_row_count = 8;
   uint32_t spare_share_count = 1;
   uint32_t min_digest_value_count = 2048;
-  uint32_t min_split_weight_count = 1 << 20;
+  uint32_t min_split_weight_count = 8 << 20;
   uint32_t prefill_rows_per_prompt = 8;
   uint32_t max_mixed_prefill_row_count = 40;
   uint32_t max_pass_row_count = 128;

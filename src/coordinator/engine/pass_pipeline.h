@@ -15,7 +15,7 @@ struct LaneTuning {
   // Each lane reads every shard from the devices' memory, which fewer rows would not repay.
   uint32_t min_lane_row_count = 8;
   // A weight round is split into halves if each shard has this many weights.
-  uint64_t min_split_weight_count = 1 << 20;
+  uint64_t min_split_weight_count = 8 << 20;
 };
 
 // Runs one pass at a time. Its rows are divided among lanes, so that one lane's transfers overlap
