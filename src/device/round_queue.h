@@ -20,7 +20,9 @@ struct QueuedRound {
 // The rounds that a device has received and not yet served.
 //
 // They are served in the order of the cost served before their arrival plus a multiple of their own
-// cost. So a short round overtakes a long one, but only until that has waited for kMaxWaitFactor times its length, and all devices serve nearly the same order. Background rounds are served only when no other is queued.
+// cost. So a short round overtakes a long one, but only until that has waited for kMaxWaitFactor
+// times its length, and all devices serve nearly the same order. Background rounds are served only
+// when no other is queued.
 class RoundQueue {
  public:
   // Limits for each coordinator. A round is accepted if the rounds before it are within both.

@@ -31,8 +31,8 @@ struct RoundSpec {
   std::function<RoundDescription()> describe_round;
 
   std::function<void(RoundResult)> on_accepted;
-  // Cache rounds only: the candidates cannot form a quorum, and `failed_slots` were asked in vain.
-  // A weight round is repeated until it is accepted.
+  // Cache rounds only: the candidates cannot form a quorum, and `failed_slots` sent no usable
+  // reply. A weight round is repeated until it is accepted.
   std::function<void(SlotMask failed_slots)> on_failed;
 };
 

@@ -8,7 +8,7 @@ namespace codedlm {
 namespace {
 
 constexpr uint64_t kAttemptTimeoutTicks = ConvertToTicks(std::chrono::seconds(10));
-// The least time between two attempts at a weight round that all devices answered in vain.
+// The least time between two attempts at a weight round whose replies give no accepted result.
 constexpr uint64_t kRetryDelayTicks = ConvertToTicks(std::chrono::milliseconds(200));
 
 // A round is hedged when it has taken this many times as long as half of its quorum needed, or as
