@@ -149,7 +149,7 @@ std::vector<std::optional<uint32_t>> FleetGenerator::ChoosePeers(
   return peer_indexes;
 }
 
-void FleetGenerator::PlaceJob(OwnJob own, std::optional<uint32_t> peer_index) {
+void FleetGenerator::AssignJob(OwnJob own, std::optional<uint32_t> peer_index) {
   const std::string request_id = own.job.request_id;
   own.peer_index = peer_index;
   own.progress_time = loop_.GetTime();
@@ -166,10 +166,10 @@ void FleetGenerator::PlaceJob(OwnJob own, std::optional<uint32_t> peer_index) {
   jobs_[request_id] = std::move(own);
 }
 
-void FleetGenerator::PlaceJobs(std::vector<OwnJob> jobs) {
+void FleetGenerator::AssignJobs(std::vector<OwnJob> jobs) {
   const std::vector<std::optional<uint32_t>> peer_indexes = ChoosePeers(jobs);
   for (size_t index = 0; index < jobs.size(); ++index) {
-    PlaceJob(std::move(jobs[index]), peer_indexes[index]);
+    AssignJob(std::move(jobs[index]), peer_indexes[index]);
   }
 }
 
@@ -183,7 +183,7 @@ void FleetGenerator::MoveJobsFromEngine() {
     // A job stays on a paused engine, with its cache, unless a peer has room.
     if (!peer_indexes[index]) continue;
     StopJob(jobs[index].job.request_id);
-    PlaceJob(std::move(jobs[index]), peer_indexes[index]);
+    AssignJob(std::move(jobs[index]), peer_indexes[index]);
   }
 }
 
@@ -191,20 +191,20 @@ void FleetGenerator::StartJob(GenerationJob job) {
   StopJob(job.request_id);
   // After a failover, the engine probably has the answer's cache state as its standby.
   const bool is_taken_over = job.tokens.size() > job.prompt_token_count;
-  const bool stays = is_taken_over || CountEngineJobs() < options_.min_local_job_count;
-  if ((stays && !HasEnginePaused()) || !HasReadyPeer()) {
-    return PlaceJob({.job = std::move(job)}, std::nullopt);
+  const bool stays_local = is_taken_over || CountEngineJobs() < options_.min_local_job_count;
+  if ((stays_local && !HasEnginePaused()) || !HasReadyPeer()) {
+    return AssignJob({.job = std::move(job)}, std::nullopt);
   }
-  if (unplaced_jobs_.empty()) {
+  if (unassigned_jobs_.empty()) {
     loop_.ScheduleTask(kPlacementDelay, guard_.WrapCallback([this] {
-      PlaceJobs(std::exchange(unplaced_jobs_, {}));
+      AssignJobs(std::exchange(unassigned_jobs_, {}));
     }));
   }
-  unplaced_jobs_.push_back({.job = std::move(job)});
+  unassigned_jobs_.push_back({.job = std::move(job)});
 }
 
 void FleetGenerator::StopJob(std::string request_id) {
-  std::erase_if(unplaced_jobs_,
+  std::erase_if(unassigned_jobs_,
                 [&](const OwnJob& own) { return own.job.request_id == request_id; });
   const auto node = jobs_.extract(request_id);
   if (!node) return;
@@ -215,7 +215,7 @@ void FleetGenerator::StopJob(std::string request_id) {
 }
 
 void FleetGenerator::SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) {
-  for (OwnJob& own : unplaced_jobs_) {
+  for (OwnJob& own : unassigned_jobs_) {
     if (own.job.request_id == request_id) own.standby_id = coordinator_id;
   }
   const auto position = jobs_.find(request_id);
@@ -312,7 +312,7 @@ void FleetGenerator::DropPeer(uint32_t peer_index) {
     if (own.peer_index == peer_index) jobs.push_back(own);
   }
   for (const OwnJob& own : jobs) StopJob(own.job.request_id);
-  PlaceJobs(std::move(jobs));
+  AssignJobs(std::move(jobs));
 }
 
 void FleetGenerator::SendOffer(uint32_t peer_index) {
@@ -367,7 +367,7 @@ void FleetGenerator::HandleReturnedJob(uint32_t peer_index, uint64_t job_id) {
   }
   std::vector<OwnJob> jobs = {*own};
   StopJob(own->job.request_id);
-  PlaceJobs(std::move(jobs));
+  AssignJobs(std::move(jobs));
 }
 
 void FleetGenerator::OnConnected(const PeerIdentity& peer) { SendOffer(peer.index); }

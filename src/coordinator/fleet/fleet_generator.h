@@ -65,8 +65,8 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   uint64_t CountPendingTokens(std::optional<uint32_t> peer_index) const;
   // Returns a peer index for each job, or nullopt for the engine.
   std::vector<std::optional<uint32_t>> ChoosePeers(std::span<const OwnJob> jobs) const;
-  void PlaceJob(OwnJob own, std::optional<uint32_t> peer_index);
-  void PlaceJobs(std::vector<OwnJob> jobs);
+  void AssignJob(OwnJob own, std::optional<uint32_t> peer_index);
+  void AssignJobs(std::vector<OwnJob> jobs);
   // Returns false, and changes nothing, unless `token` is the job's next one.
   bool AppendToken(OwnJob& own, const GeneratedToken& token);
   void MoveJobsFromEngine();
@@ -92,8 +92,8 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   JobHost host_;
   uint32_t max_total_token_count_;
 
-  std::map<std::string, OwnJob> jobs_;  // By request id.
-  std::vector<OwnJob> unplaced_jobs_;   // New jobs, which are placed together.
+  std::map<std::string, OwnJob> jobs_;   // By request id.
+  std::vector<OwnJob> unassigned_jobs_;  // New jobs, which are assigned together.
   uint64_t delegated_job_count_ = 0;
   std::vector<Peer> peers_;
   PromptHistory engine_prompts_;

@@ -6,6 +6,8 @@
 namespace codedlm {
 namespace {
 
+// Bounds the work per token. A request has at most 16 stop tokens, plus the end tokens of the
+// model.
 constexpr int kMaxStopTokenCount = 1024;
 
 }  // namespace

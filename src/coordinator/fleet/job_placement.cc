@@ -38,7 +38,7 @@ class PlacementPlanner {
       : jobs_(jobs), targets_(targets), job_order_(jobs.size()) {
     for (const GenerationJob* job : jobs) block_hashes_.push_back(HashBlocks(job->tokens));
     for (const PlacementTarget& target : targets) {
-      TargetLoad& load = initial_loads_.emplace_back(target.pending_token_count);
+      TargetLoad& load = initial_loads_.emplace_back(TargetLoad{target.pending_token_count});
       for (const GenerationJob* job : jobs) {
         load.added_counts.push_back(target.prompts->CountUncachedTokens(job->tokens) +
                                     EstimateAnswerTokenCount(*job));

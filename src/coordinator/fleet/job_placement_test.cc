@@ -25,14 +25,14 @@ class JobPlacementTest : public ::testing::Test {
       targets_.push_back({pending_token_count, 100, 8192, &histories_.emplace_back()});
     }
   }
-  std::vector<std::optional<size_t>> PlaceJobs() const {
+  std::vector<std::optional<size_t>> PlanJobs() const {
     std::vector<const GenerationJob*> jobs;
     for (const GenerationJob& job : jobs_) jobs.push_back(&job);
     return PlanPlacement(jobs, targets_);
   }
   std::vector<int> CountJobsByTarget() const {
     std::vector<int> counts(targets_.size());
-    for (const std::optional<size_t> target : PlaceJobs()) ++counts[target.value()];
+    for (const std::optional<size_t> target : PlanJobs()) ++counts[target.value()];
     return counts;
   }
 
@@ -44,7 +44,7 @@ class JobPlacementTest : public ::testing::Test {
 TEST_F(JobPlacementTest, NoTargetComputesTwoLongPrefixes) {
   AddTargets(2);
   for (const TokenId prefix_token : {1, 1, 2, 2, 1, 2}) AddJobs(1, prefix_token, 1024);
-  EXPECT_THAT(PlaceJobs(), AnyOf(ElementsAre(0, 0, 1, 1, 0, 1), ElementsAre(1, 1, 0, 0, 1, 0)));
+  EXPECT_THAT(PlanJobs(), AnyOf(ElementsAre(0, 0, 1, 1, 0, 1), ElementsAre(1, 1, 0, 0, 1, 0)));
 }
 
 TEST_F(JobPlacementTest, OnePrefixIsComputedAgainOnIdleTargets) {
@@ -65,9 +65,9 @@ TEST_F(JobPlacementTest, CachedPrefixOutweighsOnlyALoadThatIsSmaller) {
   AddJobs(1, 1, 1024);
   histories_[1].AddPrompt(std::vector<TokenId>(512, 1));
   targets_[1].pending_token_count = 500;
-  EXPECT_THAT(PlaceJobs(), ElementsAre(1));
+  EXPECT_THAT(PlanJobs(), ElementsAre(1));
   targets_[1].pending_token_count = 524;
-  EXPECT_THAT(PlaceJobs(), ElementsAre(0));
+  EXPECT_THAT(PlanJobs(), ElementsAre(0));
 }
 
 TEST_F(JobPlacementTest, JobWithoutRoomGetsNoTarget) {
@@ -75,7 +75,7 @@ TEST_F(JobPlacementTest, JobWithoutRoomGetsNoTarget) {
   targets_[0].free_job_count = 2;
   AddJobs(1, 1, 64, /*answer_length=*/9000);
   AddJobs(3, 1, 64);
-  EXPECT_THAT(PlaceJobs(), ElementsAre(std::nullopt, 0, 0, std::nullopt));
+  EXPECT_THAT(PlanJobs(), ElementsAre(std::nullopt, 0, 0, std::nullopt));
 }
 
 }  // namespace
