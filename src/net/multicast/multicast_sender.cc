@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "base/random.h"
 #include "net/frame_codec.h"
 #include "net/multicast/frame_trailer.h"
@@ -22,12 +24,16 @@ constexpr Duration kMinSuspension = milliseconds(100);
 constexpr Duration kMaxSuspension = seconds(10);
 // Peers that acknowledge what they have not received cannot grow the writer's queue past this.
 constexpr size_t kMaxWriterQueueBytes = 64 << 20;
-// With three, the sender's link and the relays' links take about equally long for 9 to 14 peers.
-constexpr size_t kRelayCount = 3;
 // Below this size, the extra hop takes longer than the extra copies on a gigabit link.
 constexpr size_t kMinRelayedFrameBytes = 4096;
 constexpr uint32_t kMinRelayPort = 1024;
 constexpr Duration kRelayBan = seconds(1);
+
+// With the square root, the sender's link and each relay's link carry about equally many copies.
+size_t ComputeRelayCount(size_t recipient_count) {
+  const auto square_root = static_cast<size_t>(std::sqrt(recipient_count));
+  return std::min(std::max<size_t>(3, square_root), recipient_count / 2);
+}
 
 }  // namespace
 
@@ -111,7 +117,7 @@ std::vector<Recipient> MulticastSender::PlanRelays(uint32_t peer_mask) {
                       SplitMix64::ComputeOutput(last_message_number_, recipient.index));
   };
   std::ranges::sort(recipients, {}, get_rank);
-  size_t relay_count = std::min(kRelayCount, recipients.size() / 2);
+  size_t relay_count = ComputeRelayCount(recipients.size());
   while (relay_count > 0 && std::get<0>(get_rank(recipients[relay_count - 1]))) --relay_count;
   if (relay_count == 0) return {};
   for (size_t rank = relay_count; rank < recipients.size(); ++rank) {

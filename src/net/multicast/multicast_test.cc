@@ -17,7 +17,7 @@ struct Station : SimulatedFanOut {
   using SimulatedFanOut::SimulatedFanOut;
 
   void ExpectExactDelivery() {
-    for (uint32_t index = 0; index < kReceiverCount; ++index) {
+    for (uint32_t index = 0; index < receivers.size(); ++index) {
       EXPECT_TRUE(HasExactDelivery(index)) << "receiver " << index;
     }
   }
@@ -102,6 +102,19 @@ TEST(RelayTest, HalvesTheCopiesOfLargeFramesUntilMulticastWorks) {
   station.group.carries_multicast = true;
   station.scheduler.RunFor(seconds(2));
   EXPECT_EQ(station.SendToMany(kAllReceivers, 20'000), 1);
+  station.ExpectExactDelivery();
+}
+
+TEST(RelayTest, TheRelayCountGrowsWithTheRecipients) {
+  Station station(1, /*carries_multicast=*/false, /*receiver_count=*/32);
+  EXPECT_EQ(station.SendToMany((1 << 8) - 1, 20'000), 3);
+  EXPECT_EQ(station.SendToMany((1 << 14) - 1, 20'000), 3);
+  EXPECT_EQ(station.SendToMany(UINT32_MAX, 20'000), 5);
+  // Too short for any repair.
+  station.scheduler.RunFor(milliseconds(1));
+  for (const auto& receiver : station.receivers) {
+    EXPECT_EQ(receiver->frames.size(), receiver->expected_frames.size());
+  }
   station.ExpectExactDelivery();
 }
 

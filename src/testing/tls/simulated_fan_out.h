@@ -20,7 +20,7 @@ inline constexpr UdpAddress kSimulatedGroup{0xefff0101, 7401};
 // Delivers each datagram to each receiver separately, through `filter`. A receiver's address is its
 // index.
 struct SimulatedGroup {
-  static constexpr uint32_t kSenderIndex = kReceiverCount;
+  static constexpr uint32_t kSenderIndex = kMaxRecipientCount;
 
   struct Socket : SenderSocket, ReceiverSocket, DatagramWriter {
     Socket(SimulatedGroup& owner, uint32_t source) : group(owner), index(source) {}
@@ -45,7 +45,7 @@ struct SimulatedGroup {
   };
 
   void RouteDatagram(uint32_t address, ByteView bytes) {
-    for (uint32_t index = 0; index < kReceiverCount; ++index) {
+    for (uint32_t index = 0; index < receiver_count; ++index) {
       if (address != index && (address != kSimulatedGroup.address || !carries_multicast)) continue;
       Bytes datagram = CopyBytes(bytes);
       if (filter(index, datagram)) DeliverLater(index, datagram);
@@ -59,6 +59,7 @@ struct SimulatedGroup {
   }
 
   Scheduler& scheduler;
+  uint32_t receiver_count = kReceiverCount;
   bool carries_multicast = true;
   std::optional<uint32_t> silent_relay;
   DurationRange delay{std::chrono::microseconds(100), std::chrono::microseconds(100)};
@@ -88,12 +89,15 @@ struct SimulatedReceiver : RecordingHandler {
   std::vector<Frame> expected_frames;
 };
 
-// One sender and kReceiverCount receivers, connected and past their probes.
+// One sender and `receiver_count` receivers, connected and past their probes.
 struct SimulatedFanOut {
-  explicit SimulatedFanOut(uint64_t seed, bool carries_multicast = true) : scheduler(seed) {
+  explicit SimulatedFanOut(uint64_t seed, bool carries_multicast = true,
+                           uint32_t receiver_count = kReceiverCount)
+      : scheduler(seed) {
+    group.receiver_count = receiver_count;
     group.carries_multicast = carries_multicast;
     sender.SetHandler(sender_events);
-    for (uint32_t index = 0; index < kReceiverCount; ++index) {
+    for (uint32_t index = 0; index < receiver_count; ++index) {
       receivers.push_back(std::make_unique<SimulatedReceiver>(network, group, index));
     }
     scheduler.RunFor(std::chrono::seconds(1));
@@ -103,7 +107,7 @@ struct SimulatedFanOut {
   uint32_t SendToMany(uint32_t mask, size_t payload_size, size_t header_size = 10) {
     const Frame frame{std::string(ViewText(*MakeRandomPayload(header_size, ++frame_count))),
                       MakeRandomPayload(payload_size, ++frame_count)};
-    for (uint32_t index = 0; index < kReceiverCount; ++index) {
+    for (uint32_t index = 0; index < receivers.size(); ++index) {
       if ((mask >> index & 1) != 0) receivers[index]->expected_frames.push_back(frame);
     }
     return sender.SendToMany(mask, frame);
