@@ -58,6 +58,11 @@ void Lane::Advance(uint32_t layer_limit) {
   }
 }
 
+void Lane::Cancel() {
+  runner_.CancelLane(request_.lane());
+  attention_.ReleaseValues();
+}
+
 void Lane::EndWait() {
   is_waiting_for_rounds_ = false;
   on_progress_();

@@ -26,7 +26,8 @@ class Lane {
   // Computes until the lane is done, waits for a round, or reaches the attention of layer
   // `layer_limit`. Runs no callback.
   void Advance(uint32_t layer_limit);
-  void Cancel() { runner_.CancelLane(request_.lane()); }
+  // Ends its rounds without a callback. A lane that is done can still sample.
+  void Cancel();
 
   const std::vector<LaneChunk>& GetChunks() const { return chunks_; }
   // Returns the number of layers whose keys and values this lane has written to the cache.

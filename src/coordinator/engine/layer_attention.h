@@ -25,6 +25,8 @@ class LayerAttention {
   // Returns true if the layer is complete; otherwise a callback follows. `request` gives the lane,
   // stage and flags of its rounds. `chunks` must stay valid until then.
   bool StartLayer(std::span<const LaneChunk> chunks, const proto::RoundRequest& request);
+  // Releases the values that a cancelled layer holds, which no memory budget counts.
+  void ReleaseValues() { states_.clear(); }
 
  private:
   struct ChunkState {
