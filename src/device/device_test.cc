@@ -89,6 +89,21 @@ TEST_F(DeviceTest, DropsSupersededRoundsAfterPause) {
   EXPECT_EQ(GetRecord().replies.front().round_id, last_id);
 }
 
+TEST_F(DeviceTest, ServesRoundsWithFewerRowsFirst) {
+  device_.GetLoop().PauseTasks();
+  const auto send_round = [&](uint32_t row_count) {
+    return coordinators_[0]->SendRound(kSlot, MakeWeightRound(0, row_count),
+                                       MakeRandomBytes(32 * row_count, 1));
+  };
+  const uint64_t long_id = send_round(kMaxRoundRows);
+  const uint64_t short_id = send_round(1);
+  scheduler_.RunFor(1s);
+  device_.GetLoop().ResumeTasks();
+  scheduler_.RunFor(1s);
+  EXPECT_EQ(GetRecord().replies.at(0).round_id, short_id);
+  EXPECT_EQ(GetRecord().replies.at(1).round_id, long_id);
+}
+
 TEST_F(DeviceTest, ServesOnlyGroupMembersThatNameItsSlot) {
   const Bytes input = MakeRandomBytes(32, 1);
   proto::CoordinatorMessage message;

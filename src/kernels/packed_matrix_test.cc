@@ -86,6 +86,13 @@ Bytes PackExample() {
   return PackMatrix<int32_t>(20, 128, values);
 }
 
+TEST_P(PackedMatrixTest, BytesFromRowStartAtItsPanel) {
+  const Bytes bytes = PackExample();
+  const PackedMatrixView matrix = *PackedMatrixView::Parse(bytes);
+  EXPECT_EQ(matrix.GetBytesFromRow(0).data(), &bytes[64]);
+  EXPECT_EQ(matrix.GetBytesFromRow(19).data(), &bytes[64 + kPanelRows * 128 / 2]);
+}
+
 TEST(PackedMatrixParseTest, NamesTheInvalidField) {
   const Bytes valid = PackExample();
   const size_t entries_offset = ComputePackedMatrixSize(20, 128, 4);

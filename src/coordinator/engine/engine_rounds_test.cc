@@ -13,17 +13,6 @@ using testing::IsEmpty;
 
 class EngineRoundsTest : public EngineFixture {};
 
-TEST_F(EngineRoundsTest, BatchesOnSeveralLanesMatchTheReference) {
-  tuning_.lanes = {.max_lane_count = 3, .min_lane_row_count = 1};
-  tuning_.max_pass_row_count = 50;
-  StartStation();
-  for (uint32_t i = 0; i < 9; ++i) {
-    StartJob(i % 2, fmt::format("job{}", i), MakePrompt(i, 1 + 21 * i), 10 + i);
-  }
-  ExpectReferenceAnswers();
-  EXPECT_THAT(accused_slots_, IsEmpty());
-}
-
 TEST_F(EngineRoundsTest, ExcludesExactlyTheLiars) {
   StartStation();
   SetLie(2, LieMode::kOffByOne);

@@ -25,7 +25,8 @@ class DeviceTestFixture : public testing::Test {
                 {.slot = kSlot,
                  .coordinator_count = 3,
                  .memory_bytes = memory_bytes,
-                 .max_merged_row_count = 32}) {}
+                 .max_merged_row_count = 32,
+                 .prefetch_bytes = 1 << 20}) {}
 
   void StartCoordinator(uint32_t id, const Model& model, const Code& code) {
     coordinators_[id].emplace(scheduler_, network_, id, model, code);

@@ -1,0 +1,86 @@
+#include <gmock/gmock.h>
+
+#include "coordinator/engine/engine_fixture.h"
+
+namespace codedlm {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::IsEmpty;
+
+class EngineLanesTest : public EngineFixture {
+ protected:
+  EngineLanesTest() { tuning_.lanes = {.max_lane_count = 4, .min_lane_row_count = 8}; }
+
+  // Answers `prompt`, whose uncached rows fit one pass, and returns the lane count of that pass.
+  uint64_t CountLanes(const std::vector<TokenId>& prompt) {
+    const uint64_t earlier_count = SumCounter(&GeneratorCounters::weight_rounds);
+    StartJob(0, fmt::format("job{}", jobs_.size()), prompt, 1);
+    ExpectReferenceAnswers();
+    // Only the last lane continues after the last attention, with 3 matrices and the LM head.
+    const uint64_t round_count = SumCounter(&GeneratorCounters::weight_rounds) - earlier_count - 4;
+    return round_count / (model_.GetConfig().GetMatrixCount() - 4);
+  }
+};
+
+TEST_F(EngineLanesTest, BatchesOnSeveralLanesMatchTheReference) {
+  tuning_.lanes = {.max_lane_count = 3, .min_lane_row_count = 1};
+  tuning_.max_pass_row_count = 50;
+  StartStation();
+  for (uint32_t i = 0; i < 9; ++i) {
+    StartJob(i % 2, fmt::format("job{}", i), MakePrompt(i, 1 + 21 * i), 10 + i);
+  }
+  ExpectReferenceAnswers();
+  EXPECT_THAT(accused_slots_, IsEmpty());
+}
+
+TEST_F(EngineLanesTest, LaneCountFollowsTheRowCount) {
+  StartStation();
+  EXPECT_EQ(CountLanes(MakePrompt(1, 1)), 1);
+  EXPECT_EQ(CountLanes(MakePrompt(2, 15)), 1);
+  EXPECT_EQ(CountLanes(MakePrompt(3, 16)), 2);
+  EXPECT_EQ(CountLanes(MakePrompt(4, 31)), 3);
+  EXPECT_EQ(CountLanes(MakePrompt(5, kMaxRoundRows)), 4);
+}
+
+TEST_F(EngineLanesTest, PromptWithNonResidentBlockUsesOneLane) {
+  resident_block_count_ = 0;
+  StartStation();
+  EXPECT_EQ(CountLanes(MakePrompt(1, kBlockPositions)), 4);
+  EXPECT_EQ(CountLanes(MakePrompt(1, 2 * kBlockPositions)), 1);
+}
+
+TEST_F(EngineLanesTest, JobThatRestartsDuringASharedPassGetsEachTokenOnce) {
+  StartStation();
+  StartJob(0, "restarted", MakePrompt(1, 25), 5);
+  StartJob(0, "other", MakePrompt(2, 35), 5);
+  scheduler_.RunFor(milliseconds(10));
+  ASSERT_THAT(answers_["restarted"], IsEmpty());
+  ResumeJob(0, "restarted");
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::prefilled_tokens), 25 + 35);
+}
+
+TEST_F(EngineLanesTest, FailedCacheRoundAbandonsEveryLane) {
+  tuning_.lanes.min_lane_row_count = 1;
+  resident_block_count_ = 0;
+  StartStation();
+  StartJob(0, "failing", MakePrompt(1, 100), 40);
+  WaitForTokens("failing", 10);
+  // These never fill a block, so they need no cache round. They join the next pass.
+  StartJob(0, "first", MakePrompt(2, 50), 10);
+  StartJob(0, "second", MakePrompt(3, 50), 10);
+  WaitForTokens("failing", 11);
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) {
+    SetLie(slot, LieMode::kRandomInRange, LieScope::kAttention);
+  }
+  WaitForTokens("first", 10);
+  WaitForTokens("second", 10);
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) SetLie(slot, LieMode::kNone);
+  ExpectReferenceAnswers();
+  EXPECT_GT(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+  EXPECT_THAT(accused_slots_, IsEmpty());
+}
+
+}  // namespace
+}  // namespace codedlm
