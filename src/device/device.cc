@@ -25,7 +25,6 @@ Device::Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
       options_(options),
       read_temperature_(std::move(read_temperature)),
       connections_(options.coordinator_count),
-
       witness_(loop, transport, storage),
       station_timer_(loop, std::chrono::seconds(1), [this] { FollowMajorityStation(); }) {
   if (read_temperature_) UpdateTemperature();

@@ -21,7 +21,6 @@ std::vector<SessionChunk> PlanBatch(std::vector<std::shared_ptr<Session>> sessio
   });
   std::vector<SessionChunk> chunks;
   uint32_t free_row_count = limits.max_row_count;
-
   uint32_t free_yielding_count = limits.max_yielding_row_count;
   for (std::shared_ptr<Session>& session : sessions) {
     const CachedSequence& sequence = *session->sequence;

@@ -93,8 +93,9 @@ void Engine::HandleTick() {
   StartPass();
 
   const auto& sessions = sessions_.GetAdmittedSessions();
-  if (sessions.empty() || std::any_of(sessions.begin(), sessions.end(), [](const auto& session) {
-        return session->is_in_pass || session->lookup == Session::Lookup::kActive;
+  if (sessions.empty() || !pipeline_.IsIdle() ||
+      std::ranges::any_of(sessions, [](const auto& session) {
+        return session->lookup == Session::Lookup::kActive;
       })) {
     progress_tick_ = devices_.GetTick();
   }

@@ -17,10 +17,7 @@ PassPipeline::PassPipeline(const Model& model, const WeightKeys& keys, LaneTunin
 
 void PassPipeline::StartPass(std::vector<SessionChunk> chunks) {
   chunks_ = std::move(chunks);
-  for (const auto& [session, row_count] : chunks_) {
-    session->is_in_pass = true;
-    session->sequence->PrepareChunk(row_count);
-  }
+  for (const auto& [session, row_count] : chunks_) session->sequence->PrepareChunk(row_count);
   active_lane_count_ = 0;
   for (std::vector<LaneChunk>& lane_chunks : DivideRows()) {
     lanes_[active_lane_count_++]->Start(std::move(lane_chunks));
@@ -71,7 +68,6 @@ void PassPipeline::AdvanceLanes() {
 
 void PassPipeline::EndPass(Session* failed_session) {
   for (size_t index = 0; index < active_lane_count_; ++index) lanes_[index]->Cancel();
-  for (const SessionChunk& chunk : chunks_) chunk.session->is_in_pass = false;
   on_end_(std::exchange(chunks_, {}), failed_session);
 }
 

@@ -23,7 +23,6 @@ struct Session {
   GenerationJob job;
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
-  bool is_in_pass = false;
   bool is_stopped = false;
 
   // The owner's count of prefilled tokens at admission. See PlanBatch.

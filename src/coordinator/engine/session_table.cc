@@ -74,7 +74,7 @@ SessionTable::SessionList SessionTable::FindRunnableSessions() {
   AdmitWaitingSessions();
   SessionList runnable;
   for (const auto& session : admitted_) {
-    if (!session->is_in_pass && PrepareSession(session)) runnable.push_back(session);
+    if (PrepareSession(session)) runnable.push_back(session);
   }
   return runnable;
 }

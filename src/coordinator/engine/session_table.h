@@ -31,7 +31,8 @@ class SessionTable {
   void UpdateStandbys();
   void HandleTick();
 
-  // Admits what fits, and returns the sessions outside a pass whose next rows can be computed.
+  // Admits what fits, and returns the sessions whose next rows can be computed. It changes their
+  // sequences, so no pass may be running.
   SessionList FindRunnableSessions();
 
   const SessionList& GetAdmittedSessions() const { return admitted_; }

@@ -59,7 +59,6 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
       .tuning = {.lanes = {config.max_lane_count, config.min_lane_row_count,
                            config.min_split_weight_count},
                  .rounds = {config.spare_share_count, config.min_digest_value_count},
-
                  .max_pass_row_count = config.max_pass_row_count,
                  .prefill_rows_per_prompt = config.prefill_rows_per_prompt,
                  .max_mixed_prefill_row_count = config.max_mixed_prefill_row_count,

@@ -11,8 +11,8 @@ constexpr uint64_t kAttemptTimeoutTicks = ConvertToTicks(std::chrono::seconds(10
 // The least time between two attempts at a weight round whose replies give no accepted result.
 constexpr uint64_t kRetryDelayTicks = ConvertToTicks(std::chrono::milliseconds(200));
 
-// A round is hedged when it has taken this many times as long as half of its quorum needed, or as
-// the slowest recent round.
+// A round is hedged when it has taken this many times as long as the slowest recent round, or about
+// this many times as long as half of its quorum or an average round needed, whichever is longer.
 constexpr int kHedgeFactor = 4;
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
 

@@ -19,7 +19,7 @@ void QuorumAuditor::SetSlotRecords(const std::vector<SlotRecord>& records) {
   }
 }
 
-bool QuorumAuditor::ConsumeVerifiedRound() {
+bool QuorumAuditor::ConsumeVerifiedPass() {
   const auto stages = std::exchange(stages_, {});
   return !stages.empty() && std::ranges::all_of(stages, [](const auto& entry) {
     return IsStageVerified(entry.second);

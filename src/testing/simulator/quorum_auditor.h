@@ -28,7 +28,7 @@ class QuorumAuditor final : public TransportDecorator {
   void SetSlotRecords(const std::vector<SlotRecord>& records);
   // Call when the engine reports the tokens of one pass. Returns whether the pass has an LM head
   // stage, and whether that of each lane has a quorum of correct shares or digests for every row.
-  bool ConsumeVerifiedRound();
+  bool ConsumeVerifiedPass();
 
   void SendFrame(uint32_t slot, Frame frame) override;
 

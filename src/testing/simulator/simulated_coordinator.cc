@@ -70,7 +70,7 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
     for (const GeneratedToken& token : tokens) {
       environment_.checker.CheckGeneratedToken(machine_.id_, token);
     }
-    if (!auditor_.ConsumeVerifiedRound()) {
+    if (!auditor_.ConsumeVerifiedPass()) {
       environment_.checker.ReportViolation(
           "P4", fmt::format("coordinator {} sampled tokens without a quorum of correct shares",
                             machine_.id_));
