@@ -19,7 +19,7 @@ def is_retryable(exchange: Exchange) -> bool:
 
 
 class RequestDriver:
-    """Gives up at the Unix time `deadline_s`, which leaves the request to the audit."""
+    """Stops retrying at the Unix time `deadline_s`, which leaves the request to the audit."""
 
     def __init__(self, client: ApiClient, key: str, body: Json, deadline_s: float) -> None:
         self.request_id: str | None = None
