@@ -24,9 +24,9 @@ struct RequestLogOptions {
   StopTextRule completes_stop_text;
 
   // An idle coordinator gets a request only when every other owner has this many. Each owner's pass
-  // streams all shards from DRAM, so one owner decodes 2 to 8 requests about 30% faster than three.
-  // It is 1 because packed prompts share one owner's CPU and link. Raise it for long answers to
-  // short prompts on links that are faster than the devices (journal/trade-offs.md).
+  // streams all shards from DRAM, so on gigabit links one owner decodes 3 requests 1.7 times as
+  // fast as three. It is 1 because packed prompts share one owner's link, which delayed the last
+  // first token 1.4 to 1.9 times. Set 4 for long answers to short prompts (journal/trade-offs.md).
   uint32_t min_jobs_per_owner = 1;
   uint32_t max_jobs_per_owner = 32;
   // Requests without an owner. A replica counts its mirror and its own uncommitted submissions,
