@@ -42,6 +42,9 @@ def test_workload_file_may_have_bom_crlf_nulls_and_unknown_expect_keys(tmp_path)
         ({"requests": [REQUEST | {"prefix": "p9"}]}, "prefix 'p9'"),
         ({"requests": [REQUEST | {"client": "fast"}]}, "client 'fast'"),
         ({"requests": [REQUEST | {"max_tokens": "9"}]}, r"requests\[0\].max_tokens is '9'"),
+        ({"requests": [REQUEST | {"max_tokens": True}]}, "max_tokens is True"),
+        ({"expect": {"excluded_devices": 1}}, "excluded_devices is 1"),
+        ({"expect": {"excluded_devices": [1, "9"]}}, r"excluded_devices\[1\] is '9'"),
         ({"faults": [{"action": "reboot", "target": "device:1"}]}, "action 'reboot'"),
         ({"faults": [{"action": "kill"}]}, "needs a target"),
         ({"faults": [{"action": "kill", "target": "device:leader"}]}, "is not a target"),
@@ -56,6 +59,13 @@ def test_workload_file_may_have_bom_crlf_nulls_and_unknown_expect_keys(tmp_path)
 def test_invalid_workload_is_rejected(overrides, message):
     with pytest.raises(LoadToolError, match=message):
         parse_workload({"requests": [REQUEST]} | overrides)
+
+
+def test_workload_file_with_nan_is_rejected(tmp_path):
+    path = tmp_path / "workload.json"
+    path.write_text('{"requests": [{"temperature": NaN}]}')
+    with pytest.raises(LoadToolError, match="NaN is not a JSON number"):
+        read_json_file(path)
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -118,8 +118,11 @@ def generate_tokens(seed: int, token_count: int, vocabulary_size: int) -> list[i
 
 
 def read_json_file(path: Path) -> Any:
+    def reject_constant(name: str) -> None:
+        raise ValueError(f"{name} is not a JSON number")
+
     try:
-        return json.loads(path.read_bytes())
+        return json.loads(path.read_bytes(), parse_constant=reject_constant)
     except (OSError, ValueError) as error:
         raise LoadToolError(f"cannot read {path}: {error}") from error
 
@@ -147,9 +150,13 @@ def parse_workload(document: Any) -> Workload:
         "expected_output_tokens": sum(request.get_expected_token_count() for request in requests),
     }
     for key in limits.keys() & expect.keys():
-        if not isinstance(expect[key], int) or expect[key] < 1:
+        if type(expect[key]) is not int or expect[key] < 1:
             raise LoadToolError(f"expect.{key} is {expect[key]!r}; expected a positive integer")
         limits[key] = expect[key]
+    if (excluded_devices := expect.get("excluded_devices")) is not None:
+        _check_type("expect.excluded_devices", excluded_devices, list)
+        for index, device_id in enumerate(excluded_devices):
+            _check_type(f"expect.excluded_devices[{index}]", device_id, int)
     return Workload(
         name=str(values.get("name", "unnamed")),
         prefixes=prefixes,
@@ -158,14 +165,16 @@ def parse_workload(document: Any) -> Workload:
             parse_fault(f"faults[{index}]", entry)
             for index, entry in enumerate(values.get("faults", []))
         ],
-        excluded_devices=expect.get("excluded_devices"),
+        excluded_devices=excluded_devices,
         ignored_expect_keys=sorted(expect.keys() - EXPECT_KEYS),
         **limits,
     )
 
 
 def _check_type(location: str, value: Any, expected_type: Any) -> None:
-    if not isinstance(value, int | float if expected_type is float else expected_type):
+    allowed_type = int | float if expected_type is float else expected_type
+    is_boolean_number = isinstance(value, bool) and expected_type in (int, float)
+    if is_boolean_number or not isinstance(value, allowed_type):
         type_name = getattr(expected_type, "__name__", expected_type)
         raise LoadToolError(f"{location} is {value!r}; expected type {type_name}")
 
