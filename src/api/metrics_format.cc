@@ -60,7 +60,8 @@ void AddGeneratorMetrics(MetricSet& metrics, const GeneratorStatus& status) {
                      counters.wrong_shares);
   metrics.AddCounter("repaired_block_shares", "Cache shares rebuilt on devices.",
                      counters.repaired_block_shares);
-  metrics.AddCounter("device_bytes_sent", "Bytes sent to devices, without retransmissions.", counters.device_bytes_sent);
+  metrics.AddCounter("device_bytes_sent", "Bytes sent to devices, without retransmissions.",
+                     counters.device_bytes_sent);
   metrics.AddCounter("device_bytes_received", "Bytes received from devices.",
                      counters.device_bytes_received);
   metrics.AddGauge("running_jobs", "Answers being computed.", status.running_job_count);

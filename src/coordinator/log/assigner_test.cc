@@ -50,6 +50,16 @@ TEST_F(AssignerTest, SplitsABurstEvenlyFromOneReplica) {
   EXPECT_THAT(CountJobs(), UnorderedElementsAre(9, 8, 8));
 }
 
+TEST_F(AssignerTest, CountsASharedPromptAsWorkOfItsFirstOwner) {
+  StartStation();
+  RequestSpec spec = MakeSpec(1500);
+  spec.prompt.assign(1000, 7);
+  std::vector<PendingReply> replies;
+  for (size_t index = 0; index < 11; ++index) replies.push_back(StartSubmission(0, spec));
+  RunFor(0.5);
+  EXPECT_THAT(CountJobs(), UnorderedElementsAre(2, 5, 4));
+}
+
 TEST_F(AssignerTest, SplitsABurstEvenlyOverSixOwners) {
   StartStation(6);
   StartBurst({0, 1, 2, 3, 4, 5}, 5);

@@ -12,7 +12,7 @@ class AssignmentPlanner {
  public:
   AssignmentPlanner(const StationState& state, std::span<const CoordinatorView> views,
                     const RequestLogOptions& options)
-      : views_(views), options_(options), loads_(views.size()) {
+      : views_(views), options_(options), loads_(views.size()), prefill_counts_(views.size()) {
     for (const auto& [order, entry] : state.GetActiveRequests()) {
       plans_.push_back({entry, entry->assignment});
       const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
@@ -49,6 +49,9 @@ class AssignmentPlanner {
         user.plan_indexes.push_back(index);
       }
     }
+    if (HasFreeCapacity() && ChooseUser(users) != nullptr) {
+      for (const PlannedAssignment& plan : plans_) AddPrefillWork(plan);
+    }
     while (UserQueue* user = HasFreeCapacity() ? ChooseUser(users) : nullptr) {
       PlannedAssignment& plan = plans_[user->plan_indexes.front()];
       user->plan_indexes.pop_front();
@@ -56,6 +59,7 @@ class AssignmentPlanner {
           ChooseOwner(ListCandidates(plan), plan.assignment.standby_id);
       if (!owner_id) continue;
       SetOwner(plan, owner_id);
+      AddPrefillWork(plan);
       ++user->running_count;
       user->turn = ++last_turn;
     }
@@ -111,6 +115,8 @@ class AssignmentPlanner {
  private:
   // Above 1, so that the end of one request does not move another's standby.
   static constexpr uint32_t kMaxStandbyImbalance = 2;
+  // A typical answer's tokens. Each takes an owner about as long as a prompt token.
+  static constexpr uint64_t kJobTokenCount = 400;
 
   struct UserQueue {
     std::deque<size_t> plan_indexes;  // Oldest first.
@@ -150,11 +156,26 @@ class AssignmentPlanner {
     return usable_ids.empty() ? paused_ids : usable_ids;
   }
 
+  // Counts the prompt tokens of an assigned request that has no answer yet, less the prefix that it
+  // shares with an earlier assigned request.
+  void AddPrefillWork(const PlannedAssignment& plan) {
+    const std::optional<uint32_t> owner_id = plan.assignment.owner_id;
+    if (!owner_id || *owner_id >= views_.size() || !plan.entry->record->answer.empty()) return;
+    const std::vector<TokenId>& prompt = plan.entry->record->spec.prompt;
+    auto shared_end = prompt.begin();
+    for (const PlannedAssignment& earlier : std::span(plans_).first(&plan - plans_.data())) {
+      if (!earlier.assignment.owner_id) continue;
+      shared_end = std::max(shared_end,
+                            std::ranges::mismatch(prompt, earlier.entry->record->spec.prompt).in1);
+    }
+    prefill_counts_[*owner_id] += prompt.end() - shared_end;
+  }
+
   std::optional<uint32_t> ChooseOwner(const std::vector<uint32_t>& candidates,
                                       std::optional<uint32_t> preferred_id) const {
     const auto get_rank = [this](uint32_t id) {
       const bool is_underfilled = loads_[id] > 0 && loads_[id] < options_.min_jobs_per_owner;
-      return std::pair(!is_underfilled, loads_[id]);
+      return std::pair(!is_underfilled, loads_[id] * kJobTokenCount + prefill_counts_[id]);
     };
     std::optional<uint32_t> best_id;
     for (const uint32_t id : candidates) {
@@ -190,6 +211,7 @@ class AssignmentPlanner {
   std::span<const CoordinatorView> views_;
   const RequestLogOptions& options_;
   std::vector<uint32_t> loads_;           // By coordinator id.
+  std::vector<uint64_t> prefill_counts_;  // By coordinator id. See AddPrefillWork.
   std::vector<PlannedAssignment> plans_;  // By submission.
 };
 
