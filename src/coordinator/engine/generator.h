@@ -12,6 +12,11 @@
 
 namespace codedlm {
 
+// Placement measures work in tokens, because a prompt token and an answer token each add one row to
+// a pass. Most answers end before `max_tokens`, so none is expected to have more tokens left than
+// this.
+inline constexpr uint32_t kExpectedAnswerTokenCount = 400;
+
 struct GenerationJob {
   std::string request_id;
   // The prompt, then the answer's committed tokens.

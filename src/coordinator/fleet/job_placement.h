@@ -10,11 +10,7 @@
 
 namespace codedlm {
 
-// Placement measures work in tokens, because a prompt token and an answer token each add one row to
-// a pass. Most answers end before `max_tokens`, so none is expected to have more tokens left than
-// this. It is also the estimate for a job of another station.
-constexpr uint32_t kExpectedAnswerTokenCount = 400;
-
+// Counts at most kExpectedAnswerTokenCount, which is also the estimate for another station's job.
 uint32_t EstimateAnswerTokenCount(const GenerationJob& job);
 
 // The recent prompts of one coordinator, whose cache blocks its station probably still has.

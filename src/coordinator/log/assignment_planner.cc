@@ -115,8 +115,6 @@ class AssignmentPlanner {
  private:
   // Above 1, so that the end of one request does not move another's standby.
   static constexpr uint32_t kMaxStandbyImbalance = 2;
-  // A typical answer's tokens. Each takes an owner about as long as a prompt token.
-  static constexpr uint64_t kJobTokenCount = 400;
 
   struct UserQueue {
     std::deque<size_t> plan_indexes;  // Oldest first.
@@ -175,7 +173,8 @@ class AssignmentPlanner {
                                       std::optional<uint32_t> preferred_id) const {
     const auto get_rank = [this](uint32_t id) {
       const bool is_underfilled = loads_[id] > 0 && loads_[id] < options_.min_jobs_per_owner;
-      return std::pair(!is_underfilled, loads_[id] * kJobTokenCount + prefill_counts_[id]);
+      return std::pair(!is_underfilled,
+                       loads_[id] * kExpectedAnswerTokenCount + prefill_counts_[id]);
     };
     std::optional<uint32_t> best_id;
     for (const uint32_t id : candidates) {
