@@ -21,8 +21,8 @@ everything to about 30. One run each, so differences under 15% mean nothing.
 One spare stays the default: it covers a single stall without a timer.
 
 While no device is excluded, the quorum is 10. The two shares beyond k are then sent as 16-byte
-digests, which by arithmetic removes 2 of 11 replies, at 0.6 ms of CPU per token and digest. With both
-liars of `peak` excluded there are no digests, so no benchmark here shows their gain. It is unmeasured.
+digests, which by arithmetic removes 2 of 11 replies, at 0.6 ms of CPU per token and digest. Their gain
+is in [trade-offs.md](trade-offs.md).
 
 ## Every version of the hedge that the simulator rejected
 
@@ -39,9 +39,20 @@ Its P6 check allows a token gap of 150 ms of virtual time while only devices fai
 By reading we also found that a tampered device could stay among the first targets by answering every
 round too late to be checked. A device that causes a hedge is now demoted for 250 ms.
 
-## Open
+## Under load
 
-On the Zen 5 machine, 1% of decode rounds were hedged before the demotions, and 7 to 16% in the two
-runs after them. Throughput did not fall (47 and 51 tokens/s), but the machine's load differed, and
-the cause is not established. With two lanes, up to 51% are hedged: queueing behind other lanes
-looks like a stall to this rule.
+On the Zen 5 machine, 7 to 16% of the rounds were hedged in two runs at load averages of up to 80, and 51%
+with two independent lanes. We suspected the demotions. On a quiet machine the same code hedged 1%, so
+the cause was probably queueing, for a core or behind other rounds, which looks like a stall to this rule. The
+delay now also follows the average latency ([pass-pipeline.md](pass-pipeline.md)).
+
+Milliseconds per pass on Zen 5, by the method in [speed.md](speed.md#method), with a standard error of 1 to 4:
+
+| Spares | 0 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| 25 requests, loopback | 389 | 379 | 381 | 391 |
+| 25 requests, gigabit | 441 | 424 | | |
+| One request, loopback | 120 | 123 | 127 | 131 |
+
+On gigabit links we expected no spare to win, by sending 8 replies instead of 9. The ninth mostly arrives
+while the owner computes, so it costs little. A spare for the second half round only gave 438.

@@ -86,6 +86,27 @@ Decode of 25 requests over loopback at 5f0069c gave 30.7, 34.4 and 27.3 tokens/s
 and the AVX2 kernel is as fast at 8 rows as at 25, so this machine cannot show a gain. Owners are also
 rarely at the same matrix. It stays on, because it showed no cost either.
 
+## Where the links limit: Zen 5
+
+The same comparisons on gigabit links and a Zen 5 virtual machine with AVX-512 VNNI, shared with builds,
+at commit 8e1a67d. Tokens/s with answers of 16 tokens. Transports and digests ran alternately; k and the
+single owner ran three times in a row on one station each.
+
+| Variant | 25 requests | One request | MB per token |
+|---|---|---|---|
+| Default: multicast, k = 8, three owners | 52.6, 48.6, 52.4 | 6.5, 6.2, 6.8 | 5.6 |
+| Relays | 37.4, 40.6, 37.7 | 5.7, 7.0, 6.1 | 8.0 |
+| Unicast | 23.2, 23.2, 23.0 | 6.6, 6.6, 6.8 | 16.3 |
+| k = 9 | 45.4, 45.5, 43.1 | 6.9 | 5.5 |
+| k = 10 | 40.4, 37.2, 39.7 | 6.3 | 5.4 |
+| One owner | 24.3, 23.8, 24.2 | 6.6 | 5.6 |
+| No faults, digests | 58.1, 52.2, 51.2 | 7.4, 8.0, 6.6 | 5.5 |
+| No faults, full replies | 47.8, 49.8, 47.6 | 7.3, 7.7, 7.5 | 6.6 |
+
+Every default wins. With k = 10 the nodes sleep a quarter of the time, against a tenth: by arithmetic each device is
+stalled for about 14% of the time at these round rates, so three stalls at once, which stop such a
+station, are common. One owner runs three lanes and reaches 90% of its link's limit.
+
 ## Commands
 
 ```sh
