@@ -158,6 +158,7 @@ ALTERATIONS = [
     ("P5", "(1, 0) is not excluded", lambda s: s.statuses[1].response_body["exclusions"].clear()),
     ("P5", "(0, 0) is not excluded", lambda s: s.faults.liars.append(Liar(0))),
     ("P6", "no token for 5.00 s", lambda s: setattr(s.submit, "end_time_s", 7)),
+    ("P6", "got 'paused: late'", lambda s: s.submit.comments.append((0.5, "paused: late"))),
     ("P6", "unacknowledged within the budget", lambda s: s.add_other_request(3, status_code=503)),
     (
         "P6",

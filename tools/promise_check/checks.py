@@ -231,6 +231,7 @@ def check_device_independence(check_input: CheckInput) -> Iterator[str]:
                 )
         if gap_count == 0:
             yield f"no token was streamed during {interval}"
+        yield from _check_pause_notices(check_input.record, interval)
         for history in check_input.histories:
             is_inside = all(
                 interval.start_s < exchange.start_time_s and exchange.end_time_s < interval.end_s
@@ -239,6 +240,15 @@ def check_device_independence(check_input: CheckInput) -> Iterator[str]:
             )
             if is_inside and history.get_outcome() not in (COMPLETED, "cancelled"):
                 yield f"{history.key}: the request is {history.get_outcome()} within the budget"
+
+
+def _check_pause_notices(record: Record, interval: DeviceFaultInterval) -> Iterator[str]:
+    """Detects a stalled prefill, which has no token gap because it precedes the first token."""
+    for exchange in record.exchanges:
+        for time_s, text in exchange.comments:
+            if "paus" in text and interval.start_s < time_s < interval.end_s:
+                yield f"{exchange.key}: {describe_exchange(exchange)} got {text!r} at {time_s:.3f}"
+                break
 
 
 def check_api_contract(check_input: CheckInput) -> Iterator[str]:

@@ -10,6 +10,7 @@ from promise_check.oracles import compute_reference_answers, verify_evidence_fil
 from promise_check.record import EVIDENCE_DIRECTORY_NAME, RECORD_FILE_NAME, read_record
 
 MAX_PRINTED_VIOLATION_COUNT = 10
+PEER_COUNT_KEYS = ("delegated_requests", "hosted_requests")
 
 
 def load_check_input(
@@ -35,6 +36,7 @@ def format_report(check_input: CheckInput, violations: dict[str, list[str]]) -> 
         for exchange in record.exchanges
     )
     states = Counter(d["state"] for sample in get_status_samples(record) for d in sample["devices"])
+    peers = [peer for sample in get_status_samples(record) for peer in sample.get("peers", [])]
     max_gap_s = max(
         (end_s - start_s for _, start_s, end_s in measure_token_gaps(record)), default=0
     )
@@ -46,6 +48,9 @@ def format_report(check_input: CheckInput, violations: dict[str, list[str]]) -> 
         f"verified evidence: {sorted(set(check_input.verified_evidence.values()))}",
         f"largest token gap on one connection: {max_gap_s:.2f} s",
     ]
+    if peers:
+        counts = {key: sum(peer[key] for peer in peers) for key in PEER_COUNT_KEYS}
+        lines.append(f"sums over the status samples: {counts}")
     is_exercised = {
         "P4": check_input.faults.outages,
         "P6": check_input.faults.device_fault_intervals,
