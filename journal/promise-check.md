@@ -40,7 +40,7 @@ end, an *audit* reads every acknowledged request from every replica.
 | P3 | No 404 after an acknowledgement. Every replica and stream has the same outcome: the full answer, the client's cancellation, or an explicit error |
 | P4 | In an outage, a new request gets no token. An open stream gets none after 10 s, and is told of the pause |
 | P5 | Only listed liars are excluded, and they stay so. Each exclusion's file can be downloaded at the end, and `codedlm evidence verify` names that device |
-| P6 | While only devices fail, within the budget, nothing is refused and no token gap exceeds 2 s. That limit was set before the first run, below the 3 s ping timeout |
+| P6 | While only devices fail, within the budget, nothing is refused or reported as paused, and no token gap exceeds 2 s. That limit was set before the first run, below the 3 s ping timeout |
 | API | One id per idempotency key, 409 for another body, and no malformed response |
 
 `tests/test_promise_check.py` shows that each promise rejects a doctored record.
@@ -119,3 +119,88 @@ seeds, an accuser again lost its disk, and its evidence verified.
 - After a rolled-back disk, etcd exits twice with code 2 before the coordinator copies the store from
   the leader. It takes about a second, and needs no operator.
 - P6's 25 sessions of 4,000 tokens were checked on `tiny` only, whose shares are rebuilt within seconds.
+
+## The repeat after pipelined prefill
+
+Since the runs above, one prompt spans several lanes, and the hedge rule, the devices' round order, the choice
+of owners, job placement at peers and relay planning have changed. Every run below used the product code
+of 0541200, with new seeds. Every recording is listed, and none violated a promise.
+
+The checker had two gaps:
+
+- A stalled prefill precedes the first token, so it has no token gap. P6 now also rejects a `paused` comment
+  within the budget. A stall shorter than the 3 s that start a pause is still seen only if the pass has a decoding row.
+- Nothing showed that a run with peers delegated anything. The report now sums the sampled counts.
+
+The traffic was mostly prefill: `--prefix-tokens 400 --question-tokens 150`, with answers of 60 tokens on one
+machine and 40 on separate ones; on `small`, 300, 100 and 30. The read timeout was 5 s.
+
+### Can this load detect a defect in the new code?
+
+Two altered builds ran the devices scenario below on `tiny`:
+
+| Alteration | Seed | Result |
+|---|---|---|
+| A lane does not wait for the preceding lane's keys and values | 5190 | 1,167 violations of P1 and 53 of P3 |
+| `kHedgeFactor` is 10,000, so rounds wait for a paused device | 5191 | 120 violations of P6; largest gap 3.00 s |
+
+### One machine
+
+The stations and clients shared 12 AMD EPYC cores with other work. `tiny` had 25 clients (12 for seed 5113), and
+`small` 8 to 12. In each devices, mixed and peers run, over 60% of the faults began while a prompt of at least 256
+tokens awaited its first token.
+
+| Name | Faults |
+|---|---|
+| devices | One or two devices at a time paused for 0.3 to 6 s, killed or wiped; all stall in 1 round of 10,000. Two liars alter 1 round of 500, one or both in prefill only |
+| slow | Two devices withhold their shares. Two others stall in every round, for a time that grows from 1 ms to 2.2 s, in order to raise the average latency that delays hedging |
+| mixed | Two liars, and in random order: up to 4 devices down, the leader killed or paused, a coordinator killed or wiped, and kills of all devices, coordinators or nodes |
+| beyond | 7 devices paused for 14 s. Then 5 colluders with 2 devices down for 28 s, past a refusal timeout of 20 s |
+| peers | Three stations with two liars each; one has the load, and the others one client each. While a peer hosts answers: it is killed or paused, the hosting coordinator is killed or wiped, or it loses 7 devices. Or the home station loses a coordinator or 7 devices |
+| peer outage | The home station loses 7 devices. After 35 s both peers do too, for 32 s, past a refusal timeout of 20 s. Then only one peer recovers |
+
+| Scenario | Model | Resident budget | Seed | Requests (refused) | Tokens | Largest gap under P6, s |
+|---|---|---|---|---|---|---|
+| devices | `tiny` | default | 5101 | 243 | 19,952 | 0.28 |
+| devices | `tiny` | 0 | 5104 | 231 | 18,932 | 1.02 |
+| devices, gigabit links | `small` | default | 5107 | 85 | 3,099 | 0.50 |
+| devices | `small` | 0 | 5108 | 42 | 1,080 | 0.87 |
+| devices, n = 25, k = 15, gigabit links without multicast | `tiny` | 400 kB | 5113 | 120 | 10,864 | 0.12 |
+| The same | `small` | default | 5114 | 40 | 1,424 | 0.80 |
+| slow | `tiny` | default | 5112 | 232 | 19,026 | 0.13 |
+| mixed | `tiny` | default | 5102 | 352 | 26,190 | |
+| mixed | `tiny` | 0 | 5105 | 281 | 21,011 | |
+| mixed | `small` | default | 5109 | 50 | 1,659 | |
+| beyond | `tiny` | default | 5103 | 178 (25) | 11,538 | |
+| beyond | `small` | 0 | 5110 | 22 (10) | 721 | |
+| peers | `tiny` | default | 5106 | 572 | 43,085 | |
+| peers | `tiny` | 0 | 5116 | 297 | 23,211 | |
+| peers | `small` | default | 5111 | 77 | 3,126 | |
+| peer outage | `tiny` | default | 5115 | 180 (27) | 12,176 | |
+
+Every device that sent wrong shares was excluded, the 5 colluders included. In the peer outage, the home station
+answered through its peers for the first 35 s, and again about 2 s after one peer's devices were started.
+
+Simulator seeds 700,000 to 724,999 also pass.
+
+### Separate machines
+
+The machines were of the kind described above, with `tiny`, 25 clients and two liars.
+
+| Scenario | Resident budgets | Seed | Requests | Tokens | Largest gap under P6, s |
+|---|---|---|---|---|---|
+| Pairs of devices paused, cut off both ways and one way, and without power. Power loss of each coordinator, one with an empty disk. A paused leader, three partitions of coordinators, and power loss of all 17 with the devices 16 s late | default | 5201 | 299 | 15,372 | 0.56 |
+| A device with 20% loss and one with 300 to 600 ms of delay. A coordinator's and a device's machine destroyed and replaced, and a liar's credentials and disk. 7 devices cut off for 20 s, and power loss of all coordinators with one empty disk | 0, 400 kB, default | 5202 | 375 | 19,746 | 0.51 |
+| 5 devices cut off for 24 s while two colluders start. Power loss of one coordinator, then of all with one empty disk. 2% loss with reordering and duplicates everywhere, a paused coordinator, and one cut off with 3 devices | default, 0, 400 kB | 5203 | 157 | 8,945 | |
+
+P4 applies to all three, and nothing was refused. Replacing machines again delayed the later faults of the second
+run, so its last two met only the requests that were still open. The third run has both kinds under full load.
+
+### Observations that break no promise
+
+- With peers and a resident budget of 0, some started answers waited 10 to 24 s for their next token after their
+  host or owner was killed, with the comment `running`. A restarted job recomputes its cache, and the likely cause
+  is that it competes with new prompts for prefill rows. That was not isolated. With the default budget, the
+  largest gap on `tiny` was 5.2 s.
+- The checker accepts any explicit refusal under P3. The refusal counts above were therefore read from the
+  reports: they are 0 in every run whose outages were shorter than the refusal timeout.
