@@ -109,3 +109,22 @@ options="--model /tmp/13b --seed 48151 --tokens 100 --prompt-scale 0.25"   # the
 CODEDLM_BINARY=BASELINE/build/bin/codedlm scripts/benchmark $options --measures burst single
 scripts/benchmark $options --measures fault-cost:25 single
 ```
+
+## Counting prompt tokens when choosing an owner
+
+Commit 748360f differs from f56dddf in that rule. They ran alternately on a burst with prompts of 25%
+and answers of 32 tokens, with all faults.
+
+| Figure, s | f56dddf | 748360f |
+|---|---|---|
+| Completion p99 | 83.9, 77.4, 84.3 | 73.4, 81.3, 86.3 |
+| First token p99 | 74.8, 60.8, 76.2 | 58.1, 64.8, 74.3 |
+| Token gap p99 | 4.13, 3.62, 3.24 | 3.14, 3.60, 3.32 |
+| Largest token gap | 4.96, 3.88, 3.41 | 3.63, 3.78, **9.66** |
+
+One pair is 13% better and two are 2 to 5% worse, so these runs show no gain. Short prompts understate
+the rule, which weighs them against 400 tokens per job.
+
+The gap of 9.66 s (seed 7263) is unexplained. The other eight runs of these two commits in the last two
+tables stay under 5 s, and at most 1% of that run's gaps exceed 3.32 s.
+The station's logs were not kept.
