@@ -35,8 +35,9 @@ The tag has one known defect that release builds did not show: two modules defin
 
 ## The tag against commit 69560a3
 
-[docs/performance.md](../docs/performance.md#against-the-baseline) has the three alternating pairs:
-p99 completion time is 1.12 to 1.36 times better, and the p99 token gap twice as long. The likely cause
+In three alternating pairs on Zen 3, with prompts cut to a third and answers of 24 tokens, p99 completion fell from
+163, 127 and 127 s to 120, 113 and 94 s. The p99 token gap rose from 5.9, 5.9 and 5.1 s to 12.0, 13.7 and 11.0 s.
+[tail.md](tail.md#the-burst-against-the-baseline) has the later comparison. The likely cause
 of the gaps is that prompts of one burst now fill 128-row passes ([speed.md](speed.md)); it was not
 isolated. The newer runs include busy polling. The burst was shortened to fit a benchmark's time limit,
 so it is mostly prefill.

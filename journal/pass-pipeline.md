@@ -44,6 +44,16 @@ The default of 8 lies between these and was not timed at 50 and 96 requests. It 
 requests, and gives two to a pass of 8 answers and 8 prompt rows. On machines 3 ms apart, 4 was better:
 12.1 against 10.0 tokens/s in one run.
 
+That default was wrong for narrow models, whose rounds are mostly fixed cost. A cluster test showed it: on
+`tiny`, lanes of 10 rows made every request too small for relays. A lane now also needs 32 KB of input, which
+is 64 rows on `small` and changes nothing on `13b`. Prefill on `small`, in tokens/s for one prompt and for six
+of 512 tokens, in alternating runs of which the first shared its cores:
+
+| Links | At least 64 rows a lane | At least 8 |
+|---|---|---|
+| Loopback | 302, 840; 756, 1,317 | 431, 784; 560, 1,117 |
+| Gigabit | 189, 514 | 165, 334 |
+
 With 4 lanes on each owner, 27% of the loopback rounds were hedged: idle devices answered at once, and
 the rule took the queue at the others for a stall. The delay is now at least 3 times the average round
 latency, which gave 3%.

@@ -135,11 +135,15 @@ Memory bandwidth stops both.
 - An owner needs 22 to 28 ms of CPU per token, so three stop at 107 to 135 tokens/s even if they never wait.
 
 Larger batches per pass would lift the first three, but 25 requests on three owners have only 8 rows each, and
-merging them lost. Fewer owners lower the fourth. With prompts, which do fill passes, the station computes 93
+merging them lost. Fewer owners make the fourth worse. With prompts, which do fill passes, the station computes 93
 to 118 tokens/s.
 
 On gigabit links, one owner with three lanes uses 90% of its link. Three owners with 8 rows each use about 70%:
 a second lane would overlap the rest, but it costs more in memory passes than it gains.
+
+Two targets are met in only one run of three. Decode on gigabit links is at 64 to 68% of the links, for the reason
+above. One request is at 1.85 to 2.3 times the peer: the slow devices need 94 ms to read their shards, in a pass of 110 to
+150 ms. No setting of half rounds, spares or prefetching gained more than 3%.
 
 ## `small`
 

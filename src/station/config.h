@@ -68,7 +68,7 @@ struct CoordinatorConfig {
 
   // Scheduling. These change speed, never an answer.
   uint32_t max_lane_count = 6;
-  uint32_t min_lane_row_count = 8;
+  std::optional<uint32_t> min_lane_row_count;  // The default follows from the model.
   uint32_t spare_share_count = 1;
   uint32_t min_digest_value_count = 2048;
   uint32_t min_split_weight_count = 8 << 20;

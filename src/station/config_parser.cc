@@ -99,7 +99,7 @@ void ReadLimitKeys(TomlReader& reader, CoordinatorConfig& config) {
 
 void ReadSchedulingKeys(TomlReader& reader, CoordinatorConfig& config) {
   reader.ReadInteger("max_lane_count", config.max_lane_count, 1, kMaxLaneCount - 1);
-  reader.ReadInteger("min_lane_row_count", config.min_lane_row_count, 1, kMaxRoundRows);
+  config.min_lane_row_count = reader.FindInteger("min_lane_row_count", 1, kMaxRoundRows);
   reader.ReadInteger("max_mixed_prefill_row_count", config.max_mixed_prefill_row_count, 1,
                      kMaxRoundRows);
   reader.ReadInteger("spare_share_count", config.spare_share_count, 0, kMaxDeviceCount);

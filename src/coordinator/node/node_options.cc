@@ -21,6 +21,13 @@ Result<WeightKeys> LoadWeightKeys(const CoordinatorConfig& config, const Code& c
   return keys;
 }
 
+// A lane with less input than this spends more on the fixed cost of its rounds than it overlaps.
+constexpr uint32_t kMinLaneInputBytes = 32 << 10;
+
+uint32_t ChooseMinLaneRowCount(const ModelConfig& config) {
+  return std::max(LaneTuning().min_lane_row_count, kMinLaneInputBytes / config.hidden_size);
+}
+
 // One file per device and coordinator, which bounds the directory's size.
 Result<std::string> SaveEvidence(const std::filesystem::path& directory, uint32_t coordinator_id,
                                  const Evidence& evidence) {
@@ -56,13 +63,15 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
       .secret = config.station_secret,
       .memory_plan = plan,
       .write_evidence = std::bind_front(SaveEvidence, GetEvidenceDirectory(config), config.id),
-      .tuning = {.lanes = {config.max_lane_count, config.min_lane_row_count,
-                           config.min_split_weight_count},
-                 .rounds = {config.spare_share_count, config.min_digest_value_count},
-                 .max_pass_row_count = config.max_pass_row_count,
-                 .prefill_rows_per_prompt = config.prefill_rows_per_prompt,
-                 .max_mixed_prefill_row_count = config.max_mixed_prefill_row_count,
-                 .repair_bytes_per_second = config.repair_bytes_per_second}};
+      .tuning = {
+          .lanes = {config.max_lane_count,
+                    config.min_lane_row_count.value_or(ChooseMinLaneRowCount(model.GetConfig())),
+                    config.min_split_weight_count},
+          .rounds = {config.spare_share_count, config.min_digest_value_count},
+          .max_pass_row_count = config.max_pass_row_count,
+          .prefill_rows_per_prompt = config.prefill_rows_per_prompt,
+          .max_mixed_prefill_row_count = config.max_mixed_prefill_row_count,
+          .repair_bytes_per_second = config.repair_bytes_per_second}};
 }
 
 EtcdOptions MakeEtcdOptions(const CoordinatorConfig& config) {
