@@ -204,3 +204,31 @@ run, so its last two met only the requests that were still open. The third run h
   largest gap on `tiny` was 5.2 s.
 - The checker accepts any explicit refusal under P3. The refusal counts above were therefore read from the
   reports: they are 0 in every run whose outages were shorter than the refusal timeout.
+
+## The repeat after the lane default changed
+
+Commit e66de8f raised the default of `min_lane_row_count` to 64 on `small` and 256 on `tiny`. Every run below used
+aa300cc, which includes it, with the scenarios and traffic of the preceding section and the default resident budget.
+Each had its own virtual machine with 8 AMD EPYC cores, and 25 clients on `tiny` or 12 on `small`. Every recording is
+listed. None violated a promise, no node crashed, and every device that sent wrong shares was excluded.
+
+| Scenario | Model | `min_lane_row_count` | Seed | Load, s | Requests (refused) | Tokens | Largest gap under P6, s |
+|---|---|---|---|---|---|---|---|
+| devices | `tiny` | default | 6101 | 100 | 1,048 | 81,366 | 0.22 |
+| mixed | `tiny` | default | 6102 | 100 | 850 | 65,565 | |
+| beyond | `tiny` | default | 6103 | 70 | 357 (25) | 28,594 | |
+| peers | `tiny` | default | 6104 | 100 | 284 | 22,271 | |
+| devices | `small` | default | 6105 | 100 | 135 | 5,699 | 0.52 |
+| mixed | `small` | default | 6106 | 100 | 86 | 3,194 | |
+| devices | `tiny` | 8 | 6107 | 60 | 640 | 50,118 | 0.19 |
+| mixed | `tiny` | 8 | 6108 | 60 | 408 | 31,098 | |
+| peers | `tiny` | 8 | 6109 | 100 | 322 | 23,056 | |
+
+A pass has at most 128 rows, so by default `tiny` now has one lane, and `small` two in a full pass only. `13b` keeps
+up to six, which is why the last three runs set its value of 8. The altered build in which a lane does not wait for
+the preceding lane confirms this. In 40 s of the devices scenario with default settings, it had 81 violations of P1
+and 4 of P3 on `small` (seed 6191), and **none on `tiny`** (seed 6190). A check of lanes on `tiny` must set the option.
+
+The largest token gaps with peers were 11.3 s (seed 6104) and 17.1 s (seed 6109), against 5.2 s before. The first
+spanned a 5 s pause of a peer's coordinators and then a coordinator's kill. The second was at a peer that was killed
+repeatedly, and was not analyzed. P6 does not apply to those faults.
