@@ -82,5 +82,13 @@ That removed the slow case in three runs, and it hides the other effects in this
   waited past its 30 s timeout while the owner ran shorter prompts, and 1,100 to 2,000 of 6,500 tokens were
   computed twice. No run here computed a token twice, with or without it.
 
+Running answers during a 4,000-token prefill, on gigabit links and in its first 30 s, one run each:
+
+| Answers | p99 gap before and during, s | Slowest answer's mean gap, s | Prompt tokens done |
+|---|---|---|---|
+| 24 | 0.74, 0.92 | 0.46, 0.72 | 312 |
+| 6 | 0.56, 0.70 | 0.35, 0.55 | 416 |
+| 1 | 0.26, 0.33 | 0.22, 0.17 | 584 |
+
 Not built: an idle owner taking over a prefix that a peer has claimed and not started. Lookups visit the
 peers in one order, so a handover could make two owners compute it.
