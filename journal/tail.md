@@ -128,3 +128,26 @@ the rule, which weighs them against 400 tokens per job.
 The gap of 9.66 s (seed 7263) is unexplained. The other eight runs of these two commits in the last two
 tables stay under 5 s, and at most 1% of that run's gaps exceed 3.32 s.
 The station's logs were not kept.
+
+## The final version against the baseline
+
+The tag `baseline` and 0d2d81c ran alternately with the same command: `--tokens 48 --prompt-scale 0.15
+--measures burst single`, seeds 93411 to 93413, all faults. Both had excluded the liars before the burst.
+
+| Figure | `baseline` | 0d2d81c |
+|---|---|---|
+| Completion p50, s | 93.4, 93.8, 101.3 | 70.0, 76.8, 82.0 |
+| Completion p99, s | 105.3, 100.6, 114.1 | 77.5, 83.0, 91.6 |
+| First token p50, s | 26.0, 36.7, 32.1 | 20.0, 25.5, 28.5 |
+| First token p99, s | 68.8, 64.5, 81.6 | 52.4, 59.5, 69.7 |
+| Token gap p50, s | 1.13, 1.01, 1.00 | 0.79, 0.79, 0.83 |
+| Token gap p99, s | 4.83, 4.63, 4.86 | 3.35, 3.76, 3.50 |
+| Largest token gap, s | 6.00, 5.77, 5.49 | 3.80, 3.87, 3.87 |
+| Output tokens/s, prefill included | 11.4, 11.9, 10.5 | 15.5, 14.4, 13.1 |
+| MB per computed token | 17.3, 17.7, 17.5 | 5.9, 5.9, 5.9 |
+| One request afterwards, tokens/s | 4.1, 4.1, 4.6 | 6.4, 6.1, 5.7 |
+
+p99 completion is 1.36, 1.21 and 1.25 times better, against 1.55 to 1.61 for f56dddf above. This burst
+is shorter, and ran on a new virtual machine of the same type, whose virtual CPUs waited up to 64 s per run
+for the host. These runs do not separate the two causes. The direct comparison of f56dddf and 748360f
+showed no loss of that size.
