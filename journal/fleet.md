@@ -101,7 +101,13 @@ The p99 values in s, alone and with peers: 81.1 / 59.6, 75.0 / 62.9 and 77.6 / 7
 
 The first attempt lost 11 stations at start. Nine logged a port that the machine's own network already used, and two never
 became ready, probably for the same reason. The other 29 completed all their requests correctly, with the link between the
-groups cut for the second half. The second attempt used fixed ports, and is the one in docs/fleet.md.
+groups cut for the second half. The second attempt used fixed ports and 2-core machines. All 20,000
+requests of 8 to 48 tokens were correct, with 81 node faults and a 40 s partition; the busiest station's own devices
+generated 11,490 of the 132,912 tokens that its clients received.
+
+The run was repeated at aa300cc, after placement had been rewritten. On 20 cores of one machine, the 680 processes made
+only about 100 tokens/s, and that attempt was stopped unchecked. On separate machines, the first run was correct, but a
+mistake in its driver skipped every pause and ended a station's faults at the first one. The second is in docs/fleet.md.
 
 A cluster test first killed a home coordinator while 3 of that station's 4 devices were down, and waited forever for new
 answers. The store cannot acknowledge in that state, by design (journal/store-recovery.md), so the test now kills the
