@@ -90,5 +90,9 @@ Running answers during a 4,000-token prefill, on gigabit links and in its first 
 | 6 | 0.56, 0.70 | 0.35, 0.55 | 416 |
 | 1 | 0.26, 0.33 | 0.22, 0.17 | 584 |
 
+One later run with 24 answers covered the whole prompt, which took 411 s. The p99 gap went from 0.69 to 1.12 s, the
+largest from 0.76 to 1.56 s, and the slowest answer's mean from 0.64 to 0.82 s. Its gaps before the prompt were longer
+than usual, with a median of 0.61 s against 0.42; against the 0.46 s above, that mean is 1.8 times.
+
 Not built: an idle owner taking over a prefix that a peer has claimed and not started. Lookups visit the
 peers in one order, so a handover could make two owners compute it.
