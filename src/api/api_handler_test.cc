@@ -68,6 +68,7 @@ class ApiHandlerTest : public testing::Test {
       listener_ = listener;
       return Subscription();
     });
+    ON_CALL(log_, GetStationStatus).WillByDefault(Return(StationStatus{.coordinators = {{}}}));
   }
   ~ApiHandlerTest() override { client_->on_writable = nullptr; }
 

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <charconv>
 
 #include "api/answer_delivery.h"
@@ -53,6 +54,23 @@ Result<size_t> ParseLastEventId(const HttpRequest& request, size_t token_count) 
   return MakeParameterError("Last-Event-ID",
                             fmt::format("an integer from 0 to the answer's {} tokens", token_count),
                             text);
+}
+
+// Token ids have a meaning only in their own model's tokenizer.
+std::optional<ApiError> FindModelError(const ApiContext& context, const RequestRecord& request) {
+  if (request.model_digest == context.options.model_digest) return std::nullopt;
+  const std::string message =
+      fmt::format("request {} belongs to model {}, and this coordinator has model {}", request.id,
+                  FormatModelFingerprint(request.model_digest),
+                  FormatModelFingerprint(context.options.model_digest));
+  const std::vector<CoordinatorReport> reports = context.log.GetStationStatus().coordinators;
+  const auto report =
+      std::ranges::find(reports, request.model_digest, &CoordinatorReport::model_digest);
+  if (report == reports.end()) {
+    return ApiError{410, "model_changed", message + "; no reachable coordinator can decode it"};
+  }
+  return ApiError{503, "unavailable",
+                  fmt::format("{}; ask coordinator {}", message, report - reports.begin())};
 }
 
 // Submits, reads, streams and cancels requests.
@@ -118,23 +136,35 @@ class RequestRoutes {
         spec.IsOk() ? context_.options.check_memory_fit(spec->prompt.size() + spec->max_token_count)
                     : spec.GetStatus();
     if (!status.IsOk()) return call.responder->SendResponse(MakeValidationResponse(status));
-    context_.log.SubmitRequest(*std::move(spec),
-                               std::string(GetHeader(call.request.headers, "idempotency-key")),
-                               HandleErrors(call, [this, call](const SharedRequest& request) {
-                                 if (DecodeResponseOptions(request->spec.api_options).is_streamed) {
-                                   return StartStream(call, request);
-                                 }
-                                 SendWholeAnswer(context_, request, call.responder);
-                               }));
+    context_.log.SubmitRequest(
+        *std::move(spec), std::string(GetHeader(call.request.headers, "idempotency-key")),
+        HandleErrors(call,
+                     [this, call](const SharedRequest& request) { DeliverAnswer(call, request); }));
+  }
+
+  void DeliverAnswer(const RouteCall& call, const SharedRequest& request) {
+    if (DecodeResponseOptions(request->spec.api_options).is_streamed) {
+      return StartStream(call, request);
+    }
+    if (!RejectOtherModel(call, *request)) SendWholeAnswer(context_, request, call.responder);
+  }
+
+  // Returns whether it has answered `call` with an error.
+  bool RejectOtherModel(const RouteCall& call, const RequestRecord& request) const {
+    const std::optional<ApiError> error = FindModelError(context_, request);
+    if (error) call.responder->SendResponse(MakeErrorResponse(*error));
+    return error.has_value();
   }
 
   void StartStream(const RouteCall& call, const SharedRequest& request) {
+    if (RejectOtherModel(call, *request)) return;
     const Result<size_t> offset = ParseLastEventId(call.request, request->answer.size());
     if (!offset.IsOk()) return call.responder->SendResponse(MakeErrorResponse(offset.GetStatus()));
     StreamAnswer(context_, request, *offset, call.responder);
   }
 
   void SendState(const RouteCall& call, const RequestRecord& record) const {
+    if (RejectOtherModel(call, record)) return;
     call.responder->SendResponse(MakeJsonResponse(FormatRequestState(context_.options, record)));
   }
 

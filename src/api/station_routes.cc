@@ -11,6 +11,10 @@ namespace {
 
 Status CheckReadiness(const RequestLog& log, const StationStatus& status) {
   CODEDLM_RETURN_IF_ERROR(log.CheckStoreAccess());
+  if (const CoordinatorReport& own = status.coordinators.at(status.coordinator_id);
+      own.state == CoordinatorState::kOtherModel) {
+    return {StatusCode::kUnavailable, own.reason};
+  }
   if (status.pause_reason.empty()) return {};
   return {StatusCode::kUnavailable, status.pause_reason};
 }

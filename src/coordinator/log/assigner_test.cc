@@ -355,5 +355,29 @@ TEST_F(AssignerTest, RequestIsNeverContinuedOnAnotherModel) {
   EXPECT_THAT((*GetRequest(1, id))->refusal_reason, HasSubstr("model"));
 }
 
+TEST_F(AssignerTest, CoordinatorWithAnotherModelIsReportedAndAcceptsNoRequest) {
+  StartStation();
+  KillReplica(0);
+  options_.model_digest[0] = 0xab;
+  StartReplica(0);
+  RunFor(5);
+  for (uint32_t id = 0; id < 3; ++id) {
+    const StationStatus status = GetLog(id).GetStationStatus();
+    EXPECT_EQ(status.coordinators[0].state, CoordinatorState::kOtherModel);
+    EXPECT_THAT(status.coordinators[0].reason, HasSubstr("has model ab00"));
+    EXPECT_EQ(status.coordinators[1].state, CoordinatorState::kReady);
+  }
+  EXPECT_THAT(AwaitReply(StartSubmission(0, MakeSpec(5))).GetStatus().GetMessage(),
+              HasSubstr("the station serves model 0000"));
+
+  // With one coordinator for each model, the devices keep theirs.
+  KillReplica(2);
+  GetGenerator(0).status.pause_reason = "no devices";
+  RunFor(5);
+  EXPECT_EQ(GetLog(0).GetStationStatus().coordinators[0].state, CoordinatorState::kOtherModel);
+  const RequestSpec spec = MakeSpec(5);
+  ExpectFullAnswer(OpenStream(1, SubmitRequest(1, spec)), spec);
+}
+
 }  // namespace
 }  // namespace codedlm

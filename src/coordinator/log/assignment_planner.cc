@@ -123,8 +123,7 @@ class AssignmentPlanner {
   };
 
   bool HasModel(uint32_t id, const PlannedAssignment& plan) const {
-    return id < views_.size() && views_[id].IsAlive() &&
-           views_[id].model_digest == plan.entry->record->model_digest;
+    return id < views_.size() && views_[id].HasModel(plan.entry->record->model_digest);
   }
 
   // A request that runs at a peer station needs its owner's store, but not its devices.

@@ -13,7 +13,7 @@ constexpr Duration kMaxDetectionTime = std::chrono::seconds(15);
 
 std::string FindPauseReason(const RequestRecord& request, std::span<const CoordinatorView> views) {
   const auto has_model = [&](const CoordinatorView& view) {
-    return view.IsAlive() && view.model_digest == request.model_digest;
+    return view.HasModel(request.model_digest);
   };
   if (request.owner_id && *request.owner_id < views.size() && has_model(views[*request.owner_id])) {
     const GeneratorStatus& owner = views[*request.owner_id].report.generator;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "coordinator/log/heartbeat_codec.h"
@@ -22,6 +23,7 @@ bool HasBit(uint32_t mask, uint32_t index) { return ((mask >> index) & 1) != 0; 
 CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
   CoordinatorReport report{.state = CoordinatorState::kReady,
                            .is_leader = heartbeat.is_leader(),
+                           .model_digest = ReadDigest(heartbeat.model_digest()).value_or(Digest()),
                            .generator = DecodeGeneratorStatus(heartbeat.generator())};
   if (!heartbeat.store_error().empty()) {
     report.state = CoordinatorState::kRecovering;
@@ -31,6 +33,28 @@ CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
     report.reason = report.generator.pause_reason;
   }
   return report;
+}
+
+// The station's model is that of the most live coordinators, because devices provision themselves
+// for it. In a tie the devices keep their model, which is that of a ready coordinator.
+void MarkOtherModels(std::vector<CoordinatorReport>& reports) {
+  std::map<Digest, std::pair<uint32_t, bool>> ranks;  // The count, and whether any is ready.
+  for (const CoordinatorReport& report : reports) {
+    if (report.state == CoordinatorState::kUnavailable) continue;
+    ++ranks[report.model_digest].first;
+    ranks[report.model_digest].second |= report.state == CoordinatorState::kReady;
+  }
+  const auto& [station_digest, station_rank] =
+      *std::ranges::max_element(ranks, {}, [](const auto& entry) { return entry.second; });
+  for (CoordinatorReport& report : reports) {
+    if (report.state == CoordinatorState::kUnavailable) continue;
+    if (ranks[report.model_digest] == station_rank) continue;
+    report.state = CoordinatorState::kOtherModel;
+    report.reason = report.generator.pause_reason = fmt::format(
+        "the coordinator has model {}, but the station serves model {}; install that model in its "
+        "model_directory and restart it",
+        FormatModelFingerprint(report.model_digest), FormatModelFingerprint(station_digest));
+  }
 }
 
 }  // namespace
@@ -119,10 +143,8 @@ void PeerMonitor::SendHeartbeats() {
   Peer& self = peers_[options_.coordinator_id];
   self.heartbeat = MakeHeartbeat();
   const std::string header = self.heartbeat.SerializeAsString();
-  for (uint32_t id = 0; id < peers_.size(); ++id) {
-    SendFrame(id, header);
-    UpdateView(id);
-  }
+  for (uint32_t id = 0; id < peers_.size(); ++id) SendFrame(id, header);
+  UpdateViews();
 }
 
 void PeerMonitor::SendFrame(uint32_t id, const std::string& header) {
@@ -130,13 +152,20 @@ void PeerMonitor::SendFrame(uint32_t id, const std::string& header) {
   transport_.SendFrame(id, {.header = header});
 }
 
-void PeerMonitor::UpdateView(uint32_t id) {
+void PeerMonitor::UpdateViews() {
+  std::vector<CoordinatorReport> reports(peers_.size());
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    if (IsAlive(id)) reports[id] = MakeReport(peers_[id].heartbeat);
+  }
+  MarkOtherModels(reports);
+  for (uint32_t id = 0; id < peers_.size(); ++id) UpdateView(id, std::move(reports[id]));
+}
+
+void PeerMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
   const TimePoint time = loop_.GetTime();
   Peer& peer = peers_[id];
-  CoordinatorView view;
-  if (IsAlive(id)) {
-    view.report = MakeReport(peer.heartbeat);
-    view.model_digest = ReadDigest(peer.heartbeat.model_digest()).value_or(Digest());
+  CoordinatorView view{.report = std::move(report)};
+  if (view.IsAlive()) {
     view.can_assign = peer.heartbeat.can_assign();
   } else {
     peer.last_ready_time.reset();

@@ -17,9 +17,9 @@ namespace codedlm {
 struct CoordinatorView {
   bool IsAlive() const { return report.state != CoordinatorState::kUnavailable; }
   bool IsReady() const { return report.state == CoordinatorState::kReady; }
+  bool HasModel(const Digest& digest) const { return IsAlive() && report.model_digest == digest; }
 
   CoordinatorReport report;
-  Digest model_digest{};
   bool can_assign = false;
   // Ready now or a moment ago, so that a short interruption moves no request.
   bool is_usable = false;
@@ -66,7 +66,8 @@ class PeerMonitor final : public TransportHandler {
   bool CanAssign() const;
   proto::Heartbeat MakeHeartbeat() const;
   void SendFrame(uint32_t id, const std::string& header);
-  void UpdateView(uint32_t id);
+  void UpdateViews();
+  void UpdateView(uint32_t id, CoordinatorReport report);
   void CompareChecksums();
 
   const RequestLogOptions& options_;

@@ -11,6 +11,11 @@
 
 namespace codedlm {
 
+// The short name of a model in messages, and the `system_fingerprint` of its answers.
+inline std::string FormatModelFingerprint(const Digest& model_digest) {
+  return FormatHex(ByteView(model_digest).first(8));
+}
+
 // The immutable part of a request. The caller has validated it against the model.
 struct RequestSpec {
   std::string user;  // Scopes idempotency keys, queue limits and fairness.
@@ -80,12 +85,14 @@ enum class CoordinatorState {
   kRecovering,   // Alive, without access to the store.
   kPaused,       // Has the store, but cannot finish verified rounds.
   kReady,
+  kOtherModel,  // Has another model than the station, so it accepts and runs no request.
 };
 
 struct CoordinatorReport {
   CoordinatorState state = CoordinatorState::kUnavailable;
   bool is_leader = false;  // Of etcd.
-  std::string reason;      // Why the state is kRecovering or kPaused.
+  std::string reason;      // Why a coordinator that is alive is not kReady.
+  Digest model_digest{};   // Zero while kUnavailable.
   uint32_t owned_request_count = 0;
   GeneratorStatus generator;  // From its last heartbeat; empty while kUnavailable.
 };

@@ -43,6 +43,10 @@ class ReplicatedRequestLog final : public RequestLog {
     if (Status access = mirror_.CheckRecentAccess(); !access.IsOk()) {
       return PostResult(std::move(on_done), std::move(access));
     }
+    if (const CoordinatorReport& own = peers_.GetViews()[options_.coordinator_id].report;
+        own.state == CoordinatorState::kOtherModel) {
+      return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, own.reason));
+    }
     const std::string user = spec.user;
     Mutation submission = MakeSubmission({.id = id,
                                           .spec = std::move(spec),

@@ -52,7 +52,8 @@ class RequestLog : public GeneratorListener {
 
   // Success is the acknowledgement: the request is committed. A non-empty `idempotency_key` that
   // `spec.user` has used before returns that request, or kConflict if body_digest differs.
-  // Fails with kResourceExhausted if the queue or the disk is full.
+  // Fails with kResourceExhausted if the queue or the disk is full, and with kUnavailable if this
+  // coordinator has another model than the station.
   virtual void SubmitRequest(RequestSpec spec, std::string idempotency_key,
                              RequestCallback on_done) = 0;
   // Returns a state at least as recent as any that a replica exposed before the call, or kNotFound.
