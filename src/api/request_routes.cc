@@ -21,10 +21,10 @@ uint64_t DrawSeed() {
 }
 
 Result<RequestSpec> ParseRequestSpec(const RouteCall& call, RequestKind kind,
-                                     const TextCodec& codec) {
+                                     const TextCodec& codec, std::string_view system_prompt) {
   const std::string& body = call.request.body;
   CODEDLM_ASSIGN_OR_RETURN(CompletionRequest request,
-                           ParseCompletionRequest(body, codec, {kind, DrawSeed()}));
+                           ParseCompletionRequest(body, codec, {kind, DrawSeed(), system_prompt}));
   // Whitespace and the order of members do not make a body different.
   const std::string canonical_body = FormatJson(*ParseJsonObject(body));
   return RequestSpec{.user = call.user,
@@ -90,8 +90,8 @@ class RequestRoutes {
     unparsed_bytes_ += call.request.body.size();
     const auto job = std::make_shared<ParseJob>(ParseJob{std::move(call)});
     context_.loop.RunInBackground(
-        [job, kind, codec = context_.options.codec] {
-          job->spec = ParseRequestSpec(job->call, kind, codec);
+        [job, kind, codec = context_.options.codec, system_prompt = context_.options.config.system_prompt] {
+          job->spec = ParseRequestSpec(job->call, kind, codec, system_prompt);
         },
         guard_.WrapCallback([this, job] {
           unparsed_bytes_ -= std::exchange(job->call.request.body, {}).size();

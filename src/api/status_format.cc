@@ -79,6 +79,7 @@ Json FormatStatus(const ApiOptions& options, const StationStatus& status) {
       {"coordinator_id", status.coordinator_id},
       {"pause_reason", FormatOptionalText(status.pause_reason)},
       {"model", {{"name", options.model_name}, {"digest", FormatHex(options.model_digest)}}},
+      {"notice", FormatOptionalText(config.notice)},
       {"code",
        {{"n", config.device_count},
         {"k", config.data_shard_count},

@@ -6,13 +6,17 @@
 #include <iostream>
 #include <iterator>
 
+#include "api/client/answer_printer.h"
 #include "api/client/answer_reader.h"
-#include "api/client/terminal_text.h"
 #include "cli/client_command.h"
 #include "model/text/utf8.h"
 
 namespace codedlm {
 namespace {
+
+constexpr std::string_view kContentCaution =
+    "The station checked its computation, not the content. The model can be wrong about facts, "
+    "sums and doses.";
 
 struct AskOptions {
   std::vector<std::string> words;
@@ -70,40 +74,33 @@ Json MakeRequestBody(const AskOptions& options, const std::string& prompt) {
   return body;
 }
 
-// Writes the answer to standard output, and notices on their own lines to standard error.
-class AnswerPrinter {
- public:
-  void PrintText(std::string_view text) {
-    if (text.empty()) return;
-    std::cout << (is_terminal_ ? ReplaceControlCharacters(text) : text) << std::flush;
-    is_line_open_ = !text.ends_with('\n');
-  }
-  void PrintNotice(std::string_view notice) const {
-    fmt::print(stderr, "{}[{}]\n", is_line_open_ ? "\n" : "", ReplaceControlCharacters(notice));
-  }
-  void FinishLine() { PrintText(is_line_open_ ? "\n" : ""); }
-
- private:
-  bool is_terminal_ = isatty(STDOUT_FILENO) != 0;
-  bool is_line_open_ = false;
-};
-
 Status AskStation(StationClient& client, const AskOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string prompt, ReadPrompt(options.words));
   CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
   std::signal(SIGINT, HandleInterrupt);
-  AnswerPrinter printer;
+  std::ostream discarded_output(nullptr);
+  AnswerPrinter printer({options.prints_json ? discarded_output : std::cout, isatty(STDOUT_FILENO) != 0},
+                        {std::cerr, isatty(STDERR_FILENO) != 0});
   const AnswerListener listener{
-      .on_text = [&](std::string_view text) { printer.PrintText(options.prints_json ? "" : text); },
-      .on_notice = [&](std::string_view notice) { printer.PrintNotice(notice); },
+      .on_chunk = std::bind_front(&AnswerPrinter::PrintChunk, &printer),
+      .on_comment = std::bind_front(&AnswerPrinter::PrintComment, &printer),
+      .on_notice = std::bind_front(&AnswerPrinter::PrintNotice, &printer),
       .is_interrupted = [] { return is_interrupted != 0 || !std::cout; }};
   const Result<std::string> id = ReadAnswer(
       client, options.is_raw ? "/v1/completions" : "/v1/chat/completions",
       MakeRequestBody(options, prompt), listener, std::chrono::seconds(options.retry_seconds));
   printer.FinishLine();
-  if (!id.IsOk() || !options.prints_json) return id.GetStatus();
-  CODEDLM_ASSIGN_OR_RETURN(const Json request, client.FetchJson({.path = "/v1/requests/" + *id}));
-  fmt::print("{}\n", FormatJson(request));
+  CODEDLM_RETURN_IF_ERROR(id.GetStatus());
+  if (options.prints_json) {
+    CODEDLM_ASSIGN_OR_RETURN(const Json request, client.FetchJson({.path = "/v1/requests/" + *id}));
+    std::cout << FormatJson(request) << std::endl;
+  }
+  printer.PrintNotice(kContentCaution);
+  // The answer is complete, so a failure here must not change the exit status.
+  const Result<Json> status = client.FetchJson({.path = "/v1/status"});
+  if (status.IsOk() && GetMember(*status, "notice").is_string()) {
+    printer.PrintNotice((*status)["notice"].get_ref<const std::string&>());
+  }
   return {};
 }
 
@@ -114,8 +111,8 @@ CommandRegistration::Action DefineAsk(CLI::App& command) {
                                       "Continue the text as it is, without the chat format");
   command.add_option("--system", options->system_message, "System message")->excludes(raw);
   command.add_option("--seed", options->seed, "Sampling seed; random if omitted");
-  command.add_option("--temperature", options->temperature, "From 0 to 2; 1 if omitted");
-  command.add_option("--top-p", options->top_p, "From 0 to 1; 1 if omitted");
+  command.add_option("--temperature", options->temperature, "From 0 to 2; the station's default if omitted");
+  command.add_option("--top-p", options->top_p, "From 0 to 1; the station's default if omitted");
   command.add_option("--max-tokens", options->max_tokens, "Limit of the answer's length")
       ->capture_default_str();
   command.add_option("--stop", options->stop_strings, "Stop string; may be repeated")
@@ -131,7 +128,7 @@ CommandRegistration::Action DefineAsk(CLI::App& command) {
       command, [options](StationClient& client) { return AskStation(client, *options); });
 }
 
-const CommandRegistration kAskCommand("ask", "Stream a verified answer from a station", DefineAsk);
+const CommandRegistration kAskCommand("ask", "Stream an answer from a station", DefineAsk);
 
 }  // namespace
 }  // namespace codedlm

@@ -65,7 +65,7 @@ def wait_for_text(page):
 
 
 def assert_answer_is_complete(page, replica, submission):
-    expect(page.locator(".answer .badge").last).to_contain_text("Verified")
+    expect(page.locator(".answer .badge").last).to_contain_text("Content not checked")
     request = replica.fetch_json("/v1/requests/" + submission.headers["x-request-id"])
     assert page.locator(".answer-text").last.text_content() == request["text"]
 

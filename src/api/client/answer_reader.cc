@@ -68,10 +68,7 @@ class AnswerReader {
 
   Status HandleEvent(const StreamEvent& event) {
     if (event.is_comment) {
-      if (event.data != last_comment_ && event.data.starts_with("paused")) {
-        listener_.on_notice(event.data);
-      }
-      last_comment_ = event.data;
+      listener_.on_comment(event.data);
       return {};
     }
     if (event.data == "[DONE]") {
@@ -83,11 +80,7 @@ class AnswerReader {
       return MakeError(StatusCode::kConflict, "the answer is incomplete: {}",
                        GetErrorMessage(event.data));
     }
-    for (const Json& choice : GetMember(chunk, "choices")) {
-      const Json& text = choice.contains("delta") ? GetMember(choice["delta"], "content")
-                                                  : GetMember(choice, "text");
-      if (text.is_string()) listener_.on_text(text.get_ref<const std::string&>());
-    }
+    listener_.on_chunk(chunk);
     request_.headers["last-event-id"] = event.id;
     return {};
   }
@@ -96,7 +89,6 @@ class AnswerReader {
   HttpRequest request_;  // The submission, and after its acknowledgement the resumption.
   const AnswerListener& listener_;
   std::string request_id_;
-  std::string last_comment_;
   Clock::time_point last_contact_time_ = Clock::now();
   bool is_retrying_ = false;
   bool is_complete_ = false;

@@ -8,9 +8,10 @@
 namespace codedlm {
 
 struct AnswerListener {
-  // Gets each chunk's text exactly once, in order.
-  std::function<void(std::string_view text)> on_text;
-  // Gets one line about a pause or a failover.
+  // Gets each chunk exactly once, in order.
+  std::function<void(const Json& chunk)> on_chunk;
+  std::function<void(std::string_view comment)> on_comment;
+  // Gets one line about a failover.
   std::function<void(std::string_view notice)> on_notice;
   // Polled after each read. Returning true cancels the request.
   std::function<bool()> is_interrupted;

@@ -28,11 +28,6 @@ Result<std::string> ReadKeyFile(const std::filesystem::path& path) {
   return boost::algorithm::trim_copy(std::string(SkipByteOrderMark(ViewText(bytes))));
 }
 
-std::string GetText(const Json& object, std::string_view key) {
-  const Json& value = GetMember(object, key);
-  return value.is_string() ? value.get<std::string>() : std::string();
-}
-
 std::vector<std::string> ListCoordinatorUrls(const Json& station) {
   std::vector<std::string> urls;
   for (const Json& coordinator : GetMember(station, "coordinators")) {
@@ -42,6 +37,11 @@ std::vector<std::string> ListCoordinatorUrls(const Json& station) {
 }
 
 }  // namespace
+
+std::string GetText(const Json& object, std::string_view key) {
+  const Json& value = GetMember(object, key);
+  return value.is_string() ? value.get<std::string>() : std::string();
+}
 
 std::string GetErrorMessage(std::string_view body) {
   const Result<Json> json = ParseJsonObject(body);

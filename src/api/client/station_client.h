@@ -49,6 +49,9 @@ class StationClient {
   std::filesystem::path ca_file_;
 };
 
+// Returns the member `key` of `object` if it is a string, and otherwise an empty string.
+std::string GetText(const Json& object, std::string_view key);
+
 // Returns the message of an OpenAI-style error object, or the start of any other `body`.
 std::string GetErrorMessage(std::string_view body);
 

@@ -14,8 +14,8 @@ function getOpenTurn() {
 
 // Returns the class and the text of an answer's badge.
 function describeTurn({outcome, notice, tokenCount}) {
-  if (outcome === "stop") return ["verified", `Verified, ${tokenCount} tokens`];
-  if (outcome === "length") return ["paused", `Verified, but cut off at ${tokenCount} tokens`];
+  if (outcome === "stop") return ["finished", `${tokenCount} tokens. Content not checked.`];
+  if (outcome === "length") return ["paused", `Cut off at ${tokenCount} tokens. Content not checked.`];
   if (outcome === "incomplete") return ["incomplete", `Incomplete: ${notice}`];
   return notice ? ["paused", notice] : ["pending", "Answering"];
 }
@@ -108,7 +108,9 @@ function submitQuestion(event) {
 async function discoverStation() {
   for (;;) {
     try {
-      getElement("model").textContent = `Model: ${(await client.fetchStatus()).model.name}`;
+      const {model, notice} = await client.fetchStatus();
+      getElement("model").textContent = `Model: ${model.name}`;
+      getElement("notice").textContent = notice;
       return;
     } catch (error) {
       getElement("model").textContent = `The station is unreachable (${error.message})`;

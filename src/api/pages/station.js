@@ -88,7 +88,7 @@ function showStatus(status) {
   const readyCount = status.devices.filter(({state}) => state === "ready").length;
   showSummary(
     status.pause_reason ? "paused" : "ready",
-    status.pause_reason ? `Paused: ${status.pause_reason}` : "Serving verified answers",
+    status.pause_reason ? `Paused: ${status.pause_reason}` : "Serving answers",
     `${readyCount} of ${n} boards ready. Model ${status.model.name}, k = ${k}, f = ${f}.`,
   );
   getElement("devices").replaceChildren(...status.devices.map(createDeviceCard));

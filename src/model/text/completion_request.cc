@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "model/text/request_parameters.h"
+#include "model/text/system_prompt.h"
 
 namespace codedlm {
 namespace {
@@ -186,7 +187,8 @@ Status FitToContext(CompletionRequest& request, std::string_view prompt_name,
 
 Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const TextCodec& codec,
                                                  const RequestParserOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json root, ParseJsonObject(body));
+  CODEDLM_ASSIGN_OR_RETURN(Json root, ParseJsonObject(body));
+  PrependSystemPrompt(options.system_prompt, root);
   const bool is_chat = options.kind == RequestKind::kChat ||
                        (options.kind == RequestKind::kAny && root.contains("messages"));
   ParameterReader reader(root);

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "model/text/json_input.h"
+#include "model/text/text_codec.h"
+
+namespace codedlm {
+
+// Puts the operator's `system_prompt`, unless it is empty, at the start of the chat request `body`.
+// Many templates accept one system message only, so the request's own follows in the same message,
+// after a blank line. Leaves invalid messages for the request parser to report.
+void PrependSystemPrompt(std::string_view system_prompt, Json& body);
+
+// Returns the tokens that chats start with when the operator sets `system_prompt`; none if it is
+// empty. Fails if the model's chat template rejects or omits it, or if it fills the context.
+Result<std::vector<TokenId>> EncodeSystemPromptPrefix(const TextCodec& codec,
+                                                      std::string_view system_prompt);
+
+}  // namespace codedlm

@@ -1,0 +1,37 @@
+#include "model/text/system_prompt.h"
+
+#include <gmock/gmock.h>
+
+#include "model/text/completion_request.h"
+
+namespace codedlm {
+namespace {
+
+std::vector<TokenId> EncodeMessages(std::string_view messages, std::string_view system_prompt) {
+  return ParseCompletionRequest(fmt::format(R"({{"messages": [{}]}})", messages),
+                                *TextCodec::Load({}, 512, 200), {.system_prompt = system_prompt})
+      ->prompt_tokens;
+}
+
+TEST(SystemPromptTest, PrecedesTheSystemMessageOfTheRequest) {
+  EXPECT_EQ(EncodeMessages(R"({"role": "user", "content": "Hi"})", "Rules"),
+            EncodeMessages(
+                R"({"role": "system", "content": "Rules"}, {"role": "user", "content": "Hi"})", ""));
+  const auto expected = EncodeMessages(R"({"role": "system", "content": "Rules\n\nMine"})", "");
+  EXPECT_EQ(EncodeMessages(R"({"role": "system", "content": "Mine"})", "Rules"), expected);
+  EXPECT_EQ(EncodeMessages(
+                R"({"role": "developer", "content": [{"type": "text", "text": "Mine"}]})", "Rules"),
+            expected);
+}
+
+TEST(SystemPromptTest, PrefixEndsBeforeTheQuestionAndMustFitTheContext) {
+  const TextCodec codec = *TextCodec::Load({}, 512, 200);
+  std::vector<TokenId> expected = EncodeMessages(R"({"role": "user", "content": "?"})", "Rules");
+  expected.erase(std::ranges::find(expected, '?'), expected.end());
+  EXPECT_EQ(*EncodeSystemPromptPrefix(codec, "Rules"), expected);
+  EXPECT_THAT(*EncodeSystemPromptPrefix(codec, ""), testing::IsEmpty());
+  EXPECT_FALSE(EncodeSystemPromptPrefix(codec, std::string(200, 'x')).IsOk());
+}
+
+}  // namespace
+}  // namespace codedlm
