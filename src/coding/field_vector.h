@@ -45,6 +45,7 @@ class NarrowFieldVector {
   void Assign(std::span<const FieldElement> elements);
   // Returns the dot product with the first values.size() elements.
   FieldElement ComputeDotProduct(std::span<const int8_t> values) const;
+  ByteView ViewLimbs() const { return ViewBytes(limbs_); }
 
  private:
   size_t size_ = 0;
@@ -64,6 +65,7 @@ class WideFieldVector {
   // Returns the dot product with values.size() elements, from the first or from `offset`.
   FieldElement ComputeDotProduct(std::span<const int32_t> values, size_t offset = 0) const;
   FieldElement ComputeDotProduct(std::span<const uint16_t> values) const;
+  ByteView ViewLimbs() const { return ViewBytes(limbs_); }
 
  private:
   size_t size_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 #include <vector>
 
 #include "coding/checksummed_file.h"
@@ -118,6 +119,23 @@ struct WeightKeys::State {
     }
   }
 
+  std::vector<ByteView> ListMemory() const {
+    std::vector<ByteView> ranges = {ViewBytes(segment_factors),
+                                    ViewBytes(std::span(&row_factor, 1)), ViewBytes(projection),
+                                    split_projection.ViewLimbs(), content};
+    for (const MatrixKeys& matrix : matrices) {
+      for (const NarrowFieldVector& key : matrix.combined_keys) ranges.push_back(key.ViewLimbs());
+    }
+    return ranges;
+  }
+
+  Digest ComputeMemoryDigest() const {
+    Hasher hasher;
+    for (const ByteView range : ListMemory()) hasher.AddBytes(range);
+    return hasher.FinishDigest();
+  }
+
+  Digest memory_digest{};
   size_t segment_count;
   std::vector<FieldElement> segment_factors;
   FieldElement row_factor;  // A fingerprint weights each input row by a power of it.
@@ -129,78 +147,111 @@ struct WeightKeys::State {
   Bytes content;  // The key file's: `identity`, then FieldElement[matrix][stored key][column].
 };
 
+struct WeightKeys::Holder {
+  std::mutex mutex;
+  std::shared_ptr<const State> state;
+};
+
 class WeightKeys::Check final : public ResultCheck {
  public:
-  Check(const State& state, uint32_t matrix_index, std::span<const int8_t> input, ShardPart part)
-      : state_(state),
-        matrix_(state.matrices.at(matrix_index)),
-        part_(part),
-        range_(GetPartRange(matrix_.segment_length, part)),
-        combined_key_(matrix_.combined_keys.at(static_cast<size_t>(part))),
-        input_(input),
-        row_count_(input.size() / matrix_.column_count) {
-    CODEDLM_CHECK(part == ShardPart::kWhole || CanSplitShard(matrix_.segment_length));
-    CODEDLM_CHECK(input.size() % matrix_.column_count == 0);
+  Check(WeightKeys keys, uint32_t matrix_index, std::span<const int8_t> input, ShardPart part)
+      : keys_(std::move(keys)), matrix_index_(matrix_index), part_(part), input_(input) {
+    const State::MatrixKeys& matrix = keys_.GetState()->matrices.at(matrix_index);
+    CODEDLM_CHECK(part == ShardPart::kWhole || CanSplitShard(matrix.segment_length));
+    CODEDLM_CHECK(input.size() % matrix.column_count == 0);
+    range_ = GetPartRange(matrix.segment_length, part);
+    row_count_ = input.size() / matrix.column_count;
   }
 
   bool IsResultCorrect(std::span<const int32_t> result) const override {
+    const auto state = keys_.GetState();
     const size_t length = range_.row_count;
-    CODEDLM_CHECK(result.size() == row_count_ * state_.segment_count * length);
+    CODEDLM_CHECK(result.size() == row_count_ * state->segment_count * length);
     bool is_correct = true;
     for (size_t row = 0; row < row_count_; ++row) {
       FieldElement sum;
-      for (const FieldElement factor : state_.segment_factors) {
+      for (const FieldElement factor : state->segment_factors) {
         sum += factor *
-               state_.split_projection.ComputeDotProduct(result.first(length), range_.first_row);
+               state->split_projection.ComputeDotProduct(result.first(length), range_.first_row);
         result = result.subspan(length);
       }
-      is_correct &= sum == combined_key_.ComputeDotProduct(GetInputRow(row));
+      is_correct &= sum == GetCombinedKey(*state).ComputeDotProduct(GetInputRow(row));
     }
     return is_correct;
   }
 
   FieldElement ComputeFingerprint(std::span<const int64_t> share) const override {
+    const auto state = keys_.GetState();
     const size_t length = range_.row_count;
-    return FoldRows(state_.row_factor, row_count_, [&](size_t row) {
-      return ComputeDotProduct(std::span(state_.projection).subspan(range_.first_row),
+    return FoldRows(state->row_factor, row_count_, [&](size_t row) {
+      return ComputeDotProduct(std::span(state->projection).subspan(range_.first_row),
                                share.subspan(row * length, length));
     });
   }
 
   std::vector<FingerprintEquation> ComputeEquations() const override {
+    const auto state = keys_.GetState();
     if (part_ != ShardPart::kWhole) {
-      FingerprintEquation equation{.value = FoldProducts(combined_key_)};
-      std::ranges::copy(state_.segment_factors, equation.coefficients.begin());
+      FingerprintEquation equation{.value = FoldProducts(*state, GetCombinedKey(*state))};
+      std::ranges::copy(state->segment_factors, equation.coefficients.begin());
       return {equation};
     }
-    std::vector<FingerprintEquation> equations(state_.segment_count);
+    std::vector<FingerprintEquation> equations(state->segment_count);
     NarrowFieldVector key;
     for (size_t segment = 0; segment < equations.size(); ++segment) {
-      key.Assign(state_.GetStoredKey(matrix_, segment));
+      key.Assign(state->GetStoredKey(state->matrices[matrix_index_], segment));
       equations[segment].coefficients[segment] = FieldElement::FromUnsigned(1);
-      equations[segment].value = FoldProducts(key);
+      equations[segment].value = FoldProducts(*state, key);
     }
     return equations;
   }
 
  private:
-  std::span<const int8_t> GetInputRow(size_t row) const {
-    return input_.subspan(row * matrix_.column_count, matrix_.column_count);
+  const NarrowFieldVector& GetCombinedKey(const State& state) const {
+    return state.matrices[matrix_index_].combined_keys.at(static_cast<size_t>(part_));
   }
 
-  FieldElement FoldProducts(const NarrowFieldVector& key) const {
-    return FoldRows(state_.row_factor, row_count_,
+  std::span<const int8_t> GetInputRow(size_t row) const {
+    const size_t column_count = input_.size() / row_count_;
+    return input_.subspan(row * column_count, column_count);
+  }
+
+  FieldElement FoldProducts(const State& state, const NarrowFieldVector& key) const {
+    return FoldRows(state.row_factor, row_count_,
                     [&](size_t row) { return key.ComputeDotProduct(GetInputRow(row)); });
   }
 
-  const State& state_;
-  const State::MatrixKeys& matrix_;
+  WeightKeys keys_;
+  uint32_t matrix_index_;
   ShardPart part_;
-  RowRange range_;
-  const NarrowFieldVector& combined_key_;
   std::span<const int8_t> input_;
+  RowRange range_;
   size_t row_count_;
 };
+
+WeightKeys::WeightKeys(std::shared_ptr<State> state) : holder_(std::make_shared<Holder>()) {
+  state->CombineSegmentKeys();
+  state->memory_digest = state->ComputeMemoryDigest();
+  holder_->state = std::move(state);
+}
+
+std::shared_ptr<const WeightKeys::State> WeightKeys::GetState() const {
+  const std::lock_guard lock(holder_->mutex);
+  return holder_->state;
+}
+
+bool WeightKeys::IsIntact() const {
+  const auto state = GetState();
+  return state->ComputeMemoryDigest() == state->memory_digest;
+}
+
+std::vector<ByteView> WeightKeys::ListMemory() const { return GetState()->ListMemory(); }
+
+void WeightKeys::ReplaceKeys(const WeightKeys& keys) const {
+  std::shared_ptr<const State> state = keys.GetState();
+  const std::lock_guard lock(holder_->mutex);
+  holder_->state.swap(state);
+}
 
 Result<WeightKeys> WeightKeys::Derive(const Code& code, const Model& model,
                                       const StationSecret& secret) {
@@ -211,7 +262,6 @@ Result<WeightKeys> WeightKeys::Derive(const Code& code, const Model& model,
     CODEDLM_ASSIGN_OR_RETURN(const OwnedMatrix matrix, model.ReadMatrix(index));
     state->AppendMatrixKeys(matrix.view, state->matrices[index].segment_length);
   }
-  state->CombineSegmentKeys();
   return WeightKeys(std::move(state));
 }
 
@@ -226,12 +276,11 @@ Result<WeightKeys> WeightKeys::LoadFromFile(const std::filesystem::path& path, c
                      "{} holds the keys of another model, data shard count or station secret",
                      path.string());
   }
-  state->CombineSegmentKeys();
   return WeightKeys(std::move(state));
 }
 
 Status WeightKeys::SaveToFile(const std::filesystem::path& path) const {
-  return WriteChecksummedFile(path, kKeyFileFormat, state_->content);
+  return WriteChecksummedFile(path, kKeyFileFormat, GetState()->content);
 }
 
 uint64_t WeightKeys::ComputeMemoryBytes(const Code& code, const ModelConfig& config) {
@@ -241,7 +290,7 @@ uint64_t WeightKeys::ComputeMemoryBytes(const Code& code, const ModelConfig& con
 std::unique_ptr<ResultCheck> WeightKeys::MakeCheck(uint32_t matrix_index,
                                                    std::span<const int8_t> input,
                                                    ShardPart part) const {
-  return std::make_unique<Check>(*state_, matrix_index, input, part);
+  return std::make_unique<Check>(*this, matrix_index, input, part);
 }
 
 }  // namespace codedlm

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/status.h"
 #include "coding/code.h"
@@ -14,8 +15,8 @@
 
 namespace codedlm {
 
-// The secret Freivalds keys of all weight matrices of one model. Immutable, thread-safe, and cheap
-// to copy. Keys must never leave the coordinators.
+// The secret Freivalds keys of all weight matrices of one model. Thread-safe. Copies are cheap and
+// share their memory. Keys must never leave the coordinators.
 class WeightKeys {
  public:
   // Reads every matrix once, with its digest checked, on the calling thread.
@@ -32,6 +33,14 @@ class WeightKeys {
   // Returns the memory that the keys of such a model occupy.
   static uint64_t ComputeMemoryBytes(const Code& code, const ModelConfig& config);
 
+  // Returns whether the memory is as it was when the keys were made. Reads all of it. A damaged key
+  // makes correct results fail their check.
+  bool IsIntact() const;
+  // Returns the memory that IsIntact covers, which is valid until ReplaceKeys.
+  std::vector<ByteView> ListMemory() const;
+  // Makes all copies of this object, and their checks, use the memory of `keys`.
+  void ReplaceKeys(const WeightKeys& keys) const;
+
   // Returns the check of the round that multiplies a matrix by `input`, int8[rows][columns]. The
   // check computes nothing until it is used, and these keys and `input` must outlive its use.
   // For a half, wrong shares are located by a search (error_locator.h) and not one by one.
@@ -42,9 +51,12 @@ class WeightKeys {
   struct State;
   class Check;
 
-  explicit WeightKeys(std::shared_ptr<const State> state) : state_(std::move(state)) {}
+  struct Holder;
 
-  std::shared_ptr<const State> state_;
+  explicit WeightKeys(std::shared_ptr<State> state);
+  std::shared_ptr<const State> GetState() const;
+
+  std::shared_ptr<Holder> holder_;
 };
 
 }  // namespace codedlm

@@ -6,10 +6,11 @@
 namespace codedlm {
 namespace {
 
-std::tuple<bool, uint64_t> GetPriority(const Session& session) {
-  if (session.IsDecoding()) return {false, session.last_pass_number};
+std::tuple<int, uint64_t> GetPriority(const Session& session) {
+  if (session.IsDecoding()) return {0, session.last_pass_number};
+  if (session.IsRecovering()) return {1, session.sequence->GetPendingCount()};
   const uint32_t length = session.awaited_tick_count > 0 ? 0 : session.sequence->GetPendingCount();
-  return {true, session.admission_prefill_count + length};
+  return {2, session.admission_prefill_count + length};
 }
 
 }  // namespace
@@ -28,7 +29,7 @@ std::vector<SessionChunk> PlanBatch(std::vector<std::shared_ptr<Session>> sessio
     if (!limits.can_seal) {
       row_count = std::min(row_count, kBlockPositions - 1 - sequence.GetOpenCount());
     }
-    if (!session->IsDecoding() && session->yields_to_answers) {
+    if (!session->IsDecoding() && !session->IsRecovering() && session->yields_to_answers) {
       row_count = std::min(row_count, free_yielding_count);
       free_yielding_count -= row_count;
     }

@@ -17,7 +17,8 @@ struct BatchLimits {
 
 // Chooses the rows of the next pass from sessions that can all run now.
 //
-// Decoding sessions come first, least recently served first. Prefills follow in the order of the
+// Decoding sessions come first, least recently served first. Answers that recover follow, nearest
+// to their next token first. Prefills come last, in the order of the
 // work done before their admission plus their own remaining tokens: a short or mostly cached prompt
 // overtakes a long one, but only until the long one has waited for its own length. A prompt
 // whose prefix other sessions wait for counts as empty.

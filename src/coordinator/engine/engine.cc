@@ -41,6 +41,7 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                   }
                   return sequences;
                 }),
+      key_monitor_(loop, options_.weight_keys, options_.load_weight_keys),
       pipeline_(options_.model, options_.weight_keys, options_.tuning.lanes, pool, runner_, cache_,
                 std::bind_front(&Engine::EndPass, this)),
       timer_(loop, kTickPeriod, [this] { HandleTick(); }) {
@@ -90,6 +91,8 @@ void Engine::HandleTick() {
   sessions_.HandleTick();
   cache_.EvictBlocks();
   repairer_.HandleTick();
+  key_monitor_.HandleTick(runner_.GetOldestRoundAge());
+  if (sessions_.GetLoad().decoding_session_count() == 0) decode_pass_time_ = {};
   StartPass();
 
   const auto& sessions = sessions_.GetAdmittedSessions();
@@ -119,7 +122,7 @@ void Engine::StartPass() {
   BatchLimits limits{.max_row_count = tuning.max_pass_row_count,
                      .max_yielding_row_count = tuning.max_pass_row_count,
                      .can_seal = !cache_.IsWriteBackFull()};
-  if (decoding_count > 0) {
+  if (decoding_count > 0 && std::ranges::none_of(runnable, &Session::IsRecovering)) {
     limits.max_row_count =
         std::min(limits.max_row_count,
                  decoding_count + std::max(decoding_count, tuning.max_mixed_prefill_row_count));
@@ -132,6 +135,7 @@ void Engine::StartPass() {
   std::vector<SessionChunk> chunks = PlanBatch(std::move(runnable), limits);
   if (chunks.empty()) return;
   ++pass_count_;
+  pass_start_time_ = loop_.GetTime();
   for (const SessionChunk& chunk : chunks) chunk.session->last_pass_number = pass_count_;
   pipeline_.StartPass(std::move(chunks));
 }
@@ -143,6 +147,10 @@ void Engine::EndPass(const std::vector<SessionChunk>& chunks, Session* failed_se
     failed_session->retry_tick = devices_.GetTick() + (uint64_t{1} << exponent);
     RequestPass();
     return;
+  }
+  if (chunks.front().session->IsDecoding()) {
+    const Duration time = loop_.GetTime() - pass_start_time_;
+    decode_pass_time_ += (time - decode_pass_time_) / (decode_pass_time_ == Duration() ? 1 : 4);
   }
   std::vector<GeneratedToken> tokens;
   for (size_t i = 0; i < chunks.size(); ++i) {
@@ -218,12 +226,15 @@ std::string Engine::DescribePause() const {
 }
 
 GeneratorStatus Engine::MakeStatus() const {
-  GeneratorStatus status{.pause_reason = DescribePause(),
-                         .shard_count = options_.model.GetConfig().GetMatrixCount(),
-                         .running_job_count = sessions_.GetLoad().session_count(),
-                         .waiting_job_count = static_cast<uint32_t>(sessions_.GetWaitingCount()),
-                         .resident_cache_bytes = cache_.GetResidentBytes(),
-                         .counters = counters_};
+  GeneratorStatus status{
+      .pause_reason = DescribePause(),
+      .shard_count = options_.model.GetConfig().GetMatrixCount(),
+      .running_job_count = sessions_.GetLoad().session_count(),
+      .waiting_job_count = static_cast<uint32_t>(sessions_.GetWaitingCount()),
+      .prefilling_jobs = sessions_.ListPrefillingJobs(),
+      .decode_pass_time = duration_cast<std::chrono::microseconds>(decode_pass_time_),
+      .resident_cache_bytes = cache_.GetResidentBytes(),
+      .counters = counters_};
   for (const auto& session : sessions_.GetAdmittedSessions()) {
     status.session_block_count += session->sequence->GetBlocks().size();
   }

@@ -9,6 +9,7 @@
 #include "coordinator/engine/generator.h"
 #include "coordinator/engine/pass_pipeline.h"
 #include "coordinator/engine/session_table.h"
+#include "coordinator/engine/weight_key_monitor.h"
 #include "coordinator/provisioning/shard_server.h"
 #include "protocol/frames.h"
 
@@ -34,6 +35,7 @@ struct EngineOptions {
   Model model;
   Code code;
   WeightKeys weight_keys;
+  WeightKeyLoader load_weight_keys;
   StationSecret secret{};
   MemoryPlan memory_plan;
   EvidenceWriter write_evidence;
@@ -90,9 +92,12 @@ class Engine final : public Generator, private DeviceObserver {
   RoundRunner runner_;
   SessionTable sessions_;
   BlockRepairer repairer_;
+  WeightKeyMonitor key_monitor_;
   PassPipeline pipeline_;
   GeneratorCounters counters_;
   uint64_t pass_count_ = 0;
+  TimePoint pass_start_time_;
+  Duration decode_pass_time_{};
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;
   PeriodicTimer timer_;

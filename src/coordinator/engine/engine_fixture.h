@@ -172,10 +172,12 @@ class EngineFixture : public testing::Test {
         *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
     plan.resident_limit_bytes = resident_block_count_ * plan.block_value_bytes;
     plan.block_capacity = block_capacity_;
+    const auto derive_keys = [=, this] { return WeightKeys::Derive(code_, model_, secret); };
     return {.coordinator_id = id,
             .model = model_,
             .code = code_,
-            .weight_keys = *WeightKeys::Derive(code_, model_, secret),
+            .weight_keys = weight_keys_.insert_or_assign(id, *derive_keys()).first->second,
+            .load_weight_keys = derive_keys,
             .secret = secret,
             .memory_plan = plan,
             .write_evidence = [this](const Evidence& evidence) -> Result<std::string> {
@@ -205,6 +207,7 @@ class EngineFixture : public testing::Test {
   SimulatedNetwork network_{
       scheduler_, {.delay = {std::chrono::milliseconds(1), std::chrono::milliseconds(2)}}};
   std::vector<SlotRecord> records_{kDeviceCount};
+  std::map<uint32_t, WeightKeys> weight_keys_;  // By engine.
   std::map<uint32_t, MemoryDeviceStorage> disks_;
   std::map<uint32_t, std::unique_ptr<EngineNode>> engines_;
   std::map<uint32_t, std::unique_ptr<DeviceNode>> devices_;

@@ -113,6 +113,17 @@ TEST_F(EngineRoundsTest, OnlyAHigherGenerationEndsAnExclusion) {
   WaitUntilReady(13);
 }
 
+TEST_F(EngineRoundsTest, ReloadsDamagedWeightKeysAndAccusesNobody) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 20), 20);
+  WaitForTokens("job", 5);
+  for (const ByteView range : weight_keys_.at(0).ListMemory()) const_cast<uint8_t&>(range[0]) ^= 4;
+  ASSERT_FALSE(weight_keys_.at(0).IsIntact());
+  ExpectReferenceAnswers();
+  EXPECT_TRUE(weight_keys_.at(0).IsIntact());
+  EXPECT_THAT(accused_slots_, IsEmpty());
+}
+
 TEST_F(EngineRoundsTest, StopsAtAStopToken) {
   StartStation();
   StartJob(0, "job", MakePrompt(1, 20), 10);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <set>
@@ -27,7 +28,14 @@ struct GenerationJob {
   uint32_t max_total_token_count = 0;
   std::vector<TokenId> stop_token_ids;
   SamplingParameters sampling;
+  // Lower for a request that was submitted earlier, which then waits less for memory and for rows.
+  uint64_t submission_order = 0;
 };
+
+// Whether a client may have seen a part of the answer.
+inline bool HasStartedAnswer(const GenerationJob& job) {
+  return job.tokens.size() > job.prompt_token_count;
+}
 
 // Whether `token`, which makes the job `token_count` tokens long, is its last.
 inline bool EndsJob(const GenerationJob& job, size_t token_count, TokenId token) {
@@ -69,6 +77,14 @@ struct PeerStationReport {
   uint32_t hosted_job_count = 0;     // Its jobs that run here.
 };
 
+// A job that must compute earlier positions before its next token: those of its prompt or, after a
+// loss of the cache, of its answer too.
+struct JobProgress {
+  std::string request_id;
+  uint32_t computed_token_count = 0;  // Includes cached tokens; 0 while the job waits for memory.
+  uint32_t total_token_count = 0;
+};
+
 struct GeneratorStatus {
   // Why no verified round can finish now, written for users; empty while rounds can finish.
   std::string pause_reason;
@@ -76,6 +92,10 @@ struct GeneratorStatus {
   uint32_t shard_count = 0;           // Per device.
   uint32_t running_job_count = 0;
   uint32_t waiting_job_count = 0;  // Started jobs that wait for memory.
+  std::vector<JobProgress> prefilling_jobs;
+  // A moving average of the time that a pass with decoding rows takes, which is the token gap of
+  // this owner's answers. Zero while none is decoding.
+  std::chrono::microseconds decode_pass_time{};
   uint32_t session_block_count = 0;
   uint64_t resident_cache_bytes = 0;
   GeneratorCounters counters;
@@ -106,8 +126,9 @@ class Generator {
  public:
   virtual ~Generator() = default;
 
-  // Replaces any job with the same request id. The job must be valid for the model, have at least
-  // one token left to generate, and fit the memory plan. A job that ends needs no StopJob.
+  // Replaces any job with the same request id. The job must be valid for the model, and have at
+  // least one token left to generate. One that exceeds the memory plan waits, and delays no other.
+  // A job that ends needs no StopJob.
   virtual void StartJob(GenerationJob job) = 0;
   virtual void StopJob(std::string request_id) = 0;
   // Names the coordinator that would take the job over, which then receives its cache state.

@@ -20,6 +20,12 @@ struct Session {
            sequence->GetComputedCount() >= job.prompt_token_count;
   }
 
+  // Whether the answer has started, and waits for positions that an earlier owner or a lost block
+  // had.
+  bool IsRecovering() const {
+    return !IsDecoding() && sequence->GetTokens().size() > job.prompt_token_count;
+  }
+
   GenerationJob job;
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.

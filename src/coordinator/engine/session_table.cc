@@ -34,7 +34,11 @@ void SessionTable::AddJob(GenerationJob job) {
   if (standby_store_.HasSession(session->job.request_id)) {
     AdmitSession(std::move(session));
   } else {
-    waiting_.push_back(std::move(session));
+    const auto get_order = [](const std::shared_ptr<Session>& waiting) {
+      return std::pair(!HasStartedAnswer(waiting->job), waiting->job.submission_order);
+    };
+    const auto position = std::ranges::upper_bound(waiting_, get_order(session), {}, get_order);
+    waiting_.insert(position, std::move(session));
   }
 }
 
@@ -93,6 +97,19 @@ proto::PeerLoad SessionTable::GetLoad() const {
   return load;
 }
 
+std::vector<JobProgress> SessionTable::ListPrefillingJobs() const {
+  std::vector<JobProgress> jobs;
+  for (const auto& session : admitted_) {
+    if (session->IsDecoding()) continue;
+    jobs.push_back({session->job.request_id, session->sequence->GetComputedCount(),
+                    static_cast<uint32_t>(session->sequence->GetTokens().size())});
+  }
+  for (const auto& session : waiting_) {
+    jobs.push_back({session->job.request_id, 0, static_cast<uint32_t>(session->job.tokens.size())});
+  }
+  return jobs;
+}
+
 bool SessionTable::IsStationDecoding() const {
   return GetLoad().decoding_session_count() + peers_.SumPeerLoads().decoding_session_count() > 0;
 }
@@ -113,18 +130,24 @@ uint32_t SessionTable::GetOwnLimit(uint32_t capacity, uint32_t peer_usage) const
   return std::min(capacity / owner_count, capacity - std::min(capacity, peer_usage));
 }
 
-// In arrival order, so that a long session is never overtaken indefinitely.
+// In the order of `waiting_`, so that a long session is never overtaken indefinitely.
 void SessionTable::AdmitWaitingSessions() {
   if (waiting_.empty()) return;
   const proto::PeerLoad peer_load = peers_.SumPeerLoads();
   const uint32_t block_limit = GetOwnLimit(plan_.block_capacity, peer_load.reserved_block_count());
   const uint32_t session_limit = GetOwnLimit(plan_.session_capacity, peer_load.session_count());
   uint32_t block_count = GetLoad().reserved_block_count();
-  while (!waiting_.empty() && admitted_.size() < session_limit) {
-    block_count += CountReservedBlocks(waiting_.front()->job.max_total_token_count);
-    if (block_count > block_limit) return;
-    AdmitSession(std::move(waiting_.front()));
-    waiting_.pop_front();
+  for (auto next = waiting_.begin(); next != waiting_.end() && admitted_.size() < session_limit;) {
+    const uint32_t token_count = (*next)->job.max_total_token_count;
+    const bool is_over_limit = block_count + CountReservedBlocks(token_count) > block_limit;
+    if (is_over_limit && token_count <= plan_.GetMaxSessionTokenCount()) return;
+    if (is_over_limit) {
+      ++next;
+      continue;
+    }
+    block_count += CountReservedBlocks(token_count);
+    AdmitSession(std::move(*next));
+    next = waiting_.erase(next);
   }
 }
 
@@ -133,8 +156,7 @@ void SessionTable::AdmitSession(std::shared_ptr<Session> session) {
   session->sequence = std::make_shared<CachedSequence>(cache_, job.tokens);
   session->admission_prefill_count = prefill_count_;
   session->yields_to_answers = IsStationDecoding();
-  if (job.tokens.size() > job.prompt_token_count)
-    session->furthest_position = job.tokens.size() - 1;
+  if (HasStartedAnswer(job)) session->furthest_position = job.tokens.size() - 1;
   standby_store_.RestoreSession(job.request_id, *session->sequence);
   admitted_.push_back(std::move(session));
 }

@@ -38,6 +38,7 @@ class SessionTable {
   const SessionList& GetAdmittedSessions() const { return admitted_; }
   size_t GetWaitingCount() const { return waiting_.size(); }
   proto::PeerLoad GetLoad() const;
+  std::vector<JobProgress> ListPrefillingJobs() const;
   bool IsStationDecoding() const;
   // Advances the clock by which PlanBatch orders prefills.
   void RecordPrefill(uint32_t token_count) { prefill_count_ += token_count; }
@@ -61,8 +62,8 @@ class SessionTable {
   PrefixExchange prefixes_;
   StandbySender standby_sender_;
   StandbyStore standby_store_;
-  std::deque<std::shared_ptr<Session>> waiting_;
-  SessionList admitted_;  // In the order of admission.
+  std::deque<std::shared_ptr<Session>> waiting_;  // Started answers first, then by age.
+  SessionList admitted_;                          // In the order of admission.
   uint64_t prefill_count_ = 0;
 };
 

@@ -60,6 +60,7 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
       .model = model,
       .code = code,
       .weight_keys = std::move(keys),
+      .load_weight_keys = std::bind_front(LoadWeightKeys, config, code, model),
       .secret = config.station_secret,
       .memory_plan = plan,
       .write_evidence = std::bind_front(SaveEvidence, GetEvidenceDirectory(config), config.id),

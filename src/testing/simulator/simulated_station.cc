@@ -82,6 +82,8 @@ CoordinatorEnvironment SimulatedStation::MakeEnvironment(const Scenario& scenari
       .engine_options = {.model = model,
                          .code = scenario.code,
                          .weight_keys = *WeightKeys::Derive(scenario.code, model, secret),
+                         .load_weight_keys =
+                             std::bind_front(WeightKeys::Derive, scenario.code, model, secret),
                          .secret = secret,
                          .memory_plan = MakeScenarioMemoryPlan(scenario, model.GetConfig()),
                          .write_evidence = write_evidence,

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "base/event_loop.h"
+#include "coding/freivalds.h"
+
+namespace codedlm {
+
+// Reads the weight keys from their file, or derives them. Runs on the loop's background thread.
+using WeightKeyLoader = std::function<Result<WeightKeys>()>;
+
+// Replaces weight keys that a bit flip has damaged. Such keys reject every correct result, so they
+// are verified only while a round is overdue.
+class WeightKeyMonitor {
+ public:
+  WeightKeyMonitor(EventLoop& loop, WeightKeys keys, WeightKeyLoader load_keys)
+      : loop_(loop), keys_(std::move(keys)), load_keys_(std::move(load_keys)) {}
+
+  // `oldest_round_age` is in ticks.
+  void HandleTick(uint64_t oldest_round_age);
+
+ private:
+  EventLoop& loop_;
+  WeightKeys keys_;
+  WeightKeyLoader load_keys_;
+  uint64_t remaining_ticks_ = 0;  // Until the next verification may start.
+  bool is_verifying_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace codedlm
