@@ -90,7 +90,8 @@ class RequestRoutes {
     unparsed_bytes_ += call.request.body.size();
     const auto job = std::make_shared<ParseJob>(ParseJob{std::move(call)});
     context_.loop.RunInBackground(
-        [job, kind, codec = context_.options.codec, system_prompt = context_.options.config.system_prompt] {
+        [job, kind, codec = context_.options.codec,
+         system_prompt = context_.options.config.system_prompt] {
           job->spec = ParseRequestSpec(job->call, kind, codec, system_prompt);
         },
         guard_.WrapCallback([this, job] {

@@ -79,8 +79,9 @@ Status AskStation(StationClient& client, const AskOptions& options) {
   CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
   std::signal(SIGINT, HandleInterrupt);
   std::ostream discarded_output(nullptr);
-  AnswerPrinter printer({options.prints_json ? discarded_output : std::cout, isatty(STDOUT_FILENO) != 0},
-                        {std::cerr, isatty(STDERR_FILENO) != 0});
+  AnswerPrinter printer(
+      {options.prints_json ? discarded_output : std::cout, isatty(STDOUT_FILENO) != 0},
+      {std::cerr, isatty(STDERR_FILENO) != 0});
   const AnswerListener listener{
       .on_chunk = std::bind_front(&AnswerPrinter::PrintChunk, &printer),
       .on_comment = std::bind_front(&AnswerPrinter::PrintComment, &printer),
@@ -111,7 +112,8 @@ CommandRegistration::Action DefineAsk(CLI::App& command) {
                                       "Continue the text as it is, without the chat format");
   command.add_option("--system", options->system_message, "System message")->excludes(raw);
   command.add_option("--seed", options->seed, "Sampling seed; random if omitted");
-  command.add_option("--temperature", options->temperature, "From 0 to 2; the station's default if omitted");
+  command.add_option("--temperature", options->temperature,
+                     "From 0 to 2; the station's default if omitted");
   command.add_option("--top-p", options->top_p, "From 0 to 1; the station's default if omitted");
   command.add_option("--max-tokens", options->max_tokens, "Limit of the answer's length")
       ->capture_default_str();

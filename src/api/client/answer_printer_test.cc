@@ -34,8 +34,9 @@ TEST(AnswerPrinterTest, ReplacesTheProgressLineOnATerminal) {
   printer.PrintComment(R"(progress {"phase":"unknown"})");
   printer.PrintChunk(MakeChatChunk("content", "Yes", "stop"));
   printer.FinishLine();
-  EXPECT_EQ(terminal.str(),
-            "[position 3 in the queue]\r\x1b[K[reading the prompt: 128 of 1000 tokens]\r\x1b[KYes\n");
+  EXPECT_EQ(
+      terminal.str(),
+      "[position 3 in the queue]\r\x1b[K[reading the prompt: 128 of 1000 tokens]\r\x1b[KYes\n");
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ enum class RequestKind {
 
 struct RequestParserOptions {
   RequestKind kind = RequestKind::kAny;
-  uint64_t default_seed = 0;  // Used if the body has no seed.
+  uint64_t default_seed = 0;       // Used if the body has no seed.
   std::string_view system_prompt;  // The operator's; see PrependSystemPrompt.
 };
 

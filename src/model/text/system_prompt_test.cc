@@ -14,9 +14,10 @@ std::vector<TokenId> EncodeMessages(std::string_view messages, std::string_view 
 }
 
 TEST(SystemPromptTest, PrecedesTheSystemMessageOfTheRequest) {
-  EXPECT_EQ(EncodeMessages(R"({"role": "user", "content": "Hi"})", "Rules"),
-            EncodeMessages(
-                R"({"role": "system", "content": "Rules"}, {"role": "user", "content": "Hi"})", ""));
+  EXPECT_EQ(
+      EncodeMessages(R"({"role": "user", "content": "Hi"})", "Rules"),
+      EncodeMessages(R"({"role": "system", "content": "Rules"}, {"role": "user", "content": "Hi"})",
+                     ""));
   const auto expected = EncodeMessages(R"({"role": "system", "content": "Rules\n\nMine"})", "");
   EXPECT_EQ(EncodeMessages(R"({"role": "system", "content": "Mine"})", "Rules"), expected);
   EXPECT_EQ(EncodeMessages(
