@@ -64,6 +64,10 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
         "has_qk_norm": has_extras,
     }
 
+    if weight_bits == 5:
+        config["matrix_weight_bits"] = [5] * 9
+        config["matrix_input_limits"] = [15, 31, 1, 63, 20, 2, 127, 100, 16]
+
     def make_scaled_vector(size, exponent):
         offset = int(generator.integers(-exponent_spread, exponent_spread + 1))
         mantissas = generator.integers(-(2**15), 2**15, size)
@@ -89,7 +93,7 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
     weight_limit = 2 ** (weight_bits - 1)
     for index, shape in enumerate(shapes):
         weights = generator.integers(-weight_limit, weight_limit, shape)
-        sections[f"matrix.{index}"] = pack_matrix(weights, weight_bits)
+        sections[f"matrix.{index}"] = pack_matrix(weights, 4 if weight_bits == 4 else 8)
         exponent = -13 - weight_bits - shape[1].bit_length()
         sections[f"row_scales.{index}"] = make_scaled_vector(shape[0], exponent)
     write_model_file(directory, config, sections)
@@ -99,11 +103,19 @@ def test_tiny_preset_over_several_blocks(tiny_model):
     assert len(assert_implementations_agree(tiny_model, prompt_length=300)) >= 4
 
 
+def test_tiny_preset_at_5_bits(tmp_path):
+    run_command(
+        *(get_binary_path(), "model", "generate", "--preset", "tiny", "--weight-bits", "5"),
+        *("--output", tmp_path),
+    )
+    assert len(assert_implementations_agree(tmp_path, prompt_length=20)) >= 4
+
+
 def test_small_preset(small_model):
     assert_implementations_agree(small_model, prompt_length=2, settings=[(0.75, 0.875)])
 
 
-@pytest.mark.parametrize("weight_bits", [4, 8])
+@pytest.mark.parametrize("weight_bits", [4, 5, 8])
 @pytest.mark.parametrize("has_extras", [False, True], ids=["plain", "bias_and_qk_norm"])
 def test_irregular_shapes(tmp_path, weight_bits, has_extras):
     write_random_model(tmp_path, 1, weight_bits, has_extras, exponent_spread=0)

@@ -21,11 +21,13 @@ Status PrintModelSummary(const std::filesystem::path& directory) {
 struct GenerateOptions {
   std::string preset;
   uint64_t seed = 1;
+  uint32_t weight_bits = 4;
   std::filesystem::path output_directory;
 };
 
 Status RunGenerate(const GenerateOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const ModelConfig config, GetPresetConfig(options.preset));
+  CODEDLM_ASSIGN_OR_RETURN(const ModelConfig config,
+                           GetPresetConfig(options.preset, options.weight_bits));
   ThreadPool pool;
   CODEDLM_RETURN_IF_ERROR(
       GenerateModel(options.preset, config, options.seed, options.output_directory, pool));
@@ -34,8 +36,13 @@ Status RunGenerate(const GenerateOptions& options) {
 
 CommandRegistration::Action DefineGenerate(CLI::App& command) {
   auto options = std::make_shared<GenerateOptions>();
-  command.add_option("--preset", options->preset, "tiny, small or 13b")->required();
+  command.add_option("--preset", options->preset, "tiny, small, 13b or 14b")->required();
   command.add_option("--seed", options->seed, "Seed of the weights")->capture_default_str();
+  command
+      .add_option("--weight-bits", options->weight_bits,
+                  "Bits per weight; 5 and 8 have the widths and the distribution of an import")
+      ->check(CLI::IsMember({4, 5, 8}))
+      ->capture_default_str();
   command.add_option("--output", options->output_directory, "Model directory to write")->required();
   return [options] { return RunGenerate(*options); };
 }

@@ -132,8 +132,9 @@ uint64_t EstimateWeightShardBytes(const Code& code, const ModelConfig& config, u
     const MatrixShape shape = config.GetMatrixShape(index);
     const uint32_t role = code.GetRole(slot, GetMatrixRotation(code, index));
     size += sizeof(ShardHeader) +
-            ComputePackedMatrixSize(code.GetSegmentLength(shape.row_count), shape.column_count,
-                                    EstimateValueBits(code, role, config.weight_bits));
+            ComputePackedMatrixSize(
+                code.GetSegmentLength(shape.row_count), shape.column_count,
+                EstimateValueBits(code, role, config.weight_bits == 5 ? 8 : config.weight_bits));
   }
   return size;
 }
@@ -143,7 +144,7 @@ uint64_t ComputeWeightShardSizeBound(const Code& code, const ModelConfig& config
   const MatrixShape shape = config.GetMatrixShape(matrix_index);
   const size_t row_count = code.GetSegmentLength(shape.row_count);
   // With fewer than 16 value bits, the overflow list is smaller than the bits that it saves.
-  const bool fits_16_bits = code.GetLargestRowNorm() << (config.weight_bits - 1) <= INT16_MAX;
+  const bool fits_16_bits = code.GetLargestRowNorm() * config.GetMaxWeightMagnitude() <= INT16_MAX;
   return sizeof(ShardHeader) +
          ComputePackedMatrixSize(row_count, shape.column_count, 16,
                                  fits_16_bits ? 0 : row_count * shape.column_count);

@@ -88,13 +88,14 @@ void RunTwoButterflyPasses(const int32_t* __restrict input, size_t quarter_size,
   }
 }
 
-// Returns the smallest number of `precision` significant bits that is at least 1/127 of the largest
-// magnitude (or of 1), with a mantissa in [2^14, 2^15).
-Scale ChooseStep(std::span<const int32_t> values, int precision) {
+// Returns the smallest number of `precision` significant bits that is at least 1 / `limit` of the
+// largest magnitude (or of 1), with a mantissa in [2^14, 2^15).
+Scale ChooseStep(std::span<const int32_t> values, int limit, int precision) {
   int32_t maximum = 1;
   for (const int32_t value : values) maximum = std::max(maximum, std::abs(value));
   constexpr int kGuardBits = 24;
-  const uint64_t exact = DivideRoundingUp(static_cast<uint64_t>(maximum) << kGuardBits, 127);
+  const uint64_t exact =
+      DivideRoundingUp(static_cast<uint64_t>(maximum) << kGuardBits, static_cast<uint64_t>(limit));
   const uint64_t unit = uint64_t{1} << (GetBitLength(exact) - precision);
   return MakeScale((exact + unit - 1) & ~(unit - 1), -kGuardBits);
 }
@@ -259,9 +260,9 @@ int RotateVector(std::span<const int64_t> values, std::span<int32_t> rotated,
   });
 }
 
-Scale QuantizeActivations(std::span<const int32_t> values, std::span<int8_t> output) {
+Scale QuantizeActivations(std::span<const int32_t> values, int limit, std::span<int8_t> output) {
   return RunVectorized([=] {
-    const Scale step = ChooseStep(values, kMantissaBits);
+    const Scale step = ChooseStep(values, limit, kMantissaBits);
     DivideByStep(values, step, output.data());
     return step;
   });
@@ -271,7 +272,7 @@ uint8_t QuantizeHead(std::span<const int32_t> values, int exponent, std::span<in
   return RunVectorized([=] {
     constexpr int kPrecision = 4;
     constexpr int kUnusedBits = kMantissaBits - kPrecision;
-    Scale step = ChooseStep(values, kPrecision);
+    Scale step = ChooseStep(values, INT8_MAX, kPrecision);
     int code_exponent = step.exponent + kUnusedBits + exponent + kStepCodeExponentBias;
     if (code_exponent < 0) {
       step = {1 << (kMantissaBits - 1), step.exponent - code_exponent};

@@ -153,10 +153,12 @@ TEST_P(FixedPointTest, ActivationsUseTheWholeRangeAndErrByHalfAStep) {
   for (const int32_t limit : {1, 126, 127, 128, 16256, 1000003, kNarrowLimit}) {
     const auto values = DrawValues<int32_t>(203, -limit, limit);
     std::vector<int8_t> output(values.size());
-    const double step = ConvertScale(QuantizeActivations(values, output));
-    EXPECT_EQ(std::ranges::min(output), -127);
-    EXPECT_EQ(std::ranges::max(output), 127);
-    for (size_t i = 0; i < values.size(); ++i) ASSERT_NEAR(output[i], values[i] / step, 0.52);
+    for (int output_limit = 1; output_limit <= 127; ++output_limit) {
+      const double step = ConvertScale(QuantizeActivations(values, output_limit, output));
+      EXPECT_EQ(std::ranges::min(output), -output_limit);
+      EXPECT_EQ(std::ranges::max(output), output_limit);
+      for (size_t i = 0; i < values.size(); ++i) ASSERT_NEAR(output[i], values[i] / step, 0.52);
+    }
   }
 }
 

@@ -142,8 +142,8 @@ void ForwardPass::Graph::QuantizeInput(size_t input_row, Scale unit, Scratch& sc
   const std::span rotated(scratch.narrow.data(), column_count_);
   const int shift = RotateVector({scratch.wide.data(), column_count_}, rotated,
                                  {scratch.narrow.data() + column_count_, column_count_});
-  const Scale step =
-      QuantizeActivations(rotated, {&input_[input_row * column_count_], column_count_});
+  const Scale step = QuantizeActivations(rotated, config_.GetInputLimit(matrix_index_),
+                                         {&input_[input_row * column_count_], column_count_});
   input_scales_[input_row] = MultiplyScales(step, unit).MultiplyByPowerOfTwo(shift);
 }
 

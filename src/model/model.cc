@@ -14,7 +14,8 @@ Result<PackedMatrixView> ParseMatrix(const ModelFileReader& file, uint32_t matri
   // The bounds of the arithmetic and of the code depend on the range of the weights.
   if (view.IsOk() && view->GetRowCount() == shape.row_count &&
       view->GetColumnCount() == shape.column_count &&
-      view->GetResultBound() <= (int64_t{128} << (config.weight_bits - 1)) * shape.column_count) {
+      view->GetResultBound() <=
+          int64_t{128} * config.GetMaxWeightMagnitude() * shape.column_count) {
     return view;
   }
   return file.MakeSectionError(

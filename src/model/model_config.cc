@@ -1,6 +1,7 @@
 #include "model/model_config.h"
 
 #include <array>
+#include <bit>
 #include <nlohmann/json.hpp>
 
 #include "kernels/attention.h"
@@ -9,7 +10,7 @@
 namespace codedlm {
 namespace {
 
-constexpr size_t kMaxSerializedSize = 4096;
+constexpr size_t kMaxSerializedSize = 16384;
 
 struct IntegerField {
   const char* name;
@@ -28,7 +29,7 @@ constexpr std::array<IntegerField, 10> kIntegerFields = {{
     {"feed_forward_size", &ModelConfig::feed_forward_size, 2, kMaxMatrixColumns, 2},
     {"vocabulary_size", &ModelConfig::vocabulary_size, 2, 1U << 20, 1},
     {"context_length", &ModelConfig::context_length, 2, ModelConfig::kMaxContextLength, 1},
-    {"weight_bits", &ModelConfig::weight_bits, 4, 8, 4},
+    {"weight_bits", &ModelConfig::weight_bits, 4, 8, 1},
     {"norm_epsilon", &ModelConfig::norm_epsilon, 0, UINT32_MAX, 1},
 }};
 
@@ -42,9 +43,65 @@ constexpr std::array<BooleanField, 2> kBooleanFields = {{
     {"has_qk_norm", &ModelConfig::has_qk_norm},
 }};
 
+struct PrecisionField {
+  const char* name;
+  uint32_t MatrixPrecision::*member;
+  uint32_t minimum;
+  uint32_t maximum;
+};
+
+constexpr std::array<PrecisionField, 2> kPrecisionFields = {{
+    {"matrix_weight_bits", &MatrixPrecision::weight_bits, 5, 8},
+    {"matrix_input_limits", &MatrixPrecision::input_limit, 1, 127},
+}};
+
 Status MakeFieldError(std::string_view name, std::string_view expected_type) {
   return MakeError(StatusCode::kInvalidArgument, "model configuration: {} is missing or not {}",
                    name, expected_type);
+}
+
+bool IsUnsigned32(const nlohmann::json& value) {
+  return value.is_number_unsigned() && value.get<uint64_t>() <= UINT32_MAX;
+}
+
+Status ValidatePrecisions(const ModelConfig& config) {
+  if (config.weight_bits != 4 && config.weight_bits != 5 && config.weight_bits != 8) {
+    return MakeError(StatusCode::kInvalidArgument, "weight_bits is {}; expected 4, 5 or 8",
+                     config.weight_bits);
+  }
+  const size_t expected_count = config.weight_bits == 5 ? config.GetMatrixCount() : 0;
+  if (config.matrix_precisions.size() != expected_count) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "matrix_input_limits has {} elements; weight_bits {} requires {}",
+                     config.matrix_precisions.size(), config.weight_bits, expected_count);
+  }
+  for (const PrecisionField& field : kPrecisionFields) {
+    for (size_t index = 0; index < expected_count; ++index) {
+      const uint32_t value = config.matrix_precisions[index].*field.member;
+      if (value < field.minimum || value > field.maximum) {
+        return MakeError(StatusCode::kInvalidArgument, "{}[{}] is {}, outside the range {} to {}",
+                         field.name, index, value, field.minimum, field.maximum);
+      }
+    }
+  }
+  return {};
+}
+
+// A missing array leaves zeros, which validation refuses.
+Result<std::vector<MatrixPrecision>> ParsePrecisions(const nlohmann::json& object) {
+  std::vector<MatrixPrecision> precisions;
+  for (const PrecisionField& field : kPrecisionFields) {
+    const auto values = object.find(field.name);
+    if (values == object.end()) continue;
+    if (!values->is_array() || !std::all_of(values->begin(), values->end(), IsUnsigned32)) {
+      return MakeFieldError(field.name, "an array of 32-bit unsigned integers");
+    }
+    precisions.resize(std::max(precisions.size(), values->size()), {0, 0});
+    for (size_t index = 0; index < values->size(); ++index) {
+      precisions[index].*field.member = (*values)[index].get<uint32_t>();
+    }
+  }
+  return precisions;
 }
 
 }  // namespace
@@ -71,6 +128,10 @@ MatrixShape ModelConfig::GetMatrixShape(uint32_t matrix_index) const {
   return {vocabulary_size, hidden_size};
 }
 
+int ModelConfig::GetInputBits(uint32_t matrix_index) const {
+  return static_cast<int>(std::bit_width(GetMatrixPrecision(matrix_index).input_limit)) + 1;
+}
+
 Status ValidateModelConfig(const ModelConfig& config) {
   for (const IntegerField& field : kIntegerFields) {
     const uint32_t value = config.*field.member;
@@ -88,13 +149,18 @@ Status ValidateModelConfig(const ModelConfig& config) {
                      "head_count is {}, which is not a multiple of kv_head_count {}",
                      config.head_count, config.kv_head_count);
   }
-  return {};
+  return ValidatePrecisions(config);
 }
 
 std::string SerializeModelConfig(const ModelConfig& config) {
   nlohmann::json object;
   for (const IntegerField& field : kIntegerFields) object[field.name] = config.*field.member;
   for (const BooleanField& field : kBooleanFields) object[field.name] = config.*field.member;
+  for (const MatrixPrecision& precision : config.matrix_precisions) {
+    for (const PrecisionField& field : kPrecisionFields) {
+      object[field.name].push_back(precision.*field.member);
+    }
+  }
   return object.dump();
 }
 
@@ -111,8 +177,7 @@ Result<ModelConfig> ParseModelConfig(std::string_view text) {
   ModelConfig config;
   for (const IntegerField& field : kIntegerFields) {
     const auto value = object.find(field.name);
-    if (value == object.end() || !value->is_number_unsigned() ||
-        value->get<uint64_t>() > UINT32_MAX) {
+    if (value == object.end() || !IsUnsigned32(*value)) {
       return MakeFieldError(field.name, "a 32-bit unsigned integer");
     }
     config.*field.member = value->get<uint32_t>();
@@ -124,6 +189,7 @@ Result<ModelConfig> ParseModelConfig(std::string_view text) {
     }
     config.*field.member = value->get<bool>();
   }
+  CODEDLM_ASSIGN_OR_RETURN(config.matrix_precisions, ParsePrecisions(object));
   CODEDLM_RETURN_IF_ERROR(ValidateModelConfig(config).AddContext("model configuration"));
   return config;
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 
@@ -15,6 +16,15 @@ struct MatrixShape {
   uint32_t row_count = 0;     // Outputs.
   uint32_t column_count = 0;  // Inputs.
   bool operator==(const MatrixShape&) const = default;
+};
+
+struct MatrixPrecision {
+  // 4: the weights are in [-8, 7]. 5 to 8: they are any int8 values, and all but about 1 in 1,024
+  // fit this many bits.
+  uint32_t weight_bits = 8;
+  // The input is quantized to [-input_limit, input_limit]. From 1 to 127.
+  uint32_t input_limit = 127;
+  bool operator==(const MatrixPrecision&) const = default;
 };
 
 // The dimensions of a Llama-style transformer.
@@ -31,10 +41,12 @@ struct ModelConfig {
   uint32_t feed_forward_size = 0;
   uint32_t vocabulary_size = 0;
   uint32_t context_length = 0;
-  uint32_t weight_bits = 0;   // 4 (weights in [-8, 7]) or 8 (weights in [-128, 127]).
+  uint32_t weight_bits = 0;   // 4, 5 or 8. GetWeightBits gives the width of each matrix.
   uint32_t norm_epsilon = 0;  // In units of 2^-kNormEpsilonFractionBits.
   bool has_qkv_bias = false;
   bool has_qk_norm = false;
+  // [matrix] if weight_bits is 5. Otherwise empty: every matrix has weight_bits and 8-bit inputs.
+  std::vector<MatrixPrecision> matrix_precisions;
 
   bool operator==(const ModelConfig&) const = default;
 
@@ -46,13 +58,29 @@ struct ModelConfig {
   uint32_t GetMatrixCount() const { return kMatricesPerLayer * layer_count + 1; }
   MatrixKind GetMatrixKind(uint32_t matrix_index) const;
   MatrixShape GetMatrixShape(uint32_t matrix_index) const;
+
+  MatrixPrecision GetMatrixPrecision(uint32_t matrix_index) const {
+    return matrix_precisions.empty() ? MatrixPrecision{weight_bits}
+                                     : matrix_precisions[matrix_index];
+  }
+  uint32_t GetWeightBits(uint32_t matrix_index) const {
+    return GetMatrixPrecision(matrix_index).weight_bits;
+  }
+  int GetInputLimit(uint32_t matrix_index) const {
+    return static_cast<int>(GetMatrixPrecision(matrix_index).input_limit);
+  }
+  // Returns the signed width that holds every input value of the matrix, from 2 to 8.
+  int GetInputBits(uint32_t matrix_index) const;
+  // Bounds the magnitude of every weight of the model.
+  int GetMaxWeightMagnitude() const { return weight_bits == 4 ? 8 : 128; }
 };
 
 // Checks the limits on which the overflow bounds of docs/arithmetic.md depend. The error names the
 // field and its value.
 Status ValidateModelConfig(const ModelConfig& config);
 
-// The serialized form is a JSON object with one key per field. Parsing also validates, and accepts
+// The serialized form is a JSON object with one key per field, and two arrays for any
+// matrix_precisions. Parsing also validates, and accepts
 // untrusted text.
 std::string SerializeModelConfig(const ModelConfig& config);
 Result<ModelConfig> ParseModelConfig(std::string_view text);

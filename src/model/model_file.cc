@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::string_view kFileName = "model.bin";
 constexpr std::array<char, 8> kMagic = {'C', 'O', 'D', 'E', 'D', 'L', 'M', 'M'};
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kMaxFormatVersion = 2;
 constexpr uint64_t kSectionAlignment = 64;
 constexpr uint64_t kMaxIndexSize = 4 << 20;
 constexpr size_t kMaxNameSize = 200;
@@ -36,6 +36,11 @@ Status ValidateName(std::string_view name) {
   return {};
 }
 
+// Returns the lowest version that represents `config`. The version is part of the model digest.
+uint64_t GetFormatVersion(const ModelConfig& config) {
+  return config.matrix_precisions.empty() ? 1 : 2;
+}
+
 std::string SerializeIndex(const ModelIndex& index) {
   nlohmann::json sections = nlohmann::json::object();
   for (const auto& [name, section] : index.sections) {
@@ -43,7 +48,7 @@ std::string SerializeIndex(const ModelIndex& index) {
         {"offset", section.offset}, {"size", section.size}, {"sha256", FormatHex(section.digest)}};
   }
   const nlohmann::json object = {
-      {"format_version", kFormatVersion},
+      {"format_version", GetFormatVersion(index.config)},
       {"name", index.name},
       {"config", nlohmann::json::parse(SerializeModelConfig(index.config))},
       {"sections", std::move(sections)}};
@@ -92,10 +97,10 @@ Result<FileHeader> ReadHeader(const File& file) {
   if (file_size < sizeof(header)) return MakeDamageError(file, "it is shorter than its header");
   CODEDLM_RETURN_IF_ERROR(file.ReadBytes(0, {reinterpret_cast<uint8_t*>(&header), sizeof(header)}));
   if (header.magic != kMagic) return MakeDamageError(file, "it does not start with CODEDLMM");
-  if (header.format_version != kFormatVersion) {
+  if (header.format_version < 1 || header.format_version > kMaxFormatVersion) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "model file {} has format version {}, and this program reads version {}",
-                     file.GetPath().string(), header.format_version, kFormatVersion);
+                     "model file {} has format version {}, and this program reads versions 1 to {}",
+                     file.GetPath().string(), header.format_version, kMaxFormatVersion);
   }
   if (header.index_size > std::min(kMaxIndexSize, file_size) ||
       header.index_offset != file_size - header.index_size) {
@@ -131,6 +136,10 @@ Result<ModelFileReader> ModelFileReader::Open(const std::filesystem::path& direc
   }
   Result<ModelIndex> index = ParseIndex(ViewText(text), header.index_offset);
   if (!index.IsOk()) return MakeDamageError(reader.file_, index.GetStatus().GetMessage());
+  if (header.format_version != GetFormatVersion(index->config)) {
+    return MakeDamageError(reader.file_, fmt::format("format version {} does not match the index",
+                                                     header.format_version));
+  }
   reader.index_ = *std::move(index);
   CODEDLM_ASSIGN_OR_RETURN(reader.mapping_,
                            MapFile(reader.file_, header.index_offset + header.index_size));
@@ -204,7 +213,7 @@ Status ModelFileWriter::AddSection(std::string_view name, ByteView bytes, const 
 
 Status ModelFileWriter::Commit() {
   const std::string text = SerializeIndex(index_);
-  const FileHeader header = {kMagic, kFormatVersion, end_offset_, text.size(),
+  const FileHeader header = {kMagic, GetFormatVersion(index_.config), end_offset_, text.size(),
                              ComputeDigest(ViewBytes(text))};
   CODEDLM_RETURN_IF_ERROR(file_.WriteBytes(end_offset_, ViewBytes(text)));
   CODEDLM_RETURN_IF_ERROR(file_.WriteBytes(0, ViewBytes(std::span(&header, 1))));

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "model/default_precision.h"
 #include "model/model_fixture.h"
 #include "model/model_sections.h"
 
@@ -97,9 +98,9 @@ TEST_F(ModelTest, TruncationIsDetected) {
 TEST_F(ModelTest, OtherFormatVersionIsNamed) {
   CreateModel(kIrregularConfig);
   Bytes bytes = *ReadFile(GetFilePath());
-  bytes[8] = 2;
+  bytes[8] = 3;
   ReplaceFile(bytes);
-  EXPECT_THAT(ReadWholeModel().GetMessage(), HasSubstr("format version 2"));
+  EXPECT_THAT(ReadWholeModel().GetMessage(), HasSubstr("format version 3, and"));
 }
 
 TEST_F(ModelTest, SectionsMustMatchTheConfiguration) {
@@ -122,6 +123,28 @@ TEST_F(ModelTest, UncommittedWriterLeavesTheOldModel) {
 
 TEST_F(ModelTest, ConfigurationSurvivesSerialization) {
   EXPECT_EQ(*ParseModelConfig(SerializeModelConfig(kIrregularConfig)), kIrregularConfig);
+  ModelConfig config = kIrregularConfig;
+  config.layer_count = 256;
+  SetDefaultPrecision(5, config);
+  config.matrix_precisions.assign(config.GetMatrixCount(), {8, 127});
+  config.matrix_precisions[3] = {6, 16};
+  EXPECT_EQ(*ParseModelConfig(SerializeModelConfig(config)), config);
+  EXPECT_EQ(config.GetInputBits(3), 6);
+  EXPECT_EQ(config.GetInputBits(4), 8);
+}
+
+TEST_F(ModelTest, InvalidPrecisionNamesTheMatrix) {
+  ModelConfig config = kIrregularConfig;
+  const auto get_error = [&] {
+    return ParseModelConfig(SerializeModelConfig(config)).GetStatus().GetMessage();
+  };
+  SetDefaultPrecision(5, config);
+  config.matrix_precisions[2].input_limit = 128;
+  EXPECT_THAT(get_error(), HasSubstr("matrix_input_limits[2] is 128"));
+  config.matrix_precisions.pop_back();
+  EXPECT_THAT(get_error(), HasSubstr("has 8 elements; weight_bits 5 requires 9"));
+  config.weight_bits = 6;
+  EXPECT_THAT(get_error(), HasSubstr("weight_bits is 6"));
 }
 
 TEST_F(ModelTest, InvalidConfigurationNamesTheField) {

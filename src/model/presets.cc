@@ -4,14 +4,14 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <vector>
 
 #include "base/random.h"
 #include "kernels/fixed_point.h"
-#include "kernels/instruction_set.h"
 #include "kernels/packed_matrix.h"
+#include "model/default_precision.h"
 #include "model/model_sections.h"
+#include "model/weight_distribution.h"
 
 // Floating point appears here only in products, quotients and square roots, which IEEE 754 defines
 // exactly, so every machine generates the same bytes.
@@ -36,23 +36,11 @@ uint64_t DeriveSeed(uint64_t seed, Stream stream, uint32_t offset = 0) {
   return SplitMix64::ComputeOutput(seed, static_cast<uint64_t>(stream) + offset);
 }
 
-double GetWeightDeviation(uint32_t weight_bits) {
-  return std::sqrt(weight_bits == 4 ? 5.0 : 65536.0 / 12);
-}
-
-// 8-bit weights are uniform. 4-bit weights are bell-shaped in [-6, 6], like quantized real ones.
-void FillRandomWeights(uint64_t seed, uint32_t weight_bits, std::span<int8_t> weights) {
-  Buffer<uint64_t> storage(DivideRoundingUp(weights.size(), sizeof(uint64_t)));
-  RunVectorized([=, words = std::span(storage)] {
-    for (size_t i = 0; i < words.size(); ++i) words[i] = SplitMix64::ComputeOutput(seed, i);
-    std::memcpy(weights.data(), words.data(), weights.size());
-    if (weight_bits != 4) return;
-    for (int8_t& weight : weights) {
-      const auto bits = static_cast<uint8_t>(weight);
-      const auto pair_sums = static_cast<uint8_t>((bits & 0x33) + ((bits >> 2) & 0x33));
-      weight = static_cast<int8_t>((pair_sums & 15) - (pair_sums >> 4));
-    }
-  });
+WeightDistribution GetMatrixDistribution(const ModelConfig& config, uint32_t matrix_index) {
+  if (config.weight_bits == 4) return WeightDistribution::MakeTriangularSum();
+  // An 8-bit import maps the largest magnitude of a row, about 3.8 deviations, to 127.
+  if (config.weight_bits == 8) return WeightDistribution::MakeNormal(127 / 3.8);
+  return WeightDistribution::MakeNormal(GetWeightDeviation(config.GetWeightBits(matrix_index)));
 }
 
 struct TargetRun {
@@ -84,7 +72,8 @@ std::vector<TargetRun> GetRowScaleTargets(const ModelConfig& config, uint32_t ma
   const MatrixShape shape = config.GetMatrixShape(matrix_index);
   const double rotated_norm =
       std::sqrt(shape.column_count << GetRotationPassCount(shape.column_count));
-  const double unit = 1 / (GetWeightDeviation(config.weight_bits) * rotated_norm);
+  const double unit =
+      1 / (GetMatrixDistribution(config, matrix_index).GetDeviation() * rotated_norm);
   switch (config.GetMatrixKind(matrix_index)) {
     case MatrixKind::kQueryKeyValue:
       return {{config.GetQuerySize(), unit * (config.has_qk_norm ? 1 : GetQueryGain(config))},
@@ -133,8 +122,8 @@ LayerParameters DrawLayerParameters(const ModelConfig& config, SplitMix64& rando
 ModelParameters DrawParameters(const ModelConfig& config, uint64_t seed) {
   SplitMix64 random(seed);
   ModelParameters parameters;
-  parameters.embedding_scales =
-      DrawScaledVector({{config.vocabulary_size, 1 / GetWeightDeviation(8)}}, random);
+  parameters.embedding_scales = DrawScaledVector(
+      {{config.vocabulary_size, 1 / WeightDistribution::MakeUniform().GetDeviation()}}, random);
   parameters.rope_frequencies = MakeRopeFrequencies(config.head_size);
   for (uint32_t layer = 0; layer < config.layer_count; ++layer) {
     parameters.layers.push_back(DrawLayerParameters(config, random));
@@ -147,24 +136,24 @@ ModelParameters DrawParameters(const ModelConfig& config, uint64_t seed) {
 }
 
 // Fills whole rows from `first_row`; each row has its own random stream.
-void FillRandomRows(uint64_t seed, uint32_t weight_bits, size_t first_row, size_t column_count,
-                    std::span<int8_t> values) {
+void FillRandomRows(uint64_t seed, const WeightDistribution& distribution, size_t first_row,
+                    size_t column_count, std::span<int8_t> values) {
   for (size_t row = 0; row < values.size() / column_count; ++row) {
-    FillRandomWeights(SplitMix64::ComputeOutput(seed, first_row + row), weight_bits,
-                      values.subspan(row * column_count, column_count));
+    distribution.DrawWeights(SplitMix64::ComputeOutput(seed, first_row + row),
+                             values.subspan(row * column_count, column_count));
   }
 }
 
 Status WriteEmbeddings(const ModelConfig& config, uint64_t seed, ModelFileWriter& writer) {
   Buffer<int8_t> embeddings(size_t{config.vocabulary_size} * config.hidden_size);
-  FillRandomRows(seed, 8, 0, config.hidden_size, embeddings);
+  FillRandomRows(seed, WeightDistribution::MakeUniform(), 0, config.hidden_size, embeddings);
   return writer.AddSection(kEmbeddingSection, ViewBytes(embeddings));
 }
 
-Bytes GenerateMatrix(MatrixShape shape, uint32_t weight_bits, uint64_t seed) {
+Bytes GenerateMatrix(MatrixShape shape, const WeightDistribution& distribution, uint64_t seed) {
   return PackMatrix<int8_t>(shape.row_count, shape.column_count,
                             [&](size_t first_row, size_t /*row_count*/, std::span<int8_t> values) {
-                              FillRandomRows(seed, weight_bits, first_row, shape.column_count,
+                              FillRandomRows(seed, distribution, first_row, shape.column_count,
                                              values);
                             });
 }
@@ -177,8 +166,9 @@ Status WriteMatrices(const ModelConfig& config, uint64_t seed, ThreadPool& pool,
     std::vector<Digest> digests(count);
     pool.ParallelFor(count, [&](size_t offset, size_t /*thread_index*/) {
       const uint32_t index = first + static_cast<uint32_t>(offset);
-      matrices[offset] = GenerateMatrix(config.GetMatrixShape(index), config.weight_bits,
-                                        DeriveSeed(seed, Stream::kFirstMatrix, index));
+      matrices[offset] =
+          GenerateMatrix(config.GetMatrixShape(index), GetMatrixDistribution(config, index),
+                         DeriveSeed(seed, Stream::kFirstMatrix, index));
       digests[offset] = ComputeDigest(matrices[offset]);
     });
     for (uint32_t offset = 0; offset < count; ++offset) {
@@ -203,18 +193,28 @@ ModelConfig MakePresetConfig(uint32_t layer_count, uint32_t hidden_size, uint32_
           .feed_forward_size = feed_forward_size,
           .vocabulary_size = vocabulary_size,
           .context_length = 8192,
-          .weight_bits = 4,
           .norm_epsilon = 10995116};  // 1e-5
+}
+
+Result<ModelConfig> GetPresetShape(std::string_view name) {
+  if (name == "tiny") return MakePresetConfig(4, 128, 4, 2, 384, 512);
+  if (name == "small") return MakePresetConfig(40, 512, 8, 2, 1536, 4096);
+  if (name == "13b") return MakePresetConfig(40, 5120, 40, 8, 16384, 32000);
+  if (name == "14b") {  // Qwen2.5-14B.
+    ModelConfig config = MakePresetConfig(48, 5120, 40, 8, 13824, 152064);
+    config.has_qkv_bias = true;
+    return config;
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "unknown preset '{}'; the presets are tiny, small, 13b and 14b", name);
 }
 
 }  // namespace
 
-Result<ModelConfig> GetPresetConfig(std::string_view name) {
-  if (name == "tiny") return MakePresetConfig(4, 128, 4, 2, 384, 512);
-  if (name == "small") return MakePresetConfig(40, 512, 8, 2, 1536, 4096);
-  if (name == "13b") return MakePresetConfig(40, 5120, 40, 8, 16384, 32000);
-  return MakeError(StatusCode::kInvalidArgument,
-                   "unknown preset '{}'; the presets are tiny, small and 13b", name);
+Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits) {
+  CODEDLM_ASSIGN_OR_RETURN(ModelConfig config, GetPresetShape(name));
+  SetDefaultPrecision(weight_bits, config);
+  return config;
 }
 
 Status GenerateModel(std::string_view name, const ModelConfig& config, uint64_t seed,

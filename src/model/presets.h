@@ -10,8 +10,8 @@
 
 namespace codedlm {
 
-// `name` is "tiny", "small" or "13b".
-Result<ModelConfig> GetPresetConfig(std::string_view name);
+// `name` is "tiny", "small", "13b" or "14b", and `weight_bits` is 4, 5 or 8.
+Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits = 4);
 
 // Writes a model with random weights and an empty text bundle to `directory`, which is created if
 // necessary. The bytes depend only on `name`, `config` and `seed`. Tests may pass any valid

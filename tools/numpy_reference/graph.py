@@ -20,6 +20,7 @@ class Sequence:
         self._config = self._file.config
         matrix_count = 4 * self._config["layer_count"] + 1
         self._matrices = [self._file.read_matrix(index) for index in range(matrix_count)]
+        self._input_limits = self._config.get("matrix_input_limits", [127] * matrix_count)
         embeddings = self._file.read_integers("embeddings", "i1")
         self._embeddings = embeddings.reshape(self._config["vocabulary_size"], -1)
         frequencies = np.frombuffer(self._file.read_section("rope_frequencies"), "<u8")
@@ -60,12 +61,12 @@ class Sequence:
     def _project_residual(self, index: int, residual: Vector, norm_name: str) -> Vector:
         weights = self._file.read_scaled_vector(norm_name)
         values, scale = operations.quantize_residual(
-            residual, weights, self._config["norm_epsilon"]
+            residual, weights, self._config["norm_epsilon"], self._input_limits[index]
         )
         return self._apply_matrix(index, values, scale, 16, NARROW_LIMIT_BITS)
 
     def _add_to_residual(self, index: int, residual: Vector, activations: Vector) -> Vector:
-        values, scale = operations.quantize_input(activations, WIDE_UNIT)
+        values, scale = operations.quantize_input(activations, WIDE_UNIT, self._input_limits[index])
         branch = self._apply_matrix(index, values, scale, 32, WIDE_LIMIT_BITS)
         return operations.clamp(residual + branch, WIDE_LIMIT_BITS)
 

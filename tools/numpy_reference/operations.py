@@ -68,8 +68,8 @@ def rotate(values: Vector) -> tuple[Vector, int]:
     return rotated, shift
 
 
-def choose_step(values: Vector, significant_bits: int) -> Scale:
-    exact = -(-(max(get_max_magnitude(values), 1) << 24) // 127)
+def choose_step(values: Vector, limit: int, significant_bits: int) -> Scale:
+    exact = -(-(max(get_max_magnitude(values), 1) << 24) // limit)
     unit = 1 << (exact.bit_length() - significant_bits)
     return make_scale(-(-exact // unit) * unit, -24)
 
@@ -80,25 +80,27 @@ def divide_by_step(values: Vector, step: Scale) -> Vector:
     return round_shift(aligned * (2**30 // step.mantissa), 23)
 
 
-def quantize_input(values: Vector, unit: Scale) -> tuple[Vector, Scale]:
+def quantize_input(values: Vector, unit: Scale, limit: int) -> tuple[Vector, Scale]:
     rotated, shift = rotate(values)
-    step = choose_step(rotated, 15)
+    step = choose_step(rotated, limit, 15)
     scale = make_scale(step.mantissa * unit.mantissa, step.exponent + unit.exponent + shift)
     return divide_by_step(rotated, step), scale
 
 
 def quantize_head(values: Vector, exponent: int) -> tuple[Vector, int]:
-    step = choose_step(values, 4)
+    step = choose_step(values, 127, 4)
     code_exponent = step.exponent + exponent + 30
     if code_exponent < 0:
         step, code_exponent = Scale(2**14, step.exponent - code_exponent), 0
     return divide_by_step(values, step), 8 * code_exponent + (step.mantissa >> 11) - 8
 
 
-def quantize_residual(values: Vector, weights: ScaledVector, epsilon: int) -> tuple[Vector, Scale]:
+def quantize_residual(
+    values: Vector, weights: ScaledVector, epsilon: int, limit: int
+) -> tuple[Vector, Scale]:
     normalized, scale = normalize(values, epsilon)
     unit = Scale(scale.mantissa, scale.exponent + weights.exponent)
-    return quantize_input(normalized * weights.mantissas, unit)
+    return quantize_input(normalized * weights.mantissas, unit, limit)
 
 
 def sine(phases: Vector) -> Vector:

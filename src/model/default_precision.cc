@@ -1,0 +1,30 @@
+#include "model/default_precision.h"
+
+#include <array>
+
+namespace codedlm {
+namespace {
+
+constexpr double kFiveBitDeviation = 4.3;
+
+// By MatrixKind.
+constexpr std::array<MatrixPrecision, 5> kFiveBitPrecisions = {
+    {{5, 15}, {5, 31}, {5, 15}, {5, 63}, {5, 31}}};
+
+}  // namespace
+
+double GetWeightDeviation(uint32_t matrix_weight_bits) {
+  return kFiveBitDeviation * (1 << (matrix_weight_bits - 5));
+}
+
+void SetDefaultPrecision(uint32_t weight_bits, ModelConfig& config) {
+  config.weight_bits = weight_bits;
+  config.matrix_precisions.clear();
+  if (weight_bits != 5) return;
+  for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
+    config.matrix_precisions.push_back(
+        kFiveBitPrecisions[static_cast<size_t>(config.GetMatrixKind(index))]);
+  }
+}
+
+}  // namespace codedlm
