@@ -44,7 +44,7 @@ Json FormatEnvelope(const ApiOptions& options, const RequestRecord& record,
           {"created", record.created_unix_seconds},
           {"model", options.model_name},
           {"system_fingerprint", FormatHex(std::span(record.model_digest).first(8))},
-          {"seed", record.spec.sampling.seed}};
+          {"seed", record.spec.parameters.sampling.seed}};
 }
 
 Json FormatChunkEnvelope(const ApiOptions& options, const RequestRecord& record) {
@@ -107,7 +107,7 @@ std::optional<ApiError> FindOutcomeError(const RequestRecord& record) {
 }
 
 AnswerDecoder CreateAnswerDecoder(const ApiOptions& options, const RequestRecord& record) {
-  return {options.codec, record.spec.stop_texts,
+  return {options.codec, record.spec.parameters.stop_strings,
           DecodeResponseOptions(record.spec.api_options).is_chat};
 }
 

@@ -133,7 +133,7 @@ TEST_F(ApiHandlerTest, PauseReasonRepeatsAsOneCommentLine) {
 }
 
 TEST_F(ApiHandlerTest, RefusalNeverReleasesHeldText) {
-  record_->spec.stop_texts = {"xy"};
+  record_->spec.parameters.stop_strings = {"xy"};
   record_->answer = {'x'};
   record_->state = RequestState::kRefused;
   const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;

@@ -1,7 +1,6 @@
 #include "api/api_server.h"
 
 #include "api/api_handler.h"
-#include "model/text/stop_rule.h"
 #include "model/text/system_prompt.h"
 #include "net/asio_event_loop.h"
 
@@ -36,11 +35,5 @@ ApiServer::ApiServer(std::unique_ptr<ApiHandler> handler, std::unique_ptr<HttpSe
     : handler_(std::move(handler)), http_server_(std::move(http_server)) {}
 
 ApiServer::~ApiServer() = default;
-
-StopTextRule MakeStopTextRule(TextCodec codec) {
-  return [codec = std::move(codec)](const RequestSpec& spec, std::span<const TokenId> answer) {
-    return CompletesStopString(codec, spec.stop_texts, answer);
-  };
-}
 
 }  // namespace codedlm

@@ -27,7 +27,4 @@ class ApiServer {
   std::unique_ptr<HttpServer> http_server_;
 };
 
-// Returns the value for RequestLogOptions::completes_stop_text.
-StopTextRule MakeStopTextRule(TextCodec codec);
-
 }  // namespace codedlm

@@ -30,10 +30,7 @@ Result<RequestSpec> ParseRequestSpec(const RouteCall& call, RequestKind kind,
   return RequestSpec{.user = call.user,
                      .body_digest = ComputeDigest(ViewBytes(canonical_body)),
                      .prompt = std::move(request.prompt_tokens),
-                     .max_token_count = request.max_tokens,
-                     .stop_token_ids = std::move(request.stop_token_ids),
-                     .stop_texts = std::move(request.stop_strings),
-                     .sampling = request.sampling,
+                     .parameters = std::move(request.parameters),
                      .api_options = EncodeResponseOptions(request.response)};
 }
 
@@ -133,9 +130,9 @@ class RequestRoutes {
   }
 
   void SubmitRequest(RouteCall call, Result<RequestSpec> spec) {
-    const Status status =
-        spec.IsOk() ? context_.options.check_memory_fit(spec->prompt.size() + spec->max_token_count)
-                    : spec.GetStatus();
+    const Status status = spec.IsOk() ? context_.options.check_memory_fit(
+                                            spec->prompt.size() + spec->parameters.max_token_count)
+                                      : spec.GetStatus();
     if (!status.IsOk()) return call.responder->SendResponse(MakeValidationResponse(status));
     context_.log.SubmitRequest(
         *std::move(spec), std::string(GetHeader(call.request.headers, "idempotency-key")),

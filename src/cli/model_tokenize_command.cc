@@ -35,7 +35,8 @@ Json DescribePrompt(const TextCodec& codec, const CompletionRequest& request) {
   for (size_t index = 0; index < tokens.size(); ++index) {
     text += decoder.DecodeToken(tokens[index], index + 1 == tokens.size());
   }
-  return {{"token_ids", tokens}, {"text", text}, {"stop_token_ids", request.stop_token_ids}};
+  return {
+      {"token_ids", tokens}, {"text", text}, {"stop_token_ids", request.parameters.stop_token_ids}};
 }
 
 Status TokenizeRequests(const TokenizeOptions& options) {

@@ -6,7 +6,6 @@
 
 #include "kernels/fixed_point.h"
 #include "model/attention_batch.h"
-#include "model/sampler.h"
 
 namespace codedlm {
 namespace {
@@ -82,7 +81,6 @@ class ForwardPass::Graph {
   const ModelParameters& parameters_;
   ThreadPool& pool_;
   AttentionBatch attention_;
-  Sampler sampler_;
   std::vector<Scratch> scratch_by_thread_;
 
   Stage stage_ = Stage::kDone;
@@ -305,13 +303,6 @@ std::span<const int32_t> ForwardPass::GetLogits(size_t chunk_index) const {
   const size_t vocabulary_size = graph_->config_.vocabulary_size;
   return {&graph_->logits_[chunk.first_logit_row * vocabulary_size],
           chunk.logit_row_count * vocabulary_size};
-}
-
-TokenId ForwardPass::SampleToken(size_t chunk_index, const SamplingParameters& sampling) {
-  const std::span logits = GetLogits(chunk_index).last(graph_->config_.vocabulary_size);
-  const Graph::ChunkRows& chunk = graph_->chunks_[chunk_index];
-  return graph_->sampler_.SampleToken(
-      logits, sampling, chunk.first_position + static_cast<uint32_t>(chunk.row_count));
 }
 
 }  // namespace codedlm

@@ -87,8 +87,6 @@ class ForwardPass {
   //
   // [vocabulary_size], or [token][vocabulary_size] with needs_all_logits, in units of 2^-16 nats.
   std::span<const int32_t> GetLogits(size_t chunk_index) const;
-  // Returns the token that follows the chunk.
-  TokenId SampleToken(size_t chunk_index, const SamplingParameters& sampling);
 
  private:
   class Graph;

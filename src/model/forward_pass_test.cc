@@ -7,6 +7,7 @@
 #include "kernels/instruction_set.h"
 #include "kernels/matrix_multiply.h"
 #include "model/model_fixture.h"
+#include "model/sampling/sampler.h"
 
 namespace codedlm {
 namespace {
@@ -227,7 +228,9 @@ TEST_F(UncorrectedLieTest, ChangesTheAnswerOfTheTinyPreset) {
     Cache cache(model.GetConfig(), 1);
     for (uint32_t begin = 0; tokens.size() < 60; begin = tokens.size() - 1) {
       driver.ComputeLogits(tokens, begin, cache);
-      tokens.push_back(driver.GetPass().SampleToken(0, {.seed = 3, .temperature = 45875}));
+      tokens.push_back(Sampler().SampleToken(
+          driver.GetPass().GetLogits(0).last(model.GetConfig().vocabulary_size),
+          {.seed = 3, .temperature = 45875}, tokens.size()));
     }
     return tokens;
   };

@@ -8,6 +8,7 @@
 
 #include "kernels/matrix_multiply.h"
 #include "model/forward_pass.h"
+#include "model/model_text.h"
 
 namespace codedlm {
 namespace {
@@ -66,6 +67,7 @@ struct Sequence {
   }
 
   ReferenceJob job;
+  std::optional<TokenSampler> sampler;
   std::vector<TokenId> tokens;  // The prompt, then the answer so far.
   size_t computed_count = 0;    // Positions whose keys and values are stored.
   std::vector<std::shared_ptr<Block>> blocks;
@@ -75,16 +77,17 @@ struct Sequence {
 };
 
 size_t CountReservedBlocks(const ReferenceJob& job) {
-  return DivideRoundingUp(job.prompt.size() + job.max_token_count, kBlockPositions);
+  return DivideRoundingUp(job.prompt.size() + job.parameters.max_token_count, kBlockPositions);
 }
 
 }  // namespace
 
 class ReferenceGenerator::Scheduler {
  public:
-  Scheduler(const Model& model, std::vector<PackedMatrixView> matrices, ThreadPool& pool,
-            uint64_t cache_bytes)
+  Scheduler(const Model& model, TextCodec codec, std::vector<PackedMatrixView> matrices,
+            ThreadPool& pool, uint64_t cache_bytes)
       : model_(model),
+        codec_(std::move(codec)),
         layout_(model.GetConfig()),
         matrices_(std::move(matrices)),
         pool_(pool),
@@ -93,11 +96,13 @@ class ReferenceGenerator::Scheduler {
         prefix_cache_(block_capacity_ / 4) {}
 
   void AddJob(ReferenceJob job) {
-    CODEDLM_CHECK(!job.prompt.empty() && job.max_token_count > 0);
-    CODEDLM_CHECK(job.prompt.size() + job.max_token_count <= model_.GetConfig().context_length);
+    CODEDLM_CHECK(!job.prompt.empty() && job.parameters.max_token_count > 0);
+    CODEDLM_CHECK(job.prompt.size() + job.parameters.max_token_count <=
+                  model_.GetConfig().context_length);
     waiting_.push_back(std::move(job));
   }
 
+  const TextCodec& GetTextCodec() const { return codec_; }
   size_t GetUnfinishedJobCount() const { return waiting_.size() + running_.size(); }
 
   void RunStep() {
@@ -119,6 +124,7 @@ class ReferenceGenerator::Scheduler {
       Sequence& sequence = running_.emplace_back();
       sequence.job = std::move(waiting_.front());
       sequence.tokens = sequence.job.prompt;
+      sequence.sampler.emplace(codec_, sequence.job.parameters, sequence.tokens.size());
       waiting_.pop_front();
     }
   }
@@ -205,22 +211,25 @@ class ReferenceGenerator::Scheduler {
       sequence.prefix_name = sequence.ComputeBlockName(block);
       prefix_cache_.AddBlock(sequence.prefix_name, sequence.blocks[block]);
     }
+    const size_t vocabulary_size = model_.GetConfig().vocabulary_size;
     if (job.on_logits) {
-      const size_t vocabulary_size = model_.GetConfig().vocabulary_size;
       for (uint32_t row = 0; row < chunk.tokens.size(); ++row) {
         job.on_logits(chunk.first_position + row,
                       pass_.GetLogits(chunk_index).subspan(row * vocabulary_size, vocabulary_size));
       }
     }
     if (!chunk.needs_logits) return;
-    sequence.tokens.push_back(pass_.SampleToken(chunk_index, job.sampling));
+    const SampledToken sampled = sequence.sampler->SampleToken(
+        pass_.GetLogits(chunk_index).last(vocabulary_size), sequence.tokens);
+    sequence.tokens.push_back(sampled.token);
+    if (job.on_token) job.on_token(sampled);
+    sequence.is_finished = sampled.finish_reason.has_value();
     const std::span answer = sequence.GetAnswer();
-    sequence.is_finished =
-        (job.is_finished && job.is_finished(answer)) || answer.size() == job.max_token_count;
     if (sequence.is_finished) job.on_answer({answer.begin(), answer.end()});
   }
 
   Model model_;
+  TextCodec codec_;
   KvLayout layout_;
   std::vector<PackedMatrixView> matrices_;
   ThreadPool& pool_;
@@ -237,6 +246,7 @@ class ReferenceGenerator::Scheduler {
 
 Result<ReferenceGenerator> ReferenceGenerator::Create(const Model& model, ThreadPool& pool,
                                                       uint64_t cache_bytes) {
+  CODEDLM_ASSIGN_OR_RETURN(TextCodec codec, LoadTextCodec(model));
   std::vector<std::optional<Result<PackedMatrixView>>> results(model.GetConfig().GetMatrixCount());
   pool.ParallelFor(results.size(), [&](size_t index, size_t /*thread_index*/) {
     results[index] = model.MapMatrix(static_cast<uint32_t>(index));
@@ -247,7 +257,7 @@ Result<ReferenceGenerator> ReferenceGenerator::Create(const Model& model, Thread
     matrices.push_back(**result);
   }
   return ReferenceGenerator(
-      std::make_unique<Scheduler>(model, std::move(matrices), pool, cache_bytes));
+      std::make_unique<Scheduler>(model, std::move(codec), std::move(matrices), pool, cache_bytes));
 }
 
 ReferenceGenerator::ReferenceGenerator(std::unique_ptr<Scheduler> scheduler)
@@ -255,6 +265,8 @@ ReferenceGenerator::ReferenceGenerator(std::unique_ptr<Scheduler> scheduler)
 ReferenceGenerator::ReferenceGenerator(ReferenceGenerator&&) noexcept = default;
 ReferenceGenerator& ReferenceGenerator::operator=(ReferenceGenerator&&) noexcept = default;
 ReferenceGenerator::~ReferenceGenerator() = default;
+
+const TextCodec& ReferenceGenerator::GetTextCodec() const { return scheduler_->GetTextCodec(); }
 
 void ReferenceGenerator::AddJob(ReferenceJob job) { scheduler_->AddJob(std::move(job)); }
 
@@ -269,8 +281,7 @@ std::vector<TokenId> ReferenceGenerator::GenerateTokens(std::span<const TokenId>
                                                         const SamplingParameters& sampling) {
   std::vector<TokenId> tokens;
   AddJob({.prompt = {prompt.begin(), prompt.end()},
-          .max_token_count = token_count,
-          .sampling = sampling,
+          .parameters = {.max_token_count = token_count, .sampling = sampling},
           .on_answer = [&](std::vector<TokenId> answer) { tokens = std::move(answer); }});
   while (tokens.empty()) RunStep();
   return tokens;

@@ -10,20 +10,18 @@
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "model/model.h"
-#include "model/sampling_parameters.h"
+#include "model/sampling/token_sampler.h"
 
 namespace codedlm {
 
 struct ReferenceJob {
-  std::vector<TokenId> prompt;  // Not empty, and each token below vocabulary_size.
-  // At least 1; prompt.size() + max_token_count <= context_length.
-  uint32_t max_token_count = 0;
-  SamplingParameters sampling;
-  // Optional. Called after each generated token; true ends the answer early.
-  std::function<bool(std::span<const TokenId> answer)> is_finished;
+  std::vector<TokenId> prompt;      // Not empty, and each token below vocabulary_size.
+  GenerationParameters parameters;  // prompt.size() + max_token_count <= context_length.
   // Optional. Receives, in order, the logits that follow the token at each position of the prompt
   // and of the answer except its last.
   std::function<void(uint32_t position, std::span<const int32_t> logits)> on_logits;
+  // Optional. Receives each generated token.
+  std::function<void(const SampledToken& token)> on_token;
   // Called once, from RunStep. It must not call the generator.
   std::function<void(std::vector<TokenId> answer)> on_answer;
 };
@@ -41,6 +39,8 @@ class ReferenceGenerator {
   ReferenceGenerator(ReferenceGenerator&&) noexcept;
   ReferenceGenerator& operator=(ReferenceGenerator&&) noexcept;
   ~ReferenceGenerator();
+
+  const TextCodec& GetTextCodec() const;
 
   // Jobs start in this order, and may finish in any order.
   void AddJob(ReferenceJob job);

@@ -36,8 +36,7 @@ TEST_F(ReferenceGeneratorTest, BatchingAndPrefixReuseDoNotChangeAnswers) {
     std::vector<Tokens> answers(prompts.size());
     for (size_t i = 0; i < prompts.size(); ++i) {
       generator.AddJob({.prompt = prompts[i],
-                        .max_token_count = 12,
-                        .sampling = {.seed = i + 1},
+                        .parameters = {.max_token_count = 12, .sampling = {.seed = i + 1}},
                         .on_answer = [&, i](Tokens answer) { answers[i] = std::move(answer); }});
     }
     while (generator.GetUnfinishedJobCount() > 0) generator.RunStep();
@@ -65,21 +64,21 @@ TEST_F(ReferenceGeneratorTest, FillsTheWholeContext) {
 
 TEST_F(ReferenceGeneratorTest, ReportsLogitsForEveryPositionAndStopsEarly) {
   const Tokens prompt = DrawTokens(150);
-  generator_.GenerateTokens(prompt, 1, {});
+  const Tokens expected = generator_.GenerateTokens(prompt, 3, {.temperature = 0});
   uint32_t logit_row_count = 0;
   Tokens greedy_tokens;
   Tokens answer;
-  generator_.AddJob(
-      {.prompt = prompt,
-       .max_token_count = 10,
-       .sampling = {.temperature = 0},
-       .is_finished = [](std::span<const TokenId> tokens) { return tokens.size() == 3; },
-       .on_logits =
-           [&](uint32_t position, std::span<const int32_t> logits) {
-             EXPECT_EQ(position, logit_row_count++);
-             greedy_tokens.push_back(std::ranges::max_element(logits) - logits.begin());
-           },
-       .on_answer = [&](Tokens tokens) { answer = std::move(tokens); }});
+  generator_.AddJob({.prompt = prompt,
+                     .parameters = {.max_token_count = 10,
+                                    .stop_token_ids = {expected.back()},
+                                    .sampling = {.temperature = 0}},
+                     .on_logits =
+                         [&](uint32_t position, std::span<const int32_t> logits) {
+                           EXPECT_EQ(position, logit_row_count++);
+                           greedy_tokens.push_back(std::ranges::max_element(logits) -
+                                                   logits.begin());
+                         },
+                     .on_answer = [&](Tokens tokens) { answer = std::move(tokens); }});
   while (generator_.GetUnfinishedJobCount() > 0) generator_.RunStep();
   ASSERT_EQ(logit_row_count, 152);
   EXPECT_EQ(answer, Tokens(greedy_tokens.begin() + 149, greedy_tokens.end()));

@@ -14,6 +14,8 @@ struct SamplingParameters {
   uint64_t seed = 0;
   uint32_t temperature = kOne;  // In units of 1 / kOne; 0 selects the largest logit.
   uint32_t top_p = kOne;        // In units of 1 / kOne.
+
+  bool operator==(const SamplingParameters&) const = default;
 };
 
 }  // namespace codedlm

@@ -51,7 +51,7 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
 }
 
 void Engine::StartJob(GenerationJob job) {
-  sessions_.AddJob(std::move(job));
+  sessions_.AddJob(std::move(job), options_.codec);
   RequestPass();
 }
 
@@ -159,7 +159,9 @@ void Engine::EndPass(const std::vector<SessionChunk>& chunks, Session* failed_se
     CountChunk(session, chunks[i].row_count);
     session.sequence->CommitChunk(chunks[i].row_count);
     if (session.sequence->GetPendingCount() == 0) {
-      tokens.push_back(AppendToken(session, pipeline_.SampleToken(i)));
+      tokens.push_back(AppendToken(
+          session,
+          session.sampler.SampleToken(pipeline_.GetLogits(i), session.sequence->GetTokens())));
     }
   }
   progress_tick_ = devices_.GetTick();
@@ -185,20 +187,20 @@ void Engine::CountChunk(Session& session, uint32_t row_count) {
   }
 }
 
-GeneratedToken Engine::AppendToken(Session& session, TokenId token) {
+GeneratedToken Engine::AppendToken(Session& session, SampledToken sampled) {
   const GenerationJob& job = session.job;
   const auto position = static_cast<uint32_t>(session.sequence->GetTokens().size());
   GeneratedToken generated{
       .request_id = job.request_id,
       .answer_index = position - job.prompt_token_count,
-      .token = token,
-      .cached_prompt_token_count = job.prompt_token_count - session.computed_prompt_count};
+      .token = sampled.token,
+      .cached_prompt_token_count = job.prompt_token_count - session.computed_prompt_count,
+      .finish_reason = sampled.finish_reason,
+      .logprobs = std::move(sampled.logprobs)};
   ++counters_.generated_tokens;
   if (generated.answer_index == 0) counters_.cached_tokens += generated.cached_prompt_token_count;
-  session.sequence->AppendToken(token);
-  if (EndsJob(job, position + 1, token)) {
-    sessions_.RemoveJob(generated.request_id);
-  }
+  session.sequence->AppendToken(sampled.token);
+  if (sampled.finish_reason) sessions_.RemoveJob(generated.request_id);
   return generated;
 }
 

@@ -33,6 +33,7 @@ struct EngineTuning {
 struct EngineOptions {
   uint32_t coordinator_id = 0;
   Model model;
+  TextCodec codec;
   Code code;
   WeightKeys weight_keys;
   WeightKeyLoader load_weight_keys;
@@ -76,7 +77,7 @@ class Engine final : public Generator, private DeviceObserver {
   void StartPass();
   void EndPass(const std::vector<SessionChunk>& chunks, Session* failed_session);
   void CountChunk(Session& session, uint32_t row_count);
-  GeneratedToken AppendToken(Session& session, TokenId token);
+  GeneratedToken AppendToken(Session& session, SampledToken sampled);
   std::string DescribePause() const;
   GeneratorStatus MakeStatus() const;
 

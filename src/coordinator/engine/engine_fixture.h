@@ -12,6 +12,7 @@
 #include "coordinator/engine/engine.h"
 #include "device/device.h"
 #include "model/generated_model.h"
+#include "model/model_text.h"
 #include "model/presets.h"
 #include "model/reference_generator.h"
 #include "testing/faulty_device/fault_injector.h"
@@ -125,11 +126,11 @@ class EngineFixture : public testing::Test {
   void StartJob(uint32_t owner, const std::string& id, const std::vector<TokenId>& prompt,
                 uint32_t answer_length) {
     const auto prompt_length = static_cast<uint32_t>(prompt.size());
-    jobs_[id] = {.request_id = id,
-                 .tokens = prompt,
-                 .prompt_token_count = prompt_length,
-                 .max_total_token_count = prompt_length + answer_length,
-                 .sampling = {.seed = jobs_.size()}};
+    jobs_[id] = {
+        .request_id = id,
+        .tokens = prompt,
+        .prompt_token_count = prompt_length,
+        .parameters = {.max_token_count = answer_length, .sampling = {.seed = jobs_.size()}}};
     ResumeJob(owner, id);
   }
 
@@ -147,9 +148,10 @@ class EngineFixture : public testing::Test {
   void ExpectReferenceAnswers() {
     ReferenceGenerator reference = *ReferenceGenerator::Create(model_, pool_);
     for (const auto& [id, job] : jobs_) {
-      const uint32_t length = job.max_total_token_count - job.prompt_token_count;
+      const uint32_t length = job.parameters.max_token_count;
       WaitForTokens(id, length);
-      EXPECT_EQ(answers_[id], reference.GenerateTokens(job.tokens, length, job.sampling)) << id;
+      EXPECT_EQ(answers_[id], reference.GenerateTokens(job.tokens, length, job.parameters.sampling))
+          << id;
     }
     scheduler_.RunFor(std::chrono::milliseconds(200));
   }
@@ -175,6 +177,7 @@ class EngineFixture : public testing::Test {
     const auto derive_keys = [=, this] { return WeightKeys::Derive(code_, model_, secret); };
     return {.coordinator_id = id,
             .model = model_,
+            .codec = *LoadTextCodec(model_),
             .code = code_,
             .weight_keys = weight_keys_.insert_or_assign(id, *derive_keys()).first->second,
             .load_weight_keys = derive_keys,

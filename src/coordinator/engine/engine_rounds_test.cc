@@ -130,7 +130,7 @@ TEST_F(EngineRoundsTest, StopsAtAStopToken) {
   ExpectReferenceAnswers();
   GenerationJob job = jobs_["job"];
   job.request_id = "stopped";
-  job.stop_token_ids = {answers_["job"][0]};
+  job.parameters.stop_token_ids = {answers_["job"][0]};
   engines_[0]->engine.StartJob(job);
   scheduler_.RunFor(seconds(2));
   EXPECT_THAT(answers_["stopped"], ElementsAre(answers_["job"][0]));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -9,7 +8,8 @@
 #include <vector>
 
 #include "coordinator/rounds/device_records.h"
-#include "model/sampling_parameters.h"
+#include "model/sampling/generation_parameters.h"
+#include "model/sampling/sampled_token.h"
 
 namespace codedlm {
 
@@ -19,15 +19,14 @@ namespace codedlm {
 inline constexpr uint32_t kExpectedAnswerTokenCount = 400;
 
 struct GenerationJob {
+  // The longest that the prompt and the answer together can become.
+  uint32_t GetMaxTotalTokenCount() const { return prompt_token_count + parameters.max_token_count; }
+
   std::string request_id;
   // The prompt, then the answer's committed tokens.
   std::vector<TokenId> tokens;
   uint32_t prompt_token_count = 0;
-  // Generation stops when the prompt and the answer together have this many tokens, or after one
-  // of `stop_token_ids`.
-  uint32_t max_total_token_count = 0;
-  std::vector<TokenId> stop_token_ids;
-  SamplingParameters sampling;
+  GenerationParameters parameters;
   // Lower for a request that was submitted earlier, which then waits less for memory and for rows.
   uint64_t submission_order = 0;
 };
@@ -37,18 +36,14 @@ inline bool HasStartedAnswer(const GenerationJob& job) {
   return job.tokens.size() > job.prompt_token_count;
 }
 
-// Whether `token`, which makes the job `token_count` tokens long, is its last.
-inline bool EndsJob(const GenerationJob& job, size_t token_count, TokenId token) {
-  return token_count >= job.max_total_token_count ||
-         std::count(job.stop_token_ids.begin(), job.stop_token_ids.end(), token) > 0;
-}
-
 struct GeneratedToken {
   std::string request_id;
   uint32_t answer_index = 0;  // From 0; consecutive within one job.
   TokenId token = 0;
   // How many prompt tokens the job took from the cache; the same for all its tokens.
   uint32_t cached_prompt_token_count = 0;
+  std::optional<FinishReason> finish_reason;  // Set for the last token of the answer.
+  TokenLogprobs logprobs;                     // Empty unless the job asks for them.
 };
 
 // Totals since the process started.

@@ -26,7 +26,7 @@ class Lane {
   // Computes until the lane is done, waits for a round, or reaches the attention of layer
   // `layer_limit`. Runs no callback.
   void Advance(uint32_t layer_limit);
-  // Ends its rounds without a callback. A lane that is done can still sample.
+  // Ends its rounds without a callback. A lane that is done keeps its logits.
   void Cancel();
 
   const std::vector<LaneChunk>& GetChunks() const { return chunks_; }
@@ -34,8 +34,8 @@ class Lane {
   uint32_t GetStoredLayerCount() const { return stored_layer_count_; }
   bool IsDone() const { return pass_.GetStage() == ForwardPass::Stage::kDone; }
   // For a chunk of a lane that is done, which reached the end of its sequence.
-  TokenId SampleToken(size_t chunk_index) {
-    return pass_.SampleToken(chunk_index, chunks_[chunk_index].session->job.sampling);
+  std::span<const int32_t> GetLogits(size_t chunk_index) const {
+    return pass_.GetLogits(chunk_index);
   }
 
  private:

@@ -25,7 +25,7 @@ class PassPipeline {
  public:
   // Receives the pass's chunks. If a cache round of `failed_session` failed, the pass is abandoned
   // and the sequences are unchanged; otherwise that is null. The pipeline is idle again, and
-  // SampleToken is valid until its next StartPass.
+  // GetLogits is valid until its next StartPass.
   using EndHandler = std::function<void(std::vector<SessionChunk> chunks, Session* failed_session)>;
 
   PassPipeline(const Model& model, const WeightKeys& keys, LaneTuning tuning, ThreadPool& pool,
@@ -37,9 +37,9 @@ class PassPipeline {
   // `chunks` is not empty.
   void StartPass(std::vector<SessionChunk> chunks);
   // For a chunk of a complete pass that reached the end of its sequence.
-  TokenId SampleToken(size_t chunk_index) {
+  std::span<const int32_t> GetLogits(size_t chunk_index) const {
     const ChunkEnd end = chunk_ends_[chunk_index];
-    return lanes_[end.lane_index]->SampleToken(end.lane_chunk_index);
+    return lanes_[end.lane_index]->GetLogits(end.lane_chunk_index);
   }
 
  private:

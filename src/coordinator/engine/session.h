@@ -6,6 +6,7 @@
 
 #include "coordinator/cache/cached_sequence.h"
 #include "coordinator/engine/generator.h"
+#include "model/sampling/token_sampler.h"
 
 namespace codedlm {
 
@@ -13,7 +14,8 @@ namespace codedlm {
 struct Session {
   enum class Lookup { kNotStarted, kActive, kDone };
 
-  explicit Session(GenerationJob initial_job) : job(std::move(initial_job)) {}
+  Session(GenerationJob initial_job, const TextCodec& codec)
+      : job(std::move(initial_job)), sampler(codec, job.parameters, job.prompt_token_count) {}
 
   bool IsDecoding() const {
     return sequence->GetPendingCount() == 1 &&
@@ -27,6 +29,7 @@ struct Session {
   }
 
   GenerationJob job;
+  TokenSampler sampler;
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
   bool is_stopped = false;

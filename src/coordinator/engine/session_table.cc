@@ -27,9 +27,9 @@ SessionTable::SessionTable(BlockCache& cache, const DevicePool& devices, PeerLin
       standby_sender_(peers),
       standby_store_(cache, peers, plan.session_capacity) {}
 
-void SessionTable::AddJob(GenerationJob job) {
+void SessionTable::AddJob(GenerationJob job, const TextCodec& codec) {
   RemoveJob(job.request_id);
-  auto session = std::make_shared<Session>(std::move(job));
+  auto session = std::make_shared<Session>(std::move(job), codec);
   // A session that is taken over already has its memory, here and on the devices.
   if (standby_store_.HasSession(session->job.request_id)) {
     AdmitSession(std::move(session));
@@ -87,7 +87,7 @@ proto::PeerLoad SessionTable::GetLoad() const {
   uint32_t block_count = 0;
   uint32_t decoding_count = 0;
   for (const auto& session : admitted_) {
-    block_count += CountReservedBlocks(session->job.max_total_token_count);
+    block_count += CountReservedBlocks(session->job.GetMaxTotalTokenCount());
     decoding_count += session->IsDecoding() ? 1 : 0;
   }
   proto::PeerLoad load;
@@ -138,7 +138,7 @@ void SessionTable::AdmitWaitingSessions() {
   const uint32_t session_limit = GetOwnLimit(plan_.session_capacity, peer_load.session_count());
   uint32_t block_count = GetLoad().reserved_block_count();
   for (auto next = waiting_.begin(); next != waiting_.end() && admitted_.size() < session_limit;) {
-    const uint32_t token_count = (*next)->job.max_total_token_count;
+    const uint32_t token_count = (*next)->job.GetMaxTotalTokenCount();
     const bool is_over_limit = block_count + CountReservedBlocks(token_count) > block_limit;
     if (is_over_limit && token_count <= plan_.GetMaxSessionTokenCount()) return;
     if (is_over_limit) {

@@ -24,7 +24,7 @@ class SessionTable {
   SessionTable(BlockCache& cache, const DevicePool& devices, PeerLinks& peers,
                const MemoryPlan& plan, std::function<void()> on_runnable);
 
-  void AddJob(GenerationJob job);
+  void AddJob(GenerationJob job, const TextCodec& codec);
   // A pass that includes the session keeps it alive, marked as stopped.
   void RemoveJob(const std::string& request_id);
   void SetStandby(const std::string& request_id, std::optional<uint32_t> standby);

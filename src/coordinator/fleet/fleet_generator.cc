@@ -6,6 +6,8 @@
 #include <bit>
 #include <utility>
 
+#include "model/sampling/stop_rule.h"
+
 namespace codedlm {
 namespace {
 
@@ -30,9 +32,10 @@ constexpr Duration kPrefillTimePerToken = std::chrono::milliseconds(500);
 
 uint32_t FindMaxTotalTokenCount(const FleetOptions& options) {
   uint32_t token_count = 0;
-  for (uint32_t step = std::bit_floor(options.context_length); step > 0; step /= 2) {
+  for (uint32_t step = std::bit_floor(options.codec.GetContextLength()); step > 0; step /= 2) {
     const uint32_t larger_count = token_count + step;
-    if (larger_count <= options.context_length && options.check_memory_fit(larger_count).IsOk()) {
+    if (larger_count <= options.codec.GetContextLength() &&
+        options.check_memory_fit(larger_count).IsOk()) {
       token_count = larger_count;
     }
   }
@@ -47,11 +50,7 @@ proto::FleetMessage MakeStartMessage(const GenerationJob& job, uint64_t job_id,
   start.set_model_digest(std::string(ViewText(model_digest)));
   start.mutable_tokens()->Add(job.tokens.begin(), job.tokens.end());
   start.set_prompt_token_count(job.prompt_token_count);
-  start.set_max_total_token_count(job.max_total_token_count);
-  start.mutable_stop_token_ids()->Add(job.stop_token_ids.begin(), job.stop_token_ids.end());
-  start.set_seed(job.sampling.seed);
-  start.set_temperature(job.sampling.temperature);
-  start.set_top_p(job.sampling.top_p);
+  start.set_parameters(EncodeGenerationParameters(job.parameters));
   return message;
 }
 
@@ -233,7 +232,7 @@ bool FleetGenerator::AppendToken(OwnJob& own, const GeneratedToken& token) {
   if (token.answer_index != job.tokens.size() - job.prompt_token_count) return false;
   job.tokens.push_back(token.token);
   own.prefill_token_count = 0;
-  if (EndsJob(job, job.tokens.size(), token.token)) jobs_.erase(token.request_id);
+  if (token.finish_reason) jobs_.erase(token.request_id);
   return true;
 }
 
@@ -346,7 +345,12 @@ void FleetGenerator::HandleTokens(uint32_t peer_index, const proto::FleetTokens&
     own->progress_time = loop_.GetTime();
     GeneratedToken token{own->job.request_id, entry.answer_index(), entry.token(),
                          std::min(entry.cached_prompt_token_count(), own->job.prompt_token_count)};
-    if (token.token >= options_.vocabulary_size || !AppendToken(*own, token)) {
+    if (token.token < options_.codec.GetVocabularySize()) {
+      token.finish_reason = FindFinishReason(
+          options_.codec, own->job.parameters,
+          std::span(own->job.tokens).subspan(own->job.prompt_token_count), token.token);
+    }
+    if (token.token >= options_.codec.GetVocabularySize() || !AppendToken(*own, token)) {
       spdlog::warn("peer station {} sent an impossible token", options_.peer_names[peer_index]);
       HandleReturnedJob(peer_index, entry.job_id());
       continue;

@@ -77,14 +77,13 @@ class FleetGeneratorTest : public ::testing::Test {
                  uint32_t prefix_length = 0) {
     for (int count = 0; count < job_count; ++count) {
       const std::string id = std::to_string(++job_count_);
-      RequestSpec spec{.prompt = std::vector<TokenId>(prefix_length, 7),
-                       .max_token_count = token_count,
-                       .sampling = {.seed = job_count_}};
+      RequestSpec spec{
+          .prompt = std::vector<TokenId>(prefix_length, 7),
+          .parameters = {.max_token_count = token_count, .sampling = {.seed = job_count_}}};
       spec.prompt.push_back(1000 + job_count_);
       const uint32_t prompt_length = prefix_length + 1;
       stations_[index]->specs[id] = spec;
-      stations_[index]->fleet.StartJob(
-          {id, spec.prompt, prompt_length, prompt_length + token_count, {}, spec.sampling});
+      stations_[index]->fleet.StartJob({id, spec.prompt, prompt_length, spec.parameters});
     }
     scheduler_.RunFor(milliseconds(450));
   }
@@ -93,7 +92,7 @@ class FleetGeneratorTest : public ::testing::Test {
     Station& station = *stations_[index];
     for (const auto& entry : station.specs) {
       const std::vector<TokenId>& answer = station.recorder.answers[entry.first];
-      scheduler_.RunUntil([&] { return answer.size() >= entry.second.max_token_count; },
+      scheduler_.RunUntil([&] { return answer.size() >= entry.second.parameters.max_token_count; },
                           seconds(600));
       ASSERT_EQ(answer, ComputeFakeAnswer(entry.second));
     }
@@ -132,8 +131,7 @@ class FleetGeneratorTest : public ::testing::Test {
   SimulatedNetwork network_{scheduler_, {.delay = {milliseconds(39), milliseconds(41)}}};
   FleetOptions options_{
       .peer_names = {"a", "b", "c", "d"},
-      .vocabulary_size = 100000,
-      .context_length = 8192,
+      .codec = GetFakeCodec(),
       .check_memory_fit =
           [](uint32_t token_count) {
             return token_count <= 4000 ? Status() : Status(StatusCode::kResourceExhausted, "");
@@ -273,15 +271,19 @@ TEST_F(FleetGeneratorTest, HostDeclinesInvalidJobs) {
   job.set_model_digest(std::string(ViewText(options_.model_digest)));
   job.add_tokens(1);
   job.set_prompt_token_count(1);
-  job.set_max_total_token_count(1000);
-  std::vector<proto::FleetMessage> invalid(7, valid);
+  job.set_parameters(EncodeGenerationParameters({.max_token_count = 999}));
+  std::vector<proto::FleetMessage> invalid(8, valid);
   invalid[0].mutable_start_job()->set_model_digest(std::string(32, 'x'));
-  invalid[1].mutable_start_job()->add_tokens(options_.vocabulary_size);
+  invalid[1].mutable_start_job()->add_tokens(options_.codec.GetVocabularySize());
   invalid[2].mutable_start_job()->set_prompt_token_count(0);
   invalid[3].mutable_start_job()->set_prompt_token_count(2);
-  invalid[4].mutable_start_job()->set_max_total_token_count(1);
-  invalid[5].mutable_start_job()->set_max_total_token_count(UINT32_MAX);
-  invalid[6].mutable_start_job()->set_temperature(UINT32_MAX);
+  invalid[4].mutable_start_job()->clear_parameters();
+  invalid[5].mutable_start_job()->set_parameters(
+      EncodeGenerationParameters({.max_token_count = UINT32_MAX}));
+  invalid[6].mutable_start_job()->set_parameters(EncodeGenerationParameters(
+      {.max_token_count = 999, .sampling = {.temperature = UINT32_MAX}}));
+  // Field 2047 stands for a parameter of a later version.
+  invalid[7].mutable_start_job()->mutable_parameters()->append("\xf8\x7f\x01");
   for (const proto::FleetMessage& message : invalid) SendScriptedMessage(message);
   EXPECT_EQ(CountEngineJobs()[0], 0);
   SendScriptedMessage(valid);
@@ -295,7 +297,7 @@ TEST_F(FleetGeneratorTest, ImpossibleTokenBringsTheJobHome) {
   proto::FleetMessage message;
   proto::FleetTokens::Token& token = *message.mutable_tokens()->add_tokens();
   token.set_job_id(1);
-  token.set_token(options_.vocabulary_size);
+  token.set_token(options_.codec.GetVocabularySize());
   SendScriptedMessage(message);
   EXPECT_EQ(CountEngineJobs()[0], 3);
   ExpectFullAnswers(0);

@@ -7,6 +7,7 @@
 
 #include "base/digest.h"
 #include "base/status.h"
+#include "model/text/text_codec.h"
 
 namespace codedlm {
 
@@ -17,8 +18,7 @@ struct FleetOptions {
   uint32_t first_peer_index = 0;
 
   Digest model_digest{};
-  uint32_t vocabulary_size = 0;
-  uint32_t context_length = 0;
+  TextCodec codec;
   // Returns an error if a session of `token_count` tokens can never fit in memory.
   std::function<Status(uint32_t token_count)> check_memory_fit;
 

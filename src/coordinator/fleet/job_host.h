@@ -33,10 +33,10 @@ class JobHost {
   struct HostedJob {
     uint32_t peer_index = 0;
     uint64_t job_id = 0;
-    GenerationJob job;
   };
 
-  bool IsValid(const proto::FleetJob& message) const;
+  // Returns nullopt if the job is invalid, or has a parameter that this version lacks.
+  std::optional<GenerationJob> ReadJob(const proto::FleetJob& message) const;
   void SendReturn(uint32_t peer_index, uint64_t job_id);
 
   const FleetOptions& options_;

@@ -86,7 +86,7 @@ class PlacementPlanner {
 
   bool HasRoom(size_t target, const TargetLoad& load, size_t job) const {
     return load.placed_job_count < targets_[target].free_job_count &&
-           jobs_[job]->max_total_token_count <= targets_[target].max_total_token_count;
+           jobs_[job]->GetMaxTotalTokenCount() <= targets_[target].max_total_token_count;
   }
 
   // The lowest token count of a target that gets only `job`.
@@ -137,7 +137,8 @@ class PlacementPlanner {
 }  // namespace
 
 uint32_t EstimateAnswerTokenCount(const GenerationJob& job) {
-  return std::min<size_t>(job.max_total_token_count - job.tokens.size(), kExpectedAnswerTokenCount);
+  return std::min<size_t>(job.GetMaxTotalTokenCount() - job.tokens.size(),
+                          kExpectedAnswerTokenCount);
 }
 
 void PromptHistory::AddPrompt(std::span<const TokenId> tokens) {

@@ -17,7 +17,7 @@ class JobPlacementTest : public ::testing::Test {
     for (int count = 0; count < job_count; ++count) {
       std::vector<TokenId> tokens(prefix_length, prefix_token);
       tokens.push_back(1000 + jobs_.size());
-      jobs_.push_back({"", tokens, prefix_length + 1, prefix_length + 1 + answer_length});
+      jobs_.push_back({"", tokens, prefix_length + 1, {.max_token_count = answer_length}});
     }
   }
   void AddTargets(int target_count, uint64_t pending_token_count = 0) {

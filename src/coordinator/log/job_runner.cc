@@ -70,13 +70,10 @@ void JobRunner::StartJob(const RequestEntry& entry) {
   jobs_[request.id] = {.spec_revision = entry.spec_revision,
                        .answer = request.answer,
                        .cached_prompt_token_count = request.cached_prompt_token_count};
-  GenerationJob job{
-      .request_id = request.id,
-      .tokens = spec.prompt,
-      .prompt_token_count = static_cast<uint32_t>(spec.prompt.size()),
-      .max_total_token_count = static_cast<uint32_t>(spec.prompt.size() + spec.max_token_count),
-      .stop_token_ids = spec.stop_token_ids,
-      .sampling = spec.sampling};
+  GenerationJob job{.request_id = request.id,
+                    .tokens = spec.prompt,
+                    .prompt_token_count = static_cast<uint32_t>(spec.prompt.size()),
+                    .parameters = spec.parameters};
   job.tokens.insert(job.tokens.end(), request.answer.begin(), request.answer.end());
   generator_.StartJob(std::move(job));
 }
@@ -93,16 +90,13 @@ void JobRunner::OnTokens(const std::vector<GeneratedToken>& tokens) {
 }
 
 void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
-  const RequestSpec& spec = job.request->spec;
   if (job.answer.empty()) job.cached_prompt_token_count = token.cached_prompt_token_count;
   job.answer.push_back(token.token);
-  if (std::count(spec.stop_token_ids.begin(), spec.stop_token_ids.end(), token.token) > 0 ||
-      (!spec.stop_texts.empty() && options_.completes_stop_text(spec, job.answer))) {
-    job.outcome = RequestState::kStopped;
-  } else if (job.answer.size() >= spec.max_token_count) {
-    job.outcome = RequestState::kLengthReached;
+  if (token.finish_reason) {
+    job.outcome = token.finish_reason == FinishReason::kStop ? RequestState::kStopped
+                                                             : RequestState::kLengthReached;
   }
-  // The generator does not know stop texts, and a replaced job may lag behind late tokens.
+  // A replaced job may lag behind late tokens.
   if (job.outcome) generator_.StopJob(token.request_id);
   if (job.outcome || job.answer.size() == 1) next_commit_time_ = {};
 }

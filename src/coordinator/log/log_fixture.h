@@ -12,21 +12,27 @@
 #include <vector>
 
 #include "coordinator/log/request_log.h"
+#include "model/sampling/stop_rule.h"
 #include "testing/simulation/simulated_store.h"
 
 namespace codedlm {
 
 inline constexpr uint32_t kTestSlotCount = 4;
 
+inline const TextCodec& GetFakeCodec() {
+  static const TextCodec kCodec = TextCodec::CreateByteLevel(100000, 8192);
+  return kCodec;
+}
+
 // The token that the fake generator produces at `position` of the prompt and answer together.
 inline TokenId ComputeFakeToken(uint64_t seed, size_t position) {
-  return SplitMix64::ComputeOutput(seed, position) % 100000;
+  return SplitMix64::ComputeOutput(seed, position) % GetFakeCodec().GetVocabularySize();
 }
 
 inline std::vector<TokenId> ComputeFakeAnswer(const RequestSpec& spec) {
   std::vector<TokenId> answer;
-  for (size_t index = 0; index < spec.max_token_count; ++index) {
-    answer.push_back(ComputeFakeToken(spec.sampling.seed, spec.prompt.size() + index));
+  for (size_t index = 0; index < spec.parameters.max_token_count; ++index) {
+    answer.push_back(ComputeFakeToken(spec.parameters.sampling.seed, spec.prompt.size() + index));
   }
   return answer;
 }
@@ -67,10 +73,13 @@ class FakeGenerator final : public Generator {
     if (!status.pause_reason.empty() || is_prefilling) return;
     std::vector<GeneratedToken> tokens;
     for (auto& [id, job] : jobs) {
-      if (job.tokens.size() == job.max_total_token_count) continue;
+      if (job.tokens.size() == job.GetMaxTotalTokenCount()) continue;
       const auto index = static_cast<uint32_t>(job.tokens.size() - job.prompt_token_count);
-      job.tokens.push_back(ComputeFakeToken(job.sampling.seed, job.tokens.size()));
-      tokens.push_back({id, index, job.tokens.back(), /*cached_prompt_token_count=*/2});
+      const TokenId token = ComputeFakeToken(job.parameters.sampling.seed, job.tokens.size());
+      tokens.push_back({id, index, token, /*cached_prompt_token_count=*/2,
+                        FindFinishReason(GetFakeCodec(), job.parameters,
+                                         std::span(job.tokens).last(index), token)});
+      job.tokens.push_back(token);
     }
     if (!tokens.empty()) listener->OnTokens(tokens);
   }
@@ -199,10 +208,10 @@ class RequestLogTest : public ::testing::Test {
   }
 
   RequestSpec MakeSpec(uint32_t max_token_count, const std::string& user = "user") {
-    return {.user = user,
-            .prompt = {1, 2, 3},
-            .max_token_count = max_token_count,
-            .sampling = {.seed = ++spec_count_}};
+    return {
+        .user = user,
+        .prompt = {1, 2, 3},
+        .parameters = {.max_token_count = max_token_count, .sampling = {.seed = ++spec_count_}}};
   }
 
   PendingReply StartSubmission(uint32_t id, const RequestSpec& spec, const std::string& key = "") {

@@ -2,17 +2,11 @@
 
 #include <chrono>
 #include <cstdint>
-#include <functional>
-#include <span>
 
 #include "base/event_loop.h"
 #include "coordinator/log/records.h"
 
 namespace codedlm {
-
-// Returns whether the last token of `answer` completes one of `spec.stop_texts`. A pure function.
-// Called once per generated token, and only for requests that have stop texts.
-using StopTextRule = std::function<bool(const RequestSpec& spec, std::span<const TokenId> answer)>;
 
 struct RequestLogOptions {
   uint32_t coordinator_id = 0;
@@ -21,7 +15,6 @@ struct RequestLogOptions {
   Digest model_digest{};
   // Must differ at every process start; request ids derive from it.
   Digest random_seed{};
-  StopTextRule completes_stop_text;
 
   // An idle coordinator gets a request only when every other owner has this many. Each owner's pass
   // streams all shards from DRAM, so on gigabit links one owner decodes 3 requests 1.7 times as

@@ -7,7 +7,7 @@
 
 #include "base/digest.h"
 #include "coordinator/engine/generator.h"
-#include "model/sampling_parameters.h"
+#include "model/sampling/generation_parameters.h"
 
 namespace codedlm {
 
@@ -22,10 +22,7 @@ struct RequestSpec {
   // Identifies the client's body; a repeated idempotency key must come with the same digest.
   Digest body_digest{};
   std::vector<TokenId> prompt;
-  uint32_t max_token_count = 0;  // Of the answer; at least 1.
-  std::vector<TokenId> stop_token_ids;
-  std::vector<std::string> stop_texts;  // Interpreted by the StopTextRule.
-  SamplingParameters sampling;
+  GenerationParameters parameters;
   std::string api_options;  // Opaque to the log: whatever the API needs to format the answer.
 };
 
@@ -33,7 +30,7 @@ enum class RequestState {
   kQueued,
   kRunning,
   // The remaining states are final.
-  kStopped,        // The last token is a stop token, or completes a stop text.
+  kStopped,        // The last token is a stop token, or completes a stop string.
   kLengthReached,  // The answer has max_token_count tokens.
   kCancelled,
   kRefused,

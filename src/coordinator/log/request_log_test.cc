@@ -27,7 +27,7 @@ TEST_F(RequestLogTest, StreamsAnAnswerOnEveryReplicaFromAnyOffset) {
   EXPECT_EQ(request->spec.api_options, spec.api_options);
   EXPECT_EQ(request->cached_prompt_token_count, 2);
   // One commit per interval, not per token.
-  EXPECT_LT(store_->GetRevision(), spec.max_token_count / 4);
+  EXPECT_LT(store_->GetRevision(), spec.parameters.max_token_count / 4);
 }
 
 TEST_F(RequestLogTest, WorksWithOneCoordinator) {
@@ -101,7 +101,8 @@ TEST_F(RequestLogTest, IdempotencyKeyNamesOneRequestPerUser) {
   const PendingReply second = StartSubmission(1, other_seed, "key");
   const PendingReply third = StartSubmission(1, spec, "key");
   const SharedRequest request = *AwaitReply(first);
-  EXPECT_EQ((*AwaitReply(second))->spec.sampling.seed, request->spec.sampling.seed);
+  EXPECT_EQ((*AwaitReply(second))->spec.parameters.sampling.seed,
+            request->spec.parameters.sampling.seed);
   EXPECT_EQ((*AwaitReply(third))->id, request->id);
   spec.body_digest[0] = 1;
   EXPECT_EQ(AwaitReply(StartSubmission(2, spec, "key")).GetStatus().GetCode(),
@@ -110,14 +111,12 @@ TEST_F(RequestLogTest, IdempotencyKeyNamesOneRequestPerUser) {
 }
 
 TEST_F(RequestLogTest, StopsAtAStopTokenOrAStopText) {
-  options_.completes_stop_text = [](const RequestSpec&, std::span<const TokenId> answer) {
-    return answer.size() == 7;
-  };
   StartStation();
   RequestSpec by_token = MakeSpec(5);
-  by_token.stop_token_ids = {ComputeFakeAnswer(by_token).back()};
+  by_token.parameters.stop_token_ids = {ComputeFakeAnswer(by_token).back()};
   RequestSpec by_text = MakeSpec(50);
-  by_text.stop_texts = {"end"};
+  by_text.parameters.stop_strings = {
+      std::string(GetFakeCodec().GetTokenBytes(ComputeFakeAnswer(by_text)[6]))};
   const Stream& token_stream = OpenStream(0, SubmitRequest(0, by_token));
   const Stream& text_stream = OpenStream(0, SubmitRequest(0, by_text));
   RunFor(2);

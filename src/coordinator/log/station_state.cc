@@ -8,9 +8,8 @@ namespace {
 size_t EstimateBytes(const RequestRecord& request) {
   const RequestSpec& spec = request.spec;
   size_t bytes = sizeof(RequestEntry) + sizeof(RequestRecord) + spec.api_options.size();
-  bytes +=
-      (spec.prompt.size() + spec.stop_token_ids.size() + request.answer.size()) * sizeof(TokenId);
-  for (const std::string& text : spec.stop_texts) bytes += text.size();
+  bytes += (spec.prompt.size() + request.answer.size()) * sizeof(TokenId);
+  bytes += EncodeGenerationParameters(spec.parameters).size();
   return bytes;
 }
 

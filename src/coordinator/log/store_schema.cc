@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "coordinator/log/stored_records.pb.h"
+#include "coordinator/log/stored_spec.pb.h"
 
 namespace codedlm {
 namespace {
@@ -94,14 +95,13 @@ Transaction::Put EncodeSpec(const RequestRecord& request) {
   value.set_user(spec.user);
   value.set_body_digest(std::string(ViewText(spec.body_digest)));
   value.mutable_prompt()->Add(spec.prompt.begin(), spec.prompt.end());
-  value.set_max_token_count(spec.max_token_count);
-  value.mutable_stop_token_ids()->Add(spec.stop_token_ids.begin(), spec.stop_token_ids.end());
-  for (const std::string& text : spec.stop_texts) value.add_stop_texts(text);
-  value.set_seed(spec.sampling.seed);
-  value.set_temperature(spec.sampling.temperature);
-  value.set_top_p(spec.sampling.top_p);
+  *value.mutable_unknown_fields() = EncodeGenerationParameters(spec.parameters);
   value.set_api_options(spec.api_options);
   value.set_model_digest(std::string(ViewText(request.model_digest)));
+  if (HasExtendedParameters(spec.parameters)) {
+    value.set_extended_model_digest(value.model_digest());
+    value.set_model_digest(std::string(ViewText(ComputeDigest(request.model_digest))));
+  }
   value.set_created_unix_seconds(request.created_unix_seconds);
   return EncodeValue(MakeSpecKey(request.id), value);
 }
@@ -109,17 +109,17 @@ Transaction::Put EncodeSpec(const RequestRecord& request) {
 Status DecodeSpec(const KeyChange& change, RequestRecord& request) {
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::SpecValue>(change));
   const std::optional<Digest> body_digest = ReadDigest(value.body_digest());
-  const std::optional<Digest> model_digest = ReadDigest(value.model_digest());
+  Result<GenerationParameters> parameters = DecodeGenerationParameters(value.unknown_fields());
+  const bool is_extended = !value.extended_model_digest().empty();
+  if (!parameters.IsOk() && !is_extended) return MakeDamageError(change);
+  const std::optional<Digest> model_digest = ReadDigest(
+      is_extended && parameters.IsOk() ? value.extended_model_digest() : value.model_digest());
   if (!body_digest || !model_digest) return MakeDamageError(change);
   RequestSpec& spec = request.spec;
   spec.user = value.user();
   spec.body_digest = *body_digest;
   spec.prompt.assign(value.prompt().begin(), value.prompt().end());
-  spec.max_token_count = value.max_token_count();
-  spec.stop_token_ids.assign(value.stop_token_ids().begin(), value.stop_token_ids().end());
-  spec.stop_texts.assign(value.stop_texts().begin(), value.stop_texts().end());
-  spec.sampling = {
-      .seed = value.seed(), .temperature = value.temperature(), .top_p = value.top_p()};
+  if (parameters.IsOk()) spec.parameters = *std::move(parameters);
   spec.api_options = value.api_options();
   request.model_digest = *model_digest;
   request.created_unix_seconds = value.created_unix_seconds();

@@ -13,6 +13,7 @@
 #include "coordinator/node/evidence_replicator.h"
 #include "coordinator/node/generator_bridge.h"
 #include "coordinator/node/node_options.h"
+#include "model/model_text.h"
 #include "net/transport_multiplexer.h"
 #include "station/transports.h"
 #include "store/etcd_store.h"
@@ -38,12 +39,6 @@ std::vector<std::string> ListEvidenceFiles(const RequestLog& log) {
 // For the etcd member, and for growth between two checks of the resident set.
 constexpr uint64_t kHeapReserveBytes = 200'000'000;
 
-Result<TextCodec> LoadTextCodec(const Model& model) {
-  CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, model.ReadTextBundle());
-  return TextCodec::Load(bundle, model.GetConfig().vocabulary_size,
-                         model.GetConfig().context_length);
-}
-
 // Both members are null for a coordinator without peer stations.
 struct Fleet {
   std::unique_ptr<Transport> transport;
@@ -57,9 +52,9 @@ Result<Fleet> JoinFleet(const CoordinatorConfig& config, const EngineOptions& en
   CODEDLM_ASSIGN_OR_RETURN(const FleetConfig fleet_config, LoadFleetConfig(config));
   if (fleet_config.peers.empty()) return fleet;
   CODEDLM_ASSIGN_OR_RETURN(fleet.transport, ConnectPeerStations(loop, config, fleet_config));
-  fleet.generator = std::make_unique<FleetGenerator>(
-      MakeFleetOptions(config, fleet_config, engine_options.model, engine_options.memory_plan),
-      loop, *fleet.transport, local_generator);
+  fleet.generator =
+      std::make_unique<FleetGenerator>(MakeFleetOptions(config, fleet_config, engine_options), loop,
+                                       *fleet.transport, local_generator);
   return fleet;
 }
 
@@ -82,7 +77,8 @@ Status RunCoordinator(const CoordinatorConfig& config) {
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
   CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(config.model_directory));
   CODEDLM_ASSIGN_OR_RETURN(const TextCodec codec, LoadTextCodec(model));
-  CODEDLM_ASSIGN_OR_RETURN(const EngineOptions engine_options, MakeEngineOptions(config, model));
+  CODEDLM_ASSIGN_OR_RETURN(const EngineOptions engine_options,
+                           MakeEngineOptions(config, model, codec));
 
   AsioEventLoop control_loop;
   AsioEventLoop engine_loop;
@@ -119,7 +115,6 @@ Status RunCoordinator(const CoordinatorConfig& config) {
   Generator& generator =
       fleet.generator ? static_cast<Generator&>(*fleet.generator) : local_generator;
   RequestLogOptions log_options = MakeRequestLogOptions(config, model);
-  log_options.completes_stop_text = MakeStopTextRule(codec);
   const std::unique_ptr<RequestLog> log = RequestLog::Create(
       std::move(log_options), control_loop, *store, channels.GetChannel(kLogChannel), generator);
   EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop,

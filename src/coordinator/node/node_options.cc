@@ -45,7 +45,8 @@ std::filesystem::path GetEvidenceDirectory(const CoordinatorConfig& config) {
   return config.data_directory / "evidence";
 }
 
-Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const Model& model) {
+Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const Model& model,
+                                        const TextCodec& codec) {
   CODEDLM_ASSIGN_OR_RETURN(
       const Code code,
       Code::Create(config.device_count, config.data_shard_count, config.max_faulty_count));
@@ -58,6 +59,7 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
   return EngineOptions{
       .coordinator_id = config.id,
       .model = model,
+      .codec = codec,
       .code = code,
       .weight_keys = std::move(keys),
       .load_weight_keys = std::bind_front(LoadWeightKeys, config, code, model),
@@ -107,12 +109,11 @@ RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const M
 }
 
 FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const FleetConfig& fleet,
-                              const Model& model, const MemoryPlan& memory_plan) {
+                              const EngineOptions& engine) {
   FleetOptions options{
-      .model_digest = model.GetDigest(),
-      .vocabulary_size = model.GetConfig().vocabulary_size,
-      .context_length = model.GetConfig().context_length,
-      .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits, memory_plan),
+      .model_digest = engine.model.GetDigest(),
+      .codec = engine.codec,
+      .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits, engine.memory_plan),
       .min_local_job_count = config.min_local_job_count,
       .max_hosting_job_count = config.max_hosting_job_count};
   for (const PeerStation& peer : fleet.peers) {

@@ -17,14 +17,14 @@ std::filesystem::path GetEvidenceDirectory(const CoordinatorConfig& config);
 
 // Loads the secret weight keys from the data directory, or derives them, which reads and checks the
 // whole model.
-Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const Model& model);
+Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const Model& model,
+                                        const TextCodec& codec);
 
 EtcdOptions MakeEtcdOptions(const CoordinatorConfig& config);
 
-// Leaves completes_stop_text empty.
 RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const Model& model);
 
 FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const FleetConfig& fleet,
-                              const Model& model, const MemoryPlan& memory_plan);
+                              const EngineOptions& engine);
 
 }  // namespace codedlm

@@ -11,7 +11,6 @@
 #include "kernels/fixed_point_softmax.h"
 #include "model/reference_stream/line_reader.h"
 #include "model/text/completion_request.h"
-#include "model/text/stop_rule.h"
 
 namespace codedlm {
 namespace {
@@ -38,10 +37,9 @@ double ComputeLogProbability(std::span<const int32_t> logits, TokenId token) {
 
 class ReferenceStream {
  public:
-  ReferenceStream(const ReferenceStreamOptions& options, TextCodec codec,
-                  ReferenceGenerator generator, int input_descriptor, std::FILE* output)
+  ReferenceStream(const ReferenceStreamOptions& options, ReferenceGenerator generator,
+                  int input_descriptor, std::FILE* output)
       : options_(options),
-        codec_(std::move(codec)),
         generator_(std::move(generator)),
         reader_(input_descriptor),
         output_(output) {}
@@ -79,21 +77,17 @@ class ReferenceStream {
       return MakeError(StatusCode::kResourceExhausted, "the line is longer than {} bytes",
                        LineReader::kMaxLineSize);
     }
-    CODEDLM_ASSIGN_OR_RETURN(line.request, ParseCompletionRequest(text, codec_));
+    CODEDLM_ASSIGN_OR_RETURN(line.request, ParseCompletionRequest(text, generator_.GetTextCodec()));
     const CompletionRequest& request = line.request;
     const size_t logit_count =
-        (request.prompt_tokens.size() + request.max_tokens - 1) * codec_.GetVocabularySize();
+        (request.prompt_tokens.size() + request.parameters.max_token_count - 1) *
+        generator_.GetTextCodec().GetVocabularySize();
     if (options_.prints_logits && logit_count > kMaxPrintedLogits) {
       return MakeError(StatusCode::kResourceExhausted,
                        "--logits would print up to {} values; the limit is {}", logit_count,
                        kMaxPrintedLogits);
     }
-    ReferenceJob job = {.prompt = request.prompt_tokens,
-                        .max_token_count = request.max_tokens,
-                        .sampling = request.sampling};
-    job.is_finished = [this, &request](std::span<const TokenId> answer) {
-      return FindFinishReason(codec_, request, answer).has_value();
-    };
+    ReferenceJob job = {.prompt = request.prompt_tokens, .parameters = request.parameters};
     if (options_.prints_logits || options_.prints_perplexity) {
       job.on_logits = [this, &line](uint32_t position, std::span<const int32_t> logits) {
         RecordLogits(position, logits, line);
@@ -141,7 +135,6 @@ class ReferenceStream {
   }
 
   ReferenceStreamOptions options_;
-  TextCodec codec_;
   ReferenceGenerator generator_;
   LineReader reader_;
   std::FILE* output_;
@@ -155,14 +148,9 @@ class ReferenceStream {
 
 Status RunReferenceStream(const Model& model, const ReferenceStreamOptions& options,
                           ThreadPool& pool, int input_descriptor, std::FILE* output) {
-  const ModelConfig& config = model.GetConfig();
-  CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, model.ReadTextBundle());
-  CODEDLM_ASSIGN_OR_RETURN(TextCodec codec,
-                           TextCodec::Load(bundle, config.vocabulary_size, config.context_length));
   CODEDLM_ASSIGN_OR_RETURN(ReferenceGenerator generator,
                            ReferenceGenerator::Create(model, pool, options.cache_bytes));
-  return ReferenceStream(options, std::move(codec), std::move(generator), input_descriptor, output)
-      .AnswerLines();
+  return ReferenceStream(options, std::move(generator), input_descriptor, output).AnswerLines();
 }
 
 }  // namespace codedlm

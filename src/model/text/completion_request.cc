@@ -159,7 +159,8 @@ Result<std::optional<uint64_t>> ReadMaxTokens(ParameterReader& reader) {
   return new_value ? new_value : old_value;
 }
 
-// Sets request.max_tokens. A default value shrinks to fit the context; an explicit one must fit.
+// Sets request.parameters.max_token_count. A default value shrinks to fit the context; an explicit
+// one must fit.
 Status FitToContext(CompletionRequest& request, std::string_view prompt_name,
                     std::optional<uint64_t> max_tokens, uint32_t context_length) {
   const size_t prompt_size = request.prompt_tokens.size();
@@ -179,7 +180,8 @@ Status FitToContext(CompletionRequest& request, std::string_view prompt_name,
   }
   const uint32_t fallback =
       request.response.is_chat ? kDefaultChatMaxTokens : kDefaultCompletionMaxTokens;
-  request.max_tokens = static_cast<uint32_t>(std::min(max_tokens.value_or(fallback), free_size));
+  request.parameters.max_token_count =
+      static_cast<uint32_t>(std::min(max_tokens.value_or(fallback), free_size));
   return {};
 }
 
@@ -197,9 +199,9 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const Te
     return MakeParameterError("model", "a string", model);
   }
   CompletionRequest request;
-  CODEDLM_ASSIGN_OR_RETURN(request.sampling, ReadSampling(reader, options.default_seed));
-  CODEDLM_ASSIGN_OR_RETURN(request.stop_strings, ReadStopStrings(reader));
-  CODEDLM_ASSIGN_OR_RETURN(request.stop_token_ids, ReadStopTokens(reader, codec));
+  CODEDLM_ASSIGN_OR_RETURN(request.parameters.sampling, ReadSampling(reader, options.default_seed));
+  CODEDLM_ASSIGN_OR_RETURN(request.parameters.stop_strings, ReadStopStrings(reader));
+  CODEDLM_ASSIGN_OR_RETURN(request.parameters.stop_token_ids, ReadStopTokens(reader, codec));
   CODEDLM_ASSIGN_OR_RETURN(request.response, ReadResponseOptions(reader, is_chat));
   CODEDLM_ASSIGN_OR_RETURN(const auto max_tokens, ReadMaxTokens(reader));
   const std::string_view prompt_name = is_chat ? "messages" : "prompt";

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "model/sampling_parameters.h"
+#include "model/sampling/generation_parameters.h"
 #include "model/text/text_codec.h"
 
 namespace codedlm {
@@ -23,11 +23,7 @@ struct ResponseOptions {
 // max_tokens is at least 1, and the prompt and max_tokens together fit the context.
 struct CompletionRequest {
   std::vector<TokenId> prompt_tokens;
-  SamplingParameters sampling;
-  uint32_t max_tokens = 0;
-  std::vector<std::string> stop_strings;  // Each is non-empty, valid UTF-8.
-  // The model's end tokens unless ignore_eos is set, and the request's own stop_token_ids.
-  std::vector<TokenId> stop_token_ids;
+  GenerationParameters parameters;
   ResponseOptions response;
 };
 

@@ -11,8 +11,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     CODEDLM_CHECK(codedlm::IsValidUtf8(request.GetStatus().GetMessage()));
     return 0;
   }
-  CODEDLM_CHECK(!request->prompt_tokens.empty() && request->max_tokens >= 1);
-  CODEDLM_CHECK(request->prompt_tokens.size() + request->max_tokens <= kCodec.GetContextLength());
+  CODEDLM_CHECK(!request->prompt_tokens.empty() && request->parameters.max_token_count >= 1);
+  CODEDLM_CHECK(request->prompt_tokens.size() + request->parameters.max_token_count <=
+                kCodec.GetContextLength());
   for (const codedlm::TokenId token : request->prompt_tokens) {
     CODEDLM_CHECK(token < kCodec.GetVocabularySize());
   }

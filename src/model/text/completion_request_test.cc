@@ -27,11 +27,11 @@ TEST_F(CompletionRequestTest, NullsAndNeutralValuesGiveTheDefaults) {
       R"("seed": null, "stop": "", "n": 1, "logprobs": null, "presence_penalty": 0.0, "tools": [],
          "response_format": {"type": "text"}, "user": "x", "top_k": -1, "unknown": null)");
   EXPECT_THAT(request.prompt_tokens, ElementsAre('h', 'i'));
-  EXPECT_EQ(request.sampling.seed, 99);
-  EXPECT_EQ(request.sampling.temperature, SamplingParameters::kOne);
-  EXPECT_EQ(request.max_tokens, 16);
-  EXPECT_THAT(request.stop_strings, IsEmpty());
-  EXPECT_THAT(request.stop_token_ids, ElementsAre(256));
+  EXPECT_EQ(request.parameters.sampling.seed, 99);
+  EXPECT_EQ(request.parameters.sampling.temperature, SamplingParameters::kOne);
+  EXPECT_EQ(request.parameters.max_token_count, 16);
+  EXPECT_THAT(request.parameters.stop_strings, IsEmpty());
+  EXPECT_THAT(request.parameters.stop_token_ids, ElementsAre(256));
 }
 
 TEST_F(CompletionRequestTest, ReadsEachParameter) {
@@ -40,12 +40,12 @@ TEST_F(CompletionRequestTest, ReadsEachParameter) {
          "stop": ["a", "b"], "stop_token_ids": [7], "ignore_eos": true, "stream": true,
          "return_token_ids": true, "stream_options": {"include_usage": true})");
   EXPECT_THAT(request.prompt_tokens, ElementsAre(0, 511));
-  EXPECT_EQ(request.sampling.seed, ~uint64_t{0});
-  EXPECT_EQ(request.sampling.temperature, SamplingParameters::kOne / 2);
-  EXPECT_EQ(request.sampling.top_p, 1);
-  EXPECT_EQ(request.max_tokens, 98);
-  EXPECT_THAT(request.stop_strings, ElementsAre("a", "b"));
-  EXPECT_THAT(request.stop_token_ids, ElementsAre(7));
+  EXPECT_EQ(request.parameters.sampling.seed, ~uint64_t{0});
+  EXPECT_EQ(request.parameters.sampling.temperature, SamplingParameters::kOne / 2);
+  EXPECT_EQ(request.parameters.sampling.top_p, 1);
+  EXPECT_EQ(request.parameters.max_token_count, 98);
+  EXPECT_THAT(request.parameters.stop_strings, ElementsAre("a", "b"));
+  EXPECT_THAT(request.parameters.stop_token_ids, ElementsAre(7));
   EXPECT_TRUE(request.response.is_streamed && request.response.includes_token_ids &&
               request.response.includes_stream_usage);
 }
@@ -83,7 +83,7 @@ TEST_F(CompletionRequestTest, ChatJoinsTextPartsAndDefaultsToTheRestOfTheContext
       codec_);
   const std::string prompt(request.prompt_tokens.begin(), request.prompt_tokens.end());
   EXPECT_EQ(prompt, "system: a\nuser: b\nc\nassistant: ");
-  EXPECT_EQ(request.max_tokens, 100 - prompt.size());
+  EXPECT_EQ(request.parameters.max_token_count, 100 - prompt.size());
 }
 
 TEST_F(CompletionRequestTest, TextFarBeyondTheContextIsRefusedBeforeTokenizing) {

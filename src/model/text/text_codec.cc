@@ -31,15 +31,18 @@ Result<ChatFormat> CreateChatFormat(const TextBundle& bundle) {
 
 }  // namespace
 
+TextCodec TextCodec::CreateByteLevel(uint32_t vocabulary_size, uint32_t context_length) {
+  TextCodec codec(vocabulary_size, context_length);
+  codec.tokenizer_ = std::make_shared<ByteTokenizer>(vocabulary_size);
+  codec.end_tokens_ = {ByteTokenizer::kEndToken};
+  codec.chat_format_ = ChatFormat::Create(kPresetChatTemplate, {});
+  return codec;
+}
+
 Result<TextCodec> TextCodec::Load(ByteView bundle, uint32_t vocabulary_size,
                                   uint32_t context_length) {
+  if (bundle.empty()) return CreateByteLevel(vocabulary_size, context_length);
   TextCodec codec(vocabulary_size, context_length);
-  if (bundle.empty()) {
-    codec.tokenizer_ = std::make_shared<ByteTokenizer>(vocabulary_size);
-    codec.end_tokens_ = {ByteTokenizer::kEndToken};
-    codec.chat_format_ = ChatFormat::Create(kPresetChatTemplate, {});
-    return codec;
-  }
   try {
     CODEDLM_RETURN_IF_ERROR(codec.LoadBundle(bundle).AddContext("tokenizer"));
     return codec;

@@ -18,8 +18,11 @@ namespace codedlm {
 // A model's tokenizer, chat format and token limits. Immutable, so any thread may call it.
 class TextCodec {
  public:
-  // `bundle` is the result of ImportTextBundle, or empty for the byte-level tokenizer of presets.
+  // `bundle` is the result of ImportTextBundle, or empty for CreateByteLevel.
   static Result<TextCodec> Load(ByteView bundle, uint32_t vocabulary_size, uint32_t context_length);
+
+  // The byte-level tokenizer of presets.
+  static TextCodec CreateByteLevel(uint32_t vocabulary_size, uint32_t context_length);
 
   uint32_t GetVocabularySize() const { return vocabulary_size_; }
   uint32_t GetContextLength() const { return context_length_; }

@@ -14,9 +14,9 @@ std::vector<ExpectedRequest> ComputeExpectedRequests(const Scenario& scenario, c
   std::vector<ExpectedRequest> requests;
   for (const PlannedRequest& plan : scenario.requests) {
     ExpectedRequest request{.spec = {.user = "user",
-                                     .max_token_count = plan.max_token_count,
-                                     .stop_token_ids = plan.stop_token_ids,
-                                     .sampling = plan.sampling}};
+                                     .parameters = {.max_token_count = plan.max_token_count,
+                                                    .stop_token_ids = plan.stop_token_ids,
+                                                    .sampling = plan.sampling}}};
     std::vector<TokenId>& prompt = request.spec.prompt;
     if (plan.followed_index) {
       const ExpectedRequest& followed = requests[*plan.followed_index];
@@ -139,8 +139,7 @@ void PromiseChecker::RecordJob(uint32_t coordinator_id, const GenerationJob& job
   // A job may start before its request is acknowledged, so its id is not known yet.
   const auto request = std::find_if(requests_.begin(), requests_.end(), [&](const auto& candidate) {
     const RequestSpec& spec = candidate.expected.spec;
-    return spec.sampling.seed == job.sampling.seed &&
-           spec.prompt.size() + spec.max_token_count == job.max_total_token_count;
+    return spec.parameters == job.parameters && spec.prompt.size() == job.prompt_token_count;
   });
   CODEDLM_CHECK(request != requests_.end());
   if (job.tokens.size() > job.prompt_token_count) ++resumed_job_count_;

@@ -14,7 +14,7 @@ class PromiseCheckerTest : public testing::Test {
  protected:
   PromiseCheckerTest() {
     checker_.CheckAcknowledgement(0, {.id = "id", .answer = {1, 2}});
-    checker_.RecordJob(0, {.request_id = "id", .max_total_token_count = 3});
+    checker_.RecordJob(0, {.request_id = "id", .parameters = {.max_token_count = 3}});
   }
 
   const GeneratedModel model_;
@@ -23,7 +23,7 @@ class PromiseCheckerTest : public testing::Test {
                           scheduler_.GetTime(),
                           GenerateScenario(static_cast<uint64_t>(Profile::kDeviceFaults)),
                           model_.GetModel(),
-                          {{.spec = {.max_token_count = 3}, .answer = {1, 2, 3}}}};
+                          {{.spec = {.parameters = {.max_token_count = 3}}, .answer = {1, 2, 3}}}};
 };
 
 TEST_F(PromiseCheckerTest, AcceptsCorrectAnswer) {

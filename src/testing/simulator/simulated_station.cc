@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coding/weight_shard.h"
+#include "model/model_text.h"
 #include "protocol/device_memory.h"
 
 namespace codedlm {
@@ -80,6 +81,7 @@ CoordinatorEnvironment SimulatedStation::MakeEnvironment(const Scenario& scenari
       .store = store_,
       .checker = checker,
       .engine_options = {.model = model,
+                         .codec = *LoadTextCodec(model),
                          .code = scenario.code,
                          .weight_keys = *WeightKeys::Derive(scenario.code, model, secret),
                          .load_weight_keys =

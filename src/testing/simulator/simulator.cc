@@ -202,7 +202,8 @@ class Simulation {
 
   static ExpectedRequest MakeProbeRequest(ExpectedRequest request) {
     constexpr uint32_t kMaxTokenCount = 3;
-    request.spec.max_token_count = std::min(request.spec.max_token_count, kMaxTokenCount);
+    request.spec.parameters.max_token_count =
+        std::min(request.spec.parameters.max_token_count, kMaxTokenCount);
     if (request.answer.size() > kMaxTokenCount) {
       request.answer.resize(kMaxTokenCount);
       request.final_state = RequestState::kLengthReached;

@@ -1,11 +1,11 @@
-#include "model/text/answer_decoder.h"
+#include "model/sampling/stop_rule.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
 #include "base/random.h"
-#include "model/text/stop_rule.h"
+#include "model/text/answer_decoder.h"
 
 namespace codedlm {
 namespace {
@@ -44,10 +44,11 @@ TEST_F(AnswerDecoderTest, EachPresetTokenHasItsOwnText) {
 }
 
 TEST_F(AnswerDecoderTest, StopTokenTakesPrecedenceOverLength) {
-  const CompletionRequest request{.max_tokens = 2, .stop_token_ids = {9}};
-  EXPECT_EQ(FindFinishReason(codec_, request, std::vector<TokenId>{1}), std::nullopt);
-  EXPECT_EQ(FindFinishReason(codec_, request, std::vector<TokenId>{1, 2}), FinishReason::kLength);
-  EXPECT_EQ(FindFinishReason(codec_, request, std::vector<TokenId>{1, 9}), FinishReason::kStop);
+  const GenerationParameters parameters{.max_token_count = 2, .stop_token_ids = {9}};
+  EXPECT_EQ(FindFinishReason(codec_, parameters, {}, 1), std::nullopt);
+  EXPECT_EQ(FindFinishReason(codec_, parameters, std::vector<TokenId>{1}, 2),
+            FinishReason::kLength);
+  EXPECT_EQ(FindFinishReason(codec_, parameters, std::vector<TokenId>{1}, 9), FinishReason::kStop);
 }
 
 // The oracle decodes the whole answer after each token, and searches all of it.
@@ -57,23 +58,24 @@ TEST_F(AnswerDecoderTest, MatchesASearchOfTheWholeTextOnRandomAnswers) {
   SplitMix64 random(1);
   int stop_count = 0;
   for (int trial = 0; trial < 2000; ++trial) {
-    CompletionRequest request{.max_tokens = 60, .stop_strings = {"", ""}};
+    GenerationParameters parameters{.max_token_count = 60, .stop_strings = {"", ""}};
     for (int count = 0; count < 7; ++count) {
-      request.stop_strings[count % 2] += characters[random.DrawBelow(characters.size())];
+      parameters.stop_strings[count % 2] += characters[random.DrawBelow(characters.size())];
     }
-    AnswerDecoder decoder(codec_, request.stop_strings, false);
+    AnswerDecoder decoder(codec_, parameters.stop_strings, false);
     Utf8Decoder oracle;
     std::vector<TokenId> answer;
     std::string text;
     std::string whole_text;
     size_t stop_offset = std::string::npos;
     for (std::optional<FinishReason> reason; !reason;) {
-      answer.push_back(tokens[random.DrawBelow(tokens.size())]);
-      reason = FindFinishReason(codec_, request, answer);
+      const TokenId token = tokens[random.DrawBelow(tokens.size())];
+      reason = FindFinishReason(codec_, parameters, answer, token);
+      answer.push_back(token);
       text += decoder.DecodeToken(answer.back(), reason.has_value());
       whole_text += oracle.DecodeBytes(codec_.GetTokenBytes(answer.back()));
-      stop_offset = std::min(whole_text.find(request.stop_strings[0]),
-                             whole_text.find(request.stop_strings[1]));
+      stop_offset = std::min(whole_text.find(parameters.stop_strings[0]),
+                             whole_text.find(parameters.stop_strings[1]));
       ASSERT_EQ(reason == FinishReason::kStop, stop_offset != std::string::npos) << trial;
     }
     stop_count += stop_offset != std::string::npos ? 1 : 0;

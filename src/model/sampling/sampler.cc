@@ -1,4 +1,4 @@
-#include "model/sampler.h"
+#include "model/sampling/sampler.h"
 
 #include <algorithm>
 

@@ -1,0 +1,1 @@
+codedlm_add_module(sampling DEPENDS codedlm_kernels codedlm_text)

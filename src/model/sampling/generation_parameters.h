@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "model/sampling_parameters.h"
+
+namespace codedlm {
+
+// Everything except the model and the prompt that determines an answer. The request parser, the
+// request log, peer stations, the engine and the reference all hold this one type.
+struct GenerationParameters {
+  uint32_t max_token_count = 0;  // Of the answer; at least 1.
+  // The model's end tokens unless ignore_eos is set, and the request's own stop tokens.
+  std::vector<TokenId> stop_token_ids;
+  std::vector<std::string> stop_strings;  // Each is non-empty, valid UTF-8.
+  SamplingParameters sampling;
+
+  bool operator==(const GenerationParameters&) const = default;
+};
+
+// Returns the serialized proto::GenerationParameters.
+std::string EncodeGenerationParameters(const GenerationParameters& parameters);
+
+// Fails if `bytes` has a parameter that this version does not know. The caller must then decline
+// the job, because its answer would differ.
+Result<GenerationParameters> DecodeGenerationParameters(std::string_view bytes);
+
+// Whether `parameters` needs more than version 1 of the request log defines. A coordinator of that
+// version skips unknown parameters, so it must be kept from running the request.
+bool HasExtendedParameters(const GenerationParameters& parameters);
+
+}  // namespace codedlm

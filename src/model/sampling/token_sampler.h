@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "model/sampling/generation_parameters.h"
+#include "model/sampling/sampled_token.h"
+#include "model/text/text_codec.h"
+
+namespace codedlm {
+
+// Chooses the tokens of one answer, for the engine and the reference alike. Each result is a
+// function of the constructor's and the call's arguments alone, so a new sampler continues a
+// partial answer identically. Any thread may call it, one call at a time.
+class TokenSampler {
+ public:
+  // `parameters` passed CheckGenerationParameters. Construction is cheap.
+  TokenSampler(TextCodec codec, GenerationParameters parameters, uint32_t prompt_token_count);
+
+  // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token.
+  SampledToken SampleToken(std::span<const int32_t> logits, std::span<const TokenId> tokens);
+
+ private:
+  TextCodec codec_;
+  GenerationParameters parameters_;
+  uint32_t prompt_token_count_;
+};
+
+// Checks parameters from an untrusted source against the limits of the sampler.
+Status CheckGenerationParameters(const TextCodec& codec, const GenerationParameters& parameters);
+
+}  // namespace codedlm
