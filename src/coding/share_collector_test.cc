@@ -81,8 +81,8 @@ TEST(LiarLocationTest, ChecksEachShareByItselfInLargeCodes) {
 
 TEST(LiarLocationTest, SearchesLargeCodesWithOneEquation) {
   ExpectCorrection(*Code::Create(32, 20, 4), false, 4);
-  ExpectCorrection(*Code::Create(32, 20, 4), false, 6);
-  ExpectCorrection(*Code::Create(24, 12, 6), false, 6);
+  ExpectCorrection(*Code::Create(32, 20, 4), false, 8);
+  ExpectCorrection(*Code::Create(32, 14, 9), false, 9);
 }
 
 class ShareCollectorTest : public testing::Test {

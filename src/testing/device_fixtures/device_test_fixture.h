@@ -25,6 +25,7 @@ class DeviceTestFixture : public testing::Test {
                 {.slot = kSlot,
                  .coordinator_count = 3,
                  .memory_bytes = memory_bytes,
+                 .pool = &pool_,
                  .max_merged_row_count = 32,
                  .prefetch_bytes = 1 << 20}) {}
 
@@ -77,6 +78,7 @@ class DeviceTestFixture : public testing::Test {
   const Code code_ = *Code::Create(14, 8, 2);
   Scheduler scheduler_{1};
   SimulatedNetwork network_{scheduler_};
+  ThreadPool pool_{4};  // The default on a board.
   SimulatedDevice device_;
   std::array<std::optional<ScriptedCoordinator>, 3> coordinators_;
 };

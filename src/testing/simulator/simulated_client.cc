@@ -1,5 +1,7 @@
 #include "testing/simulator/simulated_client.h"
 
+#include <algorithm>
+
 namespace codedlm {
 namespace {
 
@@ -70,15 +72,17 @@ void SimulatedClient::HandleAcknowledgement(uint32_t coordinator_id, const Reque
   ScheduleAttempt(Duration::zero());
 }
 
-// As the API does, this reads the request before it subscribes.
+// As the API does, this reads the request, subscribes from offset 0, and takes the tokens from the
+// record of each update.
 void SimulatedClient::OpenStream(uint32_t coordinator_id) {
-  const auto subscribe = [this, attempt = attempt_number_](Api& api) {
+  const auto subscribe = [this, attempt = attempt_number_](Api& api, size_t read_count) {
     if (attempt != attempt_number_) return;
     api.subscriptions[this] = api.log.SubscribeToRequest(
-        request_id_, token_count_,
-        [this, attempt, offset = token_count_](const RequestUpdate& update) mutable {
-          checker_.CheckStreamedTokens(index_, offset, update.new_tokens);
-          offset += update.new_tokens.size();
+        request_id_, 0, [this, attempt, read_count](const RequestUpdate& update) mutable {
+          if (update.status.IsOk()) {
+            checker_.CheckRead(index_, read_count, *update.request);
+            read_count = update.request->answer.size();
+          }
           if (attempt == attempt_number_) HandleUpdate(update);
         });
   };
@@ -88,7 +92,7 @@ void SimulatedClient::OpenStream(uint32_t coordinator_id) {
                          Result<SharedRequest> result) {
           if (!result.IsOk()) return checker_.CheckError(index_, result.GetStatus());
           checker_.CheckRead(index_, exposed_count, **result);
-          subscribe(api);
+          subscribe(api, (*result)->answer.size());
         });
   });
 }
@@ -106,8 +110,7 @@ void SimulatedClient::HandleUpdate(const RequestUpdate& update) {
     ScheduleAttempt(kRetryDelay);
     return;
   }
-  checker_.CheckRecord(index_, *update.request);
-  token_count_ += update.new_tokens.size();
+  token_count_ = std::max(token_count_, update.request->answer.size());
   has_seen_pause_ |= !update.pause_reason.empty();
   is_finished_ = update.request->IsFinished();
   if (is_finished_ && token_count_ != update.request->answer.size()) {
