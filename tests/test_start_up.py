@@ -42,6 +42,14 @@ def test_damaged_model_is_an_error_that_names_the_file(
         launch_station(model=path.parent)
 
 
+@pytest.mark.parametrize("option", ["--coordinator-option", "--device-option"])
+def test_memory_bytes_above_physical_memory_is_an_error(launch_station, option):
+    with pytest.raises(
+        LoadToolError, match=r"(?s)memory_bytes is 100000000000000, but this machine"
+    ):
+        launch_station(option, "memory_bytes=100000000000000")
+
+
 def test_stopped_station_leaves_no_process_and_restarts_with_its_requests(tiny_model, tmp_path):
     with start_station(tiny_model, tmp_path) as station:
         [client] = run_checked_workload(station, {"requests": make_requests(1)}).clients

@@ -29,7 +29,7 @@ void PrintBudget(const MemoryPlan& plan) {
   PrintBytes("weight shards", plan.shard_bytes);
   PrintBytes("memory for cache shares", plan.device_cache_bytes);
   fmt::print("Each coordinator\n");
-  PrintBytes("etcd, buffers, embeddings and keys", plan.fixed_bytes);
+  PrintBytes("etcd, buffers, keys and shards in transit", plan.fixed_bytes);
   PrintBytes("memory for the cache", plan.cache_bytes);
   fmt::print(
       "Admission\n  up to {} sessions and {} blocks of {} tokens; one request has at most {} "

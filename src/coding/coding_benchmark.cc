@@ -14,6 +14,7 @@
 #include "coding/packed_integers.h"
 #include "coding/share_collector.h"
 #include "coding/weight_shard.h"
+#include "coding/weight_shard_encoder.h"
 #include "model/kv_block.h"
 #include "model/presets.h"
 
@@ -177,9 +178,10 @@ void EncodeWeightShardsForAllSlots(benchmark::State& state) {
   const Model& model = GetWeightLayer("13b").model;
   while (state.KeepRunning()) {
     for (uint32_t index = 0; index < ModelConfig::kMatricesPerLayer; ++index) {
-      const OwnedMatrix matrix = *model.ReadMatrix(index);
+      const MatrixReader matrix = *model.OpenMatrix(index);
       ForEachSlot(GetCode().GetAllSlots(), [&](uint32_t slot) {
-        benchmark::DoNotOptimize(EncodeWeightShard(GetCode(), {}, index, matrix.view, slot));
+        benchmark::DoNotOptimize(
+            IsWeightShardIntact(*EncodeWeightShard(GetCode(), model, index, matrix, slot)));
       });
     }
   }

@@ -7,6 +7,7 @@
 #include "coding/freivalds.h"
 #include "coding/test_support.h"
 #include "coding/weight_shard.h"
+#include "coding/weight_shard_encoder.h"
 #include "kernels/matrix_multiply.h"
 #include "model/forward_pass.h"
 

@@ -4,6 +4,7 @@
 #include "coding/evidence.h"
 #include "coding/packed_integers.h"
 #include "coding/weight_shard.h"
+#include "coding/weight_shard_encoder.h"
 #include "kernels/matrix_multiply.h"
 #include "model/forward_pass.h"
 #include "model/kv_block.h"
@@ -39,21 +40,21 @@ Result<RecomputedRound> RecomputeRound(const Code& code, const Model& model,
   }
   CODEDLM_RETURN_IF_ERROR(
       CheckInputSize(evidence, config.GetMatrixShape(round.matrix_index).column_count));
-  CODEDLM_ASSIGN_OR_RETURN(const OwnedMatrix matrix, model.ReadMatrix(round.matrix_index));
+  CODEDLM_ASSIGN_OR_RETURN(const PackedMatrixView matrix, model.MapMatrix(round.matrix_index));
   const std::span<const int8_t> input = ViewElements<int8_t>(evidence.input);
-  const size_t segment_length = code.GetSegmentLength(matrix.view.GetRowCount());
+  const size_t segment_length = code.GetSegmentLength(matrix.GetRowCount());
   if (round.part != ShardPart::kWhole && !CanSplitShard(segment_length)) {
     return MakeInvalidError("shards of {} rows have no halves", segment_length);
   }
   Buffer<int32_t> product(code.GetDataShardCount() * segment_length, 0);
-  MultiplyMatrix(matrix.view, input, product, product.size());
+  MultiplyMatrix(matrix, input, product, product.size());
   RecomputedRound recomputed{GetWeightRoundShape(code, config, round.matrix_index, 1, round.part)};
   const RowRange rows = GetPartRange(segment_length, round.part);
   for (size_t begin = rows.first_row; begin < product.size(); begin += segment_length) {
     std::copy_n(&product[begin], rows.row_count, std::back_inserter(recomputed.result));
   }
-  const Bytes shard = EncodeWeightShard(code, model.GetDigest(), round.matrix_index, matrix.view,
-                                        evidence.accused_slot);
+  CODEDLM_ASSIGN_OR_RETURN(
+      const Bytes shard, EncodeWeightShard(code, model, round.matrix_index, evidence.accused_slot));
   recomputed.accused_share =
       ComputeWeightShare(*WeightShardView::Parse(shard), input, nullptr, round.part);
   return recomputed;
@@ -73,11 +74,13 @@ class RecomputedCache {
     }
     ThreadPool pool;
     ForwardPass pass(model, pool);
+    const uint64_t epoch = model.GetDamageEpoch();
     for (uint32_t position = 0; position < tokens.size(); position += kBlockPositions) {
       const Chunk chunk{tokens.subspan(position, kBlockPositions), position};
       pass.Start({&chunk, 1});
       cache.RunPass(pass, matrices, position / kBlockPositions, pool);
     }
+    CODEDLM_RETURN_IF_ERROR(model.VerifyParameters(epoch));
     return cache;
   }
 

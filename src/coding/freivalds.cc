@@ -28,22 +28,24 @@ size_t CountColumns(const ModelConfig& config) {
 }
 
 // Returns the sum of the rows of `part` of a segment, each multiplied by its projection element.
-std::vector<FieldElement> ProjectRows(const PackedMatrixView& matrix, size_t segment_length,
-                                      size_t segment, ShardPart part,
-                                      std::span<const FieldElement> projection) {
+Result<std::vector<FieldElement>> ProjectRows(const MatrixReader& matrix, size_t segment_length,
+                                              size_t segment, ShardPart part,
+                                              std::span<const FieldElement> projection) {
   const size_t column_count = matrix.GetColumnCount();
   const size_t first_row = segment * segment_length;
   const RowRange range = GetPartRange(segment_length, part);
   const size_t end = std::min(first_row + range.first_row + range.row_count, matrix.GetRowCount());
   RowCombiner combiner(column_count);
-  Buffer<int8_t> panel(kPanelRows * column_count);
-  for (size_t row = first_row + range.first_row; row < end;) {
-    const size_t count = std::min(kPanelRows - row % kPanelRows, end - row);
-    const std::span rows(panel.data(), count * column_count);
-    matrix.UnpackRows(row, count, rows);
-    combiner.AddRows(projection.subspan(row - first_row, count), rows);
-    row += count;
-  }
+  Buffer<int8_t> values(kPanelRows * column_count);
+  const size_t begin = std::min(first_row + range.first_row, end);
+  projection = projection.subspan(range.first_row);
+  const auto add_rows = [&](const PackedMatrixView& panel, size_t panel_row, size_t count) {
+    const std::span rows(values.data(), count * column_count);
+    panel.UnpackRows(panel_row, count, rows);
+    combiner.AddRows(projection.first(count), rows);
+    projection = projection.subspan(count);
+  };
+  CODEDLM_RETURN_IF_ERROR(matrix.VisitRows(begin, end - begin, add_rows));
   std::vector<FieldElement> sums(column_count);
   combiner.TakeSums(sums);
   return sums;
@@ -93,17 +95,21 @@ struct WeightKeys::State {
         .subspan(matrix.offset + index * matrix.column_count, matrix.column_count);
   }
 
-  void AppendMatrixKeys(const PackedMatrixView& matrix, size_t segment_length) {
+  Status AppendMatrixKeys(const MatrixReader& matrix, size_t segment_length) {
     std::vector<FieldElement> first_half_key(matrix.GetColumnCount());
     for (size_t segment = 0; segment < segment_count; ++segment) {
-      std::vector<FieldElement> key =
-          ProjectRows(matrix, segment_length, segment, ShardPart::kFirstHalf, projection);
+      CODEDLM_ASSIGN_OR_RETURN(
+          std::vector<FieldElement> key,
+          ProjectRows(matrix, segment_length, segment, ShardPart::kFirstHalf, projection));
+      CODEDLM_ASSIGN_OR_RETURN(
+          const std::vector<FieldElement> second_half_key,
+          ProjectRows(matrix, segment_length, segment, ShardPart::kSecondHalf, projection));
       AddMultiple(segment_factors[segment], key, first_half_key);
-      AddElements(ProjectRows(matrix, segment_length, segment, ShardPart::kSecondHalf, projection),
-                  key);
+      AddElements(second_half_key, key);
       AppendBytes(content, ViewBytes(key));
     }
     AppendBytes(content, ViewBytes(first_half_key));
+    return {};
   }
 
   void CombineSegmentKeys() {
@@ -259,8 +265,8 @@ Result<WeightKeys> WeightKeys::Derive(const Code& code, const Model& model,
   state->content.reserve(state->GetContentSize());
   AppendBytes(state->content, state->identity);
   for (uint32_t index = 0; index < state->matrices.size(); ++index) {
-    CODEDLM_ASSIGN_OR_RETURN(const OwnedMatrix matrix, model.ReadMatrix(index));
-    state->AppendMatrixKeys(matrix.view, state->matrices[index].segment_length);
+    CODEDLM_ASSIGN_OR_RETURN(const MatrixReader matrix, model.OpenMatrix(index));
+    CODEDLM_RETURN_IF_ERROR(state->AppendMatrixKeys(matrix, state->matrices[index].segment_length));
   }
   return WeightKeys(std::move(state));
 }

@@ -4,7 +4,9 @@
 #include "coding/freivalds.h"
 #include "coding/test_support.h"
 #include "coding/weight_shard.h"
+#include "coding/weight_shard_encoder.h"
 #include "kernels/matrix_multiply.h"
+#include "kernels/matrix_source_fixture.h"
 
 namespace codedlm {
 namespace {
@@ -137,11 +139,30 @@ TEST(WeightShardTest, ParityShareMayExceedInt32) {
     result.push_back(weights.back() * -128 * int32_t{kColumnCount});
   }
   const Bytes matrix = PackMatrix<int8_t>(8, kColumnCount, std::span<const int8_t>(weights));
-  const Bytes shard = EncodeWeightShard(code, {}, 0, *PackedMatrixView::Parse(matrix), 8);
+  const MatrixReader reader = *MatrixReader::Open(MakeMemoryMatrixSource(matrix));
+  const Bytes shard = EncodeWeightShard(code, GeneratedModel().GetModel(), 0, reader, 8)->bytes;
   const Bytes share =
       ComputeWeightShare(*WeightShardView::Parse(shard), std::vector<int8_t>(kColumnCount, -128));
   EXPECT_GT((*UnpackIntegers(share, 1))[0], INT32_MAX);
   EXPECT_EQ(share, PackSlotShare(code, {1, 1}, result, 8));
+}
+
+TEST(WeightShardTest, CheckDetectsDamageToAnyValue) {
+  const Code code = *Code::Create(14, 8, 2);
+  const GeneratedModel temporary(*GetPresetConfig("tiny"));
+  const Model& model = temporary.GetModel();
+  // Matrix 1 has no padding. Its values follow two headers of 64 bytes.
+  for (const uint32_t slot : {0, 4, 9}) {
+    EncodedWeightShard shard = *EncodeWeightShard(code, model, 1, *model.OpenMatrix(1), slot);
+    ASSERT_TRUE(IsWeightShardIntact(shard));
+    const int value_bits = WeightShardView::Parse(shard.bytes)->GetMatrix().GetValueBits();
+    for (size_t offset = 128; offset < 64 + ComputePackedMatrixSize(16, 128, value_bits);
+         ++offset) {
+      shard.bytes[offset] ^= 1 << offset % 8;
+      EXPECT_FALSE(IsWeightShardIntact(shard)) << "offset " << offset;
+      shard.bytes[offset] ^= 1 << offset % 8;
+    }
+  }
 }
 
 TEST(WeightShardTest, EstimateIsCloseToTheEncodedSize) {

@@ -1,58 +1,20 @@
 #include "coding/weight_shard.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <cstring>
 
 #include "coding/packed_integers.h"
-#include "kernels/instruction_set.h"
+#include "coding/weight_shard_format.h"
 #include "kernels/matrix_multiply.h"
 
 namespace codedlm {
 namespace {
 
-constexpr std::array<char, 8> kShardSignature = {'C', 'D', 'L', 'M', 'S', 'H', 'R', 'D'};
-constexpr uint32_t kShardFormatVersion = 1;
-
-// The packed matrix follows.
-struct ShardHeader {
-  std::array<char, 8> signature = kShardSignature;
-  uint32_t format_version = kShardFormatVersion;
-  uint32_t code_version = kCodeVersion;
-  ShardIdentity identity;
-};
-static_assert(sizeof(ShardHeader) == 64 && std::has_unique_object_representations_v<ShardHeader>);
-
-// The matrices of one kind have one size, so each kind rotates by itself.
-uint32_t GetMatrixRotation(const Code& code, uint32_t matrix_index) {
-  const uint32_t layer = matrix_index / ModelConfig::kMatricesPerLayer;
-  const uint32_t kind = matrix_index % ModelConfig::kMatricesPerLayer;
-  return (code.GetRotation(layer + kind) + kind) % code.GetDeviceCount();
-}
-
-// Packs the combination of the segments of `matrix` in values of type T, which must hold them.
-template <typename T>
-Bytes PackCombination(const PackedMatrixView& matrix, std::span<const int8_t> coefficients,
-                      size_t segment_length) {
-  const size_t column_count = matrix.GetColumnCount();
-  Buffer<int8_t> panel(kPanelRows * column_count);
-  const RowReader<T> read_rows = [&](size_t first_row, size_t row_count, std::span<T> sums) {
-    std::ranges::fill(sums, 0);
-    for (size_t segment = 0; segment < coefficients.size(); ++segment) {
-      const size_t row = segment * segment_length + first_row;
-      const T coefficient = coefficients[segment];
-      if (coefficient == 0 || row >= matrix.GetRowCount()) continue;
-      const size_t count = std::min(row_count, matrix.GetRowCount() - row);
-      const std::span values(panel.data(), count * column_count);
-      matrix.UnpackRows(row, count, values);
-      RunVectorized([=] {
-        for (size_t i = 0; i < values.size(); ++i) sums[i] += coefficient * values[i];
-      });
-    }
-  };
-  return PackMatrix<T>(segment_length, column_count, read_rows);
-}
+using internal::GetMatrixRotation;
+using internal::kShardFormatVersion;
+using internal::kShardSignature;
+using internal::ShardHeader;
 
 // Returns the value bits that PackMatrix chooses for a role if the weights are normally distributed
 // with their range at 3 standard deviations, as after quantization with one scale per row.
@@ -103,38 +65,20 @@ RoundShape GetWeightRoundShape(const Code& code, const ModelConfig& config, uint
           GetMatrixRotation(code, matrix_index)};
 }
 
-Result<Bytes> EncodeWeightShard(const Code& code, const Model& model, uint32_t matrix_index,
-                                uint32_t slot) {
-  CODEDLM_ASSIGN_OR_RETURN(const OwnedMatrix matrix, model.ReadMatrix(matrix_index));
-  return EncodeWeightShard(code, model.GetDigest(), matrix_index, matrix.view, slot);
-}
-
-Bytes EncodeWeightShard(const Code& code, const Digest& model_digest, uint32_t matrix_index,
-                        const PackedMatrixView& matrix, uint32_t slot) {
-  CODEDLM_CHECK(slot < code.GetDeviceCount());
-  const uint32_t role = code.GetRole(slot, GetMatrixRotation(code, matrix_index));
-  const auto pack = code.GetRowNorm(role) * 128 <= INT16_MAX ? PackCombination<int16_t>
-                                                             : PackCombination<int32_t>;
-  const Bytes packed =
-      pack(matrix, code.GetGeneratorRow(role), code.GetSegmentLength(matrix.GetRowCount()));
-  const ShardHeader header{.identity = {model_digest, matrix_index, code.GetDeviceCount(),
-                                        code.GetDataShardCount(), slot}};
-  Bytes shard;
-  shard.reserve(sizeof(header) + packed.size());
-  AppendBytes(shard, ViewBytes(std::span(&header, 1)));
-  AppendBytes(shard, packed);
-  return shard;
+uint64_t EstimateRoleShardBytes(const Code& code, const ModelConfig& config, uint32_t matrix_index,
+                                uint32_t role) {
+  const MatrixShape shape = config.GetMatrixShape(matrix_index);
+  return sizeof(ShardHeader) +
+         ComputePackedMatrixSize(
+             code.GetSegmentLength(shape.row_count), shape.column_count,
+             EstimateValueBits(code, role, config.weight_bits == 5 ? 8 : config.weight_bits));
 }
 
 uint64_t EstimateWeightShardBytes(const Code& code, const ModelConfig& config, uint32_t slot) {
   uint64_t size = 0;
   for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
-    const MatrixShape shape = config.GetMatrixShape(index);
-    const uint32_t role = code.GetRole(slot, GetMatrixRotation(code, index));
-    size += sizeof(ShardHeader) +
-            ComputePackedMatrixSize(
-                code.GetSegmentLength(shape.row_count), shape.column_count,
-                EstimateValueBits(code, role, config.weight_bits == 5 ? 8 : config.weight_bits));
+    size += EstimateRoleShardBytes(code, config, index,
+                                   code.GetRole(slot, GetMatrixRotation(code, index)));
   }
   return size;
 }

@@ -36,17 +36,11 @@ struct ShardIdentity {
 RoundShape GetWeightRoundShape(const Code& code, const ModelConfig& config, uint32_t matrix_index,
                                uint32_t row_count, ShardPart part = ShardPart::kWhole);
 
-// Reads the matrix with its digest checked, and returns the shard of `slot`. The bytes are the same
-// on every machine.
-Result<Bytes> EncodeWeightShard(const Code& code, const Model& model, uint32_t matrix_index,
-                                uint32_t slot);
-
-// As above, from a `matrix` that the caller has read and checked, to encode for several slots.
-Bytes EncodeWeightShard(const Code& code, const Digest& model_digest, uint32_t matrix_index,
-                        const PackedMatrixView& matrix, uint32_t slot);
-
-// Returns the expected size of all shards of `slot`, for memory plans. The exact size depends on
-// the weights.
+// Returns the expected size of a matrix's shard for `role`, for memory plans. The exact size
+// depends on the weights.
+uint64_t EstimateRoleShardBytes(const Code& code, const ModelConfig& config, uint32_t matrix_index,
+                                uint32_t role);
+// As above, for all shards of `slot`.
 uint64_t EstimateWeightShardBytes(const Code& code, const ModelConfig& config, uint32_t slot);
 
 // Returns a size that no shard of the matrix exceeds.

@@ -1,6 +1,7 @@
 #include "device/device_process.h"
 
 #include "base/heap_trimmer.h"
+#include "base/physical_memory.h"
 #include "base/thread_pool.h"
 #include "device/device.h"
 #include "device/temperature.h"
@@ -14,6 +15,7 @@ Status RunDevice(const DeviceConfig& config, AsioEventLoop& loop, Transport& tra
                      "memory_bytes is {}, but a device needs {} before any shard",
                      config.memory_bytes, kDeviceOverheadBytes);
   }
+  CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
   const HeapTrimmer trimmer(loop, config.memory_bytes - kDeviceOverheadBytes / 4);
   ThreadPool pool(config.thread_count);
   DiskDeviceStorage storage(config.data_directory);

@@ -24,12 +24,11 @@ constexpr size_t kTasksPerThread = 4;
 template <typename Output>
 class Multiplication {
  public:
-  Multiplication(const PackedMatrixView& matrix, RowRange rows, std::span<const int8_t> input,
-                 const PackedInput& packed_input, std::span<Output> output, size_t output_stride)
+  Multiplication(const PackedMatrixView& matrix, RowRange rows, const PackedInput& packed_input,
+                 std::span<Output> output, size_t output_stride)
       : matrix_(matrix),
         rows_(rows),
         layout_(matrix.GetRowCount(), matrix.GetColumnCount(), matrix.GetValueBits()),
-        input_(input),
         packed_input_(packed_input),
         output_(output),
         output_stride_(output_stride) {}
@@ -109,11 +108,11 @@ class Multiplication {
   void AddOverflowProducts(std::span<const OverflowEntry> entries) const {
     if (entries.empty()) return;
     for (size_t input = 0; input < packed_input_.GetRowCount(); ++input) {
-      const int8_t* values = input_.data() + input * matrix_.GetColumnCount();
+      const PackedInput::RowView values = packed_input_.GetRow(input);
       Output* output = output_.data() + input * output_stride_;
       for (const OverflowEntry& entry : entries) {
         Output& sum = output[entry.row - rows_.first_row];
-        sum = static_cast<Output>(sum + int64_t{entry.excess} * values[entry.column]);
+        sum = static_cast<Output>(sum + int64_t{entry.excess} * values.GetValue(entry.column));
       }
     }
   }
@@ -121,7 +120,6 @@ class Multiplication {
   const PackedMatrixView& matrix_;
   RowRange rows_;
   internal::MatrixLayout layout_;
-  std::span<const int8_t> input_;
   const PackedInput& packed_input_;
   std::span<Output> output_;
   size_t output_stride_;
@@ -142,39 +140,67 @@ void SplitOverThreads(ThreadPool* pool, size_t item_count, size_t max_task_count
 }
 
 template <typename Output>
-void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
-                        std::span<const int8_t> input, std::span<Output> output,
-                        size_t output_stride, ThreadPool* pool) {
+void MultiplyPackedInput(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
+                         std::span<Output> output, size_t output_stride, ThreadPool* pool) {
   const size_t row_count = rows.row_count;
   CODEDLM_CHECK(rows.first_row % kPanelRows == 0 &&
                 rows.first_row + row_count <= matrix.GetRowCount());
   const size_t column_count = matrix.GetColumnCount();
-  const size_t input_count = input.size() / column_count;
-  CODEDLM_CHECK(input.size() == input_count * column_count && output_stride >= row_count);
+  const size_t input_count = input.GetRowCount();
+  CODEDLM_CHECK(input.GetColumnCount() == column_count && output_stride >= row_count);
   if (input_count == 0) return;
   CODEDLM_CHECK(output.size() >= (input_count - 1) * output_stride + row_count);
-
-  thread_local PackedInput storage;
-  PackedInput& packed_input = storage;  // Other threads must use this thread's instance.
-  packed_input.Reset(input_count, column_count);
-  constexpr size_t kMinTaskInputSize = size_t{1} << 17;
-  SplitOverThreads(pool, input_count, input.size() / kMinTaskInputSize,
-                   [&](size_t begin, size_t end) {
-                     for (size_t row = begin; row < end; ++row) {
-                       packed_input.StoreRow(row, &input[row * column_count]);
-                     }
-                   });
 
   // Reading a value from memory takes about as long as multiplying it by this many input rows.
   constexpr size_t kMemoryBoundInputCount = 8;
   const size_t work = row_count * column_count * std::max(input_count, kMemoryBoundInputCount);
-  const Multiplication<Output> multiplication(matrix, rows, input, packed_input, output,
+  const Multiplication<Output> multiplication(matrix, rows, input.GetPackedInput(), output,
                                               output_stride);
   SplitOverThreads(pool, multiplication.GetStripCount(), work / kMinTaskMultiplyCount,
                    [&](size_t begin, size_t end) { multiplication.MultiplyStrips(begin, end); });
 }
 
+template <typename Output>
+void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
+                        std::span<const int8_t> values, std::span<Output> output,
+                        size_t output_stride, ThreadPool* pool) {
+  thread_local MatrixInput input;
+  input.Assign(values, matrix.GetColumnCount(), pool);
+  MultiplyPackedInput(matrix, rows, input, output, output_stride, pool);
+}
+
 }  // namespace
+
+MatrixInput::MatrixInput() : packed_input_(std::make_unique<PackedInput>()) {}
+MatrixInput::MatrixInput(MatrixInput&&) noexcept = default;
+MatrixInput& MatrixInput::operator=(MatrixInput&&) noexcept = default;
+MatrixInput::~MatrixInput() = default;
+
+void MatrixInput::Assign(std::span<const int8_t> values, size_t column_count, ThreadPool* pool) {
+  const size_t row_count = values.size() / column_count;
+  CODEDLM_CHECK(values.size() == row_count * column_count);
+  packed_input_->Reset(row_count, column_count);
+  constexpr size_t kMinTaskInputSize = size_t{1} << 17;
+  SplitOverThreads(pool, row_count, values.size() / kMinTaskInputSize,
+                   [&](size_t begin, size_t end) {
+                     for (size_t row = begin; row < end; ++row) {
+                       packed_input_->StoreRow(row, &values[row * column_count]);
+                     }
+                   });
+}
+
+size_t MatrixInput::GetRowCount() const { return packed_input_->GetRowCount(); }
+size_t MatrixInput::GetColumnCount() const { return packed_input_->GetColumnCount(); }
+
+void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
+                        std::span<int32_t> output, size_t output_stride) {
+  MultiplyPackedInput(matrix, rows, input, output, output_stride, nullptr);
+}
+
+void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
+                        std::span<int64_t> output, size_t output_stride) {
+  MultiplyPackedInput(matrix, rows, input, output, output_stride, nullptr);
+}
 
 void MultiplyMatrix(const PackedMatrixView& matrix, std::span<const int8_t> input,
                     std::span<int32_t> output, size_t output_stride, ThreadPool* pool) {

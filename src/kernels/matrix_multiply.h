@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "base/thread_pool.h"
@@ -36,5 +37,36 @@ void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
 void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
                         std::span<const int8_t> input, std::span<int64_t> output,
                         size_t output_stride, ThreadPool* pool = nullptr);
+
+namespace internal {
+class PackedInput;
+}
+
+// Input rows that are packed once, for any number of products. Keeps its memory from one Assign to
+// the next. Const methods are thread-safe.
+class MatrixInput {
+ public:
+  MatrixInput();
+  MatrixInput(MatrixInput&&) noexcept;
+  MatrixInput& operator=(MatrixInput&&) noexcept;
+  ~MatrixInput();
+
+  // Copies `values`, shaped [input row][column_count].
+  void Assign(std::span<const int8_t> values, size_t column_count, ThreadPool* pool = nullptr);
+
+  size_t GetRowCount() const;
+  size_t GetColumnCount() const;
+  const internal::PackedInput& GetPackedInput() const { return *packed_input_; }
+
+ private:
+  std::unique_ptr<internal::PackedInput> packed_input_;
+};
+
+// As above, on the calling thread. The cost of a call does not depend on the matrix's other rows.
+// It prefetches the start of the rows that follow `rows`, so consecutive ranges are fastest.
+void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
+                        std::span<int32_t> output, size_t output_stride);
+void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
+                        std::span<int64_t> output, size_t output_stride);
 
 }  // namespace codedlm

@@ -28,6 +28,23 @@ class PackedInput {
   void GenerateRow(size_t row, const auto& make_step);
 
   size_t GetRowCount() const { return sums_.size(); }
+  size_t GetColumnCount() const { return column_count_; }
+
+  struct RowView {
+    int8_t GetValue(size_t column) const {
+      return steps[column / kStepColumns * step_stride + column % kStepColumns];
+    }
+
+    const int8_t* steps;
+    size_t step_stride;
+  };
+  RowView GetRow(size_t row) const {
+    const Group group = groups_[group_indices_[row]];
+    return {values_.data() + group.first_row * padded_column_count_ +
+                (row - group.first_row) * kStepColumns,
+            group.row_count * kStepColumns};
+  }
+
   size_t GetMaxPanelCount() const { return kernels_->max_panel_count; }
 
   struct Product {

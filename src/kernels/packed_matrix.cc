@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "kernels/instruction_set.h"
+#include "kernels/matrix_header.h"
 #include "kernels/panel_layout.h"
 
 namespace codedlm {
@@ -15,65 +16,16 @@ namespace {
 
 using internal::kHighPlaneScale;
 using internal::kLineSize;
-using internal::kMatrixHeaderSize;
+using internal::kValueBitChoices;
+using internal::MakePackedMatrixError;
+using internal::MatrixHeader;
 using internal::MatrixLayout;
 
-constexpr std::array<char, 4> kMagic = {'C', 'L', 'M', 'X'};
-constexpr uint32_t kFormatVersion = 1;
-constexpr std::array<int, 4> kValueBitChoices = {4, 8, 12, 16};
 // An overflow entry costs as much time as a few hundred packed values, and as much space as 24.
 constexpr size_t kValuesPerOverflow = 1024;
 
-struct Header {
-  std::array<char, 4> magic = kMagic;
-  uint32_t version = kFormatVersion;
-  uint32_t row_count = 0;
-  uint32_t column_count = 0;
-  int32_t value_bits = 0;
-  uint32_t overflow_count = 0;
-  std::array<uint32_t, 10> reserved = {};
-};
-static_assert(sizeof(Header) == kMatrixHeaderSize && sizeof(OverflowEntry) == 12);
-
-bool IsSupportedShape(size_t row_count, size_t column_count) {
-  return row_count >= 1 && row_count <= kMaxMatrixRows && column_count >= 1 &&
-         column_count <= kMaxMatrixColumns;
-}
-
-template <typename... Args>
-Status MakeCorruptionError(fmt::format_string<Args...> format, Args&&... args) {
-  return MakeError(StatusCode::kCorruption, format, std::forward<Args>(args)...)
-      .AddContext("packed matrix");
-}
-
-Result<Header> ParseHeader(ByteView bytes) {
-  Header header;
-  if (bytes.size() < sizeof(header)) {
-    return MakeCorruptionError("{} bytes are fewer than the header's {}", bytes.size(),
-                               sizeof(header));
-  }
-  std::memcpy(&header, bytes.data(), sizeof(header));
-  if (header.magic != kMagic) return MakeCorruptionError("wrong magic number");
-  if (header.version != kFormatVersion) {
-    return MakeCorruptionError("format version is {}, expected {}", header.version, kFormatVersion);
-  }
-  if (!IsSupportedShape(header.row_count, header.column_count)) {
-    return MakeCorruptionError("shape {} x {} is outside 1 x 1 to {} x {}", header.row_count,
-                               header.column_count, kMaxMatrixRows, kMaxMatrixColumns);
-  }
-  if (std::ranges::count(kValueBitChoices, header.value_bits) == 0) {
-    return MakeCorruptionError("value_bits is {}, expected 4, 8, 12 or 16", header.value_bits);
-  }
-  const size_t expected_size = ComputePackedMatrixSize(header.row_count, header.column_count,
-                                                       header.value_bits, header.overflow_count);
-  if (bytes.size() != expected_size) {
-    return MakeCorruptionError("size is {} bytes, expected {}", bytes.size(), expected_size);
-  }
-  return header;
-}
-
 // Returns the largest sum of excess magnitudes in one row.
-Result<int64_t> ValidateOverflowEntries(const Header& header,
+Result<int64_t> ValidateOverflowEntries(const MatrixHeader& header,
                                         std::span<const OverflowEntry> entries) {
   int64_t max_row_sum = 0;
   int64_t row_sum = 0;
@@ -82,13 +34,13 @@ Result<int64_t> ValidateOverflowEntries(const Header& header,
     const int64_t magnitude = std::abs(int64_t{entry.excess});
     if (entry.row >= header.row_count || entry.column >= header.column_count ||
         magnitude > kMaxMatrixMagnitude) {
-      return MakeCorruptionError("overflow entry (row {}, column {}, excess {}) is out of range",
-                                 entry.row, entry.column, entry.excess);
+      return MakePackedMatrixError("overflow entry (row {}, column {}, excess {}) is out of range",
+                                   entry.row, entry.column, entry.excess);
     }
     if (previous != nullptr &&
         std::tie(entry.row, entry.column) <= std::tie(previous->row, previous->column)) {
-      return MakeCorruptionError("overflow entry (row {}, column {}) is out of order", entry.row,
-                                 entry.column);
+      return MakePackedMatrixError("overflow entry (row {}, column {}) is out of order", entry.row,
+                                   entry.column);
     }
     row_sum = magnitude + (previous != nullptr && previous->row == entry.row ? row_sum : 0);
     max_row_sum = std::max(max_row_sum, row_sum);
@@ -165,12 +117,15 @@ int8_t* GetDigitRow(std::vector<int8_t>& digits, size_t row) {
 // Returns nothing as soon as more than `max_overflow_count` values overflow.
 template <typename T>
 std::optional<Bytes> PackWithValueBits(size_t row_count, size_t column_count, int value_bits,
-                                       size_t max_overflow_count, const RowReader<T>& read_rows) {
+                                       size_t max_overflow_count, const RowReader<T>& read_rows,
+                                       size_t prefix_size) {
   const MatrixLayout layout(row_count, column_count, value_bits);
   Bytes bytes;
-  bytes.reserve(ComputePackedMatrixSize(row_count, column_count, value_bits,
+  bytes.reserve(prefix_size +
+                ComputePackedMatrixSize(row_count, column_count, value_bits,
                                         row_count * column_count / kValuesPerOverflow));
-  bytes.resize(layout.overflow_offset);
+  bytes.resize(prefix_size + layout.overflow_offset);
+  uint8_t* const matrix = bytes.data() + prefix_size;
   Buffer<T> values(kPanelRows * column_count);
   PanelDigits digits(layout);
   std::vector<OverflowEntry> entries;
@@ -188,17 +143,17 @@ std::optional<Bytes> PackWithValueBits(size_t row_count, size_t column_count, in
     }
     const auto pack_plane = [&](const internal::PlaneLayout& plane, const int8_t* plane_digits) {
       internal::PackPanel(plane_digits, layout.padded_column_count, plane.bits,
-                          bytes.data() + plane.offset + panel * plane.panel_size);
+                          matrix + plane.offset + panel * plane.panel_size);
     };
     pack_plane(layout.low, digits.low.data());
     if (layout.high.bits > 0) pack_plane(layout.high, digits.high.data());
   }
 
-  const Header header = {.row_count = static_cast<uint32_t>(row_count),
-                         .column_count = static_cast<uint32_t>(column_count),
-                         .value_bits = value_bits,
-                         .overflow_count = static_cast<uint32_t>(entries.size())};
-  std::memcpy(bytes.data(), &header, sizeof(header));
+  const MatrixHeader header = {.row_count = static_cast<uint32_t>(row_count),
+                               .column_count = static_cast<uint32_t>(column_count),
+                               .value_bits = value_bits,
+                               .overflow_count = static_cast<uint32_t>(entries.size())};
+  std::memcpy(matrix, &header, sizeof(header));
   AppendBytes(bytes, ViewBytes(entries));
   bytes.resize(RoundUp(bytes.size(), kLineSize), 0);
   return bytes;
@@ -207,9 +162,10 @@ std::optional<Bytes> PackWithValueBits(size_t row_count, size_t column_count, in
 }  // namespace
 
 Result<PackedMatrixView> PackedMatrixView::Parse(ByteView bytes) {
-  CODEDLM_ASSIGN_OR_RETURN(const Header header, ParseHeader(bytes));
+  CODEDLM_ASSIGN_OR_RETURN(const MatrixHeader header,
+                           internal::ParseMatrixHeader(bytes, bytes.size()));
   if (reinterpret_cast<uintptr_t>(bytes.data()) % alignof(OverflowEntry) != 0) {
-    return MakeCorruptionError("address is not a multiple of {}", alignof(OverflowEntry));
+    return MakePackedMatrixError("address is not a multiple of {}", alignof(OverflowEntry));
   }
   const MatrixLayout layout(header.row_count, header.column_count, header.value_bits);
   PackedMatrixView view;
@@ -268,15 +224,18 @@ std::span<const OverflowEntry> PackedMatrixView::FindOverflowEntries(size_t firs
 }
 
 template <MatrixValue T>
-Bytes PackMatrix(size_t row_count, size_t column_count, const RowReader<T>& read_rows) {
-  CODEDLM_CHECK(IsSupportedShape(row_count, column_count));
+Bytes PackMatrix(size_t row_count, size_t column_count, const RowReader<T>& read_rows,
+                 const PackingOptions& options) {
+  CODEDLM_CHECK(options.prefix_size % kLineSize == 0);
+  CODEDLM_CHECK(internal::IsSupportedMatrixShape(row_count, column_count));
   // A width that is too narrow usually fails within the first panel, so trying each is cheap.
   std::optional<Bytes> bytes;
   for (const int value_bits : kValueBitChoices) {
     const size_t max_overflow_count = value_bits == kValueBitChoices.back()
                                           ? std::numeric_limits<uint32_t>::max()
                                           : row_count * column_count / kValuesPerOverflow;
-    bytes = PackWithValueBits(row_count, column_count, value_bits, max_overflow_count, read_rows);
+    bytes = PackWithValueBits(row_count, column_count, value_bits, max_overflow_count, read_rows,
+                              options.prefix_size);
     if (bytes) break;
   }
   CODEDLM_CHECK(bytes.has_value());
@@ -284,12 +243,15 @@ Bytes PackMatrix(size_t row_count, size_t column_count, const RowReader<T>& read
 }
 
 template <MatrixValue T>
-Bytes PackMatrix(size_t row_count, size_t column_count, std::span<const T> values) {
+Bytes PackMatrix(size_t row_count, size_t column_count, std::span<const T> values,
+                 const PackingOptions& options) {
   CODEDLM_CHECK(values.size() == row_count * column_count);
   return PackMatrix<T>(
-      row_count, column_count, [=](size_t first_row, size_t /*row_count*/, std::span<T> rows) {
+      row_count, column_count,
+      [=](size_t first_row, size_t /*row_count*/, std::span<T> rows) {
         std::copy_n(values.data() + first_row * column_count, rows.size(), rows.data());
-      });
+      },
+      options);
 }
 
 size_t ComputePackedMatrixSize(size_t row_count, size_t column_count, int value_bits,
@@ -301,11 +263,11 @@ size_t ComputePackedMatrixSize(size_t row_count, size_t column_count, int value_
 template void PackedMatrixView::UnpackRows(size_t, size_t, std::span<int8_t>) const;
 template void PackedMatrixView::UnpackRows(size_t, size_t, std::span<int16_t>) const;
 template void PackedMatrixView::UnpackRows(size_t, size_t, std::span<int32_t>) const;
-template Bytes PackMatrix(size_t, size_t, const RowReader<int8_t>&);
-template Bytes PackMatrix(size_t, size_t, const RowReader<int16_t>&);
-template Bytes PackMatrix(size_t, size_t, const RowReader<int32_t>&);
-template Bytes PackMatrix(size_t, size_t, std::span<const int8_t>);
-template Bytes PackMatrix(size_t, size_t, std::span<const int16_t>);
-template Bytes PackMatrix(size_t, size_t, std::span<const int32_t>);
+template Bytes PackMatrix(size_t, size_t, const RowReader<int8_t>&, const PackingOptions&);
+template Bytes PackMatrix(size_t, size_t, const RowReader<int16_t>&, const PackingOptions&);
+template Bytes PackMatrix(size_t, size_t, const RowReader<int32_t>&, const PackingOptions&);
+template Bytes PackMatrix(size_t, size_t, std::span<const int8_t>, const PackingOptions&);
+template Bytes PackMatrix(size_t, size_t, std::span<const int16_t>, const PackingOptions&);
+template Bytes PackMatrix(size_t, size_t, std::span<const int32_t>, const PackingOptions&);
 
 }  // namespace codedlm

@@ -74,15 +74,22 @@ class PackedMatrixView {
 template <MatrixValue T>
 using RowReader = std::function<void(size_t first_row, size_t row_count, std::span<T> values)>;
 
+struct PackingOptions {
+  // The count of uninitialized bytes before the matrix, for the caller's header. A multiple of 64.
+  size_t prefix_size = 0;
+};
+
 // Packs with the fewest value bits for which at most 1 value in 1,024 overflows (or with 16 bits).
 // The bytes depend only on the shape and the values, not on T or the machine, and their count is a
 // multiple of 64. Both counts must be between 1 and their limits above.
 template <MatrixValue T>
-Bytes PackMatrix(size_t row_count, size_t column_count, const RowReader<T>& read_rows);
+Bytes PackMatrix(size_t row_count, size_t column_count, const RowReader<T>& read_rows,
+                 const PackingOptions& options = {});
 
 // As above, from `values` shaped [row_count][column_count].
 template <MatrixValue T>
-Bytes PackMatrix(size_t row_count, size_t column_count, std::span<const T> values);
+Bytes PackMatrix(size_t row_count, size_t column_count, std::span<const T> values,
+                 const PackingOptions& options = {});
 
 // Returns the size in bytes of a packed matrix with these properties.
 size_t ComputePackedMatrixSize(size_t row_count, size_t column_count, int value_bits,

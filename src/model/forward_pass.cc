@@ -120,7 +120,9 @@ void ForwardPass::Graph::Start(std::span<const Chunk> chunks) {
 
   BeginLinear(0);
   ProcessActiveRows([&](size_t row, Scratch& scratch) {
-    const std::span<const int8_t> embedding = model_.GetEmbedding(tokens[row]);
+    // The row's input is written last, so until then its storage is free.
+    const std::span embedding(&input_[row * column_count_], column_count_);
+    model_.ReadEmbedding(tokens[row], embedding);
     const ScaledVector& scales = parameters_.embedding_scales;
     std::copy(embedding.begin(), embedding.end(), scratch.narrow.data());
     RescaleToWide({scratch.narrow.data(), embedding.size()},

@@ -44,7 +44,8 @@ class ForwardPass {
   ~ForwardPass();
 
   // Abandons any pass in progress, keeping its memory. `chunks` is not empty, and neither it nor
-  // its tokens are used after the call.
+  // its tokens are used after the call. The results are valid only if Model::VerifyParameters
+  // succeeds afterwards.
   void Start(std::span<const Chunk> chunks);
 
   Stage GetStage() const;

@@ -167,8 +167,12 @@ Result<ByteView> ModelFileReader::MapSection(std::string_view name) const {
   return ByteView(mapping_.get() + section.offset, section.size);
 }
 
+std::string ModelFileReader::DescribeDamagedSection(std::string_view name) const {
+  return MakeDamageError(file_, fmt::format("section {}", name)).GetMessage();
+}
+
 Status ModelFileReader::MakeSectionError(std::string_view name, std::string_view problem) const {
-  return MakeDamageError(file_, fmt::format("section {} {}", name, problem));
+  return MakeError(StatusCode::kCorruption, "{} {}", DescribeDamagedSection(name), problem);
 }
 
 Result<SectionRecord> ModelFileReader::FindSection(std::string_view name) const {

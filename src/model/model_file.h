@@ -42,12 +42,17 @@ class ModelFileReader {
   // Checks a section's digest without making its pages resident, and returns it in place.
   Result<ByteView> MapSection(std::string_view name) const;
 
+  // For callers that read a section in parts and check it themselves.
+  const File& GetFile() const { return file_; }
+  Result<SectionRecord> FindSection(std::string_view name) const;
+  Status CheckDigest(std::string_view name, const Digest& actual) const;
+
+  // Returns the start of the message of MakeSectionError.
+  std::string DescribeDamagedSection(std::string_view name) const;
   Status MakeSectionError(std::string_view name, std::string_view problem) const;
 
  private:
   explicit ModelFileReader(File file) : file_(std::move(file)) {}
-  Result<SectionRecord> FindSection(std::string_view name) const;
-  Status CheckDigest(std::string_view name, const Digest& actual) const;
 
   File file_;
   std::shared_ptr<const uint8_t> mapping_;

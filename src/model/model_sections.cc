@@ -65,6 +65,16 @@ bool DecodeTensor(ByteView bytes, size_t count, ScaledVector& vector) {
          DecodeTensor(bytes.subspan(sizeof(vector.exponent)), count, vector.mantissas);
 }
 
+template <typename T>
+void ListTensorMemory(std::vector<T>& values, std::vector<std::span<std::byte>>& ranges) {
+  ranges.push_back(std::as_writable_bytes(std::span(values)));
+}
+
+void ListTensorMemory(ScaledVector& vector, std::vector<std::span<std::byte>>& ranges) {
+  ranges.push_back(std::as_writable_bytes(std::span(&vector.exponent, 1)));
+  ListTensorMemory(vector.mantissas, ranges);
+}
+
 }  // namespace
 
 std::string GetMatrixSectionName(uint32_t matrix_index) {
@@ -93,6 +103,17 @@ Result<ModelParameters> ReadModelParameters(const ModelFileReader& reader) {
   };
   CODEDLM_RETURN_IF_ERROR(VisitParameters(config, parameters, read_tensor));
   return parameters;
+}
+
+std::vector<std::span<std::byte>> ListParameterMemory(const ModelConfig& config,
+                                                      ModelParameters& parameters) {
+  std::vector<std::span<std::byte>> ranges;
+  const auto list_tensor = [&](const std::string& /*name*/, size_t /*count*/, auto& tensor) {
+    ListTensorMemory(tensor, ranges);
+    return Status();
+  };
+  CODEDLM_CHECK(VisitParameters(config, parameters, list_tensor).IsOk());
+  return ranges;
 }
 
 }  // namespace codedlm

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "model/model_file.h"
@@ -22,5 +24,9 @@ Status WriteModelParameters(const ModelConfig& config, const ModelParameters& pa
                             ModelFileWriter& writer);
 // Checks every digest, size and exponent.
 Result<ModelParameters> ReadModelParameters(const ModelFileReader& reader);
+
+// Returns the memory of every value of `parameters`, in an order that depends only on `config`.
+std::vector<std::span<std::byte>> ListParameterMemory(const ModelConfig& config,
+                                                      ModelParameters& parameters);
 
 }  // namespace codedlm

@@ -18,11 +18,23 @@ class ModelTest : public ModelFixture {
     ASSERT_TRUE(File::OpenForWriting(GetFilePath())->WriteBytes(0, bytes).IsOk());
   }
 
+  void FlipEveryFileByte() const {
+    Bytes bytes = *ReadFile(GetFilePath());
+    for (uint8_t& byte : bytes) byte ^= 1;
+    ReplaceFile(bytes);
+  }
+  static Bytes ReadEmbedding(const Model& model, TokenId token) {
+    std::vector<int8_t> values(model.GetConfig().hidden_size);
+    model.ReadEmbedding(token, values);
+    return CopyBytes(ViewBytes(values));
+  }
+
   // Opens the model and reads every section.
   Status ReadWholeModel() const {
     CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(GetDirectory()));
     for (uint32_t index = 0; index < model.GetConfig().GetMatrixCount(); ++index) {
       const Status status = model.ReadMatrix(index).GetStatus();
+      EXPECT_EQ(model.OpenMatrix(index).GetStatus().GetMessage(), status.GetMessage());
       EXPECT_EQ(model.MapMatrix(index).GetStatus().GetMessage(), status.GetMessage());
       CODEDLM_RETURN_IF_ERROR(status);
     }
@@ -44,7 +56,8 @@ TEST_F(ModelTest, OpensWhatWasWritten) {
   const Model model = CreateModel(kIrregularConfig);
   EXPECT_EQ(model.GetName(), "test");
   EXPECT_EQ(model.GetConfig(), kIrregularConfig);
-  EXPECT_EQ(model.GetEmbedding(300).size(), 72);
+  const Bytes embeddings = *ModelFileReader::Open(GetDirectory())->ReadSection(kEmbeddingSection);
+  EXPECT_EQ(ReadEmbedding(model, 300), CopyBytes(ByteView(embeddings).last(72)));
   EXPECT_EQ(model.ReadMatrix(0)->view.GetRowCount(), 10 * 48);
   EXPECT_TRUE(ReadWholeModel().IsOk());
 }
@@ -76,14 +89,54 @@ TEST_F(ModelTest, DamageToTheHeaderOrTheIndexIsDetected) {
   }
 }
 
-TEST_F(ModelTest, LaterDamageDoesNotChangeTheEmbeddingsOfAnOpenModel) {
-  const Model model = CreateModel(kIrregularConfig);
-  const Bytes expected = CopyBytes(ViewBytes(model.GetEmbedding(300)));
-  Bytes bytes = *ReadFile(GetFilePath());
-  for (uint8_t& byte : bytes) byte ^= 1;
-  ReplaceFile(bytes);
-  EXPECT_EQ(CopyBytes(ViewBytes(model.GetEmbedding(300))), expected);
+TEST_F(ModelTest, LaterDamageDoesNotChangeTheEmbeddingsOfAModelWithACopy) {
+  const Bytes expected = ReadEmbedding(CreateModel(kIrregularConfig), 300);
+  const std::filesystem::path copy_path = GetDirectory() / "embeddings";
+  // A copy of another model's embeddings is replaced.
+  ASSERT_TRUE(WriteFileAtomically(copy_path, {Bytes(301 * 72, 7)}).IsOk());
+  const Model model = *Model::Open(GetDirectory(), copy_path);
+  FlipEveryFileByte();
+  EXPECT_EQ(ReadEmbedding(model, 300), expected);
+  EXPECT_TRUE(model.VerifyParameters(0).IsOk());
   EXPECT_EQ(model.ReadMatrix(0).GetStatus().GetCode(), StatusCode::kCorruption);
+}
+
+TEST_F(ModelTest, UnreadableEmbeddingInvalidatesTheEpoch) {
+  const Model model = CreateModel(kIrregularConfig);
+  const uint64_t epoch = model.GetDamageEpoch();
+  FlipEveryFileByte();
+  EXPECT_EQ(ReadEmbedding(model, 300), Bytes(72, 0));
+  DamageCounter damage;
+  EXPECT_THAT(model.VerifyParameters(epoch, &damage).GetMessage(), HasSubstr("token 300"));
+  EXPECT_EQ(damage.GetTotalCount(), 1);
+}
+
+TEST_F(ModelTest, DamageToAnyParameterIsRepairedAndInvalidatesTheEpoch) {
+  const Model model = CreateModel(kIrregularConfig);
+  auto& parameters = const_cast<ModelParameters&>(model.GetParameters());
+  const auto ranges = ListParameterMemory(kIrregularConfig, parameters);
+  DamageCounter damage;
+  for (const std::span<std::byte> range : ranges) {
+    const uint64_t epoch = model.GetDamageEpoch();
+    ASSERT_TRUE(model.VerifyParameters(epoch, &damage).IsOk());
+    const std::byte expected = range.back();
+    range.back() ^= std::byte{1};
+    EXPECT_EQ(model.VerifyParameters(epoch, &damage).GetCode(), StatusCode::kCorruption);
+    EXPECT_EQ(range.back(), expected);
+    // Another pass of the same epoch may also have used the damaged value.
+    EXPECT_FALSE(model.VerifyParameters(epoch, &damage).IsOk());
+  }
+  EXPECT_EQ(damage.GetTotalCount(), ranges.size());
+}
+
+TEST_F(ModelTest, ParameterThatCannotBeReloadedFailsEveryEpoch) {
+  const Model model = CreateModel(kIrregularConfig);
+  FlipEveryFileByte();
+  const_cast<int16_t&>(model.GetParameters().row_scales[3].mantissas[5]) ^= 1;
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(model.VerifyParameters(model.GetDamageEpoch()).GetMessage(),
+                HasSubstr("model.bin"));
+  }
 }
 
 TEST_F(ModelTest, TruncationIsDetected) {

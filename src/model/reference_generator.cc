@@ -105,12 +105,15 @@ class ReferenceGenerator::Scheduler {
   const TextCodec& GetTextCodec() const { return codec_; }
   size_t GetUnfinishedJobCount() const { return waiting_.size() + running_.size(); }
 
-  void RunStep() {
+  Status RunStep() {
     AdmitJobs();
     PlanChunks();
+    const uint64_t epoch = model_.GetDamageEpoch();
     RunPass();
+    CODEDLM_RETURN_IF_ERROR(model_.VerifyParameters(epoch));
     for (size_t index = 0; index < chunks_.size(); ++index) CompleteChunk(index);
     running_.remove_if([](const Sequence& sequence) { return sequence.is_finished; });
+    return {};
   }
 
  private:
@@ -274,7 +277,7 @@ size_t ReferenceGenerator::GetUnfinishedJobCount() const {
   return scheduler_->GetUnfinishedJobCount();
 }
 
-void ReferenceGenerator::RunStep() { scheduler_->RunStep(); }
+Status ReferenceGenerator::RunStep() { return scheduler_->RunStep(); }
 
 std::vector<TokenId> ReferenceGenerator::GenerateTokens(std::span<const TokenId> prompt,
                                                         uint32_t token_count,
@@ -283,7 +286,7 @@ std::vector<TokenId> ReferenceGenerator::GenerateTokens(std::span<const TokenId>
   AddJob({.prompt = {prompt.begin(), prompt.end()},
           .parameters = {.max_token_count = token_count, .sampling = sampling},
           .on_answer = [&](std::vector<TokenId> answer) { tokens = std::move(answer); }});
-  while (tokens.empty()) RunStep();
+  while (tokens.empty()) CODEDLM_CHECK(RunStep().IsOk());
   return tokens;
 }
 

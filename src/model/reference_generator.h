@@ -45,10 +45,12 @@ class ReferenceGenerator {
   // Jobs start in this order, and may finish in any order.
   void AddJob(ReferenceJob job);
   size_t GetUnfinishedJobCount() const;
-  // Runs one forward pass. At least one job must be unfinished.
-  void RunStep();
+  // Runs one forward pass. At least one job must be unfinished. Fails if the model is damaged, and
+  // the generator is then unusable.
+  Status RunStep();
 
-  // Adds a job and runs steps until it has generated exactly `token_count` tokens.
+  // Adds a job and runs steps until it has generated exactly `token_count` tokens. Aborts if a
+  // step fails.
   std::vector<TokenId> GenerateTokens(std::span<const TokenId> prompt, uint32_t token_count,
                                       const SamplingParameters& sampling);
 

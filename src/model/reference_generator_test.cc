@@ -39,7 +39,7 @@ TEST_F(ReferenceGeneratorTest, BatchingAndPrefixReuseDoNotChangeAnswers) {
                         .parameters = {.max_token_count = 12, .sampling = {.seed = i + 1}},
                         .on_answer = [&, i](Tokens answer) { answers[i] = std::move(answer); }});
     }
-    while (generator.GetUnfinishedJobCount() > 0) generator.RunStep();
+    while (generator.GetUnfinishedJobCount() > 0) ASSERT_TRUE(generator.RunStep().IsOk());
     EXPECT_EQ(answers, expected) << cache_bytes;
   }
 }
@@ -79,7 +79,7 @@ TEST_F(ReferenceGeneratorTest, ReportsLogitsForEveryPositionAndStopsEarly) {
                                                    logits.begin());
                          },
                      .on_answer = [&](Tokens tokens) { answer = std::move(tokens); }});
-  while (generator_.GetUnfinishedJobCount() > 0) generator_.RunStep();
+  while (generator_.GetUnfinishedJobCount() > 0) ASSERT_TRUE(generator_.RunStep().IsOk());
   ASSERT_EQ(logit_row_count, 152);
   EXPECT_EQ(answer, Tokens(greedy_tokens.begin() + 149, greedy_tokens.end()));
 }

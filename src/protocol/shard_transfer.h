@@ -13,4 +13,7 @@ inline constexpr uint64_t kShardChunkBytes = 128 << 10;
 inline constexpr uint32_t kMaxShardDownloads = 2;
 inline constexpr uint32_t kShardChunkWindow = 4;
 
+// A coordinator encodes no further shard while its unsent shards have this many bytes.
+inline constexpr uint64_t kMaxUnsentShardBytes = uint64_t{128} << 20;
+
 }  // namespace codedlm

@@ -9,6 +9,7 @@
 #include "model/kv_block.h"
 #include "protocol/device_memory.h"
 #include "protocol/frames.h"
+#include "protocol/shard_transfer.h"
 
 namespace codedlm {
 namespace {
@@ -29,6 +30,18 @@ uint64_t GetLargestResultBytes(const ModelConfig& config) {
     row_count = std::max<uint64_t>(row_count, config.GetMatrixShape(index).row_count);
   }
   return row_count * kMaxRoundRows * sizeof(int32_t);
+}
+
+// Returns the size of the shards that wait for their devices, and of the one being encoded.
+uint64_t GetProvisioningBytes(const ModelConfig& config, const Code& code) {
+  uint64_t shard_bytes = 0;
+  for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
+    for (uint32_t role = 0; role < code.GetDeviceCount(); ++role) {
+      shard_bytes = std::max(shard_bytes, EstimateRoleShardBytes(code, config, index, role));
+    }
+  }
+  return shard_bytes +
+         std::min(kMaxUnsentShardBytes, shard_bytes * code.GetDeviceCount() * kMaxShardDownloads);
 }
 
 }  // namespace
@@ -86,7 +99,7 @@ Result<MemoryPlan> MakeMemoryPlan(const ModelConfig& config, const Code& code,
   plan.write_back_bytes = 8 * plan.block_value_bytes;
   // A pass holds activations, shares and recent results of about ten times its largest result.
   plan.fixed_bytes = kCoordinatorBaseBytes + 10 * GetLargestResultBytes(config) +
-                     uint64_t{config.vocabulary_size} * config.hidden_size +
+                     Model::ComputeMemoryBytes(config) + GetProvisioningBytes(config, code) +
                      WeightKeys::ComputeMemoryBytes(code, config);
   plan.cache_bytes = SubtractSaturating(limits.coordinator_bytes, plan.fixed_bytes);
   plan.resident_limit_bytes = limits.resident_cache_bytes.value_or(plan.cache_bytes);

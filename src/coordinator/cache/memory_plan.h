@@ -27,7 +27,7 @@ struct MemoryPlan {
   uint64_t device_cache_bytes = 0;
 
   // One coordinator.
-  uint64_t fixed_bytes = 0;  // etcd, buffers, embeddings and keys.
+  uint64_t fixed_bytes = 0;  // etcd, buffers, parameters, keys and shards in transit.
   uint64_t cache_bytes = 0;  // Metadata, open blocks, resident blocks and write_back_bytes.
   uint64_t block_value_bytes = 0;
   uint64_t block_metadata_bytes = 0;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "model/presets.h"
+#include "protocol/frames.h"
 
 namespace codedlm {
 namespace {
@@ -31,6 +32,18 @@ TEST(MemoryPlanTest, ResidentBudgetYieldsToMetadata) {
                 1000 * plan.block_metadata_bytes + 20 * open_bytes,
             kBoardBytes);
   EXPECT_GT(plan.GetResidentBudget(plan.block_capacity, plan.session_capacity), 0);
+}
+
+TEST(MemoryPlanTest, LargeVocabularyCostsShardsAndNoEmbeddings) {
+  ModelConfig config = *GetPresetConfig("13b");
+  config.weight_bits = 8;
+  const uint64_t small_bytes = PlanStation(config)->fixed_bytes;
+  config.vocabulary_size += 120'000;
+  const uint64_t added_bytes = PlanStation(config)->fixed_bytes - small_bytes;
+  const uint64_t added_result_bytes = uint64_t{10} * 120'000 * kMaxRoundRows * sizeof(int32_t);
+  const uint64_t added_weight_count = uint64_t{120'000} * config.hidden_size;
+  EXPECT_GT(added_bytes, added_result_bytes + added_weight_count / 8);
+  EXPECT_LT(added_bytes, added_result_bytes + added_weight_count / 2);
 }
 
 TEST(MemoryPlanTest, RefusesASessionThatCanNeverFit) {

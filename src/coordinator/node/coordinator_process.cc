@@ -8,6 +8,7 @@
 #include "api/api_server.h"
 #include "base/file.h"
 #include "base/heap_trimmer.h"
+#include "base/physical_memory.h"
 #include "coordinator/fleet/fleet_generator.h"
 #include "coordinator/log/request_log.h"
 #include "coordinator/node/evidence_replicator.h"
@@ -74,8 +75,10 @@ void RunLoops(AsioEventLoop& control_loop, AsioEventLoop& engine_loop) {
 }  // namespace
 
 Status RunCoordinator(const CoordinatorConfig& config) {
+  CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
-  CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(config.model_directory));
+  CODEDLM_ASSIGN_OR_RETURN(
+      const Model model, Model::Open(config.model_directory, config.data_directory / "embeddings"));
   CODEDLM_ASSIGN_OR_RETURN(const TextCodec codec, LoadTextCodec(model));
   CODEDLM_ASSIGN_OR_RETURN(const EngineOptions engine_options,
                            MakeEngineOptions(config, model, codec));

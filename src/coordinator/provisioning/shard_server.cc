@@ -10,7 +10,8 @@
 #include <utility>
 #include <vector>
 
-#include "coding/weight_shard.h"
+#include "coding/weight_shard_encoder.h"
+#include "kernels/checksum.h"
 #include "protocol/frames.h"
 #include "protocol/shard_transfer.h"
 
@@ -19,8 +20,6 @@ namespace {
 
 using std::chrono::seconds;
 
-// No shard is encoded while the unsent shards have this many bytes.
-constexpr size_t kMaxEncodedBytes = size_t{192} << 20;
 // An encoded shard that its device stops downloading is dropped after this long.
 constexpr Duration kIdleTimeout = seconds(3);
 // A transfer that has waited this long is encoded before those of lower matrices.
@@ -33,6 +32,7 @@ constexpr uint32_t kBurstModelCount = 4;
 struct EncodedShard {
   Bytes bytes;
   Digest digest{};
+  std::vector<uint64_t> chunk_checksums;
 };
 
 // One shard that one device is downloading.
@@ -52,32 +52,50 @@ struct SlotState {
 struct EncodeJob {
   uint32_t slot = 0;
   uint32_t matrix_index = 0;
-  std::optional<OwnedMatrix> matrix;  // Read by the job unless it is given.
-  Status status;
-  EncodedShard shard;
+  std::shared_ptr<const MatrixReader> matrix;  // Opened by the job unless it is given.
+  Status open_status;
+  Status encode_status;
+  std::optional<EncodedShard> shard;
 };
+
+ByteView GetShardChunk(ByteView shard, uint64_t offset) {
+  return shard.subspan(offset, std::min(kShardChunkBytes, shard.size() - offset));
+}
+
+// The check comes last, so that it also vouches for the digest and the checksums.
+Status EncodeCheckedShard(const Model& model, const Code& code, EncodeJob& job) {
+  CODEDLM_ASSIGN_OR_RETURN(EncodedWeightShard shard,
+                           EncodeWeightShard(code, model, job.matrix_index, *job.matrix, job.slot));
+  std::vector<uint64_t> checksums;
+  for (uint64_t offset = 0; offset < shard.bytes.size(); offset += kShardChunkBytes) {
+    checksums.push_back(ComputeChecksum(GetShardChunk(shard.bytes, offset)));
+  }
+  if (!IsWeightShardIntact(shard)) return {StatusCode::kCorruption, "it changed during encoding"};
+  job.shard = {std::move(shard.bytes), shard.digest, std::move(checksums)};
+  return {};
+}
 
 void RunEncodeJob(const Model& model, const Code& code, EncodeJob& job) {
   if (!job.matrix) {
-    Result<OwnedMatrix> matrix = model.ReadMatrix(job.matrix_index);
-    job.status = matrix.GetStatus();
+    Result<MatrixReader> matrix = model.OpenMatrix(job.matrix_index);
+    job.open_status = matrix.GetStatus();
     if (!matrix.IsOk()) return;
-    job.matrix = std::move(*matrix);
+    job.matrix = std::make_shared<const MatrixReader>(*std::move(matrix));
   }
-  job.shard.bytes =
-      EncodeWeightShard(code, model.GetDigest(), job.matrix_index, job.matrix->view, job.slot);
-  job.shard.digest = ComputeDigest(job.shard.bytes);
+  job.encode_status = EncodeCheckedShard(model, code, job);
 }
 
 }  // namespace
 
 class ShardServer::Implementation {
  public:
-  Implementation(EventLoop& loop, Transport& transport, const Model& model, const Code& code)
+  Implementation(EventLoop& loop, Transport& transport, const Model& model, const Code& code,
+                 std::shared_ptr<DamageCounter> damage)
       : loop_(loop),
         transport_(transport),
         model_(model),
         code_(code),
+        damage_(std::move(damage)),
         max_encode_credits_(kBurstModelCount * model.GetConfig().GetMatrixCount()),
         slots_(code.GetDeviceCount(), SlotState{.encode_credits = max_encode_credits_}),
         timer_(loop, seconds(1), [this] { HandleTick(); }) {}
@@ -105,6 +123,16 @@ class ShardServer::Implementation {
 
   const Status& GetModelStatus() const { return model_status_; }
 
+  std::vector<ByteView> ListMemory() const {
+    std::vector<ByteView> ranges;
+    for (const SlotState& state : slots_) {
+      for (const auto& [matrix_index, transfer] : state.transfers) {
+        if (transfer.shard) ranges.emplace_back(transfer.shard->bytes);
+      }
+    }
+    return ranges;
+  }
+
  private:
   // A device that asks for one shard too many has given up its least recently used one.
   Transfer& FindOrAddTransfer(SlotState& state, uint32_t matrix_index) {
@@ -128,18 +156,31 @@ class ShardServer::Implementation {
     chunk.set_shard_bytes(bytes.size());
     chunk.set_shard_digest(std::string(ViewText(transfer.shard->digest)));
     bool has_sent_last_chunk = false;
-    for (const uint64_t offset : std::exchange(transfer.requested_offsets, {})) {
-      if (offset >= bytes.size()) break;
-      const ByteView part =
-          bytes.subspan(offset, std::min(kShardChunkBytes, bytes.size() - offset));
+    for (auto& offsets = transfer.requested_offsets;
+         !offsets.empty() && *offsets.begin() < bytes.size(); offsets.erase(offsets.begin())) {
+      const uint64_t offset = *offsets.begin();
+      const SharedBytes part = ShareBytes(CopyBytes(GetShardChunk(bytes, offset)));
+      if (ComputeChecksum(*part) != transfer.shard->chunk_checksums[offset / kShardChunkBytes]) {
+        ReportDamagedShard(slot, matrix_index, "it changed while it waited for the device");
+        transfer.shard.reset();
+        return;
+      }
       chunk.set_offset(offset);
-      transport_.SendFrame(slot, MakeFrame(message, ShareBytes(CopyBytes(part))));
-      has_sent_last_chunk = offset + part.size() == bytes.size();
+      transport_.SendFrame(slot, MakeFrame(message, part));
+      has_sent_last_chunk = offset + part->size() == bytes.size();
     }
+    transfer.requested_offsets.clear();
     if (has_sent_last_chunk) slots_[slot].transfers.erase(matrix_index);
   }
 
-  // Reading and checking a matrix costs about as much as encoding a shard, so the matrix in memory
+  // The transfer keeps its requests, and its shard is encoded again.
+  void ReportDamagedShard(uint32_t slot, uint32_t matrix_index, std::string_view problem) {
+    damage_->ReportDamage(
+        DamageKind::kEncodedShare,
+        fmt::format("shard {} of device {} is encoded again: {}", matrix_index, slot, problem));
+  }
+
+  // Checking a matrix's digest costs about as much as encoding a shard, so the open matrix
   // comes first. The lowest matrix comes next, which lets late devices catch up and share reads.
   std::optional<EncodeJob> SelectJob() const {
     std::optional<EncodeJob> job;
@@ -159,7 +200,7 @@ class ShardServer::Implementation {
         best_rank = rank;
       }
     }
-    return encoded_bytes < kMaxEncodedBytes ? job : std::nullopt;
+    return encoded_bytes < kMaxUnsentShardBytes ? job : std::nullopt;
   }
 
   void StartEncoding() {
@@ -184,15 +225,20 @@ class ShardServer::Implementation {
     cached_matrix_ = std::move(job.matrix);
     encode_end_time_ = loop_.GetTime();
     auto& transfers = slots_[job.slot].transfers;
-    if (!job.status.IsOk()) {
-      spdlog::error("cannot provision device {}: {}", job.slot, job.status.GetMessage());
-      model_status_ = job.status;
+    if (!job.encode_status.IsOk()) {
+      ReportDamagedShard(job.slot, job.matrix_index, job.encode_status.GetMessage());
+      cached_matrix_.reset();
+    }
+    if (!job.open_status.IsOk()) {
+      spdlog::error("cannot provision device {}: {}", job.slot, job.open_status.GetMessage());
+      model_status_ = job.open_status;
       damaged_matrix_index_ = job.matrix_index;
       for (SlotState& state : slots_) state.transfers.erase(job.matrix_index);
     } else if (job.matrix_index == damaged_matrix_index_) {
       model_status_ = {};
     }
-    if (const auto position = transfers.find(job.matrix_index); position != transfers.end()) {
+    if (const auto position = transfers.find(job.matrix_index);
+        position != transfers.end() && job.shard) {
       position->second.shard = std::move(job.shard);
       position->second.use_time = loop_.GetTime();
       SendChunks(job.slot, job.matrix_index);
@@ -216,11 +262,12 @@ class ShardServer::Implementation {
   Transport& transport_;
   const Model& model_;
   const Code& code_;
+  std::shared_ptr<DamageCounter> damage_;
   const uint32_t max_encode_credits_;
   std::vector<SlotState> slots_;
   bool is_encoding_ = false;
   TimePoint encode_end_time_;
-  std::optional<OwnedMatrix> cached_matrix_;
+  std::shared_ptr<const MatrixReader> cached_matrix_;
   uint32_t cached_matrix_index_ = 0;
   SlotMask cached_matrix_slots_ = 0;  // Those that it was encoded for since it was read.
   Status model_status_;
@@ -230,8 +277,9 @@ class ShardServer::Implementation {
 };
 
 ShardServer::ShardServer(EventLoop& loop, Transport& transport, const Model& model,
-                         const Code& code)
-    : implementation_(std::make_unique<Implementation>(loop, transport, model, code)) {}
+                         const Code& code, std::shared_ptr<DamageCounter> damage)
+    : implementation_(
+          std::make_unique<Implementation>(loop, transport, model, code, std::move(damage))) {}
 
 ShardServer::~ShardServer() = default;
 
@@ -242,5 +290,7 @@ void ShardServer::HandleRequest(uint32_t slot, const proto::ShardRequest& reques
 void ShardServer::HandleDisconnect(uint32_t slot) { implementation_->HandleDisconnect(slot); }
 
 const Status& ShardServer::GetModelStatus() const { return implementation_->GetModelStatus(); }
+
+std::vector<ByteView> ShardServer::ListMemory() const { return implementation_->ListMemory(); }
 
 }  // namespace codedlm

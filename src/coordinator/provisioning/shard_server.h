@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/event_loop.h"
+#include "base/memory_damage.h"
 #include "base/status.h"
 #include "base/transport.h"
 #include "protocol/device.pb.h"
@@ -14,11 +16,13 @@ class Code;
 class Model;
 
 // Answers devices' ShardRequests with ShardChunks. It encodes shards on the loop's background
-// thread, within a fixed memory budget. All methods run on `loop`; the arguments of the
-// constructor outlive the loop's background work.
+// thread, within a fixed memory budget. A shard that is damaged in memory is reported to `damage`
+// and encoded again. All methods run on `loop`; the arguments of the constructor outlive the loop's
+// background work.
 class ShardServer {
  public:
-  ShardServer(EventLoop& loop, Transport& transport, const Model& model, const Code& code);
+  ShardServer(EventLoop& loop, Transport& transport, const Model& model, const Code& code,
+              std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>());
   ~ShardServer();
 
   // `slot` is the authenticated index of the sender. Invalid or excess requests are dropped.
@@ -28,6 +32,9 @@ class ShardServer {
   // The error of the last matrix that failed its digest check or could not be read, until that
   // matrix is read successfully. Its shards are not served, so devices ask another coordinator.
   const Status& GetModelStatus() const;
+
+  // Returns the encoded shards that wait for their devices, for fault injection.
+  std::vector<ByteView> ListMemory() const;
 
  private:
   class Implementation;

@@ -18,7 +18,8 @@ using testing::IsEmpty;
 // Replaces the fixture's device with a bare connection in its slot.
 class ShardServerTest : public DeviceTestFixture {
  protected:
-  ShardServerTest() {
+  explicit ShardServerTest(const ModelConfig& config = kMicroModelConfig)
+      : DeviceTestFixture(config) {
     device_.KillProcess();
     StartCoordinators(1);
     transport_->SetHandler(events_);
@@ -106,6 +107,31 @@ TEST_F(ShardServerTest, DeviceGetsDamagedMatrixFromAnotherCoordinator) {
   ASSERT_TRUE(WaitForShards(0, 10s));
   EXPECT_FALSE(coordinators_[0]->GetShardServer().GetModelStatus().IsOk());
   ExpectCorrectShares(intact_copy.GetModel(), code_);
+}
+
+// Its LM head has shards of several chunks.
+class LargeShardServerTest : public ShardServerTest {
+ protected:
+  LargeShardServerTest() : ShardServerTest(MakeConfig()) {}
+
+  static ModelConfig MakeConfig() {
+    ModelConfig config = kMicroModelConfig;
+    config.vocabulary_size = 24 * kShardChunkBytes / config.hidden_size;
+    return config;
+  }
+};
+
+TEST_F(LargeShardServerTest, ShardThatIsDamagedInMemoryIsEncodedAgain) {
+  const uint32_t matrix_index = model_.GetConfig().GetMatrixCount() - 1;
+  RequestChunk(matrix_index);
+  const ByteView cached = coordinators_[0]->GetShardServer().ListMemory().at(0);
+  const_cast<uint8_t&>(cached[kShardChunkBytes + 5]) ^= 1;
+  RequestChunk(matrix_index, kShardChunkBytes);
+  scheduler_.RunFor(10ms);
+  ASSERT_EQ(events_.frames.size(), 2);
+  const Bytes expected = *EncodeWeightShard(code_, model_, matrix_index, kSlot);
+  const Bytes& chunk = *events_.frames[1].payload;
+  EXPECT_TRUE(std::equal(chunk.begin(), chunk.end(), expected.begin() + kShardChunkBytes));
 }
 
 }  // namespace

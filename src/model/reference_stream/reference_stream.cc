@@ -48,7 +48,7 @@ class ReferenceStream {
     while (true) {
       CODEDLM_RETURN_IF_ERROR(ReadAvailableLines());
       if (pending_.empty()) break;
-      if (generator_.GetUnfinishedJobCount() > 0) generator_.RunStep();
+      if (generator_.GetUnfinishedJobCount() > 0) CODEDLM_RETURN_IF_ERROR(generator_.RunStep());
       CODEDLM_RETURN_IF_ERROR(WriteAnsweredLines());
     }
     return first_error_.AddContext(fmt::format("invalid requests: {}; the first", error_count_));

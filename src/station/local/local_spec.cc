@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/physical_memory.h"
 #include "base/thread_pool.h"
 #include "coding/code.h"
 #include "station/config_parser.h"
@@ -90,7 +91,11 @@ Status SetNodeOptions(const LocalStationOptions& options, const std::vector<uint
       std::set(cores.begin(), cores.begin() + node_count).size() == node_count) {
     spec.device_options.insert("busy_poll_microseconds", kPinnedBusyPollMicroseconds);
   }
+  const auto memory_bytes = static_cast<int64_t>(GetPhysicalMemoryBytes());
+  const bool is_memory_small = GetPhysicalMemoryBytes() < kDefaultMemoryBytes;
+  if (is_memory_small) spec.device_options.insert("memory_bytes", memory_bytes);
   spec.coordinator_options = spec.device_options;
+  if (is_memory_small) spec.coordinator_options.insert("device_memory_bytes", memory_bytes);
   spec.coordinator_options.insert("model_directory",
                                   std::filesystem::absolute(options.model_directory).string());
   if (options.uses_namespaces) {

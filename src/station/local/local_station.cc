@@ -26,7 +26,6 @@ constexpr uint32_t kClusterFileVersion = 1;
 constexpr auto kPollInterval = std::chrono::milliseconds(50);
 constexpr auto kLogRotationInterval = std::chrono::seconds(1);
 constexpr auto kProgressInterval = std::chrono::seconds(3);
-// Each thread holds one matrix, of up to 100 MB.
 constexpr size_t kMaxModelCheckThreads = 8;
 
 // Checks every digest of the model.
@@ -36,7 +35,7 @@ Status CheckModel(const fs::path& directory) {
   std::vector<Status> results(model.GetConfig().GetMatrixCount());
   ThreadPool(std::min(GetAvailableCpuCount(), kMaxModelCheckThreads))
       .ParallelFor(results.size(), [&](size_t index, size_t /*thread_index*/) {
-        results[index] = model.ReadMatrix(static_cast<uint32_t>(index)).GetStatus();
+        results[index] = model.OpenMatrix(static_cast<uint32_t>(index)).GetStatus();
       });
   for (const Status& result : results) CODEDLM_RETURN_IF_ERROR(result);
   return {};

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "coding/weight_shard.h"
+#include "coding/weight_shard_encoder.h"
 #include "model/generated_model.h"
 #include "testing/device_fixtures/scripted_coordinator.h"
 #include "testing/device_fixtures/simulated_device.h"

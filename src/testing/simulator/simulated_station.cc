@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coding/weight_shard.h"
+#include "coding/weight_shard_encoder.h"
 #include "model/model_text.h"
 #include "protocol/device_memory.h"
 
