@@ -108,7 +108,8 @@ std::optional<ApiError> FindOutcomeError(const RequestRecord& record) {
 
 AnswerDecoder CreateAnswerDecoder(const ApiOptions& options, const RequestRecord& record) {
   return {options.codec, record.spec.parameters.stop_strings,
-          DecodeResponseOptions(record.spec.api_options).is_chat};
+          DecodeResponseOptions(record.spec.api_options).is_chat,
+          record.spec.parameters.spells_special_tokens};
 }
 
 std::string DecodeAnswerToken(AnswerDecoder& decoder, const RequestRecord& record, size_t index) {

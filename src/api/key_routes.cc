@@ -16,10 +16,17 @@ Result<std::string> ParseUserName(const Json& value) {
   return value.get<std::string>();
 }
 
+// An ignored member, such as an expiry or a scope, would give a key more rights than intended.
+Result<std::string> ParseKeyRequest(std::string_view text) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json body, ParseJsonObject(text));
+  for (const auto& [name, value] : body.items()) {
+    if (name != "user" && !value.is_null()) return MakeUnknownParameterError(name);
+  }
+  return ParseUserName(GetMember(body, "user"));
+}
+
 void CreateKey(RequestLog& log, const RouteCall& call) {
-  const Result<Json> body = ParseJsonObject(call.request.body);
-  const Result<std::string> user =
-      body.IsOk() ? ParseUserName(GetMember(*body, "user")) : body.GetStatus();
+  const Result<std::string> user = ParseKeyRequest(call.request.body);
   if (!user.IsOk()) return call.responder->SendResponse(MakeErrorResponse(user.GetStatus()));
   const std::string key = GenerateUserKey();
   log.AddApiKey(*user, ComputeKeyDigest(key),

@@ -164,6 +164,8 @@ def test_user_keys_isolate_requests_and_are_revoked_on_every_replica(replicas):
         assert call_api(owner[0], "GET", target).status == 403
     for name, expected_status in [("owner", 409), ("admin", 400), ("a/b", 400)]:
         assert call_api(replicas[0], "POST", "/v1/keys", {"user": name}).status == expected_status
+    reply = call_api(replicas[0], "POST", "/v1/keys", {"user": "guest", "expires_in": 60})
+    assert (reply.status, reply.body["error"]["param"]) == (400, "expires_in")
 
     replicas[0].fetch_json("/v1/keys/owner", "DELETE")
     assert [call_api(replica, "GET", path).status for replica in owner] == [401] * 3

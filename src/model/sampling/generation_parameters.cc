@@ -14,6 +14,7 @@ std::string EncodeGenerationParameters(const GenerationParameters& parameters) {
   message.set_seed(sampling.seed);
   message.set_temperature(sampling.temperature);
   message.set_top_p(sampling.top_p);
+  if (parameters.spells_special_tokens) message.set_spells_special_tokens(true);
   return message.SerializeAsString();
 }
 
@@ -30,8 +31,10 @@ Result<GenerationParameters> DecodeGenerationParameters(std::string_view bytes) 
       .max_token_count = message.max_token_count(),
       .stop_token_ids = {message.stop_token_ids().begin(), message.stop_token_ids().end()},
       .stop_strings = {message.stop_strings().begin(), message.stop_strings().end()},
-      .sampling = {
-          .seed = message.seed(), .temperature = message.temperature(), .top_p = message.top_p()}};
+      .sampling = {.seed = message.seed(),
+                   .temperature = message.temperature(),
+                   .top_p = message.top_p()},
+      .spells_special_tokens = message.spells_special_tokens()};
 }
 
 bool HasExtendedParameters(const GenerationParameters& parameters) {

@@ -18,6 +18,8 @@ struct GenerationParameters {
   std::vector<TokenId> stop_token_ids;
   std::vector<std::string> stop_strings;  // Each is non-empty, valid UTF-8.
   SamplingParameters sampling;
+  // Whether stop strings are searched in a text that has the names of special tokens.
+  bool spells_special_tokens = false;
 
   bool operator==(const GenerationParameters&) const = default;
 };

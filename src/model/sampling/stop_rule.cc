@@ -11,17 +11,20 @@ constexpr size_t kMaxContinuationBytes = 3;
 
 // Returns an end of the text of `answer` and `last_token` that holds every string of up to
 // `match_size` bytes that `last_token` completes.
-std::string DecodeTail(const TextCodec& codec, std::span<const TokenId> answer, TokenId last_token,
-                       size_t match_size) {
+std::string DecodeTail(const TextCodec& codec, bool spells_special_tokens,
+                       std::span<const TokenId> answer, TokenId last_token, size_t match_size) {
+  const auto get_bytes = [&](TokenId token) {
+    return spells_special_tokens ? codec.GetTokenSpelling(token) : codec.GetTokenBytes(token);
+  };
   // One margin is for a character that the last token completes, one for a character cut here.
   const size_t required_size = match_size + 2 * kMaxContinuationBytes;
   size_t first_index = answer.size();
   for (size_t size = 0; first_index > 0 && size < required_size;) {
-    size += codec.GetTokenBytes(answer[--first_index]).size();
+    size += get_bytes(answer[--first_index]).size();
   }
   std::string bytes;
-  for (const TokenId token : answer.subspan(first_index)) bytes += codec.GetTokenBytes(token);
-  bytes += codec.GetTokenBytes(last_token);
+  for (const TokenId token : answer.subspan(first_index)) bytes += get_bytes(token);
+  bytes += get_bytes(last_token);
   size_t offset = 0;
   while (first_index > 0 && offset < kMaxContinuationBytes && IsContinuationByte(bytes[offset])) {
     ++offset;
@@ -29,12 +32,14 @@ std::string DecodeTail(const TextCodec& codec, std::span<const TokenId> answer, 
   return Utf8Decoder().DecodeBytes(bytes.substr(offset));
 }
 
-bool CompletesStopString(const TextCodec& codec, std::span<const std::string> stop_strings,
+bool CompletesStopString(const TextCodec& codec, const GenerationParameters& parameters,
                          std::span<const TokenId> answer, TokenId last_token) {
+  const std::vector<std::string>& stop_strings = parameters.stop_strings;
   if (stop_strings.empty()) return false;
   size_t max_size = 0;
   for (const std::string& stop : stop_strings) max_size = std::max(max_size, stop.size());
-  const std::string tail = DecodeTail(codec, answer, last_token, max_size);
+  const std::string tail =
+      DecodeTail(codec, parameters.spells_special_tokens, answer, last_token, max_size);
   return std::ranges::any_of(
       stop_strings, [&](const std::string& stop) { return tail.find(stop) != std::string::npos; });
 }
@@ -45,7 +50,7 @@ std::optional<FinishReason> FindFinishReason(const TextCodec& codec,
                                              const GenerationParameters& parameters,
                                              std::span<const TokenId> answer, TokenId token) {
   if (std::ranges::count(parameters.stop_token_ids, token) > 0 ||
-      CompletesStopString(codec, parameters.stop_strings, answer, token)) {
+      CompletesStopString(codec, parameters, answer, token)) {
     return FinishReason::kStop;
   }
   if (answer.size() + 1 >= parameters.max_token_count) return FinishReason::kLength;

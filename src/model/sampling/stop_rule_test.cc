@@ -6,11 +6,14 @@
 
 #include "base/random.h"
 #include "model/text/answer_decoder.h"
+#include "model/text/completion_request.h"
+#include "model/text/test_codec.h"
 
 namespace codedlm {
 namespace {
 
 using testing::ElementsAre;
+using testing::Pair;
 
 class AnswerDecoderTest : public testing::Test {
  protected:
@@ -49,6 +52,30 @@ TEST_F(AnswerDecoderTest, StopTokenTakesPrecedenceOverLength) {
   EXPECT_EQ(FindFinishReason(codec_, parameters, std::vector<TokenId>{1}, 2),
             FinishReason::kLength);
   EXPECT_EQ(FindFinishReason(codec_, parameters, std::vector<TokenId>{1}, 9), FinishReason::kStop);
+}
+
+TEST_F(AnswerDecoderTest, StopStringMatchesTheNameOfASpecialToken) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>", "<turn>"});
+  // Returns the number of tokens and the text of the answer.
+  const auto generate_answer = [&](const std::string& stop) {
+    const std::vector<TokenId> tokens = {'a', 130, 'b', '\n', 130, 'u', 'c'};
+    const Json body = {{"prompt", "a"}, {"max_tokens", tokens.size()}, {"stop", stop}};
+    const GenerationParameters parameters = *DecodeGenerationParameters(
+        EncodeGenerationParameters(ParseCompletionRequest(FormatJson(body), codec)->parameters));
+    AnswerDecoder decoder(codec, parameters.stop_strings, false, parameters.spells_special_tokens);
+    std::string text;
+    size_t count = 0;
+    for (bool is_last = false; !is_last; ++count) {
+      is_last = FindFinishReason(codec, parameters, std::span(tokens).first(count), tokens[count])
+                    .has_value();
+      text += decoder.DecodeToken(tokens[count], is_last);
+    }
+    return std::pair(count, text);
+  };
+  EXPECT_THAT(generate_answer("<turn>"), Pair(2, "a"));
+  EXPECT_THAT(generate_answer("\n<turn>u"), Pair(6, "ab"));
+  EXPECT_THAT(generate_answer("<turn>x"), Pair(7, "ab\nuc"));
+  EXPECT_THAT(generate_answer("t"), Pair(7, "ab\nuc"));
 }
 
 // The oracle decodes the whole answer after each token, and searches all of it.

@@ -13,7 +13,7 @@ namespace {
 struct AddedToken {
   std::string content;
   TokenId id = 0;
-  bool is_special = false;
+  bool matches_only_markup = false;
   bool strips_space_before = false;
   bool strips_space_after = false;
 };
@@ -30,7 +30,7 @@ class AddedTokenIndex {
     nodes_[index].token = std::move(token);
   }
 
-  // Returns the longest token at `offset`, or null. A special token matches only markup.
+  // Returns the longest token at `offset`, or null.
   const AddedToken* FindToken(const MarkedText& text, size_t offset) const {
     const AddedToken* longest = nullptr;
     const TrieNode* node = nodes_.data();
@@ -40,7 +40,7 @@ class AddedTokenIndex {
       if (child == node->children.end()) break;
       node = &nodes_[child->second];
       const std::optional<AddedToken>& token = node->token;
-      if (token && (!token->is_special || text.IsMarkup(offset, token->content.size()))) {
+      if (token && (!token->matches_only_markup || text.IsMarkup(offset, token->content.size()))) {
         longest = &*token;
       }
     }
@@ -107,7 +107,7 @@ class BpeTokenizer final : public Tokenizer {
   BpeTokenizer(WordSplitter splitter, BpeModel model, uint32_t vocabulary_size)
       : splitter_(std::move(splitter)), model_(std::move(model)), token_bytes_(vocabulary_size) {}
 
-  Status LoadTokens(const Json& description) {
+  Status LoadTokens(const Json& description, const TurnMarkerTest& is_turn_marker) {
     CODEDLM_RETURN_IF_ERROR(decoder_.AddStep(GetMember(description, "decoder")));
     for (const auto& [spelling, id] : model_.GetVocabulary()) {
       if (id >= token_bytes_.size()) {
@@ -118,7 +118,7 @@ class BpeTokenizer final : public Tokenizer {
       token_bytes_[id] = decoder_.DecodeSpelling(spelling);
     }
     for (const Json& entry : GetMember(description, "added_tokens")) {
-      CODEDLM_RETURN_IF_ERROR(LoadAddedToken(entry));
+      CODEDLM_RETURN_IF_ERROR(LoadAddedToken(entry, is_turn_marker));
     }
     return {};
   }
@@ -143,20 +143,24 @@ class BpeTokenizer final : public Tokenizer {
     return token < token_bytes_.size() ? token_bytes_[token] : std::string_view();
   }
 
+  std::map<TokenId, std::string> ListSpecialTokens() const override { return special_tokens_; }
+
   bool AddsLeadingSpace() const override { return decoder_.StripsLeadingSpace(); }
 
  private:
-  Status LoadAddedToken(const Json& entry) {
-    AddedToken token{entry.at("content"), ReadTokenId(entry.at("id")),
-                     entry.value("special", false), entry.value("lstrip", false),
-                     entry.value("rstrip", false)};
+  Status LoadAddedToken(const Json& entry, const TurnMarkerTest& is_turn_marker) {
+    const bool is_special = entry.value("special", false);
+    AddedToken token{entry.at("content"), ReadTokenId(entry.at("id")), is_special,
+                     entry.value("lstrip", false), entry.value("rstrip", false)};
     if (entry.value("single_word", false)) {
       return MakeError(StatusCode::kInvalidArgument, "unsupported single_word in the token {}",
                        AbbreviateJson(token.content));
     }
     // Fine-tuned models often add a padding token that has no embedding. Its name stays text.
     if (token.id >= token_bytes_.size()) return {};
-    token_bytes_[token.id] = token.is_special ? "" : decoder_.DecodeSpelling(token.content);
+    token_bytes_[token.id] = is_special ? "" : decoder_.DecodeSpelling(token.content);
+    if (is_special && !token.content.empty()) special_tokens_[token.id] = token.content;
+    token.matches_only_markup = is_special || is_turn_marker(token.content);
     added_tokens_.AddToken(std::move(token));
     return {};
   }
@@ -178,19 +182,21 @@ class BpeTokenizer final : public Tokenizer {
   TokenDecoder decoder_;
   AddedTokenIndex added_tokens_;
   std::vector<std::string> token_bytes_;
+  std::map<TokenId, std::string> special_tokens_;
 };
 
 }  // namespace
 
 Result<std::shared_ptr<const Tokenizer>> CreateBpeTokenizer(const Json& description,
-                                                            uint32_t vocabulary_size) {
+                                                            uint32_t vocabulary_size,
+                                                            const TurnMarkerTest& is_turn_marker) {
   CODEDLM_ASSIGN_OR_RETURN(BpeModel model, BpeModel::Create(description.at("model")));
   CODEDLM_ASSIGN_OR_RETURN(WordSplitter splitter,
                            WordSplitter::Create(GetMember(description, "normalizer"),
                                                 GetMember(description, "pre_tokenizer")));
   auto tokenizer =
       std::make_shared<BpeTokenizer>(std::move(splitter), std::move(model), vocabulary_size);
-  CODEDLM_RETURN_IF_ERROR(tokenizer->LoadTokens(description));
+  CODEDLM_RETURN_IF_ERROR(tokenizer->LoadTokens(description, is_turn_marker));
   return std::shared_ptr<const Tokenizer>(std::move(tokenizer));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "model/text/json_input.h"
@@ -7,10 +8,14 @@
 
 namespace codedlm {
 
+// Returns whether the added token `name` delimits the turns of a chat.
+using TurnMarkerTest = std::function<bool(std::string_view name)>;
+
 // Builds the tokenizer that the content of a tokenizer.json file describes, and refuses unsupported
 // parts by name. The tokenizer never returns an id of `vocabulary_size` or more. May throw
 // Json::exception.
 Result<std::shared_ptr<const Tokenizer>> CreateBpeTokenizer(const Json& description,
-                                                            uint32_t vocabulary_size);
+                                                            uint32_t vocabulary_size,
+                                                            const TurnMarkerTest& is_turn_marker);
 
 }  // namespace codedlm

@@ -17,6 +17,7 @@ class ByteTokenizer : public Tokenizer {
   explicit ByteTokenizer(uint32_t vocabulary_size);
 
   Result<std::vector<TokenId>> EncodeText(const MarkedText& text) const override;
+  std::map<TokenId, std::string> ListSpecialTokens() const override { return {}; }
   bool AddsLeadingSpace() const override { return false; }
   std::string_view GetTokenBytes(TokenId token) const override;
 

@@ -25,12 +25,18 @@ class ChatFormat {
   // Returns `messages`, whose content is marked as such, and the start of the assistant's reply.
   Result<MarkedText> RenderMessages(std::span<const ChatMessage> messages) const;
 
+  // Whether the template writes the added token `name` to delimit turns. A message must not be
+  // able to contain such a token, even if the tokenizer does not mark it as special.
+  bool IsTurnMarker(std::string_view name) const;
+
  private:
   ChatFormat(jinja::Template chat_template, jinja::Mapping variables)
       : template_(std::move(chat_template)), variables_(std::move(variables)) {}
 
   jinja::Template template_;
   jinja::Mapping variables_;
+  // The source, and sample outputs for the markers that the template assembles from parts.
+  std::string markup_;
 };
 
 }  // namespace codedlm

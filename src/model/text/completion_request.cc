@@ -103,7 +103,8 @@ Result<SamplingParameters> ReadSampling(ParameterReader& reader, uint64_t defaul
   if (!seed.is_null() && !seed.is_number_integer()) {
     return MakeParameterError("seed", "a 64-bit integer", seed);
   }
-  return SamplingParameters{.seed = seed.is_null() ? default_seed : seed.get<uint64_t>(),
+  const bool is_random = seed.is_null() || (!seed.is_number_unsigned() && seed == -1);
+  return SamplingParameters{.seed = is_random ? default_seed : seed.get<uint64_t>(),
                             .temperature = ConvertToFixedPoint(temperature),
                             .top_p = std::max(ConvertToFixedPoint(top_p), 1U)};
 }
@@ -138,6 +139,19 @@ Result<std::vector<TokenId>> ReadStopTokens(ParameterReader& reader, const TextC
     tokens.insert(tokens.end(), codec.GetEndTokens().begin(), codec.GetEndTokens().end());
   }
   return tokens;
+}
+
+// Special tokens add no text, so a stop string that names one needs more than a search of the text.
+void MatchSpecialTokens(const TextCodec& codec, GenerationParameters& parameters) {
+  for (const std::string& stop : parameters.stop_strings) {
+    for (const auto& [token, name] : codec.GetSpecialTokens()) {
+      if (stop == name) {
+        parameters.stop_token_ids.push_back(token);
+      } else if (stop.find(name) != std::string::npos) {
+        parameters.spells_special_tokens = true;
+      }
+    }
+  }
 }
 
 Result<ResponseOptions> ReadResponseOptions(ParameterReader& reader, bool is_chat) {
@@ -202,6 +216,7 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const Te
   CODEDLM_ASSIGN_OR_RETURN(request.parameters.sampling, ReadSampling(reader, options.default_seed));
   CODEDLM_ASSIGN_OR_RETURN(request.parameters.stop_strings, ReadStopStrings(reader));
   CODEDLM_ASSIGN_OR_RETURN(request.parameters.stop_token_ids, ReadStopTokens(reader, codec));
+  MatchSpecialTokens(codec, request.parameters);
   CODEDLM_ASSIGN_OR_RETURN(request.response, ReadResponseOptions(reader, is_chat));
   CODEDLM_ASSIGN_OR_RETURN(const auto max_tokens, ReadMaxTokens(reader));
   const std::string_view prompt_name = is_chat ? "messages" : "prompt";

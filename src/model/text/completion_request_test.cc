@@ -36,11 +36,11 @@ TEST_F(CompletionRequestTest, NullsAndNeutralValuesGiveTheDefaults) {
 
 TEST_F(CompletionRequestTest, ReadsEachParameter) {
   const CompletionRequest request = *ParseMembers(
-      R"("prompt": [[0, 511]], "seed": -1, "temperature": 0.5, "top_p": 0, "max_tokens": 98,
+      R"("prompt": [[0, 511]], "seed": -2, "temperature": 0.5, "top_p": 0, "max_tokens": 98,
          "stop": ["a", "b"], "stop_token_ids": [7], "ignore_eos": true, "stream": true,
          "return_token_ids": true, "stream_options": {"include_usage": true})");
   EXPECT_THAT(request.prompt_tokens, ElementsAre(0, 511));
-  EXPECT_EQ(request.parameters.sampling.seed, ~uint64_t{0});
+  EXPECT_EQ(request.parameters.sampling.seed, ~uint64_t{1});
   EXPECT_EQ(request.parameters.sampling.temperature, SamplingParameters::kOne / 2);
   EXPECT_EQ(request.parameters.sampling.top_p, 1);
   EXPECT_EQ(request.parameters.max_token_count, 98);
@@ -48,6 +48,11 @@ TEST_F(CompletionRequestTest, ReadsEachParameter) {
   EXPECT_THAT(request.parameters.stop_token_ids, ElementsAre(7));
   EXPECT_TRUE(request.response.is_streamed && request.response.includes_token_ids &&
               request.response.includes_stream_usage);
+}
+
+TEST_F(CompletionRequestTest, OnlySeedMinusOneIsRandom) {
+  EXPECT_EQ(ParseMembers(R"("seed": -1)")->parameters.sampling.seed, 99);
+  EXPECT_EQ(ParseMembers(R"("seed": 18446744073709551615)")->parameters.sampling.seed, UINT64_MAX);
 }
 
 TEST_F(CompletionRequestTest, ErrorNamesTheParameter) {

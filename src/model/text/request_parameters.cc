@@ -31,9 +31,7 @@ const Json& GetNeutralValues() {
 Status CheckNeutralValue(std::string_view name, const Json& value) {
   const Json& neutral_values = GetMember(GetNeutralValues(), name);
   if (value.is_null() || neutral_values.is_string()) return {};
-  if (neutral_values.is_null()) {
-    return MakeParameterError(TruncateUtf8(name, kMaxNameSize), "is not a parameter of this route");
-  }
+  if (neutral_values.is_null()) return MakeUnknownParameterError(name);
   if (std::find(neutral_values.begin(), neutral_values.end(), value) != neutral_values.end()) {
     return {};
   }
@@ -51,6 +49,10 @@ Status MakeParameterError(std::string_view name, std::string_view problem) {
 Status MakeParameterError(std::string_view name, std::string_view expected, const Json& actual) {
   return MakeParameterError(name,
                             fmt::format("must be {}, got {}", expected, AbbreviateJson(actual)));
+}
+
+Status MakeUnknownParameterError(std::string_view name) {
+  return MakeParameterError(TruncateUtf8(name, kMaxNameSize), "is not a parameter of this route");
 }
 
 std::optional<std::string> GetParameterName(const Status& error) {

@@ -1,5 +1,7 @@
 #include "model/text/text_codec.h"
 
+#include <algorithm>
+
 #include "model/text/bpe_tokenizer.h"
 #include "model/text/byte_tokenizer.h"
 #include "model/text/request_parameters.h"
@@ -53,11 +55,29 @@ Result<TextCodec> TextCodec::Load(ByteView bundle, uint32_t vocabulary_size,
 
 Status TextCodec::LoadBundle(ByteView bytes) {
   CODEDLM_ASSIGN_OR_RETURN(const TextBundle bundle, ParseTextBundle(bytes));
-  CODEDLM_ASSIGN_OR_RETURN(tokenizer_, CreateBpeTokenizer(bundle.tokenizer, vocabulary_size_));
+  chat_format_ = CreateChatFormat(bundle);
+  const auto is_turn_marker = [&](std::string_view name) {
+    return chat_format_.IsOk() && chat_format_->IsTurnMarker(name);
+  };
+  CODEDLM_ASSIGN_OR_RETURN(tokenizer_,
+                           CreateBpeTokenizer(bundle.tokenizer, vocabulary_size_, is_turn_marker));
+  special_tokens_ =
+      std::make_shared<std::map<TokenId, std::string>>(tokenizer_->ListSpecialTokens());
   leading_tokens_ = bundle.leading_tokens;
   end_tokens_ = bundle.end_tokens;
-  chat_format_ = CreateChatFormat(bundle);
   return {};
+}
+
+std::string_view TextCodec::GetTokenSpelling(TokenId token) const {
+  const auto special = special_tokens_->find(token);
+  return special == special_tokens_->end() ? GetTokenBytes(token) : special->second;
+}
+
+std::optional<TokenId> TextCodec::FindSpecialToken(std::string_view name) const {
+  for (const auto& [token, token_name] : *special_tokens_) {
+    if (token_name == name) return token;
+  }
+  return std::nullopt;
 }
 
 Result<std::vector<TokenId>> TextCodec::EncodePrompt(std::string text) const {
@@ -75,15 +95,18 @@ Result<std::vector<TokenId>> TextCodec::EncodeChat(std::span<const ChatMessage> 
 }
 
 Result<std::vector<TokenId>> TextCodec::EncodeText(const MarkedText& text,
-                                                   std::vector<TokenId> tokens) const {
+                                                   std::span<const TokenId> leading_tokens) const {
   if (text.GetText().size() > kMaxBytesPerContextToken * context_length_) {
     return MakeError(StatusCode::kResourceExhausted,
                      "the prompt has {} bytes; the limit is {} bytes for each of the {} tokens of "
                      "the model's context length",
                      text.GetText().size(), kMaxBytesPerContextToken, context_length_);
   }
-  CODEDLM_ASSIGN_OR_RETURN(const std::vector<TokenId> text_tokens, tokenizer_->EncodeText(text));
-  tokens.insert(tokens.end(), text_tokens.begin(), text_tokens.end());
+  CODEDLM_ASSIGN_OR_RETURN(std::vector<TokenId> tokens, tokenizer_->EncodeText(text));
+  // Clients that apply the chat template themselves write the start token too.
+  const auto written_end = std::ranges::mismatch(leading_tokens, tokens).in1;
+  tokens.insert(tokens.begin() + (written_end - leading_tokens.begin()), written_end,
+                leading_tokens.end());
   for (const TokenId token : tokens) {
     if (token >= vocabulary_size_) {
       return MakeError(StatusCode::kInvalidArgument,

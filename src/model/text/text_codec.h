@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -29,10 +31,16 @@ class TextCodec {
   // The tokens that end an answer unless a request sets ignore_eos.
   const std::vector<TokenId>& GetEndTokens() const { return end_tokens_; }
   std::string_view GetTokenBytes(TokenId token) const { return tokenizer_->GetTokenBytes(token); }
+  // As GetTokenBytes, but a special token gives its name.
+  std::string_view GetTokenSpelling(TokenId token) const;
+  // The names of the special tokens, by id.
+  const std::map<TokenId, std::string>& GetSpecialTokens() const { return *special_tokens_; }
+  std::optional<TokenId> FindSpecialToken(std::string_view name) const;
   bool AddsLeadingSpace() const { return tokenizer_->AddsLeadingSpace(); }
 
-  // Encodes a completion prompt: the model's leading tokens, then `text`. The caller writes the
-  // whole prompt, so names of special tokens in it become those tokens.
+  // Encodes a completion prompt: the model's leading tokens, unless `text` starts with them, then
+  // `text`. The caller writes the whole prompt, so names of special tokens in it become those
+  // tokens.
   Result<std::vector<TokenId>> EncodePrompt(std::string text) const;
   // Encodes `messages` and the start of the assistant's reply. Message content stays text.
   Result<std::vector<TokenId>> EncodeChat(std::span<const ChatMessage> messages) const;
@@ -43,13 +51,14 @@ class TextCodec {
   TextCodec(uint32_t vocabulary_size, uint32_t context_length)
       : vocabulary_size_(vocabulary_size), context_length_(context_length) {}
   Status LoadBundle(ByteView bytes);
-  // Returns `tokens` followed by those of `text`.
   Result<std::vector<TokenId>> EncodeText(const MarkedText& text,
-                                          std::vector<TokenId> tokens) const;
+                                          std::span<const TokenId> leading_tokens) const;
 
   uint32_t vocabulary_size_ = 0;
   uint32_t context_length_ = 0;
   std::shared_ptr<const Tokenizer> tokenizer_;
+  std::shared_ptr<const std::map<TokenId, std::string>> special_tokens_ =
+      std::make_shared<std::map<TokenId, std::string>>();
   std::vector<TokenId> leading_tokens_;
   std::vector<TokenId> end_tokens_;
   Result<ChatFormat> chat_format_ = Status(StatusCode::kInvalidArgument, "no chat format");
