@@ -21,7 +21,11 @@ FAMILIES = ["llama2", "llama3", "mistral", "qwen", "smollm2"]
 def assert_same_tokens(directory, texts, encode_text):
     outputs = tokenize_requests(directory, [{"prompt": text} for text in texts])
     for text, output in zip(texts, outputs, strict=True):
-        assert output["token_ids"] == encode_text(text), repr(text)
+        expected = encode_text(text)
+        # The libraries add their start token even to a text that begins with it.
+        if text.startswith("<s>") and encode_text("") != []:
+            del expected[0]
+        assert output["token_ids"] == expected, repr(text)
     return outputs
 
 
