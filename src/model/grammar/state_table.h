@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "model/grammar/network.h"
+#include "model/sampling_parameters.h"
+
+namespace codedlm::grammar {
+
+using StateId = uint32_t;
+
+inline constexpr StateId kDeadState = 0;  // Has no items.
+
+// One way in which the text so far can continue.
+struct Item {
+  NodeId node = 0;
+  uint32_t count = 0;
+  StateId callers = kDeadState;  // The items that continue when the node's rule returns.
+  auto operator<=>(const Item&) const = default;
+};
+
+// Determinizes a network on demand. A state is a set of items. Items that differ only in their
+// callers are merged, so an ambiguous grammar does not multiply the items with each nesting level.
+class StateTable {
+ public:
+  explicit StateTable(Network network);
+
+  StateId GetStartState() { return CloseItems({{kStartNode}}); }
+  // Valid until CompactStates.
+  std::span<const Item> GetItems(StateId state) const { return *states_[state].items; }
+  const Node& GetNode(NodeId node) const { return network_.GetNodes()[node]; }
+  StateId InternItems(std::vector<Item> items);
+
+  StateId GetNextState(StateId state, uint8_t byte) {
+    const StateId next_state = transitions_[states_[state].row_offset + byte_classes_[byte]];
+    return next_state != kUnknownState ? next_state : AddTransition(state, byte);
+  }
+  // Follows both the bytes of `token` and the edges that name it.
+  StateId GetStateAfterToken(StateId state, TokenId token, std::string_view bytes);
+
+  // The approximate memory of the states and their transitions.
+  size_t GetByteCount() const { return item_byte_count_ + transitions_.size() * sizeof(StateId); }
+  // Forgets everything that `state` does not need, and returns its new id.
+  StateId CompactStates(StateId state);
+
+ private:
+  static constexpr StateId kUnknownState = ~StateId{0};
+
+  struct State {
+    const std::vector<Item>* items = nullptr;
+    uint32_t row_offset = 0;  // Into transitions_. Row 0 stays unknown, and is for new states.
+  };
+
+  void ClearStates();
+  StateId AddTransition(StateId state, uint8_t byte);
+  // Follows empty edges, calls and returns to the items that consume input or are final.
+  StateId CloseItems(std::vector<Item> pending_items);
+
+  Network network_;
+  std::array<uint8_t, 256> byte_classes_{};  // No edge distinguishes the bytes of one class.
+  std::map<std::vector<Item>, StateId> state_ids_;
+  std::vector<State> states_;  // Each follows its items' callers.
+  std::vector<StateId> transitions_;
+  size_t item_byte_count_ = 0;
+};
+
+}  // namespace codedlm::grammar
