@@ -7,6 +7,7 @@
 #include "coding/coded_attention.h"
 #include "coding/packed_group.h"
 #include "coding/simd.h"
+#include "kernels/checksum.h"
 #include "model/kv_block.h"
 
 // A block share is a header, a table of uint32 offsets, and the packed *parts*: for each layer, the
@@ -185,6 +186,10 @@ Status CacheCodec::ValidateBlockShare(ByteView block_share, uint32_t slot) const
     return MakeError(StatusCode::kCorruption, "block share has a malformed layer {}", layer);
   }
   return {};
+}
+
+uint64_t CacheCodec::ComputeLayerChecksum(ByteView block_share, uint32_t layer) {
+  return ComputeChecksum(ListParts({&block_share, 1}, kPartsPerLayer * layer, kPartsPerLayer)[0]);
 }
 
 RoundShape CacheCodec::GetRoundShape(CacheOperation operation, uint32_t layer, uint32_t row_count,

@@ -49,6 +49,9 @@ class CacheCodec {
   // `slot`. Failures are kCorruption.
   Status ValidateBlockShare(ByteView block_share, uint32_t slot) const;
 
+  // Returns the checksum of the bytes of a well-formed `block_share` that rounds over `layer` read.
+  static uint64_t ComputeLayerChecksum(ByteView block_share, uint32_t layer);
+
   RoundShape GetRoundShape(CacheOperation operation, uint32_t layer, uint32_t row_count,
                            uint32_t block_count) const;
   // Returns the size in bytes of a round's input.

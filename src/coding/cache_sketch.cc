@@ -4,6 +4,7 @@
 
 #include "coding/field_vector.h"
 #include "kernels/attention.h"
+#include "kernels/checksum.h"
 #include "model/kv_block.h"
 
 // The secret vectors are outer products of k *segment factors* with a *projection* of one segment's
@@ -50,6 +51,17 @@ struct CacheKeys::State {
   std::span<const FieldElement> GetKeyProjection(uint32_t block_index) const {
     CODEDLM_CHECK(block_index * layout.key_positions < key_projection.size());
     return {&key_projection[block_index * layout.key_positions], layout.key_positions};
+  }
+
+  std::vector<ByteView> ListMemory() const {
+    std::vector<ByteView> ranges = {
+        ViewBytes(segment_factors),       ViewBytes(std::span(&row_factor, 1)),
+        ViewBytes(key_projection),        ViewBytes(value_projection),
+        ViewBytes(fetch_projection),      narrow_channel_factors.ViewLimbs(),
+        wide_channel_factors.ViewLimbs(), narrow_fetch_projection.ViewLimbs(),
+        wide_fetch_projection.ViewLimbs()};
+    for (const auto& factors : position_factors) ranges.push_back(ViewBytes(factors));
+    return ranges;
   }
 
   CacheSegmentLayout layout;
@@ -330,6 +342,14 @@ Bytes CacheKeys::ComputeBlockSketch(std::span<const ByteView> layer_values,
     AppendBytes(sketch, ViewBytes(layer_sketch));
   }
   return sketch;
+}
+
+std::vector<ByteView> CacheKeys::ListMemory() const { return state_->ListMemory(); }
+
+uint64_t CacheKeys::ComputeMemoryChecksum() const {
+  uint64_t checksum = 0;
+  for (const ByteView range : ListMemory()) checksum = ComputeChecksum(range, checksum);
+  return checksum;
 }
 
 std::unique_ptr<ResultCheck> CacheKeys::MakeCheck(CacheOperation operation, uint32_t layer,

@@ -38,6 +38,10 @@ class CacheKeys {
                                          uint32_t row_count, std::vector<SketchedBlock> blocks,
                                          ByteView input) const;
 
+  // Return the memory that holds the keys, and its checksum.
+  std::vector<ByteView> ListMemory() const;
+  uint64_t ComputeMemoryChecksum() const;
+
   struct State;
 
  private:

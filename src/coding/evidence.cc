@@ -41,6 +41,9 @@ proto::EvidenceContent ConvertToMessage(const Evidence& evidence) {
     cache_round.mutable_block_indexes()->Add(round->block_indexes.begin(),
                                              round->block_indexes.end());
     cache_round.mutable_tokens()->Add(round->tokens.begin(), round->tokens.end());
+    for (const auto& [slot, checksums] : round->given_checksums) {
+      cache_round.mutable_given_checksums()->Add(checksums.begin(), checksums.end());
+    }
   } else {
     const auto& weight_round = std::get<WeightRoundDescription>(evidence.round);
     message.set_matrix_index(weight_round.matrix_index);
@@ -66,11 +69,14 @@ Result<RoundDescription> ReadRoundDescription(const proto::EvidenceContent& mess
       round.operation() > static_cast<uint32_t>(CacheOperation::kFetch)) {
     return MakeError(StatusCode::kCorruption, "the kind of round is unknown");
   }
-  return RoundDescription(
-      CacheRoundDescription{static_cast<CacheOperation>(round.operation()),
-                            round.layer(),
-                            {round.block_indexes().begin(), round.block_indexes().end()},
-                            {round.tokens().begin(), round.tokens().end()}});
+  CacheRoundDescription description{static_cast<CacheOperation>(round.operation()),
+                                    round.layer(),
+                                    {round.block_indexes().begin(), round.block_indexes().end()},
+                                    {round.tokens().begin(), round.tokens().end()}};
+  for (const uint64_t checksum : round.given_checksums()) {
+    description.given_checksums[message.accused_slot()].push_back(checksum);
+  }
+  return RoundDescription(std::move(description));
 }
 
 Result<Evidence> ParseEvidence(ByteView content) {
@@ -116,6 +122,11 @@ Evidence MakeEvidence(const ShareCollector& collector, const Digest& model_diges
     const size_t token_count = (std::ranges::max(cache_round->block_indexes) + 1) * kBlockPositions;
     CODEDLM_CHECK(token_count <= cache_round->tokens.size());
     cache_round->tokens.resize(token_count);
+    std::erase_if(cache_round->given_checksums,
+                  [&](const auto& entry) { return entry.first != accused.slot; });
+    for (auto& [slot, checksums] : cache_round->given_checksums) {
+      if (is_fetch) checksums = {checksums.at(row)};
+    }
   }
   const Code& code = collector.GetCode();
   const size_t input_row_size = input.size() / row_count;

@@ -36,6 +36,9 @@ struct CacheRoundDescription {
   std::vector<uint32_t> block_indexes;
   // The session's tokens, at least to the end of the last of those blocks.
   std::vector<TokenId> tokens;
+  // By slot, for each block: CacheCodec::ComputeLayerChecksum of the share that the slot's device
+  // was given. Evidence keeps the accused slot's only; the first release wrote none.
+  std::map<uint32_t, std::vector<uint64_t>> given_checksums;
 
   bool operator==(const CacheRoundDescription&) const = default;
 };
@@ -85,6 +88,10 @@ struct EvidenceVerdict {
   int64_t received_value = 0;
   int64_t expected_value = 0;
 };
+
+// Checks, with a newly created code and without the weights, that the other shares decode to one
+// result and that the accused share differs from it. `evidence` comes from MakeEvidence.
+Status ConfirmEvidence(const Evidence& evidence, const ModelConfig& config);
 
 // Decodes the other shares and recomputes the round from `model`. Succeeds only if both give the
 // same result and the accused share differs from it. For a cache round this runs the reference over

@@ -182,6 +182,24 @@ void AddBlockResult(const CacheSegmentLayout& layout, const CacheRoundDescriptio
   }
 }
 
+// Checks that the accused device was given the correct `block_shares`, if the evidence says.
+Status CheckGivenShares(const Evidence& evidence, const CacheRoundDescription& round,
+                        std::span<const Bytes> block_shares) {
+  const auto given = round.given_checksums.find(evidence.accused_slot);
+  if (given == round.given_checksums.end()) return {};
+  if (given->second.size() != block_shares.size()) {
+    return MakeInvalidError("the round has {} blocks, but {} checksums of their shares",
+                            block_shares.size(), given->second.size());
+  }
+  for (size_t i = 0; i < block_shares.size(); ++i) {
+    if (given->second[i] != CacheCodec::ComputeLayerChecksum(block_shares[i], round.layer)) {
+      return MakeInvalidError("device {} was given a wrong share of block {}",
+                              evidence.accused_slot, round.block_indexes[i]);
+    }
+  }
+  return {};
+}
+
 Result<RecomputedRound> RecomputeRound(const Code& code, const Model& model,
                                        const Evidence& evidence,
                                        const CacheRoundDescription& round) {
@@ -202,6 +220,7 @@ Result<RecomputedRound> RecomputeRound(const Code& code, const Model& model,
     AddBlockResult(layout, round, i, layers[round.layer], evidence.input, recomputed.result);
     block_shares.push_back(codec.EncodeBlockShare(layers, evidence.accused_slot));
   }
+  CODEDLM_RETURN_IF_ERROR(CheckGivenShares(evidence, round, block_shares));
   recomputed.accused_share = codec.ComputeCacheShare(
       round.operation, round.layer, 1,
       std::vector<ByteView>(block_shares.begin(), block_shares.end()), evidence.input);
@@ -222,27 +241,25 @@ Status ValidateSlots(const Code& code, const Evidence& evidence) {
   return {};
 }
 
-// Checks that all shares except the accused one decode to the recomputed result.
-Status CheckWitnesses(const Code& code, const Evidence& evidence, const RecomputedRound& round) {
+// Returns the result to which all shares except the accused one decode.
+Result<Buffer<int32_t>> DecodeWitnesses(const Code& code, const Evidence& evidence,
+                                        const RoundShape& shape) {
   SharesByRole shares;
   RoleMask roles = 0;
   for (const auto& [slot, share] : evidence.shares) {
-    CODEDLM_RETURN_IF_ERROR(ValidatePackedIntegers(share, round.shape.GetShareValueCount())
+    CODEDLM_RETURN_IF_ERROR(ValidatePackedIntegers(share, shape.GetShareValueCount())
                                 .GetStatus()
                                 .AddContext(fmt::format("the share of slot {}", slot)));
     if (slot == evidence.accused_slot) continue;
-    const uint32_t role = code.GetRole(slot, round.shape.rotation);
+    const uint32_t role = code.GetRole(slot, shape.rotation);
     shares[role] = share;
     roles |= MakeSlotMask(role);
   }
-  Buffer<int32_t> decoded(round.result.size());
-  if (Decoder(code).DecodeResult(round.shape, shares, roles, decoded) != roles) {
+  Buffer<int32_t> decoded(code.GetDataShardCount() * shape.GetShareValueCount());
+  if (Decoder(code).DecodeResult(shape, shares, roles, decoded) != roles) {
     return MakeInvalidError("the shares besides the accused one contradict each other");
   }
-  if (decoded != round.result) {
-    return MakeInvalidError("the decoded result differs from the one recomputed from the model");
-  }
-  return {};
+  return decoded;
 }
 
 Result<EvidenceVerdict> CompareAccusedShare(const Evidence& evidence,
@@ -267,6 +284,26 @@ Result<EvidenceVerdict> CompareAccusedShare(const Evidence& evidence,
 
 }  // namespace
 
+Status ConfirmEvidence(const Evidence& evidence, const ModelConfig& config) {
+  CODEDLM_ASSIGN_OR_RETURN(
+      const Code code,
+      Code::Create(evidence.device_count, evidence.data_shard_count, evidence.max_liar_count));
+  CODEDLM_RETURN_IF_ERROR(ValidateSlots(code, evidence));
+  RecomputedRound round;
+  if (const auto* cache = std::get_if<CacheRoundDescription>(&evidence.round)) {
+    round.shape =
+        CacheCodec(code, config)
+            .GetRoundShape(cache->operation, cache->layer, 1, cache->block_indexes.size());
+  } else {
+    const auto& weights = std::get<WeightRoundDescription>(evidence.round);
+    round.shape = GetWeightRoundShape(code, config, weights.matrix_index, 1, weights.part);
+  }
+  CODEDLM_ASSIGN_OR_RETURN(round.result, DecodeWitnesses(code, evidence, round.shape));
+  round.accused_share = Decoder(code).EncodeShare(
+      round.shape, round.result, code.GetRole(evidence.accused_slot, round.shape.rotation));
+  return CompareAccusedShare(evidence, round).GetStatus();
+}
+
 Result<EvidenceVerdict> VerifyEvidence(const Evidence& evidence, const Model& model) {
   if (evidence.model_digest != model.GetDigest()) {
     return MakeInvalidError("the evidence is for the model with digest {}, not {}",
@@ -280,7 +317,11 @@ Result<EvidenceVerdict> VerifyEvidence(const Evidence& evidence, const Model& mo
     return RecomputeRound(code, model, evidence, description);
   };
   CODEDLM_ASSIGN_OR_RETURN(const RecomputedRound round, std::visit(recompute, evidence.round));
-  CODEDLM_RETURN_IF_ERROR(CheckWitnesses(code, evidence, round));
+  CODEDLM_ASSIGN_OR_RETURN(const Buffer<int32_t> decoded,
+                           DecodeWitnesses(code, evidence, round.shape));
+  if (decoded != round.result) {
+    return MakeInvalidError("the decoded result differs from the one recomputed from the model");
+  }
   return CompareAccusedShare(evidence, round);
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <utility>
 
+#include "kernels/checksum.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
@@ -126,7 +127,7 @@ void Device::HandleDataMessage(uint32_t coordinator_id, const proto::Coordinator
   } else if (message.has_release_blocks()) {
     ReleaseBlocks(coordinator_id, message.release_blocks().names());
   } else if (message.has_store_block()) {
-    StoreBlock(coordinator_id, message.store_block().names(), std::move(payload));
+    StoreBlock(coordinator_id, message.store_block(), std::move(payload));
   }
 }
 
@@ -147,7 +148,13 @@ void Device::ReleaseBlocks(uint32_t coordinator_id, const std::string& names) {
   }
 }
 
-void Device::StoreBlock(uint32_t coordinator_id, const std::string& name, SharedBytes share) {
+void Device::StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, SharedBytes share) {
+  const std::string& name = block.names();
+  if (block.has_share_checksum() && block.share_checksum() != ComputeChecksum(*share)) {
+    spdlog::warn("ignoring a block share from coordinator {}: its checksum does not match",
+                 coordinator_id);
+    return;
+  }
   const std::optional<Digest> digest = ReadDigest(name);
   if (!digest || !service_->StoreBlock(*digest, std::move(share))) return;
   ForEachSlot(service_->GetBlocks().GetHolders(*digest) | 1U << coordinator_id,

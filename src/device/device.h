@@ -55,7 +55,7 @@ class Device final : private TransportHandler {
                          SharedBytes payload);
   void RetainBlocks(uint32_t coordinator_id, const std::string& names);
   void ReleaseBlocks(uint32_t coordinator_id, const std::string& names);
-  void StoreBlock(uint32_t coordinator_id, const std::string& name, SharedBytes share);
+  void StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, SharedBytes share);
 
   void ScheduleNextRound();
   void ServeNextRound();

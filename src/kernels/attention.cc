@@ -1,8 +1,10 @@
 #include "kernels/attention.h"
 
 #include <cstring>
+#include <numeric>
 
 #include "base/status.h"
+#include "kernels/checksum.h"
 #include "kernels/instruction_set.h"
 #include "kernels/packed_input.h"
 #include "kernels/panel_layout.h"
@@ -131,6 +133,34 @@ void AddDigitProducts(const uint32_t* products, size_t query_count, size_t head_
   });
 }
 
+// Return the checksum weight of the word at `offset` of a tile, and of the words after it.
+const uint32_t* GetKeyChecksumWeights(size_t offset) {
+  return internal::GetChecksumWeights() + offset / kWordSize;
+}
+
+const uint32_t* GetValueChecksumWeights(size_t offset) {
+  static_assert(2 * GetTileSize(kMaxHeadSize) / kWordSize <= internal::kChecksumWeightCount);
+  return GetKeyChecksumWeights(GetTileSize(kMaxHeadSize) + offset);
+}
+
+// Returns the weighted sum of the bits that `mask` selects in the first `row_count` words of lines
+// that are `stride` bytes apart.
+uint64_t SumMaskedLines(const int8_t* lines, const uint32_t* weights, size_t line_count,
+                        size_t stride, uint32_t row_count, uint32_t mask) {
+  return RunVectorized([=] {
+    std::array<uint64_t, kPanelRows> sums{};
+    for (size_t offset = 0; offset < line_count * stride; offset += stride) {
+      std::array<uint32_t, kPanelRows> words;
+      std::memcpy(words.data(), lines + offset, kLineSize);
+#pragma GCC unroll 1
+      for (size_t row = 0; row < kPanelRows; ++row) {
+        sums[row] += uint64_t{words[row] & mask} * weights[offset / kWordSize + row];
+      }
+    }
+    return std::accumulate(sums.begin(), sums.begin() + row_count, uint64_t{0});
+  });
+}
+
 }  // namespace
 
 void StoreKey(std::span<const int8_t> key, size_t position, int8_t* key_tile) {
@@ -211,6 +241,61 @@ void UnpackValueTile(const int8_t* value_tile, std::span<int8_t> values) {
       }
     }
   }
+}
+
+uint64_t ComputeKeyChecksum(std::span<const int8_t> key, size_t position) {
+  const uint32_t* weights = GetKeyChecksumWeights(GetKeyOffset(key.size(), position, 0));
+  uint64_t sum = 0;
+  for (size_t channel = 0; channel < key.size(); channel += kWordSize, weights += kPanelRows) {
+    uint32_t word = 0;
+    std::memcpy(&word, &key[channel], kWordSize);
+    sum += uint64_t{word} * *weights;
+  }
+  return sum;
+}
+
+uint64_t ComputeValueChecksum(std::span<const int8_t> value, size_t position) {
+  const uint32_t* first_weight = GetValueChecksumWeights(GetValueOffset(position, 0));
+  const uint64_t sum = RunVectorized([=] {
+    std::array<uint64_t, kPanelRows> sums{};
+    const uint32_t* weights = first_weight;
+    for (size_t channel = 0; channel < value.size(); channel += kPanelRows) {
+#pragma GCC unroll 1
+      for (size_t row = 0; row < kPanelRows; ++row) {
+        sums[row] += uint64_t{static_cast<uint8_t>(value[channel + row])} * weights[row];
+      }
+      weights += kValuePanelSize / kWordSize;
+    }
+    return std::accumulate(sums.begin(), sums.end(), uint64_t{0});
+  });
+  return sum << 8 * (position % kWordSize);
+}
+
+uint64_t ComputeKeyTileChecksum(const int8_t* key_tile, size_t head_size, size_t position_count) {
+  const size_t full_size = position_count / kPanelRows * GetPanelSize(head_size, 8);
+  const uint64_t sum =
+      internal::SumWeightedWords(key_tile, GetKeyChecksumWeights(0), full_size / kWordSize);
+  if (position_count % kPanelRows == 0) return sum;
+  return sum + SumMaskedLines(key_tile + full_size, GetKeyChecksumWeights(full_size),
+                              head_size / kWordSize, kLineSize, position_count % kPanelRows, ~0U);
+}
+
+uint64_t ComputeValueTileChecksum(const int8_t* value_tile, size_t head_size,
+                                  size_t position_count) {
+  const size_t tile_size = GetTileSize(head_size);
+  if (position_count == kTilePositions) {
+    return internal::SumWeightedWords(value_tile, GetValueChecksumWeights(0),
+                                      tile_size / kWordSize);
+  }
+  const size_t full_size = position_count / kWordSize * kLineSize;  // Of each panel.
+  uint64_t sum = SumMaskedLines(value_tile + full_size, GetValueChecksumWeights(full_size),
+                                head_size / kPanelRows, kValuePanelSize, kPanelRows,
+                                (1U << 8 * (position_count % kWordSize)) - 1);
+  for (size_t offset = 0; offset < tile_size; offset += kValuePanelSize) {
+    sum += internal::SumWeightedWords(value_tile + offset, GetValueChecksumWeights(offset),
+                                      full_size / kWordSize);
+  }
+  return sum;
 }
 
 void ComputeAttentionScores(std::span<const int8_t* const> key_tiles, size_t head_size,

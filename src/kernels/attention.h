@@ -35,6 +35,15 @@ void PackValueTile(std::span<const int8_t> values, int8_t* value_tile);
 void UnpackKeyTile(const int8_t* key_tile, std::span<int8_t> keys);
 void UnpackValueTile(const int8_t* value_tile, std::span<int8_t> values);
 
+// The checksum of a tile's first `position_count` positions is the sum, modulo 2^64, of their own
+// checksums, so it can be maintained without reading the tile. It detects what ComputeChecksum
+// does, and the bytes of later positions do not affect it.
+uint64_t ComputeKeyChecksum(std::span<const int8_t> key, size_t position);
+uint64_t ComputeValueChecksum(std::span<const int8_t> value, size_t position);
+uint64_t ComputeKeyTileChecksum(const int8_t* key_tile, size_t head_size, size_t position_count);
+uint64_t ComputeValueTileChecksum(const int8_t* value_tile, size_t head_size,
+                                  size_t position_count);
+
 // For `queries` shaped [query][head_size], and every position p of every tile t:
 //
 //   scores[q * score_stride + t * kTilePositions + p] = key(t, p) . queries[q]

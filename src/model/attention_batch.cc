@@ -5,6 +5,7 @@
 
 #include "kernels/attention.h"
 #include "kernels/fixed_point_softmax.h"
+#include "model/kv_checksum.h"
 
 namespace codedlm {
 namespace {
@@ -105,6 +106,10 @@ void AttentionBatch::StoreKeysAndValues(const AttentionRequest& request) const {
       block.scales[KvLayout::GetKeyScaleOffset(kv_head) + block_position] = cache_steps_[index];
       block.scales[KvLayout::GetValueScaleOffset(kv_head) + block_position] =
           cache_steps_[index + 1];
+      if (block.position_checksums == nullptr) continue;
+      block.position_checksums[kv_head * kBlockPositions + block_position] =
+          ComputePositionChecksum(entry.first(head_size), entry.last(head_size),
+                                  cache_steps_[index], cache_steps_[index + 1], block_position);
     }
   }
 }
@@ -209,6 +214,8 @@ void AttentionBatch::RunTask(const Task& task, Scratch& scratch) {
 
   AccumulateValueSums(scratch.value_tiles, head_size,
                       std::span(scratch.weights).subspan(remote_count), stride, scratch.sums);
+  VerifyContext(layout_, request.blocks, task.kv_head,
+                request.first_position + task.row_offset + task.row_count);
   for (size_t query = 0; query < query_count; ++query) {
     std::copy_n(&scratch.sums[query * head_size], head_size,
                 &value_sums_[(first_head_index + get_head_index(query)) * head_size]);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -18,12 +19,24 @@ namespace codedlm {
 
 inline constexpr uint32_t kBlockPositions = kTilePositions;
 
+// The checksums of one KV head of one layer of a full block. See kv_checksum.h.
+struct KvHeadChecksums {
+  uint64_t tiles = 0;
+  uint64_t scales = 0;
+};
+
 // One layer of one block.
 struct KvLayerView {
   // KvLayout::GetLayerValueSize() bytes, or null if the block is not resident.
   int8_t* values = nullptr;
   // KvLayout::GetLayerScaleSize() bytes; never null.
   uint8_t* scales = nullptr;
+
+  // A block with an integrity check has one of these arrays. Attention verifies what it has read
+  // against them, and sets `is_damaged`, from any thread, if its results must be discarded.
+  const KvHeadChecksums* head_checksums = nullptr;  // [KV head]
+  uint64_t* position_checksums = nullptr;           // [KV head][position]; written by each store.
+  std::atomic<bool>* is_damaged = nullptr;
 };
 
 class KvLayout {
@@ -32,6 +45,10 @@ class KvLayout {
       : layer_count_(config.layer_count),
         kv_head_count_(config.kv_head_count),
         head_size_(config.head_size) {}
+
+  size_t GetLayerCount() const { return layer_count_; }
+  size_t GetKvHeadCount() const { return kv_head_count_; }
+  size_t GetHeadSize() const { return head_size_; }
 
   // A layer's values are [KV head][key tile, value tile].
   size_t GetLayerValueSize() const { return 2 * kv_head_count_ * GetTileSize(head_size_); }

@@ -26,6 +26,18 @@ bool IsEvictedEarlier(const CacheBlock* left, const CacheBlock* right) {
   return make_key(left) < make_key(right);
 }
 
+const CacheBlock* GetAddress(const CacheBlock& block) { return &block; }
+const CacheBlock* GetAddress(const CacheBlock* block) { return block; }
+
+// Removes the entry of `block`, if there is one, even if a bit flip has changed `key` or the map's.
+template <typename Map>
+typename Map::node_type ExtractEntry(Map& map, const Digest& key, const CacheBlock& block) {
+  const auto is_match = [&](const auto& entry) { return GetAddress(entry.second) == &block; };
+  auto entry = map.find(key);
+  if (entry == map.end() || !is_match(*entry)) entry = std::ranges::find_if(map, is_match);
+  return entry == map.end() ? typename Map::node_type() : map.extract(entry);
+}
+
 }  // namespace
 
 BlockPin::BlockPin(BlockCache& cache, CacheBlock& block, Kind kind)
@@ -54,30 +66,16 @@ uint32_t& BlockPin::GetPinCount() const {
 }
 
 BlockCache::BlockCache(DevicePool& devices, const Model& model, const StationSecret& secret,
-                       const MemoryPlan& plan)
+                       const MemoryPlan& plan, std::vector<std::vector<TokenId>> shared_prefixes,
+                       DamageCounter& damage)
     : devices_(devices),
       plan_(plan),
       layout_(model.GetConfig()),
-      codec_(devices.GetCode(), model.GetConfig()),
-      keys_(devices.GetCode(), model.GetConfig(), secret),
-      sketch_size_(CacheKeys::GetSketchSize(devices.GetCode(), model.GetConfig())),
-      root_name_(Hasher()
-                     .AddText("codedlm block name")
-                     .AddBytes(secret)
-                     .AddBytes(model.GetDigest())
-                     .AddInteger(kCodeVersion)
-                     .AddInteger(devices.GetCode().GetDeviceCount())
-                     .AddInteger(devices.GetCode().GetDataShardCount())
-                     .FinishDigest()),
+      damage_(damage),
+      namer_(devices.GetCode(), model.GetDigest(), secret, std::move(shared_prefixes)),
+      sealer_(devices.GetCode(), model.GetConfig(), secret, damage),
       block_limit_(plan.block_capacity / plan.coordinator_count) {
   devices_.AddObserver(*this);
-}
-
-Digest BlockCache::ComputeBlockName(const Digest* parent, std::span<const TokenId> tokens) const {
-  Hasher hasher;
-  hasher.AddBytes(root_name_);
-  if (parent != nullptr) hasher.AddBytes(*parent);
-  return hasher.AddBytes(ViewBytes(tokens)).FinishDigest();
 }
 
 CacheBlock* BlockCache::FindBlock(const Digest& name) {
@@ -86,48 +84,73 @@ CacheBlock* BlockCache::FindBlock(const Digest& name) {
 }
 
 CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes metadata) {
-  CODEDLM_CHECK(metadata->size() == GetMetadataSize());
   const auto [entry, is_new] = blocks_.try_emplace(name);
+  CacheBlock& block = entry->second;
   if (is_new) {
-    entry->second = {.name = name,
-                     .index = index,
-                     .metadata = std::move(metadata),
-                     .retain_tick = devices_.GetTick(),
-                     .release_order = ++release_count_};
+    block = {.name = name,
+             .storage_name = BlockMetadataLayout::ComputeStorageName(name, *metadata),
+             .index = index,
+             .metadata = std::move(metadata),
+             .retain_tick = devices_.GetTick(),
+             .release_order = ++release_count_};
+    blocks_by_storage_name_[block.storage_name] = &block;
     proto::CoordinatorMessage message;
-    AppendBlockName(*message.mutable_retain_blocks()->mutable_names(), name);
+    AppendBlockName(*message.mutable_retain_blocks()->mutable_names(), block.storage_name);
     devices_.SendMessage(devices_.GetConnectedSlots(), message);
   }
-  return entry->second;
+  return block;
 }
 
-CacheBlock& BlockCache::SealBlock(const Digest& name, uint32_t index, OpenBlock content) {
+bool BlockCache::AgreesWithKnownBlock(const Digest& name, const BlockSeal& seal) {
   CacheBlock* block = FindBlock(name);
-  if (block == nullptr) {
-    Bytes metadata;
-    metadata.reserve(GetMetadataSize());
-    AppendBytes(metadata, keys_.ComputeBlockSketch(SplitLayers(content.values), index));
-    AppendBytes(metadata, content.scales);
-    block = &AddBlock(name, index, ShareBytes(std::move(metadata)));
-  }
-  MakeResident(*block, ShareBytes(std::move(content.values)));
-  WriteShares(*block, *block->values, devices_.GetReadySlots() & ~block->stored_slots);
-  return *block;
+  if (block == nullptr || !VerifyMetadata(*block) || *block->metadata == seal.metadata) return true;
+  RetireBlock(*block, "differs from a second computation");
+  return false;
+}
+
+CacheBlock& BlockCache::AddSealedBlock(const Digest& name, uint32_t index, Bytes values,
+                                       BlockSeal seal) {
+  CacheBlock& block = AddBlock(name, index, ShareBytes(std::move(seal.metadata)));
+  MakeResident(block, ShareBytes(std::move(values)));
+  WriteShares(block, std::move(seal.shares), devices_.GetReadySlots() & ~block.stored_slots);
+  return block;
 }
 
 void BlockCache::MakeResident(CacheBlock& block, SharedBytes values) {
+  if (block.is_retired || block.values != nullptr) return;
   if (resident_.emplace(block.name, &block).second) block.values = std::move(values);
 }
 
-uint64_t BlockCache::WriteShares(CacheBlock& block, const Bytes& values, SlotMask slots) {
+bool BlockCache::VerifyMetadata(CacheBlock& block) {
+  if (block.is_retired) return false;
+  if (GetMetadataLayout().IsMetadataIntact(block.name, block.index, *block.metadata) &&
+      block.storage_name == BlockMetadataLayout::ComputeStorageName(block.name, *block.metadata)) {
+    return true;
+  }
+  RetireBlock(block, "has damaged metadata");
+  return false;
+}
+
+bool BlockCache::VerifyBlock(CacheBlock& block) {
+  if (!VerifyMetadata(block)) return false;
+  if (block.values == nullptr ||
+      GetMetadataLayout().AreValuesIntact(*block.metadata, *block.values)) {
+    return true;
+  }
+  damage_.ReportDamage(DamageKind::kResidentBlock,
+                       fmt::format("cache block {} is read from the devices again", block.index));
+  EvictBlockValues(block);
+  return false;
+}
+
+SlotMask BlockCache::WriteShares(CacheBlock& block, std::vector<Bytes> shares, SlotMask slots) {
   slots = devices_.SelectUncongestedSlots(slots);
-  if (slots == 0) return 0;
-  std::vector<Bytes> shares = codec_.EncodeBlockShares(SplitLayers(values), slots);
+  if (slots == 0 || block.is_retired) return 0;
   proto::CoordinatorMessage message;
-  AppendBlockName(*message.mutable_store_block()->mutable_names(), block.name);
-  uint64_t byte_count = 0;
+  proto::BlockList& store = *message.mutable_store_block();
+  AppendBlockName(*store.mutable_names(), block.storage_name);
   ForEachSlot(slots, [&](uint32_t slot) {
-    byte_count += shares[slot].size();
+    store.set_share_checksum(GetMetadataLayout().GetShareChecksums(*block.metadata, slot).back());
     devices_.SendMessage(MakeSlotMask(slot), message, ShareBytes(std::move(shares[slot])));
   });
   const bool is_repeated = (block.written_slots & slots) != 0;
@@ -135,7 +158,7 @@ uint64_t BlockCache::WriteShares(CacheBlock& block, const Bytes& values, SlotMas
   block.written_slots |= slots;
   block.failed_slots &= ~slots;
   block.write_tick = devices_.GetTick();
-  return byte_count;
+  return slots;
 }
 
 SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
@@ -146,6 +169,7 @@ SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
 }
 
 bool BlockCache::IsLost(const CacheBlock& block) const {
+  if (block.is_retired) return true;
   if (block.values != nullptr || IsStored(block)) return false;
   const SlotMask lacking_slots =
       devices_.GetSynchronizedSlots(block.retain_tick) & ~block.stored_slots;
@@ -158,6 +182,7 @@ void BlockCache::SetLimits(uint32_t block_limit, uint32_t open_block_count) {
 }
 
 void BlockCache::EvictBlocks() {
+  std::erase_if(retired_blocks_, [](const auto& node) { return !IsPinned(node.mapped()); });
   if (blocks_.size() > block_limit_) {
     std::vector<CacheBlock*> unpinned;
     size_t own_count = 0;
@@ -187,18 +212,12 @@ bool BlockCache::IsWriteBackFull() const {
   return GetResidentBytes() >= GetResidentBudget() + plan_.write_back_bytes;
 }
 
-KvLayerView BlockCache::GetLayerView(const CacheBlock& block, uint32_t layer) const {
-  // KvLayerView also serves open blocks, which are written.
-  uint8_t* values = block.values ? const_cast<uint8_t*>(block.values->data()) : nullptr;
-  return layout_.GetLayerView(reinterpret_cast<int8_t*>(values),
-                              const_cast<uint8_t*>(block.metadata->data()) + sketch_size_, layer);
-}
-
 void BlockCache::OnDeviceConnected(uint32_t slot) {
   for (auto entry = blocks_.begin(); entry != blocks_.end();) {
     proto::CoordinatorMessage message;
     for (size_t i = 0; i < kMaxBlockListNames && entry != blocks_.end(); ++i, ++entry) {
-      AppendBlockName(*message.mutable_retain_blocks()->mutable_names(), entry->first);
+      AppendBlockName(*message.mutable_retain_blocks()->mutable_names(),
+                      entry->second.storage_name);
     }
     devices_.SendMessage(MakeSlotMask(slot), message);
   }
@@ -217,22 +236,16 @@ void BlockCache::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mess
   bool has_new_candidate = false;
   for (const Digest& name :
        SplitBlockNames(message.stored_blocks().names()).value_or(std::vector<Digest>())) {
-    CacheBlock* block = FindBlock(name);
-    if (block == nullptr || HasSlot(block->failed_slots, slot)) continue;
+    const auto entry = blocks_by_storage_name_.find(name);
+    if (entry == blocks_by_storage_name_.end()) continue;
+    CacheBlock* block = entry->second;
+    if (HasSlot(block->failed_slots, slot)) continue;
     const bool was_widely_stored = IsWidelyStored(*block);
     block->stored_slots |= MakeSlotMask(slot);
     block->written_slots &= ~MakeSlotMask(slot);
     has_new_candidate |= !was_widely_stored && IsWidelyStored(*block);
   }
   if (has_new_candidate) EvictValues();
-}
-
-std::vector<ByteView> BlockCache::SplitLayers(const Bytes& values) const {
-  std::vector<ByteView> layers;
-  for (size_t offset = 0; offset < values.size(); offset += layout_.GetLayerValueSize()) {
-    layers.emplace_back(values.data() + offset, layout_.GetLayerValueSize());
-  }
-  return layers;
 }
 
 uint64_t BlockCache::GetResidentBudget() const {
@@ -255,29 +268,37 @@ void BlockCache::EvictValues() {
   for (const auto& [name, block] : resident_) candidates.push_back(block);
   std::stable_sort(candidates.begin(), candidates.end(), IsEvictedEarlier);
 
-  const auto evict_values = [&](CacheBlock& block) {
-    block.values = nullptr;
-    resident_.erase(block.name);
-  };
   for (CacheBlock* block : candidates) {
     if (GetResidentBytes() <= GetResidentBudget()) return;
     const bool is_abandoned = block->session_pin_count == 0 && GetMissingSlots(*block) != 0;
-    if (IsWidelyStored(*block) || is_abandoned) evict_values(*block);
+    if (IsWidelyStored(*block) || is_abandoned) EvictBlockValues(*block);
   }
   // A device that withholds acknowledgements must not stop sessions: a bare quorum is enough.
   for (CacheBlock* block : candidates) {
     if (!IsWriteBackFull()) return;
-    if (IsStored(*block) || block->session_pin_count == 0) evict_values(*block);
+    if (IsStored(*block) || block->session_pin_count == 0) EvictBlockValues(*block);
   }
 }
 
-void BlockCache::RemoveBlock(const CacheBlock& block) {
-  const Digest name = block.name;
-  proto::CoordinatorMessage message;
-  AppendBlockName(*message.mutable_release_blocks()->mutable_names(), name);
-  devices_.SendMessage(devices_.GetConnectedSlots(), message);
-  resident_.erase(name);
-  blocks_.erase(name);
+void BlockCache::EvictBlockValues(CacheBlock& block) {
+  if (std::exchange(block.values, nullptr) != nullptr) ExtractEntry(resident_, block.name, block);
+}
+
+std::map<Digest, CacheBlock>::node_type BlockCache::RemoveBlock(CacheBlock& block) {
+  EvictBlockValues(block);
+  if (const auto entry = ExtractEntry(blocks_by_storage_name_, block.storage_name, block)) {
+    proto::CoordinatorMessage message;
+    AppendBlockName(*message.mutable_release_blocks()->mutable_names(), entry.key());
+    devices_.SendMessage(devices_.GetConnectedSlots(), message);
+  }
+  return ExtractEntry(blocks_, block.name, block);
+}
+
+void BlockCache::RetireBlock(CacheBlock& block, std::string_view cause) {
+  damage_.ReportDamage(DamageKind::kBlockMetadata,
+                       fmt::format("cache block {} {}, and is computed again", block.index, cause));
+  block.is_retired = true;
+  retired_blocks_.push_back(RemoveBlock(block));
 }
 
 }  // namespace codedlm

@@ -1,36 +1,29 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <map>
 #include <memory>
 #include <vector>
 
 #include "base/digest.h"
-#include "coding/cache_share.h"
-#include "coding/cache_sketch.h"
+#include "coordinator/cache/block_namer.h"
+#include "coordinator/cache/block_sealer.h"
 #include "coordinator/cache/memory_plan.h"
 #include "coordinator/rounds/device_pool.h"
 #include "model/kv_block.h"
 
 namespace codedlm {
 
-// A block whose positions are still being computed. It is always resident.
-struct OpenBlock {
-  explicit OpenBlock(const KvLayout& layout)
-      : values(layout.GetBlockValueSize(), 0), scales(layout.GetBlockScaleSize(), 0) {}
-
-  int8_t* GetValues() { return reinterpret_cast<int8_t*>(values.data()); }
-
-  Bytes values;
-  Bytes scales;
-};
-
 // A full block. Its content is a function of its name.
 struct CacheBlock {
   Digest name{};
-  uint32_t index = 0;    // Its first position divided by kBlockPositions.
-  SharedBytes metadata;  // The secret sketch, then the scales of all layers.
-  SharedBytes values;    // All layers, or null if the block is not resident.
+  Digest storage_name{};  // On the devices.
+  uint32_t index = 0;     // Its first position divided by kBlockPositions.
+  SharedBytes metadata;   // See BlockMetadataLayout.
+  SharedBytes values;     // All layers, or null if the block is not resident.
+  // The metadata failed its check. The cache no longer lists the block, which is lost.
+  bool is_retired = false;
 
   SlotMask stored_slots = 0;   // Devices that report a share on their current connection.
   uint64_t retain_tick = 0;    // When the devices were asked about it.
@@ -75,22 +68,29 @@ class BlockPin {
 // EvictBlocks runs.
 class BlockCache final : private DeviceObserver {
  public:
+  // `damage` outlives this object.
   BlockCache(DevicePool& devices, const Model& model, const StationSecret& secret,
-             const MemoryPlan& plan);
-
-  // Returns the name of the block with `tokens` that follows `parent`, or of a first block if
-  // `parent` is null. Names are keyed, so a device cannot test a guess of the tokens.
-  Digest ComputeBlockName(const Digest* parent, std::span<const TokenId> tokens) const;
+             const MemoryPlan& plan, std::vector<std::vector<TokenId>> shared_prefixes,
+             DamageCounter& damage);
 
   CacheBlock* FindBlock(const Digest& name);
-  // Returns the known block, or adds a non-resident one. `metadata` has GetMetadataSize() bytes.
+  // Returns the known block, or adds a non-resident one. `metadata` has passed its check.
   CacheBlock& AddBlock(const Digest& name, uint32_t index, SharedBytes metadata);
+  // Returns whether a known block called `name`, if there is one, agrees with `seal`. If not, one
+  // of them was computed wrongly, and the known one is retired.
+  bool AgreesWithKnownBlock(const Digest& name, const BlockSeal& seal);
   // Adds a computed block as resident, and sends each device its share.
-  CacheBlock& SealBlock(const Digest& name, uint32_t index, OpenBlock content);
+  CacheBlock& AddSealedBlock(const Digest& name, uint32_t index, Bytes values, BlockSeal seal);
   void MakeResident(CacheBlock& block, SharedBytes values);
 
-  // Sends shares to those of `slots` that can take them now. Returns the bytes sent.
-  uint64_t WriteShares(CacheBlock& block, const Bytes& values, SlotMask slots);
+  // Returns whether the block's metadata is intact, and retires the block if not.
+  bool VerifyMetadata(CacheBlock& block);
+  // As VerifyMetadata, and also checks the resident copy, which it evicts if that is damaged.
+  bool VerifyBlock(CacheBlock& block);
+
+  // Sends those of `shares`, which are by slot, whose devices are among `slots` and can take them
+  // now. Returns the slots that were sent one.
+  SlotMask WriteShares(CacheBlock& block, std::vector<Bytes> shares, SlotMask slots);
   // Returns the ready devices that are known to lack the block, with no write in progress.
   SlotMask GetMissingSlots(const CacheBlock& block) const;
   // Returns whether a quorum of usable devices stores the block.
@@ -108,14 +108,12 @@ class BlockCache final : private DeviceObserver {
   uint64_t GetResidentBytes() const { return resident_.size() * plan_.block_value_bytes; }
 
   const KvLayout& GetLayout() const { return layout_; }
-  const CacheCodec& GetCodec() const { return codec_; }
-  const CacheKeys& GetKeys() const { return keys_; }
-  size_t GetMetadataSize() const { return plan_.block_metadata_bytes; }
-  ByteView GetSketch(const CacheBlock& block) const {
-    return {block.metadata->data(), sketch_size_};
-  }
-  // The view must only be read.
-  KvLayerView GetLayerView(const CacheBlock& block, uint32_t layer) const;
+  const BlockNamer& GetNamer() const { return namer_; }
+  const BlockSealer& GetSealer() const { return sealer_; }
+  const CacheCodec& GetCodec() const { return sealer_.GetCodec(); }
+  const BlockMetadataLayout& GetMetadataLayout() const { return sealer_.GetMetadataLayout(); }
+  DamageCounter& GetDamageCounter() const { return damage_; }
+  const std::map<Digest, CacheBlock>& GetBlocks() const { return blocks_; }
 
  private:
   friend class BlockPin;
@@ -125,21 +123,24 @@ class BlockCache final : private DeviceObserver {
   void OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
                        const SharedBytes& payload) override;
 
-  std::vector<ByteView> SplitLayers(const Bytes& values) const;
   uint64_t GetResidentBudget() const;
   bool IsWidelyStored(const CacheBlock& block) const;
   void EvictValues();
-  void RemoveBlock(const CacheBlock& block);
+  void EvictBlockValues(CacheBlock& block);
+  // Returns the block's node, which keeps its address valid.
+  std::map<Digest, CacheBlock>::node_type RemoveBlock(CacheBlock& block);
+  void RetireBlock(CacheBlock& block, std::string_view cause);
 
   DevicePool& devices_;
   MemoryPlan plan_;
   KvLayout layout_;
-  CacheCodec codec_;
-  CacheKeys keys_;
-  size_t sketch_size_;
-  Digest root_name_;
+  DamageCounter& damage_;
+  BlockNamer namer_;
+  BlockSealer sealer_;
   std::map<Digest, CacheBlock> blocks_;
   std::map<Digest, CacheBlock*> resident_;
+  std::map<Digest, CacheBlock*> blocks_by_storage_name_;
+  std::list<std::map<Digest, CacheBlock>::node_type> retired_blocks_;  // Until they are unpinned.
   uint32_t block_limit_;
   uint32_t open_block_count_ = 0;
   uint64_t release_count_ = 0;

@@ -83,8 +83,8 @@ bool BlockRepairer::TryStartLoad(const CachedSequence& sequence, size_t max_bloc
   SlotMask common_slots = ~SlotMask{0};
   for (const BlockPin& block : sequence.GetBlocks()) {
     if (load.blocks.size() == max_block_count) break;
-    if (block->values != nullptr || !devices_.HasQuorum(common_slots & block->stored_slots) ||
-        !is_selected(*block)) {
+    if (block->values != nullptr || block->is_retired ||
+        !devices_.HasQuorum(common_slots & block->stored_slots) || !is_selected(*block)) {
       continue;
     }
     common_slots &= block->stored_slots;
@@ -141,8 +141,19 @@ void BlockRepairer::FinishLoad() {
 
 void BlockRepairer::RepairBlock(CacheBlock& block, const Bytes& values) {
   const SlotMask slots = devices_.SelectUncongestedSlots(cache_.GetMissingSlots(block));
-  repaired_share_count_ += CountSlots(slots);
-  ChargeBytes(cache_.WriteShares(block, values, slots));
+  if (slots == 0 || !cache_.VerifyMetadata(block)) return;
+  std::optional<std::vector<Bytes>> shares =
+      cache_.GetSealer().EncodeShares(*block.metadata, values, slots);
+  if (!shares) {
+    if (cache_.VerifyBlock(block)) {
+      cache_.GetDamageCounter().ReportDamage(
+          DamageKind::kEncodedShare,
+          fmt::format("a share of cache block {} is encoded again", block.index));
+    }
+    return;
+  }
+  for (const Bytes& share : *shares) ChargeBytes(share.size());
+  repaired_share_count_ += CountSlots(cache_.WriteShares(block, std::move(*shares), slots));
 }
 
 void BlockRepairer::ChargeBytes(uint64_t byte_count) {

@@ -16,7 +16,7 @@ static_assert(static_cast<int>(CacheOperation::kScores) == proto::CacheRound::SC
 
 }  // namespace
 
-void StartCacheRound(RoundRunner& runner, const BlockCache& cache, CacheRound round,
+void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
                      std::function<void(RoundResult)> on_accepted,
                      std::function<void()> on_failed) {
   RoundSpec spec{.request = std::move(round.request), .input = round.input};
@@ -27,26 +27,41 @@ void StartCacheRound(RoundRunner& runner, const BlockCache& cache, CacheRound ro
 
   CacheRoundDescription description{.operation = round.operation, .layer = round.layer};
   std::vector<SketchedBlock> sketches;
+  std::vector<SharedBytes> metadata;
+  const BlockMetadataLayout& layout = cache.GetMetadataLayout();
   for (const CacheBlock* block : round.blocks) {
-    AppendBlockName(*work.mutable_block_names(), block->name);
+    AppendBlockName(*work.mutable_block_names(), block->storage_name);
+    metadata.push_back(block->metadata);
     description.block_indexes.push_back(block->index);
-    sketches.push_back({block->index, cache.GetSketch(*block)});
+    sketches.push_back({block->index, layout.GetSketch(*block->metadata)});
     spec.candidate_slots &= block->stored_slots;
   }
   spec.shape = cache.GetCodec().GetRoundShape(round.operation, round.layer, round.row_count,
                                               round.blocks.size());
-  spec.check =
-      cache.GetKeys().MakeCheck(round.operation, round.layer, round.row_count, std::move(sketches),
-                                round.input ? ByteView(*round.input) : ByteView());
-  spec.describe_round = [description = std::move(description), tokens = std::move(round.tokens)] {
+  const CacheKeys& keys = cache.GetSealer().GetKeys();
+  spec.check = keys.MakeCheck(round.operation, round.layer, round.row_count, std::move(sketches),
+                              round.input ? ByteView(*round.input) : ByteView());
+  spec.describe_round = [description = std::move(description), tokens = std::move(round.tokens),
+                         metadata = std::move(metadata), &layout,
+                         slots = spec.candidate_slots & cache.GetCodec().GetCode().GetAllSlots()] {
     CacheRoundDescription result = description;
+    ForEachSlot(slots, [&](uint32_t slot) {
+      for (const SharedBytes& bytes : metadata) {
+        result.given_checksums[slot].push_back(
+            layout.GetShareChecksums(*bytes, slot)[result.layer]);
+      }
+    });
     result.tokens.assign(tokens->begin(),
                          tokens->begin() + (result.block_indexes.back() + 1) * kBlockPositions);
     return result;
   };
   spec.on_accepted = std::move(on_accepted);
-  spec.on_failed = [blocks = std::vector(round.blocks.begin(), round.blocks.end()),
+  spec.on_failed = [&cache, &keys, blocks = std::vector(round.blocks.begin(), round.blocks.end()),
                     on_failed = std::move(on_failed)](SlotMask failed_slots) {
+    if (!cache.GetSealer().VerifyKeys(keys)) failed_slots = 0;
+    for (CacheBlock* block : blocks) {
+      if (!cache.VerifyMetadata(*block)) failed_slots = 0;
+    }
     for (CacheBlock* block : blocks) {
       block->stored_slots &= ~failed_slots;
       block->failed_slots |= failed_slots;

@@ -22,9 +22,10 @@ struct CacheRound {
   std::shared_ptr<const std::vector<TokenId>> tokens;
 };
 
-// Starts `round` on the devices that store all its blocks. Before `on_failed` runs, the devices
-// that failed are recorded as lacking the blocks, which are then repaired or recomputed.
-void StartCacheRound(RoundRunner& runner, const BlockCache& cache, CacheRound round,
+// Starts `round` on the devices that store all its blocks. Before `on_failed` runs, the keys and
+// the blocks' metadata are verified. If they are intact, the devices that failed are recorded as
+// lacking the blocks. Either way, the blocks are then repaired or recomputed.
+void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
                      std::function<void(RoundResult)> on_accepted, std::function<void()> on_failed);
 
 // Returns how many blocks one kFetch round should cover.

@@ -4,17 +4,28 @@
 
 namespace codedlm {
 
-CachedSequence::CachedSequence(BlockCache& cache, const std::vector<TokenId>& tokens)
-    : cache_(cache), tokens_(std::make_shared<std::vector<TokenId>>()) {
+CachedSequence::CachedSequence(BlockCache& cache, const std::vector<TokenId>& tokens,
+                               std::string_view scope)
+    : cache_(cache),
+      tokens_(std::make_shared<std::vector<TokenId>>(tokens)),
+      token_copies_(tokens),
+      scope_key_(cache.GetNamer().ComputeScopeKey(scope)) {
   CODEDLM_CHECK(!tokens.empty());
-  for (const TokenId token : tokens) AppendToken(token);
+  while (names_.size() < tokens.size() / kBlockPositions) NameNextBlock();
 }
 
 void CachedSequence::AppendToken(TokenId token) {
-  tokens_->push_back(token);
+  token_copies_.ApplyChange(*tokens_, [&](auto& tokens) { tokens.push_back(token); });
   if (tokens_->size() % kBlockPositions != 0) return;
-  names_.push_back(cache_.ComputeBlockName(names_.empty() ? nullptr : &names_.back(),
-                                           std::span(*tokens_).last(kBlockPositions)));
+  VerifyTokens();
+  NameNextBlock();
+}
+
+void CachedSequence::NameNextBlock() {
+  const std::span tokens = std::span(*tokens_).first((names_.size() + 1) * kBlockPositions);
+  names_.push_back(BlockNamer::ComputeBlockName(
+      cache_.GetNamer().SelectScopeKey(scope_key_, tokens),
+      names_.empty() ? Digest{} : names_.back(), tokens.last(kBlockPositions)));
 }
 
 std::span<const Digest> CachedSequence::GetReusableNames() const {
@@ -53,6 +64,10 @@ std::optional<SlotMask> CachedSequence::FindCommonSlots() const {
 }
 
 void CachedSequence::PrepareChunk(uint32_t row_count) {
+  VerifyTokens();
+  seals_.clear();
+  is_chunk_damaged_ = false;
+  initial_damage_count_ = cache_.GetDamageCounter().GetTotalCount();
   const size_t count = DivideRoundingUp(GetOpenCount() + row_count, kBlockPositions);
   while (open_blocks_.size() > count) open_blocks_.pop_back();
   while (open_blocks_.size() < count) open_blocks_.emplace_back(cache_.GetLayout());
@@ -60,39 +75,83 @@ void CachedSequence::PrepareChunk(uint32_t row_count) {
 
 void CachedSequence::GetLayerViews(uint32_t layer, std::vector<KvLayerView>& views) {
   views.clear();
-  for (const BlockPin& block : blocks_) views.push_back(cache_.GetLayerView(*block, layer));
-  for (OpenBlock& block : open_blocks_) {
-    views.push_back(cache_.GetLayout().GetLayerView(block.GetValues(), block.scales.data(), layer));
+  for (const BlockPin& block : blocks_) {
+    views.push_back(
+        cache_.GetMetadataLayout().GetLayerView(*block->metadata, block->values.get(), layer));
+  }
+  for (const OpenBlock& block : open_blocks_) views.push_back(block.GetLayerView(layer));
+  for (KvLayerView& view : views) view.is_damaged = &is_chunk_damaged_;
+}
+
+void CachedSequence::SealChunk(uint32_t row_count) {
+  while (!is_chunk_damaged_ && seals_.size() < (GetOpenCount() + row_count) / kBlockPositions) {
+    const size_t index = blocks_.size() + seals_.size();
+    std::optional<BlockSeal> seal =
+        cache_.GetSealer().SealBlock(names_[index], index, open_blocks_[seals_.size()]);
+    if (seal) {
+      seals_.push_back(std::move(*seal));
+    } else {
+      is_chunk_damaged_ = true;
+    }
+  }
+}
+
+bool CachedSequence::VerifyChunk(uint32_t row_count) {
+  if (!VerifyTokens()) is_chunk_damaged_ = true;
+  SealChunk(row_count);
+  for (size_t i = 0; i < seals_.size() && !is_chunk_damaged_; ++i) {
+    if (cache_.AgreesWithKnownBlock(names_[blocks_.size() + i], seals_[i])) continue;
+    TruncateBlocks(blocks_.size());
+    is_chunk_damaged_ = true;
+  }
+  if (!is_chunk_damaged_) return true;
+  RepairBlocks();
+  return false;
+}
+
+bool CachedSequence::VerifyTokens() {
+  if (token_copies_.VerifyAndRepair(*tokens_)) return true;
+  cache_.GetDamageCounter().ReportDamage(DamageKind::kJob, "a token list is restored from a copy");
+  return false;
+}
+
+// A retired block is lost, so the session's next preparation drops it.
+void CachedSequence::RepairBlocks() {
+  seals_.clear();
+  for (const BlockPin& block : blocks_) cache_.VerifyBlock(*block);
+  DamageCounter& damage = cache_.GetDamageCounter();
+  // Damage that no check finds any more was in the chunk's own positions or buffers.
+  if ((GetOpenCount() > 0 && !GetOpenBlock().IsIntact(GetOpenCount())) ||
+      damage.GetTotalCount() == initial_damage_count_) {
+    damage.ReportDamage(DamageKind::kOpenBlock,
+                        fmt::format("cache block {} is computed again", blocks_.size()));
+    TruncateBlocks(blocks_.size());
   }
 }
 
 void CachedSequence::CommitChunk(uint32_t row_count) {
   computed_count_ += row_count;
-  while (blocks_.size() < computed_count_ / kBlockPositions) {
+  CODEDLM_CHECK(blocks_.size() + seals_.size() == computed_count_ / kBlockPositions);
+  for (BlockSeal& seal : std::exchange(seals_, {})) {
     CacheBlock& block =
-        cache_.SealBlock(names_[blocks_.size()], blocks_.size(), std::move(open_blocks_.front()));
+        cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
+                              std::move(open_blocks_.front()).TakeValues(), std::move(seal));
     open_blocks_.erase(open_blocks_.begin());
     blocks_.emplace_back(cache_, block, BlockPin::Kind::kSession);
   }
 }
 
-Bytes CachedSequence::SerializeOpenPositions(uint32_t begin) {
-  OpenBlock& block = open_blocks_.front();
-  return cache_.GetLayout().SerializePositions(block.GetValues(), block.scales.data(), begin,
-                                               GetOpenCount());
+Digest CachedSequence::GetOpenKey() const {
+  return BlockNamer::ComputeBlockName(scope_key_,
+                                      blocks_.empty() ? Digest{} : names_[blocks_.size() - 1], {});
 }
 
-void CachedSequence::AdoptOpenBlock(const Digest& parent_name, std::span<const TokenId> tokens,
-                                    OpenBlock block) {
-  if (parent_name != GetOpenParentName() || GetOpenCount() != 0) return;
-  const auto pending = std::span(*tokens_).subspan(computed_count_, GetPendingCount() - 1);
-  const auto match_count =
-      std::mismatch(tokens.begin(), tokens.end(), pending.begin(), pending.end()).first -
-      tokens.begin();
-  CODEDLM_CHECK(match_count < kBlockPositions);
+void CachedSequence::AdoptOpenBlock(PartialBlock block) {
+  if (block.GetKey() != GetOpenKey() || GetOpenCount() != 0) return;
+  computed_count_ +=
+      block.CountMatches(std::span(*tokens_).subspan(computed_count_, GetPendingCount() - 1));
   open_blocks_.clear();
-  open_blocks_.push_back(std::move(block));
-  computed_count_ += match_count;
+  open_blocks_.push_back(std::move(block).TakeBlock());
 }
 
 }  // namespace codedlm

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/redundant_copies.h"
 #include "coordinator/cache/block_cache.h"
 
 namespace codedlm {
@@ -12,7 +14,8 @@ namespace codedlm {
 // One session's tokens and the cache of its computed positions: sealed blocks, then open ones.
 class CachedSequence {
  public:
-  CachedSequence(BlockCache& cache, const std::vector<TokenId>& tokens);
+  // Sequences share blocks only within one `scope`, and within the shared prefixes.
+  CachedSequence(BlockCache& cache, const std::vector<TokenId>& tokens, std::string_view scope);
   CachedSequence(const CachedSequence&) = delete;
   CachedSequence& operator=(const CachedSequence&) = delete;
   ~CachedSequence() { TruncateBlocks(0); }
@@ -40,26 +43,45 @@ class CachedSequence {
 
   // Allocates the open blocks for the next `row_count` positions.
   void PrepareChunk(uint32_t row_count);
-  // Writes one view for each sealed block and each open block of the prepared chunk.
+  // Writes one view for each sealed block and each open block of the prepared chunk. Attention
+  // verifies what it reads through them.
   void GetLayerViews(uint32_t layer, std::vector<KvLayerView>& views);
-  // Marks the next `row_count` positions as computed, and seals the blocks that they complete.
+  // Optional, and the only method for any thread: does the arithmetic for the blocks that the
+  // computed chunk completes, which VerifyChunk otherwise does.
+  void SealChunk(uint32_t row_count);
+  // Returns whether everything that the computed chunk has read or written was intact. If not, the
+  // chunk's results must be discarded, and the damage is repaired, which can drop positions.
+  bool VerifyChunk(uint32_t row_count);
+  // Marks the rows of a verified chunk as computed, and adds the blocks that they complete.
   void CommitChunk(uint32_t row_count);
 
-  // The open block, for a standby. Its parent is the last sealed block, or all zeros.
-  Digest GetOpenParentName() const { return blocks_.empty() ? Digest{} : blocks_.back()->name; }
+  // Identifies the scope and the sealed blocks that the open block follows.
+  Digest GetOpenKey() const;
   uint32_t GetOpenCount() const { return computed_count_ % kBlockPositions; }
-  Bytes SerializeOpenPositions(uint32_t begin);
-  // Takes over the positions of `block`, which was computed for `tokens` after `parent_name`, as
-  // far as they match this sequence.
-  void AdoptOpenBlock(const Digest& parent_name, std::span<const TokenId> tokens, OpenBlock block);
+  // The open block exists if GetOpenCount() is positive.
+  const OpenBlock& GetOpenBlock() const { return open_blocks_.front(); }
+  // Takes over the positions of the intact `block`, as far as they match this sequence.
+  void AdoptOpenBlock(PartialBlock block);
 
  private:
+  void NameNextBlock();
+  // Returns whether the tokens were intact, and repairs them.
+  bool VerifyTokens();
+  void RepairBlocks();
+
   BlockCache& cache_;
   std::shared_ptr<std::vector<TokenId>> tokens_;
+  RedundantCopies<std::vector<TokenId>> token_copies_;
+  Digest scope_key_;
   std::vector<Digest> names_;  // Of every full block of tokens, computed or not.
   std::vector<BlockPin> blocks_;
   std::vector<OpenBlock> open_blocks_;
   uint32_t computed_count_ = 0;
+
+  // Of the prepared chunk.
+  std::vector<BlockSeal> seals_;  // For the first open blocks.
+  std::atomic<bool> is_chunk_damaged_ = false;
+  uint64_t initial_damage_count_ = 0;
 };
 
 }  // namespace codedlm

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "coding/cache_share.h"
-#include "coding/cache_sketch.h"
 #include "coding/freivalds.h"
 #include "coding/weight_shard.h"
+#include "coordinator/cache/block_metadata.h"
 #include "model/kv_block.h"
 #include "protocol/device_memory.h"
 #include "protocol/frames.h"
@@ -95,7 +95,7 @@ Result<MemoryPlan> MakeMemoryPlan(const ModelConfig& config, const Code& code,
   }
 
   plan.block_value_bytes = layout.GetBlockValueSize();
-  plan.block_metadata_bytes = CacheKeys::GetSketchSize(code, config) + layout.GetBlockScaleSize();
+  plan.block_metadata_bytes = BlockMetadataLayout(code, config).GetSize();
   plan.write_back_bytes = 8 * plan.block_value_bytes;
   // A pass holds activations, shares and recent results of about ten times its largest result.
   plan.fixed_bytes = kCoordinatorBaseBytes + 10 * GetLargestResultBytes(config) +

@@ -79,7 +79,9 @@ void DescribeBlock(const CacheBlock& block, proto::BlockMetadata& description) {
 CacheBlock* AddPeerBlock(BlockCache& cache, const proto::BlockMetadata& description,
                          const SharedBytes& metadata) {
   const std::optional<Digest> name = ReadDigest(description.name());
-  if (!name || metadata->size() != cache.GetMetadataSize()) return nullptr;
+  if (!name || !cache.GetMetadataLayout().IsMetadataIntact(*name, description.index(), *metadata)) {
+    return nullptr;
+  }
   return &cache.AddBlock(*name, description.index(), metadata);
 }
 

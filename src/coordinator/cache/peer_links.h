@@ -61,7 +61,7 @@ class PeerLinks final : private TransportHandler {
 };
 
 void DescribeBlock(const CacheBlock& block, proto::BlockMetadata& description);
-// Adds a block that a peer sent. Returns null if it does not suit this cache's model and code.
+// Adds a block that a peer sent. Returns null if its metadata is damaged or has another format.
 CacheBlock* AddPeerBlock(BlockCache& cache, const proto::BlockMetadata& description,
                          const SharedBytes& metadata);
 

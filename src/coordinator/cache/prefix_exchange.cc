@@ -53,7 +53,7 @@ void PrefixExchange::AnswerQuery(uint32_t peer, const proto::PrefixQuery& query)
   uint32_t index = query.first_index();
   for (const Digest& name : SplitBlockNames(query.names()).value_or(std::vector<Digest>())) {
     CacheBlock* block = cache_.FindBlock(name);
-    if (block == nullptr) {
+    if (block == nullptr || !cache_.VerifyMetadata(*block)) {
       const auto get_rank = [&](uint32_t id) {
         return (id + name[0]) % peers_.GetCoordinatorCount();
       };

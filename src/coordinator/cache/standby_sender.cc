@@ -4,7 +4,9 @@
 
 namespace codedlm {
 
-StandbySender::StandbySender(PeerLinks& peers) : peers_(peers) { peers_.AddObserver(*this); }
+StandbySender::StandbySender(BlockCache& cache, PeerLinks& peers) : cache_(cache), peers_(peers) {
+  peers_.AddObserver(*this);
+}
 
 void StandbySender::SetStandby(const std::string& request_id, std::optional<uint32_t> standby) {
   if (const auto stream = streams_.find(request_id); stream != streams_.end()) {
@@ -23,7 +25,9 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
   Stream& stream = entry->second;
   const std::vector<BlockPin>& blocks = sequence.GetBlocks();
   for (; stream.block_count < blocks.size(); ++stream.block_count) {
-    if (!peers_.CanSend(stream.standby)) return;
+    if (!peers_.CanSend(stream.standby) || !cache_.VerifyMetadata(*blocks[stream.block_count])) {
+      return;
+    }
     proto::CachePeerMessage message;
     message.mutable_standby_block()->set_request_id(request_id);
     DescribeBlock(*blocks[stream.block_count], *message.mutable_standby_block()->mutable_block());
@@ -40,13 +44,14 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
   proto::CachePeerMessage message;
   proto::StandbyPositions& positions = *message.mutable_standby_positions();
   positions.set_request_id(request_id);
-  AppendBlockName(*positions.mutable_parent_name(), sequence.GetOpenParentName());
+  AppendBlockName(*positions.mutable_key(), sequence.GetOpenKey());
   positions.set_begin(stream.open_count);
   const auto open_tokens = sequence.GetTokens().begin() + blocks.size() * kBlockPositions;
   positions.mutable_tokens()->Add(open_tokens + stream.open_count,
                                   open_tokens + sequence.GetOpenCount());
   peers_.SendMessage(stream.standby, message,
-                     ShareBytes(sequence.SerializeOpenPositions(stream.open_count)));
+                     ShareBytes(sequence.GetOpenBlock().SerializePositions(
+                         stream.open_count, sequence.GetOpenCount())));
   stream.open_count = sequence.GetOpenCount();
 }
 

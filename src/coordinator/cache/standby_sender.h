@@ -14,7 +14,7 @@ namespace codedlm {
 // It sends the difference from what the standby has, so a slow link delays only the standby.
 class StandbySender final : private PeerObserver {
  public:
-  explicit StandbySender(PeerLinks& peers);
+  StandbySender(BlockCache& cache, PeerLinks& peers);
 
   // Tells the previous standby, if any, to drop the session.
   void SetStandby(const std::string& request_id, std::optional<uint32_t> standby);
@@ -32,6 +32,7 @@ class StandbySender final : private PeerObserver {
                      const SharedBytes& /*payload*/) override {}
   void OnPeerDisconnected(uint32_t peer) override;
 
+  BlockCache& cache_;
   PeerLinks& peers_;
   std::map<std::string, Stream> streams_;
 };

@@ -21,9 +21,22 @@ void StandbyStore::RestoreSession(const std::string& request_id, CachedSequence&
   if (entry.empty()) return;
   SessionCopy& copy = entry.mapped();
   sequence.AttachCachedBlocks();
-  if (copy.open_block) {
-    sequence.AdoptOpenBlock(copy.open_parent_name, copy.open_tokens, std::move(*copy.open_block));
+  if (!copy.open_block) return;
+  if (copy.open_block->IsIntact()) {
+    sequence.AdoptOpenBlock(std::move(*copy.open_block));
+  } else {
+    cache_.GetDamageCounter().ReportDamage(
+        DamageKind::kStandbyState,
+        fmt::format("the open block of request {} is computed again", request_id));
   }
+}
+
+std::vector<const PartialBlock*> StandbyStore::ListOpenBlocks() const {
+  std::vector<const PartialBlock*> blocks;
+  for (const auto& [request_id, copy] : copies_) {
+    if (copy.open_block) blocks.push_back(&*copy.open_block);
+  }
+  return blocks;
 }
 
 void StandbyStore::HandleTick() {
@@ -80,23 +93,15 @@ void StandbyStore::AddBlock(uint32_t owner, const proto::StandbyBlock& update,
 void StandbyStore::AddPositions(uint32_t owner, const proto::StandbyPositions& update,
                                 ByteView bytes) {
   const KvLayout& layout = cache_.GetLayout();
-  const std::optional<Digest> parent_name = ReadDigest(update.parent_name());
-  const size_t end = size_t{update.begin()} + update.tokens_size();
-  if (!parent_name || end >= kBlockPositions ||
-      bytes.size() != update.tokens_size() * layout.GetSerializedPositionSize()) {
-    return;
-  }
-  SessionCopy* copy = OpenCopy(owner, update.request_id());
+  const std::optional<Digest> key = ReadDigest(update.key());
+  SessionCopy* copy = key ? OpenCopy(owner, update.request_id()) : nullptr;
   if (copy == nullptr) return;
-  if (update.begin() == 0) {
-    copy->open_parent_name = *parent_name;
-    copy->open_tokens.clear();
+  std::optional<PartialBlock>& block = copy->open_block;
+  if (update.begin() == 0) block.emplace(*key, std::span<const TokenId>(), OpenBlock(layout));
+  if (block && block->GetKey() == *key && block->GetTokens().size() == update.begin()) {
+    block->AppendPositions({update.tokens().data(), static_cast<size_t>(update.tokens_size())},
+                           bytes, layout);
   }
-  if (copy->open_parent_name != *parent_name || copy->open_tokens.size() != update.begin()) return;
-  if (!copy->open_block) copy->open_block.emplace(layout);
-  layout.DeserializePositions(bytes, update.begin(), end, copy->open_block->GetValues(),
-                              copy->open_block->scales.data());
-  copy->open_tokens.insert(copy->open_tokens.end(), update.tokens().begin(), update.tokens().end());
 }
 
 }  // namespace codedlm

@@ -22,6 +22,7 @@ class StandbyStore final : private PeerObserver {
   void RestoreSession(const std::string& request_id, CachedSequence& sequence);
   // Drops the sessions that have ended or whose owner is long gone.
   void HandleTick();
+  std::vector<const PartialBlock*> ListOpenBlocks() const;
   size_t GetSessionCount() const { return copies_.size(); }
 
  private:
@@ -29,9 +30,7 @@ class StandbyStore final : private PeerObserver {
     uint32_t owner = 0;
     std::optional<uint64_t> expiry_tick;
     std::vector<BlockPin> blocks;
-    Digest open_parent_name{};
-    std::vector<TokenId> open_tokens;
-    std::optional<OpenBlock> open_block;
+    std::optional<PartialBlock> open_block;
   };
 
   void OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,

@@ -26,10 +26,13 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                  }));
                }),
       peers_(cache_peers, options_.coordinator_id, options_.memory_plan.coordinator_count),
-      shard_server_(loop, devices, options_.model, options_.code),
-      accuser_(loop, devices_, options_.write_evidence,
+      shard_server_(loop, devices, options_.model, options_.code, options_.damage),
+      accuser_(loop, devices_,
+               MakeConfirmingWriter(options_.write_evidence, options_.model.GetConfig(),
+                                    options_.damage),
                [this](Accusation accusation) { listener_->OnAccusation(std::move(accusation)); }),
-      cache_(devices_, options_.model, options_.secret, options_.memory_plan),
+      cache_(devices_, options_.model, options_.secret, options_.memory_plan,
+             options_.shared_prefixes, *options_.damage),
       runner_(loop, devices_, accuser_, options_.model.GetDigest(), options_.tuning.rounds),
       sessions_(cache_, devices_, peers_, options_.memory_plan, [this] { RequestPass(); }),
       repairer_(cache_, devices_, runner_, options_.tuning.lanes.max_lane_count,
@@ -41,7 +44,7 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                   }
                   return sequences;
                 }),
-      key_monitor_(loop, options_.weight_keys, options_.load_weight_keys),
+      key_monitor_(loop, options_.weight_keys, options_.load_weight_keys, options_.damage),
       pipeline_(options_.model, options_.weight_keys, options_.tuning.lanes, pool, runner_, cache_,
                 std::bind_front(&Engine::EndPass, this)),
       timer_(loop, kTickPeriod, [this] { HandleTick(); }) {
@@ -91,6 +94,7 @@ void Engine::HandleTick() {
   sessions_.HandleTick();
   cache_.EvictBlocks();
   repairer_.HandleTick();
+  integrity_.HandleTick();
   key_monitor_.HandleTick(runner_.GetOldestRoundAge());
   if (sessions_.GetLoad().decoding_session_count() == 0) decode_pass_time_ = {};
   StartPass();
@@ -137,10 +141,11 @@ void Engine::StartPass() {
   ++pass_count_;
   pass_start_time_ = loop_.GetTime();
   for (const SessionChunk& chunk : chunks) chunk.session->last_pass_number = pass_count_;
+  integrity_.RecordStart(chunks);
   pipeline_.StartPass(std::move(chunks));
 }
 
-void Engine::EndPass(const std::vector<SessionChunk>& chunks, Session* failed_session) {
+void Engine::EndPass(std::vector<SessionChunk> chunks, Session* failed_session) {
   if (failed_session != nullptr) {
     // The delay doubles, so that a session that keeps failing leaves the passes to the others.
     const uint32_t exponent = std::min(failed_session->cache_failure_count++, kMaxBackoffExponent);
@@ -152,10 +157,11 @@ void Engine::EndPass(const std::vector<SessionChunk>& chunks, Session* failed_se
     const Duration time = loop_.GetTime() - pass_start_time_;
     decode_pass_time_ += (time - decode_pass_time_) / (decode_pass_time_ == Duration() ? 1 : 4);
   }
+  integrity_.VerifyChunks(chunks);
   std::vector<GeneratedToken> tokens;
   for (size_t i = 0; i < chunks.size(); ++i) {
     Session& session = *chunks[i].session;
-    if (session.is_stopped) continue;
+    if (session.is_stopped || chunks[i].row_count == 0) continue;
     CountChunk(session, chunks[i].row_count);
     session.sequence->CommitChunk(chunks[i].row_count);
     if (session.sequence->GetPendingCount() == 0) {
@@ -224,7 +230,7 @@ std::string Engine::DescribePause() const {
     return fmt::format("fewer than {} devices are storing the attention cache correctly",
                        devices_.GetQuorumSize());
   }
-  return {};
+  return integrity_.DescribePause();
 }
 
 GeneratorStatus Engine::MakeStatus() const {
@@ -236,7 +242,8 @@ GeneratorStatus Engine::MakeStatus() const {
       .prefilling_jobs = sessions_.ListPrefillingJobs(),
       .decode_pass_time = duration_cast<std::chrono::microseconds>(decode_pass_time_),
       .resident_cache_bytes = cache_.GetResidentBytes(),
-      .counters = counters_};
+      .counters = counters_,
+      .damage_counts = options_.damage->GetCounts()};
   for (const auto& session : sessions_.GetAdmittedSessions()) {
     status.session_block_count += session->sequence->GetBlocks().size();
   }

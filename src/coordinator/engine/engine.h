@@ -7,6 +7,7 @@
 
 #include "coordinator/cache/block_repairer.h"
 #include "coordinator/engine/generator.h"
+#include "coordinator/engine/integrity_monitor.h"
 #include "coordinator/engine/pass_pipeline.h"
 #include "coordinator/engine/session_table.h"
 #include "coordinator/engine/weight_key_monitor.h"
@@ -41,6 +42,9 @@ struct EngineOptions {
   MemoryPlan memory_plan;
   EvidenceWriter write_evidence;
   EngineTuning tuning;
+  // The starts of prompts whose cache all users share.
+  std::vector<std::vector<TokenId>> shared_prefixes;
+  std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
 };
 
 // The Generator of one coordinator: computes its sessions' tokens on the devices. It does no I/O of
@@ -65,6 +69,9 @@ class Engine final : public Generator, private DeviceObserver {
   void SetWitnessHandler(WitnessHandler handler) { on_witness_reply_ = std::move(handler); }
   void SendWitnessRequest(uint64_t request_id, std::string record);
 
+  const BlockCache& GetCache() const { return cache_; }
+  const SessionTable& GetSessions() const { return sessions_; }
+
  private:
   void OnDeviceDisconnected(uint32_t slot) override;
   void OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
@@ -75,7 +82,7 @@ class Engine final : public Generator, private DeviceObserver {
   // Calls StartPass in a later task.
   void RequestPass();
   void StartPass();
-  void EndPass(const std::vector<SessionChunk>& chunks, Session* failed_session);
+  void EndPass(std::vector<SessionChunk> chunks, Session* failed_session);
   void CountChunk(Session& session, uint32_t row_count);
   GeneratedToken AppendToken(Session& session, SampledToken sampled);
   std::string DescribePause() const;
@@ -95,6 +102,7 @@ class Engine final : public Generator, private DeviceObserver {
   BlockRepairer repairer_;
   WeightKeyMonitor key_monitor_;
   PassPipeline pipeline_;
+  IntegrityMonitor integrity_{options_.model, options_.codec, *options_.damage};
   GeneratorCounters counters_;
   uint64_t pass_count_ = 0;
   TimePoint pass_start_time_;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_damage.h"
 #include "coordinator/rounds/device_records.h"
 #include "model/sampling/generation_parameters.h"
 #include "model/sampling/sampled_token.h"
@@ -29,6 +30,10 @@ struct GenerationJob {
   GenerationParameters parameters;
   // Lower for a request that was submitted earlier, which then waits less for memory and for rows.
   uint64_t submission_order = 0;
+  // Jobs reuse each other's cache only within one scope, apart from the operator's shared prefixes.
+  std::string cache_scope;
+
+  bool operator==(const GenerationJob&) const = default;
 };
 
 // Whether a client may have seen a part of the answer.
@@ -94,6 +99,7 @@ struct GeneratorStatus {
   uint32_t session_block_count = 0;
   uint64_t resident_cache_bytes = 0;
   GeneratorCounters counters;
+  DamageCounts damage_counts{};  // Of the whole coordinator, since its process started.
   std::vector<PeerStationReport> peer_stations;
   // The jobs that run at peer stations, to which `pause_reason` does not apply.
   std::set<std::string> delegated_request_ids;

@@ -3,7 +3,7 @@
 namespace codedlm {
 
 Lane::Lane(uint32_t index, const Model& model, WeightKeys keys, uint64_t min_split_weight_count,
-           ThreadPool& pool, RoundRunner& runner, const BlockCache& cache,
+           ThreadPool& pool, RoundRunner& runner, BlockCache& cache,
            std::function<void()> on_progress, std::function<void(Session&)> on_failed)
     : runner_(runner),
       on_progress_(std::move(on_progress)),

@@ -16,8 +16,8 @@ class Lane {
   // `on_progress` is called when a round has completed, and the owner then calls Advance. After
   // `on_failed`, which names the session whose cache round failed, it calls Cancel.
   Lane(uint32_t index, const Model& model, WeightKeys keys, uint64_t min_split_weight_count,
-       ThreadPool& pool, RoundRunner& runner, const BlockCache& cache,
-       std::function<void()> on_progress, std::function<void(Session&)> on_failed);
+       ThreadPool& pool, RoundRunner& runner, BlockCache& cache, std::function<void()> on_progress,
+       std::function<void(Session&)> on_failed);
   Lane(const Lane&) = delete;
   Lane& operator=(const Lane&) = delete;
 

@@ -11,9 +11,8 @@ constexpr size_t kMaxActiveFetchCount = 8;
 
 }  // namespace
 
-LayerAttention::LayerAttention(RoundRunner& runner, const BlockCache& cache,
-                               const ModelConfig& config, ForwardPass& pass,
-                               std::function<void()> on_done,
+LayerAttention::LayerAttention(RoundRunner& runner, BlockCache& cache, const ModelConfig& config,
+                               ForwardPass& pass, std::function<void()> on_done,
                                std::function<void(Session&)> on_failed)
     : runner_(runner),
       cache_(cache),

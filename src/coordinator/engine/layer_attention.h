@@ -18,7 +18,7 @@ class LayerAttention {
  public:
   // `on_done` and `on_failed` are never called from inside StartLayer. After `on_failed`, which
   // names the session whose blocks could not be read, the caller cancels the lane.
-  LayerAttention(RoundRunner& runner, const BlockCache& cache, const ModelConfig& config,
+  LayerAttention(RoundRunner& runner, BlockCache& cache, const ModelConfig& config,
                  ForwardPass& pass, std::function<void()> on_done,
                  std::function<void(Session&)> on_failed);
 
@@ -54,7 +54,7 @@ class LayerAttention {
   std::span<const int32_t> RemovePadding(RoundResult result, size_t length);
 
   RoundRunner& runner_;
-  const BlockCache& cache_;
+  BlockCache& cache_;
   ModelConfig config_;
   ForwardPass& pass_;
   std::function<void()> on_done_;

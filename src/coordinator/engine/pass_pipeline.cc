@@ -5,7 +5,7 @@
 namespace codedlm {
 
 PassPipeline::PassPipeline(const Model& model, const WeightKeys& keys, LaneTuning tuning,
-                           ThreadPool& pool, RoundRunner& runner, const BlockCache& cache,
+                           ThreadPool& pool, RoundRunner& runner, BlockCache& cache,
                            EndHandler on_end)
     : tuning_(tuning), on_end_(std::move(on_end)) {
   for (uint32_t index = 0; index < tuning.max_lane_count; ++index) {

@@ -29,7 +29,7 @@ class PassPipeline {
   using EndHandler = std::function<void(std::vector<SessionChunk> chunks, Session* failed_session)>;
 
   PassPipeline(const Model& model, const WeightKeys& keys, LaneTuning tuning, ThreadPool& pool,
-               RoundRunner& runner, const BlockCache& cache, EndHandler on_end);
+               RoundRunner& runner, BlockCache& cache, EndHandler on_end);
   PassPipeline(const PassPipeline&) = delete;
   PassPipeline& operator=(const PassPipeline&) = delete;
 

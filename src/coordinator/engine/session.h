@@ -29,10 +29,12 @@ struct Session {
   }
 
   GenerationJob job;
+  RedundantCopies<GenerationJob> job_copies{job};
   TokenSampler sampler;
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
   bool is_stopped = false;
+  uint64_t model_epoch = 0;  // Model::GetDamageEpoch at the start of its last chunk.
 
   // The owner's count of prefilled tokens at admission. See PlanBatch.
   uint64_t admission_prefill_count = 0;

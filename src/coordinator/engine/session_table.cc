@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/engine/integrity_monitor.h"
 #include "coordinator/rounds/tick.h"
 
 namespace codedlm {
@@ -24,7 +25,7 @@ SessionTable::SessionTable(BlockCache& cache, const DevicePool& devices, PeerLin
       prefixes_(
           cache, peers,
           [this](const Digest& name, uint32_t index) { return AwaitBlockForPeer(name, index); }),
-      standby_sender_(peers),
+      standby_sender_(cache, peers),
       standby_store_(cache, peers, plan.session_capacity) {}
 
 void SessionTable::AddJob(GenerationJob job, const TextCodec& codec) {
@@ -152,8 +153,9 @@ void SessionTable::AdmitWaitingSessions() {
 }
 
 void SessionTable::AdmitSession(std::shared_ptr<Session> session) {
+  VerifyJob(*session, cache_.GetDamageCounter());
   const GenerationJob& job = session->job;
-  session->sequence = std::make_shared<CachedSequence>(cache_, job.tokens);
+  session->sequence = std::make_shared<CachedSequence>(cache_, job.tokens, job.cache_scope);
   session->admission_prefill_count = prefill_count_;
   session->yields_to_answers = IsStationDecoding();
   if (HasStartedAnswer(job)) session->furthest_position = job.tokens.size() - 1;
@@ -175,8 +177,8 @@ bool SessionTable::PrepareSession(const std::shared_ptr<Session>& session) {
   CachedSequence& sequence = *session->sequence;
   for (const BlockPin& block : sequence.GetBlocks()) {
     if (!cache_.IsLost(*block)) continue;
-    spdlog::info("request {}: too few devices store cache block {}, which is recomputed",
-                 session->job.request_id, block->index);
+    spdlog::info("request {}: cache block {} is lost, and is recomputed", session->job.request_id,
+                 block->index);
     sequence.TruncateBlocks(block->index);
     break;
   }

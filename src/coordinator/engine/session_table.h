@@ -36,6 +36,7 @@ class SessionTable {
   SessionList FindRunnableSessions();
 
   const SessionList& GetAdmittedSessions() const { return admitted_; }
+  const StandbyStore& GetStandbyStore() const { return standby_store_; }
   size_t GetWaitingCount() const { return waiting_.size(); }
   proto::PeerLoad GetLoad() const;
   std::vector<JobProgress> ListPrefillingJobs() const;

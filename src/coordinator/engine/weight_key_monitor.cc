@@ -17,8 +17,9 @@ void WeightKeyMonitor::HandleTick(uint64_t oldest_round_age) {
   if (is_verifying_ || remaining_ticks_ > 0 || oldest_round_age < kOverdueTicks) return;
   is_verifying_ = true;
   loop_.RunInBackground(
-      [keys = keys_, load_keys = load_keys_] {
+      [keys = keys_, load_keys = load_keys_, damage = damage_] {
         if (keys.IsIntact()) return;
+        damage->ReportDamage(DamageKind::kCheckKeys, "the weight keys are loaded again");
         const Result<WeightKeys> loaded = load_keys();
         if (loaded.IsOk()) {
           keys.ReplaceKeys(*loaded);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/event_loop.h"
+#include "base/memory_damage.h"
 #include "coding/freivalds.h"
 
 namespace codedlm {
@@ -15,8 +16,12 @@ using WeightKeyLoader = std::function<Result<WeightKeys>()>;
 // are verified only while a round is overdue.
 class WeightKeyMonitor {
  public:
-  WeightKeyMonitor(EventLoop& loop, WeightKeys keys, WeightKeyLoader load_keys)
-      : loop_(loop), keys_(std::move(keys)), load_keys_(std::move(load_keys)) {}
+  WeightKeyMonitor(EventLoop& loop, WeightKeys keys, WeightKeyLoader load_keys,
+                   std::shared_ptr<DamageCounter> damage)
+      : loop_(loop),
+        keys_(std::move(keys)),
+        load_keys_(std::move(load_keys)),
+        damage_(std::move(damage)) {}
 
   // `oldest_round_age` is in ticks.
   void HandleTick(uint64_t oldest_round_age);
@@ -25,6 +30,7 @@ class WeightKeyMonitor {
   EventLoop& loop_;
   WeightKeys keys_;
   WeightKeyLoader load_keys_;
+  std::shared_ptr<DamageCounter> damage_;
   uint64_t remaining_ticks_ = 0;  // Until the next verification may start.
   bool is_verifying_ = false;
   CallbackGuard guard_;

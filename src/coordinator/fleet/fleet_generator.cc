@@ -51,6 +51,7 @@ proto::FleetMessage MakeStartMessage(const GenerationJob& job, uint64_t job_id,
   start.mutable_tokens()->Add(job.tokens.begin(), job.tokens.end());
   start.set_prompt_token_count(job.prompt_token_count);
   start.set_parameters(EncodeGenerationParameters(job.parameters));
+  start.set_cache_scope(std::string(ViewText(ComputeDigest(ViewBytes(job.cache_scope)))));
   return message;
 }
 
@@ -149,6 +150,9 @@ std::vector<std::optional<uint32_t>> FleetGenerator::ChoosePeers(
 }
 
 void FleetGenerator::AssignJob(OwnJob own, std::optional<uint32_t> peer_index) {
+  if (!own.job_copies.VerifyAndRepair(own.job)) {
+    options_.damage->ReportDamage(DamageKind::kJob, "a job of the fleet is restored from a copy");
+  }
   const std::string request_id = own.job.request_id;
   own.peer_index = peer_index;
   own.progress_time = loop_.GetTime();
@@ -230,7 +234,7 @@ void FleetGenerator::SetSlotRecords(std::vector<SlotRecord> records) {
 bool FleetGenerator::AppendToken(OwnJob& own, const GeneratedToken& token) {
   GenerationJob& job = own.job;
   if (token.answer_index != job.tokens.size() - job.prompt_token_count) return false;
-  job.tokens.push_back(token.token);
+  own.job_copies.ApplyChange(job, [&](GenerationJob& copy) { copy.tokens.push_back(token.token); });
   own.prefill_token_count = 0;
   if (token.finish_reason) jobs_.erase(token.request_id);
   return true;

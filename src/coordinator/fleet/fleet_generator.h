@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "base/redundant_copies.h"
 #include "base/transport.h"
 #include "coordinator/engine/generator.h"
 #include "coordinator/fleet/fleet_options.h"
@@ -38,6 +39,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
  private:
   struct OwnJob {
     GenerationJob job;  // With every token received so far.
+    RedundantCopies<GenerationJob> job_copies{job};
     std::optional<uint32_t> standby_id;
     std::optional<uint32_t> peer_index;  // nullopt on the engine.
     TimePoint progress_time;             // Of its placement, or its last token from a peer.

@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/digest.h"
+#include "base/memory_damage.h"
 #include "base/status.h"
 #include "model/text/text_codec.h"
 
@@ -21,6 +23,7 @@ struct FleetOptions {
   TextCodec codec;
   // Returns an error if a session of `token_count` tokens can never fit in memory.
   std::function<Status(uint32_t token_count)> check_memory_fit;
+  std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
 
   // While it can generate, a coordinator delegates nothing until it runs this many jobs.
   uint32_t min_local_job_count = 1;

@@ -34,6 +34,8 @@ void JobHost::StartJob(uint32_t peer_index, const proto::FleetJob& message, bool
   if (!job) return SendReturn(peer_index, message.job_id());
   // A restarted peer reuses job ids, and must not get the late tokens of its earlier jobs.
   job->request_id = fmt::format("hosted-{}", ++started_job_count_);
+  job->cache_scope = fmt::format("station {} {}", options_.peer_names[peer_index],
+                                 FormatHex(ComputeDigest(ViewBytes(message.cache_scope()))));
   jobs_[job->request_id] = {peer_index, message.job_id()};
   engine_.StartJob(*std::move(job));
 }

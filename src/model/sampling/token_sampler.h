@@ -20,6 +20,11 @@ class TokenSampler {
   // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token.
   SampledToken SampleToken(std::span<const int32_t> logits, std::span<const TokenId> tokens);
 
+  // Returns whether the sampler's copies of the constructor's arguments equal these.
+  bool HasArguments(const GenerationParameters& parameters, uint32_t prompt_token_count) const {
+    return parameters_ == parameters && prompt_token_count_ == prompt_token_count;
+  }
+
  private:
   TextCodec codec_;
   GenerationParameters parameters_;

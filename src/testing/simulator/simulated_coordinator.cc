@@ -39,6 +39,7 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
   EngineOptions MakeEngineOptions() const {
     EngineOptions options = environment_.engine_options;
     options.coordinator_id = machine_.id_;
+    options.damage = std::make_shared<DamageCounter>();
     return options;
   }
 

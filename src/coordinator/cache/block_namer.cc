@@ -1,0 +1,44 @@
+#include "coordinator/cache/block_namer.h"
+
+#include <algorithm>
+
+namespace codedlm {
+namespace {
+
+// Changes with the layout of a block's metadata, so that releases never share incompatible blocks.
+constexpr uint64_t kBlockFormatVersion = 2;
+
+}  // namespace
+
+BlockNamer::BlockNamer(const Code& code, const Digest& model_digest, const StationSecret& secret,
+                       std::vector<std::vector<TokenId>> shared_prefixes)
+    : shared_key_(Hasher()
+                      .AddText("codedlm block name")
+                      .AddBytes(secret)
+                      .AddBytes(model_digest)
+                      .AddInteger(kCodeVersion)
+                      .AddInteger(code.GetDeviceCount())
+                      .AddInteger(code.GetDataShardCount())
+                      .AddInteger(kBlockFormatVersion)
+                      .FinishDigest()),
+      shared_prefixes_(std::move(shared_prefixes)) {}
+
+Digest BlockNamer::ComputeScopeKey(std::string_view name) const {
+  return Hasher().AddText("codedlm cache scope").AddBytes(shared_key_).AddText(name).FinishDigest();
+}
+
+const Digest& BlockNamer::SelectScopeKey(const Digest& scope_key,
+                                         std::span<const TokenId> tokens) const {
+  const bool is_shared = std::ranges::any_of(shared_prefixes_, [&](const auto& prefix) {
+    return tokens.size() <= prefix.size() &&
+           std::equal(tokens.begin(), tokens.end(), prefix.begin());
+  });
+  return is_shared ? shared_key_ : scope_key;
+}
+
+Digest BlockNamer::ComputeBlockName(const Digest& scope_key, const Digest& parent,
+                                    std::span<const TokenId> tokens) {
+  return Hasher().AddBytes(scope_key).AddBytes(parent).AddBytes(ViewBytes(tokens)).FinishDigest();
+}
+
+}  // namespace codedlm

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/digest.h"
+#include "coding/code.h"
+#include "coding/result_check.h"
+#include "model/model.h"
+
+namespace codedlm {
+
+// Names cache blocks. A name is keyed, so a device cannot test a guess of the tokens. It includes a
+// scope, so one user cannot either, unless the block lies within one of the shared prefixes.
+class BlockNamer {
+ public:
+  BlockNamer(const Code& code, const Digest& model_digest, const StationSecret& secret,
+             std::vector<std::vector<TokenId>> shared_prefixes);
+
+  // Returns the key of the scope called `name`.
+  Digest ComputeScopeKey(std::string_view name) const;
+  // Returns `scope_key`, or the key that all users share if `tokens` starts a shared prefix.
+  const Digest& SelectScopeKey(const Digest& scope_key, std::span<const TokenId> tokens) const;
+  // Returns the name of the block of `tokens` after `parent`, which is all zeros for a first block.
+  static Digest ComputeBlockName(const Digest& scope_key, const Digest& parent,
+                                 std::span<const TokenId> tokens);
+
+ private:
+  Digest shared_key_;
+  std::vector<std::vector<TokenId>> shared_prefixes_;
+};
+
+}  // namespace codedlm

@@ -1,0 +1,93 @@
+#include "coordinator/cache/open_block.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "kernels/checksum.h"
+#include "model/kv_checksum.h"
+
+// The serialized form is that of KvLayout, and then the checksums, [layer][KV head][position].
+
+namespace codedlm {
+
+OpenBlock::OpenBlock(const KvLayout& layout)
+    : layout_(layout),
+      values_(layout.GetBlockValueSize(), 0),
+      scales_(layout.GetBlockScaleSize(), 0),
+      checksums_(layout.GetLayerCount() * layout.GetKvHeadCount() * kBlockPositions) {}
+
+KvLayerView OpenBlock::GetLayerView(uint32_t layer) const {
+  KvLayerView view =
+      layout_.GetLayerView(reinterpret_cast<int8_t*>(const_cast<uint8_t*>(values_.data())),
+                           const_cast<uint8_t*>(scales_.data()), layer);
+  view.position_checksums =
+      const_cast<uint64_t*>(&checksums_[layer * layout_.GetKvHeadCount() * kBlockPositions]);
+  return view;
+}
+
+bool OpenBlock::IsIntact(size_t position_count) const {
+  for (uint32_t layer = 0; layer < layout_.GetLayerCount(); ++layer) {
+    if (!IsLayerIntact(layout_, GetLayerView(layer), position_count)) return false;
+  }
+  return true;
+}
+
+size_t OpenBlock::GetSerializedSize(const KvLayout& layout, size_t position_count) {
+  return position_count * (layout.GetSerializedPositionSize() +
+                           layout.GetLayerCount() * layout.GetKvHeadCount() * sizeof(uint64_t));
+}
+
+Bytes OpenBlock::SerializePositions(size_t begin, size_t end) const {
+  Bytes bytes = layout_.SerializePositions(GetLayerView(0).values, scales_.data(), begin, end);
+  bytes.reserve(GetSerializedSize(layout_, end - begin));
+  for (size_t offset = 0; offset < checksums_.size(); offset += kBlockPositions) {
+    AppendBytes(bytes, ViewBytes(std::span(checksums_).subspan(offset + begin, end - begin)));
+  }
+  return bytes;
+}
+
+void OpenBlock::DeserializePositions(ByteView bytes, size_t begin, size_t end) {
+  CODEDLM_CHECK(bytes.size() == GetSerializedSize(layout_, end - begin));
+  const ByteView entries = bytes.first((end - begin) * layout_.GetSerializedPositionSize());
+  layout_.DeserializePositions(entries, begin, end, GetLayerView(0).values, scales_.data());
+  const uint8_t* source = bytes.data() + entries.size();
+  const size_t size = (end - begin) * sizeof(uint64_t);
+  for (size_t offset = 0; offset < checksums_.size(); offset += kBlockPositions, source += size) {
+    std::memcpy(&checksums_[offset + begin], source, size);
+  }
+}
+
+PartialBlock::PartialBlock(const Digest& key, std::span<const TokenId> tokens, OpenBlock block)
+    : key_(key),
+      tokens_(tokens.begin(), tokens.end()),
+      block_(std::move(block)),
+      label_checksum_(ComputeLabelChecksum()) {}
+
+bool PartialBlock::AppendPositions(std::span<const TokenId> tokens, ByteView bytes,
+                                   const KvLayout& layout) {
+  const size_t end = tokens_.size() + tokens.size();
+  if (tokens.empty() || end >= kBlockPositions ||
+      bytes.size() != OpenBlock::GetSerializedSize(layout, tokens.size())) {
+    return false;
+  }
+  block_.DeserializePositions(bytes, tokens_.size(), end);
+  // Carries a mismatch of the old label over to the new one.
+  const uint64_t mismatch = label_checksum_ ^ ComputeLabelChecksum();
+  tokens_.insert(tokens_.end(), tokens.begin(), tokens.end());
+  label_checksum_ = ComputeLabelChecksum() ^ mismatch;
+  return true;
+}
+
+size_t PartialBlock::CountMatches(std::span<const TokenId> tokens) const {
+  return std::ranges::mismatch(tokens_, tokens).in1 - tokens_.begin();
+}
+
+bool PartialBlock::IsIntact() const {
+  return label_checksum_ == ComputeLabelChecksum() && block_.IsIntact(tokens_.size());
+}
+
+uint64_t PartialBlock::ComputeLabelChecksum() const {
+  return ComputeChecksum(ViewBytes(tokens_), ComputeChecksum(key_));
+}
+
+}  // namespace codedlm

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/digest.h"
+#include "model/kv_block.h"
+#include "model/sampling_parameters.h"
+
+namespace codedlm {
+
+// A block whose positions are still being computed. It is always resident.
+class OpenBlock {
+ public:
+  explicit OpenBlock(const KvLayout& layout);
+
+  // The view has position_checksums. Only the block's owner may store through it.
+  KvLayerView GetLayerView(uint32_t layer) const;
+  bool IsIntact(size_t position_count) const;
+
+  // Copy positions [begin, end), with their checksums, to and from GetSerializedSize bytes.
+  static size_t GetSerializedSize(const KvLayout& layout, size_t position_count);
+  Bytes SerializePositions(size_t begin, size_t end) const;
+  void DeserializePositions(ByteView bytes, size_t begin, size_t end);
+
+  const Bytes& GetValues() const { return values_; }
+  const Bytes& GetScales() const { return scales_; }
+  ByteView ViewChecksums() const { return ViewBytes(checksums_); }
+  Bytes TakeValues() && { return std::move(values_); }
+
+ private:
+  KvLayout layout_;
+  Bytes values_;
+  Bytes scales_;
+  std::vector<uint64_t> checksums_;  // [layer][KV head][position]
+};
+
+// The computed positions of an open block outside a session, labelled with the tokens that they
+// are for. Stale content is therefore useless, but never wrong.
+class PartialBlock {
+ public:
+  // `key` is CachedSequence::GetOpenKey, and `block` has one position for each of `tokens`.
+  PartialBlock(const Digest& key, std::span<const TokenId> tokens, OpenBlock block);
+
+  // Appends `tokens` and their serialized positions. Returns false, and changes nothing, if the
+  // sizes disagree or the positions would fill the block.
+  bool AppendPositions(std::span<const TokenId> tokens, ByteView bytes, const KvLayout& layout);
+  // Returns the length of the common prefix of the block's tokens and `tokens`.
+  size_t CountMatches(std::span<const TokenId> tokens) const;
+  bool IsIntact() const;
+
+  const Digest& GetKey() const { return key_; }
+  std::span<const TokenId> GetTokens() const { return tokens_; }
+  const OpenBlock& GetBlock() const { return block_; }
+  OpenBlock TakeBlock() && { return std::move(block_); }
+
+ private:
+  uint64_t ComputeLabelChecksum() const;
+
+  Digest key_;
+  std::vector<TokenId> tokens_;
+  OpenBlock block_;
+  uint64_t label_checksum_;  // Of the key and the tokens.
+};
+
+}  // namespace codedlm

@@ -1,0 +1,96 @@
+#include "model/kv_checksum.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+#include "kernels/checksum.h"
+
+namespace codedlm {
+namespace {
+
+// Added for each position, so that one that was never stored fails the check.
+constexpr uint64_t kStoredPositionTerm = 0x9e3779b97f4a7c15;
+constexpr size_t kScaleWordCount = 2 * kBlockPositions / sizeof(uint32_t);
+
+// The weights of a head's scales, as words, come after those of the tiles.
+const uint32_t* GetScaleWeights() {
+  return internal::GetChecksumWeights() + internal::kChecksumWeightCount - kScaleWordCount;
+}
+
+// `index` is into the [key, value][position] scales of one head.
+uint64_t WeighScale(uint8_t scale, size_t index) {
+  return (uint64_t{scale} << 8 * (index % sizeof(uint32_t))) *
+         GetScaleWeights()[index / sizeof(uint32_t)];
+}
+
+uint64_t ComputeScaleChecksum(const KvLayerView& block, size_t kv_head, size_t position_count) {
+  const uint8_t* scales = block.scales + KvLayout::GetKeyScaleOffset(kv_head);
+  std::array<uint8_t, 2 * kBlockPositions> stored_scales{};
+  if (position_count < kBlockPositions) {
+    std::copy_n(scales, position_count, stored_scales.data());
+    std::copy_n(scales + kBlockPositions, position_count, &stored_scales[kBlockPositions]);
+    scales = stored_scales.data();
+  }
+  return position_count * kStoredPositionTerm +
+         internal::SumWeightedWords(scales, GetScaleWeights(), kScaleWordCount);
+}
+
+uint64_t ComputeTileChecksum(const KvLayout& layout, const KvLayerView& block, size_t kv_head,
+                             size_t position_count) {
+  return ComputeKeyTileChecksum(block.values + layout.GetKeyTileOffset(kv_head),
+                                layout.GetHeadSize(), position_count) +
+         ComputeValueTileChecksum(block.values + layout.GetValueTileOffset(kv_head),
+                                  layout.GetHeadSize(), position_count);
+}
+
+uint64_t SumFirstChecksums(const KvLayerView& block, size_t kv_head, size_t position_count) {
+  const uint64_t* checksums = block.position_checksums + kv_head * kBlockPositions;
+  return std::accumulate(checksums, checksums + position_count, uint64_t{0});
+}
+
+bool IsHeadIntact(const KvLayout& layout, const KvLayerView& block, size_t kv_head,
+                  size_t position_count) {
+  const uint64_t scales = ComputeScaleChecksum(block, kv_head, position_count);
+  if (block.head_checksums == nullptr) {
+    return scales + ComputeTileChecksum(layout, block, kv_head, position_count) ==
+           SumFirstChecksums(block, kv_head, position_count);
+  }
+  const KvHeadChecksums& expected = block.head_checksums[kv_head];
+  return scales == expected.scales &&
+         (block.values == nullptr ||
+          ComputeTileChecksum(layout, block, kv_head, position_count) == expected.tiles);
+}
+
+}  // namespace
+
+uint64_t ComputePositionChecksum(std::span<const int8_t> key, std::span<const int8_t> value,
+                                 uint8_t key_scale, uint8_t value_scale, size_t position) {
+  return kStoredPositionTerm + ComputeKeyChecksum(key, position) +
+         ComputeValueChecksum(value, position) + WeighScale(key_scale, position) +
+         WeighScale(value_scale, kBlockPositions + position);
+}
+
+KvHeadChecksums SumPositionChecksums(const KvLayerView& block, size_t kv_head) {
+  const uint64_t scales = ComputeScaleChecksum(block, kv_head, kBlockPositions);
+  return {.tiles = SumFirstChecksums(block, kv_head, kBlockPositions) - scales, .scales = scales};
+}
+
+bool IsLayerIntact(const KvLayout& layout, const KvLayerView& block, size_t position_count) {
+  for (size_t kv_head = 0; kv_head < layout.GetKvHeadCount(); ++kv_head) {
+    if (!IsHeadIntact(layout, block, kv_head, position_count)) return false;
+  }
+  return true;
+}
+
+void VerifyContext(const KvLayout& layout, std::span<const KvLayerView> blocks, size_t kv_head,
+                   size_t position_count) {
+  for (size_t begin = 0; begin < position_count; begin += kBlockPositions) {
+    const KvLayerView& block = blocks[begin / kBlockPositions];
+    if (block.is_damaged == nullptr) continue;
+    const size_t count = std::min<size_t>(kBlockPositions, position_count - begin);
+    if (!IsHeadIntact(layout, block, kv_head, count)) *block.is_damaged = true;
+  }
+}
+
+}  // namespace codedlm

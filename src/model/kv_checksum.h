@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "model/kv_block.h"
+
+// Integrity checks of the attention cache. A position's checksum is computed from its key, value
+// and scales as they are stored, and a block's is the sum of its positions'. No expected checksum
+// is derived from stored bytes, so none can include earlier damage. All functions are thread-safe.
+
+namespace codedlm {
+
+// Returns the checksum of one KV head's entry at `position`, below kBlockPositions.
+uint64_t ComputePositionChecksum(std::span<const int8_t> key, std::span<const int8_t> value,
+                                 uint8_t key_scale, uint8_t value_scale, size_t position);
+
+// Returns the checksums of a full `block` that has position_checksums. Only their sum is
+// independent of the stored bytes, so call IsLayerIntact with them afterwards.
+KvHeadChecksums SumPositionChecksums(const KvLayerView& block, size_t kv_head);
+
+// Returns whether the first `position_count` positions of `block`, which has checksums, match them.
+// The count is kBlockPositions with head_checksums. Of a non-resident block it checks the scales.
+bool IsLayerIntact(const KvLayout& layout, const KvLayerView& block, size_t position_count);
+
+// Sets `is_damaged` of those `blocks` with checksums in which `kv_head` is damaged before position
+// `position_count` of the sequence. Call it after the last read, while the tiles are in the cache.
+void VerifyContext(const KvLayout& layout, std::span<const KvLayerView> blocks, size_t kv_head,
+                   size_t position_count);
+
+}  // namespace codedlm
