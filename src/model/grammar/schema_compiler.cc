@@ -10,6 +10,8 @@ namespace codedlm::grammar {
 namespace {
 
 constexpr size_t kMaxAlternativeCount = 256;
+// Each pattern that can match at a position costs one walk over the vocabulary.
+constexpr size_t kMaxPatternCount = 32;
 
 // What a rule is compiled from.
 struct RuleKey {
@@ -22,7 +24,8 @@ struct RuleKey {
 size_t CountElements(const SchemaList& schemas) {
   size_t count = 0;
   for (const Schema* schema : schemas) {
-    for (const Schema& value : *schema) count += value.size();
+    count += schema->size();
+    if (const Schema* properties = FindKeyword(*schema, "properties")) count += properties->size();
     for (const char* keyword : {"const", "enum", "required"}) {
       if (const Schema* value = FindKeyword(*schema, keyword)) count += value->dump().size() / 4;
     }
@@ -175,6 +178,11 @@ class SchemaCompiler {
     if (is_new && pattern.empty()) {
       CODEDLM_ASSIGN_OR_RETURN(entry->second, AddStringRule(network_, nullptr, limits));
     } else if (is_new) {
+      if (++pattern_count_ > kMaxPatternCount) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "the schema has more than {} different uses of 'pattern' and 'format'",
+                         kMaxPatternCount);
+      }
       const Result<PatternAutomaton> automaton = CompilePattern(pattern, network_);
       CODEDLM_RETURN_IF_ERROR(network_.ChargeSteps(0));
       if (!automaton.IsOk()) {  // A format's pattern fails only by the limit checked above.
@@ -271,6 +279,7 @@ class SchemaCompiler {
   std::deque<std::map<RuleKey, NodeId>::const_iterator> pending_rules_;
   std::map<NumberLimits, NodeId> number_rules_;
   std::map<std::pair<std::string, StringLimits>, NodeId> string_rules_;
+  size_t pattern_count_ = 0;
 };
 
 }  // namespace

@@ -232,6 +232,17 @@ TEST(TokenMatcherTest, ErrorsNameTheKeywordAndItsLocation) {
   }
 }
 
+TEST(TokenMatcherTest, AlternativesAndPatternsAreLimited) {
+  nlohmann::json constants, patterns;
+  for (int index = 0; index < 256; ++index) constants["oneOf"].push_back({{"const", index}});
+  EXPECT_EQ(GetSchemaError(constants.dump()), "");
+  constants["oneOf"].push_back({{"const", 256}});
+  EXPECT_THAT(GetSchemaError(constants.dump()), HasSubstr("more than 256 alternatives"));
+  for (int index = 0; index < 33; ++index)
+    patterns["anyOf"].push_back({{"pattern", std::to_string(index)}});
+  EXPECT_THAT(GetSchemaError(patterns.dump()), HasSubstr("more than 32 different uses"));
+}
+
 TEST(TokenMatcherTest, ExpressionsDescribeThinkingAndToolCalls) {
   const std::string grammar = R"({"sequence":[
       {"choice":[{"text":""},{"sequence":[{"text":"<think>"},{"until":"</think>"},{"whitespace":true}]}]},
