@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/answer_format.h"
+#include "api/request_summary.h"
 
 namespace codedlm {
 namespace {
@@ -20,7 +21,7 @@ class AnswerStream {
         decoder_(CreateAnswerDecoder(options_, *request_)),
         keep_alive_timer_(context.loop, kKeepAlivePeriod, [this] { WriteKeepAlive(); }),
         subscription_(context.log.SubscribeToRequest(
-            request_->id, 0, [this](const RequestUpdate& update) { OnUpdate(update); })) {
+            request_->id, [this](const RequestUpdate& update) { OnUpdate(update); })) {
     while (token_count_ < streamed_token_count) {
       DecodeAnswerToken(decoder_, *request_, token_count_++);
     }
@@ -36,7 +37,7 @@ class AnswerStream {
     }
     if (!responder_->IsWritable()) return;
     if (request_->IsFinished()) return WriteOutcome();
-    if (pause_reason_ != written_pause_reason_) WriteStateComment();
+    if (pause_reason_ != written_pause_reason_ || HasNewProgress()) WriteStateComment();
   }
 
  private:
@@ -48,6 +49,7 @@ class AnswerStream {
     }
     request_ = update.request;
     pause_reason_ = update.pause_reason;
+    progress_ = update.progress;
     WriteEvents();
   }
 
@@ -71,10 +73,19 @@ class AnswerStream {
     if (!std::exchange(has_recent_data_, false) && responder_->IsWritable()) WriteStateComment();
   }
 
+  bool HasNewProgress() const {
+    return pause_reason_.empty() && progress_.phase != RequestProgress::Phase::kNone &&
+           progress_ != written_progress_;
+  }
+
   void WriteStateComment() {
     written_pause_reason_ = pause_reason_;
+    written_progress_ = progress_;
     if (!pause_reason_.empty()) return WriteComment("paused: " + pause_reason_);
     WriteComment(request_->state == RequestState::kQueued ? "queued" : "running");
+    if (const Json progress = FormatProgress(progress_); !progress.is_null()) {
+      WriteComment("progress " + FormatJson(progress));
+    }
   }
 
   // No blank line follows a comment: once a stream has had an id, OpenAI's Python client takes each
@@ -100,6 +111,8 @@ class AnswerStream {
   bool has_recent_data_ = false;
   std::string pause_reason_;
   std::string written_pause_reason_;
+  RequestProgress progress_;
+  RequestProgress written_progress_;
   PeriodicTimer keep_alive_timer_;
   Subscription subscription_;
 };
@@ -113,6 +126,41 @@ HttpResponse MakeOutcomeResponse(const ApiOptions& options, const RequestUpdate&
   response.headers["x-should-retry"] = "false";
   return response;
 }
+
+// Exists while the client of a non-streaming call is connected.
+class WholeAnswerCall {
+ public:
+  WholeAnswerCall(const ApiContext& context, SharedRequest request,
+                  std::shared_ptr<HttpResponder> responder)
+      : log_(context.log),
+        options_(context.options),
+        request_(std::move(request)),
+        responder_(std::move(responder)),
+        subscription_(log_.SubscribeToRequest(
+            request_->id, [this](const RequestUpdate& update) { OnUpdate(update); })) {}
+
+  ~WholeAnswerCall() {
+    if (is_answered_ || !request_->spec.is_bound_to_connection) return;
+    // If this fails, the assigner cancels the request once it has been unread for long enough.
+    log_.CancelRequest(request_->id, [](const Result<SharedRequest>&) {});
+  }
+
+ private:
+  void OnUpdate(const RequestUpdate& update) {
+    if (update.status.IsOk() && !update.request->IsFinished()) return;
+    is_answered_ = true;
+    HttpResponse response = MakeOutcomeResponse(options_, update);
+    response.headers["x-request-id"] = request_->id;
+    responder_->SendResponse(std::move(response));
+  }
+
+  RequestLog& log_;
+  const ApiOptions& options_;
+  SharedRequest request_;
+  std::shared_ptr<HttpResponder> responder_;
+  bool is_answered_ = false;
+  Subscription subscription_;
+};
 
 }  // namespace
 
@@ -128,14 +176,8 @@ void StreamAnswer(const ApiContext& context, const SharedRequest& request,
 
 void SendWholeAnswer(const ApiContext& context, const SharedRequest& request,
                      const std::shared_ptr<HttpResponder>& responder) {
-  Subscription subscription = context.log.SubscribeToRequest(
-      request->id, 0, [&context, id = request->id, responder](const RequestUpdate& update) {
-        if (update.status.IsOk() && !update.request->IsFinished()) return;
-        HttpResponse response = MakeOutcomeResponse(context.options, update);
-        response.headers["x-request-id"] = id;
-        responder->SendResponse(std::move(response));
-      });
-  responder->SetWritableCallback([subscription = std::move(subscription)] {});
+  const auto call = std::make_shared<WholeAnswerCall>(context, request, responder);
+  responder->SetWritableCallback([call] {});
 }
 
 }  // namespace codedlm

@@ -5,7 +5,7 @@
 #include "api/route.h"
 
 // Each function answers one client, and keeps its state only while that client is connected. The
-// request itself continues without the client.
+// request continues without the client, unless it is bound to the connection.
 
 namespace codedlm {
 

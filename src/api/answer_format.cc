@@ -1,5 +1,7 @@
 #include "api/answer_format.h"
 
+#include "api/request_summary.h"
+
 namespace codedlm {
 namespace {
 
@@ -15,21 +17,6 @@ Json FormatFinishReason(const RequestRecord& record) {
   return nullptr;
 }
 
-std::string_view GetStateName(RequestState state) {
-  switch (state) {
-    case RequestState::kQueued:
-      return "queued";
-    case RequestState::kRunning:
-      return "running";
-    case RequestState::kCancelled:
-      return "cancelled";
-    case RequestState::kRefused:
-      return "refused";
-    default:
-      return "completed";
-  }
-}
-
 Json FormatUsage(const RequestRecord& record) {
   return {{"prompt_tokens", record.spec.prompt.size()},
           {"completion_tokens", record.answer.size()},
@@ -43,7 +30,7 @@ Json FormatEnvelope(const ApiOptions& options, const RequestRecord& record,
           {"object", object},
           {"created", record.created_unix_seconds},
           {"model", options.model_name},
-          {"system_fingerprint", FormatHex(std::span(record.model_digest).first(8))},
+          {"system_fingerprint", FormatModelFingerprint(record.model_digest)},
           {"seed", record.spec.parameters.sampling.seed}};
 }
 
@@ -98,10 +85,12 @@ ResponseOptions DecodeResponseOptions(std::string_view bytes) {
 
 std::optional<ApiError> FindOutcomeError(const RequestRecord& record) {
   if (record.state == RequestState::kCancelled) {
-    return ApiError{409, "request_cancelled", "the request was cancelled"};
+    return ApiError{409, "request_cancelled",
+                    fmt::format("the request was cancelled{}{}",
+                                record.outcome_reason.empty() ? "" : ": ", record.outcome_reason)};
   }
   if (record.state == RequestState::kRefused) {
-    return ApiError{503, "request_refused", "the request was refused: " + record.refusal_reason};
+    return ApiError{503, "request_refused", "the request was refused: " + record.outcome_reason};
   }
   return std::nullopt;
 }
@@ -149,7 +138,7 @@ Json FormatCompletion(const ApiOptions& options, const RequestRecord& record) {
 Json FormatRequestState(const ApiOptions& options, const RequestRecord& record) {
   const std::optional<ApiError> error = FindOutcomeError(record);
   Json state = FormatEnvelope(options, record, "request");
-  state["state"] = GetStateName(record.state);
+  state["state"] = GetRequestStateName(record.state);
   state["owner"] = FormatOptional(record.owner_id);
   state["token_ids"] = record.answer;
   state["text"] = DecodeAnswer(options, record);

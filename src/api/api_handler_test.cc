@@ -22,8 +22,9 @@ class MockRequestLog : public RequestLog {
   MOCK_METHOD(void, SubmitRequest, (RequestSpec, std::string, RequestCallback), (override));
   MOCK_METHOD(void, GetRequest, (std::string, RequestCallback), (override));
   MOCK_METHOD(void, CancelRequest, (std::string, RequestCallback), (override));
-  MOCK_METHOD(Subscription, SubscribeToRequest, (std::string, uint32_t, UpdateListener),
-              (override));
+  MOCK_METHOD(Subscription, SubscribeToRequest, (std::string, UpdateListener), (override));
+  MOCK_METHOD(std::vector<ListedRequest>, ListRequests, (), (const, override));
+  MOCK_METHOD(RequestProgress, GetProgress, (const RequestRecord&), (const, override));
   MOCK_METHOD(void, AddApiKey, (std::string, const Digest&, StatusCallback), (override));
   MOCK_METHOD(void, RevokeApiKey, (std::string, StatusCallback), (override));
   MOCK_METHOD(std::optional<ApiKeyRecord>, FindApiKey, (const Digest&), (const, override));
@@ -64,7 +65,7 @@ class ApiHandlerTest : public testing::Test {
     ON_CALL(log_, GetRequest).WillByDefault([this](auto, auto on_done) {
       on_done(SharedRequest(record_));
     });
-    ON_CALL(log_, SubscribeToRequest).WillByDefault([this](auto, auto, auto listener) {
+    ON_CALL(log_, SubscribeToRequest).WillByDefault([this](auto, auto listener) {
       listener_ = listener;
       return Subscription();
     });
@@ -130,6 +131,24 @@ TEST_F(ApiHandlerTest, PauseReasonRepeatsAsOneCommentLine) {
   listener_({.request = record_, .pause_reason = "a\ndata: b"});
   scheduler_.RunFor(std::chrono::milliseconds(1500));
   EXPECT_EQ(stream, ": paused: a data: b\n: paused: a data: b\n");
+}
+
+TEST_F(ApiHandlerTest, ProgressFollowsTheStateCommentWhenItChanges) {
+  using Phase = RequestProgress::Phase;
+  const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;
+  record_->state = RequestState::kQueued;
+  listener_({.request = record_, .progress = {Phase::kQueued, 3}});
+  client_->on_writable();
+  record_->state = RequestState::kRunning;
+  listener_({.request = record_, .progress = {Phase::kPrompt, 0, 64, 100}});
+  listener_({.request = record_, .progress = {Phase::kRecomputing, 0, 0, 120}});
+  EXPECT_EQ(stream, R"(: queued
+: progress {"phase":"queued","queue_position":3}
+: running
+: progress {"done_tokens":64,"phase":"prompt","total_tokens":100}
+: running
+: progress {"done_tokens":0,"phase":"recomputing","total_tokens":120}
+)");
 }
 
 TEST_F(ApiHandlerTest, RefusalNeverReleasesHeldText) {

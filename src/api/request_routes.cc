@@ -3,6 +3,7 @@
 
 #include "api/answer_delivery.h"
 #include "api/answer_format.h"
+#include "api/request_summary.h"
 #include "api/route.h"
 #include "base/random.h"
 #include "model/text/request_parameters.h"
@@ -27,11 +28,15 @@ Result<RequestSpec> ParseRequestSpec(const RouteCall& call, RequestKind kind,
                            ParseCompletionRequest(body, codec, {kind, DrawSeed(), system_prompt}));
   // Whitespace and the order of members do not make a body different.
   const std::string canonical_body = FormatJson(*ParseJsonObject(body));
-  return RequestSpec{.user = call.user,
-                     .body_digest = ComputeDigest(ViewBytes(canonical_body)),
-                     .prompt = std::move(request.prompt_tokens),
-                     .parameters = std::move(request.parameters),
-                     .api_options = EncodeResponseOptions(request.response)};
+  return RequestSpec{
+      .user = call.user,
+      .body_digest = ComputeDigest(ViewBytes(canonical_body)),
+      .prompt = std::move(request.prompt_tokens),
+      .parameters = std::move(request.parameters),
+      .api_options = EncodeResponseOptions(request.response),
+      // The client of such a call learns the request's id only with the answer.
+      .is_bound_to_connection = !request.response.is_streamed &&
+                                GetHeader(call.request.headers, "idempotency-key").empty()};
 }
 
 // A request that is too long for the model or the station is not worth retrying, unlike a 429.
@@ -51,6 +56,10 @@ Result<size_t> ParseLastEventId(const HttpRequest& request, size_t token_count) 
   return MakeParameterError("Last-Event-ID",
                             fmt::format("an integer from 0 to the answer's {} tokens", token_count),
                             text);
+}
+
+bool IsVisible(const RequestRecord& request, const std::string& user) {
+  return user == request.spec.user || user == kAdministratorUser;
 }
 
 // Token ids have a meaning only in their own model's tokenizer.
@@ -97,6 +106,17 @@ class RequestRoutes {
         }));
   }
 
+  void ListRequests(const RouteCall& call) {
+    context_.log.SynchronizeMirror(guard_.WrapCallback([this, call](const Status& status) {
+      if (!status.IsOk()) return call.responder->SendResponse(MakeErrorResponse(status));
+      std::vector<ListedRequest> requests = context_.log.ListRequests();
+      std::erase_if(requests, [&](const ListedRequest& listed) {
+        return !IsVisible(*listed.request, call.user);
+      });
+      call.responder->SendResponse(MakeJsonResponse(FormatRequestList(requests)));
+    }));
+  }
+
   void DescribeRequest(const RouteCall& call) {
     FindRequest(call, [this, call](const SharedRequest& request) { SendState(call, *request); });
   }
@@ -107,10 +127,12 @@ class RequestRoutes {
 
   void CancelRequest(const RouteCall& call) {
     FindRequest(call, [this, call](const SharedRequest& request) {
-      context_.log.CancelRequest(request->id,
-                                 HandleErrors(call, [this, call](const SharedRequest& finished) {
-                                   SendState(call, *finished);
-                                 }));
+      context_.log.CancelRequest(
+          request->id, HandleErrors(call, [this, call](const SharedRequest& finished) {
+            if (finished->model_digest == context_.options.model_digest)
+              return SendState(call, *finished);
+            call.responder->SendResponse(MakeJsonResponse(FormatRequestSummary({finished})));
+          }));
     });
   }
 
@@ -163,7 +185,9 @@ class RequestRoutes {
 
   void SendState(const RouteCall& call, const RequestRecord& record) const {
     if (RejectOtherModel(call, record)) return;
-    call.responder->SendResponse(MakeJsonResponse(FormatRequestState(context_.options, record)));
+    Json state = FormatRequestState(context_.options, record);
+    state["progress"] = FormatProgress(context_.log.GetProgress(record));
+    call.responder->SendResponse(MakeJsonResponse(state));
   }
 
   // Another user's request gets the same response as one that does not exist.
@@ -176,7 +200,7 @@ class RequestRoutes {
                                                  on_done = HandleErrors(call, std::move(on_found))](
                                                     const Result<SharedRequest>& request) {
       const bool is_hidden = request.IsOk()
-                                 ? user != (*request)->spec.user && user != kAdministratorUser
+                                 ? !IsVisible(**request, user)
                                  : request.GetStatus().GetCode() == StatusCode::kNotFound;
       on_done(is_hidden ? not_found : request);
     });
@@ -205,6 +229,8 @@ void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes) {
   routes.push_back({"POST", "/v1/chat/completions", Access::kUser, [requests](RouteCall call) {
                       requests->CreateCompletion(std::move(call), RequestKind::kChat);
                     }});
+  routes.push_back({"GET", "/v1/requests", Access::kUser,
+                    [requests](const RouteCall& call) { requests->ListRequests(call); }});
   routes.push_back({"GET", "/v1/requests/*", Access::kUser,
                     [requests](const RouteCall& call) { requests->DescribeRequest(call); }});
   routes.push_back({"GET", "/v1/requests/*/stream", Access::kUser,

@@ -87,6 +87,7 @@ Json FormatStatus(const ApiOptions& options, const StationStatus& status) {
       {"requests",
        {{"queued", status.queued_request_count},
         {"running", status.running_request_count},
+        {"unread", status.unread_request_count},
         {"retained", status.retained_request_count}}},
       {"devices", Json::array()},
       {"coordinators", Json::array()},

@@ -13,8 +13,8 @@ namespace codedlm {
 // Indexed by DeviceState and CoordinatorState.
 inline constexpr std::array<std::string_view, 4> kDeviceStateNames = {"unavailable", "rebuilding",
                                                                       "ready", "excluded"};
-inline constexpr std::array<std::string_view, 5> kCoordinatorStateNames = {
-    "unavailable", "recovering", "paused", "ready", "other_model"};
+inline constexpr std::array<std::string_view, 6> kCoordinatorStateNames = {
+    "unavailable", "recovering", "paused", "ready", "other_model", "impaired"};
 
 // Returns the base URL of a coordinator's API.
 std::string GetCoordinatorUrl(const CoordinatorConfig& config, uint32_t coordinator_id);

@@ -55,6 +55,13 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
   stream.open_count = sequence.GetOpenCount();
 }
 
+bool StandbySender::IsCurrent(const std::string& request_id, const CachedSequence& sequence) const {
+  const auto entry = streams_.find(request_id);
+  return entry != streams_.end() && peers_.CanSend(entry->second.standby) &&
+         entry->second.block_count == sequence.GetBlocks().size() &&
+         entry->second.open_count == sequence.GetOpenCount();
+}
+
 void StandbySender::OnPeerDisconnected(uint32_t peer) {
   for (auto& [request_id, stream] : streams_) {
     if (stream.standby == peer) stream = {.standby = peer};

@@ -240,6 +240,7 @@ GeneratorStatus Engine::MakeStatus() const {
       .running_job_count = sessions_.GetLoad().session_count(),
       .waiting_job_count = static_cast<uint32_t>(sessions_.GetWaitingCount()),
       .prefilling_jobs = sessions_.ListPrefillingJobs(),
+      .stale_standby_request_ids = sessions_.ListStaleStandbyRequests(),
       .decode_pass_time = duration_cast<std::chrono::microseconds>(decode_pass_time_),
       .resident_cache_bytes = cache_.GetResidentBytes(),
       .counters = counters_,

@@ -88,11 +88,15 @@ struct JobProgress {
 struct GeneratorStatus {
   // Why no verified round can finish now, written for users; empty while rounds can finish.
   std::string pause_reason;
+  // Why another owner should have the jobs although rounds can finish; empty if none should.
+  std::string impairment_reason;
   std::vector<DeviceReport> devices;  // By slot.
   uint32_t shard_count = 0;           // Per device.
   uint32_t running_job_count = 0;
   uint32_t waiting_job_count = 0;  // Started jobs that wait for memory.
   std::vector<JobProgress> prefilling_jobs;
+  // The running jobs that a takeover by their standby would have to recompute in part.
+  std::set<std::string> stale_standby_request_ids;
   // A moving average of the time that a pass with decoding rows takes, which is the token gap of
   // this owner's answers. Zero while none is decoding.
   std::chrono::microseconds decode_pass_time{};

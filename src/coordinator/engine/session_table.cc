@@ -111,6 +111,16 @@ std::vector<JobProgress> SessionTable::ListPrefillingJobs() const {
   return jobs;
 }
 
+std::set<std::string> SessionTable::ListStaleStandbyRequests() const {
+  std::set<std::string> ids;
+  for (const auto& session : admitted_) {
+    const std::string& id = session->job.request_id;
+    if (!session->IsDecoding() || !standby_sender_.IsCurrent(id, *session->sequence))
+      ids.insert(id);
+  }
+  return ids;
+}
+
 bool SessionTable::IsStationDecoding() const {
   return GetLoad().decoding_session_count() + peers_.SumPeerLoads().decoding_session_count() > 0;
 }

@@ -40,6 +40,7 @@ class SessionTable {
   size_t GetWaitingCount() const { return waiting_.size(); }
   proto::PeerLoad GetLoad() const;
   std::vector<JobProgress> ListPrefillingJobs() const;
+  std::set<std::string> ListStaleStandbyRequests() const;
   bool IsStationDecoding() const;
   // Advances the clock by which PlanBatch orders prefills.
   void RecordPrefill(uint32_t token_count) { prefill_count_ += token_count; }

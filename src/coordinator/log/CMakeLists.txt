@@ -1,1 +1,1 @@
-codedlm_add_module(log DEPENDS codedlm_sampling codedlm_store TEST_DEPENDS codedlm_simulation)
+codedlm_add_module(log DEPENDS codedlm_cache codedlm_sampling codedlm_store TEST_DEPENDS codedlm_simulation)

@@ -1,7 +1,12 @@
 #include "coordinator/log/assigner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <set>
 #include <utility>
+
+#include "coordinator/log/outcome_planner.h"
 
 namespace codedlm {
 namespace {
@@ -17,60 +22,71 @@ bool HasRoom(const Transaction& transaction) {
   return transaction.conditions.size() + kMaxDecisionConditions <= kMaxTransactionOperations;
 }
 
+void LogOwnerChange(const PlannedAssignment& plan) {
+  const std::optional<uint32_t> previous_id = plan.entry->assignment.owner_id;
+  const std::optional<uint32_t> owner_id = plan.assignment.owner_id;
+  if (!previous_id || previous_id == owner_id) return;
+  spdlog::info("request {} moves from coordinator {} to {} after {} tokens: {}",
+               plan.GetRequest().id, *previous_id,
+               owner_id ? fmt::format("coordinator {}", *owner_id) : "the queue",
+               plan.GetRequest().answer.size(), plan.reason);
+}
+
 }  // namespace
 
 Assigner::Assigner(const RequestLogOptions& options, EventLoop& loop, KeyValueStore& store,
-                   Mirror& mirror, const PeerMonitor& peers, LogCounters& counters)
+                   Mirror& mirror, const PeerMonitor& peers, ReaderTracker& readers,
+                   LogCounters& counters)
     : options_(options),
       loop_(loop),
       mirror_(mirror),
       peers_(peers),
+      readers_(readers),
       committer_(loop, store, mirror, counters, [this] { CommitDecisions(); }),
       pauses_(std::max(kMinRecoveryTime, 2 * options.refusal_timeout)),
+      balancer_(options),
       last_tick_time_(loop.GetTime()) {}
 
 void Assigner::RunTick() {
   const Duration elapsed = loop_.GetTime() - last_tick_time_;
   last_tick_time_ += elapsed;
   // Time in which this replica could not have seen progress does not count towards a refusal.
-  if (elapsed < options_.heartbeat_timeout && mirror_.CheckFreshness(kMaxMirrorAge).IsOk()) {
+  const bool is_observed =
+      elapsed < options_.heartbeat_timeout && mirror_.CheckFreshness(kMaxMirrorAge).IsOk();
+  if (is_observed) {
     pauses_.AdvanceTime(mirror_.GetState(), peers_.GetViews(), elapsed);
+    balancer_.AdvanceTime(mirror_.GetState(), peers_.GetViews(), elapsed);
   }
-  CommitDecisions();
+  readers_.AdvanceTime(mirror_.GetState(), peers_.GetViews(), is_observed ? elapsed : Duration());
+  CommitDecisions(/*may_balance=*/is_observed);
 }
 
-void Assigner::CommitDecisions() {
+void Assigner::CommitDecisions(bool may_balance) {
   if (!committer_.IsIdle() || !peers_.IsAssigner()) return;
+  const PlanningInput input{mirror_.GetState(), peers_.GetViews(), options_, readers_, balancer_};
   Transaction transaction;
-  const std::set<std::string> refused_ids = PlanRefusals(transaction);
-  for (const PlannedAssignment& plan :
-       PlanAssignments(mirror_.GetState(), peers_.GetViews(), options_, service_order_)) {
+  std::set<const RequestEntry*> ended_entries;
+  for (const auto& [entry, state, reason] : PlanOutcomes(input, pauses_)) {
+    ended_entries.insert(entry);
+    if (!HasRoom(transaction)) continue;
+    entry->RequireSameAssignment(transaction);
+    // A token that arrives meanwhile shows that a refusal is wrong.
+    if (state == RequestState::kRefused) entry->RequireSameAnswer(transaction);
+    transaction.puts.push_back(EncodeOutcome(entry->record->id, state, reason));
+  }
+  std::vector<PlannedAssignment> plans = PlanAssignments(input);
+  if (may_balance && plans.empty()) {
+    if (const auto move = balancer_.PlanMove(input.state, input.views)) plans.push_back(*move);
+  }
+  for (const PlannedAssignment& plan : plans) {
     if (!HasRoom(transaction)) break;
-    const std::string& id = plan.entry->record->id;
-    if (refused_ids.contains(id)) continue;
+    if (ended_entries.contains(plan.entry)) continue;
     plan.entry->RequireSameAssignment(transaction);
-    transaction.puts.push_back(EncodeAssignment(id, plan.assignment));
+    transaction.puts.push_back(EncodeAssignment(plan.GetRequest().id, plan.assignment));
+    LogOwnerChange(plan);
   }
   PlanDeletions(transaction);
   committer_.CommitTransaction(std::move(transaction));
-}
-
-std::set<std::string> Assigner::PlanRefusals(Transaction& transaction) const {
-  std::set<std::string> ids;
-  for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
-    const RequestRecord& request = *entry->record;
-    if (!HasRoom(transaction)) break;
-    if (pauses_.GetPausedTime(request.id) < options_.refusal_timeout) continue;
-    const std::string reason = FindPauseReason(request, peers_.GetViews());
-    if (reason.empty()) continue;
-    entry->RequireSameAssignment(transaction);
-    entry->RequireSameAnswer(transaction);
-    const double seconds = std::chrono::duration<double>(options_.refusal_timeout).count();
-    transaction.puts.push_back(EncodeOutcome(
-        request.id, RequestState::kRefused, fmt::format("paused for {:g} s: {}", seconds, reason)));
-    ids.insert(request.id);
-  }
-  return ids;
 }
 
 void Assigner::PlanDeletions(Transaction& transaction) const {

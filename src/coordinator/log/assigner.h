@@ -1,8 +1,5 @@
 #pragma once
 
-#include <set>
-#include <string>
-
 #include "coordinator/log/assignment_planner.h"
 #include "coordinator/log/committer.h"
 #include "coordinator/log/log_options.h"
@@ -11,30 +8,31 @@
 
 namespace codedlm {
 
-// Commits the station-wide decisions: owners and standbys, refusals, and the deletion of old
-// requests. One replica acts at a time, which makes the balance exact; two at once are safe.
+// Commits the station-wide decisions: owners and standbys, refusals and cancellations, and the
+// deletion of old requests. One replica acts at a time, which makes the balance exact; two at once
+// are safe.
 class Assigner {
  public:
   Assigner(const RequestLogOptions& options, EventLoop& loop, KeyValueStore& store, Mirror& mirror,
-           const PeerMonitor& peers, LogCounters& counters);
+           const PeerMonitor& peers, ReaderTracker& readers, LogCounters& counters);
 
-  // Call every kHeartbeatInterval.
+  // Call every kHeartbeatInterval. Also advances `readers`.
   void RunTick();
   // Call when an owner may be needed or free.
-  void CommitDecisions();
+  void CommitDecisions() { CommitDecisions(/*may_balance=*/false); }
 
  private:
-  // Returns the ids of the refused requests.
-  std::set<std::string> PlanRefusals(Transaction& transaction) const;
+  void CommitDecisions(bool may_balance);
   void PlanDeletions(Transaction& transaction) const;
 
   const RequestLogOptions& options_;
   EventLoop& loop_;
   Mirror& mirror_;
   const PeerMonitor& peers_;
+  ReaderTracker& readers_;
   Committer committer_;
   PauseTracker pauses_;
-  ServiceOrder service_order_;
+  OwnerBalancer balancer_;
   TimePoint last_tick_time_;
 };
 

@@ -35,12 +35,6 @@ class AssignerTest : public RequestLogTest {
     }
   }
 
-  size_t CountStarts() {
-    size_t count = 0;
-    for (auto& replica : replicas_) count += replica->generator->started_ids.size();
-    return count;
-  }
-
   std::vector<RequestSpec> specs_;
 };
 
@@ -126,7 +120,7 @@ TEST_P(FailoverTest, KilledOwnersRequestsMoveEvenlyToTheirStandbys) {
   ExpectBurstAnswers(milliseconds(1600));
 }
 
-TEST_P(FailoverTest, PausedOwnerIsFencedAndTakesNothingWhenItWakes) {
+TEST_P(FailoverTest, PausedOwnerIsFencedAndTakesNothingUntilItIsStable) {
   const uint32_t owner_id = GetParam();
   StartStation();
   StartBurst({0}, (owner_id + 1) % 3);
@@ -136,8 +130,9 @@ TEST_P(FailoverTest, PausedOwnerIsFencedAndTakesNothingWhenItWakes) {
   loops_[owner_id].ResumeTasks();
   RunFor(2);
   EXPECT_EQ(GetGenerator(owner_id).jobs.size(), 0);
-  ExpectBurstAnswers(milliseconds(1600));
   EXPECT_EQ(CountStarts(), 25 + moved_count);
+  ExpectBurstAnswers(milliseconds(1600));
+  EXPECT_EQ(CountStarts(), 25 + moved_count + 25 / 3);
 }
 
 TEST_P(FailoverTest, IsolatedOwnerLosesItsRequestsAndDropsItsSubscribers) {
@@ -237,19 +232,22 @@ TEST_F(AssignerTest, UsersTakeTurnsAndQueuedRequestsAreNeverRefused) {
   EXPECT_EQ(GetLog(0).GetStationStatus().counters.completed_requests, 7);
 }
 
-TEST_F(AssignerTest, InterruptedRequestsWaitAtTheFrontOfTheQueue) {
-  options_.max_jobs_per_owner = 1;
+TEST_F(AssignerTest, FailoverTakesFullOwnersBeyondTheirLimitAndQueuesNoAnswer) {
   StartStation();
-  SubmitRequest(0, MakeSpec(400));
-  SubmitRequest(0, MakeSpec(2000));
-  const std::string interrupted_id = SubmitRequest(0, MakeSpec(2000));
-  SubmitRequest(0, MakeSpec(2000, "other"));
-  RunFor(0.5);
+  for (size_t index = 0; index < 100; ++index) {
+    specs_.push_back(MakeSpec(2000));
+    OpenStream(0, SubmitRequest(0, specs_.back()));
+  }
   KillReplica(2);
   RunFor(2);
-  EXPECT_THAT(CountJobs(), ElementsAre(1, 1, 0));
-  RunFor(4);
-  EXPECT_TRUE(GetGenerator(0).jobs.contains(interrupted_id));
+  EXPECT_THAT(CountJobs(), ElementsAre(48, 48, 0));
+  // The coordinator that returns takes running answers, because the station's limit is reached.
+  StartReplica(2);
+  RunFor(6);
+  EXPECT_GT(GetGenerator(2).jobs.size(), 4);
+  EXPECT_EQ(GetLog(0).GetStationStatus().queued_request_count, 4);
+  specs_.resize(96);
+  ExpectBurstAnswers(milliseconds(1600));
 }
 
 TEST_F(AssignerTest, PausedRequestsResumeOrAreRefusedAfterTheTimeout) {
@@ -271,7 +269,7 @@ TEST_F(AssignerTest, PausedRequestsResumeOrAreRefusedAfterTheTimeout) {
   KillReplica(0);  // A new assigner does not restart the timeout.
   RunFor(4);
   for (const Stream& stream : streams_) EXPECT_EQ(stream.outcome, RequestState::kRefused);
-  EXPECT_THAT((*GetRequest(2, GetGenerator(2).started_ids[0]))->refusal_reason,
+  EXPECT_THAT((*GetRequest(2, GetGenerator(2).started_ids[0]))->outcome_reason,
               HasSubstr("7 devices answer"));
   EXPECT_THAT(CountJobs(), Each(0));
 }
@@ -352,7 +350,7 @@ TEST_F(AssignerTest, RequestIsNeverContinuedOnAnotherModel) {
   for (uint32_t replica = 0; replica < 3; ++replica) StartReplica(replica);
   RunFor(20);
   EXPECT_EQ(CountStarts(), 0);
-  EXPECT_THAT((*GetRequest(1, id))->refusal_reason, HasSubstr("model"));
+  EXPECT_THAT((*GetRequest(1, id))->outcome_reason, HasSubstr("model"));
 }
 
 TEST_F(AssignerTest, CoordinatorWithAnotherModelIsReportedAndAcceptsNoRequest) {

@@ -1,22 +1,43 @@
 #include "coordinator/log/assignment_planner.h"
 
 #include <algorithm>
-#include <deque>
+#include <map>
+#include <ranges>
+#include <string_view>
 #include <tuple>
 #include <utility>
+
+#include "coordinator/log/owner_loads.h"
 
 namespace codedlm {
 namespace {
 
+// A user preempts others only to reach this many running requests, so that a second batch does not
+// interrupt half of the first one's answers.
+constexpr uint32_t kGuaranteedJobCount = 4;
+// Above 1, so that the end of one request does not move another's standby.
+constexpr uint32_t kMaxStandbyImbalance = 2;
+
 class AssignmentPlanner {
  public:
-  AssignmentPlanner(const StationState& state, std::span<const CoordinatorView> views,
-                    const RequestLogOptions& options)
-      : views_(views), options_(options), loads_(views.size()), prefill_counts_(views.size()) {
-    for (const auto& [order, entry] : state.GetActiveRequests()) {
-      plans_.push_back({entry, entry->assignment});
-      const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
-      if (owner_id && *owner_id < loads_.size()) ++loads_[*owner_id];
+  explicit AssignmentPlanner(const PlanningInput& input)
+      : input_(input),
+        views_(input.views),
+        plans_(ListAssignments(input.state)),
+        loads_(views_, input.options),
+        prefill_counts_(views_.size()),
+        has_read_request_(std::ranges::any_of(
+            plans_, [this](const PlannedAssignment& plan) { return !IsUnread(plan); })) {
+    for (const PlannedAssignment& plan : plans_) {
+      if (!plan.assignment.owner_id) continue;
+      loads_.AddRequest(*plan.assignment.owner_id, plan.GetRequest());
+      ++running_counts_[plan.GetRequest().spec.user];
+    }
+  }
+
+  void SuspendUnreadRequests() {
+    for (PlannedAssignment& plan : plans_) {
+      if (plan.assignment.owner_id && MustYield(plan)) SuspendRequest(plan, "it is unread");
     }
   }
 
@@ -24,47 +45,40 @@ class AssignmentPlanner {
     for (PlannedAssignment& plan : plans_) {
       const std::optional<uint32_t> owner_id = plan.assignment.owner_id;
       if (!owner_id) continue;
-      const bool is_owner_lost = !HasModel(*owner_id, plan);
+      const bool is_owner_lost = !CanRun(*owner_id, plan);
       if (!is_owner_lost && CanContinue(views_[*owner_id], plan)) continue;
       std::vector<uint32_t> candidates = ListCandidates(plan);
-      if (!is_owner_lost)
-        std::erase_if(candidates, [&](uint32_t id) { return !views_[id].is_stable; });
-      const std::optional<uint32_t> successor_id =
-          ChooseOwner(candidates, plan.assignment.standby_id);
-      if (successor_id || is_owner_lost) SetOwner(plan, successor_id);
+      if (!is_owner_lost) {
+        std::erase_if(candidates,
+                      [&](uint32_t id) { return !CanRelieve(views_[id], views_[*owner_id]); });
+      }
+      SetOwner(plan, std::nullopt);
+      // A started answer has its memory already, and so exceeds the limits of its successor.
+      if (plan.GetRequest().answer.empty()) EraseFullOwners(candidates, plan);
+      const std::optional<uint32_t> successor_id = ChooseOwner(candidates, plan);
+      SetOwner(plan, successor_id || is_owner_lost ? successor_id : owner_id);
+      plan.reason = is_owner_lost ? "its owner is lost" : "its owner is not ready";
     }
   }
 
-  void AssignQueuedRequests(ServiceOrder& service_order) {
-    std::map<std::string, UserQueue> users;
-    uint64_t last_turn = 0;
-    for (size_t index = 0; index < plans_.size(); ++index) {
-      const std::string& name = plans_[index].entry->record->spec.user;
-      UserQueue& user = users[name];
-      user.turn = service_order[name];
-      last_turn = std::max(last_turn, user.turn);
-      if (plans_[index].assignment.owner_id) {
-        ++user.running_count;
-      } else {
-        user.plan_indexes.push_back(index);
-      }
-    }
-    if (HasFreeCapacity() && ChooseUser(users) != nullptr) {
-      for (const PlannedAssignment& plan : plans_) AddPrefillWork(plan);
-    }
-    while (UserQueue* user = HasFreeCapacity() ? ChooseUser(users) : nullptr) {
-      PlannedAssignment& plan = plans_[user->plan_indexes.front()];
-      user->plan_indexes.pop_front();
-      const std::optional<uint32_t> owner_id =
-          ChooseOwner(ListCandidates(plan), plan.assignment.standby_id);
+  void AssignQueuedRequests() {
+    // Once a request finds no room, later ones may only preempt, so that it is not starved.
+    bool is_blocked = false;
+    for (const size_t index : OrderQueue(plans_, input_.state, input_.readers)) {
+      PlannedAssignment& plan = plans_[index];
+      if (MustYield(plan)) return;
+      const bool may_preempt =
+          !IsUnread(plan) && running_counts_[plan.GetRequest().spec.user] < kGuaranteedJobCount;
+      if (is_blocked && !may_preempt) continue;
+      const std::vector<uint32_t> candidates = ListCandidates(plan);
+      if (candidates.empty()) continue;
+      std::optional<uint32_t> owner_id = is_blocked ? std::nullopt : FindRoom(candidates, plan);
+      is_blocked = !owner_id;
+      if (!owner_id && may_preempt) owner_id = PreemptRequests(candidates, plan);
       if (!owner_id) continue;
       SetOwner(plan, owner_id);
-      AddPrefillWork(plan);
-      ++user->running_count;
-      user->turn = ++last_turn;
+      if (has_prefill_counts_) AddPrefillWork(plan);
     }
-    service_order.clear();
-    for (const auto& [name, user] : users) service_order[name] = user.turn;
   }
 
   void SpreadStandbys(uint32_t owner_id) {
@@ -87,11 +101,9 @@ class AssignmentPlanner {
     std::stable_partition(plans.begin(), plans.end(),
                           [](const auto* plan) { return !plan->assignment.standby_id; });
     for (PlannedAssignment* plan : plans) {
-      const uint32_t best_id = *std::min_element(
-          candidates.begin(), candidates.end(), [&](uint32_t left, uint32_t right) {
-            return std::pair(standby_counts[left], loads_[left]) <
-                   std::pair(standby_counts[right], loads_[right]);
-          });
+      const uint32_t best_id = *std::ranges::min_element(candidates, {}, [&](uint32_t id) {
+        return std::pair(standby_counts[id], loads_.GetJobCount(id));
+      });
       std::optional<uint32_t>& standby_id = plan->assignment.standby_id;
       if (standby_id &&
           standby_counts[*standby_id] <= standby_counts[best_id] + kMaxStandbyImbalance) {
@@ -113,116 +125,185 @@ class AssignmentPlanner {
   }
 
  private:
-  // Above 1, so that the end of one request does not move another's standby.
-  static constexpr uint32_t kMaxStandbyImbalance = 2;
+  bool IsUnread(const PlannedAssignment& plan) const {
+    return input_.readers.IsUnread(plan.GetRequest().id);
+  }
 
-  struct UserQueue {
-    std::deque<size_t> plan_indexes;  // Oldest first.
-    uint32_t running_count = 0;
-    uint64_t turn = 0;
-  };
+  bool MustYield(const PlannedAssignment& plan) const {
+    return has_read_request_ && IsUnread(plan);
+  }
 
-  bool HasModel(uint32_t id, const PlannedAssignment& plan) const {
-    return id < views_.size() && views_[id].HasModel(plan.entry->record->model_digest);
+  bool CanRun(uint32_t id, const PlannedAssignment& plan) const {
+    return id < views_.size() && views_[id].CanRun(plan.GetRequest());
   }
 
   // A request that runs at a peer station needs its owner's store, but not its devices.
   static bool CanContinue(const CoordinatorView& owner, const PlannedAssignment& plan) {
     return owner.is_usable ||
            (owner.report.state == CoordinatorState::kPaused &&
-            owner.report.generator.delegated_request_ids.contains(plan.entry->record->id));
+            owner.report.generator.delegated_request_ids.contains(plan.GetRequest().id));
   }
 
-  bool HasFreeCapacity() const {
-    for (uint32_t id = 0; id < views_.size(); ++id) {
-      if (views_[id].IsAlive() && loads_[id] < options_.max_jobs_per_owner) return true;
-    }
-    return false;
+  // Whether `successor` is better than `owner`, which is alive but not usable.
+  static bool CanRelieve(const CoordinatorView& successor, const CoordinatorView& owner) {
+    return successor.is_stable && (successor.is_usable || !owner.IsImpaired());
   }
 
-  // The usable coordinators or, if there are none, the paused ones.
+  // The usable coordinators; if there are none, the impaired ones; or else the paused ones.
   std::vector<uint32_t> ListCandidates(const PlannedAssignment& plan,
                                        std::optional<uint32_t> skipped_id = std::nullopt) const {
     std::vector<uint32_t> usable_ids;
+    std::vector<uint32_t> impaired_ids;
     std::vector<uint32_t> paused_ids;
     for (uint32_t id = 0; id < views_.size(); ++id) {
-      if (id == skipped_id || !HasModel(id, plan)) continue;
+      if (id == skipped_id || !CanRun(id, plan)) continue;
       if (views_[id].is_usable) usable_ids.push_back(id);
+      if (views_[id].IsImpaired()) impaired_ids.push_back(id);
       if (views_[id].report.state == CoordinatorState::kPaused) paused_ids.push_back(id);
     }
-    return usable_ids.empty() ? paused_ids : usable_ids;
+    if (!usable_ids.empty()) return usable_ids;
+    return impaired_ids.empty() ? paused_ids : impaired_ids;
+  }
+
+  void EraseFullOwners(std::vector<uint32_t>& ids, const PlannedAssignment& plan) const {
+    std::erase_if(ids, [&](uint32_t id) { return !loads_.HasRoom(id, plan.GetRequest()); });
+  }
+
+  std::optional<uint32_t> FindRoom(std::vector<uint32_t> candidates,
+                                   const PlannedAssignment& plan) {
+    EraseFullOwners(candidates, plan);
+    if (!candidates.empty() && !std::exchange(has_prefill_counts_, true)) {
+      for (const PlannedAssignment& other : plans_) AddPrefillWork(other);
+    }
+    return ChooseOwner(candidates, plan);
   }
 
   // Counts the prompt tokens of an assigned request that has no answer yet, less the prefix that it
   // shares with an earlier assigned request.
   void AddPrefillWork(const PlannedAssignment& plan) {
     const std::optional<uint32_t> owner_id = plan.assignment.owner_id;
-    if (!owner_id || *owner_id >= views_.size() || !plan.entry->record->answer.empty()) return;
-    const std::vector<TokenId>& prompt = plan.entry->record->spec.prompt;
+    if (!owner_id || *owner_id >= views_.size() || !plan.GetRequest().answer.empty()) return;
+    const std::vector<TokenId>& prompt = plan.GetRequest().spec.prompt;
     auto shared_end = prompt.begin();
     for (const PlannedAssignment& earlier : std::span(plans_).first(&plan - plans_.data())) {
       if (!earlier.assignment.owner_id) continue;
-      shared_end = std::max(shared_end,
-                            std::ranges::mismatch(prompt, earlier.entry->record->spec.prompt).in1);
+      shared_end =
+          std::max(shared_end, std::ranges::mismatch(prompt, earlier.GetRequest().spec.prompt).in1);
     }
     prefill_counts_[*owner_id] += prompt.end() - shared_end;
   }
 
+  // Among owners with equal work, another row goes to the one whose answers lag least.
   std::optional<uint32_t> ChooseOwner(const std::vector<uint32_t>& candidates,
-                                      std::optional<uint32_t> preferred_id) const {
-    const auto get_rank = [this](uint32_t id) {
-      const bool is_underfilled = loads_[id] > 0 && loads_[id] < options_.min_jobs_per_owner;
-      return std::pair(!is_underfilled,
-                       loads_[id] * kExpectedAnswerTokenCount + prefill_counts_[id]);
-    };
-    std::optional<uint32_t> best_id;
-    for (const uint32_t id : candidates) {
-      if (loads_[id] >= options_.max_jobs_per_owner) continue;
-      if (id == preferred_id) return id;
-      if (!best_id || get_rank(id) < get_rank(*best_id)) best_id = id;
-    }
-    return best_id;
+                                      const PlannedAssignment& plan) const {
+    if (candidates.empty()) return std::nullopt;
+    return *std::ranges::min_element(candidates, {}, [&](uint32_t id) {
+      const int64_t job_count = loads_.GetJobCount(id);
+      const bool is_underfilled = job_count > 0 && job_count < input_.options.min_jobs_per_owner;
+      const int64_t work = (job_count + 1) * kExpectedAnswerTokenCount + prefill_counts_[id];
+      return std::tuple(id != plan.assignment.standby_id, !is_underfilled,
+                        static_cast<double>(work) * input_.balancer.GetSlowdown(id),
+                        input_.balancer.GetLagLevel(id));
+    });
   }
 
-  // An interrupted answer precedes all new requests.
-  UserQueue* ChooseUser(std::map<std::string, UserQueue>& users) const {
-    const auto get_rank = [this](const UserQueue& user) {
-      const size_t index = user.plan_indexes.front();
-      const bool is_new = plans_[index].entry->record->answer.empty();
-      return std::tuple(is_new, user.running_count, user.turn, index);
-    };
-    UserQueue* best = nullptr;
-    for (auto& [name, user] : users) {
-      if (user.plan_indexes.empty()) continue;
-      if (best == nullptr || get_rank(user) < get_rank(*best)) best = &user;
+  // Lower for a better victim: of the user with the most running requests, one without an answer,
+  // and then the newest.
+  auto GetVictimRank(const PlannedAssignment& victim) const {
+    const RequestRecord& request = victim.GetRequest();
+    return std::tuple(-int64_t{running_counts_.at(request.spec.user)}, !request.answer.empty(),
+                      plans_.data() - &victim);
+  }
+
+  // Returns requests of `owner_id` without which `request` fits there, or none if it cannot. Each
+  // victim's user keeps at least as many running requests as the user of `request` gets.
+  std::vector<PlannedAssignment*> ListVictims(uint32_t owner_id, const RequestRecord& request) {
+    const uint32_t min_count = running_counts_[request.spec.user] + 2;
+    std::vector<PlannedAssignment*> plans;
+    for (PlannedAssignment& plan : plans_) {
+      if (plan.assignment.owner_id == owner_id &&
+          running_counts_[plan.GetRequest().spec.user] >= min_count) {
+        plans.push_back(&plan);
+      }
     }
-    return best;
+    std::ranges::sort(plans, {}, [this](const auto* plan) { return GetVictimRank(*plan); });
+    OwnerLoads loads = loads_;
+    loads.AddRequest(owner_id, request);
+    std::map<std::string_view, uint32_t> victim_counts;
+    std::vector<PlannedAssignment*> victims;
+    for (PlannedAssignment* plan : plans) {
+      const std::string& user = plan->GetRequest().spec.user;
+      if (running_counts_[user] < min_count + victim_counts[user]++) continue;
+      victims.push_back(plan);
+      loads.RemoveRequest(owner_id, plan->GetRequest());
+      if (loads.IsWithinLimits(owner_id, loads_)) return victims;
+    }
+    return {};
+  }
+
+  // Returns the owner on which it has made room for `plan`, if it can.
+  std::optional<uint32_t> PreemptRequests(const std::vector<uint32_t>& candidates,
+                                          const PlannedAssignment& plan) {
+    const uint32_t running_count = running_counts_[plan.GetRequest().spec.user];
+    if (running_count >= futile_running_count_) return std::nullopt;
+    std::vector<PlannedAssignment*> best;
+    for (const uint32_t id : candidates) {
+      std::vector<PlannedAssignment*> victims = ListVictims(id, plan.GetRequest());
+      if (victims.empty()) continue;
+      if (best.empty() || std::pair(victims.size(), GetVictimRank(*victims.front())) <
+                              std::pair(best.size(), GetVictimRank(*best.front()))) {
+        best = std::move(victims);
+      }
+    }
+    if (best.empty()) {
+      const auto counts = std::views::values(running_counts_);
+      if (std::ranges::max(counts) < running_count + 2) futile_running_count_ = running_count;
+      return std::nullopt;
+    }
+    const std::optional<uint32_t> owner_id = best.front()->assignment.owner_id;
+    for (PlannedAssignment* victim : best) SuspendRequest(*victim, "another user preempts it");
+    return owner_id;
+  }
+
+  // The standby's copy goes too, because the owner's stream to it ends.
+  void SuspendRequest(PlannedAssignment& plan, const char* reason) {
+    SetOwner(plan, std::nullopt);
+    plan.assignment.standby_id.reset();
+    plan.reason = reason;
   }
 
   // A request that returns to the queue keeps its standby, which has its cache state.
   void SetOwner(PlannedAssignment& plan, std::optional<uint32_t> owner_id) {
-    const std::optional<uint32_t> previous_id = std::exchange(plan.assignment.owner_id, owner_id);
-    if (previous_id && *previous_id < loads_.size()) --loads_[*previous_id];
-    if (owner_id) ++loads_[*owner_id];
+    const RequestRecord& request = plan.GetRequest();
+    if (const auto previous_id = std::exchange(plan.assignment.owner_id, owner_id)) {
+      loads_.RemoveRequest(*previous_id, request);
+      --running_counts_[request.spec.user];
+    }
+    if (!owner_id) return;
+    loads_.AddRequest(*owner_id, request);
+    ++running_counts_[request.spec.user];
   }
 
+  const PlanningInput& input_;
   std::span<const CoordinatorView> views_;
-  const RequestLogOptions& options_;
-  std::vector<uint32_t> loads_;           // By coordinator id.
-  std::vector<uint64_t> prefill_counts_;  // By coordinator id. See AddPrefillWork.
   std::vector<PlannedAssignment> plans_;  // By submission.
+  OwnerLoads loads_;
+  std::map<std::string_view, uint32_t> running_counts_;  // By user.
+  // A user with at least this many running requests finds no victim.
+  uint32_t futile_running_count_ = kGuaranteedJobCount;
+  std::vector<int64_t> prefill_counts_;  // By coordinator id. See AddPrefillWork.
+  bool has_prefill_counts_ = false;      // Comparing the prompts is left until it is needed.
+  bool has_read_request_;
 };
 
 }  // namespace
 
-std::vector<PlannedAssignment> PlanAssignments(const StationState& state,
-                                               std::span<const CoordinatorView> views,
-                                               const RequestLogOptions& options,
-                                               ServiceOrder& service_order) {
-  AssignmentPlanner planner(state, views, options);
+std::vector<PlannedAssignment> PlanAssignments(const PlanningInput& input) {
+  AssignmentPlanner planner(input);
+  planner.SuspendUnreadRequests();
   planner.MoveRequests();
-  planner.AssignQueuedRequests(service_order);
-  for (uint32_t id = 0; id < views.size(); ++id) planner.SpreadStandbys(id);
+  planner.AssignQueuedRequests();
+  for (uint32_t id = 0; id < input.views.size(); ++id) planner.SpreadStandbys(id);
   return planner.TakeChanges();
 }
 

@@ -1,32 +1,30 @@
 #pragma once
 
-#include <map>
 #include <span>
-#include <string>
 #include <vector>
 
+#include "coordinator/log/coordinator_view.h"
 #include "coordinator/log/log_options.h"
-#include "coordinator/log/peer_monitor.h"
-#include "coordinator/log/station_state.h"
+#include "coordinator/log/owner_balancer.h"
+#include "coordinator/log/queue_order.h"
 
 namespace codedlm {
 
-struct PlannedAssignment {
-  const RequestEntry* entry = nullptr;
-  Assignment assignment;
+struct PlanningInput {
+  const StationState& state;
+  std::span<const CoordinatorView> views;
+  const RequestLogOptions& options;
+  const ReaderTracker& readers;
+  const OwnerBalancer& balancer;
 };
 
-// For each user with active requests, a number that is higher for a more recently served user.
-using ServiceOrder = std::map<std::string, uint64_t>;
-
 // Returns the assignments that must change, the most urgent first:
-// - the requests of a dead or paused owner move, to their standbys if possible;
-// - queued requests go to the owners with the least work, the user with the fewest running requests
-//   first; an idle coordinator is skipped while an owner has fewer than min_jobs_per_owner;
+// - unread requests lose their owners while any other request is active;
+// - the requests of a dead, paused or impaired owner move, to their standbys if possible;
+// - queued requests go, in the order of OrderQueue, to the owners with the least work; an idle
+//   coordinator is skipped while an owner has fewer than min_jobs_per_owner;
+// - a user with few running requests preempts those of a user with more, if no owner has room;
 // - each owner's requests are spread evenly over the other coordinators as standbys.
-std::vector<PlannedAssignment> PlanAssignments(const StationState& state,
-                                               std::span<const CoordinatorView> views,
-                                               const RequestLogOptions& options,
-                                               ServiceOrder& service_order);
+std::vector<PlannedAssignment> PlanAssignments(const PlanningInput& input);
 
 }  // namespace codedlm

@@ -58,6 +58,16 @@ proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
     peer.set_hosted_job_count(report.hosted_job_count);
   }
   for (const std::string& id : status.delegated_request_ids) message.add_delegated_request_ids(id);
+  message.set_impairment_reason(status.impairment_reason);
+  for (const JobProgress& progress : status.prefilling_jobs) {
+    proto::HeartbeatJobProgress& job = *message.add_prefilling_jobs();
+    job.set_request_id(progress.request_id);
+    job.set_computed_token_count(progress.computed_token_count);
+    job.set_total_token_count(progress.total_token_count);
+  }
+  for (const std::string& id : status.stale_standby_request_ids)
+    message.add_stale_standby_request_ids(id);
+  message.set_decode_pass_microseconds(status.decode_pass_time.count());
   return message;
 }
 
@@ -82,6 +92,14 @@ GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) 
   }
   status.delegated_request_ids.insert(message.delegated_request_ids().begin(),
                                       message.delegated_request_ids().end());
+  status.impairment_reason = message.impairment_reason();
+  for (const proto::HeartbeatJobProgress& job : message.prefilling_jobs()) {
+    status.prefilling_jobs.push_back(
+        {job.request_id(), job.computed_token_count(), job.total_token_count()});
+  }
+  status.stale_standby_request_ids.insert(message.stale_standby_request_ids().begin(),
+                                          message.stale_standby_request_ids().end());
+  status.decode_pass_time = std::chrono::microseconds(message.decode_pass_microseconds());
   return status;
 }
 

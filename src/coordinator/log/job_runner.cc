@@ -1,6 +1,7 @@
 #include "coordinator/log/job_runner.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace codedlm {
@@ -26,25 +27,28 @@ void JobRunner::OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
   if (is_reload) {
     for (const auto& [id, job] : jobs_) ids.push_back(id);
   }
-  // The generator serves jobs in the order of their start.
+  // The generator admits a job as soon as it fits: first the stops, which free memory, then the
+  // started answers, and then the oldest requests.
   const auto get_order = [this](const std::string& id) {
     const RequestEntry* entry = mirror_.GetState().FindRequest(id);
-    return entry == nullptr || entry->record->IsFinished() ? 0 : entry->spec_revision;
+    if (!IsOwned(entry)) return std::tuple(false, false, Revision{0});
+    return std::tuple(true, entry->record->answer.empty(), entry->spec_revision);
   };
-  std::stable_sort(ids.begin(), ids.end(), [&](const std::string& left, const std::string& right) {
-    return get_order(left) < get_order(right);
-  });
+  std::ranges::stable_sort(ids, {}, get_order);
   for (const std::string& id : ids) ReconcileJob(id);
   if (is_reload) CommitTokens();
 }
 
+bool JobRunner::IsOwned(const RequestEntry* entry) const {
+  return entry != nullptr && !entry->record->IsFinished() &&
+         entry->assignment.owner_id == options_.coordinator_id &&
+         entry->record->model_digest == options_.model_digest;
+}
+
 void JobRunner::ReconcileJob(const std::string& id) {
   const RequestEntry* entry = mirror_.GetState().FindRequest(id);
-  const bool is_owned = entry != nullptr && !entry->record->IsFinished() &&
-                        entry->assignment.owner_id == options_.coordinator_id &&
-                        entry->record->model_digest == options_.model_digest;
   const auto position = jobs_.find(id);
-  if (!is_owned) {
+  if (!IsOwned(entry)) {
     if (position == jobs_.end()) return;
     if (!position->second.outcome) generator_.StopJob(id);
     jobs_.erase(position);
@@ -73,7 +77,8 @@ void JobRunner::StartJob(const RequestEntry& entry) {
   GenerationJob job{.request_id = request.id,
                     .tokens = spec.prompt,
                     .prompt_token_count = static_cast<uint32_t>(spec.prompt.size()),
-                    .parameters = spec.parameters};
+                    .parameters = spec.parameters,
+                    .submission_order = static_cast<uint64_t>(entry.spec_revision)};
   job.tokens.insert(job.tokens.end(), request.answer.begin(), request.answer.end());
   generator_.StartJob(std::move(job));
 }

@@ -32,6 +32,7 @@ class JobRunner {
     uint64_t last_commit_number = 0;
   };
 
+  bool IsOwned(const RequestEntry* entry) const;
   void ReconcileJob(const std::string& id);
   void StartJob(const RequestEntry& entry);
   void AppendToken(Job& job, const GeneratedToken& token);

@@ -37,13 +37,17 @@ inline std::vector<TokenId> ComputeFakeAnswer(const RequestSpec& spec) {
   return answer;
 }
 
-// Produces one token per job every 10 ms, unless it is paused or prefilling.
+// Produces one token per job in each pass, unless it is paused or prefilling.
 class FakeGenerator final : public Generator {
  public:
   explicit FakeGenerator(EventLoop& loop)
-      : step_timer_(loop, std::chrono::milliseconds(10), [this] { RunStep(); }),
-        status_timer_(loop, std::chrono::milliseconds(100),
-                      [this] { listener->OnStatus(status); }) {
+      : step_timer_(loop, kMinPassTime, [this] { RunStep(); }),
+        status_timer_(loop, std::chrono::milliseconds(100), [this] {
+          status.running_job_count = jobs.size();
+          status.decode_pass_time =
+              duration_cast<std::chrono::microseconds>(jobs.empty() ? Duration() : GetPassTime());
+          listener->OnStatus(status);
+        }) {
     status.devices.resize(kTestSlotCount, {.state = DeviceState::kReady});
   }
 
@@ -63,14 +67,22 @@ class FakeGenerator final : public Generator {
   GeneratorListener* listener = nullptr;
   GeneratorStatus status;
   bool is_prefilling = false;
+  Duration row_time{};  // What each job adds to a pass.
   std::map<std::string, GenerationJob> jobs;
   std::map<std::string, std::optional<uint32_t>> standbys;
   std::vector<std::string> started_ids;
   std::vector<SlotRecord> slots;
 
  private:
+  static constexpr Duration kMinPassTime = std::chrono::milliseconds(10);
+
+  Duration GetPassTime() const { return std::max<Duration>(kMinPassTime, row_time * jobs.size()); }
+
   void RunStep() {
     if (!status.pause_reason.empty() || is_prefilling) return;
+    pass_age_ += kMinPassTime;
+    if (pass_age_ < GetPassTime()) return;
+    pass_age_ %= GetPassTime();
     std::vector<GeneratedToken> tokens;
     for (auto& [id, job] : jobs) {
       if (job.tokens.size() == job.GetMaxTotalTokenCount()) continue;
@@ -84,6 +96,7 @@ class FakeGenerator final : public Generator {
     if (!tokens.empty()) listener->OnTokens(tokens);
   }
 
+  Duration pass_age_{};
   PeriodicTimer step_timer_;
   PeriodicTimer status_timer_;
 };
@@ -148,6 +161,7 @@ class RequestLogTest : public ::testing::Test {
     std::vector<TokenId> tokens;
     std::optional<RequestState> outcome;
     std::string pause_reason;
+    RequestProgress progress;
     Status status;
     Duration largest_gap{};
     TimePoint last_token_time;
@@ -243,7 +257,7 @@ class RequestLogTest : public ::testing::Test {
         [&](auto on_done) { GetLog(id).GetRequest(request_id, on_done); });
   }
 
-  Stream& OpenStream(uint32_t id, const std::string& request_id, uint32_t token_offset = 0) {
+  Stream& OpenStream(uint32_t id, const std::string& request_id) {
     Stream& stream = streams_.emplace_back();
     stream.last_token_time = scheduler_.GetTime();
     EXPECT_TRUE(GetRequest(id, request_id).IsOk());
@@ -252,20 +266,29 @@ class RequestLogTest : public ::testing::Test {
       stream.status = update.status;
       stream.pause_reason = update.pause_reason;
       if (update.request && update.request->IsFinished()) stream.outcome = update.request->state;
-      if (update.new_tokens.empty()) return;
-      stream.tokens.insert(stream.tokens.end(), update.new_tokens.begin(), update.new_tokens.end());
+      stream.progress = update.progress;
+      if (!update.request || update.request->answer.size() <= stream.tokens.size()) return;
+      const auto new_tokens = std::span(update.request->answer).subspan(stream.tokens.size());
+      stream.tokens.insert(stream.tokens.end(), new_tokens.begin(), new_tokens.end());
       stream.largest_gap =
           std::max(stream.largest_gap, scheduler_.GetTime() - stream.last_token_time);
       stream.last_token_time = scheduler_.GetTime();
     };
-    stream.subscription = GetLog(id).SubscribeToRequest(request_id, token_offset, on_update);
+    stream.subscription = GetLog(id).SubscribeToRequest(request_id, on_update);
     return stream;
   }
 
   void ExpectFullAnswer(const Stream& stream, const RequestSpec& spec) {
-    ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
+    ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); })) << stream.status.GetMessage();
     EXPECT_EQ(stream.outcome, RequestState::kLengthReached);
     EXPECT_EQ(stream.tokens, ComputeFakeAnswer(spec));
+  }
+
+  // Of the live replicas.
+  size_t CountStarts() {
+    size_t count = 0;
+    for (auto& replica : replicas_) count += replica ? replica->generator->started_ids.size() : 0;
+    return count;
   }
 
   // By coordinator id; 0 for a dead one.

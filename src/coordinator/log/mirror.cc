@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace codedlm {
@@ -62,11 +63,13 @@ void Mirror::RefreshTerm() {
 
 void Mirror::RunTick() {
   const TimePoint time = loop_.GetTime();
-  if (!is_loaded_ || read_revision_ <= content_.revision) feed_progress_time_ = time;
+  const bool awaits_watch = is_loaded_ ? read_revision_ > content_.revision : load_ && load_->page;
+  if (!awaits_watch) feed_progress_time_ = time;
   if (time - feed_progress_time_ > kWatchStallTimeout) StopFeed();
   if (!feed_guard_ && time >= feed_restart_time_) {
     feed_guard_.emplace();
-    is_loaded_ ? StartWatch() : LoadPage(std::make_shared<Load>(), "");
+    if (!is_loaded_) load_.emplace();
+    is_loaded_ ? StartWatch(content_.revision + 1) : LoadPage();
   }
   if (time - read_start_time_ >= (is_reading_ ? kReadRetryDelay : kReadInterval)) StartRead();
   ReleaseWaiters();
@@ -125,42 +128,75 @@ void Mirror::ReleaseWaiters() {
   }
 }
 
-void Mirror::LoadPage(std::shared_ptr<Load> load, std::string first_key) {
-  const Revision revision = load->content.revision;
-  auto on_page = [this, load = std::move(load)](Result<RangePage> page) {
-    const Status status = page.IsOk() ? ApplyPage(*load, *page) : page.GetStatus();
-    if (!status.IsOk()) return HandleFeedError(status);
-    if (page->has_more) return LoadPage(load, page->entries.back().key + '\0');
-    content_ = std::move(load->content);
-    is_loaded_ = true;
-    content_error_ = {};
-    RefreshTerm();  // The read also confirms the mirror.
-    StartWatch();
-    on_changed_(load->summary, /*is_reload=*/true);
-    ReleaseWaiters();
-  };
-  store_.ReadRange(std::move(first_key), revision, feed_guard_->WrapCallback(std::move(on_page)));
+Status Mirror::Content::ApplyChange(const KeyChange& change, TimePoint time,
+                                    ChangeSummary& summary) {
+  CODEDLM_RETURN_IF_ERROR(state.ApplyChange(change, time, summary));
+  checksum.ApplyChange(change);
+  return {};
 }
 
-Status Mirror::ApplyPage(Load& load, const RangePage& page) {
-  Content& content = load.content;
-  content.revision = page.revision;
-  for (const KeyChange& entry : page.entries) {
-    CODEDLM_RETURN_IF_ERROR(content.state.ApplyChange(entry, loop_.GetTime(), load.summary));
-    content.checksum.ApplyChange(entry);
-  }
-  if (page.has_more) return {};
-  content.checksum.RecordRevision(content.revision);
-  return content.state.IndexRequests(load.summary);
-}
-
-void Mirror::StartWatch() {
-  feed_progress_time_ = loop_.GetTime();
-  auto on_changes = [this](Result<std::vector<KeyChange>> changes) {
-    const Status status = changes.IsOk() ? ApplyChanges(*changes) : changes.GetStatus();
+void Mirror::LoadPage() {
+  auto on_page = [this](Result<RangePage> page) {
+    if (!page.IsOk()) return HandleFeedError(page.GetStatus());
+    if (load_->next_key.empty()) {
+      load_->content.revision = page->revision;
+      StartWatch(page->revision + 1);
+    }
+    load_->page = *std::move(page);
+    const Status status = ContinueLoad();
     status.IsOk() ? ReleaseWaiters() : HandleFeedError(status);
   };
-  store_.WatchChanges(content_.revision + 1, feed_guard_->WrapCallback(on_changes));
+  store_.ReadRange(load_->next_key, /*revision=*/0, feed_guard_->WrapCallback(on_page));
+}
+
+Status Mirror::ContinueLoad() {
+  Load& load = *load_;
+  Revision& revision = load.content.revision;
+  const Revision watched_revision = load.changes.empty() ? revision : load.changes.back().revision;
+  if (!load.page || load.page->revision > watched_revision) return {};
+  const RangePage page = *std::exchange(load.page, std::nullopt);
+  auto change = load.changes.begin();
+  for (; change != load.changes.end() && change->revision <= page.revision; ++change) {
+    if (change->revision > revision + 1) break;
+    revision = change->revision;
+    if (change->key >= load.next_key) continue;
+    CODEDLM_RETURN_IF_ERROR(load.content.ApplyChange(*change, loop_.GetTime(), load.summary));
+  }
+  load.changes.erase(load.changes.begin(), change);
+  if (revision != page.revision) {
+    return MakeError(StatusCode::kNotFound, "the watch does not lead from revision {} to {}",
+                     revision, page.revision);
+  }
+  for (const KeyChange& entry : page.entries) {
+    CODEDLM_RETURN_IF_ERROR(load.content.ApplyChange(entry, loop_.GetTime(), load.summary));
+  }
+  if (!page.has_more) return FinishLoad();
+  load.next_key = page.entries.back().key + '\0';
+  LoadPage();
+  return {};
+}
+
+Status Mirror::FinishLoad() {
+  Load load = *std::exchange(load_, std::nullopt);
+  load.content.checksum.RecordRevision(load.content.revision);
+  CODEDLM_RETURN_IF_ERROR(load.content.state.IndexRequests(load.summary));
+  content_ = std::move(load.content);
+  is_loaded_ = true;
+  content_error_ = {};
+  RefreshTerm();  // The read also confirms the mirror.
+  on_changed_(load.summary, /*is_reload=*/true);
+  return load.changes.empty() || !feed_guard_ ? Status() : ApplyChanges(load.changes);
+}
+
+void Mirror::StartWatch(Revision first_revision) {
+  feed_progress_time_ = loop_.GetTime();
+  auto on_changes = [this](Result<std::vector<KeyChange>> changes) {
+    if (!changes.IsOk()) return HandleFeedError(changes.GetStatus());
+    if (load_) std::ranges::move(*changes, std::back_inserter(load_->changes));
+    const Status status = load_ ? ContinueLoad() : ApplyChanges(*changes);
+    status.IsOk() ? ReleaseWaiters() : HandleFeedError(status);
+  };
+  store_.WatchChanges(first_revision, feed_guard_->WrapCallback(on_changes));
 }
 
 Status Mirror::ApplyChanges(const std::vector<KeyChange>& changes) {
@@ -172,8 +208,7 @@ Status Mirror::ApplyChanges(const std::vector<KeyChange>& changes) {
       return MakeError(StatusCode::kNotFound, "the watch skipped from revision {} to {}",
                        content_.revision, change.revision);
     }
-    CODEDLM_RETURN_IF_ERROR(content_.state.ApplyChange(change, loop_.GetTime(), summary));
-    content_.checksum.ApplyChange(change);
+    CODEDLM_RETURN_IF_ERROR(content_.ApplyChange(change, loop_.GetTime(), summary));
     if (index + 1 == changes.size() || changes[index + 1].revision != change.revision) {
       content_.checksum.RecordRevision(++content_.revision);
     }
@@ -204,6 +239,9 @@ void Mirror::RepairDivergence(const Status& cause) {
   store_.ReportDivergence();
 }
 
-void Mirror::StopFeed() { feed_guard_.reset(); }
+void Mirror::StopFeed() {
+  feed_guard_.reset();
+  load_.reset();
+}
 
 }  // namespace codedlm

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "coordinator/log/content_checksum.h"
@@ -49,13 +50,20 @@ class Mirror {
 
  private:
   struct Content {
+    Status ApplyChange(const KeyChange& change, TimePoint time, ChangeSummary& summary);
+
     StationState state;
     ContentChecksum checksum;
     Revision revision = 0;
   };
+  // Each page is read at the latest revision, so that a compaction does not restart a long load.
+  // The watch runs from the first page on, and brings the earlier pages to that revision.
   struct Load {
     Content content;
     ChangeSummary summary;
+    std::string next_key;            // `content` has the keys below it.
+    std::optional<RangePage> page;   // Waits for the watch to reach its revision.
+    std::vector<KeyChange> changes;  // Those after content.revision.
   };
   struct Waiter {
     std::optional<Revision> revision;  // Until a read supplies it, nullopt.
@@ -71,9 +79,11 @@ class Mirror {
   void ReleaseWaiters();
   Status MakeUnavailableError() const;
 
-  void LoadPage(std::shared_ptr<Load> load, std::string first_key);
-  Status ApplyPage(Load& load, const RangePage& page);
-  void StartWatch();
+  void LoadPage();
+  // Applies the waiting page, if the watch has reached it, and then loads the next or finishes.
+  Status ContinueLoad();
+  Status FinishLoad();
+  void StartWatch(Revision first_revision);
   Status ApplyChanges(const std::vector<KeyChange>& changes);
   void HandleFeedError(const Status& error);
   void StopFeed();
@@ -84,6 +94,7 @@ class Mirror {
   ChangeListener on_changed_;
 
   Content content_;
+  std::optional<Load> load_;  // While a load is in progress.
   bool is_loaded_ = false;
   Status content_error_;  // Why the last load could not be decoded.
   // Exists while a load or a watch is in progress.

@@ -33,13 +33,13 @@ Mutation MakeSubmission(const RequestRecord& request) {
   return {.subject = MakeRequestPrefix(request.id), .plan = std::move(plan)};
 }
 
-Mutation MakeCancellation(const std::string& id) {
-  auto plan = [id](const StationState& state, Transaction& transaction) -> PlanResult {
+Mutation MakeCancellation(const std::string& id, const std::string& reason) {
+  auto plan = [id, reason](const StationState& state, Transaction& transaction) -> PlanResult {
     const RequestEntry* entry = state.FindRequest(id);
     if (entry == nullptr) return MakeUnknownRequestError(id);
     if (entry->record->IsFinished()) return Status();
     transaction.conditions.push_back({MakeSpecKey(id), entry->spec_revision});
-    return PlanPut(state, EncodeOutcome(id, RequestState::kCancelled), transaction);
+    return PlanPut(state, EncodeOutcome(id, RequestState::kCancelled, reason), transaction);
   };
   return {.subject = MakeRequestPrefix(id), .plan = std::move(plan)};
 }

@@ -7,12 +7,14 @@
 
 namespace codedlm {
 
+inline constexpr const char* kRevocationReason = "its API key was revoked";
+
 // Each function returns a mutation without a deadline or a callback.
 
 // Succeeds once a request with this id and body digest exists.
 Mutation MakeSubmission(const RequestRecord& request);
 // Succeeds once the request has any outcome.
-Mutation MakeCancellation(const std::string& id);
+Mutation MakeCancellation(const std::string& id, const std::string& reason);
 // Succeeds once the device has an exclusion, with any coordinator's evidence.
 Mutation MakeExclusion(const ExclusionRecord& exclusion);
 // Succeeds once the slot has at least this generation.

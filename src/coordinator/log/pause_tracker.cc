@@ -11,21 +11,34 @@ constexpr Duration kMaxDetectionTime = std::chrono::seconds(15);
 
 }  // namespace
 
+std::string FindMemoryError(const RequestRecord& request, std::span<const CoordinatorView> views) {
+  std::optional<uint32_t> max_token_count;
+  for (const CoordinatorView& view : views) {
+    if (!view.HasModel(request.model_digest)) continue;
+    max_token_count = std::max(max_token_count.value_or(0), view.capacity.max_request_token_count);
+  }
+  if (!max_token_count || request.GetMaxTotalTokenCount() <= *max_token_count) return {};
+  return fmt::format(
+      "the prompt and max_tokens total {} tokens, but the station's memory now allows one request "
+      "{} tokens",
+      request.GetMaxTotalTokenCount(), *max_token_count);
+}
+
 std::string FindPauseReason(const RequestRecord& request, std::span<const CoordinatorView> views) {
-  const auto has_model = [&](const CoordinatorView& view) {
-    return view.HasModel(request.model_digest);
-  };
-  if (request.owner_id && *request.owner_id < views.size() && has_model(views[*request.owner_id])) {
-    const GeneratorStatus& owner = views[*request.owner_id].report.generator;
+  const std::optional<uint32_t> owner_id = request.owner_id;
+  if (owner_id && *owner_id < views.size() && views[*owner_id].CanRun(request)) {
+    const GeneratorStatus& owner = views[*owner_id].report.generator;
     return owner.delegated_request_ids.contains(request.id) ? "" : owner.pause_reason;
   }
   const std::string* reason = nullptr;
   for (const CoordinatorView& view : views) {
-    if (!has_model(view)) continue;
+    if (!view.CanRun(request)) continue;
     reason = &view.report.generator.pause_reason;
     if (reason->empty()) break;
   }
-  return reason != nullptr ? *reason : "no reachable coordinator has the request's model";
+  if (reason != nullptr) return *reason;
+  const std::string memory_error = FindMemoryError(request, views);
+  return memory_error.empty() ? "no reachable coordinator has the request's model" : memory_error;
 }
 
 void PauseTracker::AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,

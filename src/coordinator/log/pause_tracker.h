@@ -5,10 +5,14 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/log/peer_monitor.h"
+#include "coordinator/log/coordinator_view.h"
 #include "coordinator/log/station_state.h"
 
 namespace codedlm {
+
+// Returns an error text if the request exceeds the memory plan of every live coordinator that has
+// its model; empty otherwise.
+std::string FindMemoryError(const RequestRecord& request, std::span<const CoordinatorView> views);
 
 // Returns why no verified round can finish for the active request; empty if one can, or if the
 // request only waits for its turn or for a new owner.

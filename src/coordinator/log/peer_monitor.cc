@@ -31,8 +31,24 @@ CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
   } else if (!report.generator.pause_reason.empty()) {
     report.state = CoordinatorState::kPaused;
     report.reason = report.generator.pause_reason;
+  } else if (!report.generator.impairment_reason.empty()) {
+    report.state = CoordinatorState::kImpaired;
+    report.reason = report.generator.impairment_reason;
   }
   return report;
+}
+
+void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
+  view.can_assign = heartbeat.can_assign();
+  view.supports_extended_parameters = heartbeat.has_capacity();
+  if (heartbeat.has_capacity()) {
+    const proto::HeartbeatCapacity& capacity = heartbeat.capacity();
+    view.capacity = {capacity.block_count(), capacity.session_count(),
+                     capacity.max_request_token_count()};
+  }
+  const auto& hashes = heartbeat.readers().request_hashes();
+  view.read_request_hashes.emplace(hashes.begin(), hashes.end());
+  if (!heartbeat.has_readers()) view.read_request_hashes.reset();
 }
 
 // The station's model is that of the most live coordinators, because devices provision themselves
@@ -69,7 +85,8 @@ PeerMonitor::PeerMonitor(const RequestLogOptions& options, EventLoop& loop, Tran
       on_peer_lost_(std::move(on_peer_lost)),
       peers_(options.coordinator_count),
       views_(options.coordinator_count),
-      generator_status_time_(loop.GetTime()) {
+      generator_status_time_(loop.GetTime()),
+      stalls_(loop) {
   transport_.SetHandler(*this);
   SendHeartbeats();
 }
@@ -77,6 +94,12 @@ PeerMonitor::PeerMonitor(const RequestLogOptions& options, EventLoop& loop, Tran
 void PeerMonitor::SetGeneratorStatus(GeneratorStatus status) {
   generator_status_ = std::move(status);
   generator_status_time_ = loop_.GetTime();
+}
+
+void PeerMonitor::SetReadRequests(std::vector<uint32_t> request_hashes) {
+  std::ranges::sort(request_hashes);
+  request_hashes.erase(std::ranges::unique(request_hashes).begin(), request_hashes.end());
+  read_request_hashes_ = std::move(request_hashes);
 }
 
 bool PeerMonitor::IsAlive(uint32_t id) const {
@@ -106,7 +129,7 @@ bool PeerMonitor::IsAssigner() const {
          loop_.GetTime() - last_send_time_ < options_.heartbeat_timeout / 2;
 }
 
-proto::Heartbeat PeerMonitor::MakeHeartbeat() const {
+proto::Heartbeat PeerMonitor::MakeHeartbeat() {
   const TimePoint time = loop_.GetTime();
   proto::Heartbeat heartbeat;
   heartbeat.set_coordinator_id(options_.coordinator_id);
@@ -119,8 +142,15 @@ proto::Heartbeat PeerMonitor::MakeHeartbeat() const {
   heartbeat.set_model_digest(std::string(ViewText(options_.model_digest)));
   heartbeat.set_store_error(mirror_.CheckFreshness(kMaxMirrorAge).GetMessage());
   heartbeat.set_is_leader(store_.IsLeader());
-  heartbeat.set_can_assign(CanAssign());
   *heartbeat.mutable_generator() = EncodeGeneratorStatus(generator_status_);
+  if (std::string reason = stalls_.DescribeImpairment(); !reason.empty()) {
+    heartbeat.mutable_generator()->set_impairment_reason(std::move(reason));
+  }
+  const bool defers_assignment = !heartbeat.generator().impairment_reason().empty() &&
+                                 std::ranges::any_of(views_, [](const auto& view) {
+                                   return view.can_assign && view.IsReady();
+                                 });
+  heartbeat.set_can_assign(!defers_assignment && CanAssign());
   if (time - generator_status_time_ > kGeneratorTimeout) {
     heartbeat.mutable_generator()->set_pause_reason("the coordinator's engine does not respond");
   }
@@ -129,6 +159,12 @@ proto::Heartbeat PeerMonitor::MakeHeartbeat() const {
     heartbeat.set_checksum(mirror_.GetChecksum().FindChecksum(mirror_.GetRevision()).value_or(0));
   }
   heartbeat.set_differing_mask(differing_mask_);
+  proto::HeartbeatCapacity& capacity = *heartbeat.mutable_capacity();
+  capacity.set_block_count(options_.capacity.block_count);
+  capacity.set_session_count(options_.capacity.session_count);
+  capacity.set_max_request_token_count(options_.capacity.max_request_token_count);
+  heartbeat.mutable_readers()->mutable_request_hashes()->Add(read_request_hashes_.begin(),
+                                                             read_request_hashes_.end());
   return heartbeat;
 }
 
@@ -136,7 +172,7 @@ void PeerMonitor::SendHeartbeats() {
   const TimePoint time = loop_.GetTime();
   if (time - last_send_time_ >= options_.heartbeat_timeout / 2) {
     listening_since_ = time;
-    for (Peer& peer : peers_) peer.last_unready_time = time;
+    for (Peer& peer : peers_) peer.state_time = time;
   }
   last_send_time_ = time;
   CompareChecksums();
@@ -165,18 +201,16 @@ void PeerMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
   const TimePoint time = loop_.GetTime();
   Peer& peer = peers_[id];
   CoordinatorView view{.report = std::move(report)};
-  if (view.IsAlive()) {
-    view.can_assign = peer.heartbeat.can_assign();
-  } else {
-    peer.last_ready_time.reset();
-  }
-  if (view.IsReady()) {
-    peer.last_ready_time = time;
-  } else {
-    peer.last_unready_time = time;
-  }
+  if (view.IsAlive()) ReadPlanningFields(peer.heartbeat, view);
+  if (view.IsReady()) peer.last_ready_time = time;
+  if (!view.IsAlive() || view.IsImpaired()) peer.last_ready_time.reset();
+  if (view.report.state != views_[id].report.state) peer.state_time = time;
   view.is_usable = peer.last_ready_time && time - *peer.last_ready_time < kHandoverDelay;
-  view.is_stable = time - peer.last_unready_time >= kHandoverDelay;
+  view.is_stable =
+      (view.IsReady() || view.IsImpaired()) && time - peer.state_time >= kHandoverDelay;
+  if (view.IsImpaired() && !views_[id].IsImpaired()) {
+    spdlog::warn("coordinator {} is impaired: {}", id, view.report.reason);
+  }
   if (view.IsAlive() != views_[id].IsAlive() && id != options_.coordinator_id) {
     spdlog::info("coordinator {} is {}", id, view.IsAlive() ? "reachable" : "unreachable");
   }

@@ -7,25 +7,13 @@
 
 #include "base/event_loop.h"
 #include "base/transport.h"
+#include "coordinator/log/coordinator_view.h"
 #include "coordinator/log/heartbeat.pb.h"
 #include "coordinator/log/log_options.h"
 #include "coordinator/log/mirror.h"
+#include "coordinator/log/stall_detector.h"
 
 namespace codedlm {
-
-// One coordinator, as its last heartbeat describes it.
-struct CoordinatorView {
-  bool IsAlive() const { return report.state != CoordinatorState::kUnavailable; }
-  bool IsReady() const { return report.state == CoordinatorState::kReady; }
-  bool HasModel(const Digest& digest) const { return IsAlive() && report.model_digest == digest; }
-
-  CoordinatorReport report;
-  bool can_assign = false;
-  // Ready now or a moment ago, so that a short interruption moves no request.
-  bool is_usable = false;
-  // Ready for longer than such a moment, so that the first to recover does not take all requests.
-  bool is_stable = false;
-};
 
 // Exchanges heartbeats with the other coordinators, and relays them across a broken link. It is
 // only a failure detector: no safety property depends on what it reports.
@@ -36,6 +24,8 @@ class PeerMonitor final : public TransportHandler {
               KeyValueStore& store, Mirror& mirror, EventLoop::Task on_peer_lost);
 
   void SetGeneratorStatus(GeneratorStatus status);
+  // Names the requests that this replica's clients read, by HashRequestId.
+  void SetReadRequests(std::vector<uint32_t> request_hashes);
   // Call every kHeartbeatInterval. Also compares this replica's mirror with the others'.
   void SendHeartbeats();
 
@@ -58,13 +48,13 @@ class PeerMonitor final : public TransportHandler {
     std::optional<TimePoint> heard_time;
     std::optional<TimePoint> heard_directly_time;
     std::optional<TimePoint> last_ready_time;
-    TimePoint last_unready_time;
+    TimePoint state_time;  // When its state last changed, or this process last stalled.
     std::optional<ChecksumSample> sample;  // Waits for this mirror to reach its revision.
   };
 
   bool IsAlive(uint32_t id) const;
   bool CanAssign() const;
-  proto::Heartbeat MakeHeartbeat() const;
+  proto::Heartbeat MakeHeartbeat();
   void SendFrame(uint32_t id, const std::string& header);
   void UpdateViews();
   void UpdateView(uint32_t id, CoordinatorReport report);
@@ -81,6 +71,8 @@ class PeerMonitor final : public TransportHandler {
   std::vector<CoordinatorView> views_;
   GeneratorStatus generator_status_{.pause_reason = "the coordinator is starting"};
   TimePoint generator_status_time_;
+  std::vector<uint32_t> read_request_hashes_;
+  StallDetector stalls_;
   TimePoint last_send_time_;
   TimePoint listening_since_;  // The start of the process, or the end of its last stall.
   uint32_t differing_mask_ = 0;

@@ -24,6 +24,9 @@ struct RequestSpec {
   std::vector<TokenId> prompt;
   GenerationParameters parameters;
   std::string api_options;  // Opaque to the log: whatever the API needs to format the answer.
+  // Only the connection that submitted the request can read it, so it is cancelled without a
+  // reader.
+  bool is_bound_to_connection = false;
 };
 
 enum class RequestState {
@@ -39,6 +42,9 @@ enum class RequestState {
 // The committed state of a request.
 struct RequestRecord {
   bool IsFinished() const { return state > RequestState::kRunning; }
+  uint32_t GetMaxTotalTokenCount() const {
+    return static_cast<uint32_t>(spec.prompt.size()) + spec.parameters.max_token_count;
+  }
 
   std::string id;  // 32 hexadecimal digits.
   RequestSpec spec;
@@ -48,7 +54,25 @@ struct RequestRecord {
   std::vector<TokenId> answer;  // The final token is committed together with the final state.
   uint32_t cached_prompt_token_count = 0;
   std::optional<uint32_t> owner_id;
-  std::string refusal_reason;  // For kRefused; written for users.
+  std::string outcome_reason;  // For kRefused, and for kCancelled by the station. For users.
+};
+
+// What an active request waits for before its next token.
+struct RequestProgress {
+  enum class Phase {
+    kNone,  // It is decoding or finished, or its owner has not reported it yet.
+    kQueued,
+    kPrompt,
+    kRecomputing,  // The cache of an answer that has started.
+  };
+
+  bool operator==(const RequestProgress&) const = default;
+
+  Phase phase = Phase::kNone;
+  uint32_t queue_position = 0;  // For kQueued; 1 is next.
+  // For kPrompt and kRecomputing.
+  uint32_t done_token_count = 0;
+  uint32_t total_token_count = 0;
 };
 
 struct ApiKeyRecord {
@@ -83,6 +107,7 @@ enum class CoordinatorState {
   kPaused,       // Has the store, but cannot finish verified rounds.
   kReady,
   kOtherModel,  // Has another model than the station, so it accepts and runs no request.
+  kImpaired,    // Works badly, so it owns requests only while no coordinator is kReady.
 };
 
 struct CoordinatorReport {
@@ -103,9 +128,10 @@ struct StationStatus {
   uint32_t shard_count = 0;                      // Per device.
   // Oldest first, including those of replaced devices (a generation below their slot's).
   std::vector<ExclusionRecord> exclusions;
-  std::string pause_reason;  // Empty if any coordinator is kReady.
+  std::string pause_reason;  // Empty if any coordinator is kReady or kImpaired.
   uint32_t queued_request_count = 0;
   uint32_t running_request_count = 0;
+  uint32_t unread_request_count = 0;    // Of the queued and running ones.
   uint32_t retained_request_count = 0;  // Finished, and still readable.
   LogCounters counters;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "coordinator/log/assigner.h"
@@ -33,8 +34,10 @@ class ReplicatedRequestLog final : public RequestLog {
         peers_(options_, loop, peers, store, mirror_, [this] { assigner_.CommitDecisions(); }),
         writes_(loop, store, mirror_, counters_),
         jobs_(options_, loop, store, mirror_, generator, counters_),
-        assigner_(options_, loop, store, mirror_, peers_, counters_),
-        subscriptions_(options_, loop, mirror_, peers_),
+        readers_(options_.unread_timeout),
+        assigner_(options_, loop, store, mirror_, peers_, readers_, counters_),
+        progress_(mirror_, peers_, readers_),
+        subscriptions_(options_, loop, mirror_, peers_, progress_),
         timer_(loop, kHeartbeatInterval, [this] { RunTick(); }) {}
 
   void SubmitRequest(RequestSpec spec, std::string idempotency_key,
@@ -75,16 +78,34 @@ class ReplicatedRequestLog final : public RequestLog {
     if (entry != nullptr && entry->record->IsFinished()) {
       return PostResult(std::move(on_done), SharedRequest(entry->record));
     }
+    if (entry != nullptr) subscriptions_.RecordRead(id);
     SynchronizeMirror(MakeRequestReply(std::move(id), std::move(on_done)));
   }
 
   void CancelRequest(std::string id, RequestCallback on_done) override {
-    CommitUserMutation(MakeCancellation(id), MakeRequestReply(id, std::move(on_done)));
+    CommitUserMutation(MakeCancellation(id, /*reason=*/""),
+                       MakeRequestReply(id, std::move(on_done)));
   }
 
-  Subscription SubscribeToRequest(std::string id, uint32_t token_offset,
-                                  UpdateListener listener) override {
-    return subscriptions_.AddSubscriber(std::move(id), token_offset, std::move(listener));
+  Subscription SubscribeToRequest(std::string id, UpdateListener listener) override {
+    return subscriptions_.AddSubscriber(std::move(id), std::move(listener));
+  }
+
+  std::vector<ListedRequest> ListRequests() const override {
+    std::vector<ListedRequest> requests;
+    for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
+      const RequestRecord& request = *entry->record;
+      requests.push_back({entry->record, GetProgress(request), readers_.IsUnread(request.id)});
+    }
+    for (const auto& [order, entry] :
+         std::views::reverse(mirror_.GetState().GetFinishedRequests())) {
+      requests.push_back({entry->record});
+    }
+    return requests;
+  }
+
+  RequestProgress GetProgress(const RequestRecord& request) const override {
+    return progress_.GetProgress(request);
   }
 
   void AddApiKey(std::string user, const Digest& key_digest, StatusCallback on_done) override {
@@ -93,7 +114,9 @@ class ReplicatedRequestLog final : public RequestLog {
   }
 
   void RevokeApiKey(std::string user, StatusCallback on_done) override {
-    CommitUserMutation(MakeApiKeyRevocation(user), std::move(on_done));
+    CommitUserMutation(MakeApiKeyRevocation(user), [this, user, on_done](const Status& status) {
+      status.IsOk() ? CancelUserRequests(user, on_done) : on_done(status);
+    });
   }
 
   std::optional<ApiKeyRecord> FindApiKey(const Digest& key_digest) const override {
@@ -120,6 +143,9 @@ class ReplicatedRequestLog final : public RequestLog {
   StationStatus GetStationStatus() const override {
     StationStatus status = BuildStationStatus(options_, mirror_.GetState(), peers_.GetViews());
     status.counters = counters_;
+    for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
+      status.unread_request_count += readers_.IsUnread(entry->record->id) ? 1 : 0;
+    }
     return status;
   }
 
@@ -142,8 +168,12 @@ class ReplicatedRequestLog final : public RequestLog {
 
  private:
   void RunTick() {
+    std::vector<uint32_t> read_hashes = subscriptions_.ListReadRequests();
+    for (const auto& [id, user] : pending_submissions_) read_hashes.push_back(HashRequestId(id));
+    peers_.SetReadRequests(std::move(read_hashes));
     peers_.SendHeartbeats();
     assigner_.RunTick();
+    progress_.InvalidateQueue();
     writes_.RunMutations();
     subscriptions_.SendUpdates(nullptr);
   }
@@ -154,6 +184,7 @@ class ReplicatedRequestLog final : public RequestLog {
     }
     if (!is_reload) CountOutcomes(summary.outcomes);
     jobs_.OnMirrorChanged(summary, is_reload);
+    if (is_reload || summary.has_assignment_changes) progress_.InvalidateQueue();
     if (summary.has_assignment_changes) assigner_.CommitDecisions();
     subscriptions_.SendUpdates(is_reload ? nullptr : &summary);
   }
@@ -202,7 +233,8 @@ class ReplicatedRequestLog final : public RequestLog {
         free_count = std::max<int64_t>(free_count - 1, 0);
         continue;
       }
-      ++total_count;
+      // The assigner refuses an unread request if another needs its room in the queue.
+      total_count += readers_.IsUnread(entry->record->id) ? 0 : 1;
       user_count += entry->record->spec.user == user ? 1 : 0;
     }
     if (total_count - free_count >= options_.max_queued_requests) {
@@ -248,6 +280,24 @@ class ReplicatedRequestLog final : public RequestLog {
         });
   }
 
+  // Waits for the cancellations, so that a new key of `user` cannot revive its requests. The
+  // assigner cancels those that are committed later, or that a crash of this replica leaves.
+  void CancelUserRequests(const std::string& user, const StatusCallback& on_done) {
+    std::vector<std::string> ids;
+    for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
+      if (entry->record->spec.user == user) ids.push_back(entry->record->id);
+    }
+    if (ids.empty()) return on_done({});
+    const auto result = std::make_shared<std::pair<size_t, Status>>(ids.size(), Status());
+    for (const std::string& id : ids) {
+      CommitMutation(MakeCancellation(id, kRevocationReason), [=](const Status& status) {
+        auto& [pending_count, error] = *result;
+        if (!status.IsOk()) error = status;
+        if (--pending_count == 0) on_done(error);
+      });
+    }
+  }
+
   // Retries without a deadline. One pending mutation per subject bounds their number.
   void CommitSlotMutation(Mutation mutation) {
     if (!writes_.HasSubject(mutation.subject)) writes_.AddMutation(std::move(mutation));
@@ -286,7 +336,9 @@ class ReplicatedRequestLog final : public RequestLog {
   PeerMonitor peers_;
   WriteQueue writes_;
   JobRunner jobs_;
+  ReaderTracker readers_;
   Assigner assigner_;
+  ProgressTable progress_;
   SubscriptionSet subscriptions_;
   CallbackGuard guard_;
   PeriodicTimer timer_;

@@ -3,7 +3,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -25,10 +24,16 @@ struct RequestUpdate {
   // kUnavailable if this replica has lost the store for store_timeout, or kNotFound if the request
   // was deleted. Neither is an outcome: the client should reconnect to another replica.
   Status status;
-  SharedRequest request;  // Null if `status` is an error.
-  // The committed tokens after those of earlier updates. Valid during the callback.
-  std::span<const TokenId> new_tokens;
+  SharedRequest request;     // Null if `status` is an error.
   std::string pause_reason;  // Empty unless the request is paused.
+  RequestProgress progress;
+};
+
+// A request, with what this replica knows about it beyond the store.
+struct ListedRequest {
+  SharedRequest request;
+  RequestProgress progress;
+  bool is_unread = false;  // Active, and not read by any client for unread_timeout.
 };
 
 // Destroying it ends the subscription, which is allowed inside the listener.
@@ -57,18 +62,23 @@ class RequestLog : public GeneratorListener {
   virtual void SubmitRequest(RequestSpec spec, std::string idempotency_key,
                              RequestCallback on_done) = 0;
   // Returns a state at least as recent as any that a replica exposed before the call, or kNotFound.
+  // Counts as a read of the request, as a subscription does for as long as it lasts.
   virtual void GetRequest(std::string id, RequestCallback on_done) = 0;
   // Returns the finished request, whose state is not kCancelled if it had finished before.
   virtual void CancelRequest(std::string id, RequestCallback on_done) = 0;
   // For a request that SubmitRequest or GetRequest returned. Sends an update soon, and then after
-  // each change of tokens, state or pause reason. The last has a finished request or an error.
-  // new_tokens starts at `token_offset`, which may exceed the answer's current length.
-  [[nodiscard]] virtual Subscription SubscribeToRequest(std::string id, uint32_t token_offset,
+  // each change of tokens, state, progress or pause reason. The last has a finished request or an
+  // error.
+  [[nodiscard]] virtual Subscription SubscribeToRequest(std::string id,
                                                         UpdateListener listener) = 0;
+  // Both read the mirror, which may lag. The list has the active requests, oldest first, and then
+  // the finished ones, latest outcome first.
+  virtual std::vector<ListedRequest> ListRequests() const = 0;
+  virtual RequestProgress GetProgress(const RequestRecord& request) const = 0;
 
   // Fails with kConflict if `user` has another key that is not revoked.
   virtual void AddApiKey(std::string user, const Digest& key_digest, StatusCallback on_done) = 0;
-  // Fails with kNotFound if `user` has no key.
+  // Also cancels the requests of `user`. Fails with kNotFound if `user` has no key.
   virtual void RevokeApiKey(std::string user, StatusCallback on_done) = 0;
   // These two read the mirror, which may lag; revoked keys are included.
   virtual std::optional<ApiKeyRecord> FindApiKey(const Digest& key_digest) const = 0;

@@ -13,16 +13,17 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
-TEST_F(RequestLogTest, StreamsAnAnswerOnEveryReplicaFromAnyOffset) {
+TEST_F(RequestLogTest, StreamsAnAnswerOnEveryReplica) {
   StartStation();
   RequestSpec spec = MakeSpec(3 * kChunkTokenCount + 1);
   spec.api_options = std::string("\0\xff", 2);
   const std::string id = SubmitRequest(0, spec);
   const Stream& whole = OpenStream(1, id);
-  const Stream& rest = OpenStream(2, id, 200);
+  RunFor(2);
+  const Stream& late = OpenStream(2, id);
   ExpectFullAnswer(whole, spec);
   RunFor(1);
-  EXPECT_EQ(rest.tokens, std::vector(whole.tokens.begin() + 200, whole.tokens.end()));
+  EXPECT_EQ(late.tokens, whole.tokens);
   const SharedRequest request = *GetRequest(2, id);
   EXPECT_EQ(request->spec.api_options, spec.api_options);
   EXPECT_EQ(request->cached_prompt_token_count, 2);
@@ -272,6 +273,27 @@ TEST_F(RequestLogTest, ReplicaWithADamagedValueOrAMissingKeyAsksForRepair) {
   EXPECT_THAT((std::vector{GetStore(0).divergence_count, GetStore(1).divergence_count,
                            GetStore(2).divergence_count}),
               ElementsAre(0, 1, 1));
+}
+
+TEST_F(RequestLogTest, LoadOfManyPagesSurvivesCompactionsAndConcurrentChanges) {
+  store_options_.page_entry_count = 1;
+  store_options_.compaction_fraction = 0.1;
+  options_.retention_period = std::chrono::seconds(3);
+  StartStation();
+  KillReplica(2);
+  RunFor(3);
+  const RequestSpec spec = MakeSpec(1000);
+  std::vector<std::string> ids(30);
+  for (std::string& id : ids) id = SubmitRequest(0, spec);
+  const PeriodicTimer submitter(loops_[0], std::chrono::milliseconds(50),
+                                [&] { StartSubmission(0, MakeSpec(1)); });
+  RunFor(4);
+  StartReplica(2);
+  RunFor(3);
+  EXPECT_TRUE(GetLog(2).CheckStoreAccess().IsOk());
+  for (const std::string& id : ids) OpenStream(2, id);
+  for (const Stream& stream : streams_) ExpectFullAnswer(stream, spec);
+  EXPECT_EQ(GetStore(2).divergence_count, 0);
 }
 
 TEST_F(RequestLogTest, NamesAnUnknownFormatVersionAndKeepsTheData) {

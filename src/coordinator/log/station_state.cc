@@ -85,6 +85,7 @@ Status StationState::ApplyRequestChange(const ParsedKey& key, const KeyChange& c
   }
   CODEDLM_ASSIGN_OR_RETURN(entry.assignment, DecodeAssignment(change));
   entry.assignment_revision = change.revision;
+  if (!record.owner_id && entry.assignment.owner_id) entry.start_revision = change.revision;
   record.owner_id = entry.assignment.owner_id;
   if (!record.IsFinished()) {
     record.state = record.owner_id ? RequestState::kRunning : RequestState::kQueued;
@@ -108,6 +109,8 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
       requests_.erase(position);
       return MakeError(StatusCode::kCorruption, "the store lacks the spec of request {}", id);
     }
+    Revision& start_revision = start_revisions_[entry.record->spec.user];
+    start_revision = std::max(start_revision, entry.start_revision);
     if (entry.record->IsFinished()) {
       entry.stored_bytes = EstimateBytes(*entry.record);
       finished_bytes_ += entry.stored_bytes;
@@ -122,6 +125,11 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
 const RequestEntry* StationState::FindRequest(const std::string& id) const {
   const auto position = requests_.find(id);
   return position == requests_.end() ? nullptr : &position->second;
+}
+
+Revision StationState::GetLastStartRevision(const std::string& user) const {
+  const auto position = start_revisions_.find(user);
+  return position == start_revisions_.end() ? 0 : position->second;
 }
 
 SlotRecord StationState::GetSlotRecord(uint32_t slot) const {

@@ -25,6 +25,7 @@ struct RequestEntry {
   Assignment assignment;
   Revision spec_revision = 0;
   Revision assignment_revision = 0;
+  Revision start_revision = 0;  // When it last left the queue.
   Revision last_chunk_revision = 0;
   Revision outcome_revision = 0;
   TimePoint finish_time;  // When this replica learned the outcome.
@@ -58,6 +59,8 @@ class StationState {
   const RequestEntry* FindRequest(const std::string& id) const;
   const RequestOrder& GetActiveRequests() const { return active_requests_; }      // By submission.
   const RequestOrder& GetFinishedRequests() const { return finished_requests_; }  // By outcome.
+  // When a request of `user` last left the queue; 0 if none has.
+  Revision GetLastStartRevision(const std::string& user) const;
   // The approximate memory of the finished requests.
   uint64_t GetFinishedBytes() const { return finished_bytes_; }
 
@@ -78,6 +81,7 @@ class StationState {
   RequestOrder active_requests_;
   RequestOrder finished_requests_;
   uint64_t finished_bytes_ = 0;
+  std::map<std::string, Revision> start_revisions_;  // By user.
   std::map<uint32_t, uint32_t> slot_generations_;
   std::map<std::pair<Revision, std::string>, ExclusionRecord> exclusions_;
   std::map<std::string, ApiKeyRecord> api_keys_;

@@ -97,6 +97,7 @@ Transaction::Put EncodeSpec(const RequestRecord& request) {
   value.mutable_prompt()->Add(spec.prompt.begin(), spec.prompt.end());
   *value.mutable_unknown_fields() = EncodeGenerationParameters(spec.parameters);
   value.set_api_options(spec.api_options);
+  if (spec.is_bound_to_connection) value.set_is_bound_to_connection(true);
   value.set_model_digest(std::string(ViewText(request.model_digest)));
   if (HasExtendedParameters(spec.parameters)) {
     value.set_extended_model_digest(value.model_digest());
@@ -121,6 +122,7 @@ Status DecodeSpec(const KeyChange& change, RequestRecord& request) {
   spec.prompt.assign(value.prompt().begin(), value.prompt().end());
   if (parameters.IsOk()) spec.parameters = *std::move(parameters);
   spec.api_options = value.api_options();
+  spec.is_bound_to_connection = value.is_bound_to_connection();
   request.model_digest = *model_digest;
   request.created_unix_seconds = value.created_unix_seconds();
   return {};
@@ -163,12 +165,12 @@ Status DecodeTokenChunk(const KeyChange& change, RequestRecord& request) {
 }
 
 Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
-                               std::string_view refusal_reason) {
+                               std::string_view outcome_reason) {
   const auto* position = std::find(kFinalStates.begin(), kFinalStates.end(), state);
   CODEDLM_CHECK(position != kFinalStates.end());
   proto::OutcomeValue value;
   value.set_kind(static_cast<proto::OutcomeValue::Kind>(position - kFinalStates.begin()));
-  value.set_refusal_reason(std::string(refusal_reason));
+  value.set_outcome_reason(std::string(outcome_reason));
   return EncodeValue(MakeOutcomeKey(id), value);
 }
 
@@ -176,7 +178,7 @@ Status DecodeOutcome(const KeyChange& change, RequestRecord& request) {
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::OutcomeValue>(change));
   if (!proto::OutcomeValue::Kind_IsValid(value.kind())) return MakeDamageError(change);
   request.state = kFinalStates[value.kind()];
-  request.refusal_reason = value.refusal_reason();
+  request.outcome_reason = value.outcome_reason();
   return {};
 }
 

@@ -52,7 +52,7 @@ Transaction::Put EncodeAssignment(std::string_view id, const Assignment& assignm
 Transaction::Put EncodeTokenChunk(std::string_view id, std::span<const TokenId> answer,
                                   size_t token_index, uint32_t cached_prompt_token_count);
 Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
-                               std::string_view refusal_reason = {});
+                               std::string_view outcome_reason = {});
 Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation);
 Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion);
 Transaction::Put EncodeApiKey(const ApiKeyRecord& api_key);

@@ -7,15 +7,33 @@
 
 namespace codedlm {
 
-Subscription SubscriptionSet::AddSubscriber(std::string id, uint32_t token_offset,
-                                            RequestLog::UpdateListener listener) {
-  auto subscriber =
-      std::make_shared<Subscriber>(Subscriber{std::move(id), token_offset, std::move(listener)});
+Subscription SubscriptionSet::AddSubscriber(std::string id, RequestLog::UpdateListener listener) {
+  auto subscriber = std::make_shared<Subscriber>(Subscriber{std::move(id), std::move(listener)});
   subscribers_.push_back(subscriber);
   loop_.PostTask(guard_.WrapCallback([this, weak_subscriber = std::weak_ptr(subscriber)] {
     if (const auto locked = weak_subscriber.lock()) SendUpdate(*locked);
   }));
   return subscriber;
+}
+
+void SubscriptionSet::RecordRead(const std::string& id) {
+  poll_times_[HashRequestId(id)] = loop_.GetTime();
+}
+
+std::vector<uint32_t> SubscriptionSet::ListReadRequests() {
+  // A peer uses only the latest heartbeat, so several must name a poll.
+  std::erase_if(poll_times_, [this](const auto& poll) {
+    return loop_.GetTime() - poll.second > 5 * kHeartbeatInterval;
+  });
+  std::vector<uint32_t> hashes;
+  hashes.reserve(poll_times_.size() + subscribers_.size());
+  for (const auto& [hash, time] : poll_times_) hashes.push_back(hash);
+  for (const std::weak_ptr<Subscriber>& weak_subscriber : subscribers_) {
+    const std::shared_ptr<Subscriber> subscriber = weak_subscriber.lock();
+    if (subscriber && !subscriber->is_ended)
+      hashes.push_back(HashRequestId(subscriber->request_id));
+  }
+  return hashes;
 }
 
 void SubscriptionSet::SendUpdates(const ChangeSummary* summary) {
@@ -54,19 +72,17 @@ void SubscriptionSet::SendUpdate(Subscriber& subscriber) const {
   if (!mirror_.IsLoaded()) return;
 
   const RequestRecord& request = *entry->record;
-  RequestUpdate update{.request = entry->record};
-  if (subscriber.token_offset < request.answer.size()) {
-    update.new_tokens = std::span(request.answer).subspan(subscriber.token_offset);
-  }
+  RequestUpdate update{.request = entry->record, .progress = progress_.GetProgress(request)};
   if (!is_finished) {
     update.pause_reason =
         access.IsOk() ? FindPauseReason(request, peers_.GetViews()) : access.GetMessage();
   }
-  if (update.new_tokens.empty() && subscriber.state == request.state &&
-      subscriber.pause_reason == update.pause_reason) {
+  if (subscriber.token_count == request.answer.size() && subscriber.progress == update.progress &&
+      subscriber.state == request.state && subscriber.pause_reason == update.pause_reason) {
     return;
   }
-  subscriber.token_offset += update.new_tokens.size();
+  subscriber.token_count = request.answer.size();
+  subscriber.progress = update.progress;
   subscriber.state = request.state;
   subscriber.pause_reason = update.pause_reason;
   subscriber.is_ended = is_finished;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,27 +9,34 @@
 #include "coordinator/log/log_options.h"
 #include "coordinator/log/mirror.h"
 #include "coordinator/log/peer_monitor.h"
+#include "coordinator/log/progress_table.h"
 #include "coordinator/log/request_log.h"
 
 namespace codedlm {
 
-// Tells subscribers what the mirror has committed. It buffers nothing: each has only an offset.
+// Tells subscribers what the mirror has committed. It buffers no tokens.
 class SubscriptionSet {
  public:
   SubscriptionSet(const RequestLogOptions& options, EventLoop& loop, const Mirror& mirror,
-                  const PeerMonitor& peers)
-      : options_(options), loop_(loop), mirror_(mirror), peers_(peers) {}
+                  const PeerMonitor& peers, const ProgressTable& progress)
+      : options_(options), loop_(loop), mirror_(mirror), peers_(peers), progress_(progress) {}
 
-  Subscription AddSubscriber(std::string id, uint32_t token_offset,
-                             RequestLog::UpdateListener listener);
+  Subscription AddSubscriber(std::string id, RequestLog::UpdateListener listener);
   // Sends each update that is due, for the requests of `summary` or, if it is null, for all.
   void SendUpdates(const ChangeSummary* summary);
+
+  // For a client that polls the active request `id`.
+  void RecordRead(const std::string& id);
+  // Returns HashRequestId of each request that has a subscriber or was just polled.
+  std::vector<uint32_t> ListReadRequests();
 
  private:
   struct Subscriber {
     std::string request_id;
-    size_t token_offset = 0;
     RequestLog::UpdateListener listener;
+    // As of the last update.
+    size_t token_count = 0;
+    RequestProgress progress;
     std::optional<RequestState> state;  // nullopt before the first update.
     std::string pause_reason;
     bool is_ended = false;
@@ -40,6 +48,8 @@ class SubscriptionSet {
   EventLoop& loop_;
   const Mirror& mirror_;
   const PeerMonitor& peers_;
+  const ProgressTable& progress_;
+  std::map<uint32_t, TimePoint> poll_times_;  // By HashRequestId.
   std::list<std::weak_ptr<Subscriber>> subscribers_;
   TimePoint last_access_time_;  // When the store was last known to be reachable.
   TimePoint last_check_time_;

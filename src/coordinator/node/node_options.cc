@@ -94,11 +94,13 @@ EtcdOptions MakeEtcdOptions(const CoordinatorConfig& config) {
   return options;
 }
 
-RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const Model& model) {
+RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const Model& model,
+                                        const MemoryPlan& memory_plan) {
   RequestLogOptions options{.coordinator_id = config.id,
                             .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
                             .slot_count = config.device_count,
                             .model_digest = model.GetDigest(),
+                            .capacity = GetCacheCapacity(memory_plan),
                             .min_jobs_per_owner = config.min_jobs_per_owner,
                             .max_jobs_per_owner = config.max_jobs_per_owner,
                             .max_queued_requests = config.max_queued_requests,

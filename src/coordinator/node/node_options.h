@@ -22,7 +22,8 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
 
 EtcdOptions MakeEtcdOptions(const CoordinatorConfig& config);
 
-RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const Model& model);
+RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const Model& model,
+                                        const MemoryPlan& memory_plan);
 
 FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const FleetConfig& fleet,
                               const EngineOptions& engine);

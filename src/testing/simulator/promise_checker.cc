@@ -108,10 +108,10 @@ void PromiseChecker::CheckOutcome(size_t index, const RequestRecord& record) {
   } else if (record.state == RequestState::kRefused) {
     const bool is_within_budget =
         IsWithinBudget(profile_) || (healed_request_count_ && index >= *healed_request_count_);
-    if (is_within_budget || record.refusal_reason.empty()) {
+    if (is_within_budget || record.outcome_reason.empty()) {
       ReportViolation("P3", fmt::format("request {} was refused within the fault budget or without "
                                         "a reason: '{}'",
-                                        index, record.refusal_reason));
+                                        index, record.outcome_reason));
     }
   } else if (record.state != request.expected.final_state ||
              record.answer != request.expected.answer) {

@@ -72,13 +72,13 @@ void SimulatedClient::HandleAcknowledgement(uint32_t coordinator_id, const Reque
   ScheduleAttempt(Duration::zero());
 }
 
-// As the API does, this reads the request, subscribes from offset 0, and takes the tokens from the
+// As the API does, this reads the request, subscribes, and takes the tokens from the
 // record of each update.
 void SimulatedClient::OpenStream(uint32_t coordinator_id) {
   const auto subscribe = [this, attempt = attempt_number_](Api& api, size_t read_count) {
     if (attempt != attempt_number_) return;
     api.subscriptions[this] = api.log.SubscribeToRequest(
-        request_id_, 0, [this, attempt, read_count](const RequestUpdate& update) mutable {
+        request_id_, [this, attempt, read_count](const RequestUpdate& update) mutable {
           if (update.status.IsOk()) {
             checker_.CheckRead(index_, read_count, *update.request);
             read_count = update.request->answer.size();

@@ -50,6 +50,7 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
             .model_digest = environment_.engine_options.model.GetDigest(),
             .random_seed =
                 Hasher().AddInteger(environment_.scheduler.GetRandom().DrawBits()).FinishDigest(),
+            .capacity = GetCacheCapacity(environment_.engine_options.memory_plan),
             .max_jobs_per_owner = environment_.max_jobs_per_owner,
             .refusal_timeout = kSimulatedRefusalTimeout};
   }

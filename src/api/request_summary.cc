@@ -1,0 +1,65 @@
+#include "api/request_summary.h"
+
+#include "api/json_response.h"
+
+namespace codedlm {
+namespace {
+
+constexpr size_t kMaxListedFinishedCount = 1000;
+
+}  // namespace
+
+std::string_view GetRequestStateName(RequestState state) {
+  switch (state) {
+    case RequestState::kQueued:
+      return "queued";
+    case RequestState::kRunning:
+      return "running";
+    case RequestState::kCancelled:
+      return "cancelled";
+    case RequestState::kRefused:
+      return "refused";
+    default:
+      return "completed";
+  }
+}
+
+Json FormatProgress(const RequestProgress& progress) {
+  using Phase = RequestProgress::Phase;
+  if (progress.phase == Phase::kNone) return nullptr;
+  if (progress.phase == Phase::kQueued) {
+    return {{"phase", "queued"}, {"queue_position", progress.queue_position}};
+  }
+  return {{"phase", progress.phase == Phase::kPrompt ? "prompt" : "recomputing"},
+          {"done_tokens", progress.done_token_count},
+          {"total_tokens", progress.total_token_count}};
+}
+
+Json FormatRequestSummary(const ListedRequest& listed) {
+  const RequestRecord& request = *listed.request;
+  return {{"id", request.id},
+          {"object", "request"},
+          {"user", request.spec.user},
+          {"created", request.created_unix_seconds},
+          {"system_fingerprint", FormatModelFingerprint(request.model_digest)},
+          {"state", GetRequestStateName(request.state)},
+          {"reason", FormatOptionalText(request.outcome_reason)},
+          {"owner", FormatOptional(request.owner_id)},
+          {"is_unread", listed.is_unread},
+          {"progress", FormatProgress(listed.progress)},
+          {"prompt_tokens", request.spec.prompt.size()},
+          {"completion_tokens", request.answer.size()}};
+}
+
+Json FormatRequestList(std::span<const ListedRequest> requests) {
+  Json data = Json::array();
+  size_t finished_count = 0;
+  for (const ListedRequest& listed : requests) {
+    if (listed.request->IsFinished() && ++finished_count > kMaxListedFinishedCount) break;
+    data.push_back(FormatRequestSummary(listed));
+  }
+  return {
+      {"object", "list"}, {"has_more", data.size() < requests.size()}, {"data", std::move(data)}};
+}
+
+}  // namespace codedlm

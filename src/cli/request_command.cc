@@ -1,0 +1,85 @@
+#include "api/client/terminal_text.h"
+#include "cli/client_command.h"
+
+namespace codedlm {
+namespace {
+
+bool IsActive(const Json& request) {
+  return request.at("state") == "queued" || request.at("state") == "running";
+}
+
+struct ListOptions {
+  bool includes_finished = false;
+  bool prints_json = false;
+};
+
+Status ListRequests(StationClient& client, const ListOptions& options) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json list, client.FetchJson({.path = "/v1/requests"}));
+  Json requests = Json::array();
+  std::vector<std::vector<std::string>> rows = {
+      {"ID", "USER", "STATE", "PROMPT", "ANSWER", "CREATED"}};
+  for (const Json& request : list.at("data")) {
+    if (!options.includes_finished && !IsActive(request)) continue;
+    requests.push_back(request);
+    rows.push_back(
+        {request.at("id"), request.at("user"),
+         request.at("state").get<std::string>() + (request.at("is_unread") ? ", unread" : ""),
+         request.at("prompt_tokens").dump(), request.at("completion_tokens").dump(),
+         FormatUnixTime(request.at("created"))});
+  }
+  fmt::print("{}", options.prints_json ? FormatJson(requests) + '\n' : FormatTable(rows));
+  return {};
+}
+
+CommandRegistration::Action DefineRequestList(CLI::App& command) {
+  const auto options = std::make_shared<ListOptions>();
+  command.add_flag("--all", options->includes_finished, "Include the latest finished requests");
+  command.add_flag("--json", options->prints_json, "Print a JSON array");
+  return DefineClientAction(
+      command, [options](StationClient& client) { return ListRequests(client, *options); });
+}
+
+struct CancelOptions {
+  std::vector<std::string> ids;
+  std::string user;
+};
+
+Status CancelRequests(StationClient& client, CancelOptions options) {
+  if (!options.user.empty()) {
+    CODEDLM_ASSIGN_OR_RETURN(const Json list, client.FetchJson({.path = "/v1/requests"}));
+    for (const Json& request : list.at("data")) {
+      if (IsActive(request) && request.at("user") == options.user) {
+        options.ids.push_back(request.at("id"));
+      }
+    }
+    if (options.ids.empty()) fmt::print("User {} has no active request.\n", options.user);
+  }
+  for (const std::string& id : options.ids) {
+    CODEDLM_ASSIGN_OR_RETURN(const Json request,
+                             client.FetchJson({"DELETE", "/v1/requests/" + id}));
+    fmt::print("{}  {}\n", id, request.at("state").get<std::string>());
+  }
+  return {};
+}
+
+CommandRegistration::Action DefineRequestCancel(CLI::App& command) {
+  const auto options = std::make_shared<CancelOptions>();
+  CLI::App& selection = *command.add_option_group("Requests")->require_option(1);
+  selection.add_option("id", options->ids, "Request ids")->check([](const std::string& id) {
+    const bool is_valid =
+        !id.empty() && id.find_first_not_of("0123456789abcdef") == std::string::npos;
+    return is_valid ? "" : "expected the hexadecimal id that 'codedlm request list' prints";
+  });
+  selection.add_option("--user", options->user, "Every active request of this user");
+  return DefineClientAction(
+      command, [options](StationClient& client) { return CancelRequests(client, *options); });
+}
+
+const CommandRegistration kRequestListCommand("request list",
+                                              "List the queued and running requests",
+                                              DefineRequestList);
+const CommandRegistration kRequestCancelCommand("request cancel", "Cancel requests",
+                                                DefineRequestCancel);
+
+}  // namespace
+}  // namespace codedlm
