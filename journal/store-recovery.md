@@ -59,3 +59,29 @@ learner's first proposal; I did not confirm that. The other two coordinators ser
 | Ignoring the witnessed revision in `FindRequiredRevision` | `RolledBackAndLaggingMembersWaitForTheCurrentOne` fails |
 
 These power cuts are SIGKILL, so the page cache survives them.
+
+## A loss on all three voters
+
+With all three markers present, the start policy used to ignore the devices. One lagging, one empty and one old
+disk then agreed on an old revision, and a revoked key worked again.
+
+| Question | Options | Choice |
+|---|---|---|
+| How long three voters wait for devices | Forever is the safest, but a station with five dead devices could no longer delegate after a power cut, and a new station has no device. Not at all serves a revoked key whenever the coordinators boot first | 20 s, and then a late check. Nobody writes to the devices until that check is done, so any higher record proves a loss |
+| How an accepted loss outlives old records | Overwriting the records fails, because a liar can replay one and stop the station at each cold start. Raising etcd's revision past the lost one takes one write per revision. A longer record would be ignored by coordinators of commit 3606959 | An epoch in the high 20 bits of the marker. Files and records keep their format |
+| How the others follow the newest disk | Catching up through Raft would let the lost disk return with a longer, forked log | They count as empty, so the existing sole-survivor path runs |
+| When the devices learn a revision that all three have | Every 30 s missed a revocation just before a restore | After the acknowledgement, at most once a second |
+
+Two more paths led to the same loss. A member that was only cut off stays trusted, and became the sole survivor
+beside two empty disks without any look at the devices. And a marker above the data's revision was only logged.
+
+## Three stores that did not recover
+
+- **A second swap beside a learner.** The learner has data but no vote, so the one voter left was not the sole
+  survivor. A member without a marker has confirmed nothing, so it now gives up its data after 8 s without a leader.
+- **A cloned disk.** etcd takes its member id from its log, so the clone ran as the original and published its own
+  name for that member. The leader matched members by name, and removed the original. An owner file now stops the
+  clone before it starts. For data without one, the id in the log's header is looked up in the leader's member list.
+- **Large values.** A page of 1,024 keys exceeded the 128 MiB limit of a response. Shrinking the page after an error
+  is not enough, because the mirror starts again from the first key, where small values make the page grow again. The
+  client repeats the same page with one key. A watch that catches up had the same fault, and now asks for fragments.

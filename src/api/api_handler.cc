@@ -39,6 +39,7 @@ ApiHandler::ApiHandler(EventLoop& loop, RequestLog& log, ApiOptions options)
   AddRequestRoutes(context_, routes_);
   AddStationRoutes(context_, routes_);
   AddKeyRoutes(context_, routes_);
+  AddOperationRoutes(context_, routes_);
   AddPageRoutes(context_, routes_);
 }
 

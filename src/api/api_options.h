@@ -20,6 +20,8 @@ struct ApiOptions {
   // Returns an error, with the numbers, if a session of `token_count` tokens (the prompt and the
   // longest answer) can never fit in memory. Called on the server's loop.
   std::function<Status(uint32_t token_count)> check_memory_fit;
+  // As EtcdStore::AcceptLoss.
+  std::function<Result<std::string>()> accept_store_loss;
 };
 
 }  // namespace codedlm

@@ -42,6 +42,7 @@ struct Route {
 void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddStationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddKeyRoutes(ApiContext& context, std::vector<Route>& routes);
+void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddPageRoutes(const ApiContext& context, std::vector<Route>& routes);
 
 }  // namespace codedlm

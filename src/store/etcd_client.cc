@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 #include <utility>
@@ -12,7 +13,9 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kCallTimeout = std::chrono::seconds(4);
-constexpr int kMaxPageKeys = 1024;
+// etcd limits a page by its key count only, so the count follows the size of the previous page.
+constexpr size_t kMaxPageKeyCount = 256;
+constexpr size_t kTargetPageBytes = 1 << 20;
 constexpr int kGrpcOutOfRange = 11;  // The revision is compacted, or in the future.
 // As a key it is the lowest one; as the end of a range it means "no end".
 constexpr std::string_view kZeroByte("\0", 1);
@@ -82,7 +85,9 @@ EtcdMemberStatus ReadMemberStatus(const json& response) {
   return status;
 }
 
-Result<std::vector<KeyChange>> ReadWatchResponse(const json& response) {
+// Returns whole revisions. `pending_changes` holds the last one of a fragment until the next call.
+Result<std::vector<KeyChange>> ReadWatchResponse(const json& response,
+                                                 std::vector<KeyChange>& pending_changes) {
   if (!response.contains("result")) {
     return MakeError(StatusCode::kUnavailable, "etcd ended the watch: {}", response.dump());
   }
@@ -93,10 +98,15 @@ Result<std::vector<KeyChange>> ReadWatchResponse(const json& response) {
   if (result.value("canceled", false)) {
     return MakeError(StatusCode::kUnavailable, "etcd cancelled the watch");
   }
-  std::vector<KeyChange> changes;
+  std::vector<KeyChange> changes = std::exchange(pending_changes, {});
   for (const json& event : ReadArrayField(result, "events")) {
     changes.push_back(ReadKeyValue(event.at("kv")));
     if (event.value("type", "PUT") == "DELETE") changes.back().value.reset();
+  }
+  if (result.value("fragment", false) && !changes.empty()) {
+    const auto first = std::ranges::find(changes, changes.back().revision, &KeyChange::revision);
+    pending_changes.assign(std::move_iterator(first), std::move_iterator(changes.end()));
+    changes.erase(first, changes.end());
   }
   return changes;
 }
@@ -197,7 +207,7 @@ void EtcdClient::ReadRange(const std::string& first_key, Revision revision,
                            Callback<RangePage> on_done) {
   const json request = {{"key", EncodeBase64(first_key.empty() ? kZeroByte : first_key)},
                         {"range_end", EncodeBase64(kZeroByte)},
-                        {"limit", std::to_string(kMaxPageKeys)},
+                        {"limit", std::to_string(page_key_count_)},
                         {"revision", std::to_string(revision)}};
   const auto parse_page = [revision](const json& response) {
     RangePage page{.revision = revision != 0 ? revision : ReadHeader(response).revision};
@@ -206,7 +216,22 @@ void EtcdClient::ReadRange(const std::string& first_key, Revision revision,
     page.has_more = response.value("more", false) && !page.entries.empty();
     return page;
   };
-  CallMethod<RangePage>("/v3/kv/range", request, parse_page, std::move(on_done));
+  auto on_page = [=, this, key_count = page_key_count_](Result<RangePage> page) {
+    if (page.GetStatus().GetCode() == StatusCode::kUnavailable && key_count > 1) {
+      // The page may have been too large. The caller would repeat all pages, and fail here again.
+      page_key_count_ = 1;
+      return ReadRange(first_key, revision, on_done);
+    }
+    if (page.IsOk() && !page->entries.empty()) {
+      size_t page_bytes = 0;
+      for (const KeyChange& entry : page->entries)
+        page_bytes += entry.key.size() + entry.value->size();
+      page_key_count_ = std::clamp<size_t>(page->entries.size() * kTargetPageBytes / page_bytes, 1,
+                                           std::min(4 * key_count, kMaxPageKeyCount));
+    }
+    on_done(std::move(page));
+  };
+  CallMethod<RangePage>("/v3/kv/range", request, parse_page, std::move(on_page));
 }
 
 void EtcdClient::WatchChanges(Revision first_revision,
@@ -215,11 +240,17 @@ void EtcdClient::WatchChanges(Revision first_revision,
   const json request = {{"create_request",
                          {{"key", EncodeBase64(kZeroByte)},
                           {"range_end", EncodeBase64(kZeroByte)},
-                          {"start_revision", std::to_string(first_revision)}}}};
+                          {"start_revision", std::to_string(first_revision)},
+                          // Otherwise up to 1,000 revisions arrive as one message.
+                          {"fragment", true}}}};
   auto on_line = [this, server_index = server_index_,
+                  pending_changes = std::make_shared<std::vector<KeyChange>>(),
                   on_changes = std::move(on_changes)](const Result<std::string>& line) {
-    auto changes = line.IsOk() ? ParseResponse<std::vector<KeyChange>>(*line, ReadWatchResponse)
-                               : line.GetStatus();
+    const auto parse_json = [&](const json& body) {
+      return ReadWatchResponse(body, *pending_changes);
+    };
+    auto changes =
+        line.IsOk() ? ParseResponse<std::vector<KeyChange>>(*line, parse_json) : line.GetStatus();
     if (!changes.IsOk()) {
       servers_[server_index]->CloseStream();
       ReportFailure(server_index);

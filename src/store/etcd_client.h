@@ -66,6 +66,7 @@ class EtcdClient {
 
   std::vector<std::unique_ptr<HttpsClient>> servers_;
   size_t server_index_ = 0;
+  size_t page_key_count_ = 16;
 };
 
 }  // namespace codedlm

@@ -44,6 +44,7 @@ class EtcdClusterTest : public ::testing::Test {
           .listen_address = "127.0.0.1",
           .credentials = network_.IssueCredentials(NodeRole::kCoordinator, {.index = id}),
           .directory = directory_.GetPath() / std::to_string(id),
+          .witness_timeout = std::chrono::seconds(3),
           .reserved_disk_bytes = 0,
           .device_count = TestNetwork::kDeviceCount,
           .data_shard_count = 8,
@@ -159,10 +160,15 @@ class EtcdClusterTest : public ::testing::Test {
   Contents ReadContents(Store& store) {
     Contents contents;
     EXPECT_TRUE(RetryUntilSuccess([&] {
-      const auto page =
-          AwaitResult<Result<RangePage>>([&](auto on_done) { store.ReadRange("", 0, on_done); });
-      if (!page.IsOk()) return false;
-      for (const KeyChange& entry : page->entries) contents[entry.key] = *entry.value;
+      contents.clear();
+      for (RangePage previous{.has_more = true}; previous.has_more;) {
+        const std::string first_key = contents.empty() ? "" : contents.rbegin()->first + '\0';
+        auto page = AwaitResult<Result<RangePage>>(
+            [&](auto on_done) { store.ReadRange(first_key, previous.revision, on_done); });
+        if (!page.IsOk()) return false;
+        previous = *std::move(page);
+        for (const KeyChange& entry : previous.entries) contents[entry.key] = *entry.value;
+      }
       return true;
     }));
     return contents;
@@ -178,6 +184,7 @@ class EtcdClusterTest : public ::testing::Test {
   AsioEventLoop loop_;
   std::deque<Coordinator> coordinators_;
   uint32_t online_device_count_ = TestNetwork::kDeviceCount;
+  std::map<uint32_t, std::map<uint32_t, std::string>> device_records_;  // By slot and coordinator.
 
  private:
   void AnswerWitnessRequest(uint32_t id, uint64_t request_id, const std::string& record) {
@@ -188,8 +195,6 @@ class EtcdClusterTest : public ::testing::Test {
       GetStore(id).OnWitnessReply(slot, request_id, records);
     }
   }
-
-  std::map<uint32_t, std::map<uint32_t, std::string>> device_records_;  // By slot and coordinator.
 };
 
 }  // namespace codedlm

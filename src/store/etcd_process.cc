@@ -44,6 +44,16 @@ std::string MakePeerUrl(const EtcdAddress& address) {
   return MakeUrl(address.host, address.peer_port);
 }
 
+std::optional<uint32_t> FindMemberOwner(const EtcdOptions& options, const EtcdMember& member) {
+  // The URL decides, because a process that runs on a cloned disk renames the original's member.
+  std::optional<uint32_t> named_id;
+  for (uint32_t id = 0; id < GetVoterCount(options.coordinators.size()); ++id) {
+    if (member.peer_url == MakePeerUrl(options.coordinators[id])) return id;
+    if (member.name == MakeMemberName(id)) named_id = id;
+  }
+  return named_id;
+}
+
 EtcdProcess::EtcdProcess(const EtcdOptions& options, std::filesystem::path data_directory,
                          std::filesystem::path log_file)
     : options_(options),

@@ -7,12 +7,15 @@
 #include <string>
 
 #include "base/status.h"
+#include "store/etcd_client.h"
 #include "store/etcd_options.h"
 
 namespace codedlm {
 
 std::string MakeMemberName(uint32_t coordinator_id);
 std::string MakePeerUrl(const EtcdAddress& address);
+// Returns the voter that `member` belongs to.
+std::optional<uint32_t> FindMemberOwner(const EtcdOptions& options, const EtcdMember& member);
 
 // What etcd does at start. It ignores the first two fields if its directory has data.
 struct EtcdLaunch {

@@ -11,6 +11,7 @@
 #include "store/member_maintenance.h"
 #include "store/member_supervisor.h"
 #include "store/revision_protector.h"
+#include "store/start_policy.h"
 
 namespace codedlm {
 namespace {
@@ -21,30 +22,39 @@ bool IsVoter(const EtcdOptions& options) {
   return options.coordinator_id < GetVoterCount(options.coordinators.size());
 }
 
-// A voter uses its own member only, so that its mirror and its marker describe its own disk.
-std::vector<Endpoint> ListServers(const EtcdOptions& options) {
-  if (IsVoter(options)) {
-    const std::string& address = options.listen_address;
-    const bool is_wildcard = address == "0.0.0.0" || address == "::";
-    return {{is_wildcard ? "127.0.0.1" : address,
-             options.coordinators[options.coordinator_id].client_port}};
-  }
-  std::vector<Endpoint> servers;
+Endpoint GetServerEndpoint(const EtcdOptions& options, uint32_t voter_id) {
+  const EtcdAddress& voter = options.coordinators[voter_id];
+  if (voter_id != options.coordinator_id) return {voter.host, voter.client_port};
+  const std::string& address = options.listen_address;
+  const bool is_wildcard = address == "0.0.0.0" || address == "::";
+  return {is_wildcard ? "127.0.0.1" : address, voter.client_port};
+}
+
+// A voter has one client for each voter's member. Any other coordinator has one for all of them.
+Result<std::vector<std::unique_ptr<EtcdClient>>> CreateClients(const EtcdOptions& options,
+                                                               AsioEventLoop& loop) {
   const uint32_t voter_count = GetVoterCount(options.coordinators.size());
+  std::vector<std::vector<Endpoint>> server_lists(IsVoter(options) ? voter_count : 1);
   for (uint32_t offset = 0; offset < voter_count; ++offset) {
-    const EtcdAddress& voter =
-        options.coordinators[(options.coordinator_id + offset) % voter_count];
-    servers.push_back({voter.host, voter.client_port});
+    const uint32_t id = (options.coordinator_id + offset) % voter_count;
+    server_lists[IsVoter(options) ? id : 0].push_back(GetServerEndpoint(options, id));
   }
-  return servers;
+  std::vector<std::unique_ptr<EtcdClient>> clients;
+  for (const std::vector<Endpoint>& servers : server_lists) {
+    CODEDLM_ASSIGN_OR_RETURN(clients.emplace_back(),
+                             EtcdClient::Create(loop, options.credentials, servers));
+  }
+  return clients;
 }
 
 class SupervisedEtcdStore final : public EtcdStore {
  public:
-  SupervisedEtcdStore(EtcdOptions options, EventLoop& loop, std::unique_ptr<EtcdClient> client,
-                      Transport& control_peers, WitnessSender send_witness_request)
+  SupervisedEtcdStore(EtcdOptions options, EventLoop& loop,
+                      std::vector<std::unique_ptr<EtcdClient>> clients, Transport& control_peers,
+                      WitnessSender send_witness_request)
       : options_(std::move(options)),
-        client_(std::move(client)),
+        clients_(std::move(clients)),
+        client_(clients_[IsVoter(options_) ? options_.coordinator_id : 0].get()),
         exchange_(loop, control_peers, options_.coordinator_id, options_.coordinators.size(),
                   [this] { OnStateReceived(); }),
         witnesses_(options_, loop, std::move(send_witness_request),
@@ -59,7 +69,7 @@ class SupervisedEtcdStore final : public EtcdStore {
           admitter_.AdmitMembers();
         }) {
     if (!IsVoter(options_)) return;
-    supervisor_.emplace(options_, loop, *client_, exchange_, witnesses_,
+    supervisor_.emplace(options_, loop, clients_, exchange_, witnesses_,
                         [this] { protector_.ReleaseWaiters(); });
     maintenance_.emplace(options_, loop, *client_, exchange_);
   }
@@ -103,12 +113,20 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
 
   std::string GetWaitReason() const override {
-    return supervisor_ ? supervisor_->GetWaitReason() : "";
+    if (supervisor_) return supervisor_->GetWaitReason();
+    const std::optional<proto::StoreLoss> loss = FindLoss(exchange_.GetVoterStates());
+    return loss ? DescribeLoss(*loss) : "";
   }
 
   void OnWitnessReply(uint32_t slot, uint64_t request_id,
                       const std::vector<std::string>& records) override {
     witnesses_.OnReply(slot, request_id, records);
+  }
+
+  Result<std::string> AcceptLoss() override {
+    if (supervisor_) return supervisor_->AcceptLoss();
+    return MakeError(StatusCode::kUnavailable, "coordinator {} does not vote; ask one that does",
+                     options_.coordinator_id);
   }
 
  private:
@@ -129,7 +147,9 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
 
   const EtcdOptions options_;
-  std::unique_ptr<EtcdClient> client_;
+  std::vector<std::unique_ptr<EtcdClient>> clients_;
+  // A voter uses its own member only, so that its mirror and its marker describe its own disk.
+  EtcdClient* client_;
   MemberExchange exchange_;
   WitnessClient witnesses_;
   RevisionProtector protector_;
@@ -152,10 +172,10 @@ Result<std::unique_ptr<EtcdStore>> EtcdStore::Create(EtcdOptions options, AsioEv
     options.executable = *executable;
     CODEDLM_RETURN_IF_ERROR(CreateDirectories(options.directory));
   }
-  CODEDLM_ASSIGN_OR_RETURN(auto client,
-                           EtcdClient::Create(loop, options.credentials, ListServers(options)));
-  return std::unique_ptr<EtcdStore>(std::make_unique<SupervisedEtcdStore>(
-      std::move(options), loop, std::move(client), control_peers, std::move(send_witness_request)));
+  CODEDLM_ASSIGN_OR_RETURN(auto clients, CreateClients(options, loop));
+  return std::unique_ptr<EtcdStore>(
+      std::make_unique<SupervisedEtcdStore>(std::move(options), loop, std::move(clients),
+                                            control_peers, std::move(send_witness_request)));
 }
 
 }  // namespace codedlm

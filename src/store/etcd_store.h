@@ -26,6 +26,11 @@ class EtcdStore : public KeyValueStore {
   // Delivers a device's WitnessReply, which is untrusted.
   virtual void OnWitnessReply(uint32_t slot, uint64_t request_id,
                               const std::vector<std::string>& records) = 0;
+
+  // Continues from the newest disk although it lacks confirmed revisions, and returns a description
+  // of those. Fails with kConflict if nothing is lost, and with kUnavailable on a coordinator that
+  // does not vote or while a voter is out of contact.
+  virtual Result<std::string> AcceptLoss() = 0;
 };
 
 }  // namespace codedlm

@@ -65,14 +65,44 @@ TEST_F(EtcdClusterTest, TransactionsRangesAndWatchesFollowTheContract) {
     return AwaitResult<Result<RangePage>>(
         [&](auto on_done) { store.ReadRange(first_key, revision, on_done); });
   };
-  const RangePage first = *read_range("", 0);
-  ASSERT_TRUE(first.has_more);
+  RangePage page = *read_range("", 0);
+  ASSERT_TRUE(page.has_more);
   CommitTransaction(store, {.puts = {{"z", "after the first page"}}});
-  const RangePage second = *read_range(first.entries.back().key + '\0', first.revision);
-  EXPECT_FALSE(second.has_more);
-  EXPECT_EQ(second.revision, first.revision);
-  EXPECT_EQ(first.entries.size() + second.entries.size(), 1 + 3 * kMaxTransactionOperations);
+  size_t entry_count = page.entries.size();
+  while (page.has_more) {
+    page = *read_range(page.entries.back().key + '\0', page.revision);
+    EXPECT_EQ(page.revision, 6);
+    entry_count += page.entries.size();
+  }
+  EXPECT_EQ(entry_count, 1 + 3 * kMaxTransactionOperations);
   EXPECT_EQ(read_range("", 1000).GetStatus().GetCode(), StatusCode::kNotFound);
+}
+
+// As 400 prompts of 120,000 tokens are: more than one response may hold.
+TEST_F(EtcdClusterTest, ReadsAndWatchesOver100MegabytesOfLargeValues) {
+  constexpr size_t kValueCount = 300;
+  const std::string value(360'000, 'v');
+  StartCluster(1);
+  Transaction small_values;  // These come first, and raise the page's key count to its limit.
+  for (size_t index = 0; index < 16 + 64; ++index)
+    small_values.puts.push_back({fmt::format("a{:03}", index), ""});
+  CommitTransaction(GetStore(0), small_values);
+  for (size_t index = 0; index < kValueCount; index += 3) {
+    Transaction transaction;
+    for (size_t offset = 0; offset < 3; ++offset)
+      transaction.puts.push_back({fmt::format("b{:03}", index + offset), value});
+    transaction.conditions.push_back({transaction.puts[0].key, 0});
+    CommitTransaction(GetStore(0), transaction);
+  }
+  EXPECT_EQ(ReadContents(GetStore(0)).size(), small_values.puts.size() + kValueCount);
+
+  size_t change_count = 0;
+  GetStore(0).WatchChanges(3, [&](const Result<std::vector<KeyChange>>& batch) {
+    ASSERT_TRUE(batch.IsOk()) << batch.GetStatus().GetMessage();
+    EXPECT_EQ(batch->size() % 3, 0) << "a revision was split";
+    change_count += batch->size();
+  });
+  EXPECT_TRUE(RetryUntilSuccess([&] { return change_count == kValueCount || HasFailure(); }));
 }
 
 TEST_F(EtcdClusterTest, RestartsAKilledMemberAndRejectsDeviceCredentials) {

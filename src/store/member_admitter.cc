@@ -8,22 +8,15 @@
 
 namespace codedlm {
 
+bool MemberAdmitter::IsJoining(const proto::MemberState& state) const {
+  const uint64_t token = state.join_token();
+  return token != 0 && token != exchange_.GetOwnState().admission().join_token();
+}
+
 std::optional<uint32_t> MemberAdmitter::FindJoiningVoter() const {
   const VoterStates voters = exchange_.GetVoterStates();
   for (uint32_t id = 0; id < voters.size(); ++id) {
-    if (id == options_.coordinator_id || voters[id] == nullptr) continue;
-    const uint64_t token = voters[id]->join_token();
-    if (token != 0 && token != exchange_.GetOwnState().admission().join_token()) return id;
-  }
-  return std::nullopt;
-}
-
-std::optional<uint32_t> MemberAdmitter::FindCoordinator(const EtcdMember& member) const {
-  for (uint32_t id = 0; id < GetVoterCount(options_.coordinators.size()); ++id) {
-    const bool is_match = member.name.empty()
-                              ? member.peer_url == MakePeerUrl(options_.coordinators[id])
-                              : member.name == MakeMemberName(id);
-    if (is_match) return id;
+    if (id != options_.coordinator_id && voters[id] != nullptr && IsJoining(*voters[id])) return id;
   }
   return std::nullopt;
 }
@@ -50,9 +43,9 @@ void MemberAdmitter::ChangeMembers(const std::vector<EtcdMember>& members) {
   const auto learner = std::find_if(members.begin(), members.end(),
                                     [](const EtcdMember& member) { return member.is_learner; });
   if (learner != members.end()) {
-    const std::optional<uint32_t> id = FindCoordinator(*learner);
+    const std::optional<uint32_t> id = FindMemberOwner(options_, *learner);
     const proto::MemberState* state = id ? exchange_.GetVoterStates()[*id] : nullptr;
-    if (joining_id && (state == nullptr || state->is_failing() || id == joining_id)) {
+    if (joining_id && (state == nullptr || state->is_failing() || IsJoining(*state))) {
       is_busy_ = true;
       client_.RemoveMember(learner->id, on_done);
     } else if (state != nullptr && state->is_learner()) {
@@ -64,7 +57,8 @@ void MemberAdmitter::ChangeMembers(const std::vector<EtcdMember>& members) {
   if (!joining_id) return;
   is_busy_ = true;
   for (const EtcdMember& member : members) {
-    if (FindCoordinator(member) == joining_id) return client_.RemoveMember(member.id, on_done);
+    if (FindMemberOwner(options_, member) == joining_id)
+      return client_.RemoveMember(member.id, on_done);
   }
   AddLearner(*joining_id);
 }
@@ -78,7 +72,7 @@ void MemberAdmitter::AddLearner(uint32_t coordinator_id) {
     spdlog::info("added coordinator {} to the store as a learner", coordinator_id);
     std::string list;
     for (const EtcdMember& member : *members) {
-      const std::optional<uint32_t> id = FindCoordinator(member);
+      const std::optional<uint32_t> id = FindMemberOwner(options_, member);
       list += (list.empty() ? "" : ",") + (id ? MakeMemberName(*id) : member.name) + "=" +
               member.peer_url;
     }

@@ -21,9 +21,9 @@ class MemberAdmitter {
   void AdmitMembers();
 
  private:
-  // A voter that asks to join and has no admission yet.
+  // Whether a voter asks to join and has no admission yet.
+  bool IsJoining(const proto::MemberState& state) const;
   std::optional<uint32_t> FindJoiningVoter() const;
-  std::optional<uint32_t> FindCoordinator(const EtcdMember& member) const;
   void ChangeMembers(const std::vector<EtcdMember>& members);
   void AddLearner(uint32_t coordinator_id);
 

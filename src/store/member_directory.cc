@@ -13,13 +13,22 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMarkerMagic = "codedlm marker 1";
+constexpr std::string_view kOwnerMagic = "codedlm owner 1";
 
-// The magic text, the revision as 8 bytes, and the digest of both.
-Bytes EncodeMarker(Revision revision) {
-  Bytes bytes = CopyBytes(ViewBytes(kMarkerMagic));
-  AppendBytes(bytes, ViewBytes(std::span(&revision, 1)));
+// The magic text, the value as 8 bytes, and the digest of both.
+Bytes EncodeIntegerFile(std::string_view magic, int64_t value) {
+  Bytes bytes = CopyBytes(ViewBytes(magic));
+  AppendBytes(bytes, ViewBytes(std::span(&value, 1)));
   AppendBytes(bytes, ComputeDigest(bytes));
   return bytes;
+}
+
+std::optional<int64_t> ReadIntegerFile(const fs::path& path, std::string_view magic) {
+  const Result<Bytes> bytes = ReadFile(path);
+  int64_t value = 0;
+  if (!bytes.IsOk() || bytes->size() < magic.size() + sizeof(value)) return std::nullopt;
+  std::memcpy(&value, bytes->data() + magic.size(), sizeof(value));
+  return *bytes == EncodeIntegerFile(magic, value) ? std::optional(value) : std::nullopt;
 }
 
 Status RemoveTree(const fs::path& path) {
@@ -31,27 +40,46 @@ Status RemoveTree(const fs::path& path) {
 
 }  // namespace
 
-bool MemberDirectory::HasData() const {
-  std::error_code error;
+fs::path MemberDirectory::FindWriteAheadLog(std::error_code& error) const {
   for (fs::directory_iterator entry(GetDataDirectory() / "member" / "wal", error);
        entry != fs::directory_iterator(); entry.increment(error)) {
-    if (entry->path().extension() == ".wal") return true;
+    if (entry->path().extension() == ".wal") return entry->path();
   }
+  return {};
+}
+
+bool MemberDirectory::HasData() const {
+  std::error_code error;
+  if (!FindWriteAheadLog(error).empty()) return true;
   // Data that cannot be read is damaged, not absent, and must never be replaced by a new cluster.
   return error && error != std::errc::no_such_file_or_directory;
 }
 
-Revision MemberDirectory::ReadMarker() const {
-  const Result<Bytes> bytes = ReadFile(GetDataDirectory() / "marker");
-  Revision revision = 0;
-  if (!HasData() || !bytes.IsOk() || bytes->size() < kMarkerMagic.size() + sizeof(revision))
-    return 0;
-  std::memcpy(&revision, bytes->data() + kMarkerMagic.size(), sizeof(revision));
-  return *bytes == EncodeMarker(revision) ? revision : 0;
+Marker MemberDirectory::ReadMarker() const {
+  return HasData() ? ReadIntegerFile(GetDataDirectory() / "marker", kMarkerMagic).value_or(0) : 0;
 }
 
-Status MemberDirectory::WriteMarker(Revision revision) const {
-  return WriteFileAtomically(GetDataDirectory() / "marker", {EncodeMarker(revision)});
+Status MemberDirectory::WriteMarker(Marker marker) const {
+  return WriteFileAtomically(GetDataDirectory() / "marker",
+                             {EncodeIntegerFile(kMarkerMagic, marker)});
+}
+
+std::optional<proto::EtcdIdentity> MemberDirectory::ReadIdentity() const {
+  std::error_code error;
+  const Result<File> file = File::OpenForReading(FindWriteAheadLog(error));
+  Bytes header(kEtcdLogHeaderBytes);
+  if (!file.IsOk() || !file->ReadBytes(0, header).IsOk()) return std::nullopt;
+  return ParseEtcdIdentity(header);
+}
+
+std::optional<uint32_t> MemberDirectory::ReadOwner() const {
+  if (!HasData()) return std::nullopt;
+  return ReadIntegerFile(GetDataDirectory() / "owner", kOwnerMagic);
+}
+
+Status MemberDirectory::WriteOwner(uint32_t coordinator_id) const {
+  return WriteFileAtomically(GetDataDirectory() / "owner",
+                             {EncodeIntegerFile(kOwnerMagic, coordinator_id)});
 }
 
 Status MemberDirectory::DiscardData() const {

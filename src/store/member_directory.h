@@ -1,10 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <utility>
 
 #include "base/status.h"
-#include "store/key_value_store.h"
+#include "store/etcd_identity.h"
+#include "store/marker.h"
 
 namespace codedlm {
 
@@ -12,6 +14,7 @@ namespace codedlm {
 //
 //   etcd/member/   etcd's own data
 //   etcd/marker    a revision that this data is known to contain
+//   etcd/owner     the coordinator whose member this data is
 //   etcd.log, etcd.log.1
 class MemberDirectory {
  public:
@@ -23,14 +26,21 @@ class MemberDirectory {
   // Whether etcd would resume as an existing member, which it decides by its write-ahead log.
   bool HasData() const;
   // Returns 0 if there is no data, or the marker is missing or damaged.
-  Revision ReadMarker() const;
-  Status WriteMarker(Revision revision) const;
+  Marker ReadMarker() const;
+  Status WriteMarker(Marker marker) const;
+  // These two return nullopt if there is no data, or the file is missing or damaged.
+  std::optional<proto::EtcdIdentity> ReadIdentity() const;
+  std::optional<uint32_t> ReadOwner() const;
+  Status WriteOwner(uint32_t coordinator_id) const;
   // Leaves either all of the data and the marker, or none, even after a power loss.
   Status DiscardData() const;
 
   uint64_t GetFreeBytes() const;
 
  private:
+  // Returns any one file of the write-ahead log, or an empty path.
+  std::filesystem::path FindWriteAheadLog(std::error_code& error) const;
+
   std::filesystem::path root_;
 };
 

@@ -30,6 +30,8 @@ constexpr Duration kStuckTimeout = seconds(60);
 // How long a member that was stopped for replacement waits for the others to have a leader.
 constexpr Duration kReplacementTimeout = seconds(10);
 constexpr Duration kSoleSurvivorDelay = seconds(2);
+// Longer than an election, in which a member that has just been promoted can take part.
+constexpr Duration kStrandedLearnerDelay = seconds(8);
 constexpr Duration kSnapshotDelay = seconds(2);  // From a write until its snapshot is on disk.
 constexpr const char* kUnusedPrefix = "~unused/";
 
@@ -41,38 +43,84 @@ uint64_t DrawJoinToken() {
 
 }  // namespace
 
-MemberSupervisor::MemberSupervisor(const EtcdOptions& options, EventLoop& loop, EtcdClient& client,
+MemberSupervisor::MemberSupervisor(const EtcdOptions& options, EventLoop& loop,
+                                   const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
                                    MemberExchange& exchange, const WitnessClient& witnesses,
                                    EventLoop::Task on_marker_changed)
     : options_(options),
       loop_(loop),
-      client_(client),
+      client_(*voter_clients[options.coordinator_id]),
       exchange_(exchange),
-      witnesses_(witnesses),
       on_marker_changed_(std::move(on_marker_changed)),
       state_(exchange.GetOwnState()),
       directory_(options.directory),
       process_(options, directory_.GetDataDirectory(), directory_.GetLogFile()),
+      trust_(options, loop, exchange, witnesses),
+      owner_check_(options, loop, voter_clients),
       shared_data_time_(loop.GetTime()),
+      attached_time_(loop.GetTime()),
       timer_(loop, kSupervisionInterval, [this] { RunTick(); }) {
+  state_.set_is_obsolete(owner_check_.IsForeign());
+  if (state_.is_obsolete()) {
+    spdlog::warn("the store's data must be copied again: it is another coordinator's member");
+    return;
+  }
   state_.set_has_data(directory_.HasData());
   state_.set_marker(directory_.ReadMarker());
 }
 
-Revision MemberSupervisor::GetRequestedMarker() const {
-  return state_.is_trusted() ? 0 : required_revision_.value_or(0);
+Marker MemberSupervisor::GetRequestedMarker() const {
+  return state_.is_trusted() ? 0 : trust_.GetRequiredMarker().value_or(0);
 }
 
 void MemberSupervisor::RunTick() {
   if (const std::optional<std::string> description = process_.PollExit()) HandleExit(*description);
   if (process_.IsStopping() || is_discarding_) return;
   const VoterStates voters = exchange_.GetVoterStates();
-  UpdateTrust(voters);
+  if (const std::string_view reason = FindObsoleteReason(voters); !reason.empty()) {
+    spdlog::warn("the store's data must be copied again: {}", reason);
+    state_.set_is_obsolete(true);
+    state_.set_has_data(false);
+    state_.set_marker(0);
+    state_.set_is_trusted(false);
+    state_.set_is_failing(false);
+    return StopMember({});
+  }
+  trust_.UpdateTrust(voters);
+  if (IsChosenSurvivor(voters, options_.coordinator_id)) {
+    if (process_.IsStarted()) return StopMember("it continues the store after an accepted loss");
+    if (std::exchange(is_starting_epoch_, true)) return;
+    return WriteMarker(MakeMarker(FindEpoch(voters), GetMarkerRevision(state_.marker())), guard_);
+  }
   if (state_.is_leader() || !IsSoleSurvivor(voters, options_.coordinator_id)) {
     shared_data_time_ = std::max(shared_data_time_, loop_.GetTime());
   }
+  const std::optional<proto::StoreLoss> loss = FindLoss(voters);
+  if (loss) {
+    SetWaitReason(DescribeLoss(*loss) +
+                  ". Restore a newer disk, or continue with 'codedlm store accept-loss'");
+  }
   if (process_.IsStarted()) return SuperviseRunningMember(voters);
-  const std::string reason = SuperviseStoppedMember(voters);
+  if (!loss) SetWaitReason(SuperviseStoppedMember(voters));
+}
+
+std::string_view MemberSupervisor::FindObsoleteReason(const VoterStates& voters) {
+  const TimePoint time = loop_.GetTime();
+  if (!IsStrandedLearner(voters, options_.coordinator_id)) attached_time_ = time;
+  if (!state_.has_data()) return {};
+  // A new member has no log until etcd has written one, and has no marker before that.
+  if (!process_.IsStarted() || state_.marker() > 0) owner_check_.CheckOwner(voters);
+  if (owner_check_.IsForeign()) return "it is another coordinator's member, or a removed one";
+  if (state_.marker() > 0 &&
+      GetMarkerEpoch(state_.marker()) < GetMarkerEpoch(FindHighestMarker(voters))) {
+    return "it is from before an accepted loss";
+  }
+  if (time - attached_time_ > kStrandedLearnerDelay)
+    return "the cluster lost its quorum before this member could vote";
+  return {};
+}
+
+void MemberSupervisor::SetWaitReason(const std::string& reason) {
   if (reason != wait_reason_ && !reason.empty()) spdlog::info("store: {}", reason);
   wait_reason_ = reason;
 }
@@ -82,32 +130,17 @@ void MemberSupervisor::HandleExit(const std::string& description) {
   StopMember({});
   last_failure_ = description;
   ++failure_count_;
-  state_.set_has_data(directory_.HasData());
+  state_.set_has_data(directory_.HasData() && !state_.is_obsolete());
   state_.set_is_failing(state_.has_data() && failure_count_ >= kFailingExitCount);
   if (!state_.has_data()) state_.set_marker(0);
   earliest_start_time_ =
       loop_.GetTime() + std::min(failure_count_ * kRestartDelayPerFailure, kMaxRestartDelay);
 }
 
-void MemberSupervisor::UpdateTrust(const VoterStates& voters) {
-  if (state_.is_trusted()) return;
-  // Each result is sufficient by itself, and keeping the lowest avoids chasing a busy cluster.
-  if (const auto revision = FindRequiredRevision(voters, witnesses_.GetWitnessedRevision())) {
-    required_revision_ = std::min(*revision, required_revision_.value_or(*revision));
-  }
-  state_.set_is_trusted(state_.has_data() && required_revision_ &&
-                        state_.marker() >= *required_revision_);
-}
-
-bool MemberSupervisor::MayRun(const VoterStates& voters) const {
-  return state_.is_trusted() ||
-         (required_revision_ && MayCatchUp(voters, options_.coordinator_id, *required_revision_));
-}
-
 void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
   const TimePoint time = loop_.GetTime();
   if (state_.is_leader() || !HasLeader(voters)) healthy_time_ = time;
-  if (!MayRun(voters)) return StopMember("it is behind, and no current member supports it");
+  if (!trust_.MayRun(voters)) return StopMember("it is behind, and no current member supports it");
   if (time - healthy_time_ > kStuckTimeout) {
     replacement_deadline_ = time + kReplacementTimeout;
     return StopMember("it does not follow the leader");
@@ -135,10 +168,7 @@ std::string MemberSupervisor::SuperviseStoppedMember(const VoterStates& voters) 
   if (time < earliest_start_time_) return last_failure_;
   const bool has_leader = HasLeader(voters);
   if (!state_.has_data() && IsFirstBoot(voters) && !(has_leader && failure_count_ > 0)) {
-    if (witnesses_.GetWitnessedRevision().value_or(0) > 0) {
-      spdlog::error(
-          "every coordinator has lost its store; requests, keys and exclusions start empty");
-    }
+    if (trust_.GetRequiredMarker() != 0) return "waiting for the devices to confirm a first boot";
     state_.clear_join_token();
     DiscardDataAndStart({.creates_cluster = true});
     return {};
@@ -154,16 +184,9 @@ std::string MemberSupervisor::SuperviseStoppedMember(const VoterStates& voters) 
            "all three";
   }
   if (time < replacement_deadline_) return "waiting for a leader to copy the store from";
-  if (!MayRun(voters)) {
-    if (!required_revision_) {
-      return fmt::format(
-          "waiting for all three voting coordinators, or for {} devices, to confirm "
-          "that this disk is current",
-          options_.data_shard_count + options_.max_faulty_count);
-    }
-    return fmt::format("this disk has revision {}; waiting for a coordinator that has revision {}",
-                       state_.marker(), *required_revision_);
-  }
+  if (!trust_.MayRun(voters)) return trust_.DescribeWait();
+  if (has_leader && !owner_check_.IsOwnerKnown())
+    return "asking the leader whether this disk holds this coordinator's member";
   StartMember({.forces_new_cluster =
                    std::exchange(forces_new_cluster_, false) && IsSoleSurvivor(voters, own_id)});
   return state_.is_failing() ? last_failure_ : "";
@@ -191,6 +214,8 @@ void MemberSupervisor::DiscardDataAndStart(const EtcdLaunch& launch) {
     // A new member has promised nothing, so it has nothing to forget.
     state_.set_is_trusted(true);
     state_.set_is_failing(false);
+    state_.set_is_obsolete(false);
+    owner_check_.ResetOwner();
     is_divergent_ = false;
     StartMember(launch);
   };
@@ -247,8 +272,10 @@ void MemberSupervisor::ProbeMember() {
 void MemberSupervisor::UpdateMarker() {
   // The first marker ends the first boot. After each start, the old one is checked against the
   // data.
-  const Revision requested = std::max<Revision>(
-      {exchange_.GetRequestedMarker(), GetRequestedMarker(), state_.marker(), 1});
+  const uint32_t epoch =
+      state_.marker() > 0 ? GetMarkerEpoch(state_.marker()) : FindEpoch(exchange_.GetVoterStates());
+  const Marker requested = std::max({exchange_.GetRequestedMarker(), GetRequestedMarker(),
+                                     state_.marker(), MakeMarker(epoch, 1)});
   if (!process_guard_ || is_updating_marker_) return;
   if (state_.marker() == requested && is_marker_checked_) return;
   if (requested <= attempted_marker_ && loop_.GetTime() < marker_retry_time_) return;
@@ -257,38 +284,38 @@ void MemberSupervisor::UpdateMarker() {
   // A write that changes nothing, not a read: etcd syncs its commit index only together with a log
   // entry, and --force-new-cluster drops every entry above the synced index. Once this entry is
   // applied here, the synced index covers `requested`, which was committed before it.
-  auto on_applied = [this, requested](const Result<StorePosition>& position) {
+  auto on_applied = [this, requested, epoch](const Result<StorePosition>& position) {
     marker_retry_time_ = loop_.GetTime() + kMarkerRetryDelay;
     is_marker_checked_ |= position.IsOk();
-    is_updating_marker_ =
-        position.IsOk() && std::min(position->revision, requested) != state_.marker();
+    const Marker applied = position.IsOk() ? MakeMarker(epoch, position->revision) : 0;
+    is_updating_marker_ = position.IsOk() && std::min(applied, requested) != state_.marker();
     if (!is_updating_marker_) return;
-    if (position->revision < state_.marker()) {
-      spdlog::error("the store has lost revisions {} to {}", position->revision + 1,
-                    state_.marker());
+    if (applied < state_.marker()) {
+      trust_.ReportFork(applied, state_.marker());
+      state_.set_marker(applied);
     }
-    WriteMarker(std::min(position->revision, requested));
+    WriteMarker(std::min(applied, requested), *process_guard_);
   };
   client_.CommitTransaction({.deleted_prefixes = {kUnusedPrefix}},
                             process_guard_->WrapCallback(on_applied));
 }
 
-void MemberSupervisor::WriteMarker(Revision revision) {
+void MemberSupervisor::WriteMarker(Marker marker, CallbackGuard& guard) {
   auto status = std::make_shared<Status>();
-  auto on_written = [this, status, revision] {
-    is_updating_marker_ = false;
+  auto on_written = [this, status, marker] {
+    is_updating_marker_ = is_starting_epoch_ = false;
     if (!status->IsOk()) {
       marker_retry_time_ = loop_.GetTime() + kMaxRestartDelay;
       return spdlog::warn("{}", status->GetMessage());
     }
-    state_.set_marker(revision);
+    state_.set_marker(marker);
     exchange_.PublishState();
     on_marker_changed_();
     UpdateMarker();
   };
   loop_.RunInBackground(
-      [directory = directory_, status, revision] { *status = directory.WriteMarker(revision); },
-      process_guard_->WrapCallback(on_written));
+      [directory = directory_, status, marker] { *status = directory.WriteMarker(marker); },
+      guard.WrapCallback(on_written));
 }
 
 }  // namespace codedlm

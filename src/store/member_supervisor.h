@@ -1,7 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "store/etcd_client.h"
@@ -9,6 +11,8 @@
 #include "store/etcd_process.h"
 #include "store/member_directory.h"
 #include "store/member_exchange.h"
+#include "store/member_trust.h"
+#include "store/owner_check.h"
 #include "store/witness_client.h"
 
 namespace codedlm {
@@ -17,24 +21,28 @@ namespace codedlm {
 // the member's data only after a leader has removed that member from a working cluster.
 class MemberSupervisor {
  public:
-  // `client` must call this coordinator's member only. `on_marker_changed` runs after a write.
-  MemberSupervisor(const EtcdOptions& options, EventLoop& loop, EtcdClient& client,
+  // `voter_clients[id]` calls the member of voter `id` only. `on_marker_changed` runs after a
+  // write.
+  MemberSupervisor(const EtcdOptions& options, EventLoop& loop,
+                   const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
                    MemberExchange& exchange, const WitnessClient& witnesses,
                    EventLoop::Task on_marker_changed);
 
   // Raises the marker if any coordinator requests a higher one.
   void UpdateMarker();
   // The marker that this member needs the others to reach before it can run; 0 if none.
-  Revision GetRequestedMarker() const;
+  Marker GetRequestedMarker() const;
   // The member is replaced as soon as the other two can form a quorum.
   void ReportDivergence() { is_divergent_ = true; }
+  Result<std::string> AcceptLoss() { return trust_.AcceptLoss(); }
   const std::string& GetWaitReason() const { return wait_reason_; }
 
  private:
   void RunTick();
   void HandleExit(const std::string& description);
-  void UpdateTrust(const VoterStates& voters);
-  bool MayRun(const VoterStates& voters) const;
+  // Returns why this disk's data must never run again; empty if it may.
+  std::string_view FindObsoleteReason(const VoterStates& voters);
+  void SetWaitReason(const std::string& reason);
   void SuperviseRunningMember(const VoterStates& voters);
   // Returns the wait reason.
   std::string SuperviseStoppedMember(const VoterStates& voters);
@@ -43,19 +51,19 @@ class MemberSupervisor {
   void StartMember(const EtcdLaunch& launch);
   void StopMember(std::string_view reason);
   void ProbeMember();
-  void WriteMarker(Revision revision);
+  void WriteMarker(Marker marker, CallbackGuard& guard);
 
   const EtcdOptions& options_;
   EventLoop& loop_;
   EtcdClient& client_;
   MemberExchange& exchange_;
-  const WitnessClient& witnesses_;
   EventLoop::Task on_marker_changed_;
   proto::MemberState& state_;
   MemberDirectory directory_;
   EtcdProcess process_;
+  MemberTrust trust_;
+  OwnerCheck owner_check_;
 
-  std::optional<Revision> required_revision_;
   uint32_t failure_count_ = 0;  // Consecutive exits.
   std::string last_failure_;
   std::string wait_reason_;
@@ -66,6 +74,7 @@ class MemberSupervisor {
   // When the member last knew its leader, or had none to follow.
   TimePoint healthy_time_;
   TimePoint shared_data_time_;       // When this was last not the sole survivor.
+  TimePoint attached_time_;          // When this was last not a stranded learner.
   bool forces_new_cluster_ = false;  // At the next start.
   bool is_forced_ = false;           // The running process was started so, and admits no member.
   TimePoint forced_write_time_;
@@ -75,8 +84,9 @@ class MemberSupervisor {
   bool is_probing_ = false;
   TimePoint next_probe_time_;
   bool is_updating_marker_ = false;
+  bool is_starting_epoch_ = false;
   bool is_marker_checked_ = false;
-  Revision attempted_marker_ = 0;  // The request that the last update served.
+  Marker attempted_marker_ = 0;  // The request that the last update served.
   TimePoint marker_retry_time_;
 
   std::optional<CallbackGuard> process_guard_;  // For calls to the current process.

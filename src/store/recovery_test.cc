@@ -14,6 +14,7 @@ namespace codedlm {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::Key;
 
 class RecoveryTest : public EtcdClusterTest {
@@ -38,6 +39,59 @@ class RecoveryTest : public EtcdClusterTest {
     const uint32_t stopped_id = (id + 1) % 3;
     StopCoordinator(stopped_id);
     SaveKey(id, "vote");
+  }
+
+  void StartAll() {
+    for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
+  }
+
+  void StopAll() {
+    for (uint32_t id = 0; id < 3; ++id) StopCoordinator(id);
+  }
+
+  // Leaves all coordinators stopped, each with a saved disk that has "old" but not "new".
+  void SaveKeyAfterBackup() {
+    StartCluster(3);
+    SaveKey(0, "old");
+    StopAll();
+    for (uint32_t id = 0; id < 3; ++id) SaveDisk(id);
+    StartAll();
+    for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
+    SaveKey(0, "new");
+    RunLoopFor(loop_, std::chrono::milliseconds(1200));  // The devices learn it within a second.
+    StopAll();
+  }
+
+  void ExpectLossReport() {
+    for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForReason(id, "store accept-loss"));
+    ExpectNoAccess(0);
+  }
+
+  template <typename Matcher>
+  void ExpectContents(const Matcher& matcher) {
+    for (uint32_t id = 0; id < 3; ++id) EXPECT_THAT(ReadContents(GetStore(id)), matcher) << id;
+  }
+
+  // Replaces the disk of the running coordinator 1 by a copy of coordinator 0's.
+  void ExpectCloneToRejoin(bool has_owner_file) {
+    StartCluster(3);
+    SaveKey(0, "a");
+    const std::filesystem::path owner_file = GetDisk(0) / "etcd/owner";
+    ASSERT_TRUE(RunLoopUntil(loop_, [&] { return std::filesystem::exists(owner_file); }));
+    StopCoordinator(0);
+    SaveDisk(0);
+    StartCoordinator(0);
+    SaveKey(0, "b");
+    const uint64_t original_id = MemberDirectory(GetDisk(0)).ReadIdentity()->member_id();
+    StopCoordinator(1);
+    WipeDisk(1);
+    std::filesystem::rename(GetDisk(0).string() + ".old", GetDisk(1));
+    if (!has_owner_file) std::filesystem::remove(GetDisk(1) / "etcd/owner");
+    StartCoordinator(1);
+    ExpectContents(ElementsAre(Key("a"), Key("b")));
+    ExpectVotingMember(1);
+    EXPECT_EQ(MemberDirectory(GetDisk(0)).ReadIdentity()->member_id(), original_id);
+    EXPECT_NE(MemberDirectory(GetDisk(1)).ReadIdentity()->member_id(), original_id);
   }
 
   void ExpectNoAccess(uint32_t id) {
@@ -154,12 +208,103 @@ TEST_F(RecoveryTest, WipedRolledBackDamagedAndDivergentMembersRejoinALiveCluster
   ExpectVotingMember(0);
 }
 
-TEST_F(RecoveryTest, AllMembersWipedStartEmptyDespiteTheWitnessRecords) {
+TEST_F(RecoveryTest, SecondSwapWhileTheFirstMemberIsALearner) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  StopCoordinator(1);
+  WipeDisk(1);
+  StartCoordinator(1);
+  // The learner has its log long before it can be promoted.
+  ASSERT_TRUE(RunLoopUntil(loop_, [&] { return MemberDirectory(GetDisk(1)).HasData(); }));
+  StopCoordinator(2);
+  WipeDisk(2);
+  StartCoordinator(2);
+  ExpectContents(ElementsAre(Key("a")));
+  ExpectVotingMember(1);
+}
+
+TEST_F(RecoveryTest, CloneOfAnotherDiskRejoinsAsANewMember) { ExpectCloneToRejoin(true); }
+
+TEST_F(RecoveryTest, CloneWithoutAnOwnerFileRejoinsAsANewMember) { ExpectCloneToRejoin(false); }
+
+TEST_F(RecoveryTest, LaggingEmptyAndOldDisksServeNothingUntilTheLossIsAccepted) {
+  SaveKeyWithoutCoordinator2();
+  const auto old_records = device_records_;
+  const std::filesystem::path lost_disk = directory_.GetPath() / "lost";
+  std::filesystem::rename(GetDisk(0), lost_disk);
+  RestoreDisk(1);
+  StartCoordinator(1);
+  EXPECT_EQ(GetStore(1).AcceptLoss().GetStatus().GetCode(), StatusCode::kUnavailable);
+  StartCoordinator(0);
+  StartCoordinator(2);
+  ExpectLossReport();
+  EXPECT_THAT(*GetStore(0).AcceptLoss(), HasSubstr("end at revision 2, but revision 3"));
+  ExpectContents(ElementsAre(Key("old")));
+  EXPECT_EQ(GetStore(0).AcceptLoss().GetStatus().GetCode(), StatusCode::kConflict);
+
+  // Neither the lost disk nor a device's record of it brings the old history back.
+  StopAll();
+  device_records_ = old_records;
+  WipeDisk(0);
+  std::filesystem::rename(lost_disk, GetDisk(0));
+  StartAll();
+  ExpectContents(ElementsAre(Key("old")));
+  ExpectVotingMember(0);
+}
+
+TEST_F(RecoveryTest, RunningMemberThatLagsDoesNotBecomeTheSoleSurvivor) {
+  SaveKeyWithoutCoordinator2();
+  const auto records = std::exchange(device_records_, {});
+  StartCoordinator(2);  // Trusts its disk, as a member that was only cut off does.
+  RunLoopFor(loop_, std::chrono::seconds(1));
+  device_records_ = records;
+  for (const uint32_t id : {0, 1}) {
+    WipeDisk(id);
+    StartCoordinator(id);
+  }
+  ExpectLossReport();
+  ASSERT_TRUE(GetStore(1).AcceptLoss().IsOk());
+  ExpectContents(ElementsAre(Key("old")));
+}
+
+TEST_F(RecoveryTest, RestoredBackupIsReportedUntilANewerDiskReturns) {
+  SaveKeyAfterBackup();
+  const std::filesystem::path newer_disk = directory_.GetPath() / "newer";
+  std::filesystem::rename(GetDisk(2), newer_disk);
+  for (uint32_t id = 0; id < 3; ++id) RestoreDisk(id);
+  StartAll();
+  ExpectLossReport();
+  StopCoordinator(2);
+  WipeDisk(2);
+  std::filesystem::rename(newer_disk, GetDisk(2));
+  StartCoordinator(2);
+  ExpectContents(ElementsAre(Key("new"), Key("old")));
+}
+
+TEST_F(RecoveryTest, BackupThatStartedWithoutDevicesStopsWhenOneDeviceAnswers) {
+  SaveKeyAfterBackup();
+  for (uint32_t id = 0; id < 3; ++id) RestoreDisk(id);
+  online_device_count_ = 0;
+  StartAll();
+  // The revision passes the witnessed one, on another history.
+  for (const std::string key : {"x", "y"}) SaveKey(0, key);
+  online_device_count_ = 1;
+  ExpectLossReport();
+  ASSERT_TRUE(GetStore(2).AcceptLoss().IsOk());
+  ExpectContents(ElementsAre(Key("old"), Key("x"), Key("y")));
+}
+
+TEST_F(RecoveryTest, AllMembersWipedStartEmptyOnceTheLossIsAccepted) {
   SaveKeyWithoutCoordinator2();
   for (uint32_t id = 0; id < 3; ++id) WipeDisk(id);
-  for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
-  for (uint32_t id = 0; id < 3; ++id) EXPECT_THAT(ReadContents(GetStore(id)), ElementsAre());
+  StartAll();
+  ExpectLossReport();
+  ASSERT_TRUE(GetStore(1).AcceptLoss().IsOk());
+  ExpectContents(ElementsAre());
   SaveKey(0, "a");
+  StopAll();
+  StartAll();
+  ExpectContents(ElementsAre(Key("a")));
 }
 
 }  // namespace

@@ -4,11 +4,15 @@
 #include <utility>
 #include <vector>
 
+#include "store/start_policy.h"
+
 namespace codedlm {
 namespace {
 
 // How long the slowest voter may take before the devices' disks are used instead.
 constexpr Duration kWitnessDelay = std::chrono::milliseconds(50);
+// Limits the devices' disk writes for revisions that every voter already has.
+constexpr Duration kWitnessWriteInterval = std::chrono::seconds(1);
 constexpr Duration kTimeout = std::chrono::seconds(10);
 // Writes that nobody waits for, such as tokens and exclusions, are protected this often.
 constexpr Duration kBackgroundInterval = std::chrono::seconds(30);
@@ -33,50 +37,56 @@ void RevisionProtector::ProtectRevision(Revision revision, std::function<void(St
 }
 
 void RevisionProtector::AddWaiter(Waiter waiter) {
-  const bool raises_request = waiter.revision > GetRequestedMarker();
+  const bool raises_request = MakeMarker(epoch_, waiter.revision) > GetRequestedMarker();
   waiters_.push_back(std::move(waiter));
   if (raises_request) on_marker_requested_();
   loop_.PostTask(guard_.WrapCallback([this] { ReleaseWaiters(); }));
 }
 
-Revision RevisionProtector::GetRequestedMarker() const {
+Marker RevisionProtector::GetRequestedMarker() const {
   Revision revision = 0;
   for (const Waiter& waiter : waiters_) revision = std::max(revision, waiter.revision);
-  return revision;
+  return revision == 0 ? 0 : MakeMarker(epoch_, revision);
 }
 
 void RevisionProtector::ProtectCurrentRevision() {
-  const Revision written_revision = witnesses_.GetWrittenRevision();
-  read_position_(
-      guard_.WrapCallback([this, written_revision](const Result<StorePosition>& position) {
-        loop_.ScheduleTask(position.IsOk() ? kBackgroundInterval : kBackgroundRetryDelay,
-                           guard_.WrapCallback([this] { ProtectCurrentRevision(); }));
-        if (!position.IsOk()) return;
-        if (position->revision < written_revision) witnesses_.ResetRevision();
-        if (position->revision == written_revision) witnesses_.RefreshRecord();
-        AddWaiter(
-            {position->revision, loop_.GetTime(), /*needs_witnesses=*/true, [](const Status&) {}});
-      }));
+  const Marker written_marker = witnesses_.GetWrittenMarker();
+  read_position_(guard_.WrapCallback([this, written_marker](const Result<StorePosition>& position) {
+    loop_.ScheduleTask(position.IsOk() ? kBackgroundInterval : kBackgroundRetryDelay,
+                       guard_.WrapCallback([this] { ProtectCurrentRevision(); }));
+    if (!position.IsOk()) return;
+    const Marker marker = MakeMarker(epoch_, position->revision);
+    if (marker < written_marker) {
+      witnesses_.ResetMarker();
+      released_marker_ = 0;
+    }
+    if (marker == written_marker) witnesses_.RefreshRecord();
+    AddWaiter(
+        {position->revision, loop_.GetTime(), /*needs_witnesses=*/true, [](const Status&) {}});
+  }));
 }
 
 void RevisionProtector::ReleaseWaiters() {
-  if (waiters_.empty()) return;
-  std::vector<Revision> markers;
+  const VoterStates voters = exchange_.GetVoterStates();
+  epoch_ = std::max(epoch_, FindEpoch(voters));
+  std::vector<Marker> markers;
   bool is_voter_missing = false;
-  for (const proto::MemberState* state : exchange_.GetVoterStates()) {
+  for (const proto::MemberState* state : voters) {
     markers.push_back(state == nullptr ? 0 : state->marker());
     is_voter_missing |= state == nullptr || !state->is_running();
   }
   std::sort(markers.begin(), markers.end());
-  const Revision majority_marker = markers[markers.size() / 2];
+  const Marker majority_marker = markers[markers.size() / 2];
 
-  Revision witness_revision = 0;
+  Marker urgent_marker = 0;
   std::vector<std::pair<Waiter, Status>> finished;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const Duration age = loop_.GetTime() - waiter->start_time;
-    const bool has_majority = majority_marker >= waiter->revision;
-    if (witnesses_.GetConfirmedRevision() >= waiter->revision ||
-        (markers.front() >= waiter->revision && !waiter->needs_witnesses)) {
+    const Marker marker = MakeMarker(epoch_, waiter->revision);
+    const bool has_majority = majority_marker >= marker;
+    if (witnesses_.GetConfirmedMarker() >= marker ||
+        (markers.front() >= marker && !waiter->needs_witnesses)) {
+      released_marker_ = std::max(released_marker_, marker);
       finished.emplace_back(std::move(*waiter), Status());
     } else if (age >= kTimeout) {
       finished.emplace_back(
@@ -86,15 +96,27 @@ void RevisionProtector::ReleaseWaiters() {
                                  : "a majority of the coordinators"));
     } else {
       if (has_majority && (is_voter_missing || age >= kWitnessDelay)) {
-        witness_revision = std::max(witness_revision, waiter->revision);
+        urgent_marker = std::max(urgent_marker, marker);
       }
       ++waiter;
       continue;
     }
     waiter = waiters_.erase(waiter);
   }
-  witnesses_.WriteRevision(witness_revision);
+  WriteWitnesses(urgent_marker);
   for (const auto& [waiter, status] : finished) waiter.on_done(status);
+}
+
+void RevisionProtector::WriteWitnesses(Marker urgent_marker) {
+  // A write would replace a record that may prove a loss.
+  for (const proto::MemberState* state : exchange_.GetVoterStates()) {
+    if (state != nullptr && (state->has_unchecked_marker() || state->has_fork())) return;
+  }
+  const bool is_due = loop_.GetTime() - witness_write_time_ >= kWitnessWriteInterval;
+  const Marker marker = std::max(urgent_marker, is_due ? released_marker_ : 0);
+  if (marker <= witnesses_.GetWrittenMarker()) return;
+  witness_write_time_ = loop_.GetTime();
+  witnesses_.WriteMarker(marker);
 }
 
 }  // namespace codedlm

@@ -14,6 +14,8 @@ namespace codedlm {
 // - every voter's marker has it, so that any two voters include an intact copy; or
 // - a majority's markers have it and the witnesses know it, so that two voters without it can tell.
 // Markers come first: a witnessed revision that no honest pair can prove would block a restart.
+// The witnesses also learn a revision of the first kind within a second, so that they expose a
+// rollback of all voters.
 class RevisionProtector {
  public:
   using PositionReader = std::function<void(KeyValueStore::Callback<StorePosition>)>;
@@ -25,8 +27,8 @@ class RevisionProtector {
   void ProtectRevision(Revision revision, std::function<void(Status)> on_done);
   // Call when a marker or the witnesses' confirmed revision may have changed.
   void ReleaseWaiters();
-  // The highest revision that waits for markers; 0 if none does.
-  Revision GetRequestedMarker() const;
+  // The marker of the highest revision that waits; 0 if none does.
+  Marker GetRequestedMarker() const;
 
  private:
   struct Waiter {
@@ -38,6 +40,7 @@ class RevisionProtector {
 
   void AddWaiter(Waiter waiter);
   void ProtectCurrentRevision();
+  void WriteWitnesses(Marker urgent_marker);
 
   EventLoop& loop_;
   MemberExchange& exchange_;
@@ -45,6 +48,9 @@ class RevisionProtector {
   PositionReader read_position_;
   EventLoop::Task on_marker_requested_;
   std::list<Waiter> waiters_;
+  uint32_t epoch_ = 0;
+  Marker released_marker_ = 0;  // The highest that was reported as protected.
+  TimePoint witness_write_time_;
   CallbackGuard guard_;
   PeriodicTimer timer_;
 };

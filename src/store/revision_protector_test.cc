@@ -54,7 +54,7 @@ class RevisionProtectorTest : public ::testing::Test {
     std::string record;
     WitnessClient(
         options, loop_, [&](uint64_t, std::string sent) { record = sent; }, [] {})
-        .WriteRevision(revision);
+        .WriteMarker(revision);
     return record;
   }
 
@@ -84,7 +84,19 @@ TEST_F(RevisionProtectorTest, AllMarkersSufficeWithoutDevices) {
   scheduler_.RunFor(seconds(1));
   ASSERT_TRUE(status_);
   EXPECT_TRUE(status_->IsOk());
+  // The devices learn it afterwards, to expose a rollback of all three disks.
+  EXPECT_EQ(record_, MakeRecord(5, options_.station_secret));
+}
+
+TEST_F(RevisionProtectorTest, KeepsTheRecordsWhileAVoterHasNotReadThem) {
+  exchanges_[1].GetOwnState().set_unchecked_marker(0);
+  for (uint32_t id = 0; id < 3; ++id) SetMarker(id, 5);
+  ProtectRevision(5);
+  scheduler_.RunFor(seconds(2));
   EXPECT_EQ(record_, "");
+  exchanges_[1].GetOwnState().clear_unchecked_marker();
+  scheduler_.RunFor(seconds(1));
+  EXPECT_EQ(record_, MakeRecord(5, options_.station_secret));
 }
 
 TEST_F(RevisionProtectorTest, WitnessesLearnARevisionOnlyAfterAMajorityOfMarkers) {
@@ -118,10 +130,11 @@ TEST_F(RevisionProtectorTest, ReadIgnoresForgedRecordsAndFindsTheOneHonestWitnes
   altered[9] ^= 1;
   AnswerRequest(0, 1, {altered, MakeRecord(900, {1}), "", "short"});
   AnswerRequest(1, 9, {MakeRecord(3, options_.station_secret)});
-  EXPECT_EQ(witnesses_.GetWitnessedRevision(), std::nullopt);
+  EXPECT_FALSE(witnesses_.HasReadQuorum());
   AnswerRequest(9, 10,
                 {MakeRecord(3, options_.station_secret), MakeRecord(7, options_.station_secret)});
-  EXPECT_EQ(witnesses_.GetWitnessedRevision(), 7);
+  EXPECT_TRUE(witnesses_.HasReadQuorum());
+  EXPECT_EQ(witnesses_.GetHighestMarker(), 7);
 }
 
 TEST_F(RevisionProtectorTest, RecordFollowsAStoreThatLostItsHistory) {
@@ -131,7 +144,7 @@ TEST_F(RevisionProtectorTest, RecordFollowsAStoreThatLostItsHistory) {
     scheduler_.RunFor(seconds(1));
     EXPECT_EQ(record_, MakeRecord(revision, options_.station_secret));
     AnswerRequest(0, 14);
-    EXPECT_EQ(witnesses_.GetConfirmedRevision(), revision);
+    EXPECT_EQ(witnesses_.GetConfirmedMarker(), revision);
     ASSERT_TRUE(scheduler_.RunUntil([&] { return on_position_ != nullptr; }, seconds(60)));
   }
 }

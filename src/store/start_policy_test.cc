@@ -39,15 +39,50 @@ TEST_F(StartPolicyTest, SoleSurvivorNeedsBothOthersToReportNoData) {
   EXPECT_FALSE(IsSoleSurvivor(voters_, 0));
 }
 
-TEST_F(StartPolicyTest, RequiredRevisionComesFromAllMarkersOrFromTheWitnesses) {
+TEST_F(StartPolicyTest, SoleSurvivorMustHaveWhatTheOthersReadFromTheDevices) {
+  SetMarkers({5, 0, 0});
+  states_[1].set_awaits_witnesses(true);
+  EXPECT_FALSE(IsSoleSurvivor(voters_, 0));
+  states_[1].set_awaits_witnesses(false);
+  states_[1].set_witnessed_marker(6);
+  EXPECT_FALSE(IsSoleSurvivor(voters_, 0));
+  states_[1].set_witnessed_marker(5);
+  EXPECT_TRUE(IsSoleSurvivor(voters_, 0));
+}
+
+TEST_F(StartPolicyTest, RequiredMarkerNeedsTheDevicesOrTwoTrustedVoters) {
   SetMarkers({9, 7, 5});
-  EXPECT_EQ(FindRequiredRevision(voters_, std::nullopt), 9);
-  EXPECT_EQ(FindRequiredRevision(voters_, 100), 9);
+  EXPECT_EQ(FindRequiredMarker(voters_, 2, false), std::nullopt);
+  EXPECT_EQ(FindRequiredMarker(voters_, 2, true), 9);
+  states_[0].set_is_trusted(true);
+  EXPECT_EQ(FindRequiredMarker(voters_, 2, false), std::nullopt);
+  states_[1].set_is_trusted(true);
+  EXPECT_EQ(FindRequiredMarker(voters_, 2, false), 9);
   states_[0].set_is_failing(true);
-  EXPECT_EQ(FindRequiredRevision(voters_, std::nullopt), std::nullopt);
-  EXPECT_EQ(FindRequiredRevision(voters_, 6), 7);
+  EXPECT_EQ(FindRequiredMarker(voters_, 2, false), std::nullopt);
+  EXPECT_EQ(FindRequiredMarker(voters_, 2, true), 7);
   voters_[0] = nullptr;
-  EXPECT_EQ(FindRequiredRevision(voters_, 8), 8);
+  states_[2].set_witnessed_marker(8);
+  EXPECT_EQ(FindRequiredMarker(voters_, 2, true), 8);
+}
+
+TEST_F(StartPolicyTest, LossNeedsEveryVoterAndEndsWithTheNextEpoch) {
+  SetMarkers({7, 0, 7});
+  states_[1].set_witnessed_marker(100);
+  EXPECT_EQ(FindRequiredMarker(voters_, 0, true), 100);
+  ASSERT_TRUE(FindLoss(voters_));
+  EXPECT_EQ(FindLoss(voters_)->kept_marker(), 7);
+  EXPECT_EQ(FindLoss(voters_)->lost_marker(), 100);
+  EXPECT_FALSE(FindLoss({&states_[0], &states_[1], nullptr}));
+  EXPECT_FALSE(IsChosenSurvivor(voters_, 0));
+  states_[1].set_accepted_epoch(1);
+  EXPECT_FALSE(FindLoss(voters_));
+  EXPECT_TRUE(IsChosenSurvivor(voters_, 0));
+  EXPECT_FALSE(IsChosenSurvivor(voters_, 2));
+  states_[1].set_accepted_epoch(0);
+  states_[0].set_marker(MakeMarker(1, 7));
+  EXPECT_FALSE(FindLoss(voters_));
+  EXPECT_FALSE(IsChosenSurvivor(voters_, 0));
 }
 
 TEST_F(StartPolicyTest, ExactlyOneOfTwoLaggingMembersCatchesUpBesideACurrentOne) {

@@ -25,55 +25,59 @@ WitnessClient::WitnessClient(const EtcdOptions& options, EventLoop& loop,
     : options_(options),
       send_request_(std::move(send_request)),
       on_confirmed_(std::move(on_confirmed)),
-      stored_revisions_(options.device_count),
+      stored_markers_(options.device_count),
       timer_(loop, kRepeatInterval, [this] { RepeatRequest(); }) {
   CODEDLM_CHECK(options.data_shard_count >= 1 && options.device_count <= 32);
   CODEDLM_CHECK(options.data_shard_count + options.max_faulty_count <= options.device_count);
 }
 
-// The magic text, the revision as 8 bytes, and the HMAC-SHA-256 of both.
-std::string WitnessClient::EncodeRecord(Revision revision) const {
+// The magic text, the marker as 8 bytes, and the HMAC-SHA-256 of both.
+std::string WitnessClient::EncodeRecord(Marker marker) const {
   std::string record(kRecordMagic);
-  record += ViewText(ViewBytes(std::span(&revision, 1)));
+  record += ViewText(ViewBytes(std::span(&marker, 1)));
   Digest tag;
   CODEDLM_CHECK(HMAC(EVP_sha256(), options_.station_secret.data(), options_.station_secret.size(),
                      ViewBytes(record).data(), record.size(), tag.data(), nullptr) != nullptr);
   return record += ViewText(tag);
 }
 
-void WitnessClient::WriteRevision(Revision revision) {
-  if (revision <= written_revision_) return;
-  written_revision_ = revision;
+void WitnessClient::WriteMarker(Marker marker) {
+  if (marker <= written_marker_) return;
+  written_marker_ = marker;
   SendRequest();
 }
 
 void WitnessClient::RefreshRecord() {
-  if (written_revision_ > 0) SendRequest();
+  if (written_marker_ > 0) SendRequest();
 }
 
-void WitnessClient::ResetRevision() {
-  written_revision_ = 0;
-  confirmed_revision_ = 0;
+void WitnessClient::ResetMarker() {
+  written_marker_ = 0;
+  confirmed_marker_ = 0;
   recent_requests_.clear();
-  std::fill(stored_revisions_.begin(), stored_revisions_.end(), 0);
+  std::fill(stored_markers_.begin(), stored_markers_.end(), 0);
 }
 
 void WitnessClient::RepeatRequest() {
-  if (!GetWitnessedRevision() || confirmed_revision_ < written_revision_) SendRequest();
+  if (!HasReadQuorum() || confirmed_marker_ < written_marker_) SendRequest();
 }
 
 void WitnessClient::SendRequest() {
   const uint64_t request_id = next_request_id_++;
-  recent_requests_[request_id] = written_revision_;
+  recent_requests_[request_id] = written_marker_;
   if (recent_requests_.size() > kMaxRecentRequests)
     recent_requests_.erase(recent_requests_.begin());
-  send_request_(request_id, written_revision_ > 0 ? EncodeRecord(written_revision_) : "");
+  send_request_(request_id, written_marker_ > 0 ? EncodeRecord(written_marker_) : "");
 }
 
-std::optional<Revision> WitnessClient::GetWitnessedRevision() const {
-  const uint32_t read_quorum = options_.data_shard_count + options_.max_faulty_count;
-  if (static_cast<uint32_t>(std::popcount(answered_mask_)) < read_quorum) return std::nullopt;
-  return witnessed_revision_;
+bool WitnessClient::HasReadQuorum() const {
+  return std::cmp_greater_equal(std::popcount(answered_mask_),
+                                options_.data_shard_count + options_.max_faulty_count);
+}
+
+bool WitnessClient::HasWriteQuorum() const {
+  return std::cmp_greater(std::popcount(answered_mask_),
+                          options_.device_count - options_.data_shard_count);
 }
 
 void WitnessClient::OnReply(uint32_t slot, uint64_t request_id,
@@ -83,23 +87,23 @@ void WitnessClient::OnReply(uint32_t slot, uint64_t request_id,
       records.size() > kMaxReplyRecords) {
     return;
   }
-  if (!GetWitnessedRevision()) {
+  if (!HasReadQuorum()) {
     answered_mask_ |= 1U << slot;
     for (const std::string& record : records) {
-      Revision revision = 0;
-      if (record.size() != kRecordMagic.size() + sizeof(revision) + sizeof(Digest)) continue;
-      std::memcpy(&revision, record.data() + kRecordMagic.size(), sizeof(revision));
-      if (CRYPTO_memcmp(record.data(), EncodeRecord(revision).data(), record.size()) != 0) continue;
-      witnessed_revision_ = std::max(witnessed_revision_, revision);
+      Marker marker = 0;
+      if (record.size() != kRecordMagic.size() + sizeof(marker) + sizeof(Digest)) continue;
+      std::memcpy(&marker, record.data() + kRecordMagic.size(), sizeof(marker));
+      if (CRYPTO_memcmp(record.data(), EncodeRecord(marker).data(), record.size()) != 0) continue;
+      highest_marker_ = std::max(highest_marker_, marker);
     }
   }
-  stored_revisions_[slot] = std::max(stored_revisions_[slot], request->second);
-  // The k-th lowest revision is the highest that n - k + 1 devices have.
-  std::vector<Revision> revisions = stored_revisions_;
-  const auto quorum_revision = revisions.begin() + (options_.data_shard_count - 1);
-  std::nth_element(revisions.begin(), quorum_revision, revisions.end());
-  if (*quorum_revision <= confirmed_revision_) return;
-  confirmed_revision_ = *quorum_revision;
+  stored_markers_[slot] = std::max(stored_markers_[slot], request->second);
+  // The k-th lowest marker is the highest that n - k + 1 devices have.
+  std::vector<Marker> markers = stored_markers_;
+  const auto quorum_marker = markers.begin() + (options_.data_shard_count - 1);
+  std::nth_element(markers.begin(), quorum_marker, markers.end());
+  if (*quorum_marker <= confirmed_marker_) return;
+  confirmed_marker_ = *quorum_marker;
   on_confirmed_();
 }
 

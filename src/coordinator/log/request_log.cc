@@ -300,6 +300,9 @@ class ReplicatedRequestLog final : public RequestLog {
 
   // Retries without a deadline. One pending mutation per subject bounds their number.
   void CommitSlotMutation(Mutation mutation) {
+    mutation.on_done = [this](const Status&) {
+      store_.ProtectRevision(mirror_.GetRevision(), [](const Status&) {});
+    };
     if (!writes_.HasSubject(mutation.subject)) writes_.AddMutation(std::move(mutation));
   }
 

@@ -136,6 +136,7 @@ Status RunCoordinator(const CoordinatorConfig& config) {
                          .evidence_directory = GetEvidenceDirectory(config),
                          .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits,
                                                              engine_options.memory_plan)};
+  api_options.accept_store_loss = [&] { return store->AcceptLoss(); };
   CODEDLM_ASSIGN_OR_RETURN(const auto api,
                            ApiServer::Start(control_loop, *log, std::move(api_options)));
   spdlog::info("coordinator {} serves the API on port {}", config.id, api->GetPort());

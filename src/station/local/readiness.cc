@@ -23,6 +23,9 @@ Result<std::string> FetchBody(const ServerUrl& url, const std::string& path,
 std::string DescribeMissingDevices(const std::string& body) {
   const auto status = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (!status.contains("devices") || status["devices"].empty()) return "no device is listed";
+  for (const nlohmann::json& coordinator : status.value("coordinators", nlohmann::json::array())) {
+    if (coordinator.value("state", "") == "recovering") return coordinator.value("reason", "");
+  }
   const nlohmann::json& devices = status["devices"];
   size_t ready_count = 0;
   size_t loaded_shard_count = 0;

@@ -1,0 +1,15 @@
+#include "api/json_response.h"
+#include "api/route.h"
+
+namespace codedlm {
+
+void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes) {
+  routes.push_back(
+      {"POST", "/v1/store/accept-loss", Access::kAdministrator, [&](const RouteCall& call) {
+         const Result<std::string> loss = context.options.accept_store_loss();
+         call.responder->SendResponse(loss.IsOk() ? MakeJsonResponse({{"accepted_loss", *loss}})
+                                                  : MakeErrorResponse(loss.GetStatus()));
+       }});
+}
+
+}  // namespace codedlm
