@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <string_view>
 #include <tuple>
 #include <utility>
@@ -256,8 +255,8 @@ class AssignmentPlanner {
       }
     }
     if (best.empty()) {
-      const auto counts = std::views::values(running_counts_);
-      if (std::ranges::max(counts) < running_count + 2) futile_running_count_ = running_count;
+      const auto has_more = [&](const auto& user) { return user.second >= running_count + 2; };
+      if (std::ranges::none_of(running_counts_, has_more)) futile_running_count_ = running_count;
       return std::nullopt;
     }
     const std::optional<uint32_t> owner_id = best.front()->assignment.owner_id;

@@ -68,7 +68,7 @@ void Mirror::RunTick() {
   if (time - feed_progress_time_ > kWatchStallTimeout) StopFeed();
   if (!feed_guard_ && time >= feed_restart_time_) {
     feed_guard_.emplace();
-    if (!is_loaded_) load_.emplace();
+    if (!is_loaded_) load_ = Load();
     is_loaded_ ? StartWatch(content_.revision + 1) : LoadPage();
   }
   if (time - read_start_time_ >= (is_reading_ ? kReadRetryDelay : kReadInterval)) StartRead();

@@ -98,7 +98,8 @@ void PeerMonitor::SetGeneratorStatus(GeneratorStatus status) {
 
 void PeerMonitor::SetReadRequests(std::vector<uint32_t> request_hashes) {
   std::ranges::sort(request_hashes);
-  request_hashes.erase(std::ranges::unique(request_hashes).begin(), request_hashes.end());
+  request_hashes.erase(std::unique(request_hashes.begin(), request_hashes.end()),
+                       request_hashes.end());
   read_request_hashes_ = std::move(request_hashes);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <string_view>
+#include <tuple>
 
 namespace codedlm {
 namespace {
@@ -14,7 +15,11 @@ struct QueueRank {
   Revision user_start_revision = 0;
   size_t index = 0;
 
-  auto operator<=>(const QueueRank&) const = default;
+  bool operator<(const QueueRank& other) const {
+    return std::tie(is_unread, is_new, preceding_count, user_start_revision, index) <
+           std::tie(other.is_unread, other.is_new, other.preceding_count, other.user_start_revision,
+                    other.index);
+  }
 };
 
 }  // namespace

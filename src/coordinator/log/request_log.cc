@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <utility>
 
 #include "coordinator/log/assigner.h"
@@ -97,9 +96,9 @@ class ReplicatedRequestLog final : public RequestLog {
       const RequestRecord& request = *entry->record;
       requests.push_back({entry->record, GetProgress(request), readers_.IsUnread(request.id)});
     }
-    for (const auto& [order, entry] :
-         std::views::reverse(mirror_.GetState().GetFinishedRequests())) {
-      requests.push_back({entry->record});
+    const StationState::RequestOrder& finished = mirror_.GetState().GetFinishedRequests();
+    for (auto position = finished.rbegin(); position != finished.rend(); ++position) {
+      requests.push_back({position->second->record});
     }
     return requests;
   }

@@ -14,10 +14,10 @@ constexpr Duration kProbePeriod = milliseconds(10);
 constexpr Duration kWindow = milliseconds(1200);
 constexpr double kMinRunningFraction = 0.25;
 // A CPU quota stalls only a busy process, which looks healthy once its requests have moved. So the
-// hold time doubles whenever the stalls return within kRelapseTime of a recovery.
+// hold time doubles whenever the stalls return within kStallRelapseTime of a recovery.
 constexpr Duration kMinHoldTime = seconds(3);
 constexpr Duration kMaxHoldTime = seconds(300);
-constexpr Duration kRelapseTime = seconds(60);
+constexpr Duration kStallRelapseTime = seconds(60);
 
 }  // namespace
 
@@ -33,7 +33,7 @@ void StallDetector::CheckWindow() {
   const double fraction = static_cast<double>(run_times_.size()) / (kWindow / kProbePeriod);
   if (time - start_time_ < kWindow || fraction >= kMinRunningFraction) return;
   if (time >= recovery_time_) {
-    hold_time_ = time - recovery_time_ < kRelapseTime ? 2 * hold_time_ : Duration::zero();
+    hold_time_ = time - recovery_time_ < kStallRelapseTime ? 2 * hold_time_ : Duration::zero();
     hold_time_ = std::clamp(hold_time_, kMinHoldTime, kMaxHoldTime);
   }
   recovery_time_ = time + hold_time_;
