@@ -23,14 +23,15 @@ MemberExchange::MemberExchange(EventLoop& loop, Transport& transport, uint32_t c
       transport_(transport),
       coordinator_id_(coordinator_id),
       on_state_received_(std::move(on_state_received)),
-      peers_(coordinator_count),
+      states_(coordinator_count),
+      liveness_(coordinator_count, kContactTimeout),
       timer_(loop, kPublishInterval, [this] { PublishState(); }) {
   transport_.SetHandler(*this);
 }
 
 void MemberExchange::PublishState() {
   const std::string header = own_state_.SerializeAsString();
-  for (uint32_t id = 0; id < peers_.size(); ++id) {
+  for (uint32_t id = 0; id < states_.size(); ++id) {
     if (id != coordinator_id_ && transport_.GetQueuedBytes(id) <= kMaxQueuedBytes) {
       transport_.SendFrame(id, {.header = header});
     }
@@ -39,27 +40,25 @@ void MemberExchange::PublishState() {
 
 const proto::MemberState* MemberExchange::FindState(uint32_t id) const {
   if (id == coordinator_id_) return &own_state_;
-  const Peer& peer = peers_[id];
-  return peer.heard_time && loop_.GetTime() - *peer.heard_time < kContactTimeout ? &peer.state
-                                                                                 : nullptr;
+  return liveness_.IsAlive(id, loop_.GetTime()) ? &states_[id] : nullptr;
 }
 
 VoterStates MemberExchange::GetVoterStates() const {
   VoterStates states;
-  for (uint32_t id = 0; id < GetVoterCount(peers_.size()); ++id) states.push_back(FindState(id));
+  for (uint32_t id = 0; id < GetVoterCount(states_.size()); ++id) states.push_back(FindState(id));
   return states;
 }
 
 int64_t MemberExchange::GetRequestedMarker() const {
   int64_t marker = 0;
-  for (uint32_t id = 0; id < peers_.size(); ++id) {
+  for (uint32_t id = 0; id < states_.size(); ++id) {
     if (const auto* state = FindState(id)) marker = std::max(marker, state->requested_marker());
   }
   return marker;
 }
 
 bool MemberExchange::IsPeerAllowed(const PeerIdentity& peer) {
-  return peer.index < peers_.size() && peer.index != coordinator_id_;
+  return peer.index < states_.size() && peer.index != coordinator_id_;
 }
 
 void MemberExchange::OnConnected(const PeerIdentity& /*peer*/) { PublishState(); }
@@ -67,10 +66,13 @@ void MemberExchange::OnConnected(const PeerIdentity& /*peer*/) { PublishState();
 void MemberExchange::OnFrame(uint32_t peer_index, Frame frame) {
   proto::MemberState state;
   if (!state.ParseFromString(frame.header)) return;
-  peers_[peer_index] = {loop_.GetTime(), std::move(state)};
+  states_[peer_index] = std::move(state);
+  liveness_.RecordMessage(peer_index, loop_.GetTime());
   on_state_received_();
 }
 
-void MemberExchange::OnDisconnected(uint32_t peer_index) { peers_[peer_index] = {}; }
+void MemberExchange::OnDisconnected(uint32_t peer_index) {
+  liveness_.RecordDisconnection(peer_index);
+}
 
 }  // namespace codedlm

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/event_loop.h"
+#include "base/liveness_detector.h"
 #include "base/transport.h"
 #include "store/member_state.pb.h"
 
@@ -28,11 +28,6 @@ class MemberExchange final : private TransportHandler {
   int64_t GetRequestedMarker() const;
 
  private:
-  struct Peer {
-    std::optional<TimePoint> heard_time;
-    proto::MemberState state;
-  };
-
   const proto::MemberState* FindState(uint32_t id) const;
 
   bool IsPeerAllowed(const PeerIdentity& peer) override;
@@ -45,7 +40,8 @@ class MemberExchange final : private TransportHandler {
   uint32_t coordinator_id_;
   EventLoop::Task on_state_received_;
   proto::MemberState own_state_;
-  std::vector<Peer> peers_;
+  std::vector<proto::MemberState> states_;  // By id; current while the peer is alive.
+  LivenessDetector liveness_;
   PeriodicTimer timer_;
 };
 

@@ -6,13 +6,15 @@
 namespace codedlm {
 namespace {
 
-constexpr uint64_t kSilenceTimeoutTicks = ConvertToTicks(std::chrono::seconds(1));
 constexpr size_t kCongestedQueueBytes = 4 << 20;
 
 }  // namespace
 
 PeerLinks::PeerLinks(Transport& transport, uint32_t own_id, uint32_t coordinator_count)
-    : transport_(transport), own_id_(own_id), peers_(coordinator_count) {
+    : transport_(transport),
+      own_id_(own_id),
+      peers_(coordinator_count),
+      liveness_(coordinator_count, kCoordinatorSilenceTimeout) {
   transport_.SetHandler(*this);
 }
 
@@ -30,9 +32,9 @@ void PeerLinks::SendMessage(uint32_t peer, const proto::CachePeerMessage& messag
   if (peers_[peer].is_connected) transport_.SendFrame(peer, MakeFrame(message, std::move(payload)));
 }
 
-bool PeerLinks::IsResponsive(uint32_t peer) const {
-  return peers_[peer].is_connected && tick_ - peers_[peer].receive_tick < kSilenceTimeoutTicks;
-}
+TimePoint PeerLinks::GetTickTime() const { return TimePoint(kTickPeriod * tick_); }
+
+bool PeerLinks::IsResponsive(uint32_t peer) const { return liveness_.IsAlive(peer, GetTickTime()); }
 
 bool PeerLinks::CanSend(uint32_t peer) const {
   return peers_[peer].is_connected && transport_.GetQueuedBytes(peer) < kCongestedQueueBytes;
@@ -55,19 +57,21 @@ bool PeerLinks::IsPeerAllowed(const PeerIdentity& peer) {
 }
 
 void PeerLinks::OnConnected(const PeerIdentity& peer) {
-  peers_[peer.index] = {.is_connected = true, .receive_tick = tick_};
+  peers_[peer.index] = {.is_connected = true};
+  liveness_.RecordMessage(peer.index, GetTickTime());
 }
 
 void PeerLinks::OnFrame(uint32_t peer, Frame frame) {
   proto::CachePeerMessage message;
   if (!message.ParseFromString(frame.header)) return;
-  peers_[peer].receive_tick = tick_;
+  liveness_.RecordMessage(peer, GetTickTime());
   if (message.has_load()) peers_[peer].load = message.load();
   for (PeerObserver* observer : observers_) observer->OnPeerMessage(peer, message, frame.payload);
 }
 
 void PeerLinks::OnDisconnected(uint32_t peer) {
   peers_[peer] = {};
+  liveness_.RecordDisconnection(peer);
   for (PeerObserver* observer : observers_) observer->OnPeerDisconnected(peer);
 }
 

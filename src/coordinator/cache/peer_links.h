@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/liveness_detector.h"
 #include "base/transport.h"
 #include "coordinator/cache/block_cache.h"
 #include "protocol/cache_peer.pb.h"
@@ -44,9 +45,10 @@ class PeerLinks final : private TransportHandler {
  private:
   struct Peer {
     bool is_connected = false;
-    uint64_t receive_tick = 0;
     proto::PeerLoad load;
   };
+
+  TimePoint GetTickTime() const;
 
   bool IsPeerAllowed(const PeerIdentity& peer) override;
   void OnConnected(const PeerIdentity& peer) override;
@@ -56,6 +58,7 @@ class PeerLinks final : private TransportHandler {
   Transport& transport_;
   uint32_t own_id_;
   std::vector<Peer> peers_;
+  LivenessDetector liveness_;
   std::vector<PeerObserver*> observers_;
   uint64_t tick_ = 0;
 };

@@ -52,7 +52,7 @@ void Assigner::RunTick() {
   last_tick_time_ += elapsed;
   // Time in which this replica could not have seen progress does not count towards a refusal.
   const bool is_observed =
-      elapsed < options_.heartbeat_timeout && mirror_.CheckFreshness(kMaxMirrorAge).IsOk();
+      elapsed < kCoordinatorSilenceTimeout && mirror_.CheckFreshness(kMaxMirrorAge).IsOk();
   if (is_observed) {
     pauses_.AdvanceTime(mirror_.GetState(), peers_.GetViews(), elapsed);
     balancer_.AdvanceTime(mirror_.GetState(), peers_.GetViews(), elapsed);

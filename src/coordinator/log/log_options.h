@@ -59,8 +59,6 @@ struct RequestLogOptions {
 
   // An owner commits tokens at most this often; the first and last token are committed at once.
   Duration commit_interval = std::chrono::milliseconds(100);
-  // A peer is suspected after this long without a heartbeat, or as soon as its connection closes.
-  Duration heartbeat_timeout = std::chrono::milliseconds(1000);
   // Calls that need the store fail with kUnavailable after this long.
   Duration store_timeout = std::chrono::seconds(10);
 };

@@ -84,6 +84,8 @@ PeerMonitor::PeerMonitor(const RequestLogOptions& options, EventLoop& loop, Tran
       mirror_(mirror),
       on_peer_lost_(std::move(on_peer_lost)),
       peers_(options.coordinator_count),
+      liveness_(options.coordinator_count, kCoordinatorSilenceTimeout),
+      direct_links_(options.coordinator_count, kRelayDelay),
       views_(options.coordinator_count),
       generator_status_time_(loop.GetTime()),
       stalls_(loop) {
@@ -104,9 +106,7 @@ void PeerMonitor::SetReadRequests(std::vector<uint32_t> request_hashes) {
 }
 
 bool PeerMonitor::IsAlive(uint32_t id) const {
-  const std::optional<TimePoint>& heard_time = peers_[id].heard_time;
-  return id == options_.coordinator_id ||
-         (heard_time && loop_.GetTime() - *heard_time < options_.heartbeat_timeout);
+  return id == options_.coordinator_id || liveness_.IsAlive(id, loop_.GetTime());
 }
 
 bool PeerMonitor::CanAssign() const {
@@ -118,7 +118,7 @@ bool PeerMonitor::CanAssign() const {
     alive_voter_count += IsAlive(id) && id < voter_count ? 1 : 0;
   }
   // Silence means nothing to a coordinator that has not been listening, or that is itself cut off.
-  const bool has_listened = loop_.GetTime() - listening_since_ >= options_.heartbeat_timeout;
+  const bool has_listened = loop_.GetTime() - listening_since_ >= kCoordinatorSilenceTimeout;
   return (has_listened || alive_count == peers_.size()) && alive_voter_count > voter_count / 2 &&
          mirror_.CheckFreshness(kMaxMirrorAge).IsOk();
 }
@@ -127,7 +127,7 @@ bool PeerMonitor::IsAssigner() const {
   const auto first = std::find_if(views_.begin(), views_.end(),
                                   [](const CoordinatorView& view) { return view.can_assign; });
   return first - views_.begin() == options_.coordinator_id &&
-         loop_.GetTime() - last_send_time_ < options_.heartbeat_timeout / 2;
+         loop_.GetTime() - last_send_time_ < kCoordinatorSilenceTimeout / 2;
 }
 
 proto::Heartbeat PeerMonitor::MakeHeartbeat() {
@@ -135,8 +135,7 @@ proto::Heartbeat PeerMonitor::MakeHeartbeat() {
   proto::Heartbeat heartbeat;
   heartbeat.set_coordinator_id(options_.coordinator_id);
   for (uint32_t id = 0; id < peers_.size(); ++id) {
-    const std::optional<TimePoint>& heard_time = peers_[id].heard_directly_time;
-    if (heard_time && time - *heard_time < kRelayDelay) {
+    if (direct_links_.IsAlive(id, time)) {
       heartbeat.set_heard_mask(heartbeat.heard_mask() | 1U << id);
     }
   }
@@ -171,7 +170,7 @@ proto::Heartbeat PeerMonitor::MakeHeartbeat() {
 
 void PeerMonitor::SendHeartbeats() {
   const TimePoint time = loop_.GetTime();
-  if (time - last_send_time_ >= options_.heartbeat_timeout / 2) {
+  if (time - last_send_time_ >= kCoordinatorSilenceTimeout / 2) {
     listening_since_ = time;
     for (Peer& peer : peers_) peer.state_time = time;
   }
@@ -258,13 +257,14 @@ void PeerMonitor::OnFrame(uint32_t peer_index, Frame frame) {
   const uint32_t sender_id = heartbeat.coordinator_id();
   if (sender_id >= peers_.size() || sender_id == options_.coordinator_id) return;
   Peer& sender = peers_[sender_id];
-  sender.heard_time = loop_.GetTime();
+  liveness_.RecordMessage(sender_id, loop_.GetTime());
   if (!sender.sample && heartbeat.revision() != 0) {
     sender.sample = {heartbeat.revision(), heartbeat.checksum()};
   }
   sender.heartbeat = std::move(heartbeat);
-  if (sender_id != peer_index) return;
-  sender.heard_directly_time = sender.heard_time;
+  sender.is_relayed = sender_id != peer_index;
+  if (sender.is_relayed) return;
+  direct_links_.RecordMessage(sender_id, loop_.GetTime());
   for (uint32_t id = 0; id < peers_.size(); ++id) {
     if (id != sender_id && IsAlive(id) && !HasBit(peers_[id].heartbeat.heard_mask(), sender_id)) {
       SendFrame(id, frame.header);
@@ -274,10 +274,9 @@ void PeerMonitor::OnFrame(uint32_t peer_index, Frame frame) {
 
 void PeerMonitor::OnDisconnected(uint32_t peer_index) {
   if (peer_index >= peers_.size()) return;
-  Peer& peer = peers_[peer_index];
   // A link that times out while the peer's heartbeats are being relayed says nothing new.
-  if (peer.heard_time == peer.heard_directly_time) peer.heard_time.reset();
-  peer.heard_directly_time.reset();
+  if (!peers_[peer_index].is_relayed) liveness_.RecordDisconnection(peer_index);
+  direct_links_.RecordDisconnection(peer_index);
   SendHeartbeats();
   on_peer_lost_();
 }

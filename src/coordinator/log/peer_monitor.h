@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "base/liveness_detector.h"
 #include "base/transport.h"
 #include "coordinator/log/coordinator_view.h"
 #include "coordinator/log/heartbeat.pb.h"
@@ -45,8 +46,7 @@ class PeerMonitor final : public TransportHandler {
   };
   struct Peer {
     proto::Heartbeat heartbeat;
-    std::optional<TimePoint> heard_time;
-    std::optional<TimePoint> heard_directly_time;
+    bool is_relayed = false;  // Whether `heartbeat` came through another coordinator.
     std::optional<TimePoint> last_ready_time;
     TimePoint state_time;  // When its state last changed, or this process last stalled.
     std::optional<ChecksumSample> sample;  // Waits for this mirror to reach its revision.
@@ -68,6 +68,8 @@ class PeerMonitor final : public TransportHandler {
   EventLoop::Task on_peer_lost_;
 
   std::vector<Peer> peers_;  // By id, including this coordinator.
+  LivenessDetector liveness_;
+  LivenessDetector direct_links_;  // Without relayed heartbeats.
   std::vector<CoordinatorView> views_;
   GeneratorStatus generator_status_{.pause_reason = "the coordinator is starting"};
   TimePoint generator_status_time_;
