@@ -13,10 +13,22 @@ from numpy_reference.model_file import (
     pack_scaled_vector,
     write_model_file,
 )
-from numpy_reference.operations import sample
+from numpy_reference.sampler import Parameters, adjust_logits, compute_logprobs, sample
 
 # (temperature, top_p); all are exact in units of 2^-16.
 SAMPLING_SETTINGS = [(0, 1), (1, 1), (0.75, 0.875), (2, 0.25), (2**-10, 1)]
+
+
+def convert_parameters(request):
+    parameters = Parameters()
+    for name in vars(parameters).keys() & request.keys():
+        value = request[name]
+        if name == "logit_bias":
+            value = {int(token): round(bias * 65536) for token, bias in value.items()}
+        elif name not in ("seed", "top_k", "repeat_last_n"):
+            value = round(value * 65536)
+        setattr(parameters, name, value)
+    return parameters
 
 
 def assert_implementations_agree(model_directory, prompt_length, settings=SAMPLING_SETTINGS):
@@ -35,12 +47,12 @@ def assert_implementations_agree(model_directory, prompt_length, settings=SAMPLI
     for request, response in zip(requests, responses, strict=True):
         sequence = Sequence(model_directory)
         tokens = list(request["prompt"])
-        parameters = [int(request[key] * 65536) for key in ("temperature", "top_p")]
+        parameters = convert_parameters(request)
         for position, actual_logits in enumerate(response["logits"]):
             logits = sequence.append_token(tokens[position])
             np.testing.assert_array_equal(actual_logits, logits, f"position {position}")
             if position + 1 == len(tokens):
-                tokens.append(sample(logits, *parameters, request["seed"], len(tokens)))
+                tokens.append(sample(logits, parameters, len(tokens)))
         assert len(response["token_ids"]) == request["max_tokens"]
         assert request["prompt"] + response["token_ids"] == tokens
     return {tuple(response["token_ids"]) for response in responses}
@@ -109,6 +121,37 @@ def test_tiny_preset_at_5_bits(tmp_path):
         *("--output", tmp_path),
     )
     assert len(assert_implementations_agree(tmp_path, prompt_length=20)) >= 4
+
+
+def test_filters_penalties_and_logprobs(tiny_model):
+    settings = [
+        {},
+        {"top_k": 5},
+        {"top_k": 300, "top_p": 0.9, "temperature": 2},
+        {"min_p": 0.2, "top_p": 0.8},
+        {"top_k": 3, "repetition_penalty": 0.3},
+        {"top_k": 3, "repetition_penalty": 1.7, "repeat_last_n": 4},
+        {"top_k": 3, "frequency_penalty": -0.4, "presence_penalty": -1.1},
+        {"logit_bias": {"7": 9.3, "8": 9, "9": -100}, "frequency_penalty": 0.6, "temperature": 0},
+    ]
+    base = {"prompt": [7, 1, 9], "max_tokens": 60, "seed": 5, "ignore_eos": True, "logprobs": 3}
+    requests = [base | setting for setting in settings]
+    output = run_command(
+        *(get_binary_path(), "reference", "--model", tiny_model, "--logits"),
+        input_text="\n".join(map(json.dumps, requests)),
+    )
+    responses = [json.loads(line) for line in output.splitlines()]
+    assert len({tuple(response["token_ids"]) for response in responses}) == len(settings)
+    for request, response in zip(requests, responses, strict=True):
+        parameters, prompt, answer = convert_parameters(request), request["prompt"], []
+        rows = np.array(response["logits"])[len(prompt) - 1 :]
+        for logits, actual_logprobs in zip(rows, response["logprobs"], strict=True):
+            adjusted_logits = adjust_logits(logits, parameters, prompt, answer)
+            answer.append(sample(adjusted_logits, parameters, len(prompt) + len(answer)))
+            logprobs = compute_logprobs(logits) / 65536
+            tokens = [answer[-1], *np.argsort(-logits, kind="stable")[:3]]
+            assert actual_logprobs == [[token, logprobs[token]] for token in tokens]
+        assert response["token_ids"] == answer, request
 
 
 def test_small_preset(small_model):

@@ -106,7 +106,7 @@ def test_invalid_requests_get_clear_errors_while_others_continue(shared_station)
             (BODY | {"prompt": [1] * 9000}, "8192"),
             (BODY | {"prompt": []}, "prompt"),
             (BODY | {"temperature": -1}, "temperature"),
-            (BODY | {"frequency_penalty": 0.5}, "frequency_penalty"),
+            (BODY | {"frequency_penalty": 2.5}, "frequency_penalty"),
         ]:
             status, response = send_json(replica, "POST", "/v1/completions", body)
             assert status == 400

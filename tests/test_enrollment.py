@@ -114,6 +114,8 @@ def test_serves_https_and_gives_a_device_no_other_access(deployment, tiny_model)
     assert b"etcd" in fetch_etcd_version(host, deployment.create_node_context("coordinator-1"))
     with pytest.raises(CONNECTION_ERRORS):
         fetch_etcd_version(host, device_context)
+    with pytest.raises(HttpStatusError, match=r"HTTP 400.*plain HTTP was sent to an HTTPS port"):
+        ApiClient(f"http://{deployment.hosts[0]}:{API_PORT}", "").fetch_json("/healthz")
     with pytest.raises(HttpStatusError, match="HTTP 401"):
         ApiClient(f"https://{host}:{API_PORT}", "", device_context).fetch_json("/v1/status")
 

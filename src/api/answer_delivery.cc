@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/answer_format.h"
+#include "api/choice_formatter.h"
 #include "api/request_summary.h"
 
 namespace codedlm {
@@ -18,21 +19,17 @@ class AnswerStream {
       : options_(context.options),
         request_(std::move(request)),
         responder_(std::move(responder)),
-        decoder_(CreateAnswerDecoder(options_, *request_)),
+        formatter_(options_.codec, *request_),
         keep_alive_timer_(context.loop, kKeepAlivePeriod, [this] { WriteKeepAlive(); }),
         subscription_(context.log.SubscribeToRequest(
             request_->id, [this](const RequestUpdate& update) { OnUpdate(update); })) {
-    while (token_count_ < streamed_token_count) {
-      DecodeAnswerToken(decoder_, *request_, token_count_++);
-    }
+    formatter_.SkipTokens(*request_, streamed_token_count);
   }
 
   // Writes as many events as the client can take.
   void WriteEvents() {
-    while (token_count_ < request_->answer.size() && responder_->IsWritable()) {
-      const size_t index = token_count_++;
-      const std::string text = DecodeAnswerToken(decoder_, *request_, index);
-      WriteData(FormatJson(FormatChunk(options_, *request_, index, token_count_, text)));
+    while (formatter_.GetTokenCount() < request_->answer.size() && responder_->IsWritable()) {
+      WriteChunk(formatter_.GetTokenCount() + 1);
       has_written_token_ = true;
     }
     if (!responder_->IsWritable()) return;
@@ -53,6 +50,11 @@ class AnswerStream {
     WriteEvents();
   }
 
+  void WriteChunk(size_t end_index) {
+    WriteData(
+        FormatJson(FormatChunk(options_, *request_, formatter_.FormatDelta(*request_, end_index))));
+  }
+
   void WriteOutcome() {
     if (const std::optional<ApiError> error = FindOutcomeError(*request_)) {
       WriteData(FormatJson(FormatError(*error)), "event: error\n");
@@ -60,7 +62,7 @@ class AnswerStream {
     }
     if (!has_written_token_) {
       // The client resumed after the last token, and still needs a finish reason.
-      WriteData(FormatJson(FormatChunk(options_, *request_, token_count_, token_count_, "")));
+      WriteChunk(formatter_.GetTokenCount());
     }
     if (DecodeResponseOptions(request_->spec.api_options).includes_stream_usage) {
       WriteData(FormatJson(FormatUsageChunk(options_, *request_)));
@@ -98,15 +100,14 @@ class AnswerStream {
 
   void WriteData(std::string_view data, std::string_view other_fields = {}) {
     responder_->WriteStream(
-        fmt::format("id: {}\n{}data: {}\n\n", token_count_, other_fields, data));
+        fmt::format("id: {}\n{}data: {}\n\n", formatter_.GetTokenCount(), other_fields, data));
     has_recent_data_ = true;
   }
 
   const ApiOptions& options_;
   SharedRequest request_;
   std::shared_ptr<HttpResponder> responder_;
-  AnswerDecoder decoder_;
-  size_t token_count_ = 0;  // Streamed, on this or earlier connections.
+  ChoiceFormatter formatter_;  // Has had the tokens of this and of earlier connections.
   bool has_written_token_ = false;
   bool has_recent_data_ = false;
   std::string pause_reason_;

@@ -14,6 +14,18 @@ std::string_view GetBearerToken(const HttpRequest& request) {
   return boost::algorithm::istarts_with(value, kScheme) ? value.substr(kScheme.size()) : "";
 }
 
+// Clients append OpenAI's paths to a base URL that users write with or without "/v1" and a final
+// "/".
+std::string NormalizePath(const std::string& path) {
+  std::string_view rest = path;
+  while (rest.starts_with("//") || rest.starts_with("/v1/"))
+    rest.remove_prefix(rest[1] == '/' ? 1 : 3);
+  if (rest.ends_with('/')) rest.remove_suffix(1);
+  const bool is_openai_path = rest == "/chat/completions" || rest == "/completions" ||
+                              rest == "/models" || rest.starts_with("/models/");
+  return is_openai_path ? fmt::format("/v1{}", rest) : path;
+}
+
 HttpResponse MakePreflightResponse(const HttpRequest& request) {
   return {204,
           {{"access-control-allow-methods", "GET, POST, DELETE"},
@@ -109,9 +121,10 @@ std::optional<std::string> ApiHandler::FindUser(const HttpRequest& request) cons
 std::variant<ApiHandler::Dispatch, HttpResponse> ApiHandler::ResolveRequest(
     const HttpRequest& request) const {
   if (request.method == "OPTIONS") return MakePreflightResponse(request);
+  const std::string path = NormalizePath(request.path);
   std::string allowed_methods;
   for (const Route& route : routes_) {
-    const auto argument = MatchPath(route.path_pattern, request.path);
+    const auto argument = MatchPath(route.path_pattern, path);
     if (!argument) continue;
     if (route.method != request.method) {
       allowed_methods += fmt::format("{}{}", allowed_methods.empty() ? "" : ", ", route.method);
@@ -140,6 +153,13 @@ std::optional<HttpResponse> ApiHandler::FindRefusal(const HttpRequest& request, 
   if (const auto* response = std::get_if<HttpResponse>(&resolution)) {
     if (response->status != 401 || store_status.IsOk()) return *response;
     return MakeErrorResponse(store_status.AddContext("cannot check the API key"));
+  }
+  const std::string_view encoding = GetHeader(request.headers, "content-encoding");
+  if (has_body && !encoding.empty() && !boost::algorithm::iequals(encoding, "identity")) {
+    return MakeErrorResponse({415, "invalid_http_request",
+                              fmt::format("a compressed body is not supported (Content-Encoding is "
+                                          "{}); turn off request compression in the client",
+                                          AbbreviateJson(encoding))});
   }
   // Only a client with a key can make the server hold a body in memory.
   if (has_body && std::get<Dispatch>(resolution).user.empty()) {

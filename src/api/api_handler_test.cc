@@ -84,6 +84,7 @@ class ApiHandlerTest : public testing::Test {
   }
 
   static Status CheckMemoryFit(uint32_t token_count) {
+    if (token_count <= 3) return {};
     return MakeError(StatusCode::kResourceExhausted, "{} tokens do not fit", token_count);
   }
 
@@ -169,6 +170,14 @@ TEST_F(ApiHandlerTest, RequestThatCanNeverFitIsNotSubmitted) {
   scheduler_.RunFor(std::chrono::seconds(1));
   EXPECT_EQ(response.status, 400);
   EXPECT_THAT(response.body, HasSubstr("19 tokens do not fit"));
+}
+
+TEST_F(ApiHandlerTest, LimitThatTheClientLeftOpenShrinksToTheMemory) {
+  EXPECT_CALL(log_, SubmitRequest).WillOnce([](const RequestSpec& spec, const auto&, const auto&) {
+    EXPECT_EQ(spec.parameters.max_token_count, 2);
+  });
+  SendRequest({"POST", "/v1/completions", {}, R"({"prompt":"a","max_tokens":-1})"});
+  scheduler_.RunFor(std::chrono::seconds(1));
 }
 
 TEST_F(ApiHandlerTest, UserKeyIsCheckedAfterTheMirrorHasCaughtUp) {

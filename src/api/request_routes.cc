@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <bit>
 #include <charconv>
 
 #include "api/answer_delivery.h"
@@ -21,14 +22,18 @@ uint64_t DrawSeed() {
   return std::bit_cast<uint64_t>(bytes) >> 11;
 }
 
-Result<RequestSpec> ParseRequestSpec(const RouteCall& call, RequestKind kind,
-                                     const TextCodec& codec, std::string_view system_prompt) {
+struct ParsedRequest {
+  RequestSpec spec;
+  bool has_flexible_limit = false;
+};
+
+Result<ParsedRequest> ParseRequest(const RouteCall& call, const TextCodec& codec,
+                                   const RequestParserOptions& options) {
   const std::string& body = call.request.body;
-  CODEDLM_ASSIGN_OR_RETURN(CompletionRequest request,
-                           ParseCompletionRequest(body, codec, {kind, DrawSeed(), system_prompt}));
+  CODEDLM_ASSIGN_OR_RETURN(CompletionRequest request, ParseCompletionRequest(body, codec, options));
   // Whitespace and the order of members do not make a body different.
   const std::string canonical_body = FormatJson(*ParseJsonObject(body));
-  return RequestSpec{
+  RequestSpec spec{
       .user = call.user,
       .body_digest = ComputeDigest(ViewBytes(canonical_body)),
       .prompt = std::move(request.prompt_tokens),
@@ -37,6 +42,25 @@ Result<RequestSpec> ParseRequestSpec(const RouteCall& call, RequestKind kind,
       // The client of such a call learns the request's id only with the answer.
       .is_bound_to_connection = !request.response.is_streamed &&
                                 GetHeader(call.request.headers, "idempotency-key").empty()};
+  return ParsedRequest{std::move(spec), request.has_flexible_limit};
+}
+
+// A flexible limit shrinks until the session fits the station's memory.
+Status FitToMemory(const ApiOptions& options, ParsedRequest& request) {
+  const size_t prompt_size = request.spec.prompt.size();
+  uint32_t& limit = request.spec.parameters.max_token_count;
+  const auto check_fit = [&](uint32_t count) {
+    return options.check_memory_fit(prompt_size + count);
+  };
+  if (request.has_flexible_limit) {
+    uint32_t fitting_limit = 0;
+    for (uint32_t step = std::bit_floor(limit); step > 0; step /= 2) {
+      if (fitting_limit + step <= limit && check_fit(fitting_limit + step).IsOk())
+        fitting_limit += step;
+    }
+    if (fitting_limit > 0) limit = fitting_limit;
+  }
+  return check_fit(limit);
 }
 
 // A request that is too long for the model or the station is not worth retrying, unlike a 429.
@@ -91,18 +115,19 @@ class RequestRoutes {
     }
     struct ParseJob {
       RouteCall call;
-      std::optional<Result<RequestSpec>> spec;
+      std::optional<Result<ParsedRequest>> parsed;
     };
     unparsed_bytes_ += call.request.body.size();
     const auto job = std::make_shared<ParseJob>(ParseJob{std::move(call)});
     context_.loop.RunInBackground(
         [job, kind, codec = context_.options.codec,
-         system_prompt = context_.options.config.system_prompt] {
-          job->spec = ParseRequestSpec(job->call, kind, codec, system_prompt);
+         system_prompt = context_.options.config.system_prompt,
+         defaults = context_.options.config.request_defaults] {
+          job->parsed = ParseRequest(job->call, codec, {kind, DrawSeed(), system_prompt, defaults});
         },
         guard_.WrapCallback([this, job] {
           unparsed_bytes_ -= std::exchange(job->call.request.body, {}).size();
-          SubmitRequest(std::move(job->call), *std::move(job->spec));
+          SubmitRequest(std::move(job->call), *std::move(job->parsed));
         }));
   }
 
@@ -151,13 +176,12 @@ class RequestRoutes {
     return {};
   }
 
-  void SubmitRequest(RouteCall call, Result<RequestSpec> spec) {
-    const Status status = spec.IsOk() ? context_.options.check_memory_fit(
-                                            spec->prompt.size() + spec->parameters.max_token_count)
-                                      : spec.GetStatus();
+  void SubmitRequest(RouteCall call, Result<ParsedRequest> parsed) {
+    const Status status =
+        parsed.IsOk() ? FitToMemory(context_.options, *parsed) : parsed.GetStatus();
     if (!status.IsOk()) return call.responder->SendResponse(MakeValidationResponse(status));
     context_.log.SubmitRequest(
-        *std::move(spec), std::string(GetHeader(call.request.headers, "idempotency-key")),
+        std::move(parsed->spec), std::string(GetHeader(call.request.headers, "idempotency-key")),
         HandleErrors(call,
                      [this, call](const SharedRequest& request) { DeliverAnswer(call, request); }));
   }

@@ -2,8 +2,8 @@
 
 #include "cli/command.h"
 #include "model/model.h"
+#include "model/request/completion_request.h"
 #include "model/text/answer_decoder.h"
-#include "model/text/completion_request.h"
 #include "model/text/json_input.h"
 
 namespace codedlm {

@@ -53,8 +53,9 @@ struct CoordinatorConfig {
   // Whether devices that cannot receive multicast relay round requests to each other.
   bool use_relays = true;
 
-  std::string system_prompt;  // Starts the system message of every chat. Empty for none.
-  std::string notice;         // Shown to users by the chat page and `codedlm ask`. Empty for none.
+  std::string system_prompt;     // Starts the system message of every chat. Empty for none.
+  std::string request_defaults;  // A JSON object of values for absent parameters. Empty for none.
+  std::string notice;  // Shown to users by the chat page and `codedlm ask`. Empty for none.
 
   uint32_t device_count = 14;     // n
   uint32_t data_shard_count = 8;  // k

@@ -111,8 +111,8 @@ def test_cancel_on_another_replica_ends_the_stream_with_an_error(replicas):
         (b'{"prompt": ' + b"[" * 100_000, None, "nested"),
         ({"prompt": [1, 512]}, "prompt", "unknown token id 512"),
         ({"prompt": "a" * 9000}, "prompt", "8192"),
-        ({"prompt": "a", "max_tokens": 8192}, "max_tokens", "leaves 8191"),
-        ({"prompt": "a", "frequency_penalty": 0.5}, "frequency_penalty", "not implemented"),
+        ({"prompt": "a", "max_tokens": 8192, "ignore_eos": True}, "max_tokens", "leaves 8191"),
+        ({"prompt": "a", "typical_p": 0.5}, "typical_p", "not implemented"),
     ],
     ids=lambda value: str(value)[:20],
 )
@@ -206,7 +206,9 @@ def test_openai_client_chats(client):
 
 def test_openai_client_raises_typed_errors(client):
     with pytest.raises(openai.BadRequestError) as error:
-        client.completions.create(model="any", prompt="a", max_tokens=9000)
+        client.completions.create(
+            model="any", prompt="a", max_tokens=9000, extra_body={"ignore_eos": True}
+        )
     assert (error.value.code, error.value.param) == ("context_length_exceeded", "max_tokens")
     with pytest.raises(openai.AuthenticationError):
         client.with_options(api_key="wrong").models.list()

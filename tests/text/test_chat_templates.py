@@ -155,8 +155,8 @@ def test_default_of_several_named_templates_is_used(tmp_path):
     ("template", "expected_error"),
     [
         (None, "has no chat template"),
-        ("{% macro f() %}{% endmacro %}", "'macro'"),
-        ("{{ messages | tojson }}", "'tojson'"),
+        ("{% call f() %}{% endcall %}", "'call'"),
+        ("{{ messages | pprint }}", "'pprint'"),
         ("{{ strftime_now('%Y') }}", "'strftime_now'"),
         ("constant", "omits the user's message"),
     ],

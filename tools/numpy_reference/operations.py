@@ -150,23 +150,3 @@ def gated_unit(gate: Vector, up: Vector) -> Vector:
     result = powers * result >> 15
     sigmoid: Vector = np.where(gate < 0, result, 65536 - result)
     return (gate * sigmoid >> 16) * up
-
-
-def split_mix_64(seed: int, index: int) -> int:
-    value = (seed + (index + 1) * 0x9E3779B97F4A7C15) % 2**64
-    value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9 % 2**64
-    value = (value ^ (value >> 27)) * 0x94D049BB133111EB % 2**64
-    return value ^ (value >> 31)
-
-
-def sample(logits: Vector, temperature: int, top_p: int, seed: int, position: int) -> int:
-    if temperature == 0:
-        return int(logits.argmax())
-    distances = (logits.max() - logits).astype(object) * (6196328019 // temperature) >> 16
-    weights = exp2(distances.astype(np.int64))
-    if top_p < 65536:
-        required = (int(weights.sum()) * top_p >> 16) + 1
-        descending = np.sort(weights)[::-1]
-        weights[weights < descending[np.searchsorted(descending.cumsum(), required)]] = 0
-    target = split_mix_64(seed, position) * int(weights.sum()) >> 64
-    return int(np.searchsorted(weights.cumsum(), target, side="right"))

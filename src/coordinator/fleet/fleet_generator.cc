@@ -6,7 +6,7 @@
 #include <bit>
 #include <utility>
 
-#include "model/sampling/stop_rule.h"
+#include "coordinator/fleet/job_messages.h"
 
 namespace codedlm {
 namespace {
@@ -40,19 +40,6 @@ uint32_t FindMaxTotalTokenCount(const FleetOptions& options) {
     }
   }
   return token_count;
-}
-
-proto::FleetMessage MakeStartMessage(const GenerationJob& job, uint64_t job_id,
-                                     const Digest& model_digest) {
-  proto::FleetMessage message;
-  proto::FleetJob& start = *message.mutable_start_job();
-  start.set_job_id(job_id);
-  start.set_model_digest(std::string(ViewText(model_digest)));
-  start.mutable_tokens()->Add(job.tokens.begin(), job.tokens.end());
-  start.set_prompt_token_count(job.prompt_token_count);
-  start.set_parameters(EncodeGenerationParameters(job.parameters));
-  start.set_cache_scope(std::string(ViewText(ComputeDigest(ViewBytes(job.cache_scope)))));
-  return message;
 }
 
 }  // namespace
@@ -347,20 +334,14 @@ void FleetGenerator::HandleTokens(uint32_t peer_index, const proto::FleetTokens&
     OwnJob* own = FindDelegatedJob(peer_index, entry.job_id());
     if (own == nullptr) continue;
     own->progress_time = loop_.GetTime();
-    GeneratedToken token{own->job.request_id, entry.answer_index(), entry.token(),
-                         std::min(entry.cached_prompt_token_count(), own->job.prompt_token_count)};
-    if (token.token < options_.codec.GetVocabularySize()) {
-      token.finish_reason = FindFinishReason(
-          options_.codec, own->job.parameters,
-          std::span(own->job.tokens).subspan(own->job.prompt_token_count), token.token);
-    }
-    if (token.token >= options_.codec.GetVocabularySize() || !AppendToken(*own, token)) {
+    std::optional<GeneratedToken> token = ReadPeerToken(options_.codec, own->job, entry);
+    if (!token || !AppendToken(*own, *token)) {
       spdlog::warn("peer station {} sent an impossible token", options_.peer_names[peer_index]);
       HandleReturnedJob(peer_index, entry.job_id());
       continue;
     }
     peers_[peer_index].retry_delay = {};
-    tokens.push_back(std::move(token));
+    tokens.push_back(*std::move(token));
   }
   if (!tokens.empty()) listener_->OnTokens(std::move(tokens));
 }

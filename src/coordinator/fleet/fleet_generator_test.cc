@@ -22,6 +22,7 @@ class AnswerRecorder final : public GeneratorListener {
   void OnTokens(std::vector<GeneratedToken> tokens) override {
     for (const GeneratedToken& token : tokens) {
       EXPECT_EQ(token.answer_index, answers[token.request_id].size());
+      EXPECT_THAT(token.logprobs, ElementsAre(TokenLogprob{token.token, -1}));
       answers[token.request_id].push_back(token.token);
     }
   }
@@ -77,9 +78,10 @@ class FleetGeneratorTest : public ::testing::Test {
                  uint32_t prefix_length = 0) {
     for (int count = 0; count < job_count; ++count) {
       const std::string id = std::to_string(++job_count_);
-      RequestSpec spec{
-          .prompt = std::vector<TokenId>(prefix_length, 7),
-          .parameters = {.max_token_count = token_count, .sampling = {.seed = job_count_}}};
+      RequestSpec spec{.prompt = std::vector<TokenId>(prefix_length, 7),
+                       .parameters = {.max_token_count = token_count,
+                                      .sampling = {.seed = job_count_},
+                                      .top_logprob_count = 0}};
       spec.prompt.push_back(1000 + job_count_);
       const uint32_t prompt_length = prefix_length + 1;
       stations_[index]->specs[id] = spec;
@@ -169,8 +171,9 @@ TEST_F(FleetGeneratorTest, JobsFollowTheirCachedPrefix) {
 TEST_F(FleetGeneratorTest, JobThatAwaitsPlacementKeepsItsStandbyAndCanBeStopped) {
   StartJobs(0, 2);
   FleetGenerator& fleet = stations_[0]->fleet;
-  fleet.StartJob({"stopped", {1, 2}, 2, 1000});
-  fleet.StartJob({"too long for peers", {1, 2}, 2, 5000});
+  fleet.StartJob({"stopped", {1, 2}, 2, {.max_token_count = 998}});
+  fleet.StartJob(
+      {"too long for peers", {1, 2}, 2, {.max_token_count = 4998, .top_logprob_count = 0}});
   fleet.StopJob("stopped");
   fleet.SetStandby("too long for peers", 2);
   scheduler_.RunFor(seconds(1));
@@ -252,7 +255,8 @@ TEST_F(FleetGeneratorTest, JobThatNoPeerCanFitStaysAtHomeAndBlocksNoPeer) {
 TEST_F(FleetGeneratorTest, TakenOverAnswerStaysWithItsCache) {
   StartJobs(0, 2);
   stations_[0]->recorder.answers["resumed"] = {3};
-  stations_[0]->fleet.StartJob({"resumed", {1, 2, 3}, 2, 1000});
+  stations_[0]->fleet.StartJob(
+      {"resumed", {1, 2, 3}, 2, {.max_token_count = 998, .top_logprob_count = 0}});
   scheduler_.RunFor(seconds(1));
   EXPECT_THAT(CountEngineJobs(), ElementsAre(3, 0, 0, 0));
 }
@@ -297,6 +301,8 @@ TEST_F(FleetGeneratorTest, ImpossibleTokenBringsTheJobHome) {
   proto::FleetMessage message;
   proto::FleetTokens::Token& token = *message.mutable_tokens()->add_tokens();
   token.set_job_id(1);
+  token.add_logprob_tokens(0);
+  token.add_logprobs(0);
   token.set_token(options_.codec.GetVocabularySize());
   SendScriptedMessage(message);
   EXPECT_EQ(CountEngineJobs()[0], 3);

@@ -78,6 +78,10 @@ void JobHost::ForwardTokens(const std::vector<GeneratedToken>& tokens) {
     entry.set_answer_index(token.answer_index);
     entry.set_token(token.token);
     entry.set_cached_prompt_token_count(token.cached_prompt_token_count);
+    for (const TokenLogprob& logprob : token.logprobs) {
+      entry.add_logprob_tokens(logprob.token);
+      entry.add_logprobs(logprob.logprob);
+    }
     if (token.finish_reason) jobs_.erase(position);
   }
   for (const auto& [peer_index, message] : messages) {

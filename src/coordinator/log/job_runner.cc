@@ -73,6 +73,7 @@ void JobRunner::StartJob(const RequestEntry& entry) {
   if (!request.answer.empty()) ++counters_.takeovers;
   jobs_[request.id] = {.spec_revision = entry.spec_revision,
                        .answer = request.answer,
+                       .logprobs = request.logprobs,
                        .cached_prompt_token_count = request.cached_prompt_token_count};
   GenerationJob job{.request_id = request.id,
                     .tokens = spec.prompt,
@@ -89,7 +90,9 @@ void JobRunner::OnTokens(const std::vector<GeneratedToken>& tokens) {
     if (position == jobs_.end()) continue;
     Job& job = position->second;
     // A stopped job's late tokens are the same as its successor's, so only the index matters.
-    if (!job.outcome && token.answer_index == job.answer.size()) AppendToken(job, token);
+    if (!job.outcome && token.answer_index == job.answer.size() &&
+        token.logprobs.size() == job.request->spec.parameters.GetLogprobCount())
+      AppendToken(job, token);
   }
   CommitTokens();
 }
@@ -97,6 +100,7 @@ void JobRunner::OnTokens(const std::vector<GeneratedToken>& tokens) {
 void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
   if (job.answer.empty()) job.cached_prompt_token_count = token.cached_prompt_token_count;
   job.answer.push_back(token.token);
+  job.logprobs.insert(job.logprobs.end(), token.logprobs.begin(), token.logprobs.end());
   if (token.finish_reason) {
     job.outcome = token.finish_reason == FinishReason::kStop ? RequestState::kStopped
                                                              : RequestState::kLengthReached;
@@ -143,9 +147,9 @@ void JobRunner::PlanJobCommit(const Job& job, Transaction& transaction) const {
   entry.RequireSameAnswer(transaction);
   size_t token_index = entry.record->answer.size();
   for (size_t count = 0; count < kMaxChunksPerCommit && token_index < job.answer.size(); ++count) {
-    transaction.puts.push_back(
-        EncodeTokenChunk(id, job.answer, token_index, job.cached_prompt_token_count));
-    token_index = RoundUp(token_index + 1, kChunkTokenCount);
+    transaction.puts.push_back(EncodeTokenChunk(*entry.record, job.answer, job.logprobs,
+                                                token_index, job.cached_prompt_token_count));
+    token_index = RoundUp(token_index + 1, GetChunkTokenCount(*entry.record));
   }
   if (job.outcome && token_index >= job.answer.size()) {
     transaction.puts.push_back(EncodeOutcome(id, *job.outcome));

@@ -25,7 +25,8 @@ class JobRunner {
   struct Job {
     std::shared_ptr<const RequestRecord> request;
     Revision spec_revision = 0;
-    std::vector<TokenId> answer;  // The committed tokens, and then the uncommitted ones.
+    std::vector<TokenId> answer;         // The committed tokens, and then the uncommitted ones.
+    std::vector<TokenLogprob> logprobs;  // Of `answer`.
     std::optional<RequestState> outcome;
     uint32_t cached_prompt_token_count = 0;
     std::optional<uint32_t> standby_id;

@@ -91,6 +91,7 @@ class FakeGenerator final : public Generator {
       tokens.push_back({id, index, token, /*cached_prompt_token_count=*/2,
                         FindFinishReason(GetFakeCodec(), job.parameters,
                                          std::span(job.tokens).last(index), token)});
+      tokens.back().logprobs.assign(job.parameters.GetLogprobCount(), {token, -1});
       job.tokens.push_back(token);
     }
     if (!tokens.empty()) listener->OnTokens(tokens);

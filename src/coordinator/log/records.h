@@ -52,6 +52,7 @@ struct RequestRecord {
   int64_t created_unix_seconds = 0;
   RequestState state = RequestState::kQueued;
   std::vector<TokenId> answer;  // The final token is committed together with the final state.
+  std::vector<TokenLogprob> logprobs;  // GetLogprobCount() entries for each token of `answer`.
   uint32_t cached_prompt_token_count = 0;
   std::optional<uint32_t> owner_id;
   std::string outcome_reason;  // For kRefused, and for kCancelled by the station. For users.

@@ -10,6 +10,7 @@ size_t EstimateBytes(const RequestRecord& request) {
   size_t bytes = sizeof(RequestEntry) + sizeof(RequestRecord) + spec.api_options.size();
   bytes += (spec.prompt.size() + request.answer.size()) * sizeof(TokenId);
   bytes += EncodeGenerationParameters(spec.parameters).size();
+  bytes += request.logprobs.size() * sizeof(TokenLogprob);
   return bytes;
 }
 
@@ -26,9 +27,9 @@ void RequestEntry::RequireSameAssignment(Transaction& transaction) const {
 
 void RequestEntry::RequireSameAnswer(Transaction& transaction) const {
   const size_t token_count = record->answer.size();
-  const bool starts_chunk = token_count % kChunkTokenCount == 0;
+  const bool starts_chunk = token_count % GetChunkTokenCount(*record) == 0;
   transaction.conditions.push_back(
-      {MakeTokenChunkKey(record->id, token_count), starts_chunk ? 0 : last_chunk_revision});
+      {MakeTokenChunkKey(*record, token_count), starts_chunk ? 0 : last_chunk_revision});
 }
 
 Status StationState::ApplyChange(const KeyChange& change, TimePoint time, ChangeSummary& summary) {

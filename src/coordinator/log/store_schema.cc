@@ -85,8 +85,9 @@ std::string MakeAssignmentKey(std::string_view id) { return MakeRequestPrefix(id
 
 std::string MakeOutcomeKey(std::string_view id) { return MakeRequestPrefix(id) + "outcome"; }
 
-std::string MakeTokenChunkKey(std::string_view id, size_t token_index) {
-  return fmt::format("{}tokens/{:08}", MakeRequestPrefix(id), token_index / kChunkTokenCount);
+std::string MakeTokenChunkKey(const RequestRecord& request, size_t token_index) {
+  return fmt::format("{}tokens/{:08}", MakeRequestPrefix(request.id),
+                     token_index / GetChunkTokenCount(request));
 }
 
 Transaction::Put EncodeSpec(const RequestRecord& request) {
@@ -143,21 +144,37 @@ Result<Assignment> DecodeAssignment(const KeyChange& change) {
   return assignment;
 }
 
-Transaction::Put EncodeTokenChunk(std::string_view id, std::span<const TokenId> answer,
-                                  size_t token_index, uint32_t cached_prompt_token_count) {
-  const size_t first_index = token_index - token_index % kChunkTokenCount;
+Transaction::Put EncodeTokenChunk(const RequestRecord& request, std::span<const TokenId> answer,
+                                  std::span<const TokenLogprob> logprobs, size_t token_index,
+                                  uint32_t cached_prompt_token_count) {
+  const size_t chunk_size = GetChunkTokenCount(request);
+  const size_t first_index = token_index - token_index % chunk_size;
   const auto tokens =
-      answer.subspan(first_index, std::min(kChunkTokenCount, answer.size() - first_index));
+      answer.subspan(first_index, std::min(chunk_size, answer.size() - first_index));
   proto::TokenChunkValue value;
   value.set_first_index(first_index);
   value.mutable_tokens()->Add(tokens.begin(), tokens.end());
   value.set_cached_prompt_token_count(cached_prompt_token_count);
-  return EncodeValue(MakeTokenChunkKey(id, token_index), value);
+  const size_t stride = request.spec.parameters.GetLogprobCount();
+  for (const TokenLogprob& entry : logprobs.subspan(first_index * stride, tokens.size() * stride)) {
+    value.add_logprob_tokens(entry.token);
+    value.add_logprobs(entry.logprob);
+  }
+  return EncodeValue(MakeTokenChunkKey(request, token_index), value);
 }
 
 Status DecodeTokenChunk(const KeyChange& change, RequestRecord& request) {
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::TokenChunkValue>(change));
   if (value.first_index() > request.answer.size()) return MakeDamageError(change);
+  if (const size_t stride = request.spec.parameters.GetLogprobCount(); stride > 0) {
+    const int count = static_cast<int>(stride) * value.tokens_size();
+    if (value.logprobs_size() != count || value.logprob_tokens_size() != count)
+      return MakeDamageError(change);
+    request.logprobs.resize(value.first_index() * stride);
+    for (int index = 0; index < count; ++index) {
+      request.logprobs.push_back({value.logprob_tokens(index), value.logprobs(index)});
+    }
+  }
   request.answer.resize(value.first_index());
   request.answer.insert(request.answer.end(), value.tokens().begin(), value.tokens().end());
   request.cached_prompt_token_count = value.cached_prompt_token_count();

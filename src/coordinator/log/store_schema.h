@@ -13,7 +13,7 @@
 //
 //   request/ID/spec          SpecValue, immutable
 //   request/ID/assignment    AssignmentValue, whose revision fences the owner's commits
-//   request/ID/tokens/CHUNK  TokenChunkValue, rewritten until it has kChunkTokenCount tokens
+//   request/ID/tokens/CHUNK  TokenChunkValue, rewritten until it is full
 //   request/ID/outcome       OutcomeValue, immutable
 //   slot/SLOT                SlotValue
 //   exclusion/SLOT/GENERATION  ExclusionValue, immutable
@@ -23,6 +23,12 @@ namespace codedlm {
 
 inline constexpr char kStoreFormatVersion = 1;
 inline constexpr size_t kChunkTokenCount = 128;
+
+// Each commit rewrites a chunk, and etcd keeps recent values in memory, so chunks that hold
+// log-probabilities have fewer tokens.
+inline size_t GetChunkTokenCount(const RequestRecord& request) {
+  return request.spec.parameters.top_logprob_count ? kChunkTokenCount / 8 : kChunkTokenCount;
+}
 
 enum class KeyKind { kSpec, kAssignment, kTokenChunk, kOutcome, kSlot, kExclusion, kApiKey };
 
@@ -38,7 +44,7 @@ std::string MakeSpecKey(std::string_view id);
 std::string MakeAssignmentKey(std::string_view id);
 std::string MakeOutcomeKey(std::string_view id);
 // The key of the chunk that holds token `token_index` of the answer.
-std::string MakeTokenChunkKey(std::string_view id, size_t token_index);
+std::string MakeTokenChunkKey(const RequestRecord& request, size_t token_index);
 
 struct Assignment {
   std::optional<uint32_t> owner_id;
@@ -49,8 +55,9 @@ struct Assignment {
 Transaction::Put EncodeSpec(const RequestRecord& request);
 Transaction::Put EncodeAssignment(std::string_view id, const Assignment& assignment);
 // Encodes the chunk of `answer` that holds token `token_index`.
-Transaction::Put EncodeTokenChunk(std::string_view id, std::span<const TokenId> answer,
-                                  size_t token_index, uint32_t cached_prompt_token_count);
+Transaction::Put EncodeTokenChunk(const RequestRecord& request, std::span<const TokenId> answer,
+                                  std::span<const TokenLogprob> logprobs, size_t token_index,
+                                  uint32_t cached_prompt_token_count);
 Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
                                std::string_view outcome_reason = {});
 Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation);

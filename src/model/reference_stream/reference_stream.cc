@@ -10,7 +10,8 @@
 #include "base/file.h"
 #include "kernels/fixed_point_softmax.h"
 #include "model/reference_stream/line_reader.h"
-#include "model/text/completion_request.h"
+#include "model/request/completion_request.h"
+#include "model/text/json_input.h"
 
 namespace codedlm {
 namespace {
@@ -22,6 +23,7 @@ constexpr size_t kMaxPrintedLogits = size_t{1} << 26;
 struct PendingLine {
   CompletionRequest request;
   std::string logit_rows;
+  Json logprobs;  // For each token of the answer, the [token, logprob] pairs of its TokenLogprobs.
   std::vector<double> log_probabilities;  // Of the prompt's tokens after the first.
   std::string output;                     // Empty until the line is answered.
 };
@@ -93,6 +95,13 @@ class ReferenceStream {
         RecordLogits(position, logits, line);
       };
     }
+    job.on_token = [&line](const SampledToken& sampled) {
+      Json pairs;
+      for (const auto& [token, logprob] : sampled.logprobs) {
+        pairs.push_back({token, static_cast<double>(logprob) / SamplingParameters::kOne});
+      }
+      if (!pairs.is_null()) line.logprobs.push_back(std::move(pairs));
+    };
     job.on_answer = [this, &line](const std::vector<TokenId>& answer) {
       line.output = FormatAnswer(line, answer);
     };
@@ -112,6 +121,7 @@ class ReferenceStream {
 
   std::string FormatAnswer(const PendingLine& line, std::span<const TokenId> answer) const {
     std::string text = fmt::format(R"({{"token_ids": [{}])", fmt::join(answer, ", "));
+    if (!line.logprobs.is_null()) text += R"(, "logprobs": )" + FormatJson(line.logprobs);
     if (options_.prints_logits) text += fmt::format(R"(, "logits": [{}])", line.logit_rows);
     if (options_.prints_perplexity) {
       const std::vector<double>& scores = line.log_probabilities;

@@ -1,1 +1,1 @@
-codedlm_add_module(sampling DEPENDS codedlm_kernels codedlm_text)
+codedlm_add_module(sampling DEPENDS codedlm_kernels codedlm_text TEST_DEPENDS codedlm_request)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,11 @@ namespace codedlm {
 // Everything except the model and the prompt that determines an answer. The request parser, the
 // request log, peer stations, the engine and the reference all hold this one type.
 struct GenerationParameters {
+  static constexpr uint32_t kMaxTopLogprobCount = 20;
+
+  // The size of each token's TokenLogprobs.
+  size_t GetLogprobCount() const { return top_logprob_count ? *top_logprob_count + 1 : 0; }
+
   uint32_t max_token_count = 0;  // Of the answer; at least 1.
   // The model's end tokens unless ignore_eos is set, and the request's own stop tokens.
   std::vector<TokenId> stop_token_ids;
@@ -20,6 +26,9 @@ struct GenerationParameters {
   SamplingParameters sampling;
   // Whether stop strings are searched in a text that has the names of special tokens.
   bool spells_special_tokens = false;
+  // If set, each token has its log-probability and those of this many most probable tokens.
+  std::optional<uint32_t> top_logprob_count;
+  std::string grammar;  // See token_matcher.h; empty if the answer is unconstrained.
 
   bool operator==(const GenerationParameters&) const = default;
 };

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/random.h"
+#include "model/request/completion_request.h"
 #include "model/text/answer_decoder.h"
-#include "model/text/completion_request.h"
 #include "model/text/test_codec.h"
 
 namespace codedlm {

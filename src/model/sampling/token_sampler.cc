@@ -14,6 +14,20 @@ namespace {
 constexpr size_t kMaxStopCount = 1024;
 constexpr size_t kMaxStopStringSize = 1024;
 
+bool IsInRange(const SamplingParameters& sampling, uint32_t vocabulary_size) {
+  using Limits = SamplingParameters;
+  const auto is_within = [](int64_t value, int64_t limit) { return std::abs(value) <= limit; };
+  return sampling.temperature <= Limits::kMaxTemperature && sampling.top_p <= Limits::kOne &&
+         sampling.min_p <= Limits::kOne && sampling.repetition_penalty > 0 &&
+         sampling.repetition_penalty <= Limits::kMaxRepetitionPenalty &&
+         is_within(sampling.frequency_penalty, Limits::kMaxPenalty) &&
+         is_within(sampling.presence_penalty, Limits::kMaxPenalty) &&
+         sampling.logit_bias.size() <= Limits::kMaxBiasCount &&
+         std::ranges::all_of(sampling.logit_bias, [&](const auto& entry) {
+           return entry.first < vocabulary_size && is_within(entry.second, Limits::kMaxBias);
+         });
+}
+
 }  // namespace
 
 TokenSampler::TokenSampler(TextCodec codec, GenerationParameters parameters,
@@ -22,18 +36,35 @@ TokenSampler::TokenSampler(TextCodec codec, GenerationParameters parameters,
       parameters_(std::move(parameters)),
       prompt_token_count_(prompt_token_count) {}
 
+std::span<const uint64_t> TokenSampler::ComputeMask(std::span<const TokenId> answer) {
+  if (parameters_.grammar.empty()) return {};
+  if (matcher_ == nullptr)
+    matcher_ = *TokenMatcher::Create(parameters_.grammar, codec_.GetTokenVocabulary());
+  // Only a faulty peer station can supply a token that the grammar rejects, and it is skipped.
+  for (const TokenId token : answer.subspan(matched_token_count_))
+    std::ignore = matcher_->AcceptToken(token);
+  matched_token_count_ = answer.size();
+  return matcher_->ComputeMask();
+}
+
 SampledToken TokenSampler::SampleToken(std::span<const int32_t> logits,
                                        std::span<const TokenId> tokens) {
   // Scratch memory of the vocabulary's size is kept per thread, not per session.
   thread_local Sampler sampler;
-  SampledToken sampled{.token = sampler.SampleToken(logits, parameters_.sampling, tokens.size())};
-  sampled.finish_reason =
-      FindFinishReason(codec_, parameters_, tokens.subspan(prompt_token_count_), sampled.token);
+  const SamplingParameters& sampling = parameters_.sampling;
+  const std::span answer = tokens.subspan(prompt_token_count_);
+  const std::span adjusted_logits =
+      sampler.AdjustLogits(logits, sampling, tokens, prompt_token_count_, ComputeMask(answer));
+  SampledToken sampled{.token = sampler.SampleToken(adjusted_logits, sampling, tokens.size())};
+  sampled.finish_reason = FindFinishReason(codec_, parameters_, answer, sampled.token);
+  if (parameters_.top_logprob_count) {
+    sampled.logprobs =
+        sampler.ComputeLogprobs(logits, sampled.token, *parameters_.top_logprob_count);
+  }
   return sampled;
 }
 
 Status CheckGenerationParameters(const TextCodec& codec, const GenerationParameters& parameters) {
-  const SamplingParameters& sampling = parameters.sampling;
   const bool is_valid =
       parameters.max_token_count >= 1 && parameters.max_token_count < codec.GetContextLength() &&
       parameters.stop_token_ids.size() + parameters.stop_strings.size() <= kMaxStopCount &&
@@ -41,10 +72,12 @@ Status CheckGenerationParameters(const TextCodec& codec, const GenerationParamet
                           [](const std::string& stop) {
                             return !stop.empty() && stop.size() <= kMaxStopStringSize;
                           }) &&
-      sampling.temperature <= SamplingParameters::kMaxTemperature &&
-      sampling.top_p <= SamplingParameters::kOne;
-  if (is_valid) return {};
-  return MakeError(StatusCode::kInvalidArgument, "a generation parameter is out of range");
+      IsInRange(parameters.sampling, codec.GetVocabularySize()) &&
+      parameters.top_logprob_count <= GenerationParameters::kMaxTopLogprobCount;
+  if (!is_valid)
+    return MakeError(StatusCode::kInvalidArgument, "a generation parameter is out of range");
+  if (parameters.grammar.empty()) return {};
+  return TokenMatcher::Create(parameters.grammar, codec.GetTokenVocabulary()).GetStatus();
 }
 
 }  // namespace codedlm

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "model/grammar/token_matcher.h"
 #include "model/sampling/generation_parameters.h"
 #include "model/sampling/sampled_token.h"
 #include "model/text/text_codec.h"
@@ -17,7 +18,8 @@ class TokenSampler {
   // `parameters` passed CheckGenerationParameters. Construction is cheap.
   TokenSampler(TextCodec codec, GenerationParameters parameters, uint32_t prompt_token_count);
 
-  // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token.
+  // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token. Each
+  // call's `tokens` start with those of the previous call.
   SampledToken SampleToken(std::span<const int32_t> logits, std::span<const TokenId> tokens);
 
   // Returns whether the sampler's copies of the constructor's arguments equal these.
@@ -26,9 +28,14 @@ class TokenSampler {
   }
 
  private:
+  // Returns the tokens that the grammar allows after `answer`, or nothing if there is no grammar.
+  std::span<const uint64_t> ComputeMask(std::span<const TokenId> answer);
+
   TextCodec codec_;
   GenerationParameters parameters_;
   uint32_t prompt_token_count_;
+  std::unique_ptr<TokenMatcher> matcher_;  // Created by the first call that needs it.
+  size_t matched_token_count_ = 0;
 };
 
 // Checks parameters from an untrusted source against the limits of the sampler.

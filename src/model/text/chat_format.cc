@@ -4,17 +4,77 @@
 #include <array>
 #include <cctype>
 
+#include "model/text/jinja/serialization.h"
+
 namespace codedlm {
+namespace {
 
 using jinja::Value;
 
+// Appended to the content that is to be continued, to find its end in the template's output. The
+// final space shows whether the template trims content.
+constexpr std::string_view kContinuationMark = "CODEDLM_CONTENT_END ";
+
+Value MakeContent(std::string text) {
+  return Value::MakeString(MarkedText::FromContent(std::move(text)));
+}
+
+// `json` nests at most kMaxJsonDepth levels, which a Value can hold.
+Value ConvertToValue(const OrderedJson& json) {
+  if (json.is_string()) return MakeContent(json.get<std::string>());
+  if (json.is_boolean()) return Value::MakeBoolean(json.get<bool>());
+  if (json.is_number_float() || (json.is_number_unsigned() && json.get<uint64_t>() > INT64_MAX)) {
+    return Value::MakeFloat(json.get<double>());
+  }
+  if (json.is_number()) return Value::MakeInteger(json.get<int64_t>());
+  if (json.is_null()) return Value::MakeNone();
+  if (json.is_array()) {
+    jinja::List elements;
+    for (const OrderedJson& element : json) elements.push_back(ConvertToValue(element));
+    return Value::MakeList(std::move(elements));
+  }
+  jinja::Mapping members;
+  for (const auto& [name, member] : json.items()) members[name] = ConvertToValue(member);
+  return Value::MakeMapping(std::move(members));
+}
+
+Value ConvertToValue(const ChatMessage& message, std::string_view content_suffix) {
+  jinja::Mapping members = {
+      {"role", Value::MakeMarkup(message.role)},
+      {"content", MakeContent(message.content + std::string(content_suffix))}};
+  for (const auto& [name, text] : message.members) members[name] = MakeContent(text);
+  OrderedJson calls;
+  for (const ToolCall& call : message.tool_calls) {
+    calls.push_back({{"id", call.id},
+                     {"type", "function"},
+                     {"function", {{"name", call.name}, {"arguments", call.arguments}}}});
+  }
+  if (!calls.is_null()) members["tool_calls"] = ConvertToValue(calls);
+  return Value::MakeMapping(std::move(members));
+}
+
+Result<MarkedText> CutAtContinuationMark(const MarkedText& prompt) {
+  const std::string_view text = prompt.GetText();
+  const size_t offset = text.rfind(kContinuationMark.substr(0, kContinuationMark.size() - 1));
+  if (offset == std::string::npos) {
+    return MakeError(StatusCode::kInvalidArgument, "its output omits the message to be continued");
+  }
+  const bool is_trimmed = !text.substr(offset).starts_with(kContinuationMark);
+  return prompt.GetSubstring(0, offset).StripCharacters(false, is_trimmed);
+}
+
+}  // namespace
+
+std::string FormatSpacedJson(const OrderedJson& value) {
+  return jinja::SerializeAsJson(ConvertToValue(value)).GetText();
+}
+
 Result<ChatFormat> ChatFormat::Create(std::string_view chat_template,
-                                      const std::map<std::string, std::string>& special_tokens) {
+                                      const std::map<std::string, std::string>& special_tokens,
+                                      std::string_view tool_template) {
   CODEDLM_ASSIGN_OR_RETURN(jinja::Template parsed_template, jinja::Template::Parse(chat_template));
   // strftime_now stays undefined: the same request must give the same tokens on any day.
-  jinja::Mapping variables = {{"add_generation_prompt", Value::MakeBoolean(true)},
-                              {"tools", Value::MakeNone()},
-                              {"documents", Value::MakeNone()}};
+  jinja::Mapping variables = {{"documents", Value::MakeNone()}};
   for (const auto& [name, text] : special_tokens) variables[name] = Value::MakeMarkup(text);
   ChatFormat format(std::move(parsed_template), std::move(variables));
 
@@ -24,20 +84,53 @@ Result<ChatFormat> ChatFormat::Create(std::string_view chat_template,
   if (prompt.GetText().find(conversation.back().content) == std::string::npos) {
     return MakeError(StatusCode::kInvalidArgument, "its output omits the user's message");
   }
-  format.markup_ = std::string(chat_template) + prompt.GetText();
-  for (const char* role : {"system", "tool"}) {
-    const std::array<ChatMessage, 2> messages = {{{role, "text"}, {"user", "text"}}};
-    const Result<MarkedText> sample = format.RenderMessages(messages);
-    if (sample.IsOk()) format.markup_ += sample->GetText();
-  }
+  format.markup_ = fmt::format("{}{}{}", chat_template, tool_template, prompt.GetText());
   for (const auto& [name, text] : special_tokens) format.markup_ += text;
+  format.has_system_role_ =
+      format.RenderSample({{"system", "system text"}, {"user", "question"}}).find("system text") !=
+      std::string::npos;
+  // An unsupported tool template leaves the model without a tool format, but with chats.
+  Result<jinja::Template> parsed_tool_template = jinja::Template::Parse(tool_template);
+  if (!tool_template.empty() && parsed_tool_template.IsOk())
+    format.tool_template_ = *std::move(parsed_tool_template);
+  format.DetectToolCallFormat();
   return format;
+}
+
+std::string ChatFormat::RenderSample(const std::vector<ChatMessage>& messages,
+                                     const ChatOptions& options) {
+  const Result<MarkedText> sample = RenderMessages(messages, options);
+  if (!sample.IsOk()) return {};
+  markup_ += sample->GetText();
+  return sample->GetText();
+}
+
+// A model writes new calls as its template writes earlier ones.
+void ChatFormat::DetectToolCallFormat() {
+  const OrderedJson tools = OrderedJson::parse(R"([{"type": "function", "function": {
+    "name": "f", "description": "tool_description", "parameters": {"type": "object",
+    "properties": {"x": {"type": "integer", "description": "x"}}, "required": ["x"]}}}])");
+  std::string sample =
+      RenderSample({{"user", "question"},
+                    {"assistant", "", {{"123456789", "f", {{"x", 7}}}}},
+                    {"tool", "tool_result", {}, {{"tool_call_id", "123456789"}, {"name", "f"}}}},
+                   {.tools = tools});
+  std::erase_if(sample, [](char byte) { return byte == ' ' || byte == '\n'; });
+  const auto has_text = [&](const char* text) { return sample.find(text) != std::string::npos; };
+  if (!has_text("tool_description") || !has_text("tool_result")) return;
+  if (has_text(R"(<tool_call>{"name":"f","arguments":{"x":7}})")) {
+    tool_call_format_ = ToolCallFormat::kTagged;
+  } else if (has_text(R"([TOOL_CALLS][{"name":"f","arguments":{"x":7})")) {
+    tool_call_format_ = ToolCallFormat::kMistral;
+  } else if (has_text(R"({"name":"f","parameters":{"x":7}})")) {
+    tool_call_format_ = ToolCallFormat::kLlama;
+  }
 }
 
 bool ChatFormat::IsTurnMarker(std::string_view name) const {
   // These delimit parts of the assistant's own text, which clients send back as content.
-  constexpr std::array<std::string_view, 4> kContentTags = {"<think>", "</think>", "<tool_call>",
-                                                            "</tool_call>"};
+  constexpr std::array<std::string_view, 4> kContentTags = {kReasoningStartTag, kReasoningEndTag,
+                                                            kToolCallStartTag, kToolCallEndTag};
   // Words, indentation and runs of punctuation are ordinary text.
   const auto is_punctuation = [](uint8_t byte) { return std::ispunct(byte) != 0; };
   const auto is_word_byte = [](uint8_t byte) { return byte >= 0x80 || std::isalpha(byte) != 0; };
@@ -45,16 +138,30 @@ bool ChatFormat::IsTurnMarker(std::string_view name) const {
          std::ranges::count(kContentTags, name) == 0 && markup_.find(name) != std::string::npos;
 }
 
-Result<MarkedText> ChatFormat::RenderMessages(std::span<const ChatMessage> messages) const {
+Result<MarkedText> ChatFormat::RenderMessages(std::span<const ChatMessage> messages,
+                                              const ChatOptions& options) const {
+  const bool is_continued = options.ending == ChatOptions::Ending::kContinuation;
+  bool has_tools = !options.tools.is_null();
   jinja::List message_values;
   for (const ChatMessage& message : messages) {
-    message_values.push_back(Value::MakeMapping(
-        {{"role", Value::MakeMarkup(message.role)},
-         {"content", Value::MakeString(MarkedText::FromContent(message.content))}}));
+    const bool is_marked = is_continued && &message == &messages.back();
+    message_values.push_back(ConvertToValue(message, is_marked ? kContinuationMark : ""));
+    has_tools |= !message.tool_calls.empty();
   }
+  const bool uses_tool_template = has_tools && tool_template_;
   jinja::Mapping variables = variables_;
+  for (const auto& [name, value] : options.variables.items())
+    variables[name] = ConvertToValue(value);
   variables["messages"] = Value::MakeList(std::move(message_values));
-  return template_.RenderText(std::move(variables));
+  variables["tools"] = uses_tool_template && options.tools.is_null()
+                           ? Value::MakeList({})
+                           : ConvertToValue(options.tools);
+  variables["add_generation_prompt"] =
+      Value::MakeBoolean(options.ending == ChatOptions::Ending::kReplyStart);
+  CODEDLM_ASSIGN_OR_RETURN(
+      MarkedText prompt,
+      (uses_tool_template ? *tool_template_ : template_).RenderText(std::move(variables)));
+  return is_continued ? CutAtContinuationMark(prompt) : prompt;
 }
 
 }  // namespace codedlm

@@ -2,41 +2,98 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "model/text/jinja/template.h"
+#include "model/text/json_input.h"
 
 namespace codedlm {
 
-struct ChatMessage {
-  std::string role;     // "system", "user" or "assistant".
-  std::string content;  // Valid UTF-8.
+// How a model writes its calls of tools.
+enum class ToolCallFormat {
+  kNone,
+  kTagged,   // <tool_call>{"name": ..., "arguments": ...}</tool_call>, as in Qwen and Hermes.
+  kMistral,  // [TOOL_CALLS][{"name": ..., "arguments": ...}, ...]
+  kLlama,    // {"name": ..., "parameters": ...}, as in Llama 3.1.
 };
+
+inline constexpr std::string_view kReasoningStartTag = "<think>";
+inline constexpr std::string_view kReasoningEndTag = "</think>";
+inline constexpr std::string_view kToolCallStartTag = "<tool_call>";
+inline constexpr std::string_view kToolCallEndTag = "</tool_call>";
+inline constexpr std::string_view kMistralToolCallTag = "[TOOL_CALLS]";
+
+struct ToolCall {
+  std::string id;
+  std::string name;
+  OrderedJson arguments;
+};
+
+// All strings are valid UTF-8.
+struct ChatMessage {
+  std::string role;  // "system", "user", "assistant" or "tool".
+  std::string content;
+  std::vector<ToolCall> tool_calls;
+  // Further members that the template gets, such as "tool_call_id".
+  std::map<std::string, std::string> members;
+};
+
+struct ChatOptions {
+  // What follows the last message.
+  enum class Ending {
+    kReplyStart,    // The start of the assistant's reply.
+    kClosedTurn,    // Nothing.
+    kContinuation,  // Not even the end of the last turn, so the model continues its content.
+  };
+
+  Ending ending = Ending::kReplyStart;
+  OrderedJson tools;      // OpenAI's array of tools, or null.
+  OrderedJson variables;  // An object of further template variables, or null.
+};
+
+// Serializes `value` as chat templates do, with a space after each colon and comma.
+std::string FormatSpacedJson(const OrderedJson& value);
 
 // Writes a conversation as the prompt that a model was trained on, by running the model's own chat
 // template as `transformers` does.
 class ChatFormat {
  public:
   // `special_tokens` maps variables such as "bos_token" to their text. Fails unless the template
-  // can render a conversation of several turns.
+  // can render a conversation of several turns. Some models have a separate `tool_template`.
   static Result<ChatFormat> Create(std::string_view chat_template,
-                                   const std::map<std::string, std::string>& special_tokens);
+                                   const std::map<std::string, std::string>& special_tokens,
+                                   std::string_view tool_template = {});
 
-  // Returns `messages`, whose content is marked as such, and the start of the assistant's reply.
-  Result<MarkedText> RenderMessages(std::span<const ChatMessage> messages) const;
+  // Returns the prompt, in which everything that comes from the arguments is marked as content.
+  // Tools and their calls need a format other than kNone.
+  Result<MarkedText> RenderMessages(std::span<const ChatMessage> messages,
+                                    const ChatOptions& options = {}) const;
 
   // Whether the template writes the added token `name` to delimit turns. A message must not be
   // able to contain such a token, even if the tokenizer does not mark it as special.
   bool IsTurnMarker(std::string_view name) const;
+  // kNone if the template has no tools, or writes their calls in another format.
+  ToolCallFormat GetToolCallFormat() const { return tool_call_format_; }
+  bool MentionsTools() const { return markup_.find("tool_call") != std::string::npos; }
+  bool HasReasoning() const { return markup_.find(kReasoningEndTag) != std::string::npos; }
+  bool HasSystemRole() const { return has_system_role_; }
 
  private:
   ChatFormat(jinja::Template chat_template, jinja::Mapping variables)
       : template_(std::move(chat_template)), variables_(std::move(variables)) {}
+  // Renders `messages`, and adds the output to markup_. Returns "" if the template rejects them.
+  std::string RenderSample(const std::vector<ChatMessage>& messages,
+                           const ChatOptions& options = {});
+  void DetectToolCallFormat();
 
   jinja::Template template_;
+  std::optional<jinja::Template> tool_template_;
   jinja::Mapping variables_;
   // The source, and sample outputs for the markers that the template assembles from parts.
   std::string markup_;
+  ToolCallFormat tool_call_format_ = ToolCallFormat::kNone;
+  bool has_system_role_ = false;
 };
 
 }  // namespace codedlm

@@ -9,21 +9,32 @@ namespace {
 
 constexpr size_t kMaxNameSize = 80;
 
-// Parameters of the OpenAI and vLLM APIs that are not implemented. Each maps to the values that
-// leave the answer unchanged, or to "any".
+// Parameters of the OpenAI, vLLM, llama-server and Ollama APIs that are not implemented, or not on
+// every route. Each maps to the values that leave the answer unchanged, or to "any".
 const Json& GetNeutralValues() {
   static const Json kValues = Json::parse(R"({
-    "metadata": "any", "parallel_tool_calls": "any", "prompt_cache_key": "any",
-    "prompt_cache_retention": "any", "safety_identifier": "any", "service_tier": "any",
-    "store": "any", "user": "any",
-    "add_generation_prompt": [true], "audio": [], "best_of": [1], "echo": [false],
-    "frequency_penalty": [0], "function_call": ["none", "auto"], "functions": [[]],
-    "include_stop_str_in_output": [false], "logit_bias": [{}], "logprobs": [false], "min_p": [0],
-    "min_tokens": [0], "modalities": [["text"]], "n": [1], "prediction": [],
-    "presence_penalty": [0], "reasoning_effort": [], "repetition_penalty": [1],
-    "response_format": [{"type": "text"}], "skip_special_tokens": [true], "suffix": [""],
-    "tool_choice": ["none", "auto"], "tools": [[]], "top_k": [0, -1], "top_logprobs": [0],
-    "verbosity": ["medium"], "web_search_options": []
+    "cache_prompt": "any", "id_slot": "any", "keep_alive": "any", "metadata": "any",
+    "n_keep": "any", "num_batch": "any", "num_ctx": "any", "num_gpu": "any", "num_keep": "any",
+    "num_thread": "any", "parallel_tool_calls": "any", "priority": "any",
+    "prompt_cache_key": "any", "prompt_cache_retention": "any", "request_id": "any",
+    "return_progress": "any", "safety_identifier": "any", "service_tier": "any", "store": "any",
+    "timings_per_token": "any", "use_mlock": "any", "use_mmap": "any", "user": "any",
+
+    "dry_multiplier": [0], "dry_allowed_length": "any", "dry_base": "any",
+    "dry_penalty_last_n": "any", "dry_sequence_breakers": "any",
+    "dynatemp_range": [0], "dynatemp_exponent": "any",
+    "mirostat": [0], "mirostat_eta": "any", "mirostat_tau": "any",
+    "use_beam_search": [false], "early_stopping": "any", "length_penalty": "any",
+    "xtc_probability": [0], "xtc_threshold": "any",
+
+    "add_generation_prompt": [true], "audio": [], "bad_words": [[]], "best_of": [1],
+    "echo": [false], "function_call": ["none", "auto"], "functions": [[]], "grammar": [""],
+    "include_stop_str_in_output": [false], "min_keep": [0, 1], "min_tokens": [0],
+    "modalities": [["text"]], "n": [1], "n_probs": [0], "prediction": "any",
+    "prompt_logprobs": [], "skip_special_tokens": [true], "spaces_between_special_tokens": "any",
+    "suffix": [""], "tfs_z": [1], "tool_choice": ["none", "auto"], "tools": [[]], "top_a": [0],
+    "top_logprobs": [0], "top_n_sigma": [-1, 0], "typical_p": [1], "verbosity": ["medium"],
+    "web_search_options": []
   })");
   return kValues;
 }
@@ -61,14 +72,29 @@ std::optional<std::string> GetParameterName(const Status& error) {
   return message.substr(1, message.find('\'', 1) - 1);
 }
 
-const Json& ParameterReader::ReadValue(std::string_view name) {
-  read_names_.insert(name);
-  return GetMember(body_, name);
+const Json& ParameterReader::GetDefault(std::string_view name) const {
+  static const Json kNull;
+  return defaults_ == nullptr ? kNull : GetMember(*defaults_, name);
 }
 
-Result<bool> ParameterReader::ReadFlag(std::string_view name) {
+const Json& ParameterReader::ReadValue(std::string_view name) {
+  read_names_.insert(name);
+  return IsInBody(name) ? GetMember(body_, name) : GetDefault(name);
+}
+
+Result<OrderedJson> ParameterReader::ReadOrderedValue(std::string_view name) {
+  read_names_.insert(name);
+  if (!IsInBody(name)) return OrderedJson();
+  if (!ordered_body_) {
+    CODEDLM_ASSIGN_OR_RETURN(ordered_body_, ParseOrderedJson(text_));
+  }
+  return (*ordered_body_)[std::string(name)];
+}
+
+Result<bool> ParameterReader::ReadFlag(std::string_view name, bool fallback) {
   const Json& value = ReadValue(name);
-  if (value.is_null() || value.is_boolean()) return value == true;
+  if (value.is_null()) return fallback;
+  if (value.is_boolean()) return value.get<bool>();
   return MakeParameterError(name, "true or false", value);
 }
 
@@ -80,11 +106,16 @@ Result<double> ParameterReader::ReadNumber(std::string_view name, double minimum
   return MakeParameterError(name, fmt::format("a number from {} to {}", minimum, maximum), value);
 }
 
-Result<std::optional<uint64_t>> ParameterReader::ReadCount(std::string_view name) {
+Result<std::optional<int64_t>> ParameterReader::ReadInteger(std::string_view name, int64_t minimum,
+                                                            int64_t maximum) {
   const Json& value = ReadValue(name);
-  if (value.is_null()) return std::optional<uint64_t>();
-  if (value.is_number_unsigned() && value != 0) return std::optional(value.get<uint64_t>());
-  return MakeParameterError(name, "an integer of at least 1", value);
+  const std::optional<int64_t> integer = ConvertToInteger(value);
+  if (value.is_null() || (integer >= minimum && integer <= maximum)) return integer;
+  return MakeParameterError(name,
+                            maximum == INT64_MAX
+                                ? fmt::format("an integer of at least {}", minimum)
+                                : fmt::format("an integer from {} to {}", minimum, maximum),
+                            value);
 }
 
 Status ParameterReader::CheckUnreadParameters() const {

@@ -21,21 +21,32 @@ std::optional<std::string> GetParameterName(const Status& error);
 // Reads the members of a request body, and remembers which it has read. A null member is absent.
 class ParameterReader {
  public:
-  // `body` must outlive this object.
-  explicit ParameterReader(const Json& body) : body_(body) {}
+  // `body` was parsed from `text`, and `defaults` has values for its absent members. All must
+  // outlive this object.
+  explicit ParameterReader(const Json& body, std::string_view text = {},
+                           const Json* defaults = nullptr)
+      : body_(body), text_(text), defaults_(defaults) {}
+
+  bool IsInBody(std::string_view name) const { return !GetMember(body_, name).is_null(); }
+  const Json& GetDefault(std::string_view name) const;
 
   // `name` must outlive this object.
   const Json& ReadValue(std::string_view name);
-  Result<bool> ReadFlag(std::string_view name);
+  // As ReadValue, with the order of members in `text`, and without a default.
+  Result<OrderedJson> ReadOrderedValue(std::string_view name);
+  Result<bool> ReadFlag(std::string_view name, bool fallback = false);
   Result<double> ReadNumber(std::string_view name, double minimum, double maximum, double fallback);
-  // Reads an integer of at least 1.
-  Result<std::optional<uint64_t>> ReadCount(std::string_view name);
+  Result<std::optional<int64_t>> ReadInteger(std::string_view name, int64_t minimum,
+                                             int64_t maximum);
 
   // Refuses each unread member unless its value is known to leave the answer unchanged.
   Status CheckUnreadParameters() const;
 
  private:
   const Json& body_;
+  std::string_view text_;
+  const Json* defaults_;
+  std::optional<OrderedJson> ordered_body_;
   std::set<std::string_view> read_names_;
 };
 

@@ -12,8 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kBundleVersion = 1;
-
 // Returns null if the file does not exist.
 Result<Json> ReadOptionalJsonFile(const fs::path& path) {
   if (!fs::exists(path)) return Json();
@@ -38,8 +36,12 @@ Result<Json> ReadTokenizer(const fs::path& directory, const Json& config) {
   return tokenizer;
 }
 
-Result<std::string> ReadChatTemplate(const fs::path& directory, const Json& config) {
-  const fs::path path = directory / "chat_template.jinja";
+// `name` is "default" or "tool_use". Returns an empty string if the model has no such template.
+Result<std::string> ReadChatTemplate(const fs::path& directory, const Json& config,
+                                     const std::string& name) {
+  const bool is_default = name == "default";
+  const fs::path path = directory / (is_default ? "chat_template.jinja"
+                                                : "additional_chat_templates/" + name + ".jinja");
   if (fs::exists(path)) {
     CODEDLM_ASSIGN_OR_RETURN(const Bytes bytes, ReadFile(path));
     const std::string_view text = SkipByteOrderMark(ViewText(bytes));
@@ -47,9 +49,9 @@ Result<std::string> ReadChatTemplate(const fs::path& directory, const Json& conf
     return MakeError(StatusCode::kInvalidArgument, "{} is not valid UTF-8", path.string());
   }
   const Json& templates = GetMember(config, "chat_template");
-  if (templates.is_string()) return templates.get<std::string>();
+  if (templates.is_string()) return is_default ? templates.get<std::string>() : "";
   for (const Json& entry : templates) {
-    if (entry.at("name") == "default") return entry.at("template").get<std::string>();
+    if (entry.at("name") == name) return entry.at("template").get<std::string>();
   }
   return std::string();
 }
@@ -111,12 +113,26 @@ Result<std::vector<TokenId>> ReadConfiguredEndTokens(const fs::path& directory) 
   return std::vector<TokenId>();
 }
 
+Result<Json> ReadSamplingDefaults(const fs::path& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json config,
+                           ReadOptionalJsonFile(directory / "generation_config.json"));
+  Json defaults;
+  for (const char* name : {"temperature", "top_p", "top_k", "min_p", "repetition_penalty"}) {
+    if (GetMember(config, name).is_number()) defaults[name] = config[name];
+  }
+  if (GetMember(config, "do_sample") == false) defaults["temperature"] = 0;
+  return defaults;
+}
+
 Result<TextBundle> ReadSourceDirectory(const fs::path& directory) {
   CODEDLM_ASSIGN_OR_RETURN(const Json config,
                            ReadOptionalJsonFile(directory / "tokenizer_config.json"));
   TextBundle bundle;
   CODEDLM_ASSIGN_OR_RETURN(bundle.tokenizer, ReadTokenizer(directory, config));
-  CODEDLM_ASSIGN_OR_RETURN(bundle.chat_template, ReadChatTemplate(directory, config));
+  CODEDLM_ASSIGN_OR_RETURN(bundle.chat_template, ReadChatTemplate(directory, config, "default"));
+  CODEDLM_ASSIGN_OR_RETURN(bundle.tool_chat_template,
+                           ReadChatTemplate(directory, config, "tool_use"));
+  CODEDLM_ASSIGN_OR_RETURN(bundle.sampling_defaults, ReadSamplingDefaults(directory));
   CODEDLM_ASSIGN_OR_RETURN(bundle.special_tokens, ReadSpecialTokens(directory, config));
   CODEDLM_ASSIGN_OR_RETURN(bundle.end_tokens, ReadConfiguredEndTokens(directory));
   if (fs::exists(directory / "tokenizer.json")) {
@@ -138,12 +154,18 @@ Result<TextBundle> ReadSourceDirectory(const fs::path& directory) {
 Result<Bytes> ImportTextBundle(const fs::path& source_directory) {
   try {
     CODEDLM_ASSIGN_OR_RETURN(TextBundle bundle, ReadSourceDirectory(source_directory));
-    return CopyBytes(ViewBytes(FormatJson({{"version", kBundleVersion},
-                                           {"tokenizer", std::move(bundle.tokenizer)},
-                                           {"leading_tokens", bundle.leading_tokens},
-                                           {"end_tokens", bundle.end_tokens},
-                                           {"special_tokens", bundle.special_tokens},
-                                           {"chat_template", bundle.chat_template}})));
+    Json json = {{"version", 1},
+                 {"tokenizer", std::move(bundle.tokenizer)},
+                 {"leading_tokens", bundle.leading_tokens},
+                 {"end_tokens", bundle.end_tokens},
+                 {"special_tokens", bundle.special_tokens},
+                 {"chat_template", bundle.chat_template}};
+    if (!bundle.tool_chat_template.empty() || !bundle.sampling_defaults.is_null()) {
+      json.update({{"version", 2},
+                   {"tool_chat_template", bundle.tool_chat_template},
+                   {"sampling_defaults", bundle.sampling_defaults}});
+    }
+    return CopyBytes(ViewBytes(FormatJson(json)));
   } catch (const Json::exception& error) {
     return MakeError(StatusCode::kInvalidArgument, "malformed tokenizer files in {}: {}",
                      source_directory.string(), error.what());
@@ -152,9 +174,9 @@ Result<Bytes> ImportTextBundle(const fs::path& source_directory) {
 
 Result<TextBundle> ParseTextBundle(ByteView bytes) {
   CODEDLM_ASSIGN_OR_RETURN(Json json, ParseJsonObject(ViewText(bytes)));
-  if (GetMember(json, "version") != kBundleVersion) {
-    return MakeError(StatusCode::kCorruption, "the text bundle has version {}, expected {}",
-                     AbbreviateJson(GetMember(json, "version")), kBundleVersion);
+  if (GetMember(json, "version") != 1 && GetMember(json, "version") != 2) {
+    return MakeError(StatusCode::kCorruption, "the text bundle has version {}, expected 1 or 2",
+                     AbbreviateJson(GetMember(json, "version")));
   }
   TextBundle bundle;
   bundle.tokenizer = std::move(json.at("tokenizer"));
@@ -162,6 +184,8 @@ Result<TextBundle> ParseTextBundle(ByteView bytes) {
   bundle.end_tokens = ReadTokenIds(json.at("end_tokens"));
   json.at("special_tokens").get_to(bundle.special_tokens);
   json.at("chat_template").get_to(bundle.chat_template);
+  bundle.tool_chat_template = json.value("tool_chat_template", "");
+  bundle.sampling_defaults = GetMember(json, "sampling_defaults");
   return bundle;
 }
 

@@ -19,6 +19,9 @@ struct TextBundle {
   std::vector<TokenId> end_tokens;
   std::map<std::string, std::string> special_tokens;  // Such as "bos_token": "<s>".
   std::string chat_template;                          // Empty if the model has none.
+  // Version 2 adds these two. A bundle without them is written as version 1.
+  std::string tool_chat_template;  // Empty unless the model has a separate template for tools.
+  Json sampling_defaults;          // Request parameters, or null.
 };
 
 // May throw Json::exception.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/grammar/token_vocabulary.h"
 #include "model/text/bpe_tokenizer.h"
 #include "model/text/byte_tokenizer.h"
 #include "model/text/request_parameters.h"
@@ -23,7 +24,8 @@ Result<ChatFormat> CreateChatFormat(const TextBundle& bundle) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the model has no chat template; use /v1/completions or 'ask --raw'");
   }
-  Result<ChatFormat> format = ChatFormat::Create(bundle.chat_template, bundle.special_tokens);
+  Result<ChatFormat> format =
+      ChatFormat::Create(bundle.chat_template, bundle.special_tokens, bundle.tool_chat_template);
   if (format.IsOk()) return format;
   return MakeError(StatusCode::kInvalidArgument,
                    "the model's chat template is not supported ({}); use /v1/completions or "
@@ -37,7 +39,8 @@ TextCodec TextCodec::CreateByteLevel(uint32_t vocabulary_size, uint32_t context_
   TextCodec codec(vocabulary_size, context_length);
   codec.tokenizer_ = std::make_shared<ByteTokenizer>(vocabulary_size);
   codec.end_tokens_ = {ByteTokenizer::kEndToken};
-  codec.chat_format_ = ChatFormat::Create(kPresetChatTemplate, {});
+  codec.chat_format_ =
+      std::make_shared<Result<ChatFormat>>(ChatFormat::Create(kPresetChatTemplate, {}));
   return codec;
 }
 
@@ -55,9 +58,10 @@ Result<TextCodec> TextCodec::Load(ByteView bundle, uint32_t vocabulary_size,
 
 Status TextCodec::LoadBundle(ByteView bytes) {
   CODEDLM_ASSIGN_OR_RETURN(const TextBundle bundle, ParseTextBundle(bytes));
-  chat_format_ = CreateChatFormat(bundle);
+  chat_format_ = std::make_shared<Result<ChatFormat>>(CreateChatFormat(bundle));
+  sampling_defaults_ = bundle.sampling_defaults;
   const auto is_turn_marker = [&](std::string_view name) {
-    return chat_format_.IsOk() && chat_format_->IsTurnMarker(name);
+    return GetChatSupport().IsOk() && GetChatFormat().IsTurnMarker(name);
   };
   CODEDLM_ASSIGN_OR_RETURN(tokenizer_,
                            CreateBpeTokenizer(bundle.tokenizer, vocabulary_size_, is_turn_marker));
@@ -66,6 +70,14 @@ Status TextCodec::LoadBundle(ByteView bytes) {
   leading_tokens_ = bundle.leading_tokens;
   end_tokens_ = bundle.end_tokens;
   return {};
+}
+
+std::shared_ptr<const TokenVocabulary> TextCodec::GetTokenVocabulary() const {
+  std::call_once(lazy_vocabulary_->once, [this] {
+    lazy_vocabulary_->vocabulary = std::make_shared<TokenVocabulary>(
+        vocabulary_size_, [this](TokenId token) { return GetTokenBytes(token); }, end_tokens_);
+  });
+  return lazy_vocabulary_->vocabulary;
 }
 
 std::string_view TextCodec::GetTokenSpelling(TokenId token) const {
@@ -84,9 +96,10 @@ Result<std::vector<TokenId>> TextCodec::EncodePrompt(std::string text) const {
   return EncodeText(MarkedText::FromMarkup(std::move(text)), leading_tokens_);
 }
 
-Result<std::vector<TokenId>> TextCodec::EncodeChat(std::span<const ChatMessage> messages) const {
+Result<std::vector<TokenId>> TextCodec::EncodeChat(std::span<const ChatMessage> messages,
+                                                   const ChatOptions& options) const {
   CODEDLM_RETURN_IF_ERROR(GetChatSupport());
-  const Result<MarkedText> prompt = chat_format_->RenderMessages(messages);
+  const Result<MarkedText> prompt = GetChatFormat().RenderMessages(messages, options);
   if (!prompt.IsOk()) {
     return MakeParameterError(
         "messages", "does not fit the model's chat template: " + prompt.GetStatus().GetMessage());
@@ -98,9 +111,9 @@ Result<std::vector<TokenId>> TextCodec::EncodeText(const MarkedText& text,
                                                    std::span<const TokenId> leading_tokens) const {
   if (text.GetText().size() > kMaxBytesPerContextToken * context_length_) {
     return MakeError(StatusCode::kResourceExhausted,
-                     "the prompt has {} bytes; the limit is {} bytes for each of the {} tokens of "
-                     "the model's context length",
-                     text.GetText().size(), kMaxBytesPerContextToken, context_length_);
+                     "the prompt has {} bytes, but this model's maximum context length is {} "
+                     "tokens, of up to {} bytes each",
+                     text.GetText().size(), context_length_, kMaxBytesPerContextToken);
   }
   CODEDLM_ASSIGN_OR_RETURN(std::vector<TokenId> tokens, tokenizer_->EncodeText(text));
   // Clients that apply the chat template themselves write the start token too.

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,6 +17,8 @@
 #include "model/text/tokenizer.h"
 
 namespace codedlm {
+
+class TokenVocabulary;
 
 // A model's tokenizer, chat format and token limits. Immutable, so any thread may call it.
 class TextCodec {
@@ -42,12 +45,25 @@ class TextCodec {
   // `text`. The caller writes the whole prompt, so names of special tokens in it become those
   // tokens.
   Result<std::vector<TokenId>> EncodePrompt(std::string text) const;
-  // Encodes `messages` and the start of the assistant's reply. Message content stays text.
-  Result<std::vector<TokenId>> EncodeChat(std::span<const ChatMessage> messages) const;
+  // Encodes `messages` as the model's chat template writes them. Message content stays text.
+  Result<std::vector<TokenId>> EncodeChat(std::span<const ChatMessage> messages,
+                                          const ChatOptions& options = {}) const;
   // Returns the error that EncodeChat gives if the model's chat template is absent or unknown.
-  const Status& GetChatSupport() const { return chat_format_.GetStatus(); }
+  const Status& GetChatSupport() const { return chat_format_->GetStatus(); }
+  // GetChatSupport must be OK.
+  const ChatFormat& GetChatFormat() const { return **chat_format_; }
+
+  // The request parameters that the model's generation_config.json recommends, or null.
+  const Json& GetSamplingDefaults() const { return sampling_defaults_; }
+  // The first call among all copies builds the index, in about 0.1 s for 150,000 tokens.
+  std::shared_ptr<const TokenVocabulary> GetTokenVocabulary() const;
 
  private:
+  struct LazyVocabulary {
+    std::once_flag once;
+    std::shared_ptr<const TokenVocabulary> vocabulary;
+  };
+
   TextCodec(uint32_t vocabulary_size, uint32_t context_length)
       : vocabulary_size_(vocabulary_size), context_length_(context_length) {}
   Status LoadBundle(ByteView bytes);
@@ -61,7 +77,9 @@ class TextCodec {
       std::make_shared<std::map<TokenId, std::string>>();
   std::vector<TokenId> leading_tokens_;
   std::vector<TokenId> end_tokens_;
-  Result<ChatFormat> chat_format_ = Status(StatusCode::kInvalidArgument, "no chat format");
+  std::shared_ptr<const Result<ChatFormat>> chat_format_;
+  Json sampling_defaults_;
+  std::shared_ptr<LazyVocabulary> lazy_vocabulary_ = std::make_shared<LazyVocabulary>();
 };
 
 // Packs the tokenizer, end tokens and chat template of a Hugging Face model directory into one

@@ -46,6 +46,7 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
   }
   void SetTimeout(Duration timeout) { deadline_ = context_.loop.GetTime() + timeout; }
 
+  void OnFirstByte(ErrorCode error, size_t size);
   void OnHandshake(ErrorCode error, size_t size);
   void ReadHeader();
   void OnHeader(ErrorCode error, size_t size);
@@ -75,6 +76,7 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
   std::optional<TimePoint> deadline_;
   std::optional<TimePoint> idle_start_time_;
 
+  char first_byte_ = 0;
   boost::beast::flat_buffer input_;
   std::optional<http::request_parser<http::string_body>> parser_;
   HttpRequest request_;
@@ -153,6 +155,17 @@ void Connection::StartReading() {
   idle_start_time_ = context_.loop.GetTime();
   SetTimeout(context_.limits.header_timeout);
   if (!context_.tls_context) return ReadHeader();
+  socket_.async_receive(asio::buffer(&first_byte_, 1), Socket::message_peek,
+                        BindHandler(&Connection::OnFirstByte));
+}
+
+// An HTTP method starts with a capital letter, and a TLS record does not.
+void Connection::OnFirstByte(ErrorCode error, size_t /*size*/) {
+  if (error) return Close();
+  if (first_byte_ >= 'A' && first_byte_ <= 'Z') {
+    return RefuseRequest(context_.handler.MakeProtocolError(
+        400, "plain HTTP was sent to an HTTPS port; use https:// in the URL"));
+  }
   tls_stream_.emplace(socket_, *context_.tls_context);
   tls_stream_->async_handshake(asio::ssl::stream_base::server,
                                BindHandler(&Connection::OnHandshake));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "model/text/jinja/serialization.h"
+
 namespace codedlm::jinja {
 namespace {
 
@@ -94,6 +96,45 @@ Value SelectByAttribute(const List& arguments, bool expected_result) {
   return Value::MakeList(std::move(selected));
 }
 
+// The arguments are the sequence, and optionally a test's name and argument.
+Value SelectElements(const List& arguments, bool expected_result) {
+  List selected;
+  for (const Value& element : arguments[0].ListElements()) {
+    List test_arguments = {element};
+    if (arguments.size() > 2) test_arguments.push_back(arguments[2]);
+    const bool result = arguments.size() == 1 ? element.IsTruthy()
+                                              : ApplyTest(arguments[1].GetText(), test_arguments);
+    if (result == expected_result) selected.push_back(element);
+  }
+  return Value::MakeList(std::move(selected));
+}
+
+template <typename Convert>
+Value ConvertElements(const Value& sequence, Convert convert) {
+  List elements = sequence.ListElements();
+  for (Value& element : elements) element = convert(element);
+  return Value::MakeList(std::move(elements));
+}
+
+Value ListItems(const Value& mapping) {
+  if (mapping.GetType() != Type::kUndefined) mapping.GetMapping();  // Checks the type.
+  return ConvertElements(mapping, [&](const Value& key) {
+    return Value::MakeList({key, GetItem(mapping, key)});
+  });
+}
+
+Value ConvertToJson(const Value& operand, const Mapping& keywords) {
+  std::optional<int64_t> indent;
+  for (const auto& [name, value] : keywords) {
+    if (name == "indent" && value.GetType() != Type::kNone) {
+      indent = value.GetInteger();
+    } else if (value.IsTruthy()) {
+      throw TemplateError("unsupported argument '{}' of the filter 'tojson'", name);
+    }
+  }
+  return Value::MakeString(SerializeAsJson(operand, indent));
+}
+
 int64_t GetLength(const Value& value) {
   switch (value.GetType()) {
     case Type::kUndefined:
@@ -136,8 +177,16 @@ Value CallMethod(std::string_view name, const List& arguments) {
   const Signature call{name, arguments.size()};
   const Value& object = arguments[0];
   if (call.IsCallOf("get", 2, 3)) {
-    if (object.GetMapping().contains(arguments[1].GetText())) return GetItem(object, arguments[1]);
+    if (object.GetMapping().FindMember(arguments[1].GetText()) != nullptr)
+      return GetItem(object, arguments[1]);
     return arguments.size() > 2 ? arguments[2] : Value::MakeNone();
+  }
+  if (object.GetType() == Type::kMapping) {
+    if (call.IsCallOf("items")) return ListItems(object);
+    if (call.IsCallOf("keys")) return Value::MakeList(object.ListElements());
+    if (call.IsCallOf("values")) {
+      return ConvertElements(object, [&](const Value& key) { return GetItem(object, key); });
+    }
   }
   if (call.IsCallOf("strip", 1, 2)) return StripText(object.GetString(), true, true, arguments);
   if (call.IsCallOf("lstrip", 1, 2)) return StripText(object.GetString(), true, false, arguments);
@@ -156,9 +205,18 @@ Value CallMethod(std::string_view name, const List& arguments) {
   throw TemplateError("unsupported use of the method '{}'", name);
 }
 
-Value ApplyFilter(std::string_view name, const List& arguments) {
+Value ApplyFilter(std::string_view name, const List& arguments, const Mapping& keywords) {
   const Signature call{name, arguments.size()};
   const Value& operand = arguments[0];
+  if (call.IsCallOf("tojson")) return ConvertToJson(operand, keywords);
+  const Value* attribute = keywords.FindMember("attribute");
+  if (call.IsCallOf("map") && attribute != nullptr && keywords.size() == 1) {
+    return ConvertElements(operand, [&](const Value& item) { return GetItem(item, *attribute); });
+  }
+  if (!keywords.empty()) throw TemplateError("unsupported keyword argument of '{}'", name);
+  if (call.IsCallOf("items")) return ListItems(operand);
+  if (call.IsCallOf("select", 1, 3)) return SelectElements(arguments, true);
+  if (call.IsCallOf("reject", 1, 3)) return SelectElements(arguments, false);
   if (call.IsCallOf("trim", 1, 2)) return StripText(operand.ConvertToText(), true, true, arguments);
   if (call.IsCallOf("string")) return Value::MakeString(operand.ConvertToText());
   if (call.IsCallOf("length") || call.IsCallOf("count")) {
@@ -187,18 +245,21 @@ bool ApplyTest(std::string_view name, const List& arguments) {
   const Signature call{name, arguments.size()};
   const Value& operand = arguments[0];
   const Type type = operand.GetType();
-  for (const char* type_name : {"undefined", "none", "boolean", "integer", "string", "mapping"}) {
+  for (const char* type_name :
+       {"undefined", "none", "boolean", "integer", "float", "string", "mapping"}) {
     if (call.IsCallOf(type_name)) return operand.GetTypeName() == name;
   }
   if (call.IsCallOf("defined")) return type != Type::kUndefined;
   if (call.IsCallOf("true")) return type == Type::kBoolean && operand.IsTruthy();
   if (call.IsCallOf("false")) return type == Type::kBoolean && !operand.IsTruthy();
-  if (call.IsCallOf("number")) return type == Type::kBoolean || type == Type::kInteger;
+  if (call.IsCallOf("number"))
+    return type == Type::kBoolean || type == Type::kInteger || type == Type::kFloat;
   if (call.IsCallOf("iterable") || call.IsCallOf("sequence")) {
     return type == Type::kUndefined || type == Type::kString || type == Type::kList ||
            type == Type::kMapping;
   }
   if (call.IsCallOf("equalto", 2) || call.IsCallOf("eq", 2)) return operand == arguments[1];
+  if (call.IsCallOf("in", 2)) return ApplyOperator(name, operand, arguments[1]).IsTruthy();
   throw TemplateError("unsupported use of the test '{}'", name);
 }
 

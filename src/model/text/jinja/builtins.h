@@ -19,7 +19,7 @@ Value SliceSequence(const Value& sequence, const Value& start, const Value& stop
 Value CallFunction(std::string_view name, const List& arguments, const Mapping& keywords);
 // In these three, arguments[0] is the operand.
 Value CallMethod(std::string_view name, const List& arguments);
-Value ApplyFilter(std::string_view name, const List& arguments);
+Value ApplyFilter(std::string_view name, const List& arguments, const Mapping& keywords);
 bool ApplyTest(std::string_view name, const List& arguments);
 
 }  // namespace codedlm::jinja

@@ -29,7 +29,8 @@ bool ContainsElement(const Value& container, const Value& element) {
     return container.GetText().find(element.GetText()) != std::string::npos;
   }
   if (container.GetType() == Type::kMapping) {
-    return element.GetType() == Type::kString && container.GetMapping().contains(element.GetText());
+    return element.GetType() == Type::kString &&
+           container.GetMapping().FindMember(element.GetText()) != nullptr;
   }
   const List elements = container.ListElements();
   return std::find(elements.begin(), elements.end(), element) != elements.end();
@@ -83,8 +84,8 @@ Value GetItem(const Value& container, const Value& key) {
   const Type type = container.GetType();
   if (type == Type::kUndefined) throw TemplateError("cannot index an undefined value");
   if ((type == Type::kMapping || type == Type::kNamespace) && key.GetType() == Type::kString) {
-    const auto member = container.GetMapping().find(key.GetText());
-    return member == container.GetMapping().end() ? Value() : member->second;
+    const Value* member = container.GetMapping().FindMember(key.GetText());
+    return member == nullptr ? Value() : *member;
   }
   if ((type != Type::kList && type != Type::kString) || key.GetType() != Type::kInteger) return {};
   const int64_t index = key.GetInteger();

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <utility>
 
 #include "model/text/jinja/lexer.h"
 
 namespace codedlm::jinja {
 namespace {
 
-using Kind = Node::Kind;
+using Kind = SyntaxNode::Kind;
 
 constexpr int kMaxHeight = 100;
 constexpr int kMaxNesting = 40;
@@ -26,17 +27,20 @@ constexpr std::array<std::array<std::string_view, 7>, 6> kOperatorLevels = {{
     {"*", "/", "//", "%"},
 }};
 
-Node MakeLiteral(Value value) { return {.value = std::move(value)}; }
+constexpr std::array<std::string_view, 7> kStatementKeywords = {
+    "if", "for", "set", "macro", "break", "continue", "generation"};
 
-void AddChild(Node& parent, Node child) {
+SyntaxNode MakeLiteral(Value value) { return {.value = std::move(value)}; }
+
+void AddChild(SyntaxNode& parent, SyntaxNode child) {
   parent.height = std::max(parent.height, child.height + 1);
   if (parent.height > kMaxHeight) throw TemplateError("nested deeper than {}", kMaxHeight);
   parent.children.push_back(std::move(child));
 }
 
 template <typename... Children>
-Node MakeNode(Kind kind, std::string name, Children... children) {
-  Node node{kind, std::move(name)};
+SyntaxNode MakeNode(Kind kind, std::string name, Children... children) {
+  SyntaxNode node{kind, std::move(name)};
   (AddChild(node, std::move(children)), ...);
   return node;
 }
@@ -45,8 +49,8 @@ class Parser {
  public:
   explicit Parser(std::vector<Token> tokens) : tokens_(std::move(tokens)) {}
 
-  Node ParseRoot() {
-    Node root = ParseBlock();
+  SyntaxNode ParseRoot() {
+    SyntaxNode root = ParseBlock();
     if (PeekToken().kind != Token::Kind::kEnd) ThrowSyntaxError("a supported statement");
     return root;
   }
@@ -80,19 +84,19 @@ class Parser {
     throw TemplateError("expected {}, got '{:.40}'", expected, PeekToken().text);
   }
   template <typename Parse>
-  Node ParseNested(Parse parse) {
+  SyntaxNode ParseNested(Parse parse) {
     if (++nesting_ > kMaxNesting) throw TemplateError("nested deeper than {}", kMaxNesting);
-    Node node = parse();
+    SyntaxNode node = parse();
     --nesting_;
     return node;
   }
 
   // Stops at the end, or after a "{%" that starts no statement, such as that of "endif".
-  Node ParseBlock() {
-    Node block{Kind::kBlock};
+  SyntaxNode ParseBlock() {
+    SyntaxNode block{Kind::kBlock};
     while (PeekToken().kind != Token::Kind::kEnd) {
       if (PeekToken().kind == Token::Kind::kText) {
-        Node text = MakeLiteral(Value::MakeMarkup(tokens_[index_++].text));
+        SyntaxNode text = MakeLiteral(Value::MakeMarkup(tokens_[index_++].text));
         AddChild(block, MakeNode(Kind::kOutput, "", std::move(text)));
         continue;
       }
@@ -102,74 +106,104 @@ class Parser {
         continue;
       }
       ExpectWord("{%");
-      if (!IsAtWord("if") && !IsAtWord("for") && !IsAtWord("set") && !IsAtWord("generation")) break;
+      if (std::ranges::none_of(kStatementKeywords, [&](auto word) { return IsAtWord(word); }))
+        break;
       AddChild(block, ParseNested([&] { return ParseStatement(); }));
       ExpectWord("%}");
     }
     return block;
   }
 
-  Node ParseBody() {
+  SyntaxNode ParseBody() {
     ExpectWord("%}");
     return ParseBlock();
   }
 
-  Node ParseStatement() {
+  SyntaxNode ParseStatement() {
     const std::string keyword = ExpectName();
     if (keyword == "set") return ParseSet();
+    if (keyword == "macro") return ParseMacro();
+    if (keyword == "break" || keyword == "continue") {
+      if (loop_depth_ == 0) throw TemplateError("'{}' is outside a loop", keyword);
+      return {Kind::kJump, keyword};
+    }
     // "generation" marks the assistant's text for training, and has no effect on the output.
-    Node node = keyword == "if" ? ParseIf() : keyword == "for" ? ParseFor() : ParseBody();
+    SyntaxNode node = keyword == "if" ? ParseIf() : keyword == "for" ? ParseFor() : ParseBody();
     ExpectWord("end" + keyword);
     return node;
   }
 
-  Node ParseIf() {
-    Node node = MakeNode(Kind::kConditional, "", ParseExpression());
+  SyntaxNode ParseIf() {
+    SyntaxNode node = MakeNode(Kind::kConditional, "", ParseExpression());
     AddChild(node, ParseBody());
     if (SkipWord("elif")) {
       AddChild(node, ParseNested([&] { return ParseIf(); }));
     } else {
-      AddChild(node, SkipWord("else") ? ParseBody() : Node{Kind::kBlock});
+      AddChild(node, SkipWord("else") ? ParseBody() : SyntaxNode{Kind::kBlock});
     }
     return node;
   }
 
-  Node ParseFor() {
-    Node targets{Kind::kList};
+  SyntaxNode ParseFor() {
+    SyntaxNode targets{Kind::kList};
     do {
       AddChild(targets, {Kind::kVariable, ExpectName()});
     } while (SkipWord(","));
     ExpectWord("in");
-    Node node = MakeNode(Kind::kFor, "", std::move(targets), ParseOperators(0));
+    SyntaxNode node = MakeNode(Kind::kFor, "", std::move(targets), ParseOperators(0));
     AddChild(node, SkipWord("if") ? ParseExpression() : MakeLiteral(Value::MakeBoolean(true)));
+    ++loop_depth_;
     AddChild(node, ParseBody());
+    --loop_depth_;
     return node;
   }
 
-  Node ParseSet() {
-    const std::string variable = ExpectName();
-    const std::string member = SkipWord(".") ? ExpectName() : "";
-    ExpectWord("=");
-    if (member.empty()) return MakeNode(Kind::kSet, variable, ParseExpression());
-    return MakeNode(Kind::kSet, member, ParseExpression(), Node{Kind::kVariable, variable});
+  SyntaxNode ParseCapture(std::string_view end_keyword) {
+    const int outer_loop_depth = std::exchange(loop_depth_, 0);
+    SyntaxNode node = MakeNode(Kind::kCapture, "", ParseBody());
+    loop_depth_ = outer_loop_depth;
+    ExpectWord(end_keyword);
+    return node;
   }
 
-  Node ParseExpression() {
+  // A macro sees the template's top-level variables only, so it cannot be defined in a loop.
+  SyntaxNode ParseMacro() {
+    if (loop_depth_ > 0) throw TemplateError("unsupported macro inside a loop");
+    SyntaxNode node{Kind::kMacro, ExpectName()};
+    ExpectWord("(");
+    ParseElements(")", [&] {
+      const std::string name = ExpectName();
+      AddChild(node,
+               MakeNode(Kind::kKeyword, name, SkipWord("=") ? ParseExpression() : SyntaxNode()));
+    });
+    AddChild(node, ParseCapture("endmacro"));
+    return node;
+  }
+
+  SyntaxNode ParseSet() {
+    const std::string variable = ExpectName();
+    const std::string member = SkipWord(".") ? ExpectName() : "";
+    SyntaxNode value = SkipWord("=") ? ParseExpression() : ParseCapture("endset");
+    if (member.empty()) return MakeNode(Kind::kSet, variable, std::move(value));
+    return MakeNode(Kind::kSet, member, std::move(value), SyntaxNode{Kind::kVariable, variable});
+  }
+
+  SyntaxNode ParseExpression() {
     return ParseNested([&] {
-      Node value = ParseOperators(0);
+      SyntaxNode value = ParseOperators(0);
       if (!SkipWord("if")) return value;
-      Node node = MakeNode(Kind::kConditional, "", ParseOperators(0), std::move(value));
-      AddChild(node, SkipWord("else") ? ParseExpression() : Node());
+      SyntaxNode node = MakeNode(Kind::kConditional, "", ParseOperators(0), std::move(value));
+      AddChild(node, SkipWord("else") ? ParseExpression() : SyntaxNode());
       return node;
     });
   }
 
-  Node ParseOperators(size_t level) {
+  SyntaxNode ParseOperators(size_t level) {
     if (level == kOperatorLevels.size()) return ParseFilters(ParseUnary());
     if (level == kComparisonLevel && SkipWord("not")) {
       return MakeNode(Kind::kNot, "", ParseNested([&] { return ParseOperators(level); }));
     }
-    Node left = ParseOperators(level + 1);
+    SyntaxNode left = ParseOperators(level + 1);
     const auto& operators = kOperatorLevels[level];
     while (true) {
       const bool is_negated = level == kComparisonLevel && IsAtWord("in", 1) && SkipWord("not");
@@ -184,13 +218,13 @@ class Parser {
     }
   }
 
-  Node ParseUnary() {
+  SyntaxNode ParseUnary() {
     if (!SkipWord("-")) return ParsePostfix(ParsePrimary());
     return MakeNode(Kind::kOperator, "-", MakeLiteral(Value::MakeInteger(0)),
                     ParsePostfix(ParsePrimary()));
   }
 
-  Node ParseFilters(Node operand) {
+  SyntaxNode ParseFilters(SyntaxNode operand) {
     while (IsAtWord("|") || IsAtWord("is")) {
       const Kind kind = tokens_[index_++].text == "|" ? Kind::kFilter : Kind::kTest;
       const bool is_negated = kind == Kind::kTest && SkipWord("not");
@@ -201,7 +235,7 @@ class Parser {
     return operand;
   }
 
-  Node ParsePostfix(Node operand) {
+  SyntaxNode ParsePostfix(SyntaxNode operand) {
     while (IsAtWord("[") || IsAtWord(".")) {
       if (tokens_[index_++].text == "[") {
         operand = ParseSubscript(std::move(operand));
@@ -219,11 +253,11 @@ class Parser {
     return operand;
   }
 
-  Node ParseSubscript(Node container) {
+  SyntaxNode ParseSubscript(SyntaxNode container) {
     const auto parse_bound = [&] {
       return IsAtWord(":") || IsAtWord("]") ? MakeLiteral(Value::MakeNone()) : ParseExpression();
     };
-    Node node = MakeNode(Kind::kItem, "", std::move(container), parse_bound());
+    SyntaxNode node = MakeNode(Kind::kItem, "", std::move(container), parse_bound());
     if (SkipWord(":")) {
       node.kind = Kind::kSlice;
       AddChild(node, parse_bound());
@@ -242,7 +276,7 @@ class Parser {
     }
   }
 
-  void ParseArguments(Node& call) {
+  void ParseArguments(SyntaxNode& call) {
     ParseElements(")", [&] {
       if (!IsAtWord("=", 1)) return AddChild(call, ParseExpression());
       const std::string name = ExpectName();
@@ -251,7 +285,7 @@ class Parser {
     });
   }
 
-  Node ParsePrimary() {
+  SyntaxNode ParsePrimary() {
     if (PeekToken().kind == Token::Kind::kName) return ParseName();
     if (PeekToken().kind == Token::Kind::kInteger) return ParseInteger();
     if (PeekToken().kind == Token::Kind::kString) {
@@ -259,7 +293,7 @@ class Parser {
       while (PeekToken().kind == Token::Kind::kString) text += tokens_[index_++].text;
       return MakeLiteral(Value::MakeMarkup(std::move(text)));
     }
-    Node node{Kind::kList};
+    SyntaxNode node{Kind::kList};
     const auto parse_element = [&] { AddChild(node, ParseExpression()); };
     if (SkipWord("[")) {
       ParseElements("]", parse_element);
@@ -281,18 +315,18 @@ class Parser {
     return node;
   }
 
-  Node ParseName() {
+  SyntaxNode ParseName() {
     const std::string name = ExpectName();
     if (name == "true" || name == "True") return MakeLiteral(Value::MakeBoolean(true));
     if (name == "false" || name == "False") return MakeLiteral(Value::MakeBoolean(false));
     if (name == "none" || name == "None") return MakeLiteral(Value::MakeNone());
     if (!SkipWord("(")) return {Kind::kVariable, name};
-    Node call{Kind::kFunction, name};
+    SyntaxNode call{Kind::kFunction, name};
     ParseArguments(call);
     return call;
   }
 
-  Node ParseInteger() {
+  SyntaxNode ParseInteger() {
     const std::string_view digits = PeekToken().text;
     int32_t value = 0;
     if (std::from_chars(digits.begin(), digits.end(), value).ec != std::errc()) {
@@ -305,10 +339,13 @@ class Parser {
   std::vector<Token> tokens_;
   size_t index_ = 0;
   int nesting_ = 0;
+  int loop_depth_ = 0;
 };
 
 }  // namespace
 
-Node ParseTemplate(std::string_view source) { return Parser(SplitTemplate(source)).ParseRoot(); }
+SyntaxNode ParseTemplate(std::string_view source) {
+  return Parser(SplitTemplate(source)).ParseRoot();
+}
 
 }  // namespace codedlm::jinja

@@ -9,7 +9,7 @@
 namespace codedlm::jinja {
 
 // A node of the syntax tree. Each kind's comment lists its children.
-struct Node {
+struct SyntaxNode {
   enum class Kind {
     kLiteral,      // None; the node has `value`.
     kVariable,     // None.
@@ -29,16 +29,19 @@ struct Node {
     kOutput,       // The value.
     kSet,          // The value, then the namespace if the target `name` is a member.
     kFor,          // A kList of kVariable, the sequence, the filter condition and the body.
+    kJump,         // None; `name` is "break" or "continue".
+    kCapture,      // A kBlock, whose output is the value.
+    kMacro,        // A kKeyword with the default value for each parameter, then a kCapture.
   };
 
   Kind kind = Kind::kLiteral;
   std::string name;
-  std::vector<Node> children;
+  std::vector<SyntaxNode> children;
   Value value;
   int height = 1;  // Bounded, so that recursion over a tree cannot overflow the stack.
 };
 
 // Returns the template's kBlock. Throws TemplateError for invalid or unsupported syntax.
-Node ParseTemplate(std::string_view source);
+SyntaxNode ParseTemplate(std::string_view source);
 
 }  // namespace codedlm::jinja

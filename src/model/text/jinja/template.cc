@@ -1,16 +1,20 @@
 #include "model/text/jinja/template.h"
 
+#include <utility>
+
 #include "model/text/jinja/builtins.h"
 #include "model/text/jinja/parser.h"
 
 namespace codedlm::jinja {
 namespace {
 
-using Kind = Node::Kind;
+using Kind = SyntaxNode::Kind;
 
 // In units of Value::GetSize.
 constexpr size_t kWorkBudget = 64 << 20;
 constexpr size_t kNodeCost = 16;
+// Of the nodes under evaluation, through all macro calls. It bounds the use of the stack.
+constexpr int kMaxEvaluationDepth = 400;
 
 Value MakeLoopState(const List& elements, size_t index) {
   const auto make_integer = [](size_t value) {
@@ -32,15 +36,22 @@ class Renderer {
  public:
   explicit Renderer(Mapping variables) : scopes_{std::move(variables)} {}
 
-  MarkedText RenderRoot(const Node& root) {
+  MarkedText RenderRoot(const SyntaxNode& root) {
     EvaluateNode(root);
     return std::move(output_);
   }
 
  private:
   // A statement returns undefined.
-  Value EvaluateNode(const Node& node) {
+  Value EvaluateNode(const SyntaxNode& node) {
     ChargeWork(kNodeCost);
+    if (++depth_ > kMaxEvaluationDepth) throw TemplateError("macro calls nest too deeply");
+    Value value = EvaluateByKind(node);
+    --depth_;
+    return value;
+  }
+
+  Value EvaluateByKind(const SyntaxNode& node) {
     const auto evaluate_child = [&](size_t index) { return EvaluateNode(node.children[index]); };
     switch (node.kind) {
       case Kind::kLiteral:
@@ -55,7 +66,20 @@ class Renderer {
         RunLoop(node);
         return {};
       case Kind::kBlock:
-        for (const Node& statement : node.children) EvaluateNode(statement);
+        for (const SyntaxNode& statement : node.children) {
+          if (jump_ == nullptr) EvaluateNode(statement);
+        }
+        return {};
+      case Kind::kJump:
+        jump_ = &node;
+        return {};
+      case Kind::kCapture: {
+        MarkedText outer_output = std::exchange(output_, {});
+        evaluate_child(0);
+        return Value::MakeString(std::exchange(output_, std::move(outer_output)));
+      }
+      case Kind::kMacro:
+        macros_[node.name] = &node;
         return {};
       default:
         break;
@@ -68,10 +92,10 @@ class Renderer {
   }
 
   // Handles the nodes that always evaluate all their children.
-  Value EvaluateOperation(const Node& node) {
+  Value EvaluateOperation(const SyntaxNode& node) {
     List operands;
     Mapping keywords;
-    for (const Node& child : node.children) {
+    for (const SyntaxNode& child : node.children) {
       if (child.kind == Kind::kKeyword) {
         keywords[child.name] = EvaluateNode(child.children[0]);
       } else {
@@ -79,20 +103,46 @@ class Renderer {
         if (MayTraverseOperand(node, operands.back())) ChargeWork(operands.back().GetSize());
       }
     }
-    if (node.kind == Kind::kFunction)
-      return ChargeResult(CallFunction(node.name, operands, keywords));
+    if (node.kind == Kind::kFunction) {
+      const auto macro = macros_.find(node.name);
+      return ChargeResult(macro == macros_.end() ? CallFunction(node.name, operands, keywords)
+                                                 : CallMacro(*macro->second, operands, keywords));
+    }
+    if (node.kind == Kind::kFilter) return ChargeResult(ApplyFilter(node.name, operands, keywords));
     if (!keywords.empty()) throw TemplateError("unsupported keyword argument of '{}'", node.name);
     return ApplyOperation(node, operands);
   }
 
+  Value CallMacro(const SyntaxNode& macro, const List& arguments, const Mapping& keywords) {
+    const size_t caller_first_scope = std::exchange(first_visible_scope_, scopes_.size());
+    scopes_.emplace_back();
+    size_t bound_count = 0;
+    for (size_t index = 0; index + 1 < macro.children.size(); ++index) {
+      const SyntaxNode& parameter = macro.children[index];
+      const Value* argument =
+          index < arguments.size() ? &arguments[index] : keywords.FindMember(parameter.name);
+      bound_count += argument != nullptr ? 1 : 0;
+      const Value value = argument != nullptr ? *argument : EvaluateNode(parameter.children[0]);
+      ChargeWork(kNodeCost);
+      scopes_.back()[parameter.name] = value;
+    }
+    if (bound_count != arguments.size() + keywords.size()) {
+      throw TemplateError("the macro '{}' got an argument that it does not take", macro.name);
+    }
+    Value output = EvaluateNode(macro.children.back());
+    scopes_.pop_back();
+    first_visible_scope_ = caller_first_scope;
+    return output;
+  }
+
   // Templates index and measure the list of messages in each iteration, which takes constant time.
-  static bool MayTraverseOperand(const Node& node, const Value& operand) {
+  static bool MayTraverseOperand(const SyntaxNode& node, const Value& operand) {
     const bool is_lookup = node.kind == Kind::kItem || node.kind == Kind::kSet ||
                            node.name == "length" || node.name == "count";
     return !is_lookup || operand.GetType() == Value::Type::kString;
   }
 
-  Value ApplyOperation(const Node& node, const List& operands) {
+  Value ApplyOperation(const SyntaxNode& node, const List& operands) {
     switch (node.kind) {
       case Kind::kList:
         return Value::MakeList(operands);
@@ -106,8 +156,6 @@ class Renderer {
         return ApplyOperator(node.name, operands[0], operands[1]);
       case Kind::kMethod:
         return ChargeResult(CallMethod(node.name, operands));
-      case Kind::kFilter:
-        return ChargeResult(ApplyFilter(node.name, operands));
       case Kind::kTest:
         return Value::MakeBoolean(ApplyTest(node.name, operands));
       case Kind::kOutput:
@@ -133,7 +181,7 @@ class Renderer {
   }
 
   // Each iteration has its own scope, so its assignments end with it.
-  void RunLoop(const Node& loop) {
+  void RunLoop(const SyntaxNode& loop) {
     List elements;
     for (const Value& element : ChargeResult(EvaluateNode(loop.children[1])).ListElements()) {
       scopes_.push_back(BindTargets(loop.children[0], element));
@@ -146,11 +194,13 @@ class Renderer {
       ChargeWork(kNodeCost * scopes_.back()["loop"].GetMapping().size());
       EvaluateNode(loop.children[3]);
       scopes_.pop_back();
+      const SyntaxNode* jump = std::exchange(jump_, nullptr);
+      if (jump != nullptr && jump->name == "break") return;
     }
   }
 
-  static Mapping BindTargets(const Node& targets, const Value& element) {
-    const std::vector<Node>& names = targets.children;
+  static Mapping BindTargets(const SyntaxNode& targets, const Value& element) {
+    const std::vector<SyntaxNode>& names = targets.children;
     const List values = names.size() == 1 ? List{element} : element.GetList();
     if (values.size() != names.size()) {
       throw TemplateError("cannot unpack {} values into {} names", values.size(), names.size());
@@ -161,10 +211,11 @@ class Renderer {
   }
 
   Value FindVariable(const std::string& name) const {
-    for (auto scope = scopes_.rbegin(); scope != scopes_.rend(); ++scope) {
-      if (const auto entry = scope->find(name); entry != scope->end()) return entry->second;
+    for (size_t index = scopes_.size(); index > first_visible_scope_; --index) {
+      if (const Value* value = scopes_[index - 1].FindMember(name)) return *value;
     }
-    return {};
+    const Value* value = scopes_.front().FindMember(name);
+    return value == nullptr ? Value() : *value;
   }
 
   void ChargeWork(size_t cost) {
@@ -178,6 +229,10 @@ class Renderer {
   }
 
   std::vector<Mapping> scopes_;
+  size_t first_visible_scope_ = 0;  // That of the running macro. The top level is always visible.
+  std::map<std::string, const SyntaxNode*> macros_;
+  const SyntaxNode* jump_ = nullptr;  // The "break" or "continue" that is leaving a loop's body.
+  int depth_ = 0;
   MarkedText output_;
   size_t remaining_work_ = kWorkBudget;
 };
@@ -190,7 +245,7 @@ Result<Template> Template::Parse(std::string_view source) {
                      kMaxSourceBytes);
   }
   try {
-    return Template(std::make_shared<const Node>(ParseTemplate(source)));
+    return Template(std::make_shared<const SyntaxNode>(ParseTemplate(source)));
   } catch (const TemplateError& error) {
     return Status(StatusCode::kInvalidArgument, error.what());
   }

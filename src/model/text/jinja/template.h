@@ -8,7 +8,7 @@
 
 namespace codedlm::jinja {
 
-struct Node;
+struct SyntaxNode;
 
 // The subset of Jinja that chat templates use (docs/text.md). The output keeps the mark of each
 // byte, so that a user's content can be told from the template's markup. Immutable; copies are
@@ -25,9 +25,9 @@ class Template {
   Result<MarkedText> RenderText(Mapping variables) const;
 
  private:
-  explicit Template(std::shared_ptr<const Node> root) : root_(std::move(root)) {}
+  explicit Template(std::shared_ptr<const SyntaxNode> root) : root_(std::move(root)) {}
 
-  std::shared_ptr<const Node> root_;
+  std::shared_ptr<const SyntaxNode> root_;
 };
 
 }  // namespace codedlm::jinja

@@ -51,6 +51,36 @@ TEST(TemplateTest, OnlyANamespaceOutlivesAnIteration) {
             "2/2 6/2 0 8");
 }
 
+TEST(TemplateTest, MacroTakesDefaultsRecursesAndCannotSeeItsCallersVariables) {
+  EXPECT_EQ(RenderOrGetError("{% set top = 't' %}{% macro f(n, end='.') %}{{ n }}{{ i }}"
+                             "{{ f(n - 1, end=top) if n else end }}{% endmacro %}"
+                             "{% for i in [0, 2] %}{{ f(i)|upper }}{{ i }} {% endfor %}"),
+            "0.0 210T2 ");
+  EXPECT_THAT(RenderOrGetError("{% macro f() %}{% endmacro %}{{ f(x=1) }}"), HasSubstr("'f'"));
+  EXPECT_THAT(RenderOrGetError("{% macro f() %}{{ f() }}{% endmacro %}{{ f() }}"),
+              HasSubstr("deeply"));
+}
+
+TEST(TemplateTest, JumpsLeaveTheInnermostLoop) {
+  EXPECT_EQ(
+      RenderOrGetError("{% set x %}{% for i in range(5) %}{% if i == 1 %}{% continue %}{% endif %}"
+                       "{% for j in 'ab' %}{{ j }}{% break %}{% endfor %}{{ i }}"
+                       "{% if i == 2 %}{% break %}{% endif %}{% endfor %}{% endset %}[{{ x }}]"),
+      "[a0a2]");
+  EXPECT_THAT(RenderOrGetError("{% break %}"), HasSubstr("outside a loop"));
+}
+
+TEST(TemplateTest, SerializesMappingsInInsertionOrder) {
+  const std::string value = R"({'b': [1, none, true, {}], 'a': 'é"\n\x01'})";
+  EXPECT_EQ(RenderOrGetError("{{ " + value + "|tojson }}"),
+            R"({"b": [1, null, true, {}], "a": "é\"\n\u0001"})");
+  EXPECT_EQ(RenderOrGetError("{{ " + value + " }}"),
+            R"({'b': [1, None, True, {}], 'a': 'é"\n\x01'})");
+  EXPECT_EQ(RenderOrGetError("{{ {'b': [1]}|tojson(indent=1) }}"), "{\n \"b\": [\n  1\n ]\n}");
+  EXPECT_EQ(RenderOrGetError("{% for k, v in {'b': 1, 'a': 2}.items() %}{{ k ~ v }}{% endfor %}"),
+            "b1a2");
+}
+
 TEST(TemplateTest, OperationsKeepTheMarkOfEachByte) {
   const MarkedText text = *RenderSource("<{{ ('[' + content|trim|upper).replace('-', '+')[1:] }}>");
   ASSERT_EQ(text.GetText(), "<A+B>");
@@ -60,8 +90,8 @@ TEST(TemplateTest, OperationsKeepTheMarkOfEachByte) {
 
 TEST(TemplateTest, ErrorNamesTheCause) {
   EXPECT_EQ(RenderOrGetError("{{ raise_exception('no system role') }}"), "error: no system role");
-  EXPECT_EQ(RenderOrGetError("{% if 0 %}{{ 1|tojson }}{% endif %}ok"), "ok");
-  EXPECT_THAT(RenderOrGetError("{{ 1|tojson }}"), HasSubstr("'tojson'"));
+  EXPECT_EQ(RenderOrGetError("{% if 0 %}{{ 1|wordwrap }}{% endif %}ok"), "ok");
+  EXPECT_THAT(RenderOrGetError("{{ 1|wordwrap }}"), HasSubstr("'wordwrap'"));
   EXPECT_THAT(RenderOrGetError("{% include 'x' %}"), HasSubstr("'include'"));
   EXPECT_THAT(RenderOrGetError("{% if 1 %}"), HasSubstr("'endif'"));
   EXPECT_THAT(RenderOrGetError("{{ 'a"), HasSubstr("ends inside a tag"));

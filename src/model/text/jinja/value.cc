@@ -1,14 +1,46 @@
 #include "model/text/jinja/value.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <array>
+
+#include "model/text/jinja/serialization.h"
 
 namespace codedlm::jinja {
 namespace {
 
-constexpr std::array<std::string_view, 8> kTypeNames = {
-    "undefined", "none", "boolean", "integer", "string", "list", "mapping", "namespace"};
+constexpr std::array<std::string_view, 9> kTypeNames = {
+    "undefined", "none", "boolean", "integer", "string", "list", "mapping", "namespace", "float"};
+
+std::string FormatFloat(double value) {
+  const std::string text = fmt::to_string(value);
+  return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
+}
 
 }  // namespace
+
+Mapping::Mapping(std::initializer_list<Member> members) {
+  for (const auto& [name, value] : members) (*this)[name] = value;
+}
+
+const Value* Mapping::FindMember(std::string_view name) const {
+  const auto entry = index_by_name_.find(name);
+  return entry == index_by_name_.end() ? nullptr : &members_[entry->second].second;
+}
+
+Value& Mapping::operator[](const std::string& name) {
+  const auto [entry, is_new] = index_by_name_.try_emplace(name, members_.size());
+  if (is_new) members_.emplace_back(name, Value());
+  return members_[entry->second].second;
+}
+
+bool Mapping::operator==(const Mapping& other) const {
+  return size() == other.size() && std::ranges::all_of(members_, [&](const Member& member) {
+           const Value* value = other.FindMember(member.first);
+           return value != nullptr && *value == member.second;
+         });
+}
 
 template <Value::Type kType>
 const auto& Value::GetAlternative() const {
@@ -39,7 +71,10 @@ Value Value::MakeList(List elements) {
 
 Value Value::MakeMapping(Mapping members) {
   Value value;
-  for (const auto& [name, member] : members) value.CountElement(member);
+  for (const auto& [name, member] : members) {
+    value.CountElement(member);
+    value.size_ += name.size();
+  }
   value.data_ = std::make_shared<const Mapping>(std::move(members));
   return value;
 }
@@ -66,6 +101,8 @@ bool Value::IsTruthy() const {
       return !GetList().empty();
     case Type::kMapping:
       return !GetMapping().empty();
+    case Type::kFloat:
+      return std::get<double>(data_) != 0;
     default:
       return GetType() == Type::kNamespace;
   }
@@ -109,8 +146,12 @@ MarkedText Value::ConvertToText() const {
       return MarkedText::FromMarkup(IsTruthy() ? "True" : "False");
     case Type::kInteger:
       return MarkedText::FromMarkup(std::to_string(GetInteger()));
-    default:
+    case Type::kFloat:
+      return MarkedText::FromMarkup(FormatFloat(std::get<double>(data_)));
+    case Type::kString:
       return GetString();
+    default:
+      return SerializeAsPython(*this);
   }
 }
 
@@ -122,8 +163,12 @@ List Value::ListElements() const {
       const size_t offset = offsets[index - 1];
       elements.push_back(MakeString(GetString().GetSubstring(offset, offsets[index] - offset)));
     }
+  } else if (GetType() == Type::kMapping) {
+    // A key has no marks, and may be a user's.
+    for (const auto& [name, member] : GetMapping()) {
+      elements.push_back(MakeString(MarkedText::FromContent(name)));
+    }
   } else if (GetType() != Type::kUndefined) {
-    // A mapping is refused here, because it does not keep Python's order of insertion.
     elements = GetList();
   }
   return elements;

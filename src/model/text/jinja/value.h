@@ -23,19 +23,31 @@ class TemplateError : public std::runtime_error {
 
 class Value;
 using List = std::vector<Value>;
-using Mapping = std::map<std::string, Value, std::less<>>;
+class Mapping;
 
 // A value of the template language, with Python's semantics. Copies are cheap. Only a namespace is
 // mutable, and no container may hold one, so values never form a cycle.
 class Value {
  public:
   // Also the order of the alternatives in `data_`.
-  enum class Type { kUndefined, kNone, kBoolean, kInteger, kString, kList, kMapping, kNamespace };
+  enum class Type {
+    kUndefined,
+    kNone,
+    kBoolean,
+    kInteger,
+    kString,
+    kList,
+    kMapping,
+    kNamespace,
+    kFloat
+  };
 
   Value() = default;
   static Value MakeNone() { return Value(nullptr); }
   static Value MakeBoolean(bool value) { return Value(value); }
   static Value MakeInteger(int64_t value) { return Value(value); }
+  // Can be printed and tested for equality, but not computed with.
+  static Value MakeFloat(double value) { return Value(value); }
   static Value MakeString(MarkedText text);
   static Value MakeMarkup(std::string text);
   static Value MakeList(List elements);
@@ -57,17 +69,17 @@ class Value {
   const Mapping& GetMapping() const;  // Of a mapping or a namespace.
   void SetNamespaceMember(const std::string& name, Value value) const;
 
-  // Returns what {{ value }} prints. Throws for a container.
+  // Returns what {{ value }} prints.
   MarkedText ConvertToText() const;
   // Returns what a for loop visits.
   List ListElements() const;
 
  private:
-  static constexpr int kMaxDepth = 16;
+  static constexpr int kMaxDepth = 48;
   static constexpr size_t kScalarSize = 16;
   using Data = std::variant<std::monostate, std::nullptr_t, bool, int64_t,
                             std::shared_ptr<const MarkedText>, std::shared_ptr<const List>,
-                            std::shared_ptr<const Mapping>, std::shared_ptr<Mapping>>;
+                            std::shared_ptr<const Mapping>, std::shared_ptr<Mapping>, double>;
 
   explicit Value(Data data) : data_(std::move(data)) {}
   void CountElement(const Value& element);
@@ -77,6 +89,33 @@ class Value {
   Data data_;
   int depth_ = 0;
   size_t size_ = kScalarSize;
+};
+
+// Keeps its members in the order of insertion, as Python does.
+class Mapping {
+ public:
+  using Member = std::pair<std::string, Value>;
+
+  Mapping() = default;
+  Mapping(std::initializer_list<Member> members);
+
+  // Returns null if there is no member `name`.
+  const Value* FindMember(std::string_view name) const;
+  // Inserts an undefined value if there is no member `name`.
+  Value& operator[](const std::string& name);
+  // Ignores the order.
+  bool operator==(const Mapping& other) const;
+
+  // NOLINTBEGIN(readability-identifier-naming): the names of a standard range.
+  auto begin() const { return members_.begin(); }
+  auto end() const { return members_.end(); }
+  size_t size() const { return members_.size(); }
+  bool empty() const { return members_.empty(); }
+  // NOLINTEND(readability-identifier-naming)
+
+ private:
+  std::vector<Member> members_;
+  std::map<std::string, size_t, std::less<>> index_by_name_;
 };
 
 }  // namespace codedlm::jinja

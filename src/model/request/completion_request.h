@@ -6,25 +6,20 @@
 #include <vector>
 
 #include "base/status.h"
+#include "model/request/response_options.h"
 #include "model/sampling/generation_parameters.h"
 #include "model/text/text_codec.h"
 
 namespace codedlm {
 
-// Options that change how an answer is presented, never its tokens.
-struct ResponseOptions {
-  bool is_chat = false;
-  bool is_streamed = false;
-  bool includes_token_ids = false;
-  bool includes_stream_usage = false;
-};
-
 // A request that is valid for the model: every token is in the vocabulary, the prompt is not empty,
-// max_tokens is at least 1, and the prompt and max_tokens together fit the context.
+// max_token_count is at least 1, and the prompt and max_token_count together fit the context.
 struct CompletionRequest {
   std::vector<TokenId> prompt_tokens;
   GenerationParameters parameters;
   ResponseOptions response;
+  // Whether the client left max_token_count to the server, which may then lower it further.
+  bool has_flexible_limit = false;
 };
 
 enum class RequestKind {
@@ -37,11 +32,17 @@ struct RequestParserOptions {
   RequestKind kind = RequestKind::kAny;
   uint64_t default_seed = 0;       // Used if the body has no seed.
   std::string_view system_prompt;  // The operator's; see PrependSystemPrompt.
+  // The operator's JSON object of values for absent parameters, or empty. They take precedence over
+  // the model's own defaults.
+  std::string_view request_defaults;
 };
 
 // Parses an OpenAI-style JSON body. A prompt that exceeds the context gets kResourceExhausted, and
 // other errors kInvalidArgument. An error about one parameter starts with its name in 'quotes'.
 Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const TextCodec& codec,
                                                  const RequestParserOptions& options = {});
+
+// Fails if `request_defaults`, or a default of the model that it leaves, would make requests fail.
+Status CheckRequestDefaults(const TextCodec& codec, std::string_view request_defaults);
 
 }  // namespace codedlm

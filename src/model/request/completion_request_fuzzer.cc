@@ -1,4 +1,4 @@
-#include "model/text/completion_request.h"
+#include "model/request/completion_request.h"
 #include "model/text/utf8.h"
 
 // An accepted request must hold the invariants of CompletionRequest.

@@ -1,8 +1,8 @@
-#include "model/text/system_prompt.h"
+#include "model/request/system_prompt.h"
 
 #include <gmock/gmock.h>
 
-#include "model/text/completion_request.h"
+#include "model/request/completion_request.h"
 
 namespace codedlm {
 namespace {

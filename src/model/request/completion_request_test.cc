@@ -1,8 +1,9 @@
-#include "model/text/completion_request.h"
+#include "model/request/completion_request.h"
 
 #include <gmock/gmock.h>
 
-#include "model/text/request_parameters.h"
+#include "model/request/generation_request.h"
+#include "model/text/test_codec.h"
 
 namespace codedlm {
 namespace {
@@ -55,10 +56,71 @@ TEST_F(CompletionRequestTest, OnlySeedMinusOneIsRandom) {
   EXPECT_EQ(ParseMembers(R"("seed": 18446744073709551615)")->parameters.sampling.seed, UINT64_MAX);
 }
 
+TEST_F(CompletionRequestTest, UntidyRequestEqualsTheCleanOne) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {R"("max_tokens": 8.0, "seed": 7.0, "top_k": 3.0, "prompt": [1.0])",
+       R"("max_tokens": 8, "seed": 7, "top_k": 3, "prompt": [1])"},
+      {R"("max_tokens": -1)", R"("max_tokens": 98)"},
+      {R"("max_tokens": 18446744073709551615)", R"("n_predict": 98)"},
+      {R"("prompt": "\ud83c \udf3e\ud83c\ud83c\udf3e\\ud83c")",
+       R"("prompt": "\ufffd \ufffd\ufffd🌾\\ud83c")"},
+      {R"("repeat_penalty": 1.5)", R"("repetition_penalty": 1.5, "repeat_last_n": 64)"},
+      {R"("logit_bias": [[5, false], [6, 1]])", R"("logit_bias": {"5": -100, "6": 1})"},
+      {R"("keep_alive": "5m", "mirostat": 0, "mirostat_tau": 5, "typical_p": 1.0)", R"("n": 1)"}};
+  for (const auto& [untidy, clean] : cases) {
+    EXPECT_EQ(ParseMembers(untidy)->prompt_tokens, ParseMembers(clean)->prompt_tokens) << untidy;
+    EXPECT_EQ(ParseMembers(untidy)->parameters, ParseMembers(clean)->parameters) << untidy;
+  }
+}
+
+TEST_F(CompletionRequestTest, RequestOverridesOperatorWhoOverridesModel) {
+  const TextCodec codec = CreateTestCodec(
+      {"<s>", "</s>"}, {},
+      {{"version", 2},
+       {"sampling_defaults", {{"temperature", 0.5}, {"top_k", 20}, {"min_p", 0.5}}}});
+  const SamplingParameters sampling =
+      ParseCompletionRequest(R"({"prompt": "a", "top_k": 0, "temperature": null})", codec,
+                             {.request_defaults = R"({"top_k": 5, "min_p": 0.25})"})
+          ->parameters.sampling;
+  EXPECT_EQ(sampling, (SamplingParameters{.temperature = 32768, .min_p = 16384}));
+  EXPECT_EQ(GetParameterName(CheckRequestDefaults(codec, R"({"seed": 1})")), "seed");
+  EXPECT_EQ(GetParameterName(CheckRequestDefaults(codec, R"({"top_p": 2})")), "top_p");
+}
+
+TEST_F(CompletionRequestTest, ParametersSurviveStorageAndReplay) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"});
+  const std::vector<std::pair<std::string, bool>> cases = {
+      {R"("stop": ["a", "<s>"], "stop_token_ids": [5], "seed": -2, "top_k": -1)", false},
+      {R"("ignore_eos": true, "temperature": 0.7, "top_p": 0, "repetition_penalty": 1)", false},
+      {R"("stop": "a<s>")", true},
+      {R"("top_k": 3)", true},
+      {R"("min_p": 0.1)", true},
+      {R"("repeat_penalty": 1.1)", true},
+      {R"("frequency_penalty": -0.3)", true},
+      {R"("presence_penalty": 0.3)", true},
+      {R"("logit_bias": {"7": -0.1})", true},
+      {R"("logprobs": 0)", true},
+      {R"("response_format": {"type": "json_object"})", true}};
+  for (const auto& [members, is_extended] : cases) {
+    const CompletionRequest request =
+        *ParseCompletionRequest(R"({"prompt": "a", )" + members + "}", codec);
+    EXPECT_EQ(HasExtendedParameters(request.parameters), is_extended) << members;
+    EXPECT_EQ(*DecodeGenerationParameters(EncodeGenerationParameters(request.parameters)),
+              request.parameters)
+        << members;
+    const CompletionRequest replay = *ParseCompletionRequest(
+        FormatJson(FormatReplayRequest(codec, request.prompt_tokens, request.parameters)), codec,
+        {.default_seed = 9,
+         .request_defaults = R"({"top_k": 9, "repetition_penalty": 2, "repeat_last_n": 5})"});
+    EXPECT_EQ(replay.prompt_tokens, request.prompt_tokens);
+    EXPECT_EQ(replay.parameters, request.parameters) << members;
+  }
+}
+
 TEST_F(CompletionRequestTest, ErrorNamesTheParameter) {
   const std::vector<std::pair<std::string, std::vector<std::string>>> cases = {
       {"prompt", {"null", "5", R"("")", "[]", "[512]", "[-1]", "[1.5]", R"(["a", "b"])"}},
-      {"max_tokens", {"0", "-1", "1.5", "99", "18446744073709551615", R"("5")"}},
+      {"max_tokens", {"0", "-2", "1.5", R"(99, "ignore_eos": true)", R"("5")"}},
       {"temperature", {"-0.1", "2.1", "18446744073709551615", "true"}},
       {"top_p", {"1.1"}},
       {"seed", {"1.5", "18446744073709551616"}},
@@ -68,8 +130,15 @@ TEST_F(CompletionRequestTest, ErrorNamesTheParameter) {
       {"stream_options", {"true"}},
       {"model", {"5"}},
       {"n", {"2"}},
-      {"logprobs", {"0", "true"}},
-      {"logit_bias", {R"({"5": 1})"}},
+      {"logprobs", {"-1", "21"}},
+      {"top_k", {"-2", "1.5"}},
+      {"min_p", {"1.1"}},
+      {"repetition_penalty", {"0", "11"}},
+      {"repeat_penalty", {R"(1.1, "repetition_penalty": 1.2)"}},
+      {"frequency_penalty", {"2.1"}},
+      {"presence_penalty", {"-2.1"}},
+      {"mirostat", {"2"}},
+      {"logit_bias", {R"({"512": 1})", R"({"a": 1})", R"({"5": 101})", "[5]", "5"}},
       {"messages", {"[]"}},
       {"temprature", {"1"}}};
   for (const auto& [name, values] : cases) {
@@ -95,7 +164,8 @@ TEST_F(CompletionRequestTest, TextFarBeyondTheContextIsRefusedBeforeTokenizing) 
   const auto get_error = [&](size_t size) {
     return ParseMembers(fmt::format(R"("prompt": "{}")", std::string(size, 'a'))).GetStatus();
   };
-  EXPECT_THAT(get_error(3200).GetMessage(), HasSubstr("3200 tokens"));
+  EXPECT_THAT(get_error(3200).GetMessage(),
+              HasSubstr("3200 tokens, but this model's maximum context length is 100 tokens"));
   EXPECT_THAT(get_error(3201).GetMessage(), HasSubstr("3201 bytes"));
   EXPECT_EQ(get_error(3201).GetCode(), StatusCode::kResourceExhausted);
 }
@@ -106,9 +176,10 @@ TEST_F(CompletionRequestTest, UnsupportedMessageIsNamed) {
     return GetParameterName(ParseCompletionRequest(body, codec_).GetStatus());
   };
   EXPECT_EQ(get_parameter("5"), "messages[0]");
-  EXPECT_EQ(get_parameter(R"({"role": "tool", "content": ""})"), "messages[0].role");
-  EXPECT_EQ(get_parameter(R"({"role": "user"})"), "messages[0].content");
-  EXPECT_EQ(get_parameter(R"({"role": "assistant", "tool_calls": [1]})"), "messages[0].tool_calls");
+  EXPECT_EQ(get_parameter(R"({"role": "robot", "content": ""})"), "messages[0].role");
+  EXPECT_EQ(get_parameter(R"({"role": "user", "content": 5})"), "messages[0].content");
+  EXPECT_EQ(get_parameter(R"({"role": "assistant", "tool_calls": [1]})"),
+            "messages[0].tool_calls[0].function.name");
   EXPECT_EQ(get_parameter(R"({"role": "user", "content": [{"type": "image_url"}]})"),
             "messages[0].content[0]");
 }

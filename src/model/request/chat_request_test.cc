@@ -1,0 +1,196 @@
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "model/request/answer_parser.h"
+#include "model/request/completion_request.h"
+#include "model/sampling/token_sampler.h"
+#include "model/text/request_parameters.h"
+#include "model/text/test_codec.h"
+
+namespace codedlm {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::MatchesRegex;
+using testing::Not;
+
+// Writes tool calls as `call`, an expression of the call `c`; without tools if that is empty.
+TextCodec CreateChatCodec(const std::string& call, const std::string& reply_start = "") {
+  const std::string tools = call.empty() ? "" : "{{ tools|tojson if tools }}";
+  const std::string calls =
+      call.empty()
+          ? ""
+          : "{% for c in m.tool_calls|map(attribute='function') %}{{ " + call + " }}{% endfor %}";
+  return CreateTestCodec(
+      {"<s>", "</s>", "[TOOL_CALLS]"}, {},
+      {{"chat_template", tools + "{% for m in messages %}[{{ m.role }}]{{ m.content|trim }}" +
+                             calls + "</s>{% endfor %}{% if add_generation_prompt %}[assistant]" +
+                             reply_start + "{% endif %}"}});
+}
+
+constexpr const char* kTaggedCall = "'<tool_call>' + c|tojson + '</tool_call>'";
+constexpr const char* kMistralCall = "'[TOOL_CALLS]' + [c]|tojson";
+constexpr const char* kLlamaCall = "{'name': c.name, 'parameters': c.arguments}|tojson";
+constexpr const char* kThinkingSwitch = "{{ '<think></think>' if enable_thinking is false }}";
+constexpr std::string_view kTools = R"("tools": [{"type": "function", "function": {"name": "now"}},
+  {"type": "function", "function": {"name": "rain", "parameters": {"type": "object", "properties":
+   {"z": {"enum": ["north"]}, "a": {"type": "boolean"}}, "required": ["z", "a"], "additionalProperties": false}}}])";
+
+Result<CompletionRequest> ParseChat(const TextCodec& codec, std::string_view members,
+                                    std::string_view defaults = {}) {
+  return ParseCompletionRequest(
+      fmt::format(R"({{"messages": [{{"role": "user", "content": "Q"}}], {}}})", members), codec,
+      {.request_defaults = defaults});
+}
+
+std::string RenderChat(const TextCodec& codec, std::string_view members,
+                       std::string_view defaults = {}) {
+  const Result<CompletionRequest> request = ParseChat(codec, members, defaults);
+  if (!request.IsOk()) return "error: " + request.GetStatus().GetMessage();
+  std::string text;
+  for (const TokenId token : request->prompt_tokens) text += codec.GetTokenSpelling(token);
+  return text;
+}
+
+// Samples from random logits, with a new sampler for every fifth token, as after a failover.
+AnswerDelta SampleAnswer(const TextCodec& codec, const CompletionRequest& request, uint64_t seed) {
+  SplitMix64 random(seed);
+  std::vector<TokenId> tokens = request.prompt_tokens;
+  std::vector<int32_t> logits(codec.GetVocabularySize());
+  TokenSampler sampler(codec, request.parameters, tokens.size());
+  AnswerParser parser(codec, request.parameters, request.response);
+  AnswerDelta answer;
+  for (bool is_last = false; !is_last;) {
+    for (int32_t& logit : logits) logit = static_cast<int32_t>(random.DrawBelow(1 << 18));
+    const SampledToken sampled = sampler.SampleToken(logits, tokens);
+    if (tokens.size() % 5 == 0) {
+      TokenSampler successor(codec, request.parameters, request.prompt_tokens.size());
+      EXPECT_EQ(successor.SampleToken(logits, tokens).token, sampled.token);
+    }
+    tokens.push_back(sampled.token);
+    is_last = sampled.finish_reason.has_value();
+    parser.ParseToken(sampled.token, is_last, answer);
+  }
+  return answer;
+}
+
+TEST(ChatRequestTest, RequiredAndNamedCallsParseInEveryFormat) {
+  const std::vector<std::pair<std::string, ToolCallFormat>> formats = {
+      {"", ToolCallFormat::kNone},
+      {kTaggedCall, ToolCallFormat::kTagged},
+      {kMistralCall, ToolCallFormat::kMistral},
+      {kLlamaCall, ToolCallFormat::kLlama}};
+  for (const auto& [call, format] : formats) {
+    const TextCodec codec = CreateChatCodec(call);
+    ASSERT_EQ(codec.GetChatFormat().GetToolCallFormat(), format);
+    for (uint64_t seed = 0; seed < 8; ++seed) {
+      const bool is_named = seed % 2 == 0;
+      const std::string choice = is_named ? R"({"function": {"name": "rain"}})" : R"("required")";
+      const AnswerDelta answer = SampleAnswer(
+          codec, *ParseChat(codec, fmt::format(R"({}, "tool_choice": {})", kTools, choice)), seed);
+      std::string calls;
+      for (const ToolCall& entry : answer.tool_calls) calls += entry.name + entry.arguments.dump();
+      const std::string rain = R"(rain\{"z":"north","a":(true|false)\})";
+      EXPECT_THAT(calls, MatchesRegex(is_named ? rain : R"((now\{\}|)" + rain + ")+")) << call;
+      EXPECT_EQ(answer.content, "");
+    }
+  }
+}
+
+TEST(ChatRequestTest, SchemaAppliesAfterTheReasoning) {
+  const TextCodec codec =
+      CreateTestCodec({"<s>", "</s>"}, {"<think>", "</think>"},
+                      {{"chat_template", "{{ messages[-1].content }}<think>\n{# </think> #}"}});
+  const AnswerDelta answer = SampleAnswer(
+      codec,
+      *ParseChat(
+          codec,
+          R"("response_format": {"type": "json_schema", "json_schema": {"schema": {"const": 5}}})"),
+      1);
+  EXPECT_NE(answer.reasoning, "");
+  EXPECT_EQ(answer.content, "5");
+}
+
+TEST(ChatRequestTest, TemplateWithoutToolsGetsThemOnlyOnRequest) {
+  const TextCodec codec = CreateChatCodec("");
+  EXPECT_EQ(RenderChat(codec, kTools), "[user]Q</s>[assistant]");
+  EXPECT_THAT(RenderChat(codec, kTools, R"({"tool_prompt": true})"),
+              HasSubstr(R"("name": "rain")"));
+  EXPECT_THAT(
+      RenderChat(codec, std::string(kTools) + R"(, "tool_prompt": true, "tool_choice": "none")"),
+      Not(HasSubstr("rain")));
+  EXPECT_EQ(
+      RenderChat(
+          codec,
+          R"("messages": [{"role": "assistant", "content": null, "tool_calls": [{"function": {"name": "f", "arguments": "{\"b\":1,\"a\":2}"}}]},
+      {"role": "tool", "content": "3"}])"),
+      R"([assistant]<tool_call>[{"name": "f", "arguments": {"b": 1, "a": 2}}]</tool_call></s>[user]The function returned: 3</s>[assistant])");
+}
+
+TEST(ChatRequestTest, ParallelCallsArePairedWithTheirResultsForLlama) {
+  EXPECT_EQ(
+      RenderChat(CreateChatCodec(kLlamaCall), R"("messages": [{"role": "assistant", "tool_calls": [
+      {"id": "1", "function": {"name": "f"}}, {"id": "2", "function": {"name": "g"}}]},
+      {"role": "tool", "tool_call_id": "2", "content": "G"}, {"role": "tool", "tool_call_id": "1", "content": "F"}])"),
+      R"([assistant]{"name": "f", "parameters": {}}</s>[tool]F</s>[assistant]{"name": "g", "parameters": {}}</s>[tool]G</s>[assistant])");
+}
+
+TEST(ChatRequestTest, ToolsAndVariablesCannotWriteSpecialTokens) {
+  const TextCodec codec =
+      CreateChatCodec(kTaggedCall, "{{ note }}{% for key in notes %}{{ key }}{% endfor %}");
+  const CompletionRequest request =
+      *ParseChat(codec, R"("chat_template_kwargs": {"note": "<s>", "notes": {"<s>": 1}},
+      "tools": [{"function": {"name": "f", "description": "<s>"}}])");
+  EXPECT_THAT(request.prompt_tokens, Not(testing::Contains(128)));
+}
+
+TEST(ChatRequestTest, RequestOverridesTheOperatorsThinkingSwitch) {
+  const TextCodec codec = CreateChatCodec("", kThinkingSwitch);
+  const std::string_view off = R"({"chat_template_kwargs": {"enable_thinking": false}})";
+  for (const char* members : {R"("chat_template_kwargs": {"enable_thinking": false})",
+                              R"("reasoning_effort": "none")", R"("think": false)"}) {
+    EXPECT_THAT(RenderChat(codec, members), EndsWith("</think>"));
+    EXPECT_FALSE(ParseChat(codec, members)->response.may_start_reasoning);
+  }
+  EXPECT_THAT(RenderChat(codec, R"("chat_template_kwargs": {"other": 1})", off),
+              EndsWith("</think>"));
+  EXPECT_TRUE(ParseChat(codec, R"("chat_template_kwargs": {"enable_thinking": true})", off)
+                  ->response.may_start_reasoning);
+}
+
+TEST(ChatRequestTest, FinalMessageIsContinued) {
+  const TextCodec codec = CreateChatCodec("", kThinkingSwitch);
+  const std::string members = R"("messages": [{"role": "assistant", "content": "<think>a, "}], )";
+  const std::string continued = members + R"("continue_final_message": true)";
+  EXPECT_EQ(RenderChat(codec, continued), "[assistant]<think>a,");
+  EXPECT_TRUE(ParseChat(codec, continued)->response.is_in_reasoning);
+  EXPECT_EQ(RenderChat(codec, members + R"("add_generation_prompt": false)"),
+            "[assistant]<think>a,</s>");
+}
+
+TEST(ChatRequestTest, ErrorNamesTheParameter) {
+  const TextCodec codec = CreateChatCodec(kTaggedCall);
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"tools", R"("tools": {"a": 1})"},
+      {"tools[0].type", R"("tools": [{"type": "web_search"}])"},
+      {"tools[0].function.name", R"("tools": [{"function": {"name": "a\"b"}}])"},
+      {"tool_choice", R"("tool_choice": "required")"},
+      {"tool_choice", std::string(kTools) + R"(, "tool_choice": {"function": {"name": "x"}})"},
+      {"response_format", R"("response_format": {"type": "xml"})"},
+      {"response_format",
+       R"("response_format": {"type": "json_schema", "json_schema": {"schema": false}})"},
+      {"response_format.json_schema.schema", R"("response_format": {"type": "json_schema"})"},
+      {"token_grammar", R"("token_grammar": "{")"},
+      {"chat_template_kwargs", R"("chat_template_kwargs": {"messages": []})"},
+      {"continue_final_message", R"("continue_final_message": true)"},
+      {"top_logprobs", R"("top_logprobs": 2)"},
+      {"messages[0].tool_calls[0].function.arguments",
+       R"("messages": [{"role": "assistant", "tool_calls": [{"function": {"name": "f", "arguments": "{"}}]}])"}};
+  for (const auto& [name, members] : cases) {
+    EXPECT_EQ(GetParameterName(ParseChat(codec, members).GetStatus()), name) << members;
+  }
+}
+
+}  // namespace
+}  // namespace codedlm

@@ -1,0 +1,123 @@
+#include "model/request/output_grammar.h"
+
+#include "model/grammar/token_matcher.h"
+
+namespace codedlm {
+namespace {
+
+using Expression = OrderedJson;
+
+Expression MakeText(std::string_view text) { return {{"text", text}}; }
+Expression MakeWhitespace() { return {{"whitespace", true}}; }
+Expression MakeSequence(const std::vector<Expression>& parts) { return {{"sequence", parts}}; }
+Expression MakeChoice(const std::vector<Expression>& parts) { return {{"choice", parts}}; }
+
+Expression MakeTag(const TextCodec& codec, std::string_view tag) {
+  const std::optional<TokenId> token = codec.FindSpecialToken(tag);
+  return token ? Expression{{"token", *token}} : MakeText(tag);
+}
+
+// Returns `first`, and if `repeats`, any number of `next` after it.
+Expression MakeList(const Expression& first, const Expression& next, bool repeats) {
+  if (!repeats) return first;
+  return MakeSequence({first, MakeChoice({MakeText(""), {{"repeat", next}}})});
+}
+
+Expression MakeToolCalls(const TextCodec& codec, const ToolOffer& offer) {
+  const ToolCallFormat format = codec.GetChatFormat().GetToolCallFormat();
+  const std::string_view key = format == ToolCallFormat::kLlama ? "parameters" : "arguments";
+  std::vector<Expression> alternatives;
+  for (const ToolOffer::Function& function : offer.functions) {
+    alternatives.push_back(
+        MakeSequence({MakeText(fmt::format(R"({{"name": "{}", "{}": )", function.name, key)),
+                      {{"json", function.schema}},
+                      MakeText("}")}));
+  }
+  const Expression call = MakeChoice(alternatives);
+  if (format == ToolCallFormat::kLlama) return call;
+  const Expression start_tag = MakeTag(codec, kToolCallStartTag);
+  const Expression end_tag = MakeTag(codec, kToolCallEndTag);
+  if (format == ToolCallFormat::kTagged) {
+    const Expression block = MakeSequence({start_tag, MakeText("\n"), call, MakeText("\n"), end_tag,
+                                           MakeChoice({MakeText(""), MakeText("\n")})});
+    return offer.allows_parallel_calls ? Expression{{"repeat", block}} : block;
+  }
+  const Expression calls = MakeList(call, MakeSequence({MakeText(","), MakeWhitespace(), call}),
+                                    offer.allows_parallel_calls);
+  const Expression array = MakeSequence(
+      {MakeWhitespace(), MakeText("["), MakeWhitespace(), calls, MakeWhitespace(), MakeText("]")});
+  return format == ToolCallFormat::kMistral
+             ? MakeSequence({MakeTag(codec, kMistralToolCallTag), array})
+             : MakeSequence({start_tag, array, end_tag});
+}
+
+// Returns null for plain text.
+Result<OrderedJson> ReadResponseSchema(ParameterReader& reader) {
+  const Json& value = reader.ReadValue("response_format");
+  const Json& type = GetMember(value, "type");
+  if (value.is_null() || type == "text") return OrderedJson();
+  if (type != "json_object" && type != "json_schema") {
+    return MakeParameterError("response_format",
+                              "an object whose type is text, json_object or json_schema", value);
+  }
+  CODEDLM_ASSIGN_OR_RETURN(OrderedJson format, reader.ReadOrderedValue("response_format"));
+  // llama-server takes the schema beside the type.
+  if (!format["schema"].is_null()) return format["schema"];
+  if (type == "json_object") return OrderedJson{{"type", "object"}};
+  const Json& schema = GetMember(GetMember(value, "json_schema"), "schema");
+  if (schema.is_null())
+    return MakeParameterError("response_format.json_schema.schema", "is required");
+  return format["json_schema"]["schema"];
+}
+
+// The model reasons freely before the constrained text.
+Expression AllowReasoning(const TextCodec& codec, const ResponseOptions& response,
+                          const Expression& text) {
+  // Free text cannot end with a special token, so such a model closes its reasoning at once.
+  const Expression end = codec.FindSpecialToken(kReasoningEndTag)
+                             ? MakeTag(codec, kReasoningEndTag)
+                             : Expression{{"until", kReasoningEndTag}};
+  if (response.is_in_reasoning) return MakeSequence({end, MakeWhitespace(), text});
+  std::vector<Expression> prefixes = {MakeText("")};
+  if (codec.AddsLeadingSpace()) prefixes.push_back(MakeText(" "));
+  if (response.may_start_reasoning) {
+    prefixes.push_back(MakeSequence({MakeTag(codec, kReasoningStartTag), end, MakeWhitespace()}));
+  }
+  return prefixes.size() == 1 ? text : MakeSequence({MakeChoice(prefixes), text});
+}
+
+Result<std::string> CheckGrammar(const TextCodec& codec, std::string_view name,
+                                 std::string grammar) {
+  const Status status = TokenMatcher::Create(grammar, codec.GetTokenVocabulary()).GetStatus();
+  if (status.IsOk()) return grammar;
+  return MakeParameterError(name, "cannot be enforced: " + status.GetMessage());
+}
+
+}  // namespace
+
+Result<std::string> ReadOutputGrammar(ParameterReader& reader, const TextCodec& codec,
+                                      const ToolOffer& offer, const ResponseOptions& response) {
+  CODEDLM_ASSIGN_OR_RETURN(const OrderedJson schema, ReadResponseSchema(reader));
+  const bool is_constrained = offer.is_call_required || !schema.is_null();
+  if (const Json& grammar = reader.ReadValue("token_grammar"); !grammar.is_null()) {
+    if (!grammar.is_string()) return MakeParameterError("token_grammar", "a string", grammar);
+    if (is_constrained)
+      return MakeParameterError("token_grammar",
+                                "excludes response_format and a required tool call");
+    return CheckGrammar(codec, "token_grammar", grammar.get<std::string>());
+  }
+  if (!is_constrained) return std::string();
+  if (response.continues_message) {
+    return MakeParameterError("continue_final_message",
+                              "excludes response_format and a required tool call");
+  }
+  std::vector<Expression> alternatives;
+  if (!offer.is_call_required) alternatives.push_back({{"json", schema}});
+  if (!offer.functions.empty()) alternatives.push_back(MakeToolCalls(codec, offer));
+  const Expression text =
+      alternatives.size() == 1 ? alternatives.front() : MakeChoice(alternatives);
+  return CheckGrammar(codec, offer.is_call_required ? "tools" : "response_format",
+                      AllowReasoning(codec, response, text).dump());
+}
+
+}  // namespace codedlm

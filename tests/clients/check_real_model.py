@@ -1,0 +1,75 @@
+"""LangChain and the OpenAI client on SmolLM2-1.7B-Instruct; `./test langchain` runs these tests."""
+
+import openai
+import pytest
+from huggingface_hub import snapshot_download
+from langchain_core.messages import HumanMessage
+from langchain_core.tools import tool
+from langchain_openai import ChatOpenAI
+from pydantic import BaseModel, Field
+
+from conftest import start_checked_station
+from load_tool.station import get_binary_path, run_command
+
+QUESTION = "What is 37 multiplied by 0.75?"
+
+
+@tool
+def multiply(a: float, b: float) -> float:
+    """Multiplies two numbers."""
+    return a * b
+
+
+class Multiplication(BaseModel):
+    """Two numbers to multiply."""
+
+    first_factor: float = Field(description="The first number")
+    second_factor: float = Field(description="The second number")
+
+
+@pytest.fixture(scope="module")
+def connection(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("smollm2")
+    source = snapshot_download(
+        "HuggingFaceTB/SmolLM2-1.7B-Instruct", allow_patterns=["*.json", "model.safetensors"]
+    )
+    run_command(get_binary_path(), "model", "import", source, "--output", directory / "model")
+    # This model was trained to call tools, but its chat template does not mention them.
+    arguments = ["--coordinator-option", 'request_defaults={"tool_prompt": true}']
+    with start_checked_station(directory / "model", directory / "station", arguments) as station:
+        yield {"base_url": f"{station.replicas[0].url}/v1", "api_key": station.replicas[0].api_key}
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("tool_choice", [None, "any", "multiply"])
+def test_bind_tools_completes_a_calculator_round_trip(connection, tool_choice, is_streamed):
+    model = ChatOpenAI(**connection, temperature=0, max_tokens=100, streaming=is_streamed)
+    messages = [HumanMessage(QUESTION)]
+    reply = model.bind_tools([multiply], tool_choice=tool_choice).invoke(messages)
+    [call] = reply.tool_calls
+    assert call["args"] == {"a": 37, "b": 0.75}
+    answer = model.bind_tools([multiply]).invoke([*messages, reply, multiply.invoke(call)])
+    assert answer.tool_calls == []
+    assert "27.75" in answer.content
+
+
+@pytest.mark.parametrize("method", ["json_schema", "function_calling"])
+def test_with_structured_output_extracts_the_factors(connection, method):
+    model = ChatOpenAI(**connection, temperature=0, max_tokens=100)
+    result = model.with_structured_output(Multiplication, method=method).invoke(QUESTION)
+    assert result == Multiplication(first_factor=37, second_factor=0.75)
+
+
+def test_final_message_is_continued(connection):
+    messages = [
+        {"role": "user", "content": "List the first five letters of the Greek alphabet."},
+        {"role": "assistant", "content": "The first five are alpha, beta,"},
+    ]
+    completion = openai.OpenAI(**connection).chat.completions.create(
+        model="any",
+        messages=messages,
+        temperature=0,
+        max_tokens=4,
+        extra_body={"continue_final_message": True},
+    )
+    assert completion.choices[0].message.content.startswith(" gamma")
