@@ -40,15 +40,15 @@ uint64_t SumWordsPortably(const uint8_t* bytes, const uint32_t* weights, size_t 
 // The multiplication reads the low half of each 64-bit lane. A shift moves the odd elements there.
 [[CODEDLM_TARGET_AVX2]] uint64_t SumWordsWithAvx2(const uint8_t* bytes, const uint32_t* weights,
                                                   size_t word_count) {
-  const auto* words = reinterpret_cast<const __m256i_u*>(bytes);
   __m256i sums{};
   size_t i = 0;
-  for (; i + 8 <= word_count; i += 8, ++words) {
+  for (; i + 8 <= word_count; i += 8) {
+    const __m256i words = *reinterpret_cast<const __m256i_u*>(bytes + i * sizeof(uint32_t));
     const __m256i even_weights = *reinterpret_cast<const __m256i_u*>(weights + i);
     const __m256i odd_weights = _mm256_srli_epi64(even_weights, 32);
     sums = _mm256_add_epi64(
-        sums, _mm256_add_epi64(_mm256_mul_epu32(*words, even_weights),
-                               _mm256_mul_epu32(_mm256_srli_epi64(*words, 32), odd_weights)));
+        sums, _mm256_add_epi64(_mm256_mul_epu32(words, even_weights),
+                               _mm256_mul_epu32(_mm256_srli_epi64(words, 32), odd_weights)));
   }
   uint64_t sum = SumWordsPortably(bytes + i * sizeof(uint32_t), weights + i, word_count - i);
   for (int lane = 0; lane < 4; ++lane) sum += sums[lane];
