@@ -47,10 +47,25 @@ CommandRegistration::Action DefineGenerate(CLI::App& command) {
   return [options] { return RunGenerate(*options); };
 }
 
+void PrintLoss(const QuantizationLoss& loss) {
+  constexpr double kMaxExpectedDivergence = 0.1;
+  if (loss.GetDivergence() > kMaxExpectedDivergence) {
+    fmt::print(stderr, "warning: the KL divergence is above {} nats; --weight-bits 8 loses less\n",
+               kMaxExpectedDivergence);
+  }
+  fmt::print(
+      "loss against the 8-bit model on {} held-out tokens: KL divergence {:.4f} nats, perplexity "
+      "{:+.1f}%, same top token {:.1f}%\n",
+      loss.GetTokenCount(), loss.GetDivergence(), 100 * (loss.GetPerplexityRatio() - 1),
+      100 * loss.GetTopTokenAgreement());
+}
+
 Status RunImport(const ImportOptions& options) {
   ThreadPool pool;
-  CODEDLM_RETURN_IF_ERROR(ImportModel(options, pool));
-  return PrintModelSummary(options.output_directory);
+  CODEDLM_ASSIGN_OR_RETURN(const std::optional<QuantizationLoss> loss, ImportModel(options, pool));
+  CODEDLM_RETURN_IF_ERROR(PrintModelSummary(options.output_directory));
+  if (loss) PrintLoss(*loss);
+  return {};
 }
 
 CommandRegistration::Action DefineImport(CLI::App& command) {
@@ -59,8 +74,10 @@ CommandRegistration::Action DefineImport(CLI::App& command) {
   command.add_option("source", options->source_directory, "Hugging Face safetensors directory")
       ->required();
   command.add_option("--weight-bits", options->weight_bits, "Bits per weight")
-      ->check(CLI::IsMember({4, 8}))
+      ->check(CLI::IsMember({4, 5, 8}))
       ->capture_default_str();
+  command.add_option("--calibration-file", options->calibration_path,
+                     "UTF-8 text to calibrate on; default: text that the model samples");
   command.add_option("--name", options->name, "Model name in the API; default: from the source");
   command.add_option("--output", options->output_directory, "Model directory to write")->required();
   return [options] { return RunImport(*options); };

@@ -9,7 +9,7 @@ constexpr double kFiveBitDeviation = 4.3;
 
 // By MatrixKind.
 constexpr std::array<MatrixPrecision, 5> kFiveBitPrecisions = {
-    {{5, 15}, {5, 31}, {5, 15}, {5, 63}, {5, 31}}};
+    {{5, 29}, {5, 29}, {5, 27}, {5, 55}, {6, 63}}};
 
 }  // namespace
 

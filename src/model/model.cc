@@ -176,4 +176,17 @@ Result<PackedMatrixView> Model::MapMatrix(uint32_t matrix_index) const {
   return ParseMatrix(state_->file, matrix_index, bytes);
 }
 
+Result<std::vector<PackedMatrixView>> Model::MapMatrices(ThreadPool& pool) const {
+  std::vector<std::optional<Result<PackedMatrixView>>> results(GetConfig().GetMatrixCount());
+  pool.ParallelFor(results.size(), [&](size_t index, size_t /*thread_index*/) {
+    results[index] = MapMatrix(static_cast<uint32_t>(index));
+  });
+  std::vector<PackedMatrixView> matrices;
+  for (const auto& result : results) {
+    CODEDLM_RETURN_IF_ERROR(result->GetStatus());
+    matrices.push_back(**result);
+  }
+  return matrices;
+}
+
 }  // namespace codedlm

@@ -10,6 +10,7 @@
 #include "base/digest.h"
 #include "base/memory_damage.h"
 #include "base/status.h"
+#include "base/thread_pool.h"
 #include "kernels/matrix_reader.h"
 #include "kernels/packed_matrix.h"
 #include "model/model_config.h"
@@ -64,6 +65,7 @@ class Model {
   // As ReadMatrix, but in place from the file's mapping, whose pages then stay resident. The view
   // is valid while any copy of this model exists. Each call checks the digest again.
   Result<PackedMatrixView> MapMatrix(uint32_t matrix_index) const;
+  Result<std::vector<PackedMatrixView>> MapMatrices(ThreadPool& pool) const;
 
  private:
   struct State;

@@ -53,6 +53,10 @@ struct ModelConfig {
   uint32_t GetHeadsPerKvHead() const { return head_count / kv_head_count; }
   uint32_t GetQuerySize() const { return head_count * head_size; }
   uint32_t GetKeySize() const { return kv_head_count * head_size; }
+  // Returns the value channel, below GetKeySize(), that a column of the attention output reads.
+  size_t GetValueChannel(size_t column) const {
+    return column / head_size / GetHeadsPerKvHead() * head_size + column % head_size;
+  }
 
   // Matrix kMatricesPerLayer * layer + kind belongs to `layer`; the last matrix is the LM head.
   uint32_t GetMatrixCount() const { return kMatricesPerLayer * layer_count + 1; }

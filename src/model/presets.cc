@@ -38,8 +38,8 @@ uint64_t DeriveSeed(uint64_t seed, Stream stream, uint32_t offset = 0) {
 
 WeightDistribution GetMatrixDistribution(const ModelConfig& config, uint32_t matrix_index) {
   if (config.weight_bits == 4) return WeightDistribution::MakeTriangularSum();
-  // An 8-bit import maps the largest magnitude of a row, about 3.8 deviations, to 127.
-  if (config.weight_bits == 8) return WeightDistribution::MakeNormal(127 / 3.8);
+  // An 8-bit import maps the largest magnitude of a row to 127.
+  if (config.weight_bits == 8) return WeightDistribution::MakeNormal(127 / kPeakToDeviationRatio);
   return WeightDistribution::MakeNormal(GetWeightDeviation(config.GetWeightBits(matrix_index)));
 }
 

@@ -250,15 +250,7 @@ class ReferenceGenerator::Scheduler {
 Result<ReferenceGenerator> ReferenceGenerator::Create(const Model& model, ThreadPool& pool,
                                                       uint64_t cache_bytes) {
   CODEDLM_ASSIGN_OR_RETURN(TextCodec codec, LoadTextCodec(model));
-  std::vector<std::optional<Result<PackedMatrixView>>> results(model.GetConfig().GetMatrixCount());
-  pool.ParallelFor(results.size(), [&](size_t index, size_t /*thread_index*/) {
-    results[index] = model.MapMatrix(static_cast<uint32_t>(index));
-  });
-  std::vector<PackedMatrixView> matrices;
-  for (const auto& result : results) {
-    CODEDLM_RETURN_IF_ERROR(result->GetStatus());
-    matrices.push_back(**result);
-  }
+  CODEDLM_ASSIGN_OR_RETURN(std::vector<PackedMatrixView> matrices, model.MapMatrices(pool));
   return ReferenceGenerator(
       std::make_unique<Scheduler>(model, std::move(codec), std::move(matrices), pool, cache_bytes));
 }

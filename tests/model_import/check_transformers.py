@@ -30,12 +30,14 @@ def test_recording_and_logits_match_transformers(tmp_path, case):
 
     model.save_pretrained(source, max_shard_size="200KB")  # Rewrites config.json too.
     (source / "model.safetensors").unlink(missing_ok=True)
-    (response,) = run_reference(import_model(source, tmp_path / "output"), [PROMPT], "--logits")
+    (response,) = run_reference(
+        import_model(source, tmp_path / "output", "--weight-bits=8"), [PROMPT], "--logits"
+    )
     expected = compute_logits(model, PROMPT).numpy() * 65536
     assert compute_rms_difference(response["logits"], expected) / 65536 < TOLERANCES[8]
 
 
-def test_real_model_perplexity_is_within_two_percent():
+def test_real_model_perplexity_is_near_that_of_float():
     source = snapshot_download(
         "HuggingFaceTB/SmolLM2-135M-Instruct", allow_patterns=["*.json", "*.safetensors"]
     )
@@ -43,3 +45,4 @@ def test_real_model_perplexity_is_within_two_percent():
     text = "\n".join(page.read_text() for page in pages)
     for perplexities in compare_perplexity(source, text, (250, 4000), 8000).values():
         assert perplexities[8] == pytest.approx(perplexities["float"], rel=0.02)
+        assert perplexities[5] == pytest.approx(perplexities["float"], rel=0.1)

@@ -22,6 +22,7 @@ BASE_CONFIG = {
     "eos_token_id": 2,
 }
 MISTRAL = {"model_type": "mistral", "architectures": ["MistralForCausalLM"]}
+PHI3 = {"model_type": "phi3", "architectures": ["Phi3ForCausalLM"], "pad_token_id": 0}
 QWEN2 = {"model_type": "qwen2", "architectures": ["Qwen2ForCausalLM"]}
 QWEN3 = {"model_type": "qwen3", "architectures": ["Qwen3ForCausalLM"]}
 YARN = {"rope_type": "yarn", "factor": 8.0, "original_max_position_embeddings": 32}
@@ -46,6 +47,13 @@ CASES = {
         "torch_dtype": "float16",
     },
     "mistral": MISTRAL | {"head_dim": 32, "sliding_window": 128, "torch_dtype": "bfloat16"},
+    "phi3": PHI3
+    | {
+        "sliding_window": None,
+        "rope_theta": 250000,
+        "intermediate_size": 160,
+        "torch_dtype": "bfloat16",
+    },
     "qwen2": QWEN2 | {"rms_norm_eps": 1e-6, "sliding_window": 8, "torch_dtype": "bfloat16"},
     "qwen3": QWEN3 | {"head_dim": 48, "rope_scaling": YARN, "tie_word_embeddings": True},
 }
@@ -88,6 +96,13 @@ def draw_tensors(config):
                 layer[f"self_attn.{name}_proj.bias"] = random.randn(size)
             if config["model_type"] == "qwen3" and name != "v":
                 layer[f"self_attn.{name}_norm.weight"] = draw_gains(head_size)
+        if config["model_type"] == "phi3":
+            layer["self_attn.qkv_proj.weight"] = np.vstack(
+                [layer.pop(f"self_attn.{name}_proj.weight") for name in "qkv"]
+            )
+            layer["mlp.gate_up_proj.weight"] = np.vstack(
+                [layer.pop(f"mlp.{name}_proj.weight") for name in ("gate", "up")]
+            )
         tensors |= {f"model.layers.{index}.{name}": value for name, value in layer.items()}
     return {name: value.astype(np.float32) for name, value in tensors.items()}
 

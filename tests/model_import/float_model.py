@@ -36,7 +36,7 @@ def compute_logprobs(model, tokens):
 
 
 def compare_perplexity(source_directory, text, window_lengths, token_count):
-    """Returns {window length: {"float" | 8 | 4: perplexity}} over the text's first tokens."""
+    """Returns {window length: {"float" | 8 | 5 | 4: perplexity}} over the text's first tokens."""
     tokens = AutoTokenizer.from_pretrained(source_directory)(text, verbose=False).input_ids
     assert len(tokens) >= token_count, f"the text has {len(tokens)} tokens"
     model = load_model(source_directory)
@@ -46,7 +46,7 @@ def compare_perplexity(source_directory, text, window_lengths, token_count):
             bits: import_model(
                 source_directory, Path(temporary, str(bits)), f"--weight-bits={bits}"
             )
-            for bits in (8, 4)
+            for bits in (8, 5, 4)
         }
         for length in window_lengths:
             windows = [tokens[i : i + length] for i in range(0, token_count - length + 1, length)]
@@ -86,7 +86,7 @@ def main():
     for length, values in results.items():
         columns = [
             f"{bits} bits {values[bits]:.3f} ({values[bits] / values['float'] - 1:+.2%})"
-            for bits in (8, 4)
+            for bits in (8, 5, 4)
         ]
         print(f"{length} tokens: float {values['float']:.3f}", *columns, sep=", ")
 

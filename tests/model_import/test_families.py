@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from pathlib import Path
 
 import pytest
@@ -18,7 +19,7 @@ from model_import.checkpoints import (
 
 RECORDED = json.loads(Path(__file__).with_name("transformers_logprobs.json").read_text())
 # Root mean square difference of log probabilities, in nats, by weight bits.
-TOLERANCES = {8: 0.08, 4: 0.6}
+TOLERANCES = {8: 0.08, 5: 0.4, 4: 0.6}
 
 
 def measure_error(source_directory, case, bits=8):
@@ -74,6 +75,9 @@ def test_output_does_not_depend_on_files_encoding_or_thread_count(tmp_path):
     [
         (CASES["mistral"], 128),
         (CASES["mistral"] | {"sliding_window": None}, 256),
+        (CASES["phi3"], 256),
+        (CASES["phi3"] | {"sliding_window": 47}, 47),
+        ({"max_position_embeddings": 2}, 2),
         (CASES["qwen2"], 256),
         (CASES["qwen2"] | {"use_sliding_window": True}, 8),
         (CASES["qwen3"] | {"max_position_embeddings": 32}, 256),
@@ -88,7 +92,7 @@ def test_context_is_limited_to_what_is_exact(tmp_path, changes, context_length):
 def test_progress_and_name_are_reported(tmp_path):
     source = write_checkpoint(tmp_path / "models--owner--some-model/snapshots/0123")
     result = run_import(f"{source}/", tmp_path / "output")
-    assert "converting layer 2 of 2" in result.stderr
+    assert re.search(r"\d+% converting to 5 bits, about \d+ (s|min) left", result.stderr)
     assert "wrote owner/some-model " in result.stdout
     assert "wrote other " in run_import(source, tmp_path / "output", "--name", "other").stdout
 

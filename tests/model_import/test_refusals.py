@@ -75,7 +75,8 @@ def test_quantized_tensors(tmp_path):
     ("file_name", "edit_bytes", "expected"),
     [
         ("part-1.safetensors", lambda data: data[:-1], "truncated"),
-        ("part-1.safetensors", lambda data: b"version https://git-lfs", "Git LFS"),
+        ("part-1.safetensors", lambda data: b"version https://git-lfs", "`git lfs pull`"),
+        ("tokenizer.json", lambda data: b"version https://git-lfs", "Git LFS pointer"),
         ("part-1.safetensors", lambda data: b"", "0 bytes"),
         ("part-1.safetensors", lambda data: data.replace(b"[96]", b"[97]"), "do not match shape"),
         ("part-1.safetensors", lambda data: data.replace(b"[96]", b"[-9]"), "malformed"),
@@ -97,6 +98,35 @@ def test_missing_file(tmp_path, file_name):
     source = write_checkpoint(tmp_path / "source", file_count=2)
     (source / file_name).unlink()
     assert_refused(source, file_name)
+
+
+def test_gguf_file_and_directory(tmp_path):
+    (tmp_path / "source").mkdir()
+    (tmp_path / "source/model-Q4_K_M.gguf").write_bytes(b"GGUF\x03\0\0\0")
+    (tmp_path / "sha256-0123").write_bytes(b"GGUF\x03\0\0\0")
+    for name in ("source", "source/model-Q4_K_M.gguf", "sha256-0123"):
+        assert_refused(tmp_path / name, "is a GGUF file", "hf download")
+
+
+def test_directory_above_a_cache_snapshot(tmp_path):
+    snapshot = write_checkpoint(tmp_path / "cache/hub/models--owner--name/snapshots/0123")
+    for directory in snapshot.parents[:4]:
+        assert_refused(directory, "Hugging Face cache", f"snapshots: {snapshot}")
+
+
+@pytest.mark.parametrize("file_name", ["model.safetensors", "tokenizer_config.json"])
+def test_dangling_link(tmp_path, file_name):
+    source = write_checkpoint(tmp_path / "source")
+    (source / file_name).unlink(missing_ok=True)
+    (source / file_name).symlink_to("../../blobs/0123")
+    assert_refused(source, f"{file_name} is a dangling symbolic link to ../../blobs/0123", "cp -rL")
+
+
+def test_unused_pointer_and_gguf_files_are_ignored(tmp_path):
+    source = write_checkpoint(tmp_path / "source")
+    (source / "training_args.bin").write_text("version https://git-lfs")
+    (source / "model.gguf").write_text("GGUF")
+    import_model(source, tmp_path / "output", "--weight-bits=8")
 
 
 def test_failed_import_keeps_the_previous_model(tmp_path):

@@ -15,7 +15,7 @@ from tokenizer_support import (
 from tokenizers import AddedToken, Tokenizer
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
-FAMILIES = ["llama2", "llama3", "mistral", "qwen", "smollm2"]
+FAMILIES = ["llama2", "llama3", "mistral", "phi4", "qwen", "smollm2"]
 
 
 def assert_same_tokens(directory, texts, encode_text):

@@ -63,6 +63,8 @@ def build_byte_level_tokenizer(family):
     first_step = {
         "smollm2": splitters.Digits(individual_digits=True),
         "llama3": splitters.Split(Regex(WORD_PATTERN.replace("DIGITS", r"\p{N}{1,3}")), "isolated"),
+        # Phi-4's form. Its pattern matches all text; this one leaves numbers to be removed.
+        "phi4": splitters.Split(Regex(WORD_PATTERN.replace("|DIGITS", "")), "removed", invert=True),
         "qwen": splitters.Split(Regex(WORD_PATTERN.replace("DIGITS", r"\p{N}")), "isolated"),
     }[family]
     tokenizer.pre_tokenizer = splitters.Sequence(

@@ -12,6 +12,7 @@ class TensorSelector {
  public:
   explicit TensorSelector(SourceTensors tensors) : tensors_(std::move(tensors)) {}
 
+  bool HasFailed() const { return !status_.IsOk(); }
   bool HasTensor(const std::string& name) const { return tensors_.contains(name); }
 
   SourceTensor TakeTensor(const std::string& name, const std::vector<uint64_t>& shape) {
@@ -54,7 +55,8 @@ class TensorSelector {
   Status status_;
 };
 
-SourceLayer TakeLayer(const ModelConfig& config, uint32_t index, TensorSelector& selector) {
+SourceLayer TakeLayer(const SourceConfig& source, uint32_t index, TensorSelector& selector) {
+  const ModelConfig& config = source.model;
   const auto take_matrix = [&](std::string_view name, uint64_t row_count, uint64_t column_count) {
     return selector.TakeTensor(fmt::format("model.layers.{}.{}.weight", index, name),
                                {row_count, column_count});
@@ -63,15 +65,30 @@ SourceLayer TakeLayer(const ModelConfig& config, uint32_t index, TensorSelector&
     return selector.TakeVector(fmt::format("model.layers.{}.{}", index, name), size);
   };
   SourceLayer layer = {
-      .query = take_matrix("self_attn.q_proj", config.GetQuerySize(), config.hidden_size),
-      .key = take_matrix("self_attn.k_proj", config.GetKeySize(), config.hidden_size),
-      .value = take_matrix("self_attn.v_proj", config.GetKeySize(), config.hidden_size),
       .output = take_matrix("self_attn.o_proj", config.hidden_size, config.GetQuerySize()),
-      .gate = take_matrix("mlp.gate_proj", config.feed_forward_size, config.hidden_size),
-      .up = take_matrix("mlp.up_proj", config.feed_forward_size, config.hidden_size),
       .down = take_matrix("mlp.down_proj", config.hidden_size, config.feed_forward_size),
       .attention_norm = take_vector("input_layernorm.weight", config.hidden_size),
       .feed_forward_norm = take_vector("post_attention_layernorm.weight", config.hidden_size)};
+  const uint64_t query_size = config.GetQuerySize();
+  const uint64_t key_size = config.GetKeySize();
+  const uint64_t gate_size = config.feed_forward_size;
+  if (source.has_fused_matrices) {
+    const SourceTensor qkv =
+        take_matrix("self_attn.qkv_proj", query_size + 2 * key_size, config.hidden_size);
+    const SourceTensor gate_up = take_matrix("mlp.gate_up_proj", 2 * gate_size, config.hidden_size);
+    if (selector.HasFailed()) return layer;
+    layer.query = qkv.SliceRows(0, query_size);
+    layer.key = qkv.SliceRows(query_size, key_size);
+    layer.value = qkv.SliceRows(query_size + key_size, key_size);
+    layer.gate = gate_up.SliceRows(0, gate_size);
+    layer.up = gate_up.SliceRows(gate_size, gate_size);
+  } else {
+    layer.query = take_matrix("self_attn.q_proj", query_size, config.hidden_size);
+    layer.key = take_matrix("self_attn.k_proj", key_size, config.hidden_size);
+    layer.value = take_matrix("self_attn.v_proj", key_size, config.hidden_size);
+    layer.gate = take_matrix("mlp.gate_proj", gate_size, config.hidden_size);
+    layer.up = take_matrix("mlp.up_proj", gate_size, config.hidden_size);
+  }
   if (config.has_qk_norm) {
     layer.query_norm = take_vector("self_attn.q_norm.weight", config.head_size);
     layer.key_norm = take_vector("self_attn.k_norm.weight", config.head_size);
@@ -100,7 +117,7 @@ Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory,
                                        : selector.TakeTensor(head_name, embedding_shape);
   checkpoint.final_norm = selector.TakeVector("model.norm.weight", model.hidden_size);
   for (uint32_t index = 0; index < model.layer_count; ++index) {
-    checkpoint.layers.push_back(TakeLayer(model, index, selector));
+    checkpoint.layers.push_back(TakeLayer(config, index, selector));
   }
   CODEDLM_RETURN_IF_ERROR(selector.CheckComplete().AddContext(directory.string()));
   return checkpoint;

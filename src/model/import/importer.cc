@@ -1,86 +1,141 @@
 #include "model/import/importer.h"
 
-#include "kernels/packed_matrix.h"
-#include "model/import/layer_conversion.h"
+#include <limits>
+#include <optional>
+
+#include "model/default_precision.h"
+#include "model/import/calibration_text.h"
+#include "model/import/precision_selection.h"
+#include "model/import/source_directory.h"
+#include "model/import/tensor_importer.h"
 #include "model/model_sections.h"
-#include "model/text/text_codec.h"
 
 namespace codedlm {
 namespace {
 
-void ReportMessage(const ImportOptions& options, const std::string& message) {
-  if (options.on_message) options.on_message(message);
+// The relative durations of the phases, measured on a model of 14 billion weights.
+constexpr double kEightBitConversionCost = 10;
+constexpr double kSamplingCost = 25;
+constexpr double kCalibrationCost = 25;
+constexpr double kRefinementCost = 20;
+constexpr double kConversionCost = 12;
+constexpr double kEvaluationCost = 4;
+
+double ComputeTotalCost(const ImportOptions& options) {
+  if (options.weight_bits == 8) return kConversionCost;
+  return kEightBitConversionCost + (options.calibration_path.empty() ? kSamplingCost : 0) +
+         kCalibrationCost + (options.weight_bits == 5 ? kRefinementCost : 0) + kConversionCost +
+         2 * kEvaluationCost;
 }
 
-Result<Bytes> ImportCheckedTextBundle(const ImportOptions& options, const ModelConfig& config) {
-  CODEDLM_ASSIGN_OR_RETURN(Bytes bundle, ImportTextBundle(options.source_directory));
-  CODEDLM_ASSIGN_OR_RETURN(const TextCodec codec,
-                           TextCodec::Load(bundle, config.vocabulary_size, config.context_length));
-  if (!codec.GetChatSupport().IsOk()) {
-    ReportMessage(options, fmt::format("warning: chat requests will be refused: {}",
-                                       codec.GetChatSupport().GetMessage()));
-  }
-  return bundle;
-}
-
-// Quantizes and writes the tensors, one matrix at a time.
-class TensorImporter {
+class Importer {
  public:
-  TensorImporter(const ImportOptions& options, const SourceConfig& config, ThreadPool& pool,
-                 ModelFileWriter& writer)
-      : options_(options), config_(config), pool_(pool), writer_(writer) {}
+  Importer(const ImportOptions& options, SourceConfig config, Checkpoint checkpoint, Bytes bundle,
+           ThreadPool& pool)
+      : options_(options),
+        config_(std::move(config)),
+        checkpoint_(std::move(checkpoint)),
+        bundle_(std::move(bundle)),
+        pool_(pool),
+        progress_(options.on_message, ComputeTotalCost(options)) {}
 
-  Status ImportTensors(const Checkpoint& checkpoint) {
-    parameters_.rope_frequencies = config_.rope.frequencies;
-    CODEDLM_RETURN_IF_ERROR(ImportEmbeddings(checkpoint.embeddings));
-    for (const SourceLayer& layer : checkpoint.layers) {
-      ReportMessage(options_, fmt::format("converting layer {} of {}",
-                                          parameters_.layers.size() + 1, checkpoint.layers.size()));
-      CODEDLM_ASSIGN_OR_RETURN(ConvertedLayer converted,
-                               ConvertLayer(config_, layer, random_, pool_));
-      parameters_.layers.push_back(std::move(converted.parameters));
-      for (const MatrixRecipe& recipe : converted.matrices) {
-        CODEDLM_RETURN_IF_ERROR(ImportNextMatrix(recipe));
-      }
+  Result<std::optional<QuantizationLoss>> ImportModel() {
+    // Calibration shortens its texts after encoding them, so the codec needs no context limit.
+    CODEDLM_ASSIGN_OR_RETURN(const TextCodec codec,
+                             TextCodec::Load(bundle_, config_.model.vocabulary_size,
+                                             std::numeric_limits<uint32_t>::max()));
+    if (!codec.GetChatSupport().IsOk()) {
+      progress_.ReportMessage(fmt::format("warning: chat requests will be refused: {}",
+                                          codec.GetChatSupport().GetMessage()));
     }
-    ReportMessage(options_, "converting the LM head");
-    MatrixRecipe head = {.tensors = {checkpoint.language_model_head},
-                         .row_factors = std::vector<float>(config_.model.vocabulary_size, 1)};
-    parameters_.final_norm = ConvertNorm(checkpoint.final_norm, random_, head);
-    CODEDLM_RETURN_IF_ERROR(ImportNextMatrix(head));
-    return WriteModelParameters(config_.model, parameters_, writer_);
+    if (options_.weight_bits != 8) CODEDLM_RETURN_IF_ERROR(CalibrateModel(codec));
+    progress_.BeginPhase(fmt::format("converting to {} bits", options_.weight_bits),
+                         kConversionCost);
+    CODEDLM_RETURN_IF_ERROR(WriteModel(config_, options_.output_directory));
+    if (options_.weight_bits == 8) return std::optional<QuantizationLoss>();
+    calibrations_.clear();
+    CODEDLM_ASSIGN_OR_RETURN(QuantizationLoss loss, MeasureLoss());
+    return std::optional(std::move(loss));
   }
 
  private:
-  Status ImportEmbeddings(const SourceTensor& embeddings) {
-    ReportMessage(options_, "converting the embeddings");
-    const MatrixRecipe recipe = {
-        .tensors = {embeddings},
-        .row_factors = std::vector<float>(config_.model.vocabulary_size, 1),
-        .column_factors = std::vector<float>(config_.model.hidden_size, 1),
-        .has_rotated_input = false};
-    CODEDLM_ASSIGN_OR_RETURN(QuantizedMatrix matrix, QuantizeMatrix(recipe, 8, pool_));
-    parameters_.embedding_scales = std::move(matrix.row_scales);
-    return writer_.AddSection(kEmbeddingSection, ViewBytes(matrix.weights));
+  Status WriteModel(const SourceConfig& config, const std::filesystem::path& directory) {
+    const std::string name =
+        options_.name.empty() ? GetDefaultModelName(options_.source_directory) : options_.name;
+    CODEDLM_ASSIGN_OR_RETURN(const auto writer,
+                             ModelFileWriter::Create(directory, name, config.model));
+    CODEDLM_RETURN_IF_ERROR(writer->AddSection(kTextBundleSection, bundle_));
+    CODEDLM_RETURN_IF_ERROR(
+        ImportTensors(config, checkpoint_, calibrations_, pool_, progress_, *writer));
+    return writer->Commit();
   }
 
-  Status ImportNextMatrix(const MatrixRecipe& recipe) {
-    const auto index = static_cast<uint32_t>(parameters_.row_scales.size());
-    const MatrixShape shape = config_.model.GetMatrixShape(index);
-    CODEDLM_ASSIGN_OR_RETURN(QuantizedMatrix matrix,
-                             QuantizeMatrix(recipe, config_.model.weight_bits, pool_));
-    parameters_.row_scales.push_back(std::move(matrix.row_scales));
-    return writer_.AddSection(GetMatrixSectionName(index),
-                              PackMatrix<int8_t>(shape.row_count, shape.column_count,
-                                                 std::span<const int8_t>(matrix.weights)));
+  // The file has no name once it is open, so its space is freed however the import ends.
+  Result<std::unique_ptr<BatchRunner>> CreateEightBitModel() {
+    progress_.BeginPhase("converting to 8 bits for calibration", kEightBitConversionCost);
+    SourceConfig config = config_;
+    SetDefaultPrecision(8, config.model);
+    const std::filesystem::path directory = options_.output_directory / "calibration.partial";
+    const Status status = WriteModel(config, directory);
+    Result<std::unique_ptr<BatchRunner>> runner =
+        status.IsOk() ? BatchRunner::Open(directory, pool_) : status;
+    std::error_code error;
+    std::filesystem::remove_all(directory, error);
+    return runner;
+  }
+
+  Status CalibrateModel(const TextCodec& codec) {
+    if (!options_.calibration_path.empty()) {
+      Result<CalibrationText> text =
+          ReadCalibrationText(options_.calibration_path, codec, config_.model.context_length);
+      CODEDLM_RETURN_IF_ERROR(text.GetStatus().AddContext(
+          fmt::format("calibration file {}", options_.calibration_path.string())));
+      text_ = *std::move(text);
+    }
+    CODEDLM_ASSIGN_OR_RETURN(const auto runner, CreateEightBitModel());
+    if (options_.calibration_path.empty()) {
+      progress_.BeginPhase("sampling calibration text", kSamplingCost);
+      CODEDLM_ASSIGN_OR_RETURN(text_, SampleCalibrationText(codec, *runner, progress_));
+    }
+    progress_.BeginPhase("calibrating the matrices", kCalibrationCost);
+    CODEDLM_ASSIGN_OR_RETURN(calibrations_,
+                             CalibrateInputs(*runner, text_.calibration, pool_, progress_));
+    if (options_.weight_bits == 5) {
+      progress_.BeginPhase("searching for sensitive matrices", kRefinementCost);
+      CODEDLM_RETURN_IF_ERROR(RefinePrecisions(*runner, text_.calibration, calibrations_, pool_,
+                                               progress_, config_.model.matrix_precisions));
+    }
+    progress_.BeginPhase("running the 8-bit model on held-out text", kEvaluationCost);
+    CODEDLM_RETURN_IF_ERROR(runner->RunSequences(text_.held_out));
+    for (size_t index = 0; index < text_.held_out.size(); ++index) {
+      const std::span<const int32_t> logits = runner->GetLogits(index);
+      eight_bit_logits_.emplace_back(logits.begin(), logits.end());
+    }
+    return {};
+  }
+
+  Result<QuantizationLoss> MeasureLoss() {
+    progress_.BeginPhase("measuring the loss", kEvaluationCost);
+    CODEDLM_ASSIGN_OR_RETURN(const auto runner,
+                             BatchRunner::Open(options_.output_directory, pool_));
+    CODEDLM_RETURN_IF_ERROR(runner->RunSequences(text_.held_out));
+    QuantizationLoss loss;
+    for (size_t index = 0; index < text_.held_out.size(); ++index) {
+      loss.AddSequence(text_.held_out[index], eight_bit_logits_[index], runner->GetLogits(index),
+                       pool_);
+    }
+    return loss;
   }
 
   const ImportOptions& options_;
-  const SourceConfig& config_;
+  SourceConfig config_;
+  Checkpoint checkpoint_;
+  Bytes bundle_;
   ThreadPool& pool_;
-  ModelFileWriter& writer_;
-  SplitMix64 random_{1};
-  ModelParameters parameters_;
+  ProgressReporter progress_;
+  CalibrationText text_;
+  std::vector<MatrixCalibration> calibrations_;
+  std::vector<std::vector<int32_t>> eight_bit_logits_;  // By held-out sequence.
 };
 
 }  // namespace
@@ -101,19 +156,19 @@ std::string GetDefaultModelName(const std::filesystem::path& source_directory) {
   return path.filename();
 }
 
-Status ImportModel(const ImportOptions& options, ThreadPool& pool) {
-  CODEDLM_ASSIGN_OR_RETURN(const SourceConfig config,
+Result<std::optional<QuantizationLoss>> ImportModel(const ImportOptions& options,
+                                                    ThreadPool& pool) {
+  if (options.weight_bits == 8 && !options.calibration_path.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--weight-bits 8 uses no calibration; remove --calibration-file");
+  }
+  CODEDLM_RETURN_IF_ERROR(CheckSourceDirectory(options.source_directory));
+  CODEDLM_ASSIGN_OR_RETURN(SourceConfig config,
                            ReadSourceConfig(options.source_directory, options.weight_bits));
-  CODEDLM_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
-                           OpenCheckpoint(options.source_directory, config));
-  CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, ImportCheckedTextBundle(options, config.model));
-  const std::string name =
-      options.name.empty() ? GetDefaultModelName(options.source_directory) : options.name;
-  CODEDLM_ASSIGN_OR_RETURN(const auto writer,
-                           ModelFileWriter::Create(options.output_directory, name, config.model));
-  CODEDLM_RETURN_IF_ERROR(writer->AddSection(kTextBundleSection, bundle));
-  CODEDLM_RETURN_IF_ERROR(TensorImporter(options, config, pool, *writer).ImportTensors(checkpoint));
-  return writer->Commit();
+  CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint, OpenCheckpoint(options.source_directory, config));
+  CODEDLM_ASSIGN_OR_RETURN(Bytes bundle, ImportTextBundle(options.source_directory));
+  return Importer(options, std::move(config), std::move(checkpoint), std::move(bundle), pool)
+      .ImportModel();
 }
 
 }  // namespace codedlm

@@ -3,18 +3,22 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/status.h"
 #include "base/thread_pool.h"
+#include "model/import/quantization_loss.h"
 
 namespace codedlm {
 
 struct ImportOptions {
   std::filesystem::path source_directory;
   std::filesystem::path output_directory;
-  std::string name;  // Empty selects GetDefaultModelName.
-  uint32_t weight_bits = 8;
+  std::string name;          // Empty selects GetDefaultModelName.
+  uint32_t weight_bits = 5;  // 4, 5 or 8.
+  // A text file. Empty lets the model sample its own calibration text.
+  std::filesystem::path calibration_path;
   // Optional. Receives lines for the user: progress and warnings.
   std::function<void(const std::string& message)> on_message;
 };
@@ -22,8 +26,9 @@ struct ImportOptions {
 // Returns "owner/name" for a snapshot in the Hugging Face cache, or else the directory's name.
 std::string GetDefaultModelName(const std::filesystem::path& source_directory);
 
-// Converts a Hugging Face safetensors directory (docs/model-import.md), holding about two copies of
-// one integer matrix in memory. After a failure the output directory holds any model that it held.
-Status ImportModel(const ImportOptions& options, ThreadPool& pool);
+// Converts a Hugging Face safetensors directory (docs/model-import.md). Below 8 bits, returns the
+// loss against the 8-bit model on held-out text. The output directory keeps any model that it held
+// until the new one is complete.
+Result<std::optional<QuantizationLoss>> ImportModel(const ImportOptions& options, ThreadPool& pool);
 
 }  // namespace codedlm

@@ -32,6 +32,16 @@ Factors MultiplyFactors(std::span<const float> left, std::span<const float> righ
   return products;
 }
 
+Factors DivideFactors(std::span<const float> dividends, std::span<const float> divisors) {
+  Factors quotients(dividends.size());
+  for (size_t i = 0; i < dividends.size(); ++i) quotients[i] = dividends[i] / divisors[i];
+  return quotients;
+}
+
+std::span<const float> GetGains(const LayerGains& gains, MatrixKind kind) {
+  return gains[static_cast<size_t>(kind)];
+}
+
 // For a dot product of vectors with these typical magnitudes, dividing the first by the returned
 // factors and multiplying the second by them minimizes the quantization noise.
 Factors ComputeBalancingFactors(std::span<const float> first, std::span<const float> second) {
@@ -131,32 +141,36 @@ Result<std::vector<int32_t>> ConvertBias(const SourceLayer& layer, const Factors
   return converted;
 }
 
-Status ConvertAttention(const SourceConfig& config, const SourceLayer& layer, SplitMix64& random,
-                        ThreadPool& pool, ConvertedLayer& converted) {
+Status ConvertAttention(const SourceConfig& config, const SourceLayer& layer,
+                        const LayerGains& gains, SplitMix64& random, ThreadPool& pool,
+                        ConvertedLayer& converted) {
   const ModelConfig& model = config.model;
   CODEDLM_ASSIGN_OR_RETURN(const QueryKeyFactors factors,
                            ConvertQueriesAndKeys(config, layer, pool, converted.parameters));
   const Factors value_signs = DrawSigns(model.GetKeySize(), random);
+  const std::span<const float> output_gains = GetGains(gains, MatrixKind::kAttentionOutput);
+  Factors value_factors(model.GetKeySize());
+  MatrixRecipe& output = converted.matrices[static_cast<size_t>(MatrixKind::kAttentionOutput)];
+  output = {.tensors = {layer.output}, .row_factors = Factors(model.hidden_size, 1)};
+  for (size_t column = 0; column < model.GetQuerySize(); ++column) {
+    const size_t channel = model.GetValueChannel(column);
+    value_factors[channel] = value_signs[channel] * output_gains[column];
+    output.column_factors.push_back(1 / value_factors[channel]);
+  }
 
   MatrixRecipe& qkv = converted.matrices[static_cast<size_t>(MatrixKind::kQueryKeyValue)];
   qkv = {.tensors = {layer.query, layer.key, layer.value}, .row_factors = factors.query};
   AppendFactors(qkv.row_factors, factors.key);
-  AppendFactors(qkv.row_factors, value_signs);
-  converted.parameters.attention_norm = ConvertNorm(layer.attention_norm, random, qkv);
+  AppendFactors(qkv.row_factors, value_factors);
+  converted.parameters.attention_norm =
+      ConvertNorm(layer.attention_norm, GetGains(gains, MatrixKind::kQueryKeyValue), random, qkv);
   CODEDLM_ASSIGN_OR_RETURN(converted.parameters.qkv_bias, ConvertBias(layer, qkv.row_factors));
-
-  MatrixRecipe& output = converted.matrices[static_cast<size_t>(MatrixKind::kAttentionOutput)];
-  output = {.tensors = {layer.output}, .row_factors = Factors(model.hidden_size, 1)};
-  for (size_t column = 0; column < model.GetQuerySize(); ++column) {
-    const size_t kv_head = column / model.head_size / model.GetHeadsPerKvHead();
-    output.column_factors.push_back(
-        value_signs[kv_head * model.head_size + column % model.head_size]);
-  }
   return {};
 }
 
-Status ConvertFeedForward(const ModelConfig& model, const SourceLayer& layer, SplitMix64& random,
-                          ThreadPool& pool, ConvertedLayer& converted) {
+Status ConvertFeedForward(const ModelConfig& model, const SourceLayer& layer,
+                          const LayerGains& gains, SplitMix64& random, ThreadPool& pool,
+                          ConvertedLayer& converted) {
   CODEDLM_ASSIGN_OR_RETURN(const Factors gate_norms,
                            ComputeRowNorms(layer.gate, layer.feed_forward_norm, pool));
   CODEDLM_ASSIGN_OR_RETURN(const Factors up_norms,
@@ -164,7 +178,8 @@ Status ConvertFeedForward(const ModelConfig& model, const SourceLayer& layer, Sp
   CODEDLM_ASSIGN_OR_RETURN(const Factors down_norms, ComputeColumnNorms(layer.down, pool));
   const Factors balance =
       MultiplyFactors(ComputeBalancingFactors(MultiplyFactors(gate_norms, up_norms), down_norms),
-                      DrawSigns(model.feed_forward_size, random));
+                      DivideFactors(DrawSigns(model.feed_forward_size, random),
+                                    GetGains(gains, MatrixKind::kDown)));
 
   // With g = gate * log2(e), SiLU(gate) = ln(2) * g / (1 + 2^-g).
   MatrixRecipe& gate_up = converted.matrices[static_cast<size_t>(MatrixKind::kGateUp)];
@@ -173,7 +188,8 @@ Status ConvertFeedForward(const ModelConfig& model, const SourceLayer& layer, Sp
   for (const float factor : balance) {
     gate_up.row_factors.push_back(std::numbers::ln2_v<float> / factor);
   }
-  converted.parameters.feed_forward_norm = ConvertNorm(layer.feed_forward_norm, random, gate_up);
+  converted.parameters.feed_forward_norm =
+      ConvertNorm(layer.feed_forward_norm, GetGains(gains, MatrixKind::kGateUp), random, gate_up);
   converted.matrices[static_cast<size_t>(MatrixKind::kDown)] = {
       .tensors = {layer.down},
       .row_factors = Factors(model.hidden_size, 1),
@@ -184,16 +200,17 @@ Status ConvertFeedForward(const ModelConfig& model, const SourceLayer& layer, Sp
 }  // namespace
 
 Result<ConvertedLayer> ConvertLayer(const SourceConfig& config, const SourceLayer& layer,
-                                    SplitMix64& random, ThreadPool& pool) {
+                                    const LayerGains& gains, SplitMix64& random, ThreadPool& pool) {
   ConvertedLayer converted;
-  CODEDLM_RETURN_IF_ERROR(ConvertAttention(config, layer, random, pool, converted));
-  CODEDLM_RETURN_IF_ERROR(ConvertFeedForward(config.model, layer, random, pool, converted));
+  CODEDLM_RETURN_IF_ERROR(ConvertAttention(config, layer, gains, random, pool, converted));
+  CODEDLM_RETURN_IF_ERROR(ConvertFeedForward(config.model, layer, gains, random, pool, converted));
   return converted;
 }
 
-ScaledVector ConvertNorm(std::span<const float> weights, SplitMix64& random, MatrixRecipe& matrix) {
-  matrix.column_factors = DrawSigns(weights.size(), random);
-  return QuantizeVector(MultiplyFactors(weights, matrix.column_factors));
+ScaledVector ConvertNorm(std::span<const float> weights, std::span<const float> gains,
+                         SplitMix64& random, MatrixRecipe& matrix) {
+  matrix.column_factors = DivideFactors(DrawSigns(weights.size(), random), gains);
+  return QuantizeVector(DivideFactors(weights, matrix.column_factors));
 }
 
 }  // namespace codedlm

@@ -20,11 +20,16 @@ struct ConvertedLayer {
   std::array<MatrixRecipe, ModelConfig::kMatricesPerLayer> matrices;  // By MatrixKind.
 };
 
+// By MatrixKind: the factors by which to multiply the matrix's input channels, beyond the factors
+// that follow from the weights. Heads that share a KV head have equal gains.
+using LayerGains = std::array<std::vector<float>, ModelConfig::kMatricesPerLayer>;
+
 Result<ConvertedLayer> ConvertLayer(const SourceConfig& config, const SourceLayer& layer,
-                                    SplitMix64& random, ThreadPool& pool);
+                                    const LayerGains& gains, SplitMix64& random, ThreadPool& pool);
 
 // Returns the stored form of the RMSNorm `weights` before `matrix`, and sets the column factors of
 // `matrix` to match.
-ScaledVector ConvertNorm(std::span<const float> weights, SplitMix64& random, MatrixRecipe& matrix);
+ScaledVector ConvertNorm(std::span<const float> weights, std::span<const float> gains,
+                         SplitMix64& random, MatrixRecipe& matrix);
 
 }  // namespace codedlm

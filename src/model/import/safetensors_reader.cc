@@ -79,8 +79,7 @@ Status AddFileTensors(const std::shared_ptr<const File>& file, SourceTensors& te
   }
   if (header_size > kMaxJsonFileSize || sizeof(header_size) + header_size > file_size) {
     return MakeError(StatusCode::kCorruption,
-                     "its {} bytes do not start with a safetensors header; it may be an incomplete "
-                     "download or a Git LFS pointer",
+                     "its {} bytes do not start with a safetensors header; download it again",
                      file_size);
   }
   Bytes text(header_size);
@@ -110,7 +109,8 @@ Result<std::set<std::string>> ListFileNames(const std::filesystem::path& directo
   const std::filesystem::path index_path = directory / kIndexFileName;
   if (!std::filesystem::exists(index_path, error)) {
     return MakeError(StatusCode::kNotFound,
-                     "{} has neither {} nor {}; PyTorch and GGUF checkpoints are not supported",
+                     "{} has neither {} nor {}; download the model's safetensors files, since "
+                     "PyTorch checkpoints are not supported",
                      directory.string(), kSingleFileName, kIndexFileName);
   }
   CODEDLM_ASSIGN_OR_RETURN(const Json index, ReadJsonFile(index_path));
@@ -149,6 +149,13 @@ Status SourceTensor::ReadValues(uint64_t first_element, std::span<float> output)
   return MakeError(StatusCode::kInvalidArgument,
                    "tensor {} contains {}; expected finite values of magnitude at most {}", name,
                    *std::find_if_not(output.begin(), output.end(), IsInRange), kMaxMagnitude);
+}
+
+SourceTensor SourceTensor::SliceRows(uint64_t first_row, uint64_t row_count) const {
+  SourceTensor slice = *this;
+  slice.offset += first_row * shape[1] * GetElementSize(type);
+  slice.shape[0] = row_count;
+  return slice;
 }
 
 Result<SourceTensors> OpenSourceTensors(const std::filesystem::path& directory) {

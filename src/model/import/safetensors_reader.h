@@ -22,6 +22,8 @@ struct SourceTensor {
   // Converts output.size() elements from `first_element`, which must exist. A value that is not
   // finite or is above kMaxMagnitude is an error.
   Status ReadValues(uint64_t first_element, std::span<float> output) const;
+  // Returns the rows of a matrix from `first_row` as a matrix. They must exist.
+  SourceTensor SliceRows(uint64_t first_row, uint64_t row_count) const;
 
   std::string name;
   std::vector<uint64_t> shape;

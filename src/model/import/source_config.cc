@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "model/default_precision.h"
 #include "model/import/json_file.h"
 
 namespace codedlm {
@@ -17,13 +18,20 @@ struct Family {
   std::optional<uint32_t> default_head_size;
   bool has_qkv_bias = false;
   bool has_qk_norm = false;
+  bool has_fused_matrices = false;
+  double default_norm_epsilon = 1e-6;
 };
 
-constexpr std::array<Family, 4> kFamilies = {{
+constexpr std::array<Family, 5> kFamilies = {{
     {"llama", "LlamaForCausalLM", 2048},
     {"mistral", "MistralForCausalLM", 131072},
     {"qwen2", "Qwen2ForCausalLM", 32768, std::nullopt, /*has_qkv_bias=*/true},
     {"qwen3", "Qwen3ForCausalLM", 32768, 128, /*has_qkv_bias=*/false, /*has_qk_norm=*/true},
+    {.model_type = "phi3",
+     .architecture = "Phi3ForCausalLM",
+     .default_max_position_count = 4096,
+     .has_fused_matrices = true,
+     .default_norm_epsilon = 1e-5},
 }};
 constexpr uint32_t kDefaultSlidingWindow = 4096;
 
@@ -37,7 +45,7 @@ Result<Family> FindFamily(const Json& config) {
     }
     return family;
   }
-  return MakeUnsupportedError(config, "model_type", "llama, mistral, qwen2 or qwen3");
+  return MakeUnsupportedError(config, "model_type", "llama, mistral, phi3, qwen2 or qwen3");
 }
 
 Status RefuseUnsupportedSettings(const Json& config) {
@@ -58,7 +66,8 @@ Status RefuseUnsupportedSettings(const Json& config) {
 
 // Within its length, a sliding window equals full attention.
 Result<uint32_t> GetContextLimit(const Json& config, const Family& family) {
-  bool has_window = family.model_type == "mistral";
+  bool has_window = family.model_type == "mistral" ||
+                    (family.model_type == "phi3" && config.contains("sliding_window"));
   if (family.model_type.starts_with("qwen")) {
     CODEDLM_ASSIGN_OR_RETURN(has_window, GetBoolean(config, "use_sliding_window", false));
   }
@@ -83,7 +92,8 @@ Result<ModelConfig> ParseDimensions(const Json& config, const Family& family) {
   CODEDLM_ASSIGN_OR_RETURN(model.feed_forward_size,
                            GetPositiveInteger(config, "intermediate_size"));
   CODEDLM_ASSIGN_OR_RETURN(model.vocabulary_size, GetPositiveInteger(config, "vocab_size"));
-  CODEDLM_ASSIGN_OR_RETURN(const double epsilon, GetPositiveNumber(config, "rms_norm_eps", 1e-6));
+  CODEDLM_ASSIGN_OR_RETURN(const double epsilon,
+                           GetPositiveNumber(config, "rms_norm_eps", family.default_norm_epsilon));
   if (epsilon > 1e-3) return MakeUnsupportedError(config, "rms_norm_eps", "at most 0.001");
   model.norm_epsilon = static_cast<uint32_t>(
       std::llround(std::ldexp(epsilon, ModelConfig::kNormEpsilonFractionBits)));
@@ -94,12 +104,13 @@ Result<ModelConfig> ParseDimensions(const Json& config, const Family& family) {
 Result<SourceConfig> ParseSourceConfig(const Json& config, uint32_t weight_bits) {
   CODEDLM_ASSIGN_OR_RETURN(const Family family, FindFamily(config));
   CODEDLM_RETURN_IF_ERROR(RefuseUnsupportedSettings(config));
-  SourceConfig source;
+  SourceConfig source = {.has_fused_matrices = family.has_fused_matrices};
   ModelConfig& model = source.model;
   CODEDLM_ASSIGN_OR_RETURN(model, ParseDimensions(config, family));
-  model.weight_bits = weight_bits;
-  // Bounds the head size before it sizes the frequencies.
+  // Bounds the layer count and the head size before they size the precisions and the frequencies.
+  model.weight_bits = 8;
   CODEDLM_RETURN_IF_ERROR(ValidateModelConfig(model));
+  SetDefaultPrecision(weight_bits, model);
   CODEDLM_ASSIGN_OR_RETURN(
       const uint32_t max_position_count,
       GetPositiveInteger(config, "max_position_embeddings", family.default_max_position_count));

@@ -13,6 +13,7 @@ struct SourceConfig {
   ModelConfig model;  // Valid.
   RopeSettings rope;
   bool has_tied_embeddings = false;
+  bool has_fused_matrices = false;  // qkv_proj and gate_up_proj.
 };
 
 // Reads the config.json of a Hugging Face directory. Any setting that would change the model's

@@ -28,8 +28,16 @@ struct QuantizedMatrix {
   ScaledVector row_scales;
 };
 
-// Rounds to the nearest of 2^weight_bits levels per row.
-Result<QuantizedMatrix> QuantizeMatrix(const MatrixRecipe& recipe, uint32_t weight_bits,
+struct RoundingRule {
+  int32_t max_level = INT8_MAX;  // The weights are in [-max_level - 1, max_level].
+  // The root mean square of each row in steps, as far as max_level allows it without clipping. 0
+  // selects the step with the least squared error.
+  double deviation = 0;
+  // For ErrorFeedback. Empty rounds each weight to the nearest level.
+  std::span<const float> input_directions;
+};
+
+Result<QuantizedMatrix> QuantizeMatrix(const MatrixRecipe& recipe, const RoundingRule& rule,
                                        ThreadPool& pool);
 
 ScaledVector QuantizeVector(std::span<const float> values);

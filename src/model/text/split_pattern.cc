@@ -29,7 +29,7 @@ std::string GetErrorText(int error_code) {
 
 }  // namespace
 
-Result<SplitPattern> SplitPattern::Compile(std::string_view pattern) {
+Result<SplitPattern> SplitPattern::Compile(std::string_view pattern, bool keeps_gaps) {
   const std::string translation = TranslatePattern(pattern);
   int error_code = 0;
   size_t error_offset = 0;
@@ -40,7 +40,7 @@ Result<SplitPattern> SplitPattern::Compile(std::string_view pattern) {
     return MakeError(StatusCode::kInvalidArgument, "invalid regular expression '{}': {}", pattern,
                      GetErrorText(error_code));
   }
-  return SplitPattern({code, pcre2_code_free});
+  return SplitPattern({code, pcre2_code_free}, keeps_gaps);
 }
 
 Status SplitPattern::SplitText(std::string_view text, std::vector<std::string>& pieces) const {
@@ -56,11 +56,12 @@ Status SplitPattern::SplitText(std::string_view text, std::vector<std::string>& 
                        GetErrorText(result));
     }
     const size_t* const range = pcre2_get_ovector_pointer(match.get());
-    if (range[0] > offset) pieces.emplace_back(text.substr(offset, range[0] - offset));
+    if (keeps_gaps_ && range[0] > offset)
+      pieces.emplace_back(text.substr(offset, range[0] - offset));
     pieces.emplace_back(text.substr(range[0], range[1] - range[0]));
     offset = range[1];
   }
-  if (offset < text.size()) pieces.emplace_back(text.substr(offset));
+  if (keeps_gaps_ && offset < text.size()) pieces.emplace_back(text.substr(offset));
   return {};
 }
 

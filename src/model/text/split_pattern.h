@@ -14,15 +14,18 @@ namespace codedlm {
 // A pre-tokenizer's regular expression. Immutable; copies are cheap.
 class SplitPattern {
  public:
-  static Result<SplitPattern> Compile(std::string_view pattern);
+  static Result<SplitPattern> Compile(std::string_view pattern, bool keeps_gaps = true);
 
-  // Appends to `pieces` each match in valid UTF-8 `text`, and each non-empty text between matches.
+  // Appends to `pieces` each match in valid UTF-8 `text`, and with `keeps_gaps` each non-empty text
+  // between matches.
   Status SplitText(std::string_view text, std::vector<std::string>& pieces) const;
 
  private:
-  explicit SplitPattern(std::shared_ptr<pcre2_real_code_8> code) : code_(std::move(code)) {}
+  SplitPattern(std::shared_ptr<pcre2_real_code_8> code, bool keeps_gaps)
+      : code_(std::move(code)), keeps_gaps_(keeps_gaps) {}
 
   std::shared_ptr<pcre2_real_code_8> code_;
+  bool keeps_gaps_;
 };
 
 }  // namespace codedlm

@@ -145,6 +145,10 @@ Status WordSplitter::AddPreTokenizer(const Json& pre_tokenizer) {
   if (type == "Split" && pattern.is_string() && pre_tokenizer.at("behavior") == "Isolated") {
     return AddSplitStep(pattern.get<std::string>());
   }
+  if (type == "Split" && pattern.is_string() && pre_tokenizer.at("behavior") == "Removed" &&
+      pre_tokenizer.value("invert", false)) {
+    return AddSplitStep(pattern.get<std::string>(), /*keeps_gaps=*/false);
+  }
   if (type != "Sequence") return MakeUnsupportedError("pre_tokenizer", pre_tokenizer);
   for (const Json& step : pre_tokenizer.at("pretokenizers")) {
     CODEDLM_RETURN_IF_ERROR(AddPreTokenizer(step));
@@ -185,8 +189,9 @@ Status WordSplitter::AddMetaspaceSteps(const Json& pre_tokenizer) {
   return AddSplitStep(fmt::format("{0}[^{0}]*", kSpaceSymbol));
 }
 
-Status WordSplitter::AddSplitStep(std::string_view pattern) {
-  CODEDLM_ASSIGN_OR_RETURN(const SplitPattern compiled_pattern, SplitPattern::Compile(pattern));
+Status WordSplitter::AddSplitStep(std::string_view pattern, bool keeps_gaps) {
+  CODEDLM_ASSIGN_OR_RETURN(const SplitPattern compiled_pattern,
+                           SplitPattern::Compile(pattern, keeps_gaps));
   steps_.emplace_back([compiled_pattern](const std::string& piece, bool /*is_first*/,
                                          std::vector<std::string>& output) {
     return compiled_pattern.SplitText(piece, output);

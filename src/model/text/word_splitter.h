@@ -38,7 +38,7 @@ class WordSplitter {
   Status AddPreTokenizer(const Json& pre_tokenizer);
   Status AddByteLevelSteps(const Json& pre_tokenizer);
   Status AddMetaspaceSteps(const Json& pre_tokenizer);
-  Status AddSplitStep(std::string_view pattern);
+  Status AddSplitStep(std::string_view pattern, bool keeps_gaps = true);
   void AddRewriteStep(std::function<void(std::string& piece, bool is_first)> rewrite);
 
   std::vector<Step> steps_;

@@ -1,0 +1,97 @@
+#include "model/import/batch_runner.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "kernels/matrix_multiply.h"
+
+namespace codedlm {
+namespace {
+
+constexpr ptrdiff_t kMaxResidentMatrixBytes = ptrdiff_t{2} << 30;
+
+}  // namespace
+
+Result<std::unique_ptr<BatchRunner>> BatchRunner::Open(const std::filesystem::path& directory,
+                                                       ThreadPool& pool) {
+  CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(directory));
+  CODEDLM_ASSIGN_OR_RETURN(std::vector<PackedMatrixView> matrices, model.MapMatrices(pool));
+  return std::make_unique<BatchRunner>(model, std::move(matrices), pool);
+}
+
+BatchRunner::BatchRunner(const Model& model, std::vector<PackedMatrixView> matrices,
+                         ThreadPool& pool)
+    : model_(model),
+      matrices_(std::move(matrices)),
+      pool_(pool),
+      layout_(model.GetConfig()),
+      pass_(model, pool) {}
+
+Status BatchRunner::RunChunks(std::span<const Chunk> chunks, const LinearFunction& linear) {
+  const uint64_t epoch = model_.GetDamageEpoch();
+  blocks_.resize(chunks.size());
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    const size_t end_position = chunks[index].first_position + chunks[index].tokens.size();
+    blocks_[index].resize(DivideRoundingUp(end_position, kBlockPositions));
+    for (Block& block : blocks_[index]) {
+      block.values.resize(layout_.GetBlockValueSize());
+      block.scales.resize(layout_.GetBlockScaleSize());
+    }
+  }
+  pass_.Start(chunks);
+  while (pass_.GetStage() != ForwardPass::Stage::kDone) {
+    if (pass_.GetStage() == ForwardPass::Stage::kAttention) {
+      RunAttention();
+      continue;
+    }
+    const uint32_t index = pass_.GetMatrixIndex();
+    const std::span<const int32_t> products = linear ? linear(index, pass_.GetLinearInput())
+                                                     : MultiplyInput(index, pass_.GetLinearInput());
+    ReleaseMatrix(index);
+    if (products.empty()) break;
+    pass_.CompleteLinear(products, matrices_[index].GetRowCount());
+  }
+  return model_.VerifyParameters(epoch);
+}
+
+Status BatchRunner::RunSequences(const TokenSequences& sequences, const LinearFunction& linear) {
+  std::vector<Chunk> chunks;
+  for (const std::vector<TokenId>& tokens : sequences) {
+    chunks.push_back({.tokens = tokens, .needs_logits = true, .needs_all_logits = true});
+  }
+  return RunChunks(chunks, linear);
+}
+
+std::span<int32_t> BatchRunner::MultiplyInput(uint32_t matrix_index, std::span<const int8_t> input,
+                                              size_t spare_token_count) {
+  const PackedMatrixView& matrix = matrices_[matrix_index];
+  const size_t token_count = input.size() / matrix.GetColumnCount();
+  products_.clear();
+  products_.resize((token_count + spare_token_count) * matrix.GetRowCount());
+  MultiplyMatrix(matrix, input, products_, matrix.GetRowCount(), &pool_);
+  return products_;
+}
+
+void BatchRunner::RunAttention() {
+  std::vector<std::vector<KvLayerView>> views(blocks_.size());
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    for (Block& block : blocks_[index]) {
+      views[index].push_back(
+          layout_.GetLayerView(block.values.data(), block.scales.data(), pass_.GetLayer()));
+    }
+  }
+  pass_.AttendResident(std::vector<KvSequenceView>(views.begin(), views.end()));
+  pass_.CompleteAttention();
+}
+
+// Unmaps the pages of a matrix past the resident ones. The page cache keeps them if it has room.
+void BatchRunner::ReleaseMatrix(uint32_t matrix_index) const {
+  const ByteView bytes = matrices_[matrix_index].GetBytes();
+  const uint8_t* end = bytes.data() + bytes.size();
+  if (end - matrices_[0].GetBytes().data() <= kMaxResidentMatrixBytes) return;
+  const size_t page_offset = reinterpret_cast<uintptr_t>(bytes.data()) % getpagesize();
+  madvise(const_cast<uint8_t*>(bytes.data() - page_offset), page_offset + bytes.size(),
+          MADV_DONTNEED);
+}
+
+}  // namespace codedlm

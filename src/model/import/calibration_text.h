@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/status.h"
+#include "model/import/batch_runner.h"
+#include "model/import/progress_reporter.h"
+#include "model/text/text_codec.h"
+
+namespace codedlm {
+
+// Neither set is empty, and each sequence has from 2 to context_length tokens.
+struct CalibrationText {
+  TokenSequences calibration;  // Up to about 4,000 tokens.
+  TokenSequences held_out;     // Up to about 1,000 tokens, only for measuring the loss.
+};
+
+// Lets the model continue 48 built-in prompts by 64 tokens each.
+Result<CalibrationText> SampleCalibrationText(const TextCodec& codec, BatchRunner& runner,
+                                              ProgressReporter& progress);
+
+// Takes 20 evenly spaced excerpts from a UTF-8 file of 4 KiB to 64 MiB.
+Result<CalibrationText> ReadCalibrationText(const std::filesystem::path& path,
+                                            const TextCodec& codec, size_t context_length);
+
+}  // namespace codedlm

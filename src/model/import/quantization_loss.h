@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "model/sampling_parameters.h"
+
+namespace codedlm {
+
+// Compares a model's predictions with those of a reference model. Means are over tokens.
+class QuantizationLoss {
+ public:
+  // Adds the predictions of tokens[1] onwards. Both logits are [token][vocabulary], narrow, and
+  // start with those that follow tokens[0].
+  void AddSequence(std::span<const TokenId> tokens, std::span<const int32_t> reference_logits,
+                   std::span<const int32_t> logits, ThreadPool& pool);
+
+  size_t GetTokenCount() const { return comparisons_.size(); }
+  // Returns the mean Kullback-Leibler divergence, in nats.
+  double GetDivergence() const { return ComputeMean(&Comparison::divergence); }
+  // Returns the model's perplexity divided by the reference's.
+  double GetPerplexityRatio() const;
+  // Returns the fraction of positions at which both models have the same most likely token.
+  double GetTopTokenAgreement() const { return ComputeMean(&Comparison::agreement); }
+
+ private:
+  struct Comparison {
+    double divergence;
+    double log_probability_loss;
+    double agreement;
+  };
+
+  double ComputeMean(double Comparison::*member) const;
+
+  std::vector<Comparison> comparisons_;
+};
+
+}  // namespace codedlm
