@@ -42,12 +42,9 @@ class NoiseProber {
       CODEDLM_RETURN_IF_ERROR(runner_.RunSequences(
           TokenSequences(probes.size() + 1, {tokens.begin(), tokens.end()}),
           [&](uint32_t index, auto input) { return MultiplyWithNoise(index, input, probes); }));
-      // The prediction after one token is left out: some models are very sensitive only there.
-      const size_t offset = runner_.GetConfig().vocabulary_size;
       for (size_t probe = 0; probe < probes.size(); ++probe) {
         QuantizationLoss loss;
-        loss.AddSequence(tokens.subspan(1), runner_.GetLogits(0).subspan(offset),
-                         runner_.GetLogits(probe + 1).subspan(offset), pool_);
+        loss.AddSequence(tokens, runner_.GetLogits(0), runner_.GetLogits(probe + 1), pool_);
         divergences_by_matrix[probes[probe]].push_back(loss.GetDivergence() /
                                                        (kNoiseAmplification * kNoiseAmplification));
       }

@@ -36,8 +36,9 @@ void QuantizationLoss::AddSequence(std::span<const TokenId> tokens,
                                    std::span<const int32_t> logits, ThreadPool& pool) {
   const size_t vocabulary_size = logits.size() / tokens.size();
   const size_t first_index = comparisons_.size();
-  comparisons_.resize(first_index + tokens.size() - 1);
-  pool.ParallelFor(tokens.size() - 1, [&](size_t position, size_t /*thread_index*/) {
+  comparisons_.resize(first_index + tokens.size() - 2);
+  pool.ParallelFor(tokens.size() - 2, [&](size_t index, size_t /*thread_index*/) {
+    const size_t position = index + 1;
     const size_t offset = position * vocabulary_size;
     const Distribution expected(reference_logits.subspan(offset, vocabulary_size));
     const Distribution actual(logits.subspan(offset, vocabulary_size));
@@ -48,7 +49,7 @@ void QuantizationLoss::AddSequence(std::span<const TokenId> tokens,
     for (size_t token = 0; token < vocabulary_size; ++token) {
       divergence += std::exp(expected.GetLogProbability(token)) * get_loss(token);
     }
-    comparisons_[first_index + position] = {
+    comparisons_[first_index + index] = {
         .divergence = divergence,
         .log_probability_loss = get_loss(tokens[position + 1]),
         .agreement = expected.GetTopToken() == actual.GetTopToken() ? 1.0 : 0.0};

@@ -12,8 +12,8 @@ namespace codedlm {
 // Compares a model's predictions with those of a reference model. Means are over tokens.
 class QuantizationLoss {
  public:
-  // Adds the predictions of tokens[1] onwards. Both logits are [token][vocabulary], narrow, and
-  // start with those that follow tokens[0].
+  // Both logits are [token][vocabulary] and narrow. The prediction from the first token alone is
+  // left out: some models are very sensitive only there, and it would dominate short sequences.
   void AddSequence(std::span<const TokenId> tokens, std::span<const int32_t> reference_logits,
                    std::span<const int32_t> logits, ThreadPool& pool);
 
