@@ -13,6 +13,7 @@ namespace {
 struct PlanOptions {
   std::string model_directory;
   std::string preset;
+  uint32_t weight_bits = 4;
   std::string config_path;
   CoordinatorConfig station;
   uint32_t coordinator_count = 3;
@@ -68,7 +69,7 @@ void PrintSpeed(const SpeedEstimate& speed) {
 }
 
 Result<ModelConfig> LoadModelConfig(const PlanOptions& options) {
-  if (!options.preset.empty()) return GetPresetConfig(options.preset);
+  if (!options.preset.empty()) return GetPresetConfig(options.preset, options.weight_bits);
   CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(options.model_directory));
   return model.GetConfig();
 }
@@ -100,7 +101,11 @@ CommandRegistration::Action DefinePlan(CLI::App& command) {
   CoordinatorConfig& station = options->station;
   CLI::App& source = *command.add_option_group("Model")->require_option(1);
   source.add_option("--model", options->model_directory, "A model directory")->type_name("DIR");
-  source.add_option("--preset", options->preset, "tiny, small or 13b");
+  CLI::Option* preset = source.add_option("--preset", options->preset, "tiny, small, 13b or 14b");
+  command.add_option("--weight-bits", options->weight_bits, "Bits per weight of the preset")
+      ->check(CLI::IsMember({4, 5, 8}))
+      ->needs(preset)
+      ->capture_default_str();
   CLI::Option* config =
       source
           .add_option("--config", options->config_path,

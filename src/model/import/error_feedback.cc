@@ -16,9 +16,9 @@ namespace {
 constexpr size_t kRank = ErrorFeedback::kRank;
 constexpr size_t kLaneCount = ErrorFeedback::kMaxRowCount;
 constexpr size_t kTileSize = 16;
-constexpr int kSubspaceIterationCount = 2;
+constexpr int kSubspaceIterationCount = 3;
 // The part of the inputs' energy that is added to every direction, for text unlike the calibration.
-constexpr float kDamping = 0.1F;
+constexpr float kDamping = 0.3F;
 
 struct StridedMatrix {
   const float* values;

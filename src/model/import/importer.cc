@@ -13,12 +13,12 @@
 namespace codedlm {
 namespace {
 
-// The relative durations of the phases, measured on a model of 14 billion weights.
-constexpr double kEightBitConversionCost = 10;
-constexpr double kSamplingCost = 25;
-constexpr double kCalibrationCost = 25;
-constexpr double kRefinementCost = 20;
-constexpr double kConversionCost = 12;
+// The relative durations of the phases, measured on layers of a model of 14 billion weights.
+constexpr double kEightBitConversionCost = 20;
+constexpr double kSamplingCost = 15;
+constexpr double kCalibrationCost = 28;
+constexpr double kRefinementCost = 12;
+constexpr double kConversionCost = 22;
 constexpr double kEvaluationCost = 4;
 
 double ComputeTotalCost(const ImportOptions& options) {

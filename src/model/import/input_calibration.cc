@@ -16,7 +16,7 @@ using Energies = std::vector<float>;
 constexpr size_t kMaxSampledPanelCount = 128;
 // Times the median, this is added to each energy. It limits the gain of a channel that the
 // calibration text happens not to use.
-constexpr float kEnergyFloor = 0.05F;
+constexpr float kEnergyFloor = 0.3F;
 // Keep the scaled values and row scales well within their ranges.
 constexpr float kMinGain = 1.0F / 32;
 constexpr float kMaxGain = 4;

@@ -127,8 +127,8 @@ Status RefinePrecisions(BatchRunner& runner, const TokenSequences& sequences,
   std::iota(indices.begin(), indices.end(), 0);
   std::vector<std::vector<double>> divergences(precisions.size());
   CODEDLM_RETURN_IF_ERROR(prober.MeasureDivergences(sequences[0], indices, divergences, &progress));
-  std::vector<double> first_divergences;
-  for (const std::vector<double>& values : divergences) first_divergences.push_back(values[0]);
+  std::vector<double> first_divergences(divergences.size());
+  for (const uint32_t index : indices) first_divergences[index] = divergences[index][0];
   const double limit =
       std::max(kMinRefinedDivergence, kMinRefinedMedianRatio * FindMedian(first_divergences));
 
