@@ -43,7 +43,9 @@ def connection(tmp_path_factory):
 @pytest.mark.parametrize("is_streamed", [False, True])
 @pytest.mark.parametrize("tool_choice", [None, "any", "multiply"])
 def test_bind_tools_completes_a_calculator_round_trip(connection, tool_choice, is_streamed):
-    model = ChatOpenAI(**connection, temperature=0, max_tokens=100, streaming=is_streamed)
+    model = ChatOpenAI(
+        **connection, model="any", temperature=0, max_tokens=100, streaming=is_streamed
+    )
     messages = [HumanMessage(QUESTION)]
     reply = model.bind_tools([multiply], tool_choice=tool_choice).invoke(messages)
     [call] = reply.tool_calls
@@ -55,7 +57,7 @@ def test_bind_tools_completes_a_calculator_round_trip(connection, tool_choice, i
 
 @pytest.mark.parametrize("method", ["json_schema", "function_calling"])
 def test_with_structured_output_extracts_the_factors(connection, method):
-    model = ChatOpenAI(**connection, temperature=0, max_tokens=100)
+    model = ChatOpenAI(**connection, model="any", temperature=0, max_tokens=100)
     result = model.with_structured_output(Multiplication, method=method).invoke(QUESTION)
     assert result == Multiplication(first_factor=37, second_factor=0.75)
 

@@ -48,9 +48,9 @@ Result<ToolCall> ParseToolCall(const std::string& name, const Json& call, ToolCa
     return MakeParameterError(name + ".function.name", "a string", function_name);
   // Clients send a JSON text, as in OpenAI's API, or else the object itself.
   const Json& value = GetMember(call["function"], "arguments");
-  const std::string text = value.is_null() || value == "" ? "{}"
-                           : value.is_string()            ? value.get<std::string>()
-                                                          : FormatJson(value);
+  const std::string text = value.is_null() || value == Json("") ? "{}"
+                           : value.is_string()                  ? value.get<std::string>()
+                                                                : FormatJson(value);
   Result<OrderedJson> arguments = ParseOrderedJson(text);
   if (!arguments.IsOk() || !arguments->is_object()) {
     return MakeParameterError(name + ".function.arguments", "the JSON text of an object", value);

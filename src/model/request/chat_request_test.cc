@@ -125,7 +125,9 @@ TEST(ChatRequestTest, TemplateWithoutToolsGetsThemOnlyOnRequest) {
           codec,
           R"("messages": [{"role": "assistant", "content": null, "tool_calls": [{"function": {"name": "f", "arguments": "{\"b\":1,\"a\":2}"}}]},
       {"role": "tool", "content": "3"}])"),
-      R"([assistant]<tool_call>[{"name": "f", "arguments": {"b": 1, "a": 2}}]</tool_call></s>[user]The function returned: 3</s>[assistant])");
+      R"([assistant]<tool_call>[{"name": "f", "arguments": {"b": 1, "a": 2}}]</tool_call></s>)"
+      "[user]The function returned: 3\nUse this to answer in plain text. Call another function "
+      "only if you need more information.</s>[assistant]");
 }
 
 TEST(ChatRequestTest, ParallelCallsArePairedWithTheirResultsForLlama) {

@@ -33,7 +33,7 @@ Expression MakeToolCalls(const TextCodec& codec, const ToolOffer& offer) {
                       {{"json", function.schema}},
                       MakeText("}")}));
   }
-  const Expression call = MakeChoice(alternatives);
+  Expression call = MakeChoice(alternatives);
   if (format == ToolCallFormat::kLlama) return call;
   const Expression start_tag = MakeTag(codec, kToolCallStartTag);
   const Expression end_tag = MakeTag(codec, kToolCallEndTag);

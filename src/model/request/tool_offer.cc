@@ -16,6 +16,10 @@ constexpr std::string_view kToolInstructions =
     R"(<tool_call>[{{"name": "function_name", "arguments": {{"argument_name": "value"}}}}]</tool_call>)"
     "\nAfter you have received the results, or if no function helps, answer in plain text.";
 
+// Without this, SmolLM2-1.7B-Instruct repeats its call after each result (journal/tool-calls.md).
+constexpr std::string_view kResultInstructions =
+    "\nUse this to answer in plain text. Call another function only if you need more information.";
+
 bool IsValidFunctionName(const Json& name) {
   if (!name.is_string()) return false;
   const auto& text = name.get_ref<const std::string&>();
@@ -119,6 +123,8 @@ void WriteToolsAsText(const OrderedJson& tools, bool has_system_role,
     std::string content = message.content;
     if (is_result) content = fmt::format("The function returned: {}", content);
     if (!message.tool_calls.empty()) content += FormatToolCalls(message.tool_calls);
+    if (follows_result && message.role == "assistant")
+      rewritten.back().content += kResultInstructions;
     if (follows_result && (is_result || message.role == "user")) {
       rewritten.back().content += "\n" + content;
     } else {
@@ -126,6 +132,7 @@ void WriteToolsAsText(const OrderedJson& tools, bool has_system_role,
     }
     follows_result = is_result;
   }
+  if (follows_result) rewritten.back().content += kResultInstructions;
   messages = std::move(rewritten);
   if (tools.is_null()) return;
   const std::string instructions = fmt::format(kToolInstructions, FormatSpacedJson(tools));
