@@ -77,9 +77,10 @@ Status MatrixReader::IndexPanels(ByteView header_bytes) {
 Result<PackedMatrixView> MatrixReader::ReadPanel(size_t panel_index, Bytes& storage) const {
   const size_t first_row = panel_index * kPanelRows;
   const auto all_entries = ViewElements<OverflowEntry>(overflow_bytes_).first(overflow_count_);
-  const std::span entries =
-      std::ranges::equal_range(all_entries, panel_index, {},
-                               [](const OverflowEntry& entry) { return entry.row / kPanelRows; });
+  const auto find_row = [all_entries](size_t row) {
+    return std::ranges::lower_bound(all_entries, row, {}, &OverflowEntry::row);
+  };
+  const std::span entries(find_row(first_row), find_row(first_row + kPanelRows));
   const internal::MatrixHeader header = {
       .row_count = static_cast<uint32_t>(std::min(kPanelRows, row_count_ - first_row)),
       .column_count = static_cast<uint32_t>(column_count_),

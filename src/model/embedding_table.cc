@@ -47,7 +47,7 @@ Result<EmbeddingTable> EmbeddingTable::Open(const ModelFileReader& file) {
 
 Status EmbeddingTable::KeepCopy(const std::filesystem::path& path) {
   if (Result<File> copy = File::OpenForReading(path); !copy.IsOk() || !IsCopyIntact(*copy)) {
-    const Status status = WriteCopy(path);
+    Status status = WriteCopy(path);
     if (!status.IsOk()) {
       std::error_code ignored;
       std::filesystem::remove(path, ignored);  // A partial copy could keep the disk full.
