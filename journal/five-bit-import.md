@@ -69,6 +69,19 @@ is between Q4_K_M and Q4_K_M with an importance matrix; it misses the latter by 
 
 These differences are within the noise, and the first two rows were equal on the reported text.
 
+## Traffic against quality
+
+The aims were a KL of at most 0.07 and at most 0.75 times the traffic of 8 bits. Both widths used the entropy-coded shares, with
+25 concurrent requests of 30 prompt tokens and 31 answer tokens. 8 bits took 1.90 MB per token.
+
+| Limits | Traffic, relative to 8 bits | Prose KL: second halves, whole windows | Chat KL |
+|---|---|---|---|
+| **29, 29, 27, 55, 63** | 0.764 | 0.063, 0.069 | 0.025, 0.029 |
+| 25, 26, 23, 47, 50 | 0.745 | 0.069, 0.074 | 0.026, 0.030 |
+
+The second row meets the traffic aim, but its whole windows miss the KL aim, for 2.4% fewer bytes. I kept the first. With one request it
+has 0.78 times the traffic of 8 bits, and 0.68 times that of 8 bits without the entropy code.
+
 ## Finding sensitive matrices
 
 A rule for Qwen's biases would cover one known cause, and no trained Qwen model could be downloaded to check it. The
