@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <set>
 
 #include "model/model_fixture.h"
@@ -24,6 +25,21 @@ TEST_F(PresetTest, TinyModelAndItsAnswerAreTheSameOnEveryPlatform) {
           ->GenerateTokens(DrawTokens(70), 8, {.seed = 1, .temperature = 45875, .top_p = 62259});
   EXPECT_THAT(answer, ElementsAre(104, 340, 438, 305, 122, 313, 266, 272));
   EXPECT_NE(CreateModel(model.GetConfig(), 2).GetDigest(), model.GetDigest());
+}
+
+TEST_F(PresetTest, WeightsHaveTheDeviationOfAnImport) {
+  const auto measure_deviation = [&](uint32_t weight_bits, uint32_t matrix_index) {
+    const OwnedMatrix matrix =
+        *CreateModel(*GetPresetConfig("tiny", weight_bits)).ReadMatrix(matrix_index);
+    std::vector<int8_t> weights(matrix.view.GetRowCount() * matrix.view.GetColumnCount());
+    matrix.view.UnpackRows<int8_t>(0, matrix.view.GetRowCount(), weights);
+    double square_sum = 0;
+    for (const int8_t weight : weights) square_sum += weight * weight;
+    return std::sqrt(square_sum / static_cast<double>(weights.size()));
+  };
+  EXPECT_NEAR(measure_deviation(5, 2), 4.3, 0.05);
+  EXPECT_NEAR(measure_deviation(5, 16), 8.6, 0.1);  // The LM head.
+  EXPECT_NEAR(measure_deviation(8, 2), 33.4, 0.4);
 }
 
 TEST_F(PresetTest, UnknownPresetIsNamed) {
