@@ -57,16 +57,34 @@ def _round_up(value: int, multiple: int) -> int:
     return -(-value // multiple) * multiple
 
 
+def _unpack_five_bit_lines(lines: NDArray[np.int8]) -> NDArray[np.int8]:
+    """Converts each 5 lines of `lines`, shaped [panel][line][row][byte], to 8 lines of int8."""
+    line = [lines[:, index::5] for index in range(5)]
+    low = [part & 31 for part in line]
+    high = [part >> 5 & 7 for part in line]
+    words = [
+        *(low[0], low[1], high[0] | high[1] >> 1 << 3),
+        *(low[2], low[3], high[2] | high[3] >> 1 << 3),
+        *(low[4], high[4] | (high[1] & 1) << 3 | (high[3] & 1) << 4),
+    ]
+    return (np.stack(words, axis=2) - 16).astype(np.int8).reshape(len(lines), -1, PANEL_ROWS, 4)
+
+
 def unpack_matrix(section: bytes) -> Vector:
     magic, version, rows, columns, value_bits, overflow_count = MATRIX_HEADER.unpack_from(section)
-    if (magic, version) != (b"CLMX", 1) or value_bits not in (4, 8):
+    if (magic, version) != (b"CLMX", 1) or value_bits not in (4, 5, 8):
         raise ValueError(f"unexpected matrix header {magic!r}, {version}, {value_bits} bits")
-    padded_rows, padded_columns = _round_up(rows, 16), _round_up(columns, 16)
+    padded_rows, padded_columns = (
+        _round_up(rows, 16),
+        _round_up(columns, 32 if value_bits == 5 else 16),
+    )
     plane_size = padded_rows * padded_columns * value_bits // 8
     plane = np.frombuffer(section, np.int8, plane_size, MATRIX_HEADER.size)
     lines = plane.reshape(padded_rows // PANEL_ROWS, -1, PANEL_ROWS, 4)
     if value_bits == 4:
         lines = np.concatenate([lines << 4 >> 4, lines >> 4], axis=3)
+    elif value_bits == 5:
+        lines = _unpack_five_bit_lines(lines)
     matrix = lines.transpose(0, 2, 1, 3).reshape(padded_rows, padded_columns).astype(np.int64)
     overflow_list = section[MATRIX_HEADER.size + plane_size :][: 12 * overflow_count]
     for row, column, excess in struct.iter_unpack("<IIi", overflow_list):

@@ -75,7 +75,8 @@ class TensorImporter {
     const MatrixShape shape = model.GetMatrixShape(index);
     return writer_.AddSection(GetMatrixSectionName(index),
                               PackMatrix<int8_t>(shape.row_count, shape.column_count,
-                                                 std::span<const int8_t>(matrix.weights)));
+                                                 std::span<const int8_t>(matrix.weights),
+                                                 {.min_value_bits = model.GetMinValueBits()}));
   }
 
   const SourceConfig& config_;
