@@ -65,3 +65,8 @@ An index by panel replaces two binary searches over cold memory in each call; it
 `forward_pass_benchmark` gave 79, 277 and 873 microseconds per token and layer at positions 0, 1,000 and 4,000, at a load
 average of 60. At 1,000 the two attention kernels took 37% of the samples, the softmax 8%, the rotation 7%, rescaling 10%
 and the gated unit 4%. Attention reads 2 KB per position, and those kernels ran at about 16 to 20 GB/s, near the DRAM rate.
+
+With `avx2`, the byte kernel of `V^T p` took 28% of the samples at 1,000 positions: a 16-bit weight is two input rows, and
+each is multiplied by two nibbles. A separate kernel on `VPMADDWD` now takes the weights whole. In three alternating runs
+of `ValueSums` with head size 128, it raised 5 queries from 24 to 25 GMAC/s to 47 to 57, 1 query from 11 to 12 to 15 to 23,
+and 40 queries from 30 to 31 to 63 to 67. The other operations were left as they were.

@@ -29,3 +29,11 @@ Encoding twice would double the work. A checksum of the packed bytes would miss 
 encoder instead multiplies each source panel by four fixed vectors, and the finished shard must give the same
 combination of those products. The check follows the digest, so a flip before the digest fails the check, and a flip
 after it fails the chunk's checksum or the device's digest.
+
+## Result
+
+One run on the `14b` preset at 5 bits, on loopback, with one coordinator and the default `memory_bytes` of 3.5 GB. Six
+prompts of 3,600 tokens filled the coordinator's resident budget, and a device was then restarted on an empty directory
+while one answer was decoded. It rejoined after 17.6 s. Peak resident memory was 2.74 GB on the coordinator, 0.03 GB on
+its etcd member and 1.82 GB on a device. The devices' caches were only about a fifth full, and the tokens were not
+compared with the reference.

@@ -8,6 +8,7 @@
 #include "kernels/instruction_set.h"
 #include "kernels/packed_input.h"
 #include "kernels/panel_layout.h"
+#include "kernels/value_sums_avx2.h"
 
 // A key tile is the 8-bit panels of the matrix [position][channel], and a value tile is those of
 // its transpose, so both products run on the micro-kernels of the weights.
@@ -333,6 +334,13 @@ void AccumulateValueSums(std::span<const int8_t* const> value_tiles, size_t head
   const size_t position_count = value_tiles.size() * kTilePositions;
   const size_t query_count =
       CountQueries(sums.size(), head_size, position_count, weights.size(), weight_stride);
+#if defined(__x86_64__)
+  if (GetInstructionSet() == InstructionSet::kAvx2) {
+    internal::AccumulateValueSumsWithAvx2(value_tiles, head_size, weights.data(), weight_stride,
+                                          query_count, sums.data());
+    return;
+  }
+#endif
   PrefetchFirstTiles(value_tiles, kValueChunkTiles, head_size);
   thread_local PackedInput input;
   thread_local Buffer<int32_t> products;

@@ -106,7 +106,7 @@ TEST_P(AttentionTest, UnpacksWholeTiles) {
 TEST_P(AttentionTest, MatchesTheDefinition) {
   for (const size_t head_size : {16, 48, 128}) {
     for (const size_t tile_count : {0, 1, 4, 11}) {
-      for (const size_t query_count : {0, 1, 5, 14, 34}) {
+      for (const size_t query_count : {0, 1, 2, 5, 8, 14, 34}) {
         SCOPED_TRACE(
             fmt::format("head size {}, {} tiles, {} queries", head_size, tile_count, query_count));
         const auto rows = DrawValues<int8_t>(tile_count * GetTileSize(head_size), -128, 127);
