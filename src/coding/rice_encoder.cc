@@ -137,17 +137,18 @@ uint8_t* WriteQuotients(const uint8_t* quotients, size_t count, uint8_t* output)
     for (uint32_t j = 0; j < 8; ++j) code |= (V{} + (1U << j)) << (sums >> (8 * j) & 63);
     const auto may_overflow = reinterpret_cast<V>((bytes & 0xE0 * kEachByte) != 0);
     StoreUnaligned(code, codes + i / 8);
-    StoreUnaligned(((sums >> 56) + 8) | may_overflow, bit_counts + i / 8);
+    StoreUnaligned(((sums >> 56) + 8) | (may_overflow & 64), bit_counts + i / 8);
   }
   QuotientWriter writer(output);
-  for (size_t word = 0; word < count / 8; ++word) {
-    if (bit_counts[word] <= kMaxAppendedBitCount) [[likely]] {
-      writer.AppendBits(codes[word], bit_counts[word]);
+  for (size_t word = 0; word < count / 16 * 2; word += 2) {
+    const uint64_t bit_count = bit_counts[word] + bit_counts[word + 1];
+    if (bit_count <= kMaxAppendedBitCount) [[likely]] {
+      writer.AppendBits(codes[word] | codes[word + 1] << bit_counts[word], bit_count);
     } else {
-      writer.AppendQuotients(quotients + 8 * word, 8);
+      writer.AppendQuotients(quotients + 8 * word, 16);
     }
   }
-  writer.AppendQuotients(quotients + count / 8 * 8, count % 8);
+  writer.AppendQuotients(quotients + count / 16 * 16, count % 16);
   return writer.GetEnd();
 }
 
