@@ -51,7 +51,7 @@ class TokenVocabulary {
   uint32_t GetTokenCount() const { return static_cast<uint32_t>(offsets_.size() - 1); }
   // Returns no bytes for a special token, an end token or one that is too long.
   std::string_view GetTokenBytes(TokenId token) const {
-    return std::string_view(bytes_).substr(offsets_[token], offsets_[token + 1] - offsets_[token]);
+    return {bytes_.data() + offsets_[token], offsets_[token + 1] - offsets_[token]};
   }
   const std::vector<TokenId>& GetEndTokens() const { return end_tokens_; }
   bool IsEndToken(TokenId token) const;
