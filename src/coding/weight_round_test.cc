@@ -7,6 +7,7 @@
 #include "coding/weight_shard_encoder.h"
 #include "kernels/matrix_multiply.h"
 #include "kernels/matrix_source_fixture.h"
+#include "model/default_precision.h"
 
 namespace codedlm {
 namespace {
@@ -165,11 +166,24 @@ TEST(WeightShardTest, CheckDetectsDamageToAnyValue) {
   }
 }
 
+TEST(WeightShardTest, FiveBitModelHasFiveBitDataAndEightBitParity) {
+  const Code code = *Code::Create(14, 8, 2);
+  ModelConfig config = *GetPresetConfig("tiny");
+  SetDefaultPrecision(5, config);
+  const GeneratedModel temporary(config);
+  EXPECT_EQ(temporary.GetModel().MapMatrix(0)->GetValueBits(), 5);
+  for (uint32_t slot = 0; slot < 14; ++slot) {
+    // Matrix 0 is not rotated.
+    const Bytes shard = *EncodeWeightShard(code, temporary.GetModel(), 0, slot);
+    EXPECT_EQ(WeightShardView::Parse(shard)->GetMatrix().GetValueBits(), slot < 8 ? 5 : 8);
+  }
+}
+
 TEST(WeightShardTest, EstimateIsCloseToTheEncodedSize) {
   const Code code = *Code::Create(14, 8, 2);
-  for (const uint32_t weight_bits : {4, 8}) {
+  for (const uint32_t weight_bits : {4, 5, 8}) {
     ModelConfig config = *GetPresetConfig("tiny");
-    config.weight_bits = weight_bits;
+    SetDefaultPrecision(weight_bits, config);
     const GeneratedModel temporary(config);
     double size = 0;
     for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <numbers>
 
 #include "coding/packed_integers.h"
 #include "coding/weight_shard_format.h"
 #include "kernels/matrix_multiply.h"
+#include "model/default_precision.h"
 
 namespace codedlm {
 namespace {
@@ -16,17 +18,27 @@ using internal::kShardFormatVersion;
 using internal::kShardSignature;
 using internal::ShardHeader;
 
-// Returns the value bits that PackMatrix chooses for a role if the weights are normally distributed
-// with their range at 3 standard deviations, as after quantization with one scale per row.
-int EstimateValueBits(const Code& code, uint32_t role, uint32_t weight_bits) {
-  if (!code.IsParityRole(role)) return static_cast<int>(weight_bits);
+// Returns the standard deviation of the values of a role's shard. With one scale per row, the range
+// of 4-bit and 8-bit weights ends at about 3 standard deviations.
+double EstimateShardDeviation(const Code& code, const ModelConfig& config, uint32_t matrix_index,
+                              uint32_t role) {
   double variance_ratio = 0;
   for (const int coefficient : code.GetGeneratorRow(role)) {
     variance_ratio += coefficient * coefficient;
   }
-  // 1 value in 1,024 lies beyond 3.3 standard deviations.
-  const double bits = weight_bits + std::log2(std::sqrt(variance_ratio) * 3.3 / 3);
-  return std::min(16, 4 * static_cast<int>(std::ceil(bits / 4)));
+  return std::sqrt(variance_ratio) * (config.weight_bits == 5
+                                          ? GetWeightDeviation(config.GetWeightBits(matrix_index))
+                                          : config.GetMaxWeightMagnitude() / 3.0);
+}
+
+// Returns the value bits that PackMatrix chooses for normally distributed values.
+int EstimateValueBits(double deviation, int min_value_bits) {
+  for (const int bits : {min_value_bits, 8, 12}) {
+    const double overflow_fraction =
+        std::erfc(std::ldexp(1, bits - 1) / deviation / std::numbers::sqrt2);
+    if (overflow_fraction * GetValuesPerOverflow(min_value_bits) <= 1) return bits;
+  }
+  return 16;
 }
 
 // Multiplies the concatenation of `inputs`, and packs the products of each one separately.
@@ -68,10 +80,17 @@ RoundShape GetWeightRoundShape(const Code& code, const ModelConfig& config, uint
 uint64_t EstimateRoleShardBytes(const Code& code, const ModelConfig& config, uint32_t matrix_index,
                                 uint32_t role) {
   const MatrixShape shape = config.GetMatrixShape(matrix_index);
+  const size_t row_count = code.GetSegmentLength(shape.row_count);
+  const bool is_five_bit = config.weight_bits == 5;
+  const int value_bits =
+      code.IsParityRole(role) || is_five_bit
+          ? EstimateValueBits(EstimateShardDeviation(code, config, matrix_index, role),
+                              config.GetMinValueBits())
+          : static_cast<int>(config.weight_bits);
+  // Imported 5-bit weights have longer tails than a normal distribution.
+  const size_t overflow_count = is_five_bit ? row_count * shape.column_count / 1024 : 0;
   return sizeof(ShardHeader) +
-         ComputePackedMatrixSize(
-             code.GetSegmentLength(shape.row_count), shape.column_count,
-             EstimateValueBits(code, role, config.weight_bits == 5 ? 8 : config.weight_bits));
+         ComputePackedMatrixSize(row_count, shape.column_count, value_bits, overflow_count);
 }
 
 uint64_t EstimateWeightShardBytes(const Code& code, const ModelConfig& config, uint32_t slot) {

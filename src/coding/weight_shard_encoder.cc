@@ -121,7 +121,7 @@ Result<EncodedWeightShard> EncodeWeightShard(const Code& code, const Model& mode
   CODEDLM_ASSIGN_OR_RETURN(
       EncodedWeightShard shard,
       pack(matrix, code.GetGeneratorRow(role), code.GetSegmentLength(matrix.GetRowCount()),
-           {.prefix_size = sizeof(header)}));
+           {.min_value_bits = model.GetConfig().GetMinValueBits(), .prefix_size = sizeof(header)}));
   std::memcpy(shard.bytes.data(), &header, sizeof(header));
   shard.digest = ComputeDigest(shard.bytes);
   return shard;

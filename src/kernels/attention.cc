@@ -63,10 +63,7 @@ size_t CountQueries(size_t query_elements, size_t head_size, size_t position_cou
 // A micro-kernel prefetches the tiles after its own, which leaves the first `tile_count` to this.
 void PrefetchFirstTiles(std::span<const int8_t* const> tiles, size_t tile_count, size_t head_size) {
   for (const int8_t* tile : tiles.first(std::min(tile_count, tiles.size()))) {
-    for (size_t offset = 0; offset < GetTileSize(head_size); offset += kLineSize) {
-      __builtin_prefetch(tile + offset);
-      asm volatile("");  // g++ deletes a call whose only effect is a prefetch.
-    }
+    internal::PrefetchBytes(ViewBytes(std::span(tile, GetTileSize(head_size))));
   }
 }
 

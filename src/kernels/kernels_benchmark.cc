@@ -3,8 +3,10 @@
 #include <benchmark/benchmark.h>
 #include <sys/mman.h>
 
+#include <cmath>
 #include <cstring>
 #include <numeric>
+#include <random>
 
 #include "base/random.h"
 #include "kernels/attention.h"
@@ -106,27 +108,48 @@ BENCHMARK(MeasureMemoryBandwidth)
     ->Arg(2)
     ->Arg(4);
 
-// Cycles through copies of one matrix that fill `footprint` bytes.
+// Returns the values of a shard: those of a 5-bit model's data and parity shards have their
+// standard deviation, and so their overflow entries. The others are uniform.
+Bytes PackShard(size_t row_count, size_t column_count, int value_bits, bool is_five_bit_model) {
+  // One bit less keeps the values of two planes clear of the overflow list.
+  Buffer<int16_t> values =
+      DrawValues<int16_t>(row_count * column_count, value_bits - (value_bits > 8 ? 1 : 0));
+  if (is_five_bit_model) {
+    std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+    std::normal_distribution distribution(0.0, value_bits == 5 ? 4.3 : 35.5);
+    for (int16_t& value : values) value = static_cast<int16_t>(std::lround(distribution(random)));
+  }
+  return PackMatrix<int16_t>(row_count, column_count, values,
+                             {.min_value_bits = is_five_bit_model ? 5 : 4});
+}
+
+// Cycles through copies of one matrix that fill `footprint` bytes, in ranges of 128 rows.
 void MeasureMultiply(benchmark::State& state, size_t row_count, size_t column_count,
                      size_t footprint) {
-  const auto input_count = static_cast<size_t>(state.range(1));
-  const size_t value_count = row_count * column_count;
-  // One bit less keeps the values of two planes clear of the overflow list.
-  const int bits = static_cast<int>(state.range(0)) - (state.range(0) > 8 ? 1 : 0);
+  constexpr size_t kRangeRowCount = 128;
+  const auto input_bits = static_cast<int>(state.range(1));
+  const auto input_count = static_cast<size_t>(state.range(2));
   const Bytes bytes =
-      PackMatrix<int16_t>(row_count, column_count, DrawValues<int16_t>(value_count, bits));
+      PackShard(row_count, column_count, static_cast<int>(state.range(0)), input_bits < 8);
   std::vector<PackedMatrixView> copies;
   for (size_t offset = 0; offset + bytes.size() <= footprint; offset += bytes.size()) {
     const std::span<uint8_t> copy = GetStreamMemory().subspan(offset, bytes.size());
     std::ranges::copy(bytes, copy.begin());
     copies.push_back(*PackedMatrixView::Parse(copy));
   }
-  const Buffer<int8_t> input = DrawValues<int8_t>(input_count * column_count, 8);
-  Buffer<int32_t> output(input_count * row_count);
+  Buffer<int8_t> values = DrawValues<int8_t>(input_count * column_count, input_bits);
+  std::ranges::replace(values, -(1 << (input_bits - 1)), 0);
+  MatrixInput input;
+  Buffer<int32_t> output(input_count * kRangeRowCount);
   for (size_t index = 0; state.KeepRunning(); ++index) {
-    MultiplyMatrix(copies[index % copies.size()], input, output, row_count);
+    input.Assign(values, column_count);
+    for (size_t row = 0; row < row_count; row += kRangeRowCount) {
+      MultiplyMatrixRows(copies[index % copies.size()],
+                         {row, std::min(kRangeRowCount, row_count - row)}, input, output,
+                         kRangeRowCount);
+    }
   }
-  ReportRate(state, "MAC", value_count * input_count);
+  ReportRate(state, "MAC", row_count * column_count * input_count);
   ReportRate(state, "bytes", bytes.size());
 }
 
@@ -181,9 +204,11 @@ void MeasureAttention(benchmark::State& state, bool is_value_product) {
 void RegisterMultiply(std::string_view preset, size_t row_count, size_t column_count,
                       size_t footprint) {
   const std::string name = fmt::format("Multiply/{}/{}x{}", preset, row_count, column_count);
+  const std::vector<int64_t> input_counts = {1, 4, 8, 14, 25, 64, 128};
   benchmark::RegisterBenchmark(name.c_str(), MeasureMultiply, row_count, column_count, footprint)
-      ->ArgNames({"bits", "inputs"})
-      ->ArgsProduct({{4, 8, 12}, {1, 4, 8, 9, 16, 25, 64, 128}});
+      ->ArgNames({"bits", "input_bits", "inputs"})
+      ->ArgsProduct({{5, 8}, {5, 7}, input_counts})
+      ->ArgsProduct({{4, 8, 12}, {8}, input_counts});
 }
 
 [[maybe_unused]] const bool kIsRegistered = [] {

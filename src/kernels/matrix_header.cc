@@ -27,7 +27,7 @@ Result<MatrixHeader> ParseMatrixHeader(ByteView prefix, size_t matrix_size) {
                                  header.column_count, kMaxMatrixRows, kMaxMatrixColumns);
   }
   if (std::ranges::count(kValueBitChoices, header.value_bits) == 0) {
-    return MakePackedMatrixError("value_bits is {}, expected 4, 8, 12 or 16", header.value_bits);
+    return MakePackedMatrixError("value_bits is {}, expected 4, 5, 8, 12 or 16", header.value_bits);
   }
   const size_t expected_size = ComputePackedMatrixSize(header.row_count, header.column_count,
                                                        header.value_bits, header.overflow_count);

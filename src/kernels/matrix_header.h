@@ -12,7 +12,7 @@
 
 namespace codedlm::internal {
 
-inline constexpr std::array<int, 4> kValueBitChoices = {4, 8, 12, 16};
+inline constexpr std::array<int, 5> kValueBitChoices = {4, 5, 8, 12, 16};
 
 struct MatrixHeader {
   std::array<char, 4> magic = {'C', 'L', 'M', 'X'};

@@ -3,18 +3,28 @@
 #include <type_traits>
 
 #include "kernels/instruction_set.h"
+#include "kernels/overflow_multiplier.h"
 #include "kernels/packed_input.h"
 #include "kernels/panel_layout.h"
 
 namespace codedlm {
+
+struct internal::MatrixInputState {
+  PackedInput packed_input;
+  OverflowMultiplier overflow_multiplier{packed_input};
+};
+
 namespace {
 
 using internal::kStepColumns;
 using internal::PackedInput;
 using internal::PlaneLayout;
+using internal::PrefetchBytes;
 
 // Every input group rereads this much of a panel while the next piece is prefetched.
 constexpr size_t kChunkSize = 16384;
+// With one input group nothing is reread, and a panel is prefetched this many bytes ahead.
+constexpr size_t kPrefetchDistance = 4096;
 // Smaller products take less time than handing them to another thread.
 constexpr size_t kMinTaskMultiplyCount = size_t{1} << 20;
 // More tasks than threads even out threads that run at different speeds.
@@ -24,12 +34,14 @@ constexpr size_t kTasksPerThread = 4;
 template <typename Output>
 class Multiplication {
  public:
-  Multiplication(const PackedMatrixView& matrix, RowRange rows, const PackedInput& packed_input,
-                 std::span<Output> output, size_t output_stride)
+  Multiplication(const PackedMatrixView& matrix, RowRange rows,
+                 const internal::MatrixInputState& input, std::span<Output> output,
+                 size_t output_stride)
       : matrix_(matrix),
         rows_(rows),
         layout_(matrix.GetRowCount(), matrix.GetColumnCount(), matrix.GetValueBits()),
-        packed_input_(packed_input),
+        packed_input_(input.packed_input),
+        overflow_multiplier_(input.overflow_multiplier),
         output_(output),
         output_stride_(output_stride) {}
 
@@ -43,9 +55,14 @@ class Multiplication {
     const size_t first_row = rows_.first_row + first_strip * strip_rows;
     const size_t end_row = rows_.first_row + std::min(end_strip * strip_rows, rows_.row_count);
     for (size_t row = first_row; row < end_row; row += strip_rows) {
-      MultiplyStrip(row, std::min(strip_rows, end_row - row));
+      const size_t row_count = std::min(strip_rows, end_row - row);
+      std::span<const OverflowEntry> entries = matrix_.GetPanelOverflowEntries(row, row_count);
+      PrefetchBytes(ViewBytes(entries));
+      MultiplyStrip(row, row_count);
+      if (row_count % kPanelRows != 0) entries = matrix_.FindOverflowEntries(row, row_count);
+      overflow_multiplier_.AddProducts(entries, row, &output_[row - rows_.first_row],
+                                       output_stride_);
     }
-    AddOverflowProducts(matrix_.FindOverflowEntries(first_row, end_row - first_row));
   }
 
  private:
@@ -86,12 +103,18 @@ class Multiplication {
     const size_t strip_offset = plane.offset + first_row / kPanelRows * plane.panel_size;
     const size_t step_size = internal::GetPanelSize(kStepColumns, plane.bits);
     const size_t step_count = layout_.padded_column_count / kStepColumns;
-    const size_t chunk_steps =
-        DivideRoundingUp(step_count, DivideRoundingUp(plane.panel_size, kChunkSize));
-    for (size_t step = 0; step < step_count; step += chunk_steps) {
-      const size_t end_step = std::min(step + chunk_steps, step_count);
+    const bool is_reread = packed_input_.GetGroupCount() > 1;
+    const size_t distance_steps = RoundUp(
+        DivideRoundingUp(step_count, DivideRoundingUp(plane.panel_size,
+                                                      is_reread ? kChunkSize : kPrefetchDistance)),
+        internal::GetBlockColumns(plane.bits) / kStepColumns);
+    const size_t chunk_steps = is_reread ? distance_steps : step_count;
+    // The steps from this one prefetch the start of the next strip.
+    const size_t last_step = step_count - distance_steps;
+    for (size_t step = 0, end_step = 0; step < step_count; step = end_step) {
+      end_step = step < last_step ? std::min(step + chunk_steps, last_step) : step_count;
       const size_t next_offset =
-          end_step < step_count ? end_step * step_size : panel_count * plane.panel_size;
+          step < last_step ? (step + distance_steps) * step_size : panel_count * plane.panel_size;
       packed_input_.MultiplyPanels({.plane_bits = plane.bits,
                                     .panels = {.segments = {&segment, 1},
                                                .offset = strip_offset + step * step_size,
@@ -105,22 +128,11 @@ class Multiplication {
     }
   }
 
-  void AddOverflowProducts(std::span<const OverflowEntry> entries) const {
-    if (entries.empty()) return;
-    for (size_t input = 0; input < packed_input_.GetRowCount(); ++input) {
-      const PackedInput::RowView values = packed_input_.GetRow(input);
-      Output* output = output_.data() + input * output_stride_;
-      for (const OverflowEntry& entry : entries) {
-        Output& sum = output[entry.row - rows_.first_row];
-        sum = static_cast<Output>(sum + int64_t{entry.excess} * values.GetValue(entry.column));
-      }
-    }
-  }
-
   const PackedMatrixView& matrix_;
   RowRange rows_;
   internal::MatrixLayout layout_;
   const PackedInput& packed_input_;
+  const internal::OverflowMultiplier& overflow_multiplier_;
   std::span<Output> output_;
   size_t output_stride_;
 };
@@ -154,7 +166,7 @@ void MultiplyPackedInput(const PackedMatrixView& matrix, RowRange rows, const Ma
   // Reading a value from memory takes about as long as multiplying it by this many input rows.
   constexpr size_t kMemoryBoundInputCount = 8;
   const size_t work = row_count * column_count * std::max(input_count, kMemoryBoundInputCount);
-  const Multiplication<Output> multiplication(matrix, rows, input.GetPackedInput(), output,
+  const Multiplication<Output> multiplication(matrix, rows, input.GetState(), output,
                                               output_stride);
   SplitOverThreads(pool, multiplication.GetStripCount(), work / kMinTaskMultiplyCount,
                    [&](size_t begin, size_t end) { multiplication.MultiplyStrips(begin, end); });
@@ -171,7 +183,7 @@ void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
 
 }  // namespace
 
-MatrixInput::MatrixInput() : packed_input_(std::make_unique<PackedInput>()) {}
+MatrixInput::MatrixInput() : state_(std::make_unique<internal::MatrixInputState>()) {}
 MatrixInput::MatrixInput(MatrixInput&&) noexcept = default;
 MatrixInput& MatrixInput::operator=(MatrixInput&&) noexcept = default;
 MatrixInput::~MatrixInput() = default;
@@ -179,18 +191,20 @@ MatrixInput::~MatrixInput() = default;
 void MatrixInput::Assign(std::span<const int8_t> values, size_t column_count, ThreadPool* pool) {
   const size_t row_count = values.size() / column_count;
   CODEDLM_CHECK(values.size() == row_count * column_count);
-  packed_input_->Reset(row_count, column_count);
+  state_->packed_input.Reset(row_count, column_count);
   constexpr size_t kMinTaskInputSize = size_t{1} << 17;
   SplitOverThreads(pool, row_count, values.size() / kMinTaskInputSize,
                    [&](size_t begin, size_t end) {
                      for (size_t row = begin; row < end; ++row) {
-                       packed_input_->StoreRow(row, &values[row * column_count]);
+                       state_->packed_input.StoreRow(row, &values[row * column_count]);
                      }
                    });
+  state_->packed_input.MeasureMagnitude();
+  state_->overflow_multiplier.Reset();
 }
 
-size_t MatrixInput::GetRowCount() const { return packed_input_->GetRowCount(); }
-size_t MatrixInput::GetColumnCount() const { return packed_input_->GetColumnCount(); }
+size_t MatrixInput::GetRowCount() const { return state_->packed_input.GetRowCount(); }
+size_t MatrixInput::GetColumnCount() const { return state_->packed_input.GetColumnCount(); }
 
 void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
                         std::span<int32_t> output, size_t output_stride) {

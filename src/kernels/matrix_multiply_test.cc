@@ -1,5 +1,7 @@
 #include "kernels/matrix_multiply.h"
 
+#include <numeric>
+
 #include "kernels/instruction_set_fixture.h"
 
 namespace codedlm {
@@ -10,8 +12,8 @@ struct ValueRange {
   int32_t min_value;
   int32_t max_value;
 };
-constexpr std::array<ValueRange, 4> kValueRanges = {
-    {{4, -8, 7}, {8, -128, 127}, {12, -2176, 1919}, {16, -32896, 32639}}};
+constexpr std::array<ValueRange, 5> kValueRanges = {
+    {{4, -8, 7}, {5, -16, 15}, {8, -128, 127}, {12, -2176, 1919}, {16, -32896, 32639}}};
 
 class MatrixMultiplyTest : public InstructionSetTest {
  protected:
@@ -23,7 +25,8 @@ class MatrixMultiplyTest : public InstructionSetTest {
     const size_t input_count = input.size() / column_count;
     SCOPED_TRACE(fmt::format("{} x {} at {} bits, {} input rows", row_count, column_count,
                              expected_value_bits, input_count));
-    const Bytes bytes = PackMatrix<int32_t>(row_count, column_count, values);
+    const Bytes bytes = PackMatrix<int32_t>(row_count, column_count, values,
+                                            {.min_value_bits = expected_value_bits == 5 ? 5 : 4});
     const PackedMatrixView matrix = *PackedMatrixView::Parse(bytes);
     ASSERT_EQ(matrix.GetValueBits(), expected_value_bits);
 
@@ -71,7 +74,7 @@ CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(MatrixMultiplyTest);
 
 TEST_P(MatrixMultiplyTest, HandlesEveryInputCount) {
   for (const ValueRange& range : kValueRanges) {
-    for (size_t input_count = 0; input_count <= 28; ++input_count) {
+    for (size_t input_count = 0; input_count <= 33; ++input_count) {
       ExpectExactRandomProduct(48, 80, input_count, range);
     }
   }
@@ -97,6 +100,50 @@ TEST_P(MatrixMultiplyTest, IsExactAtExtremeValuesAndMaximumWidth) {
   }
 }
 
+// Each magnitude is the last of one 16-bit kernel or the first of the next.
+TEST_P(MatrixMultiplyTest, IsExactAtTheLimitsOfNarrowInputs) {
+  constexpr size_t kColumnCount = 200;
+  for (const ValueRange& range : kValueRanges) {
+    auto values = DrawValues<int32_t>(20 * kColumnCount, range.min_value, range.max_value);
+    std::fill_n(values.begin(), kColumnCount, range.min_value);
+    std::fill_n(values.begin() + kColumnCount, kColumnCount, range.max_value);
+    for (const int magnitude : {1, 16, 17, 32, 33, 63, 64, 65, 67}) {
+      for (const size_t input_count : {1, 2, 9, 17}) {
+        for (const int sign : {-1, 1}) {
+          auto input = DrawValues<int8_t>(input_count * kColumnCount, 1 - magnitude, magnitude - 1);
+          std::fill_n(input.rbegin(), kColumnCount, sign * magnitude);
+          ExpectExactProduct(values, kColumnCount, range.value_bits, input);
+        }
+      }
+    }
+  }
+}
+
+TEST_P(MatrixMultiplyTest, MultipliesRangesOfOnePackedInputOnSeveralThreads) {
+  constexpr size_t kRowCount = 200;
+  constexpr size_t kColumnCount = 7000;
+  auto values = DrawValues<int8_t>(kRowCount * kColumnCount, -16, 15);
+  for (size_t i = 0; i < values.size(); i += 997) values[i] = static_cast<int8_t>(i);
+  const Bytes bytes = PackMatrix<int8_t>(kRowCount, kColumnCount, values, {.min_value_bits = 5});
+  const PackedMatrixView matrix = *PackedMatrixView::Parse(bytes);
+  const auto input_values = DrawValues<int8_t>(3 * kColumnCount, -15, 15);
+  std::vector<int32_t> expected(3 * kRowCount);
+  for (size_t i = 0; i < expected.size(); ++i) {
+    const int8_t* row = &values[i % kRowCount * kColumnCount];
+    expected[i] =
+        std::inner_product(row, row + kColumnCount, &input_values[i / kRowCount * kColumnCount], 0);
+  }
+  MatrixInput input;
+  input.Assign(input_values, kColumnCount);
+  std::vector<int32_t> output(expected.size());
+  ThreadPool(3).ParallelFor(5, [&](size_t range, size_t /*thread_index*/) {
+    const size_t first_row = range * 48;
+    MultiplyMatrixRows(matrix, {first_row, std::min<size_t>(48, kRowCount - first_row)}, input,
+                       std::span(output).subspan(first_row), kRowCount);
+  });
+  EXPECT_EQ(output, expected);
+}
+
 TEST_P(MatrixMultiplyTest, AddsOverflowEntries) {
   constexpr size_t kColumnCount = 300;
   for (const ValueRange& range : kValueRanges) {
@@ -105,15 +152,17 @@ TEST_P(MatrixMultiplyTest, AddsOverflowEntries) {
     values[1] = range.min_value - 1;
     values[5000] = range.max_value + 1;
     values.back() = -kMaxMatrixMagnitude;
-    ExpectExactProduct(values, kColumnCount, range.value_bits,
-                       DrawValues<int8_t>(5 * kColumnCount, -128, 127));
+    for (const size_t input_count : {1, 3, 4, 16, 17, 35}) {
+      ExpectExactProduct(values, kColumnCount, range.value_bits,
+                         DrawValues<int8_t>(input_count * kColumnCount, -128, 127));
+    }
   }
 }
 
 TEST_P(MatrixMultiplyTest, GivesTheSameResultOnSeveralThreads) {
   ThreadPool pool(3);
   ExpectExactRandomProduct(333, 2100, 3, kValueRanges[0], &pool);
-  ExpectExactRandomProduct(35, 8200, 33, kValueRanges[2], &pool);
+  ExpectExactRandomProduct(35, 8200, 33, kValueRanges[3], &pool);
   // Nearly all of these values have an overflow entry.
   ExpectExactRandomProduct(170, 1700, 2, {16, -1000000, 1000000}, &pool);
 }

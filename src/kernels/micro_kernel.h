@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <utility>
 
@@ -19,7 +20,7 @@ struct PanelRange {
   std::span<const int8_t* const> segments;
   size_t offset;
   size_t panel_stride;
-  size_t steps_per_segment;  // Of kStepColumns columns.
+  size_t steps_per_segment;  // Of kStepColumns columns, in whole blocks.
 };
 
 struct MicroKernelArguments {
@@ -45,44 +46,71 @@ struct MicroKernelArguments {
 
 using MicroKernel = void (*)(const MicroKernelArguments&);
 
+// What a micro-kernel is specialized for. The smaller the inputs, the more products fit a 16-bit
+// sum.
+struct OperandFormat {
+  int plane_bits;
+  int max_input_magnitude;
+};
+inline constexpr std::array<OperandFormat, 6> kOperandFormats = {
+    {{4, 128}, {5, 128}, {8, 16}, {8, 32}, {8, 63}, {8, 128}}};
+
+// Returns the index of the narrowest format that holds such operands.
+constexpr size_t FindOperandFormat(int plane_bits, int max_input_magnitude) {
+  size_t index = 0;
+  while (kOperandFormats[index].plane_bits != plane_bits ||
+         kOperandFormats[index].max_input_magnitude < max_input_magnitude) {
+    ++index;
+  }
+  return index;
+}
+
 // The micro-kernels of one instruction set.
 struct MicroKernelSet {
   static constexpr size_t kPanelCountLimit = 2;
-  static constexpr size_t kInputCountLimit = 13;
+  static constexpr size_t kInputCountLimit = 16;
 
-  MicroKernel GetKernel(int plane_bits, size_t panel_count, size_t input_count) const {
-    return kernels[plane_bits == 8 ? 1 : 0][panel_count - 1][input_count - 1];
+  MicroKernel GetKernel(size_t format_index, size_t panel_count, size_t input_count) const {
+    return kernels[format_index][panel_count - 1][input_count - 1];
   }
 
   size_t max_panel_count;
   size_t max_input_count;
-  std::array<std::array<std::array<MicroKernel, kInputCountLimit>, kPanelCountLimit>, 2> kernels;
+  std::array<std::array<std::array<MicroKernel, kInputCountLimit>, kPanelCountLimit>,
+             kOperandFormats.size()>
+      kernels;
 };
 
-// Tabulates Kernel<plane bits, panel count, input count>::Run.
-template <template <int, size_t, size_t> typename Kernel, size_t kMaxPanelCount,
+// Tabulates Kernel<plane bits, largest input magnitude, panel count, input count>::Run.
+template <template <int, int, size_t, size_t> typename Kernel, size_t kMaxPanelCount,
           size_t kMaxInputCount>
 constexpr MicroKernelSet MakeMicroKernelSet() {
   MicroKernelSet set = {kMaxPanelCount, kMaxInputCount, {}};
-  [&set]<size_t... kIndex>(std::index_sequence<kIndex...>) {
-    ((set.kernels[kIndex % 2][kIndex / 2 % kMaxPanelCount][kIndex / 2 / kMaxPanelCount] =
-          &Kernel<kIndex % 2 * 4 + 4, kIndex / 2 % kMaxPanelCount + 1,
-                  kIndex / 2 / kMaxPanelCount + 1>::Run),
-     ...);
+  const auto add_kernel = [&set]<size_t kIndex>(std::index_sequence<kIndex>) {
+    constexpr size_t kFormat = kIndex / kMaxInputCount / kMaxPanelCount;
+    constexpr size_t kPanel = kIndex / kMaxInputCount % kMaxPanelCount;
+    constexpr size_t kInput = kIndex % kMaxInputCount;
+    set.kernels[kFormat][kPanel][kInput] =
+        &Kernel<kOperandFormats[kFormat].plane_bits, kOperandFormats[kFormat].max_input_magnitude,
+                kPanel + 1, kInput + 1>::Run;
+  };
+  [&]<size_t... kIndex>(std::index_sequence<kIndex...>) {
+    (add_kernel(std::index_sequence<kIndex>()), ...);
   }
-  (std::make_index_sequence<2 * kMaxPanelCount * kMaxInputCount>());
+  (std::make_index_sequence<kOperandFormats.size() * kMaxPanelCount * kMaxInputCount>());
   return set;
 }
 
-// Walks a micro-kernel through its steps, and issues their prefetches.
+// Walks a micro-kernel through its blocks, and issues their prefetches.
 template <int kBits, size_t kPanelCount, size_t kInputCount>
-class StepCursor {
+class BlockCursor {
  public:
-  static constexpr size_t kLineCount = GetPanelSize(kStepColumns, kBits) / kLineSize;
+  static constexpr size_t kWordCount = GetBlockColumns(kBits) / kWordSize;
+  static constexpr size_t kLineCount = GetPanelSize(GetBlockColumns(kBits), kBits) / kLineSize;
 
-  StepCursor(const MicroKernelArguments& arguments, size_t segment)
+  BlockCursor(const MicroKernelArguments& arguments, size_t segment)
       : lines_(arguments.panels.segments[segment] + arguments.panels.offset),
-        lines_end_(lines_ + arguments.panels.steps_per_segment * kLineCount * kLineSize),
+        lines_end_(lines_ + arguments.panels.steps_per_segment * GetPanelSize(kStepColumns, kBits)),
         panel_stride_(arguments.panels.panel_stride),
         input_(arguments.input + segment * arguments.panels.steps_per_segment * kInputStepSize),
         prefetch_address_(reinterpret_cast<uintptr_t>(arguments.prefetch_segments[segment]) +
@@ -90,20 +118,28 @@ class StepCursor {
         prefetch_increment_(arguments.prefetch_increment) {}
 
   bool IsValid() const { return lines_ != lines_end_; }
-  void AdvanceStep() {
+  void AdvanceBlock() {
     lines_ += kLineCount * kLineSize;
-    input_ += kInputStepSize;
+    input_ += kWordCount / kStepWords * kInputStepSize;
   }
 
   const int8_t* GetLine(size_t panel, size_t line) const {
     return lines_ + panel * panel_stride_ + line * kLineSize;
   }
-  const int8_t* GetInput(size_t input_row, size_t word = 0) const {
-    return input_ + input_row * kStepColumns + word * kWordSize;
+  const int8_t* GetInput(size_t input_row, size_t word) const {
+    return input_ + word / kStepWords * kInputStepSize + input_row * kStepColumns +
+           word % kStepWords * kWordSize;
+  }
+  int32_t LoadInputWord(size_t input_row, size_t word) const {
+    int32_t value = 0;
+    std::memcpy(&value, GetInput(input_row, word), sizeof(value));
+    return value;
   }
 
-  // Call once per line index. The address is an integer because it may lie outside any object.
-  void PrefetchLines() {
+  // Call once per word; it prefetches once per line. The address is an integer because it may lie
+  // outside any object.
+  void PrefetchLines(size_t word) {
+    if (word * kLineCount % kWordCount >= kLineCount) return;
     for (size_t panel = 0; panel < kPanelCount; ++panel) {
       __builtin_prefetch(reinterpret_cast<const void*>(prefetch_address_ + panel * panel_stride_));
     }
@@ -121,14 +157,18 @@ class StepCursor {
   size_t prefetch_increment_;
 };
 
+inline void PrefetchBytes(ByteView bytes) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kLineSize) {
+    __builtin_prefetch(&bytes[offset]);
+    asm volatile("");  // g++ deletes a call whose only effect is a prefetch.
+  }
+}
+
 // Returns what cancels a bias of 2^(kBits - 1) on every matrix value, modulo 2^32.
 template <int kBits>
 constexpr int32_t ComputeBiasCorrection(int32_t input_sum) {
   return static_cast<int32_t>(-static_cast<uint32_t>(input_sum) << (kBits - 1));
 }
-
-// Arrays of accumulators stay in registers only if every loop over them is fully unrolled.
-#define CODEDLM_UNROLL _Pragma("GCC unroll 32")
 
 const MicroKernelSet& GetScalarMicroKernels();
 #if defined(__x86_64__)

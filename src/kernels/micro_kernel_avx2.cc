@@ -2,7 +2,7 @@
 
 #include <immintrin.h>
 
-#include <cstring>
+#include <bit>
 
 #include "kernels/instruction_set.h"
 #include "kernels/micro_kernel.h"
@@ -13,66 +13,89 @@ namespace {
 // Unlike __m256i, this type has no attribute that a template argument would drop.
 using Vector [[gnu::vector_size(32)]] = long long;
 
-// VPMADDUBSW multiplies unsigned by signed bytes and saturates the sum of each pair at 16 bits.
-// Matrix values therefore get a bias of 2^(kBits - 1) and are multiplied one nibble at a time: the
-// 8 products that share a 16-bit lane sum to at most 8 * 15 * 128.
-template <int kBits, size_t kPanelCount, size_t kInputCount>
+// VPMADDUBSW multiplies unsigned by signed bytes and saturates the sum of each pair at 16 bits, so
+// matrix values get a bias of 2^(kBits - 1). As many words as cannot overflow are added in 16-bit
+// lanes before they are widened. If not even one can, its two nibbles are multiplied separately.
+//
+// The values stay in registers and the sums in the L1 cache, so that many input rows share the cost
+// of extracting the values.
+template <int kBits, int kMaxInputMagnitude, size_t kPanelCount, size_t kInputCount>
 struct Avx2Kernel {
   static_assert(kPanelCount == 1);
-  using Cursor = StepCursor<kBits, kPanelCount, kInputCount>;
+  using Cursor = BlockCursor<kBits, kPanelCount, kInputCount>;
   // A vector holds half of a line.
   static constexpr size_t kHalfRows = kPanelRows / 2;
-  using Sums = std::array<Vector, kInputCount>;
+  static constexpr size_t kMaxWordsPerLane =
+      INT16_MAX / (2 * ((1 << kBits) - 1) * kMaxInputMagnitude);
+  static constexpr bool kSplitsNibbles = kMaxWordsPerLane == 0;
+  static constexpr size_t kWordsPerLane =
+      kSplitsNibbles ? kStepWords : std::min(std::bit_floor(kMaxWordsPerLane), kStepWords);
+  using Values = std::array<std::array<Vector, 2>, kStepWords>;  // [word][half]
+  using Sums = std::array<std::array<Vector, 2>, kInputCount>;
 
-  [[CODEDLM_TARGET_AVX2]] static Vector MultiplyWord(Vector nibbles, const int8_t* input) {
-    int32_t word = 0;
-    std::memcpy(&word, input, sizeof(word));
-    return _mm256_maddubs_epi16(nibbles, _mm256_set1_epi32(word));
+  [[CODEDLM_TARGET_AVX2]] static Vector LoadHalf(const Cursor& cursor, size_t line, size_t half) {
+    return _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(cursor.GetLine(0, line)) + half);
   }
 
-  [[CODEDLM_TARGET_AVX2]] static Vector AddPairs(Vector sum, Vector pairs, int16_t scale) {
-    sum = _mm256_add_epi32(sum, _mm256_madd_epi16(pairs, _mm256_set1_epi16(scale)));
-    // Stops g++ from reassociating the additions of a step, which spills the products.
-    asm("" : "+x"(sum));
-    return sum;
+  [[CODEDLM_TARGET_AVX2]] static Vector ExtractBits(Vector bytes, int shift, uint8_t mask) {
+    if (shift > 0) bytes = _mm256_srli_epi16(bytes, shift);
+    return _mm256_and_si256(bytes, _mm256_set1_epi8(static_cast<char>(mask)));
   }
 
-  // Adds the products of two lines from `first_line`.
-  [[CODEDLM_TARGET_AVX2]] static void AddLines(const Cursor& cursor, size_t first_line, size_t half,
-                                               Sums& sums) {
-    const Vector bias = _mm256_set1_epi8(static_cast<char>(kBits == 8 ? 0x80 : 0x88));
-    const Vector mask = _mm256_set1_epi8(0x0f);
-    std::array<Vector, 2> low;
-    std::array<Vector, 2> high;
-    CODEDLM_UNROLL for (size_t line = 0; line < 2; ++line) {
-      const auto* halves = reinterpret_cast<const __m256i_u*>(cursor.GetLine(0, first_line + line));
-      const Vector biased = _mm256_xor_si256(_mm256_loadu_si256(halves + half), bias);
-      low[line] = _mm256_and_si256(biased, mask);
-      high[line] = _mm256_and_si256(_mm256_srli_epi16(biased, 4), mask);
+  [[CODEDLM_TARGET_AVX2]] static Vector LoadBiasedValues(const Cursor& cursor, size_t word,
+                                                         size_t half) {
+    if (kBits == 8) return LoadHalf(cursor, word, half) ^ _mm256_set1_epi8(-128);
+    if (kBits == 4) {
+      const Vector biased =
+          LoadHalf(cursor, word / 2, half) ^ _mm256_set1_epi8(static_cast<char>(0x88));
+      return ExtractBits(biased, word % 2 == 0 ? 0 : 4, 0x0f);
     }
-    CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-      // At 8 bits both nibbles of a byte belong to one column.
-      const int8_t* first = cursor.GetInput(input, first_line);
-      const int8_t* second = first + kWordSize * 8 / kBits;
-      const size_t high_offset = kBits == 8 ? 0 : kWordSize;
-      const Vector low_pairs =
-          _mm256_add_epi16(MultiplyWord(low[0], first), MultiplyWord(low[1], second));
-      const Vector high_pairs = _mm256_add_epi16(MultiplyWord(high[0], first + high_offset),
-                                                 MultiplyWord(high[1], second + high_offset));
-      sums[input] = kBits == 8 ? AddPairs(AddPairs(sums[input], low_pairs, 1), high_pairs, 16)
-                               : AddPairs(sums[input], _mm256_add_epi16(low_pairs, high_pairs), 1);
+    Vector values = {};
+    CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
+      if (field.word != word) continue;
+      values |= ExtractBits(LoadHalf(cursor, field.line, half), field.shift, field.mask);
+    }
+    return values;
+  }
+
+  [[CODEDLM_TARGET_AVX2]] static void AddStep(const Cursor& cursor, size_t first_word, int nibble,
+                                              Sums& sums) {
+    Values values;
+    CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
+      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+        values[word][half] = LoadBiasedValues(cursor, first_word + word, half);
+        if (kSplitsNibbles) values[word][half] = ExtractBits(values[word][half], 4 * nibble, 0x0f);
+      }
+    }
+    const Vector scale = _mm256_set1_epi16(nibble == 0 ? 1 : 16);
+    _Pragma("GCC unroll 2") for (size_t input = 0; input < kInputCount; ++input) {
+      std::array<Vector, 2> pairs;
+      CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
+        const Vector broadcast = _mm256_set1_epi32(cursor.LoadInputWord(input, first_word + word));
+        CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+          const Vector products = _mm256_maddubs_epi16(values[word][half], broadcast);
+          pairs[half] =
+              word % kWordsPerLane == 0 ? products : _mm256_add_epi16(pairs[half], products);
+          // Stops g++ from reassociating the additions, which spills the products.
+          asm("" : "+x"(pairs[half]));
+          if ((word + 1) % kWordsPerLane != 0) continue;
+          Vector& sum = sums[input][half];
+          sum = _mm256_add_epi32(sum, _mm256_madd_epi16(pairs[half], scale));
+        }
+      }
     }
   }
 
   [[CODEDLM_TARGET_AVX2, gnu::flatten]] static void Run(const MicroKernelArguments& arguments) {
-    std::array<Sums, 2> halves = {};
+    Sums sums = {};
     for (size_t segment = 0; segment < arguments.panels.segments.size(); ++segment) {
-      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceStep()) {
-        CODEDLM_UNROLL for (size_t line = 0; line < Cursor::kLineCount; line += 2) {
-          CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
-            cursor.PrefetchLines();
-            AddLines(cursor, line, half, halves[half]);
+      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceBlock()) {
+        CODEDLM_UNROLL for (size_t step = 0; step < Cursor::kWordCount / kStepWords; ++step) {
+          CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
+            cursor.PrefetchLines(step * kStepWords + word);
           }
+          AddStep(cursor, step * kStepWords, 0, sums);
+          if (kSplitsNibbles) AddStep(cursor, 0, 1, sums);
         }
       }
     }
@@ -84,7 +107,7 @@ struct Avx2Kernel {
             arguments.input_sums == nullptr
                 ? _mm256_loadu_si256(results)
                 : _mm256_set1_epi32(ComputeBiasCorrection<kBits>(arguments.input_sums[input]));
-        _mm256_storeu_si256(results, _mm256_add_epi32(initial, halves[half][input]));
+        _mm256_storeu_si256(results, _mm256_add_epi32(initial, sums[input][half]));
       }
     }
   }
@@ -93,7 +116,7 @@ struct Avx2Kernel {
 }  // namespace
 
 const MicroKernelSet& GetAvx2MicroKernels() {
-  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<Avx2Kernel, 1, 4>();
+  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<Avx2Kernel, 1, 16>();
   return kKernels;
 }
 

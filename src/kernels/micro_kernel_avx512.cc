@@ -2,8 +2,6 @@
 
 #include <immintrin.h>
 
-#include <cstring>
-
 #include "kernels/instruction_set.h"
 #include "kernels/micro_kernel.h"
 
@@ -16,8 +14,7 @@ using Vector [[gnu::vector_size(64)]] = long long;
 // VPDPBUSD multiplies unsigned by signed bytes, so matrix values get a bias of 2^(kBits - 1).
 template <int kBits, size_t kPanelCount, size_t kInputCount>
 struct Avx512Kernel {
-  using Cursor = StepCursor<kBits, kPanelCount, kInputCount>;
-  static constexpr size_t kWordsPerLine = 8 / kBits;
+  using Cursor = BlockCursor<kBits, kPanelCount, kInputCount>;
   // Two pipelines with a latency of 4 cycles need 8 independent sums, so small products alternate
   // between several banks of sums.
   static constexpr size_t kSumCount = kPanelCount * kInputCount;
@@ -30,7 +27,26 @@ struct Avx512Kernel {
     return sum;
   }
 
-  [[CODEDLM_TARGET_AVX512]] static Vector ExtractBiasedValues(Vector line, size_t word) {
+  [[CODEDLM_TARGET_AVX512]] static Vector LoadFiveBitValues(const Cursor& cursor, size_t panel,
+                                                            size_t word) {
+    Vector values = _mm512_setzero_si512();
+    CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
+      if (field.word != word) continue;
+      Vector bits = _mm512_loadu_si512(cursor.GetLine(panel, field.line));
+      if (field.shift > 0) bits = _mm512_srli_epi16(bits, field.shift);
+      const Vector mask = _mm512_set1_epi8(static_cast<char>(field.mask));
+      constexpr int kOrWithConjunction = 0xf8;
+      values = (field.mask & 1) != 0
+                   ? _mm512_and_si512(bits, mask)
+                   : _mm512_ternarylogic_epi32(values, bits, mask, kOrWithConjunction);
+    }
+    return values;
+  }
+
+  [[CODEDLM_TARGET_AVX512]] static Vector LoadBiasedValues(const Cursor& cursor, size_t panel,
+                                                           size_t word) {
+    if (kBits == 5) return LoadFiveBitValues(cursor, panel, word);
+    const Vector line = _mm512_loadu_si512(cursor.GetLine(panel, word * kBits / 8));
     if (kBits == 8) return _mm512_xor_si512(line, _mm512_set1_epi8(-128));
     const Vector nibbles = word % 2 == 0 ? line : _mm512_srli_epi16(line, 4);
     constexpr int kAndThenXor = 0x6a;
@@ -42,13 +58,10 @@ struct Avx512Kernel {
                                                                     size_t word, Sums& sums) {
     std::array<Vector, kPanelCount> values;
     CODEDLM_UNROLL for (size_t panel = 0; panel < kPanelCount; ++panel) {
-      values[panel] = ExtractBiasedValues(
-          _mm512_loadu_si512(cursor.GetLine(panel, word / kWordsPerLine)), word);
+      values[panel] = LoadBiasedValues(cursor, panel, word);
     }
     CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-      int32_t input_word = 0;
-      std::memcpy(&input_word, cursor.GetInput(input, word), sizeof(input_word));
-      const Vector broadcast = _mm512_set1_epi32(input_word);
+      const Vector broadcast = _mm512_set1_epi32(cursor.LoadInputWord(input, word));
       CODEDLM_UNROLL for (size_t panel = 0; panel < kPanelCount; ++panel) {
         sums[input][panel] = AddDotProducts(sums[input][panel], values[panel], broadcast);
       }
@@ -63,9 +76,9 @@ struct Avx512Kernel {
       }
     }
     for (size_t segment = 0; segment < arguments.panels.segments.size(); ++segment) {
-      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceStep()) {
-        CODEDLM_UNROLL for (size_t word = 0; word < kStepColumns / kWordSize; ++word) {
-          if (word % kWordsPerLine == 0) cursor.PrefetchLines();
+      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceBlock()) {
+        CODEDLM_UNROLL for (size_t word = 0; word < Cursor::kWordCount; ++word) {
+          cursor.PrefetchLines(word);
           AddWord(cursor, word, banks[word % kBankCount]);
         }
       }
@@ -88,10 +101,13 @@ struct Avx512Kernel {
   }
 };
 
+template <int kBits, int /*kMaxInputMagnitude*/, size_t kPanelCount, size_t kInputCount>
+using Avx512KernelForFormat = Avx512Kernel<kBits, kPanelCount, kInputCount>;
+
 }  // namespace
 
 const MicroKernelSet& GetAvx512MicroKernels() {
-  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<Avx512Kernel, 2, 13>();
+  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<Avx512KernelForFormat, 2, 14>();
   return kKernels;
 }
 

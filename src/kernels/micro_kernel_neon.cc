@@ -10,53 +10,74 @@ namespace {
 // A vector holds a quarter of a line: one word of each of 4 rows.
 constexpr size_t kQuarterCount = 4;
 constexpr size_t kQuarterRows = kPanelRows / kQuarterCount;
-constexpr size_t kWordsPerStep = kStepColumns / kWordSize;
 
-template <int kBits>
-int8x16_t LoadQuarter(const auto& cursor, size_t word, size_t quarter) {
-  return vld1q_s8(cursor.GetLine(0, word * kBits / 8) + quarter * sizeof(int8x16_t));
+int8x16_t LoadQuarter(const auto& cursor, size_t line, size_t quarter) {
+  return vld1q_s8(cursor.GetLine(0, line) + quarter * sizeof(int8x16_t));
 }
 
+// Returns a word of a 5-bit block with its bias. SRI joins the fields of kFiveBitFields in the high
+// bits of a byte, without masks.
+int8x16_t LoadFiveBitValues(const auto& cursor, size_t word, size_t quarter) {
+  const auto load_line = [&](size_t line) {
+    return vreinterpretq_u8_s8(LoadQuarter(cursor, line, quarter));
+  };
+  uint8x16_t values;
+  if (word == 7) {
+    const uint8x16_t high_bits =
+        vsriq_n_u8(vshlq_n_u8(load_line(3), 2), vshlq_n_u8(load_line(1), 2), 1);
+    values = vshrq_n_u8(vsriq_n_u8(high_bits, load_line(4), 2), 3);
+  } else if (word % 3 == 2) {
+    values = vshrq_n_u8(vsriq_n_u8(load_line(word / 3 * 2 + 1), load_line(word / 3 * 2), 2), 3);
+  } else {
+    values = vandq_u8(load_line(word - word / 3), vdupq_n_u8(0x1f));
+  }
+  return vreinterpretq_s8_u8(values);
+}
+
+template <int kBits>
 void StoreSums(const MicroKernelArguments& arguments, size_t input, size_t quarter,
                int32x4_t sums) {
   int32_t* results = arguments.output + input * arguments.output_stride + quarter * kQuarterRows;
   uint32x4_t total = vreinterpretq_u32_s32(sums);
-  if (arguments.input_sums == nullptr) total += vreinterpretq_u32_s32(vld1q_s32(results));
+  if (arguments.input_sums == nullptr) {
+    total += vreinterpretq_u32_s32(vld1q_s32(results));
+  } else if (kBits == 5) {
+    total += static_cast<uint32_t>(ComputeBiasCorrection<kBits>(arguments.input_sums[input]));
+  }
   vst1q_s32(results, vreinterpretq_s32_u32(total));
 }
 
-// ARMv8.0 (Cortex-A72). Two int8 products can overflow a 16-bit lane, so at 8 bits each is widened
-// at once. At 4 bits the 4 products of a step share a lane.
-template <int kBits, size_t kPanelCount, size_t kInputCount>
+// ARMv8.0 (Cortex-A72). The products of a block share a 16-bit lane if they cannot overflow it.
+// Otherwise each is widened at once.
+template <int kBits, bool kSharesLanes, size_t kPanelCount, size_t kInputCount>
 struct NeonKernel {
   static_assert(kPanelCount == 1);
-  using Cursor = StepCursor<kBits, kPanelCount, kInputCount>;
+  using Cursor = BlockCursor<kBits, kPanelCount, kInputCount>;
   // Each holds two partial sums for each of 2 rows.
   using Sums = std::array<std::array<int32x4_t, 2>, kInputCount>;
 
+  static int8x16_t LoadValues(const Cursor& cursor, size_t word, size_t quarter) {
+    if (kBits == 5) return LoadFiveBitValues(cursor, word, quarter);
+    const int8x16_t line = LoadQuarter(cursor, word * kBits / 8, quarter);
+    return kBits == 8 ? line : vshrq_n_s8(word % 2 == 0 ? vshlq_n_s8(line, 4) : line, 4);
+  }
+
   static void AddQuarter(const Cursor& cursor, size_t quarter, Sums& sums) {
-    std::array<int8x16_t, kWordsPerStep> values;
-    CODEDLM_UNROLL for (size_t word = 0; word < kWordsPerStep; ++word) {
-      values[word] = LoadQuarter<kBits>(cursor, word, quarter);
-      if (kBits == 4) {
-        values[word] = vshrq_n_s8(word % 2 == 0 ? vshlq_n_s8(values[word], 4) : values[word], 4);
-      }
-    }
-    CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-      int16x8_t top = vdupq_n_s16(0);
-      int16x8_t bottom = vdupq_n_s16(0);
-      CODEDLM_UNROLL for (size_t word = 0; word < kWordsPerStep; ++word) {
-        int32_t input_word = 0;
-        __builtin_memcpy(&input_word, cursor.GetInput(input, word), sizeof(input_word));
-        const int8x16_t broadcast = vreinterpretq_s8_s32(vdupq_n_s32(input_word));
-        if (kBits == 8 || word == 0) {
-          top = vmull_s8(vget_low_s8(values[word]), vget_low_s8(broadcast));
-          bottom = vmull_high_s8(values[word], broadcast);
+    std::array<std::array<int16x8_t, 2>, kInputCount> products;
+    CODEDLM_UNROLL for (size_t word = 0; word < Cursor::kWordCount; ++word) {
+      const int8x16_t values = LoadValues(cursor, word, quarter);
+      CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
+        const int8x16_t broadcast =
+            vreinterpretq_s8_s32(vdupq_n_s32(cursor.LoadInputWord(input, word)));
+        auto& [top, bottom] = products[input];
+        if (!kSharesLanes || word == 0) {
+          top = vmull_s8(vget_low_s8(values), vget_low_s8(broadcast));
+          bottom = vmull_high_s8(values, broadcast);
         } else {
-          top = vmlal_s8(top, vget_low_s8(values[word]), vget_low_s8(broadcast));
-          bottom = vmlal_high_s8(bottom, values[word], broadcast);
+          top = vmlal_s8(top, vget_low_s8(values), vget_low_s8(broadcast));
+          bottom = vmlal_high_s8(bottom, values, broadcast);
         }
-        if (kBits == 8 || word == kWordsPerStep - 1) {
+        if (!kSharesLanes || word == Cursor::kWordCount - 1) {
           sums[input][0] = vpadalq_s16(sums[input][0], top);
           sums[input][1] = vpadalq_s16(sums[input][1], bottom);
         }
@@ -67,21 +88,30 @@ struct NeonKernel {
   [[gnu::flatten]] static void Run(const MicroKernelArguments& arguments) {
     std::array<Sums, kQuarterCount> quarters = {};
     for (size_t segment = 0; segment < arguments.panels.segments.size(); ++segment) {
-      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceStep()) {
+      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceBlock()) {
+        CODEDLM_UNROLL for (size_t word = 0; word < Cursor::kWordCount; ++word) {
+          cursor.PrefetchLines(word);
+        }
         CODEDLM_UNROLL for (size_t quarter = 0; quarter < kQuarterCount; ++quarter) {
-          if (quarter < Cursor::kLineCount) cursor.PrefetchLines();
+          // Keeping the 16 input words of a 5-bit block in registers would spill the sums.
+          if (kBits == 5) asm volatile("" ::: "memory");
           AddQuarter(cursor, quarter, quarters[quarter]);
         }
       }
     }
     CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
       CODEDLM_UNROLL for (size_t quarter = 0; quarter < kQuarterCount; ++quarter) {
-        StoreSums(arguments, input, quarter,
-                  vpaddq_s32(quarters[quarter][input][0], quarters[quarter][input][1]));
+        StoreSums<kBits>(arguments, input, quarter,
+                         vpaddq_s32(quarters[quarter][input][0], quarters[quarter][input][1]));
       }
     }
   }
 };
+
+// A lane adds 8 products of at most 31 * 128 at 5 bits, and 4 of at most 128 * 63 at 8 bits.
+template <int kBits, int kMaxInputMagnitude, size_t kPanelCount, size_t kInputCount>
+using NeonKernelForFormat =
+    NeonKernel<kBits, (kBits < 8 || kMaxInputMagnitude <= 63), kPanelCount, kInputCount>;
 
 #define CODEDLM_TARGET_DOT_PRODUCT gnu::target("arch=armv8.2-a+dotprod")
 
@@ -98,58 +128,70 @@ template <int kWord>
 template <int kBits, size_t kPanelCount, size_t kInputCount>
 struct NeonDotProductKernel {
   static_assert(kPanelCount == 1);
-  using Cursor = StepCursor<kBits, kPanelCount, kInputCount>;
+  using Cursor = BlockCursor<kBits, kPanelCount, kInputCount>;
   using Inputs = std::array<int8x16_t, kInputCount>;
   using Sums = std::array<std::array<int32x4_t, kQuarterCount>, kInputCount>;
 
   template <int kWord>
   [[CODEDLM_TARGET_DOT_PRODUCT]] static void AddWord(Cursor& cursor, const Inputs& inputs,
                                                      Sums& sums) {
-    if (kBits == 8 || kWord % 2 == 0) cursor.PrefetchLines();
+    cursor.PrefetchLines(kWord);
     CODEDLM_UNROLL for (size_t quarter = 0; quarter < kQuarterCount; ++quarter) {
-      int8x16_t values = LoadQuarter<kBits>(cursor, kWord, quarter);
+      int8x16_t values = kBits == 5 ? LoadFiveBitValues(cursor, kWord, quarter)
+                                    : LoadQuarter(cursor, kWord * kBits / 8, quarter);
       if (kBits == 4) {
         values = kWord % 2 == 0 ? vshlq_n_s8(values, 4) : vandq_s8(values, vdupq_n_s8(-16));
       }
       CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-        sums[input][quarter] = AddDotProducts<kWord>(sums[input][quarter], values, inputs[input]);
+        sums[input][quarter] =
+            AddDotProducts<kWord % kStepWords>(sums[input][quarter], values, inputs[input]);
       }
     }
+  }
+
+  template <int kFirstWord>
+  [[CODEDLM_TARGET_DOT_PRODUCT]] static void AddStep(Cursor& cursor, Sums& sums) {
+    Inputs inputs;
+    CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
+      inputs[input] = vld1q_s8(cursor.GetInput(input, kFirstWord));
+    }
+    AddWord<kFirstWord>(cursor, inputs, sums);
+    AddWord<kFirstWord + 1>(cursor, inputs, sums);
+    AddWord<kFirstWord + 2>(cursor, inputs, sums);
+    AddWord<kFirstWord + 3>(cursor, inputs, sums);
   }
 
   [[CODEDLM_TARGET_DOT_PRODUCT, gnu::flatten]] static void Run(
       const MicroKernelArguments& arguments) {
     Sums sums = {};
     for (size_t segment = 0; segment < arguments.panels.segments.size(); ++segment) {
-      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceStep()) {
-        Inputs inputs;
-        CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-          inputs[input] = vld1q_s8(cursor.GetInput(input));
-        }
-        AddWord<0>(cursor, inputs, sums);
-        AddWord<1>(cursor, inputs, sums);
-        AddWord<2>(cursor, inputs, sums);
-        AddWord<3>(cursor, inputs, sums);
+      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceBlock()) {
+        AddStep<0>(cursor, sums);
+        if constexpr (Cursor::kWordCount > kStepWords) AddStep<kStepWords>(cursor, sums);
       }
     }
     CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
       CODEDLM_UNROLL for (size_t quarter = 0; quarter < kQuarterCount; ++quarter) {
-        StoreSums(arguments, input, quarter,
-                  kBits == 4 ? vshrq_n_s32(sums[input][quarter], 4) : sums[input][quarter]);
+        StoreSums<kBits>(arguments, input, quarter,
+                         kBits == 4 ? vshrq_n_s32(sums[input][quarter], 4) : sums[input][quarter]);
       }
     }
   }
 };
 
+template <int kBits, int /*kMaxInputMagnitude*/, size_t kPanelCount, size_t kInputCount>
+using NeonDotProductKernelForFormat = NeonDotProductKernel<kBits, kPanelCount, kInputCount>;
+
 }  // namespace
 
 const MicroKernelSet& GetNeonMicroKernels() {
-  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<NeonKernel, 1, 2>();
+  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<NeonKernelForFormat, 1, 2>();
   return kKernels;
 }
 
 const MicroKernelSet& GetNeonDotProductMicroKernels() {
-  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<NeonDotProductKernel, 1, 5>();
+  static constexpr MicroKernelSet kKernels =
+      MakeMicroKernelSet<NeonDotProductKernelForFormat, 1, 5>();
   return kKernels;
 }
 

@@ -30,7 +30,8 @@ const MicroKernelSet& GetMicroKernels() {
 void PackedInput::Reset(size_t row_count, size_t column_count) {
   kernels_ = &GetMicroKernels();
   column_count_ = column_count;
-  padded_column_count_ = RoundUp(column_count, kStepColumns);
+  padded_column_count_ = RoundUp(column_count, kMaxBlockColumns);
+  max_magnitude_ = 128;
   values_.resize(row_count * padded_column_count_);
   sums_.resize(row_count);
   group_indices_.resize(row_count);
@@ -55,8 +56,20 @@ void PackedInput::StoreRow(size_t row, const int8_t* values) {
       return step;
     }
     std::array<int8_t, kStepColumns> tail = {};
-    std::copy(values + column, values + column_count, tail.begin());
+    std::copy(values + std::min(column, column_count), values + column_count, tail.begin());
     return std::bit_cast<StepVector>(tail);
+  });
+}
+
+void PackedInput::MeasureMagnitude() {
+  max_magnitude_ = RunVectorized([values = std::span<const int8_t>(values_)] {
+    int8_t minimum = 0;
+    int8_t maximum = 0;
+    for (const int8_t value : values) {
+      minimum = std::min(minimum, value);
+      maximum = std::max(maximum, value);
+    }
+    return std::max<int>(-minimum, maximum);
   });
 }
 
@@ -69,12 +82,13 @@ void PackedInput::MultiplyPanels(const Product& product, int32_t* output,
                                     .output_stride = output_stride};
   const size_t lines_per_segment =
       GetPanelSize(product.panels.steps_per_segment * kStepColumns, product.plane_bits) / kLineSize;
+  const size_t format_index = FindOperandFormat(product.plane_bits, max_magnitude_);
   for (const Group& group : groups_) {
     arguments.input = values_.data() + group.first_row * padded_column_count_ +
                       product.first_step * group.row_count * kStepColumns;
     arguments.input_sums = product.first_step == 0 ? &sums_[group.first_row] : nullptr;
     arguments.output = output + group.first_row * output_stride;
-    kernels_->GetKernel(product.plane_bits, product.panel_count, group.row_count)(arguments);
+    kernels_->GetKernel(format_index, product.panel_count, group.row_count)(arguments);
     arguments.prefetch_offset += lines_per_segment * prefetch_increment_;
   }
 }

@@ -10,6 +10,8 @@
 
 #if defined(__x86_64__)
 #include <emmintrin.h>
+#elif defined(__aarch64__)
+#include <arm_neon.h>
 #endif
 
 namespace codedlm::internal {
@@ -27,13 +29,16 @@ class PackedInput {
   // As StoreRow, from make_step(first column), which returns a StepVector padded with zeros.
   void GenerateRow(size_t row, const auto& make_step);
 
+  // Optional, after the rows are stored. Selects faster kernels if every value is small.
+  void MeasureMagnitude();
+
   size_t GetRowCount() const { return sums_.size(); }
   size_t GetColumnCount() const { return column_count_; }
+  size_t GetGroupCount() const { return groups_.size(); }
+  size_t GetMaxPanelCount() const { return kernels_->max_panel_count; }
 
   struct RowView {
-    int8_t GetValue(size_t column) const {
-      return steps[column / kStepColumns * step_stride + column % kStepColumns];
-    }
+    const int8_t* GetStep(size_t step) const { return steps + step * step_stride; }
 
     const int8_t* steps;
     size_t step_stride;
@@ -44,8 +49,6 @@ class PackedInput {
                 (row - group.first_row) * kStepColumns,
             group.row_count * kStepColumns};
   }
-
-  size_t GetMaxPanelCount() const { return kernels_->max_panel_count; }
 
   struct Product {
     int plane_bits;
@@ -72,6 +75,7 @@ class PackedInput {
   const MicroKernelSet* kernels_ = nullptr;
   size_t column_count_ = 0;
   size_t padded_column_count_ = 0;
+  int max_magnitude_ = 0;
   std::vector<Group> groups_;
   Buffer<uint32_t> group_indices_;  // By row.
   size_t prefetch_increment_ = 0;
@@ -84,7 +88,7 @@ void PackedInput::GenerateRow(size_t row, const auto& make_step) {
   const size_t column_count = padded_column_count_;
   int8_t* steps =
       values_.data() + group.first_row * column_count + (row - group.first_row) * kStepColumns;
-  // Only the x86-64 kernels read the sums. PSADBW adds up 16 unsigned bytes in one instruction.
+  // One instruction adds up 16 bytes: PSADBW if they are unsigned, or SADDLV.
   using SumVector [[gnu::vector_size(16)]] = int64_t;
   SumVector sums = {};
   for (size_t column = 0; column < column_count; column += kStepColumns) {
@@ -93,6 +97,8 @@ void PackedInput::GenerateRow(size_t row, const auto& make_step) {
 #if defined(__x86_64__)
     const auto biased = reinterpret_cast<__m128i>(step ^ -128);
     sums += reinterpret_cast<SumVector>(_mm_sad_epu8(biased, _mm_setzero_si128())) - 8 * 128;
+#elif defined(__aarch64__)
+    sums[0] += vaddlvq_s8(step);
 #endif
   }
   sums_[row] = static_cast<int32_t>(sums[0] + sums[1]);

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <limits>
+#include <numeric>
 #include <optional>
 #include <tuple>
 
@@ -20,9 +21,6 @@ using internal::kValueBitChoices;
 using internal::MakePackedMatrixError;
 using internal::MatrixHeader;
 using internal::MatrixLayout;
-
-// An overflow entry costs as much time as a few hundred packed values, and as much space as 24.
-constexpr size_t kValuesPerOverflow = 1024;
 
 // Returns the largest sum of excess magnitudes in one row.
 Result<int64_t> ValidateOverflowEntries(const MatrixHeader& header,
@@ -118,12 +116,14 @@ int8_t* GetDigitRow(std::vector<int8_t>& digits, size_t row) {
 template <typename T>
 std::optional<Bytes> PackWithValueBits(size_t row_count, size_t column_count, int value_bits,
                                        size_t max_overflow_count, const RowReader<T>& read_rows,
-                                       size_t prefix_size) {
+                                       const PackingOptions& options) {
+  const size_t prefix_size = options.prefix_size;
   const MatrixLayout layout(row_count, column_count, value_bits);
   Bytes bytes;
   bytes.reserve(prefix_size +
-                ComputePackedMatrixSize(row_count, column_count, value_bits,
-                                        row_count * column_count / kValuesPerOverflow));
+                ComputePackedMatrixSize(
+                    row_count, column_count, value_bits,
+                    row_count * column_count / GetValuesPerOverflow(options.min_value_bits)));
   bytes.resize(prefix_size + layout.overflow_offset);
   uint8_t* const matrix = bytes.data() + prefix_size;
   Buffer<T> values(kPanelRows * column_count);
@@ -177,6 +177,12 @@ Result<PackedMatrixView> PackedMatrixView::Parse(ByteView bytes) {
                                .first(header.overflow_count);
   CODEDLM_ASSIGN_OR_RETURN(const int64_t max_row_excess,
                            ValidateOverflowEntries(header, view.overflow_entries_));
+  if (header.overflow_count > 0) {
+    std::vector<uint32_t> indexes(layout.panel_count + 1);
+    for (const OverflowEntry& entry : view.overflow_entries_) ++indexes[entry.row / kPanelRows + 1];
+    std::partial_sum(indexes.begin(), indexes.end(), indexes.begin());
+    view.panel_entry_indexes_ = std::make_shared<const std::vector<uint32_t>>(std::move(indexes));
+  }
   constexpr int64_t kMaxInputMagnitude = 128;
   view.result_bound_ =
       kMaxInputMagnitude * (int64_t{-layout.min_value} * header.column_count + max_row_excess);
@@ -216,26 +222,38 @@ ByteView PackedMatrixView::GetBytesFromRow(size_t first_row) const {
 
 std::span<const OverflowEntry> PackedMatrixView::FindOverflowEntries(size_t first_row,
                                                                      size_t row_count) const {
-  const auto find_row = [this](size_t row) {
-    return std::partition_point(overflow_entries_.begin(), overflow_entries_.end(),
+  const std::span entries = GetPanelOverflowEntries(first_row, row_count);
+  const auto find_row = [entries](size_t row) {
+    return std::partition_point(entries.begin(), entries.end(),
                                 [row](const OverflowEntry& entry) { return entry.row < row; });
   };
   return {find_row(first_row), find_row(first_row + row_count)};
+}
+
+std::span<const OverflowEntry> PackedMatrixView::GetPanelOverflowEntries(size_t first_row,
+                                                                         size_t row_count) const {
+  if (panel_entry_indexes_ == nullptr) return {};
+  const uint32_t begin = panel_entry_indexes_->at(first_row / kPanelRows);
+  const uint32_t end =
+      panel_entry_indexes_->at(DivideRoundingUp(first_row + row_count, kPanelRows));
+  return overflow_entries_.subspan(begin, end - begin);
 }
 
 template <MatrixValue T>
 Bytes PackMatrix(size_t row_count, size_t column_count, const RowReader<T>& read_rows,
                  const PackingOptions& options) {
   CODEDLM_CHECK(options.prefix_size % kLineSize == 0);
+  CODEDLM_CHECK(options.min_value_bits == 4 || options.min_value_bits == 5);
   CODEDLM_CHECK(internal::IsSupportedMatrixShape(row_count, column_count));
   // A width that is too narrow usually fails within the first panel, so trying each is cheap.
   std::optional<Bytes> bytes;
-  for (const int value_bits : kValueBitChoices) {
-    const size_t max_overflow_count = value_bits == kValueBitChoices.back()
-                                          ? std::numeric_limits<uint32_t>::max()
-                                          : row_count * column_count / kValuesPerOverflow;
+  for (const int value_bits : {options.min_value_bits, 8, 12, 16}) {
+    const size_t max_overflow_count =
+        value_bits == kValueBitChoices.back()
+            ? std::numeric_limits<uint32_t>::max()
+            : row_count * column_count / GetValuesPerOverflow(options.min_value_bits);
     bytes = PackWithValueBits(row_count, column_count, value_bits, max_overflow_count, read_rows,
-                              options.prefix_size);
+                              options);
     if (bytes) break;
   }
   CODEDLM_CHECK(bytes.has_value());

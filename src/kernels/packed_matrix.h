@@ -4,7 +4,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -43,10 +45,12 @@ class PackedMatrixView {
   ByteView GetBytes() const { return bytes_; }
   size_t GetRowCount() const { return row_count_; }
   size_t GetColumnCount() const { return column_count_; }
-  // Returns 4, 8, 12 or 16.
+  // Returns 4, 5, 8, 12 or 16.
   int GetValueBits() const { return value_bits_; }
   // Returns the entries of rows [first_row, first_row + row_count), sorted by row, then by column.
   std::span<const OverflowEntry> FindOverflowEntries(size_t first_row, size_t row_count) const;
+  // As above, for the whole panels that hold those rows. Does not read the entries.
+  std::span<const OverflowEntry> GetPanelOverflowEntries(size_t first_row, size_t row_count) const;
   // Returns the stored bytes from where a product that starts at `first_row` begins to read.
   ByteView GetBytesFromRow(size_t first_row) const;
   // Returns an upper bound on the magnitude of a row's product with any int8 vector.
@@ -66,6 +70,8 @@ class PackedMatrixView {
   size_t column_count_ = 0;
   int value_bits_ = 0;
   std::span<const OverflowEntry> overflow_entries_;
+  // The index of each panel's first entry, then the entry count. Null without entries.
+  std::shared_ptr<const std::vector<uint32_t>> panel_entry_indexes_;
   int64_t result_bound_ = 0;
 };
 
@@ -75,13 +81,22 @@ template <MatrixValue T>
 using RowReader = std::function<void(size_t first_row, size_t row_count, std::span<T> values)>;
 
 struct PackingOptions {
+  // The narrowest width: 4, or 5 for the matrices and shards of a 5-bit model. The others are 8, 12
+  // and 16.
+  int min_value_bits = 4;
   // The count of uninitialized bytes before the matrix, for the caller's header. A multiple of 64.
   size_t prefix_size = 0;
 };
 
-// Packs with the fewest value bits for which at most 1 value in 1,024 overflows (or with 16 bits).
-// The bytes depend only on the shape and the values, not on T or the machine, and their count is a
-// multiple of 64. Both counts must be between 1 and their limits above.
+// A matrix is packed more widely if more than 1 value in this many would overflow. An entry takes
+// as much space as 24 4-bit values. The shards of 5-bit models have about 1 entry in 1,000 values.
+constexpr size_t GetValuesPerOverflow(int min_value_bits) {
+  return min_value_bits == 5 ? 256 : 1024;
+}
+
+// Packs with the fewest value bits that GetValuesPerOverflow allows (or with 16 bits).
+// The bytes depend only on the shape, the values and the options, not on T or the machine, and
+// their count is a multiple of 64. Both counts must be between 1 and their limits above.
 template <MatrixValue T>
 Bytes PackMatrix(size_t row_count, size_t column_count, const RowReader<T>& read_rows,
                  const PackingOptions& options = {});

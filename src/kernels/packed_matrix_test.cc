@@ -19,10 +19,11 @@ CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(PackedMatrixTest);
 TEST_P(PackedMatrixTest, UnpacksEveryRowRange) {
   constexpr size_t kRowCount = 35;
   constexpr size_t kColumnCount = 70;
-  for (const int32_t magnitude : {7, 127, 1900, 32000, kMaxMatrixMagnitude}) {
+  for (const int32_t magnitude : {7, 15, 127, 1900, 32000, kMaxMatrixMagnitude}) {
     auto values = DrawValues<int32_t>(kRowCount * kColumnCount, -magnitude, magnitude);
     values[20 * kColumnCount + 3] = -100000;
-    const Bytes bytes = PackMatrix<int32_t>(kRowCount, kColumnCount, values);
+    const Bytes bytes = PackMatrix<int32_t>(kRowCount, kColumnCount, values,
+                                            {.min_value_bits = magnitude == 15 ? 5 : 4});
     const PackedMatrixView matrix = *PackedMatrixView::Parse(bytes);
     for (size_t first_row = 0; first_row <= kRowCount; ++first_row) {
       for (size_t row_count = 0; first_row + row_count <= kRowCount; row_count += 3) {
@@ -76,6 +77,29 @@ TEST_P(PackedMatrixTest, WritesTheDocumentedBytes) {
   write_bytes(64, {0x51, 0x62, 0x73, 0x84, 0x0e});
   write_bytes(128, {0x0f, 0, 0, 0, 0x03});
   EXPECT_EQ(PackMatrix<int8_t>(2, 9, values), expected);
+}
+
+TEST_P(PackedMatrixTest, WritesTheDocumentedFiveBitBytes) {
+  std::vector<int8_t> values(32, -16);
+  const std::array<int8_t, 8> first_of_each_word = {-15, -14, 13, -13, -12, -6, 15, 6};
+  for (size_t word = 0; word < 8; ++word) values[4 * word] = first_of_each_word[word];
+  const Bytes bytes = PackMatrix<int8_t>(1, 32, values, {.min_value_bits = 5});
+  ASSERT_EQ(bytes.size(), 64 + 5 * 64);
+  EXPECT_THAT((std::array{bytes[64], bytes[128], bytes[192], bytes[256], bytes[320]}),
+              testing::ElementsAre(0xa1, 0xc2, 0x43, 0x64, 0xdf));
+}
+
+TEST_P(PackedMatrixTest, FiveBitModelsWidenOnlyWhenMoreThanOneValueIn256Overflows) {
+  const auto pack_values = [](int16_t value, size_t outlier_count) {
+    std::vector<int16_t> values(32 * 64, value);
+    std::fill_n(values.begin(), outlier_count, 128);
+    const Bytes bytes = PackMatrix<int16_t>(32, 64, values, {.min_value_bits = 5});
+    return PackedMatrixView::Parse(bytes)->GetValueBits();
+  };
+  EXPECT_EQ(pack_values(15, 8), 5);
+  EXPECT_EQ(pack_values(15, 9), 12);
+  EXPECT_EQ(pack_values(16, 8), 8);
+  EXPECT_EQ(pack_values(16, 9), 12);
 }
 
 // A 4-bit matrix of 20 x 128 with overflow entries at (0, 5) and (19, 127).

@@ -1,5 +1,6 @@
 #include "kernels/panel_layout.h"
 
+#include <bit>
 #include <cstring>
 
 namespace codedlm::internal {
@@ -59,9 +60,58 @@ WordVector SignExtendLowNibbles(WordVector words) {
   return reinterpret_cast<WordVector>(reinterpret_cast<ByteVector>(biased) - 8);
 }
 
+constexpr size_t kFiveBitLineCount = GetPanelSize(kMaxBlockColumns, 5) / kLineSize;
+using BlockWords = std::array<WordVector, kMaxBlockColumns / kWordSize>;
+
+WordVector AddToBytes(WordVector words, int addend) {
+  return reinterpret_cast<WordVector>(reinterpret_cast<ByteVector>(words) +
+                                      static_cast<uint8_t>(addend));
+}
+
+constexpr uint32_t RepeatByte(uint8_t byte) { return byte * 0x01010101U; }
+
+void PackFiveBitPanel(const int8_t* values, size_t column_count, uint8_t* panel) {
+  for (size_t column = 0; column < column_count; column += kMaxBlockColumns) {
+    for (size_t row = 0; row < kPanelRows; row += kQuadRows) {
+      const int8_t* source = values + row * column_count + column;
+      const auto words = std::bit_cast<BlockWords>(
+          std::array{TransposeWords(LoadQuad(source, column_count)),
+                     TransposeWords(LoadQuad(source + kStepColumns, column_count))});
+      std::array<WordVector, kFiveBitLineCount> lines = {};
+      CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
+        lines[field.line] |= (AddToBytes(words[field.word], kFiveBitBias) & RepeatByte(field.mask))
+                             << field.shift;
+      }
+      for (size_t line = 0; line < lines.size(); ++line) {
+        StoreVector(lines[line], panel + line * kLineSize + row * kWordSize);
+      }
+    }
+    panel += kFiveBitLineCount * kLineSize;
+  }
+}
+
+void UnpackFiveBitPanel(const uint8_t* panel, size_t column_count, int8_t* values) {
+  for (size_t column = 0; column < column_count; column += kMaxBlockColumns) {
+    for (size_t row = 0; row < kPanelRows; row += kQuadRows) {
+      BlockWords words = {};
+      CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
+        const WordVector line = LoadVector(panel + field.line * kLineSize + row * kWordSize);
+        words[field.word] |= line >> field.shift & RepeatByte(field.mask);
+      }
+      for (WordVector& word : words) word = AddToBytes(word, -kFiveBitBias);
+      const auto steps = std::bit_cast<std::array<Quad, 2>>(words);
+      int8_t* destination = values + row * column_count + column;
+      StoreQuad(TransposeWords(steps[0]), destination, column_count);
+      StoreQuad(TransposeWords(steps[1]), destination + kStepColumns, column_count);
+    }
+    panel += kFiveBitLineCount * kLineSize;
+  }
+}
+
 }  // namespace
 
 void PackPanel(const int8_t* values, size_t padded_column_count, int plane_bits, uint8_t* panel) {
+  if (plane_bits == 5) return PackFiveBitPanel(values, padded_column_count, panel);
   for (size_t column = 0; column < padded_column_count; column += kStepColumns) {
     for (size_t row = 0; row < kPanelRows; row += kQuadRows) {
       const Quad words = TransposeWords(
@@ -79,6 +129,7 @@ void PackPanel(const int8_t* values, size_t padded_column_count, int plane_bits,
 }
 
 void UnpackPanel(const uint8_t* panel, size_t padded_column_count, int plane_bits, int8_t* values) {
+  if (plane_bits == 5) return UnpackFiveBitPanel(panel, padded_column_count, values);
   for (size_t column = 0; column < padded_column_count; column += kStepColumns) {
     for (size_t row = 0; row < kPanelRows; row += kQuadRows) {
       const uint8_t* line = panel + row * kWordSize;

@@ -71,6 +71,8 @@ struct ModelConfig {
   }
   // Returns the signed width that holds every input value of the matrix, from 2 to 8.
   int GetInputBits(uint32_t matrix_index) const;
+  // Returns PackingOptions::min_value_bits for the model's matrices and shards.
+  int GetMinValueBits() const { return weight_bits == 5 ? 5 : 4; }
   // Bounds the magnitude of every weight of the model.
   int GetMaxWeightMagnitude() const { return weight_bits == 4 ? 8 : 128; }
 };

@@ -150,12 +150,14 @@ Status WriteEmbeddings(const ModelConfig& config, uint64_t seed, ModelFileWriter
   return writer.AddSection(kEmbeddingSection, ViewBytes(embeddings));
 }
 
-Bytes GenerateMatrix(MatrixShape shape, const WeightDistribution& distribution, uint64_t seed) {
+Bytes GenerateMatrix(MatrixShape shape, int min_value_bits, const WeightDistribution& distribution,
+                     uint64_t seed) {
   return PackMatrix<int8_t>(shape.row_count, shape.column_count,
                             [&](size_t first_row, size_t /*row_count*/, std::span<int8_t> values) {
                               FillRandomRows(seed, distribution, first_row, shape.column_count,
                                              values);
-                            });
+                            },
+                            {.min_value_bits = min_value_bits});
 }
 
 Status WriteMatrices(const ModelConfig& config, uint64_t seed, ThreadPool& pool,
@@ -166,9 +168,9 @@ Status WriteMatrices(const ModelConfig& config, uint64_t seed, ThreadPool& pool,
     std::vector<Digest> digests(count);
     pool.ParallelFor(count, [&](size_t offset, size_t /*thread_index*/) {
       const uint32_t index = first + static_cast<uint32_t>(offset);
-      matrices[offset] =
-          GenerateMatrix(config.GetMatrixShape(index), GetMatrixDistribution(config, index),
-                         DeriveSeed(seed, Stream::kFirstMatrix, index));
+      matrices[offset] = GenerateMatrix(config.GetMatrixShape(index), config.GetMinValueBits(),
+                                        GetMatrixDistribution(config, index),
+                                        DeriveSeed(seed, Stream::kFirstMatrix, index));
       digests[offset] = ComputeDigest(matrices[offset]);
     });
     for (uint32_t offset = 0; offset < count; ++offset) {
