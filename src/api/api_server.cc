@@ -1,7 +1,6 @@
 #include "api/api_server.h"
 
 #include "api/api_handler.h"
-#include "model/text/system_prompt.h"
 #include "net/asio_event_loop.h"
 
 namespace codedlm {
@@ -9,9 +8,6 @@ namespace codedlm {
 Result<std::unique_ptr<ApiServer>> ApiServer::Start(AsioEventLoop& loop, RequestLog& log,
                                                     ApiOptions options) {
   const CoordinatorConfig& config = options.config;
-  CODEDLM_RETURN_IF_ERROR(EncodeSystemPromptPrefix(options.codec, config.system_prompt)
-                              .GetStatus()
-                              .AddContext("the model cannot use the configured system_prompt"));
   HttpServerOptions http_options{
       .endpoint = {config.listen_address, config.GetOwnAddress().api_port},
       // A page fails over to the other coordinators, which are other origins. Allowing any origin

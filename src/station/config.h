@@ -54,7 +54,8 @@ struct CoordinatorConfig {
   bool use_relays = true;
 
   std::string system_prompt;  // Starts the system message of every chat. Empty for none.
-  std::string notice;         // Shown to users by the chat page and `codedlm ask`. Empty for none.
+  std::vector<std::string> shared_prefixes;  // Starts of prompts whose cache all users share.
+  std::string notice;  // Shown to users by the chat page and `codedlm ask`. Empty for none.
 
   uint32_t device_count = 14;     // n
   uint32_t data_shard_count = 8;  // k
