@@ -103,6 +103,12 @@ Status CreateDirectories(const fs::path& path) {
   return error ? MakeFileError("create directory", path) : Status();
 }
 
+Status CreatePrivateDirectory(const std::filesystem::path& path) {
+  CODEDLM_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+  if (mkdir(path.c_str(), 0700) == 0 || errno == EEXIST) return {};
+  return MakeFileError("create directory", path);
+}
+
 Result<fs::path> FindExecutable(const fs::path& name) {
   const auto is_executable = [](const fs::path& path) {
     return access(path.c_str(), X_OK) == 0 && !fs::is_directory(path);

@@ -42,6 +42,8 @@ Result<Bytes> ReadFile(const std::filesystem::path& path);
 
 // Creates `path` and its missing parents.
 Status CreateDirectories(const std::filesystem::path& path);
+// The same, but only the owner has access to a new `path`.
+Status CreatePrivateDirectory(const std::filesystem::path& path);
 
 // Returns the absolute path of a program. A name without a slash is searched in PATH and /usr/sbin.
 Result<std::filesystem::path> FindExecutable(const std::filesystem::path& name);

@@ -15,43 +15,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Returns a new key and an unsigned certificate without an issuer or extensions.
-CertifiedKey CreateUnsignedCertificate(const std::string& common_name) {
-  CertifiedKey result{OpenSslPointer<X509>(X509_new()),
-                      OpenSslPointer<EVP_PKEY>(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
-  X509* certificate = result.certificate.get();
-  CODEDLM_CHECK(certificate != nullptr && result.key != nullptr);
-  uint64_t serial_number = 0;
-  FillSecureRandom(std::span(reinterpret_cast<uint8_t*>(&serial_number), sizeof(serial_number)));
-  CODEDLM_CHECK(
-      X509_set_version(certificate, X509_VERSION_3) == 1 &&
-      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number | 1) == 1 &&
-      ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
-      ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1 &&
-      X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
-                                 ViewBytes(common_name).data(),
-                                 static_cast<int>(common_name.size()), -1, 0) == 1 &&
-      X509_set_pubkey(certificate, result.key.get()) == 1);
-  return result;
+void AddSubjectAttribute(X509& certificate, int id, const std::string& value) {
+  CODEDLM_CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(&certificate), id, MBSTRING_UTF8,
+                                           ViewBytes(value).data(), static_cast<int>(value.size()),
+                                           -1, 0) == 1);
 }
 
-void AddExtension(const CertifiedKey& subject, const CertifiedKey& issuer, int id,
-                  const std::string& value) {
+void AddExtension(X509& subject, X509& issuer, int id, const std::string& value) {
   X509V3_CTX context{};
-  X509V3_set_ctx(&context, issuer.certificate.get(), subject.certificate.get(), nullptr, nullptr,
-                 0);
+  X509V3_set_ctx(&context, &issuer, &subject, nullptr, nullptr, 0);
   const OpenSslPointer<X509_EXTENSION> extension(
       X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
-  CODEDLM_CHECK(extension != nullptr &&
-                X509_add_ext(subject.certificate.get(), extension.get(), -1) == 1);
-}
-
-void SignCertificate(const CertifiedKey& subject, const CertifiedKey& issuer) {
-  CODEDLM_CHECK(X509_set_issuer_name(subject.certificate.get(),
-                                     X509_get_subject_name(issuer.certificate.get())) == 1);
-  AddExtension(subject, issuer, NID_subject_key_identifier, "hash");
-  AddExtension(subject, issuer, NID_authority_key_identifier, "keyid:always");
-  CODEDLM_CHECK(X509_sign(subject.certificate.get(), issuer.key.get(), EVP_sha256()) > 0);
+  CODEDLM_CHECK(extension != nullptr && X509_add_ext(&subject, extension.get(), -1) == 1);
 }
 
 std::string FormatAlternativeNames(const std::string& host) {
@@ -61,14 +36,14 @@ std::string FormatAlternativeNames(const std::string& host) {
   return fmt::format("{}:{},{}", IsIpAddress(host) ? "IP" : "DNS", host, names);
 }
 
-// Writes the text that `encode` gives to a BIO.
+// Returns the text that `encode` gives to a BIO.
 template <typename Encoder>
-Status WritePemFile(const fs::path& path, mode_t mode, Encoder encode) {
+std::string FormatPem(Encoder encode) {
   const OpenSslPointer<BIO> bio(BIO_new(BIO_s_mem()));
   CODEDLM_CHECK(bio != nullptr && encode(bio.get()) == 1);
   char* text = nullptr;
   const auto size = static_cast<size_t>(BIO_get_mem_data(bio.get(), &text));
-  return WriteFileAtomically(path, {ViewBytes(std::span(text, size))}, mode);
+  return {text, size};
 }
 
 template <typename T>
@@ -83,30 +58,66 @@ Result<OpenSslPointer<T>> ReadPemFile(const fs::path& path, std::string_view kin
 
 }  // namespace
 
+OpenSslPointer<EVP_PKEY> GenerateKey() {
+  OpenSslPointer<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  CODEDLM_CHECK(key != nullptr);
+  return key;
+}
+
+OpenSslPointer<X509> CreateCertificate(const CertificateProfile& profile, EVP_PKEY& key,
+                                       const CertifiedKey* issuer) {
+  OpenSslPointer<X509> result(X509_new());
+  X509* certificate = result.get();
+  uint64_t serial_number = 0;
+  FillSecureRandom(std::span(reinterpret_cast<uint8_t*>(&serial_number), sizeof(serial_number)));
+  CODEDLM_CHECK(
+      certificate != nullptr && X509_set_version(certificate, X509_VERSION_3) == 1 &&
+      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number | 1) == 1 &&
+      ASN1_TIME_set(X509_getm_notBefore(certificate), profile.start_unix_seconds) != nullptr &&
+      ASN1_TIME_set(X509_getm_notAfter(certificate), profile.expiry_unix_seconds) != nullptr &&
+      X509_set_pubkey(certificate, &key) == 1);
+  AddSubjectAttribute(*certificate, NID_commonName, profile.common_name);
+  if (!profile.board_serial.empty()) {
+    AddSubjectAttribute(*certificate, NID_serialNumber, profile.board_serial);
+  }
+  X509& issuer_certificate = issuer != nullptr ? *issuer->certificate : *certificate;
+  CODEDLM_CHECK(X509_set_issuer_name(certificate, X509_get_subject_name(&issuer_certificate)) == 1);
+  for (const auto& [id, value] : profile.extensions) {
+    AddExtension(*certificate, issuer_certificate, id, value);
+  }
+  AddExtension(*certificate, issuer_certificate, NID_subject_key_identifier, "hash");
+  AddExtension(*certificate, issuer_certificate, NID_authority_key_identifier, "keyid:always");
+  EVP_PKEY* signing_key = issuer != nullptr ? issuer->key.get() : &key;
+  CODEDLM_CHECK(X509_sign(certificate, signing_key, EVP_sha256()) > 0);
+  return result;
+}
+
 CertifiedKey CreateAuthority(NodeRole role) {
   // A distinct name lets one trust store hold the CAs of several stations.
   std::array<uint8_t, 8> suffix{};
   FillSecureRandom(suffix);
-  CertifiedKey authority = CreateUnsignedCertificate(
-      fmt::format("codedlm {} CA {}", GetRoleName(role), FormatHex(suffix)));
-  AddExtension(authority, authority, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
-  AddExtension(authority, authority, NID_key_usage, "critical,keyCertSign");
-  SignCertificate(authority, authority);
+  const CertificateProfile profile{
+      .common_name = fmt::format("codedlm {} CA {}", GetRoleName(role), FormatHex(suffix)),
+      .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                     {NID_key_usage, "critical,keyCertSign"}}};
+  CertifiedKey authority{.key = GenerateKey()};
+  authority.certificate = CreateCertificate(profile, *authority.key, nullptr);
   return authority;
 }
 
 CertifiedKey IssueCertificate(const CertifiedKey& authority, NodeRole role,
                               const PeerIdentity& identity, const std::string& host) {
-  CertifiedKey node = CreateUnsignedCertificate(FormatCommonName(role, identity));
-  AddExtension(node, authority, NID_basic_constraints, "critical,CA:FALSE");
-  AddExtension(node, authority, NID_key_usage, "critical,digitalSignature");
+  CertificateProfile profile{.common_name = FormatCommonName(role, identity),
+                             .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                            {NID_key_usage, "critical,digitalSignature"}}};
   if (role == NodeRole::kDevice) {
-    AddExtension(node, authority, NID_ext_key_usage, "clientAuth");
+    profile.extensions.emplace_back(NID_ext_key_usage, "clientAuth");
   } else {
-    AddExtension(node, authority, NID_ext_key_usage, "serverAuth,clientAuth");
-    AddExtension(node, authority, NID_subject_alt_name, FormatAlternativeNames(host));
+    profile.extensions.emplace_back(NID_ext_key_usage, "serverAuth,clientAuth");
+    profile.extensions.emplace_back(NID_subject_alt_name, FormatAlternativeNames(host));
   }
-  SignCertificate(node, authority);
+  CertifiedKey node{.key = GenerateKey()};
+  node.certificate = CreateCertificate(profile, *node.key, &authority);
   return node;
 }
 
@@ -120,11 +131,18 @@ Result<OpenSslPointer<X509>> ReadCertificate(const fs::path& path) {
   return ReadPemFile(path, "certificate", PEM_read_bio_X509);
 }
 
+Result<OpenSslPointer<EVP_PKEY>> ReadPrivateKey(const fs::path& path) {
+  return ReadPemFile(path, "private key", PEM_read_bio_PrivateKey);
+}
+
+Result<OpenSslPointer<EVP_PKEY>> ReadPublicKey(const fs::path& path) {
+  return ReadPemFile(path, "public key", PEM_read_bio_PUBKEY);
+}
+
 Result<CertifiedKey> ReadCertifiedKey(const fs::path& certificate_file, const fs::path& key_file) {
   CertifiedKey result;
   CODEDLM_ASSIGN_OR_RETURN(result.certificate, ReadCertificate(certificate_file));
-  CODEDLM_ASSIGN_OR_RETURN(result.key,
-                           ReadPemFile(key_file, "private key", PEM_read_bio_PrivateKey));
+  CODEDLM_ASSIGN_OR_RETURN(result.key, ReadPrivateKey(key_file));
   if (X509_check_private_key(result.certificate.get(), result.key.get()) != 1) {
     return MakeError(StatusCode::kInvalidArgument, "{} is not the key of {}: {}", key_file.string(),
                      certificate_file.string(), TakeOpenSslError());
@@ -132,16 +150,29 @@ Result<CertifiedKey> ReadCertifiedKey(const fs::path& certificate_file, const fs
   return result;
 }
 
+std::string FormatCertificate(const X509& certificate) {
+  return FormatPem([&](BIO* bio) { return PEM_write_bio_X509(bio, &certificate); });
+}
+
 Status WriteCertificate(const X509& certificate, const fs::path& path) {
-  return WritePemFile(path, 0644, [&](BIO* bio) { return PEM_write_bio_X509(bio, &certificate); });
+  return WriteFileAtomically(path, {ViewBytes(FormatCertificate(certificate))});
+}
+
+Status WritePublicKey(const EVP_PKEY& key, const fs::path& path) {
+  const std::string text = FormatPem([&](BIO* bio) { return PEM_write_bio_PUBKEY(bio, &key); });
+  return WriteFileAtomically(path, {ViewBytes(text)});
+}
+
+Status WritePrivateKey(const EVP_PKEY& key, const fs::path& path) {
+  const std::string text = FormatPem([&](BIO* bio) {
+    return PEM_write_bio_PrivateKey(bio, &key, nullptr, nullptr, 0, nullptr, nullptr);
+  });
+  return WriteFileAtomically(path, {ViewBytes(text)}, 0600);
 }
 
 Status WriteCertifiedKey(const CertifiedKey& certified_key, const fs::path& certificate_file,
                          const fs::path& key_file) {
-  CODEDLM_RETURN_IF_ERROR(WritePemFile(key_file, 0600, [&](BIO* bio) {
-    return PEM_write_bio_PrivateKey(bio, certified_key.key.get(), nullptr, nullptr, 0, nullptr,
-                                    nullptr);
-  }));
+  CODEDLM_RETURN_IF_ERROR(WritePrivateKey(*certified_key.key, key_file));
   return WriteCertificate(*certified_key.certificate, certificate_file);
 }
 

@@ -2,18 +2,36 @@
 
 #include <filesystem>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/status.h"
 #include "net/tls_context.h"
 
 namespace codedlm {
 
-// A P-256 key and its certificate. Every certificate is valid from 1970 to 9999, because etcd
-// checks validity against a board's clock, which may be wrong. Generations replace expiry.
+// A P-256 key and its certificate.
 struct CertifiedKey {
   OpenSslPointer<X509> certificate;
   OpenSslPointer<EVP_PKEY> key;
 };
+
+OpenSslPointer<EVP_PKEY> GenerateKey();
+
+struct CertificateProfile {
+  std::string common_name;   // At most 64 characters, as is `board_serial`.
+  std::string board_serial;  // The subject's serialNumber attribute. Empty for none.
+  // Certificates between nodes keep the default of 1970 to 9999, because etcd checks validity
+  // against a board's clock, which may be wrong. Generations replace expiry.
+  int64_t start_unix_seconds = 0;
+  int64_t expiry_unix_seconds = 253'402'300'799;
+  // Each NID with its value in the syntax of x509v3_config(5).
+  std::vector<std::pair<int, std::string>> extensions;
+};
+
+// Certifies the public part of `key`. Without an `issuer`, the certificate is self-signed.
+OpenSslPointer<X509> CreateCertificate(const CertificateProfile& profile, EVP_PKEY& key,
+                                       const CertifiedKey* issuer);
 
 // Returns a new self-signed CA for the nodes of one role.
 CertifiedKey CreateAuthority(NodeRole role);
@@ -27,12 +45,17 @@ CertifiedKey IssueCertificate(const CertifiedKey& authority, NodeRole role,
 bool ListsHost(X509& certificate, const std::string& host);
 
 Result<OpenSslPointer<X509>> ReadCertificate(const std::filesystem::path& path);
+Result<OpenSslPointer<EVP_PKEY>> ReadPrivateKey(const std::filesystem::path& path);
+Result<OpenSslPointer<EVP_PKEY>> ReadPublicKey(const std::filesystem::path& path);
 // Fails unless the key belongs to the certificate.
 Result<CertifiedKey> ReadCertifiedKey(const std::filesystem::path& certificate_file,
                                       const std::filesystem::path& key_file);
 
+std::string FormatCertificate(const X509& certificate);  // As PEM.
 Status WriteCertificate(const X509& certificate, const std::filesystem::path& path);
-// Only the owner can read `key_file`.
+Status WritePublicKey(const EVP_PKEY& key, const std::filesystem::path& path);
+// Only the owner can read the private keys that these two write.
+Status WritePrivateKey(const EVP_PKEY& key, const std::filesystem::path& path);
 Status WriteCertifiedKey(const CertifiedKey& certified_key,
                          const std::filesystem::path& certificate_file,
                          const std::filesystem::path& key_file);

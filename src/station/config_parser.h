@@ -29,6 +29,8 @@ inline constexpr const char* kCoordinatorCaFileName = "coordinator-ca.pem";
 inline constexpr const char* kDeviceCaFileName = "device-ca.pem";
 inline constexpr const char* kStationSecretFileName = "station-secret";
 inline constexpr const char* kApiKeyFileName = "api-key";
+// Only the coordinators of a cooperative's stations have these.
+inline constexpr const char* kCooperativeKeyFileName = "cooperative-key.pem";
 
 void ReadVersion(TomlReader& reader);
 void ReadHost(TomlReader& reader, std::string& host);

@@ -1,11 +1,10 @@
 #include "station/station_directory.h"
 
-#include <sys/stat.h>
-
 #include "base/file.h"
 #include "base/random.h"
 #include "station/certificates.h"
 #include "station/config_parser.h"
+#include "station/cooperative_directory.h"
 
 namespace codedlm {
 namespace {
@@ -16,12 +15,6 @@ constexpr std::string_view kSpecComment =
     "# A codedlm station. After a change, run `codedlm enroll` and copy the node directories.\n";
 constexpr std::string_view kConfigComment =
     "# Generated from station.toml. `codedlm enroll` and `codedlm up` overwrite this file.\n";
-
-Status CreatePrivateDirectory(const fs::path& path) {
-  CODEDLM_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
-  if (mkdir(path.c_str(), 0700) == 0 || errno == EEXIST) return {};
-  return MakeFileError("create directory", path);
-}
 
 Status WriteRandomSecret(const fs::path& path, std::string_view prefix) {
   Digest secret{};
@@ -212,6 +205,15 @@ Result<uint32_t> StationDirectory::ReplaceNode(const StationSpec& spec,
   return WriteNodeDirectory(spec, node, /*is_replacement=*/true);
 }
 
+std::vector<fs::path> StationDirectory::ListCoordinatorFiles() const {
+  std::vector<fs::path> files = {GetCaFile(NodeRole::kCoordinator), GetCaFile(NodeRole::kDevice),
+                                 GetAuthorityDirectory() / kStationSecretFileName, GetApiKeyFile()};
+  if (const auto cooperative = CooperativeDirectory::FindForStation(*this)) {
+    files.push_back(cooperative->GetPublicKeyFile());
+  }
+  return files;
+}
+
 Result<uint32_t> StationDirectory::WriteNodeDirectory(const StationSpec& spec, const NodeName& node,
                                                       bool is_replacement) const {
   const bool is_device = node.role == NodeRole::kDevice;
@@ -223,15 +225,12 @@ Result<uint32_t> StationDirectory::WriteNodeDirectory(const StationSpec& spec, c
   CODEDLM_ASSIGN_OR_RETURN(const toml::table table, MakeNodeTable(spec, node, GetSpecFile()));
   const fs::path directory = GetNodeDirectory(node);
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
-  std::vector<std::pair<const char*, mode_t>> copied_files = {{kCoordinatorCaFileName, 0644}};
-  if (!is_device) {
-    copied_files.insert(
-        copied_files.end(),
-        {{kDeviceCaFileName, 0644}, {kStationSecretFileName, 0600}, {kApiKeyFileName, 0600}});
-  }
-  for (const auto& [name, mode] : copied_files) {
-    CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(GetAuthorityDirectory() / name));
-    CODEDLM_RETURN_IF_ERROR(UpdateFile(directory / name, content, mode));
+  const std::vector<fs::path> sources =
+      is_device ? std::vector{GetCaFile(NodeRole::kCoordinator)} : ListCoordinatorFiles();
+  for (const fs::path& source : sources) {
+    CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(source));
+    const mode_t mode = source.string().ends_with("-ca.pem") ? 0644 : 0600;
+    CODEDLM_RETURN_IF_ERROR(UpdateFile(directory / source.filename(), content, mode));
   }
   CODEDLM_RETURN_IF_ERROR(WriteTomlFile(GetConfigFile(node), kConfigComment, table));
   return WriteNodeKey(node, is_device ? "" : spec.coordinators[node.id].host, is_replacement);

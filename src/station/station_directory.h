@@ -71,6 +71,8 @@ class StationDirectory {
   std::filesystem::path GetCaKeyFile(NodeRole role) const;
   std::filesystem::path GetIssuedCertificateFile(const NodeName& node) const;
   Status CreateAuthorityDirectory() const;
+  // The files that are copied into each coordinator's directory.
+  std::vector<std::filesystem::path> ListCoordinatorFiles() const;
   Result<uint32_t> WriteNodeDirectory(const StationSpec& spec, const NodeName& node,
                                       bool is_replacement) const;
   Result<uint32_t> WriteNodeKey(const NodeName& node, const std::string& host,
