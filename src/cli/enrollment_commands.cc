@@ -1,6 +1,6 @@
 #include <memory>
 
-#include "cli/command.h"
+#include "cli/layout_options.h"
 #include "station/enrollment.h"
 
 namespace codedlm {
@@ -36,10 +36,10 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
   struct Arguments {
     std::filesystem::path directory;
     std::vector<std::string> hosts;
+    LayoutRequest layout;
     InitOptions options;
   };
   const auto arguments = std::make_shared<Arguments>();
-  StationSpec& spec = arguments->options.spec;
   command.add_option("--directory", arguments->directory, "Directory to create")->required();
   command
       .add_option("--coordinator", arguments->hosts,
@@ -47,11 +47,7 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
       ->type_name("HOST")
       ->delimiter(',')
       ->required();
-  command.add_option("--devices", spec.device_count, "Number of devices, n")->capture_default_str();
-  command.add_option("-k", spec.data_shard_count, "Shares that decode a result")
-      ->capture_default_str();
-  command.add_option("-f", spec.max_faulty_count, "Lying devices to tolerate")
-      ->capture_default_str();
+  DefineBoardOptions(command, arguments->layout);
   command
       .add_option("--coordinator-option", arguments->options.coordinator_options,
                   "Set a key in every coordinator's configuration")
@@ -60,7 +56,9 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
       .add_option("--device-option", arguments->options.device_options,
                   "Set a key in every device's configuration")
       ->type_name("KEY=VALUE");
-  return [arguments] {
+  return [arguments]() -> Status {
+    BoardLayout& layout = arguments->options.spec;
+    CODEDLM_ASSIGN_OR_RETURN(layout, ChooseBoardLayout(arguments->layout, arguments->hosts.size()));
     for (const std::string& host : arguments->hosts) {
       arguments->options.spec.coordinators.push_back({.host = host});
     }

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "cli/command.h"
+#include "cli/layout_options.h"
 #include "coordinator/cache/speed_estimate.h"
 #include "model/kv_block.h"
 #include "model/model.h"
@@ -15,14 +15,31 @@ struct PlanOptions {
   std::string preset;
   uint32_t weight_bits = 4;
   std::string config_path;
-  CoordinatorConfig station;
-  uint32_t coordinator_count = 3;
+  LayoutRequest layout;
+  uint32_t coordinator_count = kDefaultCoordinatorCount;
+  std::optional<uint64_t> coordinator_bytes;
+  std::optional<uint64_t> device_bytes;
+  std::optional<uint64_t> resident_cache_bytes;
   uint32_t session_count = 25;
   uint32_t token_count = 4000;
 };
 
 void PrintBytes(std::string_view label, uint64_t byte_count) {
   fmt::print("  {:<44}{:>10.1f} MB\n", label, static_cast<double>(byte_count) / 1e6);
+}
+
+void PrintLayout(const BoardLayout& layout, const MemoryLimits& limits) {
+  const uint32_t parity_count = layout.device_count - layout.data_shard_count;
+  const uint32_t f = layout.max_faulty_count;
+  fmt::print("{} coordinators and {} devices, with k = {} and f = {}\n", limits.coordinator_count,
+             layout.device_count, layout.data_shard_count, f);
+  if (layout.shared_board_count > 0) {
+    fmt::print("  {} boards run a coordinator and a device\n", layout.shared_board_count);
+  }
+  fmt::print("  devices that may be down: {} while {} others lie, and {} otherwise\n",
+             parity_count - 2 * f, f, parity_count - f);
+  PrintBytes("memory of a coordinator", limits.coordinator_bytes);
+  PrintBytes("memory of a device", limits.device_bytes);
 }
 
 void PrintBudget(const MemoryPlan& plan) {
@@ -74,31 +91,43 @@ Result<ModelConfig> LoadModelConfig(const PlanOptions& options) {
   return model.GetConfig();
 }
 
+Status ReadCoordinatorOptions(PlanOptions& options) {
+  CODEDLM_ASSIGN_OR_RETURN(const CoordinatorConfig config,
+                           LoadCoordinatorConfig(options.config_path));
+  options.model_directory = config.model_directory;
+  options.layout = {.device_count = config.device_count,
+                    .data_shard_count = config.data_shard_count,
+                    .max_faulty_count = config.max_faulty_count};
+  options.coordinator_count = config.coordinators.size();
+  options.coordinator_bytes = config.memory_bytes;
+  options.device_bytes = config.device_memory_bytes;
+  options.resident_cache_bytes = config.resident_cache_bytes;
+  return {};
+}
+
 Status PrintPlan(PlanOptions options) {
-  if (!options.config_path.empty()) {
-    CODEDLM_ASSIGN_OR_RETURN(options.station, LoadCoordinatorConfig(options.config_path));
-    options.model_directory = options.station.model_directory;
-    options.coordinator_count = options.station.coordinators.size();
-  }
-  const CoordinatorConfig& station = options.station;
+  if (!options.config_path.empty()) CODEDLM_RETURN_IF_ERROR(ReadCoordinatorOptions(options));
   CODEDLM_ASSIGN_OR_RETURN(const ModelConfig config, LoadModelConfig(options));
+  CODEDLM_ASSIGN_OR_RETURN(const BoardLayout layout,
+                           ChooseBoardLayout(options.layout, options.coordinator_count));
   CODEDLM_ASSIGN_OR_RETURN(
       const Code code,
-      Code::Create(station.device_count, station.data_shard_count, station.max_faulty_count));
-  CODEDLM_ASSIGN_OR_RETURN(
-      const MemoryPlan plan,
-      MakeMemoryPlan(config, code,
-                     {options.coordinator_count, station.memory_bytes, station.device_memory_bytes,
-                      station.resident_cache_bytes}));
+      Code::Create(layout.device_count, layout.data_shard_count, layout.max_faulty_count));
+  const MemorySplit split = layout.SplitMemory();
+  const MemoryLimits limits{
+      options.coordinator_count, options.coordinator_bytes.value_or(split.coordinator_bytes),
+      options.device_bytes.value_or(split.device_bytes), options.resident_cache_bytes};
+  PrintLayout(layout, limits);
+  CODEDLM_ASSIGN_OR_RETURN(const MemoryPlan plan, MakeMemoryPlan(config, code, limits));
   PrintBudget(plan);
   PrintLoad(plan, options);
-  PrintSpeed(EstimateSpeed(config, code, plan, options.session_count, {}));
+  PrintSpeed(EstimateSpeed(config, code, plan, options.session_count,
+                           {.has_both_roles = layout.shared_board_count > 0}));
   return plan.CheckSessionFits(options.token_count);
 }
 
 CommandRegistration::Action DefinePlan(CLI::App& command) {
   const auto options = std::make_shared<PlanOptions>();
-  CoordinatorConfig& station = options->station;
   CLI::App& source = *command.add_option_group("Model")->require_option(1);
   source.add_option("--model", options->model_directory, "A model directory")->type_name("DIR");
   CLI::Option* preset = source.add_option("--preset", options->preset, "tiny, small, 13b or 14b");
@@ -111,16 +140,14 @@ CommandRegistration::Action DefinePlan(CLI::App& command) {
           .add_option("--config", options->config_path,
                       "A coordinator's configuration, which gives the model and the station")
           ->type_name("FILE");
+  for (CLI::Option* option : DefineBoardOptions(command, options->layout)) option->excludes(config);
   command.option_defaults()->always_capture_default();
   for (CLI::Option* option :
-       {command.add_option("--devices", station.device_count, "n"),
-        command.add_option("-k", station.data_shard_count, "Shares that determine a result"),
-        command.add_option("-f", station.max_faulty_count, "Lying devices to tolerate"),
-        command.add_option("--coordinators", options->coordinator_count)
+       {command.add_option("--coordinators", options->coordinator_count)
             ->check(CLI::Range(1U, kMaxCoordinatorCount)),
-        command.add_option("--memory-bytes", station.memory_bytes, "For each coordinator"),
-        command.add_option("--device-memory-bytes", station.device_memory_bytes, "For each device"),
-        command.add_option("--resident-cache-bytes", station.resident_cache_bytes)}) {
+        command.add_option("--memory-bytes", options->coordinator_bytes, "For each coordinator"),
+        command.add_option("--device-memory-bytes", options->device_bytes, "For each device"),
+        command.add_option("--resident-cache-bytes", options->resident_cache_bytes)}) {
     option->excludes(config);
   }
   command.add_option("--sessions", options->session_count, "Simultaneous requests")

@@ -1,6 +1,6 @@
 #include <memory>
 
-#include "cli/command.h"
+#include "cli/layout_options.h"
 #include "station/config.h"
 #include "station/local/local_station.h"
 
@@ -13,9 +13,7 @@ void DefineLayoutOptions(CLI::App& command, LocalStationOptions& options) {
       .add_option("--directory", options.directory,
                   "Directory of the station's files; an existing station resumes with its data")
       ->required();
-  command.add_option("--devices", options.device_count, "Number of devices, n (default 14)");
-  command.add_option("-k", options.data_shard_count, "Shares that decode a result (default 8)");
-  command.add_option("-f", options.max_faulty_count, "Lying devices to tolerate (default 2)");
+  DefineBoardOptions(command, options.layout);
   command
       .add_option("--coordinators", options.coordinator_count, "Number of coordinators (default 3)")
       ->check(CLI::Range(uint32_t{1}, kMaxCoordinatorCount));

@@ -59,6 +59,10 @@ Result<std::string> EnrollNodes(const StationDirectory& directory, std::optional
     CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation, directory.EnrollNode(spec, name));
     report += fmt::format("Wrote {} (generation {}).\n", directory.GetNodeDirectory(name).string(),
                           generation);
+    if (const NodeName board = spec.GetBoard(name); board.role != name.role) {
+      report +=
+          fmt::format("{} runs on the board of {}.\n", FormatNodeName(name), FormatNodeName(board));
+    }
   }
   return report + DescribeInstallation(node ? FormatNodeName(*node) : "NODE_DIRECTORY");
 }

@@ -51,6 +51,10 @@ toml::table MakeStationTable(const StationSpec& spec) {
 
 toml::table MakeSpecTable(const StationSpec& spec) {
   toml::table table = MakeStationTable(spec);
+  if (spec.shared_board_count > 0) table.insert("shared_board_count", spec.shared_board_count);
+  if (spec.board_memory_bytes) {
+    table.insert("board_memory_bytes", static_cast<int64_t>(*spec.board_memory_bytes));
+  }
   table.insert("coordinator_options", spec.coordinator_options);
   table.insert("device_options", spec.device_options);
   return table;
@@ -63,6 +67,16 @@ toml::table MakeDeviceTable(const StationSpec& spec) {
         toml::table{{"host", address.host}, {"device_port", address.device_port}});
   }
   return toml::table{{"version", kConfigVersion}, {"coordinators", std::move(coordinators)}};
+}
+
+// Adds the memory keys that differ from their default, unless an option has set them.
+void AddMemoryKeys(const MemorySplit& split, NodeRole role, toml::table& table) {
+  const auto add_key = [&](std::string_view key, uint64_t byte_count) {
+    if (byte_count != kDefaultMemoryBytes) table.insert(key, static_cast<int64_t>(byte_count));
+  };
+  if (role == NodeRole::kDevice) return add_key("memory_bytes", split.device_bytes);
+  add_key("memory_bytes", split.coordinator_bytes);
+  add_key("device_memory_bytes", split.device_bytes);
 }
 
 // Returns the validated content of the node's configuration file. Errors name `spec_file`.
@@ -80,6 +94,11 @@ Result<toml::table> MakeNodeTable(const StationSpec& spec, const NodeName& node,
                        key.str());
     }
   }
+  MemorySplit split = spec.SplitMemory();
+  if (spec.board_memory_bytes) {
+    split.device_bytes = spec.device_options["memory_bytes"].value_or(split.device_bytes);
+  }
+  AddMemoryKeys(split, node.role, table);
   CODEDLM_RETURN_IF_ERROR(
       is_device ? ParseDeviceConfig(table, source, FileAccess::kNone).GetStatus()
                 : ParseCoordinatorConfig(table, source, FileAccess::kNone).GetStatus());
@@ -92,6 +111,10 @@ Result<StationSpec> ParseSpec(const toml::table& table, const fs::path& path) {
   ReadVersion(reader);
   ReadCodeParameters(reader, spec.device_count, spec.data_shard_count, spec.max_faulty_count);
   spec.coordinators = ReadCoordinatorAddresses(reader);
+  reader.ReadInteger("shared_board_count", spec.shared_board_count, 0,
+                     std::min<size_t>(spec.coordinators.size(), spec.device_count));
+  spec.board_memory_bytes =
+      reader.FindInteger("board_memory_bytes", kMinBoardMemoryBytes, kMaxBoardMemoryBytes);
   reader.ReadTable("coordinator_options", spec.coordinator_options);
   reader.ReadTable("device_options", spec.device_options);
   CODEDLM_RETURN_IF_ERROR(reader.FinishReading());
@@ -114,6 +137,16 @@ std::vector<NodeName> StationSpec::ListNodes() const {
   }
   for (uint32_t id = 0; id < device_count; ++id) nodes.push_back({NodeRole::kDevice, id});
   return nodes;
+}
+
+NodeName StationSpec::GetBoard(const NodeName& node) const {
+  return node.id < shared_board_count ? NodeName{NodeRole::kCoordinator, node.id} : node;
+}
+
+std::vector<NodeName> StationSpec::ListBoards() const {
+  std::vector<NodeName> boards = ListNodes();
+  std::erase_if(boards, [&](const NodeName& node) { return GetBoard(node).role != node.role; });
+  return boards;
 }
 
 Status ApplyOptionAssignments(const std::vector<std::string>& assignments, toml::table& options) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "station/board_layout.h"
 #include "station/config.h"
 
 namespace codedlm {
@@ -19,10 +20,7 @@ struct NodeName {
 std::string FormatNodeName(const NodeName& node);
 
 // The content of station.toml, from which the configuration of every node is generated.
-struct StationSpec {
-  uint32_t device_count = CoordinatorConfig().device_count;
-  uint32_t data_shard_count = CoordinatorConfig().data_shard_count;
-  uint32_t max_faulty_count = CoordinatorConfig().max_faulty_count;
+struct StationSpec : BoardLayout {
   std::vector<CoordinatorAddress> coordinators;
   // Keys that are copied into the file of every node of the role.
   toml::table coordinator_options;
@@ -30,6 +28,9 @@ struct StationSpec {
 
   // Returns the coordinators, then the devices.
   std::vector<NodeName> ListNodes() const;
+  // A board has the name of its coordinator, if it runs one, and otherwise that of its device.
+  NodeName GetBoard(const NodeName& node) const;
+  std::vector<NodeName> ListBoards() const;
 };
 
 // Adds "key=value" assignments to `options`. A value that is not valid TOML is a string.

@@ -21,7 +21,11 @@ SpeedEstimate EstimateSpeed(const ModelConfig& config, const Code& code, const M
   // A round goes to a quorum and one spare device. A packed share value has about 12 bits more
   // than a weight.
   const double target_count = std::min(code.GetDeviceCount(), code.GetQuorumSize(0) + 1);
-  const double reply_bytes = output_count / k * target_count * (config.weight_bits + 12) / 8;
+  double reply_bytes = output_count / k * target_count * (config.weight_bits + 12) / 8;
+  // The share of the board's own device uses no link, but the other owners' requests to it do.
+  if (board.has_both_roles) {
+    reply_bytes += (owner_count - 1) * input_bytes - reply_bytes / code.GetDeviceCount();
+  }
   return {.compute_limit = board.multiply_adds_per_second / (weight_count / k),
           .memory_limit =
               board.memory_bytes_per_second / plan.shard_bytes * session_count / owner_count,

@@ -11,6 +11,7 @@ struct BoardSpeed {
   double multiply_adds_per_second = 220e9;
   double memory_bytes_per_second = 11e9;
   double link_bytes_per_second = 117e6;
+  bool has_both_roles = false;  // Each coordinator shares its link with a device.
 };
 
 // Upper bounds on the tokens per second of a station whose attention cache is resident.

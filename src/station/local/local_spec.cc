@@ -4,14 +4,12 @@
 
 #include "base/physical_memory.h"
 #include "base/thread_pool.h"
-#include "coding/code.h"
 #include "station/config_parser.h"
 #include "station/local/namespace_network.h"
 
 namespace codedlm {
 namespace {
 
-constexpr uint32_t kDefaultCoordinatorCount = 3;
 // For nodes that each have a core of their own.
 constexpr int64_t kPinnedBusyPollMicroseconds = 3000;
 
@@ -21,13 +19,11 @@ std::string GetCoordinatorHost(const LocalStationOptions& options, uint32_t id) 
 }
 
 Result<StationSpec> MakeNewSpec(const LocalStationOptions& options) {
-  StationSpec spec;
-  spec.device_count = options.device_count.value_or(spec.device_count);
-  spec.data_shard_count = options.data_shard_count.value_or(spec.data_shard_count);
-  spec.max_faulty_count = options.max_faulty_count.value_or(spec.max_faulty_count);
-  CODEDLM_RETURN_IF_ERROR(
-      Code::Create(spec.device_count, spec.data_shard_count, spec.max_faulty_count).GetStatus());
-  for (uint32_t id = 0; id < options.coordinator_count.value_or(kDefaultCoordinatorCount); ++id) {
+  const uint32_t coordinator_count = options.coordinator_count.value_or(kDefaultCoordinatorCount);
+  CODEDLM_ASSIGN_OR_RETURN(const BoardLayout layout,
+                           ChooseBoardLayout(options.layout, coordinator_count));
+  StationSpec spec{layout};
+  for (uint32_t id = 0; id < coordinator_count; ++id) {
     spec.coordinators.push_back({.host = GetCoordinatorHost(options, id)});
   }
   return spec;
@@ -45,9 +41,13 @@ Result<StationSpec> ReadExistingSpec(const LocalStationOptions& options,
   };
   CODEDLM_RETURN_IF_ERROR(
       check_unchanged("--coordinators", options.coordinator_count, spec.coordinators.size()));
-  CODEDLM_RETURN_IF_ERROR(check_unchanged("--devices", options.device_count, spec.device_count));
-  CODEDLM_RETURN_IF_ERROR(check_unchanged("-k", options.data_shard_count, spec.data_shard_count));
-  CODEDLM_RETURN_IF_ERROR(check_unchanged("-f", options.max_faulty_count, spec.max_faulty_count));
+  const LayoutRequest& layout = options.layout;
+  CODEDLM_RETURN_IF_ERROR(
+      check_unchanged("--boards", layout.board_count, spec.ListBoards().size()));
+  CODEDLM_RETURN_IF_ERROR(check_unchanged("--devices", layout.device_count, spec.device_count));
+  CODEDLM_RETURN_IF_ERROR(check_unchanged("-k", layout.data_shard_count, spec.data_shard_count));
+  CODEDLM_RETURN_IF_ERROR(check_unchanged("-f", layout.max_faulty_count, spec.max_faulty_count));
+  if (layout.board_memory_bytes) spec.board_memory_bytes = layout.board_memory_bytes;
   for (uint32_t id = 0; id < spec.coordinators.size(); ++id) {
     if (spec.coordinators[id].host == GetCoordinatorHost(options, id)) continue;
     return MakeError(StatusCode::kConflict,
@@ -92,10 +92,15 @@ Status SetNodeOptions(const LocalStationOptions& options, const std::vector<uint
     spec.device_options.insert("busy_poll_microseconds", kPinnedBusyPollMicroseconds);
   }
   const auto memory_bytes = static_cast<int64_t>(GetPhysicalMemoryBytes());
-  const bool is_memory_small = GetPhysicalMemoryBytes() < kDefaultMemoryBytes;
-  if (is_memory_small) spec.device_options.insert("memory_bytes", memory_bytes);
   spec.coordinator_options = spec.device_options;
-  if (is_memory_small) spec.coordinator_options.insert("device_memory_bytes", memory_bytes);
+  const MemorySplit split = spec.SplitMemory();
+  if (GetPhysicalMemoryBytes() < split.coordinator_bytes) {
+    spec.coordinator_options.insert("memory_bytes", memory_bytes);
+  }
+  if (GetPhysicalMemoryBytes() < split.device_bytes) {
+    spec.device_options.insert("memory_bytes", memory_bytes);
+    spec.coordinator_options.insert("device_memory_bytes", memory_bytes);
+  }
   spec.coordinator_options.insert("model_directory",
                                   std::filesystem::absolute(options.model_directory).string());
   if (options.uses_namespaces) {

@@ -117,8 +117,9 @@ class LocalStation {
   }
 
   Status CreateNetwork() {
-    CODEDLM_ASSIGN_OR_RETURN(
-        network_, NamespaceNetwork::Create(directory_.GetPath(), nodes_, options_.link_mbit_per_s));
+    CODEDLM_ASSIGN_OR_RETURN(network_,
+                             NamespaceNetwork::Create(directory_.GetPath(), spec_.ListBoards(),
+                                                      options_.link_mbit_per_s));
     for (size_t id = 0; id < urls_.size(); ++id) {
       const Endpoint target{spec_.coordinators[id].host, spec_.coordinators[id].api_port};
       CODEDLM_ASSIGN_OR_RETURN(relays_.emplace_back(),
@@ -138,7 +139,8 @@ class LocalStation {
       return {};
     };
     if (network_) {
-      CODEDLM_RETURN_IF_ERROR(append("ip", {"netns", "exec", network_->GetNamespace(node)}));
+      CODEDLM_RETURN_IF_ERROR(
+          append("ip", {"netns", "exec", network_->GetNamespace(spec_.GetBoard(node))}));
     }
     if (!cores_.empty()) {
       const uint32_t core = cores_[node_index % cores_.size()];
@@ -221,11 +223,13 @@ class LocalStation {
     entry["data_directory"] = data_directories_[node_index].string();
     entry["config_file"] = directory_.GetConfigFile(node).string();
     entry["log_file"] = supervisor_->GetNode(node_index).log_file.string();
+    const NodeName board = spec_.GetBoard(node);
+    entry["board"] = FormatNodeName(board);
     if (network_) {
-      entry["namespace"] = network_->GetNamespace(node);
-      entry["address"] = NamespaceNetwork::GetAddress(node);
+      entry["namespace"] = network_->GetNamespace(board);
+      entry["address"] = NamespaceNetwork::GetAddress(board);
       entry["interface"] = NamespaceNetwork::kNodeInterface;
-      entry["switch_interface"] = NamespaceNetwork::GetSwitchInterface(node);
+      entry["switch_interface"] = NamespaceNetwork::GetSwitchInterface(board);
     }
     return entry;
   }

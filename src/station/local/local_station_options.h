@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "station/board_layout.h"
+
 namespace codedlm {
 
 struct LocalStationOptions {
@@ -15,9 +17,7 @@ struct LocalStationOptions {
 
   // The default of each is the value of the station in `directory`, which cannot change.
   std::optional<uint32_t> coordinator_count;
-  std::optional<uint32_t> device_count;
-  std::optional<uint32_t> data_shard_count;
-  std::optional<uint32_t> max_faulty_count;
+  LayoutRequest layout;
 
   // The API port of coordinator 0; the others follow it.
   std::optional<uint16_t> api_port;

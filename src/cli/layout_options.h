@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "cli/command.h"
+#include "station/board_layout.h"
+
+namespace codedlm {
+
+// Adds the options that fill `request` to `command`, and returns them.
+inline std::vector<CLI::Option*> DefineBoardOptions(CLI::App& command, LayoutRequest& request) {
+  const BoardLayout defaults;
+  return {
+      command.add_option("--boards", request.board_count,
+                         "Number of boards in all, such as 14; chooses the devices, k and the "
+                         "memory of each node"),
+      command
+          .add_option("--board-memory-bytes", request.board_memory_bytes,
+                      fmt::format("Memory for the nodes of one board (default {} with --boards)",
+                                  kDefaultBoardMemoryBytes))
+          ->check(CLI::Range(kMinBoardMemoryBytes, kMaxBoardMemoryBytes)),
+      command.add_option("--devices", request.device_count,
+                         fmt::format("Number of devices, n (default {}, or from --boards)",
+                                     defaults.device_count)),
+      command.add_option("-k", request.data_shard_count,
+                         fmt::format("Shares that decode a result (default {}, or from --boards)",
+                                     defaults.data_shard_count)),
+      command.add_option(
+          "-f", request.max_faulty_count,
+          fmt::format("Lying devices to tolerate (default {})", defaults.max_faulty_count))};
+}
+
+}  // namespace codedlm

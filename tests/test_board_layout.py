@@ -1,0 +1,105 @@
+"""`--boards` of `codedlm plan`, `init` and `up`: the layout, its memory and its fault margin."""
+
+import tomllib
+
+import pytest
+
+from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command
+from station_checks import needs_root, run_checked_traffic
+
+BOARD_MEMORY_BYTES = 3_820_000_000
+
+
+def run_plan(preset, *arguments):
+    return run_command(
+        get_binary_path(), "plan", "--preset", preset, "--weight-bits", 5, *arguments
+    )
+
+
+def initialize_station(directory, *arguments):
+    return run_command(
+        get_binary_path(),
+        "init",
+        "--directory",
+        directory,
+        "--coordinator",
+        "127.0.0.1,127.0.0.2,127.0.0.3",
+        *arguments,
+    )
+
+
+def read_config(directory, role, index):
+    return tomllib.loads((directory / f"{role}-{index}" / f"{role}.toml").read_text())
+
+
+def test_fourteen_boards_hold_25_long_sessions():
+    plan = run_plan("13b", "--boards", 14)
+    assert "3 coordinators and 11 devices, with k = 6 and f = 2" in plan
+    assert "may be down: 1 while 2 others lie, and 3 otherwise" in plan
+    assert "25 sessions of 4000 tokens: 25 run at once" in plan
+    assert "25 run at once" in run_plan("14b", "--boards", 14, "-k", 7)
+
+
+def test_seventeen_boards_get_the_default_code():
+    assert "3 coordinators and 14 devices, with k = 8 and f = 2" in run_plan("13b", "--boards", 17)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (("--boards", 2), "fewer than the 3 coordinators"),
+        (("--boards", 8), "leaves 5 devices, but -f 2 with one spare device needs 6"),
+        (("--boards", 14, "--devices", 10), "needs --devices from 11 to 14, not 10"),
+        (("--boards", 14, "--devices", 15), "needs --devices from 11 to 14, not 15"),
+        (("--boards", 14, "--board-memory-bytes", 4), "not in range"),
+    ],
+)
+def test_impossible_layout_is_refused(arguments, expected_message):
+    with pytest.raises(LoadToolError, match=expected_message):
+        run_plan("13b", *arguments)
+
+
+def test_init_divides_the_memory_of_each_board(tmp_path):
+    initialize_station(tmp_path / "separate", "--boards", 14)
+    coordinator = read_config(tmp_path / "separate", "coordinator", 0)
+    device = read_config(tmp_path / "separate", "device", 10)
+    assert (coordinator["device_count"], coordinator["data_shard_count"]) == (11, 6)
+    assert coordinator["device_memory_bytes"] == device["memory_bytes"] == BOARD_MEMORY_BYTES
+
+    report = initialize_station(tmp_path / "shared", "--boards", 14, "--devices", 14)
+    assert "device-2 runs on the board of coordinator-2" in report
+    coordinator = read_config(tmp_path / "shared", "coordinator", 0)
+    device = read_config(tmp_path / "shared", "device", 0)
+    assert coordinator["device_memory_bytes"] == device["memory_bytes"]
+    assert coordinator["memory_bytes"] + device["memory_bytes"] == BOARD_MEMORY_BYTES
+
+
+def test_coordinators_plan_with_a_lowered_device_memory(tmp_path):
+    initialize_station(tmp_path, "--boards", 14, "--device-option", "memory_bytes=3e9")
+    assert read_config(tmp_path, "coordinator", 0)["device_memory_bytes"] == 3_000_000_000
+
+
+def test_fourteen_boards_answer_with_two_liars_a_dead_device_and_a_dead_coordinator(launch_station):
+    station = launch_station("--boards", 14, "--faulty-devices")
+    assert len({node.entry["board"] for node in station.nodes}) == len(station.nodes) == 14
+    with run_checked_traffic(station, max_tokens=100) as traffic:
+        traffic.apply_fault("kill", "device:5")
+        traffic.apply_fault("lie", "device:2,9", mode="off_by_one", seed=1)
+        wait_until(lambda: station.fetch_excluded_devices() == [2, 9], "both liars are excluded")
+        traffic.apply_fault("kill", "coordinator:leader")
+        traffic.wait_for_tokens()
+
+
+@needs_root
+def test_board_with_both_roles_has_one_link_and_can_be_lost(launch_station):
+    station = launch_station("--boards", 5, "--devices", 5, "-f", 1, "--link-mbit-per-s", 1000)
+    assert len({node.entry["switch_interface"] for node in station.nodes}) == 5
+    for coordinator, device in zip(station.coordinators, station.devices, strict=False):
+        namespace = run_command("ip", "netns", "identify", device.process.pid).strip()
+        assert namespace == coordinator.entry["namespace"] == device.entry["namespace"]
+    with run_checked_traffic(station, max_tokens=100) as traffic:
+        traffic.apply_fault("kill", "coordinator:1")
+        traffic.apply_fault("kill", "device:1")
+        traffic.wait_for_tokens()
