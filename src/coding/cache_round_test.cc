@@ -115,7 +115,7 @@ class CodedBlocks {
     for (uint32_t i = 0; i < shares.size(); ++i) {
       const uint32_t slot = code.GetDeviceCount() - 1 - i;
       shares[i] = ComputeShare(round, slot);
-      views[code.GetRole(slot, shape.rotation)] = shares[i];
+      views[code.GetRole(slot, shape.rotation)] = {shares[i]};
       roles |= code.GetRoles(MakeSlotMask(slot), shape.rotation);
     }
     EXPECT_EQ(Decoder(code).DecodeResult(shape, views, roles, round.result), roles);

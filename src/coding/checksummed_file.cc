@@ -44,7 +44,7 @@ Result<Bytes> ReadChecksummedFile(const std::filesystem::path& path,
   if (!std::ranges::equal(header.signature, format.signature)) {
     return MakeError(StatusCode::kCorruption, "{} is not {}", path.string(), format.description);
   }
-  if (header.version != format.version) {
+  if (header.version < format.min_version || header.version > format.version) {
     return MakeError(StatusCode::kCorruption, "{} has format version {}; this program reads {}",
                      path.string(), header.version, format.version);
   }

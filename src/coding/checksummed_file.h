@@ -16,6 +16,7 @@ struct ChecksummedFileFormat {
   std::string_view signature;    // 8 characters.
   std::string_view description;  // For messages, such as "an evidence file".
   uint64_t version = 0;
+  uint64_t min_version = version;  // The oldest that the reader accepts.
 };
 
 // Replaces `path` atomically and durably.

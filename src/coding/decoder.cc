@@ -8,10 +8,10 @@
 #include "coding/packed_group.h"
 #include "coding/simd.h"
 
-// A *tile* is one packed group of every share, so all of its values stay in the L1 cache. A tile is
-// decoded in 32-bit lanes first. The lanes wrap around, so the outcome stands only if its encoding
-// is shown to equal the basis's shares: by the MDS property no other integers have that encoding.
-// Otherwise the tile is decoded again in 64-bit lanes.
+// A *stripe* is one packed group of every share, so all of its values stay in the L1 cache. A
+// stripe is decoded in 32-bit lanes first. The lanes wrap around, so the outcome stands only if its
+// encoding is shown to equal the basis's shares: by the MDS property no other integers have that
+// encoding. Otherwise the stripe is decoded again in 64-bit lanes.
 
 namespace codedlm {
 namespace {
@@ -21,11 +21,11 @@ constexpr size_t kMaxCachedCoefficientCount = size_t{1} << 18;
 
 // Values by role, then a row for re-encoded values.
 template <typename T>
-class TileRows {
+class StripeRows {
  public:
   using Unsigned = std::make_unsigned_t<T>;
 
-  explicit TileRows(const Code& code)
+  explicit StripeRows(const Code& code)
       : values_((code.GetDeviceCount() + 1) * kRowStride),
         generator_(code.GetDeviceCount() * code.GetDataShardCount()),
         segment_count_(code.GetDataShardCount()),
@@ -125,13 +125,15 @@ class Decoder::Implementation {
   const Code& GetCode() const { return code_; }
 
   RoleMask DecodeResult(const RoundShape& shape, const SharesByRole& shares, RoleMask roles,
-                        std::span<int32_t> result) {
+                        std::span<int32_t> result, size_t segment_stride) {
     const RoleMask basis = SelectLowestRoles(roles, segment_count_);
     const DecodingMatrix& matrix = GetDecodingMatrix(basis);
-    for (StartTiles(shape, shares, result.size()); tile_count_ > 0; AdvanceTile(roles)) {
+    for (StartStripes(shape, shares, result.size(), segment_stride); stripe_count_ > 0;
+         AdvanceStripe(roles)) {
       const bool is_in_place = BindResult(result.data());
-      if (!DecodeTile<int32_t>(matrix, basis) && !DecodeTile<int64_t>(matrix, basis)) return 0;
-      roles = basis | CompareTile(roles & ~basis);
+      ReadWidths(basis);
+      if (!DecodeStripe<int32_t>(matrix, basis) && !DecodeStripe<int64_t>(matrix, basis)) return 0;
+      roles = basis | CompareStripe(roles & ~basis);
       if (is_in_place) continue;
       ForEachRun(plain_roles_, [&](int32_t* values, size_t result_index, size_t count) {
         CopyShortRun(values, count, &result[result_index]);
@@ -141,26 +143,28 @@ class Decoder::Implementation {
   }
 
   RoleMask FindConsistentRoles(const RoundShape& shape, const SharesByRole& shares, RoleMask roles,
-                               std::span<const int32_t> result) {
-    for (StartTiles(shape, shares, result.size()); tile_count_ > 0 && roles != 0;
-         AdvanceTile(roles)) {
+                               std::span<const int32_t> result, size_t segment_stride) {
+    for (StartStripes(shape, shares, result.size(), segment_stride);
+         stripe_count_ > 0 && roles != 0; AdvanceStripe(roles)) {
       LoadSegments(result, roles);
-      roles = CompareTile(roles);
+      roles = CompareStripe(roles);
     }
     return roles;
   }
 
-  Bytes EncodeShare(const RoundShape& shape, std::span<const int32_t> result, uint32_t role) {
+  Bytes EncodeShare(const RoundShape& shape, std::span<const int32_t> result, uint32_t role,
+                    size_t segment_stride) {
     Bytes share;
     share.reserve(ComputePackedSizeBound(shape.GetShareValueCount(), kMaxShareWidth));
-    for (StartTiles(shape, {}, result.size()); tile_count_ > 0; AdvanceTile(0)) {
+    for (StartStripes(shape, {}, result.size(), segment_stride); stripe_count_ > 0;
+         AdvanceStripe(0)) {
       LoadSegments(result, MakeSlotMask(role));
       if (!code_.IsParityRole(role)) {
-        AppendGroup({narrow_.GetRow(role), tile_count_}, share);
-      } else if (is_tile_wide_) {
-        AppendGroup({wide_.EncodeRole(role, padded_count_), tile_count_}, share);
+        AppendGroup({narrow_.GetRow(role), stripe_count_}, share);
+      } else if (is_stripe_wide_) {
+        AppendGroup({wide_.EncodeRole(role, padded_count_), stripe_count_}, share);
       } else {
-        AppendGroup({narrow_.EncodeRole(role, padded_count_), tile_count_}, share);
+        AppendGroup({narrow_.EncodeRole(role, padded_count_), stripe_count_}, share);
       }
     }
     return share;
@@ -178,51 +182,76 @@ class Decoder::Implementation {
     return matrix;
   }
 
-  void StartTiles(const RoundShape& shape, const SharesByRole& shares, size_t result_size) {
-    CODEDLM_CHECK(result_size == shape.GetShareValueCount() * segment_count_);
+  void StartStripes(const RoundShape& shape, const SharesByRole& shares, size_t result_size,
+                    size_t segment_stride) {
+    stride_ = segment_stride == 0 ? shape.segment_length : segment_stride;
+    CODEDLM_CHECK(result_size + stride_ >=
+                  shape.vector_count * segment_count_ * stride_ + shape.segment_length);
     shape_ = shape;
     for (uint32_t role = 0; role < code_.GetDeviceCount(); ++role) {
-      groups_[role] = shares[role].data();
+      groups_[role] = shares[role].packed.data();
+      values_[role] = shares[role].values;
     }
-    SelectTile(0);
+    SelectStripe(0);
   }
 
-  void AdvanceTile(RoleMask roles) {
-    ForEachSlot(roles,
-                [&](uint32_t role) { groups_[role] += GetGroupSize(tile_count_, *groups_[role]); });
-    SelectTile(tile_begin_ + tile_count_);
+  void AdvanceStripe(RoleMask roles) {
+    ForEachSlot(roles, [&](uint32_t role) {
+      if (values_[role] == nullptr) groups_[role] += GetGroupSize(stripe_count_, *groups_[role]);
+    });
+    SelectStripe(stripe_begin_ + stripe_count_);
   }
 
-  void SelectTile(size_t begin) {
-    tile_begin_ = begin;
-    tile_count_ = std::min(kGroupValueCount, shape_.GetShareValueCount() - begin);
-    padded_count_ = RoundUp(tile_count_, kCombineStep);
+  // Makes widths_ valid for `roles`.
+  void ReadWidths(RoleMask roles) {
+    RunVectorized([&, count = stripe_count_] {
+      ForEachSlot(roles, [&](uint32_t role) {
+        widths_[role] = values_[role] == nullptr
+                            ? *groups_[role]
+                            : ComputeWidth(values_[role] + stripe_begin_, count);
+      });
+    });
   }
 
-  // If the tile has no padding and lies within one vector, makes the narrow rows of the plain roles
-  // alias `result`, which saves copying them. Returns whether it did.
+  template <typename T>
+  void LoadGroup(uint32_t role, T* row) const {
+    if (values_[role] == nullptr) return UnpackGroup(groups_[role], stripe_count_, row);
+    std::fill(std::copy_n(values_[role] + stripe_begin_, stripe_count_, row), row + padded_count_,
+              0);
+  }
+
+  void SelectStripe(size_t begin) {
+    stripe_begin_ = begin;
+    stripe_count_ = std::min(kGroupValueCount, shape_.GetShareValueCount() - begin);
+    padded_count_ = RoundUp(stripe_count_, kCombineStep);
+  }
+
+  // If the stripe has no padding and lies within one vector, makes the narrow rows of the plain
+  // roles alias `result`, which saves copying them. Returns whether it did.
   bool BindResult(int32_t* result) {
     const size_t length = shape_.segment_length;
-    const size_t offset = tile_begin_ % length;
-    if (tile_count_ != padded_count_ || offset + tile_count_ > length) {
+    const size_t offset = stripe_begin_ % length;
+    if (stripe_count_ != padded_count_ || offset + stripe_count_ > length) {
       narrow_.UnbindSegments();
       return false;
     }
-    narrow_.BindSegments(result + (tile_begin_ - offset) * segment_count_ + offset, length);
+    narrow_.BindSegments(result + stripe_begin_ / length * segment_count_ * stride_ + offset,
+                         stride_);
     return true;
   }
 
-  // Calls `visit(tile values, index in the result, count)` for each run of the narrow rows of
+  // Calls `visit(stripe values, index in the result, count)` for each run of the narrow rows of
   // `segments` that is contiguous in the result.
   template <typename Visitor>
   void ForEachRun(RoleMask segments, Visitor visit) {
-    RunVectorized([&, length = size_t{shape_.segment_length}, tile_count = tile_count_] {
-      size_t offset = tile_begin_ % length;
-      size_t vector_begin = (tile_begin_ - offset) * segment_count_;
-      for (size_t begin = 0; begin < tile_count; vector_begin += length * segment_count_) {
-        const size_t count = std::min(length - offset, tile_count - begin);
+    RunVectorized([&, length = size_t{shape_.segment_length}, stripe_count = stripe_count_,
+                   stride = stride_] {
+      size_t offset = stripe_begin_ % length;
+      size_t vector_begin = stripe_begin_ / length * segment_count_ * stride;
+      for (size_t begin = 0; begin < stripe_count; vector_begin += stride * segment_count_) {
+        const size_t count = std::min(length - offset, stripe_count - begin);
         ForEachSlot(segments, [&](uint32_t segment) {
-          visit(narrow_.GetRow(segment) + begin, vector_begin + segment * length + offset, count);
+          visit(narrow_.GetRow(segment) + begin, vector_begin + segment * stride + offset, count);
         });
         begin += count;
         offset = 0;
@@ -230,8 +259,8 @@ class Decoder::Implementation {
     });
   }
 
-  // The following functions leave the tile's segments in the narrow rows of the plain roles. If
-  // re-encoding them could overflow int32, is_tile_wide_ is set and the wide rows hold them too.
+  // The following functions leave the stripe's segments in the narrow rows of the plain roles. If
+  // re-encoding them could overflow int32, is_stripe_wide_ is set and the wide rows hold them too.
 
   // Loads those segments of `result` that the encodings of `roles` depend on.
   void LoadSegments(std::span<const int32_t> result, RoleMask roles) {
@@ -243,12 +272,12 @@ class Decoder::Implementation {
         CopyShortRun(&result[result_index], count, values);
       });
       ForEachSlot(segments, [&](uint32_t segment) {
-        std::fill(narrow_.GetRow(segment) + tile_count_, narrow_.GetRow(segment) + padded_count_,
+        std::fill(narrow_.GetRow(segment) + stripe_count_, narrow_.GetRow(segment) + padded_count_,
                   0);
       });
     }
-    is_tile_wide_ = has_parity && ComputeSegmentWidth(narrow_, segments) > max_narrow_width_;
-    if (!is_tile_wide_) return;
+    is_stripe_wide_ = has_parity && ComputeSegmentWidth(narrow_, segments) > max_narrow_width_;
+    if (!is_stripe_wide_) return;
     ForEachSlot(segments, [&](uint32_t segment) {
       ConvertValues(narrow_.GetRow(segment), padded_count_, wide_.GetRow(segment));
     });
@@ -256,19 +285,18 @@ class Decoder::Implementation {
 
   // Returns false if lanes of type T give no segments that reproduce the shares of `basis`.
   template <typename T>
-  bool DecodeTile(const DecodingMatrix& matrix, RoleMask basis) {
-    is_tile_wide_ = sizeof(T) > sizeof(int32_t);
-    const uint32_t max_segment_width = is_tile_wide_ ? 32 : max_narrow_width_;
-    if (!is_tile_wide_ && (matrix.shift >= 32 || FindLargestWidth(basis) > 32 ||
-                           FindLargestWidth(basis & plain_roles_) > max_segment_width)) {
+  bool DecodeStripe(const DecodingMatrix& matrix, RoleMask basis) {
+    is_stripe_wide_ = sizeof(T) > sizeof(int32_t);
+    const uint32_t max_segment_width = is_stripe_wide_ ? 32 : max_narrow_width_;
+    if (!is_stripe_wide_ && (matrix.shift >= 32 || FindLargestWidth(basis) > 32 ||
+                             FindLargestWidth(basis & plain_roles_) > max_segment_width)) {
       return false;
     }
-    TileRows<T>& rows = GetRows<T>();
-    ForEachSlot(basis,
-                [&](uint32_t role) { UnpackGroup(groups_[role], tile_count_, rows.GetRow(role)); });
+    StripeRows<T>& rows = GetRows<T>();
+    ForEachSlot(basis, [&](uint32_t role) { LoadGroup(role, rows.GetRow(role)); });
     const Recovery recovery = RecoverSegments<T>(matrix, basis);
     if (recovery.has_remainder || recovery.width > max_segment_width) return false;
-    if (is_tile_wide_ && ComputeSegmentWidth(rows, basis & plain_roles_) > 32) return false;
+    if (is_stripe_wide_ && ComputeSegmentWidth(rows, basis & plain_roles_) > 32) return false;
     // Without a remainder, the encoding is congruent to the shares modulo 2^(lane bits - shift).
     // If both sides are narrower than that, they are equal.
     const uint32_t segment_width = std::max(recovery.width, FindLargestWidth(basis & plain_roles_));
@@ -278,7 +306,7 @@ class Decoder::Implementation {
     for (RoleMask rest = is_proven ? 0 : basis & ~plain_roles_; rest != 0; rest &= rest - 1) {
       if (!IsParityRowConsistent(rows, std::countr_zero(rest))) return false;
     }
-    if (is_tile_wide_) {
+    if (is_stripe_wide_) {
       ForEachSlot(plain_roles_, [&](uint32_t segment) {
         ConvertValues(rows.GetRow(segment), padded_count_, narrow_.GetRow(segment));
       });
@@ -289,7 +317,7 @@ class Decoder::Implementation {
   // Computes the segments that `basis` lacks.
   template <typename T>
   Recovery RecoverSegments(const DecodingMatrix& matrix, RoleMask basis) {
-    TileRows<T>& rows = GetRows<T>();
+    StripeRows<T>& rows = GetRows<T>();
     const uint64_t* coefficients = matrix.coefficients.data();
     Recovery recovery;
     ForEachSlot(plain_roles_ & ~basis, [&](uint32_t segment) {
@@ -303,7 +331,7 @@ class Decoder::Implementation {
   }
 
   // Returns those of `roles` whose groups equal the encoding of the segments.
-  RoleMask CompareTile(RoleMask roles) {
+  RoleMask CompareStripe(RoleMask roles) {
     RoleMask consistent_roles = 0;
     ForEachSlot(roles, [&](uint32_t role) {
       if (IsGroupConsistent(role)) consistent_roles |= MakeSlotMask(role);
@@ -312,31 +340,33 @@ class Decoder::Implementation {
   }
 
   bool IsGroupConsistent(uint32_t role) {
-    if (code_.IsParityRole(role) && is_tile_wide_) {
+    if (code_.IsParityRole(role) && is_stripe_wide_) {
       return DoesGroupEqual(role, wide_.EncodeRole(role, padded_count_), wide_.GetRow(role));
     }
     const bool is_parity = code_.IsParityRole(role);
     const int32_t* expected =
         is_parity ? narrow_.EncodeRole(role, padded_count_) : narrow_.GetRow(role);
     // A group can be wider than its values require, so its width alone does not make it wrong.
-    if (*groups_[role] > 32) return DoesGroupEqual(role, expected, wide_.GetScratchRow());
+    if (values_[role] == nullptr && *groups_[role] > 32) {
+      return DoesGroupEqual(role, expected, wide_.GetScratchRow());
+    }
     return DoesGroupEqual(role, expected,
                           is_parity ? narrow_.GetRow(role) : narrow_.GetScratchRow());
   }
 
   template <typename Expected, typename T>
   bool DoesGroupEqual(uint32_t role, const Expected* expected, T* scratch) {
-    UnpackGroup(groups_[role], tile_count_, scratch);
+    LoadGroup(role, scratch);
     return AreValuesEqual(expected, scratch, padded_count_);
   }
 
   template <typename T>
-  bool IsParityRowConsistent(TileRows<T>& rows, uint32_t role) {
+  bool IsParityRowConsistent(StripeRows<T>& rows, uint32_t role) {
     return AreValuesEqual(rows.EncodeRole(role, padded_count_), rows.GetRow(role), padded_count_);
   }
 
   template <typename T>
-  uint32_t ComputeSegmentWidth(TileRows<T>& rows, RoleMask segments) const {
+  uint32_t ComputeSegmentWidth(StripeRows<T>& rows, RoleMask segments) const {
     return RunVectorized([&, count = padded_count_] {
       uint32_t width = 0;
       ForEachSlot(segments, [&](uint32_t segment) {
@@ -346,16 +376,15 @@ class Decoder::Implementation {
     });
   }
 
-  // Returns the largest width that the groups of `roles` declare.
   uint32_t FindLargestWidth(RoleMask roles) const {
     uint8_t width = 0;
-    ForEachSlot(roles, [&](uint32_t role) { width = std::max(width, *groups_[role]); });
+    ForEachSlot(roles, [&](uint32_t role) { width = std::max(width, widths_[role]); });
     return width;
   }
 
   template <typename T>
-  TileRows<T>& GetRows() {
-    return std::get<TileRows<T>&>(std::tie(narrow_, wide_));
+  StripeRows<T>& GetRows() {
+    return std::get<StripeRows<T>&>(std::tie(narrow_, wide_));
   }
 
   const Code code_;
@@ -366,15 +395,18 @@ class Decoder::Implementation {
   std::unordered_map<RoleMask, DecodingMatrix> matrices_;
   size_t cached_coefficient_count_ = 0;
 
-  // The current tile.
+  // The current stripe.
   RoundShape shape_;
   std::array<const uint8_t*, kMaxDeviceCount> groups_{};  // By role.
-  size_t tile_begin_ = 0;
-  size_t tile_count_ = 0;
-  size_t padded_count_ = 0;  // Rows are zero from tile_count_ up to here.
-  bool is_tile_wide_ = false;
-  TileRows<int32_t> narrow_;
-  TileRows<int64_t> wide_;
+  std::array<const int32_t*, kMaxDeviceCount> values_{};  // By role; null for a packed share.
+  std::array<uint8_t, kMaxDeviceCount> widths_{};         // By role.
+  size_t stride_ = 0;
+  size_t stripe_begin_ = 0;
+  size_t stripe_count_ = 0;
+  size_t padded_count_ = 0;  // Rows are zero from stripe_count_ up to here.
+  bool is_stripe_wide_ = false;
+  StripeRows<int32_t> narrow_;
+  StripeRows<int64_t> wide_;
 };
 
 Decoder::Decoder(const Code& code) : implementation_(std::make_unique<Implementation>(code)) {}
@@ -384,18 +416,19 @@ Decoder::~Decoder() = default;
 const Code& Decoder::GetCode() const { return implementation_->GetCode(); }
 
 RoleMask Decoder::DecodeResult(const RoundShape& shape, const SharesByRole& shares, RoleMask roles,
-                               std::span<int32_t> result) {
-  return implementation_->DecodeResult(shape, shares, roles, result);
+                               std::span<int32_t> result, size_t segment_stride) {
+  return implementation_->DecodeResult(shape, shares, roles, result, segment_stride);
 }
 
 RoleMask Decoder::FindConsistentRoles(const RoundShape& shape, const SharesByRole& shares,
-                                      RoleMask roles, std::span<const int32_t> result) {
-  return implementation_->FindConsistentRoles(shape, shares, roles, result);
+                                      RoleMask roles, std::span<const int32_t> result,
+                                      size_t segment_stride) {
+  return implementation_->FindConsistentRoles(shape, shares, roles, result, segment_stride);
 }
 
-Bytes Decoder::EncodeShare(const RoundShape& shape, std::span<const int32_t> result,
-                           uint32_t role) {
-  return implementation_->EncodeShare(shape, result, role);
+Bytes Decoder::EncodeShare(const RoundShape& shape, std::span<const int32_t> result, uint32_t role,
+                           size_t segment_stride) {
+  return implementation_->EncodeShare(shape, result, role, segment_stride);
 }
 
 }  // namespace codedlm

@@ -23,7 +23,7 @@ struct EncodedRound {
 
   SharesByRole ListShares() const {
     SharesByRole views;
-    std::ranges::copy(shares, views.begin());
+    for (size_t role = 0; role < shares.size(); ++role) views[role] = {shares[role]};
     return views;
   }
 

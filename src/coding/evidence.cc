@@ -11,7 +11,7 @@
 namespace codedlm {
 namespace {
 
-constexpr ChecksummedFileFormat kEvidenceFileFormat = {"CDLMEVID", "an evidence file", 1};
+constexpr ChecksummedFileFormat kEvidenceFileFormat = {"CDLMEVID", "an evidence file", 2, 1};
 
 Buffer<int64_t> UnpackShare(const ShareCollector& collector, ByteView share) {
   return *UnpackIntegers(share, collector.GetShape().GetShareValueCount());
@@ -48,6 +48,8 @@ proto::EvidenceContent ConvertToMessage(const Evidence& evidence) {
     const auto& weight_round = std::get<WeightRoundDescription>(evidence.round);
     message.set_matrix_index(weight_round.matrix_index);
     message.set_shard_part(static_cast<uint32_t>(weight_round.part));
+    message.set_first_row(weight_round.first_row);
+    message.set_row_count(weight_round.row_count);
   }
   message.set_input(std::string(ViewText(evidence.input)));
   for (const auto& [slot, packed_values] : evidence.shares) {
@@ -60,9 +62,10 @@ proto::EvidenceContent ConvertToMessage(const Evidence& evidence) {
 
 Result<RoundDescription> ReadRoundDescription(const proto::EvidenceContent& message) {
   if (message.has_matrix_index() &&
-      message.shard_part() <= static_cast<uint32_t>(ShardPart::kSecondHalf)) {
+      message.shard_part() <= static_cast<uint32_t>(ShardPart::kTile)) {
     return RoundDescription(WeightRoundDescription{message.matrix_index(),
-                                                   static_cast<ShardPart>(message.shard_part())});
+                                                   static_cast<ShardPart>(message.shard_part()),
+                                                   message.first_row(), message.row_count()});
   }
   const auto& round = message.cache_round();
   if (!message.has_cache_round() ||
@@ -143,6 +146,20 @@ Evidence MakeEvidence(const ShareCollector& collector, const Digest& model_diges
     evidence.shares[slot] = PackIntegers(std::span(values).subspan(row * row_length, row_length));
   });
   return evidence;
+}
+
+Evidence MakeTileEvidence(const Code& code, const Digest& model_digest, uint32_t matrix_index,
+                          ByteView input, WrongTile tile) {
+  return {.model_digest = model_digest,
+          .device_count = code.GetDeviceCount(),
+          .data_shard_count = code.GetDataShardCount(),
+          .max_liar_count = code.GetMaxLiarCount(),
+          .accused_slot = tile.slot,
+          .round = WeightRoundDescription{matrix_index, ShardPart::kTile,
+                                          static_cast<uint32_t>(tile.rows.first_row),
+                                          static_cast<uint32_t>(tile.rows.row_count)},
+          .input = CopyBytes(input),
+          .shares = std::move(tile.shares)};
 }
 
 std::string SummarizeEvidence(const Evidence& evidence) {

@@ -11,8 +11,8 @@
 #include "base/digest.h"
 #include "base/status.h"
 #include "coding/cache_share.h"
-#include "coding/shard_part.h"
 #include "coding/share_collector.h"
+#include "coding/tile_collector.h"
 #include "model/model.h"
 #include "model/sampling_parameters.h"
 
@@ -22,9 +22,15 @@ namespace codedlm {
 
 inline constexpr size_t kMaxEvidenceFileBytes = size_t{64} << 20;
 
+// The rows of every shard that the shares cover. Only files of format version 1 name halves.
+enum class ShardPart : uint8_t { kWhole, kFirstHalf, kSecondHalf, kTile };
+
 struct WeightRoundDescription {
   uint32_t matrix_index = 0;
   ShardPart part = ShardPart::kWhole;
+  // For kTile.
+  uint32_t first_row = 0;
+  uint32_t row_count = 0;
 
   bool operator==(const WeightRoundDescription&) const = default;
 };
@@ -71,6 +77,10 @@ struct AccusedDevice {
 Evidence MakeEvidence(const ShareCollector& collector, const Digest& model_digest,
                       RoundDescription round, uint32_t row_count, ByteView input,
                       AccusedDevice accused);
+
+// `input` is the row whose `tile` is wrong. The caller sets the accused device's generation.
+Evidence MakeTileEvidence(const Code& code, const Digest& model_digest, uint32_t matrix_index,
+                          ByteView input, WrongTile tile);
 
 // Returns one line that names the accused device and the round.
 std::string SummarizeEvidence(const Evidence& evidence);

@@ -52,17 +52,25 @@ class EvidenceTest : public testing::Test {
   const Model& GetModel() const { return temporary_.GetModel(); }
   std::filesystem::path GetPath() const { return temporary_.GetDirectory() / "evidence"; }
 
-  Evidence MakeWeightEvidence(ShardPart part = ShardPart::kWhole) {
+  // `rows` are those that `round` names.
+  Evidence MakeWeightEvidence(WeightRoundDescription round = {6},
+                              std::optional<RowRange> rows = {}) {
+    // Accepts any result, since the keys check whole shares only.
+    struct EmptyCheck final : ResultCheck {
+      bool IsResultCorrect(std::span<const int32_t> /*result*/) const override { return true; }
+      FieldElement ComputeFingerprint(std::span<const int64_t> /*share*/) const override {
+        return {};
+      }
+      std::vector<FingerprintEquation> ComputeEquations() const override { return {}; }
+    };
     const auto input =
         DrawIntegers<int8_t>(random_, kEvidenceRowCount * GetConfig().hidden_size, 8);
-    const WeightKeys keys = *WeightKeys::Derive(code_, GetModel(), kTestSecret);
-    return RunRound(GetWeightRoundShape(code_, GetConfig(), 6, kEvidenceRowCount, part),
-                    *keys.MakeCheck(6, input, part), WeightRoundDescription{6, part},
-                    ViewBytes(input), [&](uint32_t slot) {
-                      const Bytes shard = *EncodeWeightShard(code_, GetModel(), 6, slot);
-                      return ComputeWeightShare(*WeightShardView::Parse(shard), input, nullptr,
-                                                part);
-                    });
+    RoundShape shape = GetWeightRoundShape(code_, GetConfig(), 6, kEvidenceRowCount);
+    if (rows) shape.segment_length = rows->row_count;
+    return RunRound(shape, EmptyCheck(), round, ViewBytes(input), [&](uint32_t slot) {
+      const Bytes shard = *EncodeWeightShard(code_, GetModel(), 6, slot);
+      return ComputeWeightShare(*WeightShardView::Parse(shard), input, rows);
+    });
   }
 
   Evidence MakeCacheEvidence(CacheOperation operation, uint32_t layer = 2) {
@@ -120,12 +128,14 @@ class EvidenceTest : public testing::Test {
     Decoder decoder(code_);
     ShareCollector collector(decoder);
     collector.StartRound(shape);
-    for (uint32_t slot = 0; slot < 11; ++slot) {
+    for (uint32_t index = 1; index <= 11; ++index) {
+      // The liar is last.
+      const uint32_t slot = (kLiar.slot + index) % 11;
+      if (slot == kLiar.slot) CODEDLM_CHECK(collector.TryAccept(0, check));
       const Bytes share = AlterShare(compute_share(slot), shape, shape.GetShareValueCount() - 1,
                                      slot == kLiar.slot ? 1 : 0);
       CODEDLM_CHECK(collector.AddShare(slot, ShareBytes(share)).IsOk());
     }
-    CODEDLM_CHECK(collector.TryAccept(0, check));
     EXPECT_EQ(collector.FindWrongSlots(), MakeSlotMask(kLiar.slot));
     return MakeEvidence(collector, GetModel().GetDigest(), std::move(round), kEvidenceRowCount,
                         input, kLiar);
@@ -144,9 +154,10 @@ TEST_F(EvidenceTest, VerifiesAWeightRoundFromOneRow) {
   ExpectVerdictFromFile(evidence);
 }
 
-TEST_F(EvidenceTest, VerifiesHalfRounds) {
-  ExpectVerdictFromFile(MakeWeightEvidence(ShardPart::kFirstHalf));
-  ExpectVerdictFromFile(MakeWeightEvidence(ShardPart::kSecondHalf));
+TEST_F(EvidenceTest, VerifiesTilesAndHalves) {
+  ExpectVerdictFromFile(MakeWeightEvidence({6, ShardPart::kTile, 32, 16}, RowRange{32, 16}));
+  ExpectVerdictFromFile(MakeWeightEvidence({6, ShardPart::kFirstHalf}, RowRange{0, 48}));
+  ExpectVerdictFromFile(MakeWeightEvidence({6, ShardPart::kSecondHalf}, RowRange{48, 48}));
 }
 
 TEST_F(EvidenceTest, VerifiesEachCacheOperationFromTheTokens) {
@@ -194,7 +205,11 @@ TEST_F(EvidenceTest, RejectsInvalidWeightEvidence) {
       {[](Evidence& altered) {
          altered.round = WeightRoundDescription{1, ShardPart::kSecondHalf};
        },
-       "16 rows have no halves"},
+       "not a part of shards of 16 rows"},
+      {[](Evidence& altered) {
+         altered.round = WeightRoundDescription{6, ShardPart::kTile, 80, 32};
+       },
+       "32 rows from row 80 are not a part"},
       {[](Evidence& altered) { altered.round = WeightRoundDescription{17}; }, "has 17 matrices"}};
   for (const auto& [alter, message] : cases) {
     EXPECT_THAT(GetErrorAfter(evidence, alter), HasSubstr(message));
@@ -228,8 +243,8 @@ TEST_F(EvidenceTest, NamesWhatIsWrongWithAFile) {
   EXPECT_THAT(get_error({}), HasSubstr("is not an evidence file"));
   EXPECT_THAT(get_error(ByteView(original).first(500)), HasSubstr("is damaged"));
   Bytes newer = original;
-  newer[8] = 2;
-  EXPECT_THAT(get_error(newer), HasSubstr("format version 2"));
+  newer[8] = 3;
+  EXPECT_THAT(get_error(newer), HasSubstr("format version 3"));
   EXPECT_EQ(get_error(original), "");
   std::filesystem::resize_file(GetPath(), 2 * kMaxEvidenceFileBytes);
   EXPECT_THAT(ReadEvidenceFile(GetPath()).GetStatus().GetMessage(), HasSubstr("the limit is"));

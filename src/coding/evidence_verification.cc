@@ -30,6 +30,21 @@ Status CheckInputSize(const Evidence& evidence, size_t expected_size) {
                           expected_size);
 }
 
+Result<RowRange> FindShardRows(const WeightRoundDescription& round, size_t segment_length) {
+  const size_t middle =
+      std::min(segment_length, (segment_length / kPanelRows + 1) / 2 * kPanelRows);
+  RowRange rows{round.first_row, round.row_count};
+  if (round.part == ShardPart::kWhole) rows = {0, segment_length};
+  if (round.part == ShardPart::kFirstHalf) rows = {0, middle};
+  if (round.part == ShardPart::kSecondHalf) rows = {middle, segment_length - middle};
+  if (rows.row_count == 0 || rows.first_row % kPanelRows != 0 ||
+      rows.first_row + rows.row_count > segment_length) {
+    return MakeInvalidError("{} rows from row {} are not a part of shards of {} rows",
+                            rows.row_count, rows.first_row, segment_length);
+  }
+  return rows;
+}
+
 Result<RecomputedRound> RecomputeRound(const Code& code, const Model& model,
                                        const Evidence& evidence,
                                        const WeightRoundDescription& round) {
@@ -43,20 +58,17 @@ Result<RecomputedRound> RecomputeRound(const Code& code, const Model& model,
   CODEDLM_ASSIGN_OR_RETURN(const PackedMatrixView matrix, model.MapMatrix(round.matrix_index));
   const std::span<const int8_t> input = ViewElements<int8_t>(evidence.input);
   const size_t segment_length = code.GetSegmentLength(matrix.GetRowCount());
-  if (round.part != ShardPart::kWhole && !CanSplitShard(segment_length)) {
-    return MakeInvalidError("shards of {} rows have no halves", segment_length);
-  }
+  CODEDLM_ASSIGN_OR_RETURN(const RowRange rows, FindShardRows(round, segment_length));
   Buffer<int32_t> product(code.GetDataShardCount() * segment_length, 0);
   MultiplyMatrix(matrix, input, product, product.size());
-  RecomputedRound recomputed{GetWeightRoundShape(code, config, round.matrix_index, 1, round.part)};
-  const RowRange rows = GetPartRange(segment_length, round.part);
+  RecomputedRound recomputed{GetWeightRoundShape(code, config, round.matrix_index, 1)};
+  recomputed.shape.segment_length = rows.row_count;
   for (size_t begin = rows.first_row; begin < product.size(); begin += segment_length) {
     std::copy_n(&product[begin], rows.row_count, std::back_inserter(recomputed.result));
   }
   CODEDLM_ASSIGN_OR_RETURN(
       const Bytes shard, EncodeWeightShard(code, model, round.matrix_index, evidence.accused_slot));
-  recomputed.accused_share =
-      ComputeWeightShare(*WeightShardView::Parse(shard), input, nullptr, round.part);
+  recomputed.accused_share = ComputeWeightShare(*WeightShardView::Parse(shard), input, rows);
   return recomputed;
 }
 
@@ -252,7 +264,7 @@ Result<Buffer<int32_t>> DecodeWitnesses(const Code& code, const Evidence& eviden
                                 .AddContext(fmt::format("the share of slot {}", slot)));
     if (slot == evidence.accused_slot) continue;
     const uint32_t role = code.GetRole(slot, shape.rotation);
-    shares[role] = share;
+    shares[role] = {share};
     roles |= MakeSlotMask(role);
   }
   Buffer<int32_t> decoded(code.GetDataShardCount() * shape.GetShareValueCount());
@@ -296,7 +308,10 @@ Status ConfirmEvidence(const Evidence& evidence, const ModelConfig& config) {
             .GetRoundShape(cache->operation, cache->layer, 1, cache->block_indexes.size());
   } else {
     const auto& weights = std::get<WeightRoundDescription>(evidence.round);
-    round.shape = GetWeightRoundShape(code, config, weights.matrix_index, 1, weights.part);
+    round.shape = GetWeightRoundShape(code, config, weights.matrix_index, 1);
+    CODEDLM_ASSIGN_OR_RETURN(const RowRange rows,
+                             FindShardRows(weights, round.shape.segment_length));
+    round.shape.segment_length = rows.row_count;
   }
   CODEDLM_ASSIGN_OR_RETURN(round.result, DecodeWitnesses(code, evidence, round.shape));
   round.accused_share = Decoder(code).EncodeShare(

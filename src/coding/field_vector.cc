@@ -215,10 +215,8 @@ void WideFieldVector::Assign(std::span<const FieldElement> elements) {
   SplitElements<kWideLimbBits, kLimbCount>(elements, limbs_);
 }
 
-FieldElement WideFieldVector::ComputeDotProduct(std::span<const int32_t> values,
-                                                size_t offset) const {
-  CODEDLM_CHECK(offset + values.size() <= size_);
-  return MultiplyWideLimbs(limbs_.data() + offset, size_, values);
+FieldElement WideFieldVector::ComputeDotProduct(std::span<const int32_t> values) const {
+  return MultiplyWideLimbs(limbs_.data(), size_, values);
 }
 
 FieldElement WideFieldVector::ComputeDotProduct(std::span<const uint16_t> values) const {

@@ -62,8 +62,8 @@ class WideFieldVector {
 
   void Assign(std::span<const FieldElement> elements);
   size_t GetSize() const { return size_; }
-  // Returns the dot product with values.size() elements, from the first or from `offset`.
-  FieldElement ComputeDotProduct(std::span<const int32_t> values, size_t offset = 0) const;
+  // Returns the dot product with the first values.size() elements.
+  FieldElement ComputeDotProduct(std::span<const int32_t> values) const;
   FieldElement ComputeDotProduct(std::span<const uint16_t> values) const;
   ByteView ViewLimbs() const { return ViewBytes(limbs_); }
 

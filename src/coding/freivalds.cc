@@ -11,13 +11,12 @@
 // The secret vector r of a matrix W with segments W_j is the outer product of k *segment factors*
 // c_j and a *projection* p of one segment's length. A result y passes if, for each row x of the
 // input, sum_j c_j (p . y_j) == (sum_j c_j p^T W_j) . x. Keeping each p^T W_j as well lets a single
-// share be checked. A half round uses its rows of p, and has only the combined key.
+// share be checked.
 
 namespace codedlm {
 namespace {
 
-constexpr ChecksummedFileFormat kKeyFileFormat = {"CDLMKEYS", "a weight key file", 2};
-constexpr size_t kPartCount = 3;
+constexpr ChecksummedFileFormat kKeyFileFormat = {"CDLMKEYS", "a weight key file", 3};
 
 size_t CountColumns(const ModelConfig& config) {
   size_t count = 0;
@@ -27,18 +26,16 @@ size_t CountColumns(const ModelConfig& config) {
   return count;
 }
 
-// Returns the sum of the rows of `part` of a segment, each multiplied by its projection element.
+// Returns the sum of the rows of a segment, each multiplied by its projection element.
 Result<std::vector<FieldElement>> ProjectRows(const MatrixReader& matrix, size_t segment_length,
-                                              size_t segment, ShardPart part,
+                                              size_t segment,
                                               std::span<const FieldElement> projection) {
   const size_t column_count = matrix.GetColumnCount();
   const size_t first_row = segment * segment_length;
-  const RowRange range = GetPartRange(segment_length, part);
-  const size_t end = std::min(first_row + range.first_row + range.row_count, matrix.GetRowCount());
+  const size_t end = std::min(first_row + segment_length, matrix.GetRowCount());
   RowCombiner combiner(column_count);
   Buffer<int8_t> values(kPanelRows * column_count);
-  const size_t begin = std::min(first_row + range.first_row, end);
-  projection = projection.subspan(range.first_row);
+  const size_t begin = std::min(first_row, end);
   const auto add_rows = [&](const PackedMatrixView& panel, size_t panel_row, size_t count) {
     const std::span rows(values.data(), count * column_count);
     panel.UnpackRows(panel_row, count, rows);
@@ -62,8 +59,8 @@ struct WeightKeys::State {
   struct MatrixKeys {
     size_t column_count = 0;
     size_t segment_length = 0;
-    size_t offset = 0;                                        // Of the stored keys, in elements.
-    std::array<NarrowFieldVector, kPartCount> combined_keys;  // By ShardPart.
+    size_t offset = 0;  // Of the stored keys, in elements.
+    NarrowFieldVector combined_key;
   };
 
   State(const Code& code, const Model& model, const StationSecret& secret)
@@ -80,7 +77,7 @@ struct WeightKeys::State {
     for (uint32_t index = 0; index < model.GetConfig().GetMatrixCount(); ++index) {
       const MatrixShape shape = model.GetConfig().GetMatrixShape(index);
       matrices.push_back({shape.column_count, code.GetSegmentLength(shape.row_count), key_count});
-      key_count += (segment_count + 1) * shape.column_count;
+      key_count += segment_count * shape.column_count;
       longest_segment = std::max(longest_segment, matrices.back().segment_length);
     }
     projection = DeriveSecretElements(secret, "weight projection", longest_segment);
@@ -89,26 +86,17 @@ struct WeightKeys::State {
 
   size_t GetContentSize() const { return sizeof(identity) + key_count * sizeof(FieldElement); }
 
-  // `index` is a segment, or segment_count for the combined key of the first half.
-  std::span<const FieldElement> GetStoredKey(const MatrixKeys& matrix, size_t index) const {
+  std::span<const FieldElement> GetStoredKey(const MatrixKeys& matrix, size_t segment) const {
     return ViewElements<FieldElement>(ByteView(content).subspan(sizeof(identity)))
-        .subspan(matrix.offset + index * matrix.column_count, matrix.column_count);
+        .subspan(matrix.offset + segment * matrix.column_count, matrix.column_count);
   }
 
   Status AppendMatrixKeys(const MatrixReader& matrix, size_t segment_length) {
-    std::vector<FieldElement> first_half_key(matrix.GetColumnCount());
     for (size_t segment = 0; segment < segment_count; ++segment) {
-      CODEDLM_ASSIGN_OR_RETURN(
-          std::vector<FieldElement> key,
-          ProjectRows(matrix, segment_length, segment, ShardPart::kFirstHalf, projection));
-      CODEDLM_ASSIGN_OR_RETURN(
-          const std::vector<FieldElement> second_half_key,
-          ProjectRows(matrix, segment_length, segment, ShardPart::kSecondHalf, projection));
-      AddMultiple(segment_factors[segment], key, first_half_key);
-      AddElements(second_half_key, key);
+      CODEDLM_ASSIGN_OR_RETURN(const std::vector<FieldElement> key,
+                               ProjectRows(matrix, segment_length, segment, projection));
       AppendBytes(content, ViewBytes(key));
     }
-    AppendBytes(content, ViewBytes(first_half_key));
     return {};
   }
 
@@ -118,10 +106,7 @@ struct WeightKeys::State {
       for (size_t segment = 0; segment < segment_count; ++segment) {
         AddMultiple(segment_factors[segment], GetStoredKey(matrix, segment), sums);
       }
-      const std::span<const FieldElement> first_half_key = GetStoredKey(matrix, segment_count);
-      matrix.combined_keys = {NarrowFieldVector(sums), NarrowFieldVector(first_half_key)};
-      AddMultiple(FieldElement::FromSigned(-1), first_half_key, sums);
-      matrix.combined_keys.back().Assign(sums);
+      matrix.combined_key.Assign(sums);
     }
   }
 
@@ -129,9 +114,7 @@ struct WeightKeys::State {
     std::vector<ByteView> ranges = {ViewBytes(segment_factors),
                                     ViewBytes(std::span(&row_factor, 1)), ViewBytes(projection),
                                     split_projection.ViewLimbs(), content};
-    for (const MatrixKeys& matrix : matrices) {
-      for (const NarrowFieldVector& key : matrix.combined_keys) ranges.push_back(key.ViewLimbs());
-    }
+    for (const MatrixKeys& matrix : matrices) ranges.push_back(matrix.combined_key.ViewLimbs());
     return ranges;
   }
 
@@ -150,7 +133,7 @@ struct WeightKeys::State {
   WideFieldVector split_projection;
   std::vector<MatrixKeys> matrices;
   size_t key_count = 0;
-  Bytes content;  // The key file's: `identity`, then FieldElement[matrix][stored key][column].
+  Bytes content;  // The key file's: `identity`, then FieldElement[matrix][segment][column].
 };
 
 struct WeightKeys::Holder {
@@ -160,48 +143,42 @@ struct WeightKeys::Holder {
 
 class WeightKeys::Check final : public ResultCheck {
  public:
-  Check(WeightKeys keys, uint32_t matrix_index, std::span<const int8_t> input, ShardPart part)
-      : keys_(std::move(keys)), matrix_index_(matrix_index), part_(part), input_(input) {
-    const State::MatrixKeys& matrix = keys_.GetState()->matrices.at(matrix_index);
-    CODEDLM_CHECK(part == ShardPart::kWhole || CanSplitShard(matrix.segment_length));
+  Check(WeightKeys keys, uint32_t matrix_index, std::span<const int8_t> input)
+      : keys_(std::move(keys)), matrix_index_(matrix_index), input_(input) {
+    const auto state = keys_.GetState();
+    const State::MatrixKeys& matrix = state->matrices.at(matrix_index);
     CODEDLM_CHECK(input.size() % matrix.column_count == 0);
-    range_ = GetPartRange(matrix.segment_length, part);
+    segment_length_ = matrix.segment_length;
     row_count_ = input.size() / matrix.column_count;
   }
 
   bool IsResultCorrect(std::span<const int32_t> result) const override {
     const auto state = keys_.GetState();
-    const size_t length = range_.row_count;
+    const size_t length = segment_length_;
     CODEDLM_CHECK(result.size() == row_count_ * state->segment_count * length);
     bool is_correct = true;
     for (size_t row = 0; row < row_count_; ++row) {
       FieldElement sum;
       for (const FieldElement factor : state->segment_factors) {
-        sum += factor *
-               state->split_projection.ComputeDotProduct(result.first(length), range_.first_row);
+        sum += factor * state->split_projection.ComputeDotProduct(result.first(length));
         result = result.subspan(length);
       }
-      is_correct &= sum == GetCombinedKey(*state).ComputeDotProduct(GetInputRow(row));
+      is_correct &=
+          sum == state->matrices[matrix_index_].combined_key.ComputeDotProduct(GetInputRow(row));
     }
     return is_correct;
   }
 
   FieldElement ComputeFingerprint(std::span<const int64_t> share) const override {
     const auto state = keys_.GetState();
-    const size_t length = range_.row_count;
+    const size_t length = segment_length_;
     return FoldRows(state->row_factor, row_count_, [&](size_t row) {
-      return ComputeDotProduct(std::span(state->projection).subspan(range_.first_row),
-                               share.subspan(row * length, length));
+      return ComputeDotProduct(state->projection, share.subspan(row * length, length));
     });
   }
 
   std::vector<FingerprintEquation> ComputeEquations() const override {
     const auto state = keys_.GetState();
-    if (part_ != ShardPart::kWhole) {
-      FingerprintEquation equation{.value = FoldProducts(*state, GetCombinedKey(*state))};
-      std::ranges::copy(state->segment_factors, equation.coefficients.begin());
-      return {equation};
-    }
     std::vector<FingerprintEquation> equations(state->segment_count);
     NarrowFieldVector key;
     for (size_t segment = 0; segment < equations.size(); ++segment) {
@@ -213,10 +190,6 @@ class WeightKeys::Check final : public ResultCheck {
   }
 
  private:
-  const NarrowFieldVector& GetCombinedKey(const State& state) const {
-    return state.matrices[matrix_index_].combined_keys.at(static_cast<size_t>(part_));
-  }
-
   std::span<const int8_t> GetInputRow(size_t row) const {
     const size_t column_count = input_.size() / row_count_;
     return input_.subspan(row * column_count, column_count);
@@ -229,9 +202,8 @@ class WeightKeys::Check final : public ResultCheck {
 
   WeightKeys keys_;
   uint32_t matrix_index_;
-  ShardPart part_;
   std::span<const int8_t> input_;
-  RowRange range_;
+  size_t segment_length_;
   size_t row_count_;
 };
 
@@ -290,13 +262,12 @@ Status WeightKeys::SaveToFile(const std::filesystem::path& path) const {
 }
 
 uint64_t WeightKeys::ComputeMemoryBytes(const Code& code, const ModelConfig& config) {
-  return CountColumns(config) * (code.GetDataShardCount() + 1 + kPartCount) * sizeof(FieldElement);
+  return CountColumns(config) * (code.GetDataShardCount() + 1) * sizeof(FieldElement);
 }
 
 std::unique_ptr<ResultCheck> WeightKeys::MakeCheck(uint32_t matrix_index,
-                                                   std::span<const int8_t> input,
-                                                   ShardPart part) const {
-  return std::make_unique<Check>(*this, matrix_index, input, part);
+                                                   std::span<const int8_t> input) const {
+  return std::make_unique<Check>(*this, matrix_index, input);
 }
 
 }  // namespace codedlm

@@ -9,7 +9,6 @@
 #include "base/status.h"
 #include "coding/code.h"
 #include "coding/result_check.h"
-#include "coding/shard_part.h"
 #include "model/model.h"
 #include "model/model_config.h"
 
@@ -43,9 +42,8 @@ class WeightKeys {
 
   // Returns the check of the round that multiplies a matrix by `input`, int8[rows][columns]. The
   // check computes nothing until it is used, and these keys and `input` must outlive its use.
-  // For a half, wrong shares are located by a search (error_locator.h) and not one by one.
-  std::unique_ptr<ResultCheck> MakeCheck(uint32_t matrix_index, std::span<const int8_t> input,
-                                         ShardPart part = ShardPart::kWhole) const;
+  std::unique_ptr<ResultCheck> MakeCheck(uint32_t matrix_index,
+                                         std::span<const int8_t> input) const;
 
  private:
   struct State;

@@ -15,6 +15,14 @@ ShareDigest ComputeShareDigest(ByteView share) {
   return digest;
 }
 
+FieldElement ComputeShareFingerprint(const ResultCheck& check, Buffer<int64_t> share) {
+  // Adding the field's modulus to a value would not change the fingerprint. Clamping keeps every
+  // wrong value wrong, and within the modulus of the correct one.
+  constexpr int64_t kLimit = int64_t{1} << kMaxShareWidth;
+  for (int64_t& value : share) value = std::clamp(value, -kLimit, kLimit);
+  return check.ComputeFingerprint(share);
+}
+
 void ShareCollector::StartRound(const RoundShape& shape) {
   shape_ = shape;
   ForEachSlot(received_slots_, [&](uint32_t slot) { shares_[slot].reset(); });
@@ -123,12 +131,8 @@ SlotMask ShareCollector::LocateCorrectSlots(SlotMask slots, uint32_t required_co
                                             const ResultCheck& check) {
   if (equations_.empty()) equations_ = check.ComputeEquations();
   ForEachSlot(slots & ~fingerprinted_slots_, [&](uint32_t slot) {
-    Buffer<int64_t> values = *UnpackIntegers(GetShare(slot), shape_.GetShareValueCount());
-    // Adding the field's modulus to a value would not change the fingerprint. Clamping keeps every
-    // wrong value wrong, and within the modulus of the correct one.
-    constexpr int64_t kLimit = int64_t{1} << kMaxShareWidth;
-    for (int64_t& value : values) value = std::clamp(value, -kLimit, kLimit);
-    fingerprints_[GetCode().GetRole(slot, shape_.rotation)] = check.ComputeFingerprint(values);
+    fingerprints_[GetCode().GetRole(slot, shape_.rotation)] = ComputeShareFingerprint(
+        check, *UnpackIntegers(GetShare(slot), shape_.GetShareValueCount()));
   });
   fingerprinted_slots_ |= slots;
   return GetSlots(
@@ -152,7 +156,7 @@ void ShareCollector::CompareDigest(uint32_t slot) {
 SharesByRole ShareCollector::ListShares(SlotMask slots) const {
   SharesByRole shares;
   ForEachSlot(slots, [&](uint32_t slot) {
-    shares[GetCode().GetRole(slot, shape_.rotation)] = GetShare(slot);
+    shares[GetCode().GetRole(slot, shape_.rotation)] = {GetShare(slot)};
   });
   return shares;
 }

@@ -18,6 +18,9 @@ namespace codedlm {
 using ShareDigest = std::array<uint8_t, 16>;
 ShareDigest ComputeShareDigest(ByteView share);
 
+// Returns the fingerprint of an untrusted share.
+FieldElement ComputeShareFingerprint(const ResultCheck& check, Buffer<int64_t> share);
+
 // Collects the shares of one round at a time, accepts its result and finds the wrong shares. Does
 // no I/O. Reusing a collector for later rounds reuses its buffers.
 //
@@ -30,6 +33,9 @@ class ShareCollector {
  public:
   // `decoder` must outlive the collector.
   explicit ShareCollector(Decoder& decoder) : decoder_(&decoder) {}
+
+  // Continues the round on another thread, whose decoder this is.
+  void SetDecoder(Decoder& decoder) { decoder_ = &decoder; }
 
   // Forgets the previous round and releases its shares.
   void StartRound(const RoundShape& shape);

@@ -69,66 +69,6 @@ TEST_P(WeightRoundTest, SharesEncodeThePlainProductAndLiarsAreLocated) {
   }
 }
 
-TEST_P(WeightRoundTest, HalvesAreRoundsOfTheirOwn) {
-  const auto [n, k, f, weight_bits] = GetParam();
-  const Code code = *Code::Create(n, k, f);
-  ModelConfig config = MakeWeightConfig(weight_bits);
-  config.vocabulary_size = 1001;
-  const GeneratedModel temporary(config);
-  const Model& model = temporary.GetModel();
-  const auto path = temporary.GetDirectory() / "keys";
-  ASSERT_TRUE(WeightKeys::Derive(code, model, kTestSecret)->SaveToFile(path).IsOk());
-  const WeightKeys keys = *WeightKeys::LoadFromFile(path, code, model, kTestSecret);
-  SplitMix64 random(1);
-  constexpr uint32_t kIndex = 4;
-  const WeightRound round(random, code, model, kIndex);
-  for (const ShardPart part : {ShardPart::kFirstHalf, ShardPart::kSecondHalf}) {
-    const RowRange rows = GetPartRange(round.shape.segment_length, part);
-    std::vector<int32_t> result;
-    for (size_t i = rows.first_row; i < round.result.size(); i += round.shape.segment_length) {
-      std::copy_n(&round.result[i], rows.row_count, std::back_inserter(result));
-    }
-    const RoundShape shape = GetWeightRoundShape(code, config, kIndex, 3, part);
-    for (uint32_t slot = 0; slot < n; ++slot) {
-      const Bytes shard = *EncodeWeightShard(code, model, kIndex, slot);
-      ASSERT_EQ(ComputeWeightShare(*WeightShardView::Parse(shard), round.input, nullptr, part),
-                PackSlotShare(code, shape, result, slot));
-    }
-    for (const uint32_t liar_count : {0U, f}) {
-      ExpectLiarsToBeOutvoted(random, code, shape, result,
-                              *keys.MakeCheck(kIndex, round.input, part), liar_count);
-    }
-  }
-}
-
-TEST(WeightShardTest, MergedInputsGiveTheSharesOfSeparateRounds) {
-  const GeneratedModel temporary(MakeWeightConfig(4));
-  const Bytes bytes = *EncodeWeightShard(*Code::Create(14, 8, 2), temporary.GetModel(), 0, 9);
-  const WeightShardView shard = *WeightShardView::Parse(bytes);
-  SplitMix64 random(1);
-  const auto first = DrawIntegers<int8_t>(random, 3 * shard.GetMatrix().GetColumnCount(), 8);
-  const auto second = DrawIntegers<int8_t>(random, shard.GetMatrix().GetColumnCount(), 8);
-  const std::array<std::span<const int8_t>, 2> inputs = {first, second};
-  for (const ShardPart part : {ShardPart::kWhole, ShardPart::kSecondHalf}) {
-    EXPECT_THAT(ComputeWeightShares(shard, part, inputs),
-                testing::ElementsAre(ComputeWeightShare(shard, first, nullptr, part),
-                                     ComputeWeightShare(shard, second, nullptr, part)));
-  }
-}
-
-TEST(WeightShardTest, HalvesPartitionAShardAtAPanelBoundary) {
-  for (size_t length = 1; length < 200; ++length) {
-    const RowRange first = GetPartRange(length, ShardPart::kFirstHalf);
-    const RowRange second = GetPartRange(length, ShardPart::kSecondHalf);
-    EXPECT_EQ(second.first_row, first.row_count);
-    EXPECT_EQ(first.row_count + second.row_count, length);
-    EXPECT_EQ(second.row_count > 0, CanSplitShard(length));
-    if (!CanSplitShard(length)) continue;
-    EXPECT_EQ(second.first_row % kPanelRows, 0);
-    EXPECT_NEAR(first.row_count, second.row_count, kPanelRows);
-  }
-}
-
 TEST(WeightShardTest, ParityShareMayExceedInt32) {
   const Code code = *Code::Create(14, 8, 2);
   constexpr size_t kColumnCount = 1 << 15;

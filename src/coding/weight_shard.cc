@@ -41,39 +41,11 @@ int EstimateValueBits(double deviation, int min_value_bits) {
   return 16;
 }
 
-// Multiplies the concatenation of `inputs`, and packs the products of each one separately.
-template <typename T>
-std::vector<Bytes> MultiplyAndPack(const PackedMatrixView& matrix, RowRange rows,
-                                   std::span<const std::span<const int8_t>> inputs,
-                                   ThreadPool* pool) {
-  Bytes concatenation;
-  if (inputs.size() > 1) {
-    size_t size = 0;
-    for (const auto input : inputs) size += input.size();
-    concatenation.reserve(size);
-    for (const auto input : inputs) AppendBytes(concatenation, ViewBytes(input));
-  }
-  const auto all_rows = inputs.size() == 1 ? inputs[0] : ViewElements<int8_t>(concatenation);
-  const size_t column_count = matrix.GetColumnCount();
-  Buffer<T> products(all_rows.size() / column_count * rows.row_count);
-  MultiplyMatrixRows(matrix, rows, all_rows, std::span(products), rows.row_count, pool);
-  std::vector<Bytes> shares;
-  std::span<const T> remaining_products = products;
-  for (const auto input : inputs) {
-    CODEDLM_CHECK(input.size() % column_count == 0);
-    const size_t count = input.size() / column_count * rows.row_count;
-    shares.push_back(PackIntegers(remaining_products.first(count)));
-    remaining_products = remaining_products.subspan(count);
-  }
-  return shares;
-}
-
 }  // namespace
 
 RoundShape GetWeightRoundShape(const Code& code, const ModelConfig& config, uint32_t matrix_index,
-                               uint32_t row_count, ShardPart part) {
-  const size_t length = code.GetSegmentLength(config.GetMatrixShape(matrix_index).row_count);
-  return {row_count, static_cast<uint32_t>(GetPartRange(length, part).row_count),
+                               uint32_t row_count) {
+  return {row_count, code.GetSegmentLength(config.GetMatrixShape(matrix_index).row_count),
           GetMatrixRotation(code, matrix_index)};
 }
 
@@ -131,18 +103,12 @@ Result<WeightShardView> WeightShardView::Parse(ByteView bytes) {
 }
 
 Bytes ComputeWeightShare(const WeightShardView& shard, std::span<const int8_t> input,
-                         ThreadPool* pool, ShardPart part) {
-  return std::move(ComputeWeightShares(shard, part, {&input, 1}, pool)[0]);
-}
-
-std::vector<Bytes> ComputeWeightShares(const WeightShardView& shard, ShardPart part,
-                                       std::span<const std::span<const int8_t>> inputs,
-                                       ThreadPool* pool) {
+                         std::optional<RowRange> rows) {
   const PackedMatrixView& matrix = shard.GetMatrix();
-  CODEDLM_CHECK(part == ShardPart::kWhole || CanSplitShard(matrix.GetRowCount()));
-  const RowRange rows = GetPartRange(matrix.GetRowCount(), part);
-  return matrix.DoResultsFitInt32() ? MultiplyAndPack<int32_t>(matrix, rows, inputs, pool)
-                                    : MultiplyAndPack<int64_t>(matrix, rows, inputs, pool);
+  const RowRange range = rows.value_or(RowRange{0, matrix.GetRowCount()});
+  Buffer<int64_t> products(input.size() / matrix.GetColumnCount() * range.row_count);
+  MultiplyMatrixRows(matrix, range, input, std::span(products), range.row_count);
+  return PackIntegers(products);
 }
 
 }  // namespace codedlm

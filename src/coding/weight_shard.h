@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -9,7 +10,7 @@
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "coding/code.h"
-#include "coding/shard_part.h"
+#include "kernels/matrix_multiply.h"
 #include "kernels/packed_matrix.h"
 #include "model/model.h"
 #include "model/model_config.h"
@@ -31,10 +32,9 @@ struct ShardIdentity {
 };
 
 // Returns the shape of the round that multiplies a matrix by `row_count` input rows. The result's
-// rows are the plain product's, padded with zeros to k * segment_length values. For a
-// half, segment_length is the half's row count.
+// rows are the plain product's, padded with zeros to k * segment_length values.
 RoundShape GetWeightRoundShape(const Code& code, const ModelConfig& config, uint32_t matrix_index,
-                               uint32_t row_count, ShardPart part = ShardPart::kWhole);
+                               uint32_t row_count);
 
 // Returns the expected size of a matrix's shard for `role`, for memory plans. The exact size
 // depends on the weights.
@@ -67,14 +67,9 @@ class WeightShardView {
   PackedMatrixView matrix_;
 };
 
-// Returns the packed share for `input`, which must be whole rows of the matrix's column count. A
-// half requires CanSplitShard.
+// Returns the packed share for `input`, which must be whole rows of the matrix's column count. It
+// covers the whole shard, or `rows` of it, which start at a multiple of kPanelRows.
 Bytes ComputeWeightShare(const WeightShardView& shard, std::span<const int8_t> input,
-                         ThreadPool* pool = nullptr, ShardPart part = ShardPart::kWhole);
-
-// Returns what ComputeWeightShare returns for each of `inputs`, from one pass over the shard.
-std::vector<Bytes> ComputeWeightShares(const WeightShardView& shard, ShardPart part,
-                                       std::span<const std::span<const int8_t>> inputs,
-                                       ThreadPool* pool = nullptr);
+                         std::optional<RowRange> rows = std::nullopt);
 
 }  // namespace codedlm

@@ -13,8 +13,6 @@ namespace codedlm {
 namespace {
 
 constexpr Duration kTemperaturePeriod = std::chrono::seconds(2);
-// A coordinator that leaves this much unread gets "not ready" instead of more shares.
-constexpr size_t kMaxUnsentBytes = size_t{32} << 20;
 
 }  // namespace
 
@@ -26,6 +24,7 @@ Device::Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
       options_(options),
       read_temperature_(std::move(read_temperature)),
       connections_(options.coordinator_count),
+      rounds_(loop, transport, options.slot, options.coordinator_count, options.pool),
       witness_(loop, transport, storage),
       station_timer_(loop, std::chrono::seconds(1), [this] { FollowMajorityStation(); }) {
   if (read_temperature_) UpdateTemperature();
@@ -41,10 +40,9 @@ void Device::OnFrame(uint32_t coordinator_id, Frame frame) {
   if (!message.ParseFromString(frame.header)) {
     spdlog::warn("coordinator {} sent a malformed frame header", coordinator_id);
     transport_.CloseConnection(coordinator_id);
-  } else if (message.has_rounds()) {
-    HandleRounds(coordinator_id, message.rounds(), frame.payload);
-  } else if (message.has_share_fetch()) {
-    HandleShareFetch(coordinator_id, message.share_fetch().round_id());
+  } else if (message.has_round()) {
+    rounds_.HandleRequest(coordinator_id, message.round(), frame.payload,
+                          connections_[coordinator_id].is_served ? &service_.value() : nullptr);
   } else if (message.has_ping()) {
     connections_[coordinator_id].ping_sequence = message.ping().sequence();
     SendStatus(coordinator_id);
@@ -95,28 +93,6 @@ void Device::HandleHello(uint32_t coordinator_id, const proto::StationHello& hel
   SendStatus(coordinator_id);
 }
 
-void Device::HandleRounds(uint32_t coordinator_id, const proto::RoundGroup& group,
-                          const SharedBytes& payload) {
-  for (const proto::RoundGroup::Member& member : group.members()) {
-    const std::optional<ReplyForm> form = FindReplyForm(member, options_.slot);
-    if (!form) continue;
-    const uint64_t round_id = member.request().round_id();
-    if (connections_[coordinator_id].is_served && member.request().lane() < kMaxLaneCount &&
-        rounds_.PushRound({coordinator_id, member.request(), payload, *form,
-                           service_->EstimateCost(member.request())})) {
-      ScheduleNextRound();
-    } else {
-      SendReply(coordinator_id, round_id, nullptr);
-    }
-  }
-}
-
-void Device::HandleShareFetch(uint32_t coordinator_id, uint64_t round_id) {
-  if (rounds_.RequestShare(coordinator_id, round_id)) return;
-  SendReply(coordinator_id, round_id,
-            connections_[coordinator_id].replier.FindRetainedShare(round_id));
-}
-
 void Device::HandleDataMessage(uint32_t coordinator_id, const proto::CoordinatorMessage& message,
                                SharedBytes payload) {
   if (message.has_shard_chunk()) {
@@ -159,33 +135,6 @@ void Device::StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, 
   if (!digest || !service_->StoreBlock(*digest, std::move(share))) return;
   ForEachSlot(service_->GetBlocks().GetHolders(*digest) | 1U << coordinator_id,
               [&](uint32_t holder) { SendStoredBlocks(holder, name); });
-}
-
-// The zero delay delivers all input that has arrived, so superseded rounds are never computed.
-void Device::ScheduleNextRound() {
-  if (std::exchange(is_round_scheduled_, true)) return;
-  loop_.ScheduleTask(Duration::zero(), guard_.WrapCallback([this] { ServeNextRound(); }));
-}
-
-void Device::ServeNextRound() {
-  is_round_scheduled_ = false;
-  rounds_.PopRounds(options_.max_merged_row_count, served_rounds_);
-  if (served_rounds_.empty()) {
-    service_->GetPrefetcher().PrefetchSlice();
-  } else {
-    service_->ComputeShares(served_rounds_, served_shares_);
-  }
-  for (size_t index = 0; index < served_rounds_.size(); ++index) {
-    const QueuedRound& round = served_rounds_[index];
-    const bool can_send = transport_.GetQueuedBytes(round.coordinator_id) <= kMaxUnsentBytes;
-    SendReply(round.coordinator_id, round.request.round_id(),
-              can_send ? std::move(served_shares_[index]) : nullptr, round.form);
-  }
-  served_rounds_.clear();
-  served_shares_.clear();
-  if (!rounds_.IsEmpty() || !service_->GetPrefetcher().GetRemainingBytes().empty()) {
-    ScheduleNextRound();
-  }
 }
 
 void Device::StartService(const ServiceSpec& spec) {
@@ -254,12 +203,6 @@ void Device::SendStatus(uint32_t coordinator_id) {
   }
   if (temperature_millicelsius_) status.set_temperature_millicelsius(*temperature_millicelsius_);
   transport_.SendFrame(coordinator_id, MakeFrame(message));
-}
-
-void Device::SendReply(uint32_t coordinator_id, uint64_t round_id, SharedBytes share,
-                       ReplyForm form) {
-  transport_.SendFrame(coordinator_id, connections_[coordinator_id].replier.MakeReply(
-                                           round_id, std::move(share), form));
 }
 
 void Device::SendStoredBlocks(uint32_t coordinator_id, std::string names) {

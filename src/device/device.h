@@ -9,7 +9,7 @@
 #include "base/event_loop.h"
 #include "base/transport.h"
 #include "device/device_storage.h"
-#include "device/round_queue.h"
+#include "device/round_server.h"
 #include "device/share_service.h"
 #include "device/witness.h"
 
@@ -38,7 +38,6 @@ class Device final : private TransportHandler {
     std::optional<ServiceSpec> spec;  // From a valid hello.
     bool is_served = false;           // Whether `spec` is that of `service_`.
     uint64_t ping_sequence = 0;
-    RoundReplier replier;
   };
 
   bool IsPeerAllowed(const PeerIdentity& peer) override { return peer.index < connections_.size(); }
@@ -47,9 +46,6 @@ class Device final : private TransportHandler {
   void OnDisconnected(uint32_t coordinator_id) override;
 
   void HandleHello(uint32_t coordinator_id, const proto::StationHello& hello);
-  void HandleRounds(uint32_t coordinator_id, const proto::RoundGroup& group,
-                    const SharedBytes& payload);
-  void HandleShareFetch(uint32_t coordinator_id, uint64_t round_id);
   // Handles the messages that only a served coordinator may send.
   void HandleDataMessage(uint32_t coordinator_id, const proto::CoordinatorMessage& message,
                          SharedBytes payload);
@@ -57,17 +53,12 @@ class Device final : private TransportHandler {
   void ReleaseBlocks(uint32_t coordinator_id, const std::string& names);
   void StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, SharedBytes share);
 
-  void ScheduleNextRound();
-  void ServeNextRound();
-
   void StartService(const ServiceSpec& spec);
   void UpdateDownloadSources();
   void FollowMajorityStation();
   void UpdateTemperature();
 
   void SendStatus(uint32_t coordinator_id);
-  void SendReply(uint32_t coordinator_id, uint64_t round_id, SharedBytes share,
-                 ReplyForm form = ReplyForm::kShare);
   void SendStoredBlocks(uint32_t coordinator_id, std::string names);
 
   EventLoop& loop_;
@@ -78,11 +69,7 @@ class Device final : private TransportHandler {
   std::vector<Connection> connections_;  // By coordinator id.
   std::optional<ShareService> service_;
   TimePoint service_confirmation_time_;  // When no other spec last had more coordinators.
-  RoundQueue rounds_;
-  bool is_round_scheduled_ = false;
-  // Empty except in ServeNextRound, which reuses their memory.
-  std::vector<QueuedRound> served_rounds_;
-  std::vector<SharedBytes> served_shares_;
+  RoundServer rounds_;
   Witness witness_;
   std::optional<int32_t> temperature_millicelsius_;
   PeriodicTimer station_timer_;

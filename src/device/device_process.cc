@@ -23,9 +23,7 @@ Status RunDevice(const DeviceConfig& config, AsioEventLoop& loop, Transport& tra
                 {.slot = config.id,
                  .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
                  .memory_bytes = config.memory_bytes - kDeviceOverheadBytes,
-                 .pool = &pool,
-                 .max_merged_row_count = config.max_merged_row_count,
-                 .prefetch_bytes = config.prefetch_bytes},
+                 .pool = &pool},
                 [] { return ReadTemperature(); });
   loop.StopOnTerminationSignals();
   loop.RunLoop();

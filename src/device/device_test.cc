@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "coding/share_collector.h"
 #include "model/kv_block.h"
 #include "protocol/frames.h"
 #include "testing/device_fixtures/device_test_fixture.h"
@@ -74,123 +73,22 @@ class DeviceTest : public DeviceTestFixture {
   const CacheCodec codec_{code_, kMicroModelConfig};
 };
 
-TEST_F(DeviceTest, DropsSupersededRoundsAfterPause) {
-  device_.GetLoop().PauseTasks();
-  uint64_t last_id = 0;
-  for (uint64_t stage = 0; stage < 10; ++stage) {
-    proto::RoundRequest request = MakeWeightRound(0, 1);
-    request.set_stage(stage);
-    last_id = coordinators_[0]->SendRound(kSlot, request, MakeRandomBytes(32, stage));
-  }
-  scheduler_.RunFor(1s);
-  device_.GetLoop().ResumeTasks();
-  scheduler_.RunFor(1s);
-  ASSERT_EQ(GetRecord().replies.size(), 1);
-  EXPECT_EQ(GetRecord().replies.front().round_id, last_id);
-}
-
-TEST_F(DeviceTest, ServesRoundsWithFewerRowsFirst) {
-  device_.GetLoop().PauseTasks();
-  const auto send_round = [&](uint32_t row_count) {
-    return coordinators_[0]->SendRound(kSlot, MakeWeightRound(0, row_count),
-                                       MakeRandomBytes(32 * row_count, 1));
-  };
-  const uint64_t long_id = send_round(kMaxRoundRows);
-  const uint64_t short_id = send_round(1);
-  scheduler_.RunFor(1s);
-  device_.GetLoop().ResumeTasks();
-  scheduler_.RunFor(1s);
-  EXPECT_EQ(GetRecord().replies.at(0).round_id, short_id);
-  EXPECT_EQ(GetRecord().replies.at(1).round_id, long_id);
-}
-
-TEST_F(DeviceTest, ServesOnlyGroupMembersThatNameItsSlot) {
-  const Bytes input = MakeRandomBytes(32, 1);
-  proto::CoordinatorMessage message;
-  for (uint32_t round_id = 0; round_id < 3; ++round_id) {
-    proto::RoundGroup::Member& member = *message.mutable_rounds()->add_members();
-    *member.mutable_request() = MakeWeightRound(round_id, 1);
-    member.mutable_request()->set_round_id(round_id);
-    member.set_share_slots(round_id == 0 ? MakeSlotMask(kSlot) : ~MakeSlotMask(kSlot));
-    member.set_digest_slots(round_id == 2 ? MakeSlotMask(kSlot) : 0);
-  }
-  SendAndWait(0, message, input);
-  const auto& replies = GetRecord().replies;
-  ASSERT_EQ(replies.size(), 2);
-  EXPECT_EQ(replies[0].share, ComputeExpectedShare(model_, code_, 0, input));
-  EXPECT_EQ(replies[1].share, Bytes());
-  EXPECT_EQ(replies[1].share_digest,
-            ViewText(ComputeShareDigest(ComputeExpectedShare(model_, code_, 2, input))));
-}
-
-TEST_F(DeviceTest, MergedRoundsGetTheirOwnShares) {
-  const Bytes first_input = MakeRandomBytes(32, 1);
-  const Bytes second_input = MakeRandomBytes(96, 2);
-  device_.GetLoop().PauseTasks();
-  coordinators_[0]->SendRound(kSlot, MakeWeightRound(2, 1), first_input);
-  coordinators_[0]->SendRound(kSlot, MakeWeightRound(2, 2), first_input);  // Too short.
-  coordinators_[1]->SendRound(kSlot, MakeWeightRound(2, 3), second_input);
-  scheduler_.RunFor(1s);
-  device_.GetLoop().ResumeTasks();
-  scheduler_.RunFor(1s);
-  EXPECT_EQ(GetRecord(0).replies.at(0).share, ComputeExpectedShare(model_, code_, 2, first_input));
-  EXPECT_EQ(GetRecord(0).replies.at(1).share, std::nullopt);
-  EXPECT_EQ(GetRecord(1).replies.at(0).share, ComputeExpectedShare(model_, code_, 2, second_input));
-}
-
-TEST_F(DeviceTest, ServesHalfOfShard) {
-  const Code code = *Code::Create(14, 2, 2);
-  for (const uint32_t id : {0, 1}) StartCoordinator(id, model_, code);
-  ASSERT_TRUE(WaitForShards(0, 10s));
-  const Bytes shard = *EncodeWeightShard(code, model_, 2, kSlot);
-  const Bytes input = MakeRandomBytes(64, 1);
-  proto::RoundRequest request = MakeWeightRound(2, 2);
-  request.mutable_weights()->set_part(proto::WeightRound::SECOND_HALF);
-  EXPECT_EQ(RunRound(request, input),
-            ComputeWeightShare(*WeightShardView::Parse(shard), ViewElements<int8_t>(input), nullptr,
-                               ShardPart::kSecondHalf));
-}
-
-TEST_F(DeviceTest, FetchReturnsRecentDigestedShares) {
-  std::vector<uint64_t> ids;
-  for (size_t index = 0; index <= RoundReplier::kMaxRetainedCount; ++index) {
-    ids.push_back(coordinators_[0]->SendRound(kSlot, MakeWeightRound(0, 1),
-                                              MakeRandomBytes(32, index), ReplyForm::kDigest));
-  }
-  scheduler_.RunFor(1s);
-  GetRecord().replies.clear();
-  coordinators_[0]->FetchShare(kSlot, ids[0]);
-  coordinators_[0]->FetchShare(kSlot, ids[1]);
-  coordinators_[1]->FetchShare(kSlot, ids[1]);
-  scheduler_.RunFor(1s);
-  EXPECT_EQ(GetRecord(0).replies.at(0).share, std::nullopt);
-  EXPECT_EQ(GetRecord(0).replies.at(1).share,
-            ComputeExpectedShare(model_, code_, 0, MakeRandomBytes(32, 1)));
-  EXPECT_EQ(GetRecord(1).replies.at(0).share, std::nullopt);
-}
-
-TEST_F(DeviceTest, FetchOfQueuedRoundReplacesItsDigest) {
-  const Bytes input = MakeRandomBytes(32, 1);
-  device_.GetLoop().PauseTasks();
-  coordinators_[0]->FetchShare(
-      kSlot, coordinators_[0]->SendRound(kSlot, MakeWeightRound(0, 1), input, ReplyForm::kDigest));
-  scheduler_.RunFor(1s);
-  device_.GetLoop().ResumeTasks();
-  scheduler_.RunFor(1s);
-  ASSERT_EQ(GetRecord().replies.size(), 1);
-  EXPECT_EQ(GetRecord().replies[0].share, ComputeExpectedShare(model_, code_, 0, input));
-}
-
 TEST_F(DeviceTest, InvalidRoundsAreNotReady) {
   const std::string name = MakeName('a');
   StoreBlock(0, name, MakeBlockShare());
   proto::RoundRequest bad_lane = MakeWeightRound(0, 1);
   bad_lane.set_lane(kMaxLaneCount);
-  proto::RoundRequest half_of_small_shard = MakeWeightRound(0, 1);
-  half_of_small_shard.mutable_weights()->set_part(proto::WeightRound::SECOND_HALF);
+  proto::RoundRequest bad_tile_length = MakeWeightRound(0, 1);
+  bad_tile_length.mutable_weights()->set_tile_length(3);
+  proto::RoundRequest missing_tile = MakeWeightRound(0, 1);
+  missing_tile.mutable_share_tiles()->Resize(kMaxDeviceCount, 2);
+  proto::RoundRequest too_many_rows = MakeWeightRound(0, 1);
+  too_many_rows.set_input_row_count(2);
   const std::vector<std::pair<proto::RoundRequest, size_t>> rounds = {
       {{}, 0},
-      {half_of_small_shard, 32},
+      {bad_tile_length, 32},
+      {missing_tile, 32},
+      {too_many_rows, 64},
       {bad_lane, 32},
       {MakeWeightRound(9, 1), 32},
       {MakeWeightRound(0, 0), 0},

@@ -163,8 +163,6 @@ void MultiplyPackedInput(const PackedMatrixView& matrix, RowRange rows, const Ma
   if (input_count == 0) return;
   CODEDLM_CHECK(output.size() >= (input_count - 1) * output_stride + row_count);
 
-  // Reading a value from memory takes about as long as multiplying it by this many input rows.
-  constexpr size_t kMemoryBoundInputCount = 8;
   const size_t work = row_count * column_count * std::max(input_count, kMemoryBoundInputCount);
   const Multiplication<Output> multiplication(matrix, rows, input.GetState(), output,
                                               output_stride);

@@ -10,6 +10,9 @@
 
 namespace codedlm {
 
+// Reading a value from memory takes about as long as multiplying it by this many input rows.
+inline constexpr size_t kMemoryBoundInputCount = 8;
+
 // Multiplies `matrix` by each row of `input`, which is shaped [input row][matrix column]:
 //
 //   output[i * output_stride + r] = sum over c of matrix[r][c] * input[i][c]

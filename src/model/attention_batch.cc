@@ -39,11 +39,7 @@ size_t CountBlocks(size_t position_count) {
 
 AttentionBatch::AttentionBatch(const ModelConfig& config, const ModelParameters& parameters,
                                ThreadPool& pool)
-    : config_(config),
-      parameters_(parameters),
-      pool_(pool),
-      layout_(config),
-      scratch_by_thread_(pool.GetThreadCount()) {}
+    : config_(config), parameters_(parameters), pool_(pool), layout_(config) {}
 
 void AttentionBatch::SetPositions(std::span<const uint32_t> positions) {
   const size_t row_count = positions.size();
@@ -141,8 +137,9 @@ void AttentionBatch::Attend(std::span<const AttentionRequest> requests) {
       }
     }
   }
-  pool_.ParallelFor(tasks_.size(), [this](size_t task_index, size_t thread_index) {
-    RunTask(tasks_[task_index], scratch_by_thread_[thread_index]);
+  pool_.ParallelFor(tasks_.size(), [this](size_t task_index, size_t /*thread_index*/) {
+    thread_local Scratch scratch;
+    RunTask(tasks_[task_index], scratch);
   });
 }
 

@@ -83,7 +83,6 @@ class AttentionBatch {
   Buffer<int32_t> value_sums_;     // [row][head][head_size]
   std::vector<Scale> sum_scales_;  // [row][head]
   std::vector<Task> tasks_;
-  std::vector<Scratch> scratch_by_thread_;
 };
 
 }  // namespace codedlm

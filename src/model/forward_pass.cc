@@ -24,14 +24,8 @@ class ForwardPass::Graph {
         parameters_(model_.GetParameters()),
         pool_(pool),
         attention_(config_, parameters_, pool),
-        scratch_by_thread_(pool.GetThreadCount()) {
-    const size_t max_columns =
-        std::max({config_.hidden_size, config_.GetQuerySize(), config_.feed_forward_size});
-    for (Scratch& scratch : scratch_by_thread_) {
-      scratch.narrow.resize(std::max<size_t>(2 * max_columns, config_.GetMatrixShape(0).row_count));
-      scratch.wide.resize(max_columns);
-    }
-  }
+        max_column_count_(
+            std::max({config_.hidden_size, config_.GetQuerySize(), config_.feed_forward_size})) {}
 
   void Start(std::span<const Chunk> chunks);
   void CompleteLinear(std::span<const int32_t> result, size_t row_stride);
@@ -65,9 +59,18 @@ class ForwardPass::Graph {
 
   template <typename Function>
   void ProcessActiveRows(const Function& process_row) {
-    pool_.ParallelFor(active_rows_.size(), [&](size_t input_row, size_t thread_index) {
-      process_row(input_row, scratch_by_thread_[thread_index]);
+    pool_.ParallelFor(active_rows_.size(), [&](size_t input_row, size_t /*thread_index*/) {
+      process_row(input_row, GetScratch());
     });
+  }
+
+  // An engine has many small passes, which share this memory and so find it in the CPU's cache.
+  Scratch& GetScratch() const {
+    thread_local Scratch scratch;
+    scratch.narrow.resize(
+        std::max<size_t>(2 * max_column_count_, config_.GetMatrixShape(0).row_count));
+    scratch.wide.resize(max_column_count_);
+    return scratch;
   }
 
   void BeginLinear(uint32_t matrix_index);
@@ -81,7 +84,7 @@ class ForwardPass::Graph {
   const ModelParameters& parameters_;
   ThreadPool& pool_;
   AttentionBatch attention_;
-  std::vector<Scratch> scratch_by_thread_;
+  size_t max_column_count_;
 
   Stage stage_ = Stage::kDone;
   uint32_t matrix_index_ = 0;  // In stage kAttention, the layer's QKV matrix.
@@ -113,7 +116,7 @@ void ForwardPass::Graph::Start(std::span<const Chunk> chunks) {
   active_rows_.resize(tokens.size());
   std::iota(active_rows_.begin(), active_rows_.end(), 0);
   residual_.resize(tokens.size() * config_.hidden_size);
-  input_.resize(tokens.size() * scratch_by_thread_[0].wide.size());
+  input_.resize(tokens.size() * max_column_count_);
   input_scales_.resize(tokens.size());
   logits_.resize(logit_row_count * config_.vocabulary_size);
   attention_.SetPositions(positions);

@@ -12,13 +12,17 @@
 
 namespace codedlm {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 
 // Limits of one round. A device refuses a request past them.
 inline constexpr uint32_t kMaxRoundRows = 128;
 inline constexpr uint32_t kMaxLaneCount = 16;
 // The most names in one BlockList or CacheRound.
 inline constexpr size_t kMaxBlockListNames = 1024;
+
+constexpr bool IsValidRowCount(uint32_t row_count) {
+  return row_count > 0 && row_count <= kMaxRoundRows;
+}
 
 template <typename Message>
 Frame MakeFrame(const Message& message, SharedBytes payload = nullptr) {

@@ -52,6 +52,8 @@ struct CoordinatorConfig {
   bool use_multicast = true;
   // Whether devices that cannot receive multicast relay round requests to each other.
   bool use_relays = true;
+  // The rate of this node's link, to which devices pace their replies; 0 turns pacing off.
+  uint32_t link_mbit_per_s = 1000;
 
   std::string system_prompt;     // Starts the system message of every chat. Empty for none.
   std::string request_defaults;  // A JSON object of values for absent parameters. Empty for none.
@@ -69,16 +71,6 @@ struct CoordinatorConfig {
   uint64_t device_memory_bytes = kDefaultMemoryBytes;
   std::optional<uint64_t> resident_cache_bytes;  // The default follows from memory_bytes.
   uint64_t repair_bytes_per_second = 8'000'000;
-
-  // Scheduling. These change speed, never an answer.
-  uint32_t max_lane_count = 6;
-  std::optional<uint32_t> min_lane_row_count;  // The default follows from the model.
-  uint32_t spare_share_count = 1;
-  uint32_t min_digest_value_count = 2048;
-  uint32_t min_split_weight_count = 8 << 20;
-  uint32_t prefill_rows_per_prompt = 8;
-  uint32_t max_mixed_prefill_row_count = 40;
-  uint32_t max_pass_row_count = 128;
 
   uint32_t min_jobs_per_owner = 1;
   uint32_t max_jobs_per_owner = 32;
@@ -103,9 +95,6 @@ struct DeviceConfig {
   uint32_t thread_count = 1;  // The default is the number of CPUs that the process may run on.
   uint64_t memory_bytes = kDefaultMemoryBytes;
   uint32_t busy_poll_microseconds = 0;  // As in CoordinatorConfig.
-  // Queued rounds for one matrix share a pass over its shard, up to this many rows in total.
-  uint32_t max_merged_row_count = 32;
-  uint32_t prefetch_bytes = 2 << 20;  // Of the next shard, read into the CPU caches while idle.
 };
 
 // Read and validate a file and the secrets that it names. An error names the file, key and value.

@@ -97,17 +97,12 @@ void ReadLimitKeys(TomlReader& reader, CoordinatorConfig& config) {
   ReadSeconds(reader, "request_retention_seconds", config.request_retention);
 }
 
-void ReadSchedulingKeys(TomlReader& reader, CoordinatorConfig& config) {
-  reader.ReadInteger("max_lane_count", config.max_lane_count, 1, kMaxLaneCount - 1);
-  config.min_lane_row_count = reader.FindInteger("min_lane_row_count", 1, kMaxRoundRows);
-  reader.ReadInteger("max_mixed_prefill_row_count", config.max_mixed_prefill_row_count, 1,
-                     kMaxRoundRows);
-  reader.ReadInteger("spare_share_count", config.spare_share_count, 0, kMaxDeviceCount);
-  reader.ReadInteger("min_digest_value_count", config.min_digest_value_count, 0, UINT32_MAX);
-  reader.ReadInteger("min_split_weight_count", config.min_split_weight_count, 0, UINT32_MAX);
-  reader.ReadInteger("prefill_rows_per_prompt", config.prefill_rows_per_prompt, 1, kMaxRoundRows);
-  reader.ReadInteger("max_pass_row_count", config.max_pass_row_count, 1, kMaxRoundRows);
-}
+// Configurations of the first release may name these tuning keys, which have no effect now.
+constexpr std::array kRemovedCoordinatorKeys = {
+    "max_lane_count",          "min_lane_row_count",     "max_mixed_prefill_row_count",
+    "spare_share_count",       "min_digest_value_count", "min_split_weight_count",
+    "prefill_rows_per_prompt", "max_pass_row_count"};
+constexpr std::array kRemovedDeviceKeys = {"max_merged_row_count", "prefetch_bytes"};
 
 void ReadEtcdExecutable(TomlReader& reader, fs::path& executable) {
   std::string name = executable.string();
@@ -207,7 +202,8 @@ Result<CoordinatorConfig> ParseCoordinatorConfig(const toml::table& table, const
   reader.ReadString("notice", config.notice);
   ReadCodeParameters(reader, config.device_count, config.data_shard_count, config.max_faulty_count);
   ReadLimitKeys(reader, config);
-  ReadSchedulingKeys(reader, config);
+  reader.ReadInteger("link_mbit_per_s", config.link_mbit_per_s, 0, 1'000'000);
+  for (const char* key : kRemovedCoordinatorKeys) reader.IgnoreKey(key);
   ReadEtcdExecutable(reader, config.etcd_executable);
   reader.ReadPath("fleet_file", config.fleet_file);
   reader.ReadInteger("min_local_job_count", config.min_local_job_count, 0, 1024);
@@ -234,8 +230,7 @@ Result<DeviceConfig> ParseDeviceConfig(const toml::table& table, const fs::path&
   DeviceConfig config;
   ReadVersion(reader);
   reader.ReadInteger("id", config.id, 0, kMaxDeviceCount - 1, Presence::kRequired);
-  reader.ReadInteger("max_merged_row_count", config.max_merged_row_count, 0, kMaxRoundRows);
-  reader.ReadInteger("prefetch_bytes", config.prefetch_bytes, 0, 64 << 20);
+  for (const char* key : kRemovedDeviceKeys) reader.IgnoreKey(key);
   ReadNodeKeys(reader, path, config);
   reader.ReadTableArray("coordinators", kMaxCoordinatorCount, [&](TomlReader& element) {
     Endpoint endpoint{.port = CoordinatorAddress().device_port};

@@ -48,6 +48,7 @@ class TomlReader {
   void ReadTableArray(std::string_view key, size_t max_count,
                       const std::function<void(TomlReader&)>& read_element);
 
+  void IgnoreKey(std::string_view key) { known_keys_.emplace(key); }
   void RejectValue(std::string_view key, std::string_view problem);
   bool HasError() const { return !error_.IsOk(); }
   // Refuses the keys that were not read.

@@ -104,19 +104,25 @@ void BlockRepairer::FetchNextLayer() {
   round.request.set_lane(lane_);
   round.request.set_stage(++stage_);
   round.request.set_is_background(load_->is_background);
-  StartCacheRound(
-      runner_, cache_, std::move(round), [this](RoundResult result) { StoreLayer(result); },
-      [this] { load_.reset(); });
+  StartCacheRound(runner_, cache_, std::move(round),
+                  {.consume = [this](RoundResult result) { RestoreLayer(result); },
+                   .on_accepted = [this] { EndLayer(); },
+                   .on_failed = [this] { load_.reset(); }});
 }
 
-void BlockRepairer::StoreLayer(RoundResult result) {
+// Runs on any thread, while the active round keeps the load unchanged.
+void BlockRepairer::RestoreLayer(RoundResult result) {
   const size_t layer_size = cache_.GetLayout().GetLayerValueSize();
   for (size_t i = 0; i < load_->blocks.size(); ++i) {
     cache_.GetCodec().RestoreLayer(
         result.values, i,
         std::span(load_->values[i]).subspan(load_->layer * layer_size, layer_size));
   }
-  // Spare and parity shares make a fetch about half as large again as its plain bytes.
+}
+
+void BlockRepairer::EndLayer() {
+  const size_t layer_size = cache_.GetLayout().GetLayerValueSize();
+  // Parity shares and digests make a fetch up to half as large again as its plain bytes.
   if (load_->is_background) ChargeBytes(load_->blocks.size() * layer_size * 3 / 2);
   load_->is_round_active = false;
   if (++load_->layer * layer_size < cache_.GetLayout().GetBlockValueSize()) {

@@ -23,6 +23,7 @@ class BlockRepairer {
   // Repair traffic is limited to `bytes_per_second`, unless a session cannot continue without it.
   BlockRepairer(BlockCache& cache, DevicePool& devices, RoundRunner& runner, uint32_t lane,
                 uint64_t bytes_per_second, SequenceSource get_sequences);
+  ~BlockRepairer() { runner_.CancelLane(lane_); }
 
   void HandleTick();
 
@@ -48,7 +49,8 @@ class BlockRepairer {
   bool TryStartLoad(const CachedSequence& sequence, size_t max_block_count, bool is_background,
                     const std::function<bool(const CacheBlock&)>& is_selected);
   void FetchNextLayer();
-  void StoreLayer(RoundResult result);
+  void RestoreLayer(RoundResult result);
+  void EndLayer();
   void FinishLoad();
   void RepairBlock(CacheBlock& block, const Bytes& values);
   void ChargeBytes(uint64_t byte_count);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/rounds/whole_share_verifier.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
@@ -9,6 +10,8 @@ namespace {
 
 // Large enough to amortize a round, and small enough for its int32 result to stay in the L2 cache.
 constexpr size_t kFetchBytes = 256 << 10;
+// A parity share of a block has 12 bits per value.
+constexpr double kParityCost = 1.5;
 
 static_assert(static_cast<int>(CacheOperation::kScores) == proto::CacheRound::SCORES &&
               static_cast<int>(CacheOperation::kValues) == proto::CacheRound::VALUES &&
@@ -17,9 +20,8 @@ static_assert(static_cast<int>(CacheOperation::kScores) == proto::CacheRound::SC
 }  // namespace
 
 void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
-                     std::function<void(RoundResult)> on_accepted,
-                     std::function<void()> on_failed) {
-  RoundSpec spec{.request = std::move(round.request), .input = round.input};
+                     CacheRoundCallbacks callbacks) {
+  RoundSpec spec{.request = std::move(round.request), .group_row_counts = {1}};
   proto::CacheRound& work = *spec.request.mutable_cache();
   work.set_operation(static_cast<proto::CacheRound::Operation>(round.operation));
   work.set_layer(round.layer);
@@ -36,12 +38,13 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
     sketches.push_back({block->index, layout.GetSketch(*block->metadata)});
     spec.candidate_slots &= block->stored_slots;
   }
-  spec.shape = cache.GetCodec().GetRoundShape(round.operation, round.layer, round.row_count,
-                                              round.blocks.size());
+  const RoundShape shape = cache.GetCodec().GetRoundShape(round.operation, round.layer,
+                                                          round.row_count, round.blocks.size());
   const CacheKeys& keys = cache.GetSealer().GetKeys();
-  spec.check = keys.MakeCheck(round.operation, round.layer, round.row_count, std::move(sketches),
-                              round.input ? ByteView(*round.input) : ByteView());
-  spec.describe_round = [description = std::move(description), tokens = std::move(round.tokens),
+  std::unique_ptr<ResultCheck> check =
+      keys.MakeCheck(round.operation, round.layer, round.row_count, std::move(sketches),
+                     round.input ? ByteView(*round.input) : ByteView());
+  auto describe_round = [description = std::move(description), tokens = std::move(round.tokens),
                          metadata = std::move(metadata), &layout,
                          slots = spec.candidate_slots & cache.GetCodec().GetCode().GetAllSlots()] {
     CacheRoundDescription result = description;
@@ -55,9 +58,23 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
                          tokens->begin() + (result.block_indexes.back() + 1) * kBlockPositions);
     return result;
   };
-  spec.on_accepted = std::move(on_accepted);
+  const auto value_count = static_cast<uint32_t>(shape.GetShareValueCount());
+  spec.tiles = {value_count, value_count};
+  spec.rotation = shape.rotation;
+  spec.reply_bytes = uint64_t{value_count} * cache.GetCodec().GetCode().GetDataShardCount() *
+                     (round.operation == CacheOperation::kFetch ? 1 : 2);
+  spec.parity_cost = kParityCost;
+  spec.verifier = MakeWholeShareVerifier({.shape = shape,
+                                          .check = std::move(check),
+                                          .model_digest = runner.GetModelDigest(),
+                                          .row_count = round.row_count,
+                                          .describe_round = std::move(describe_round),
+                                          .consume = std::move(callbacks.consume)});
+  spec.on_accepted = [on_accepted = std::move(callbacks.on_accepted)](size_t /*group_index*/) {
+    on_accepted();
+  };
   spec.on_failed = [&cache, &keys, blocks = std::vector(round.blocks.begin(), round.blocks.end()),
-                    on_failed = std::move(on_failed)](SlotMask failed_slots) {
+                    on_failed = std::move(callbacks.on_failed)](SlotMask failed_slots) {
     if (!cache.GetSealer().VerifyKeys(keys)) failed_slots = 0;
     for (CacheBlock* block : blocks) {
       if (!cache.VerifyMetadata(*block)) failed_slots = 0;
@@ -68,7 +85,8 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
     }
     on_failed();
   };
-  runner.StartRounds({&spec, 1});
+  const SharedBytes input = round.input ? round.input : ShareBytes({});
+  runner.AddInput(runner.StartRound(std::move(spec)), *input, input);
 }
 
 size_t GetFetchBlockCount(const KvLayout& layout) {

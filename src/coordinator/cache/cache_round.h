@@ -22,11 +22,18 @@ struct CacheRound {
   std::shared_ptr<const std::vector<TokenId>> tokens;
 };
 
+struct CacheRoundCallbacks {
+  // Runs in the task that verified the result, on any thread. `on_accepted` follows on the loop.
+  std::function<void(RoundResult)> consume;
+  std::function<void()> on_accepted;
+  std::function<void()> on_failed;
+};
+
 // Starts `round` on the devices that store all its blocks. Before `on_failed` runs, the keys and
 // the blocks' metadata are verified. If they are intact, the devices that failed are recorded as
 // lacking the blocks. Either way, the blocks are then repaired or recomputed.
 void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
-                     std::function<void(RoundResult)> on_accepted, std::function<void()> on_failed);
+                     CacheRoundCallbacks callbacks);
 
 // Returns how many blocks one kFetch round should cover.
 size_t GetFetchBlockCount(const KvLayout& layout);

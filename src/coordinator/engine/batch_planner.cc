@@ -22,16 +22,11 @@ std::vector<SessionChunk> PlanBatch(std::vector<std::shared_ptr<Session>> sessio
   });
   std::vector<SessionChunk> chunks;
   uint32_t free_row_count = limits.max_row_count;
-  uint32_t free_yielding_count = limits.max_yielding_row_count;
   for (std::shared_ptr<Session>& session : sessions) {
     const CachedSequence& sequence = *session->sequence;
     uint32_t row_count = std::min(sequence.GetPendingCount(), free_row_count);
     if (!limits.can_seal) {
       row_count = std::min(row_count, kBlockPositions - 1 - sequence.GetOpenCount());
-    }
-    if (!session->IsDecoding() && !session->IsRecovering() && session->yields_to_answers) {
-      row_count = std::min(row_count, free_yielding_count);
-      free_yielding_count -= row_count;
     }
     if (row_count == 0) continue;
     free_row_count -= row_count;

@@ -10,7 +10,6 @@ namespace codedlm {
 
 struct BatchLimits {
   uint32_t max_row_count = 0;
-  uint32_t max_yielding_row_count = 0;  // For prompts that yield to answers, together.
   // If false, no chunk may complete a block.
   bool can_seal = true;
 };

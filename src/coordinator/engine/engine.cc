@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
 #include "coordinator/engine/batch_planner.h"
 #include "coordinator/rounds/tick.h"
 
@@ -16,7 +17,7 @@ constexpr uint32_t kMaxBackoffExponent = 5;
 }  // namespace
 
 Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Transport& cache_peers,
-               ThreadPool& pool)
+               TaskRunner& tasks)
     : options_(std::move(options)),
       loop_(loop),
       devices_(devices, options_.model, options_.code,
@@ -33,9 +34,9 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                [this](Accusation accusation) { listener_->OnAccusation(std::move(accusation)); }),
       cache_(devices_, options_.model, options_.secret, options_.memory_plan,
              options_.shared_prefixes, *options_.damage),
-      runner_(loop, devices_, accuser_, options_.model.GetDigest(), options_.tuning.rounds),
+      runner_(loop, tasks, devices_, accuser_, options_.model.GetDigest(), options_.tuning.rounds),
       sessions_(cache_, devices_, peers_, options_.memory_plan, [this] { RequestPass(); }),
-      repairer_(cache_, devices_, runner_, options_.tuning.lanes.max_lane_count,
+      repairer_(cache_, devices_, runner_, 2 * options_.tuning.lanes.max_lane_count,
                 options_.tuning.repair_bytes_per_second,
                 [this] {
                   std::vector<const CachedSequence*> sequences;
@@ -45,10 +46,14 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                   return sequences;
                 }),
       key_monitor_(loop, options_.weight_keys, options_.load_weight_keys, options_.damage),
-      pipeline_(options_.model, options_.weight_keys, options_.tuning.lanes, pool, runner_, cache_,
-                std::bind_front(&Engine::EndPass, this)),
+      weight_rounds_(options_.model, options_.code, options_.weight_keys, options_.tuning.rounds),
+      lane_services_{options_.model, tasks, runner_, weight_rounds_, cache_},
+      answers_(lane_services_, 0, options_.tuning.lanes,
+               std::bind_front(&Engine::EndAnswerPass, this)),
+      prompts_(lane_services_, options_.tuning.lanes.max_lane_count, options_.tuning.lanes,
+               std::bind_front(&Engine::EndPass, this)),
       timer_(loop, kTickPeriod, [this] { HandleTick(); }) {
-  CODEDLM_CHECK(options_.tuning.lanes.max_lane_count < kMaxLaneCount &&
+  CODEDLM_CHECK(2 * options_.tuning.lanes.max_lane_count < kMaxLaneCount &&
                 options_.tuning.max_pass_row_count <= kMaxRoundRows);
   devices_.AddObserver(*this);
 }
@@ -97,10 +102,10 @@ void Engine::HandleTick() {
   integrity_.HandleTick();
   key_monitor_.HandleTick(runner_.GetOldestRoundAge());
   if (sessions_.GetLoad().decoding_session_count() == 0) decode_pass_time_ = {};
-  StartPass();
+  StartPasses();
 
   const auto& sessions = sessions_.GetAdmittedSessions();
-  if (sessions.empty() || !pipeline_.IsIdle() ||
+  if (sessions.empty() || !answers_.IsIdle() || !prompts_.IsIdle() ||
       std::ranges::any_of(sessions, [](const auto& session) {
         return session->lookup == Session::Lookup::kActive;
       })) {
@@ -113,36 +118,56 @@ void Engine::RequestPass() {
   if (std::exchange(is_pass_requested_, true)) return;
   loop_.PostTask(guard_.WrapCallback([this] {
     is_pass_requested_ = false;
-    StartPass();
+    StartPasses();
   }));
 }
 
-void Engine::StartPass() {
-  if (!pipeline_.IsIdle() || !devices_.HasQuorum(devices_.GetReadySlots())) return;
+void Engine::StartPasses() {
+  answers_.DropUnusedPass();
+  prompts_.DropUnusedPass();
+  if ((!answers_.IsIdle() && !prompts_.IsIdle()) || !devices_.HasQuorum(devices_.GetReadySlots()))
+    return;
   const EngineTuning& tuning = options_.tuning;
-  SessionTable::SessionList runnable = sessions_.FindRunnableSessions();
-  const proto::PeerLoad load = sessions_.GetLoad();
-  const uint32_t decoding_count = load.decoding_session_count();
+  SessionTable::SessionList answers;
+  SessionTable::SessionList prompts;
+  for (std::shared_ptr<Session>& session : sessions_.FindRunnableSessions()) {
+    // A standby can lag by a few positions, which must not wait for a prompt pass.
+    const bool is_answer = session->IsDecoding() ||
+                           (session->IsRecovering() &&
+                            session->sequence->GetPendingCount() <= tuning.lanes.group_row_count);
+    (is_answer ? answers : prompts).push_back(std::move(session));
+  }
   BatchLimits limits{.max_row_count = tuning.max_pass_row_count,
-                     .max_yielding_row_count = tuning.max_pass_row_count,
                      .can_seal = !cache_.IsWriteBackFull()};
-  if (decoding_count > 0 && std::ranges::none_of(runnable, &Session::IsRecovering)) {
-    limits.max_row_count =
-        std::min(limits.max_row_count,
-                 decoding_count + std::max(decoding_count, tuning.max_mixed_prefill_row_count));
+  if (answers_.IsIdle()) {
+    answer_start_time_ = loop_.GetTime();
+    StartPass(answers_, PlanBatch(std::move(answers), limits), false);
   }
-  if (sessions_.IsStationDecoding()) {
-    const uint32_t prompt_count = load.session_count() - decoding_count;
-    limits.max_yielding_row_count =
-        std::max(decoding_count, prompt_count * tuning.prefill_rows_per_prompt);
+  if (!prompts_.IsIdle()) return;
+  const bool is_bulk =
+      KNOB("BULK", 1) > 0 && std::ranges::none_of(prompts, [](const auto& session) {
+        return session->IsRecovering() || !session->yields_to_answers;
+      });
+  if (!answers_.IsIdle()) {
+    limits.max_row_count = std::min<uint32_t>(
+        limits.max_row_count, is_bulk ? KNOB("BULKROWS", tuning.max_bulk_row_count)
+                                      : KNOB("ROWS", tuning.max_concurrent_prompt_row_count));
   }
-  std::vector<SessionChunk> chunks = PlanBatch(std::move(runnable), limits);
+  StartPass(prompts_, PlanBatch(std::move(prompts), limits), is_bulk);
+}
+
+void Engine::StartPass(PassPipeline& pipeline, std::vector<SessionChunk> chunks, bool is_bulk) {
   if (chunks.empty()) return;
   ++pass_count_;
-  pass_start_time_ = loop_.GetTime();
   for (const SessionChunk& chunk : chunks) chunk.session->last_pass_number = pass_count_;
   integrity_.RecordStart(chunks);
-  pipeline_.StartPass(std::move(chunks));
+  pipeline.StartPass(std::move(chunks), is_bulk);
+}
+
+void Engine::EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_session) {
+  const Duration time = loop_.GetTime() - answer_start_time_;
+  decode_pass_time_ += (time - decode_pass_time_) / (decode_pass_time_ == Duration() ? 1 : 4);
+  EndPass(std::move(chunks), failed_session);
 }
 
 void Engine::EndPass(std::vector<SessionChunk> chunks, Session* failed_session) {
@@ -153,10 +178,6 @@ void Engine::EndPass(std::vector<SessionChunk> chunks, Session* failed_session) 
     RequestPass();
     return;
   }
-  if (chunks.front().session->IsDecoding()) {
-    const Duration time = loop_.GetTime() - pass_start_time_;
-    decode_pass_time_ += (time - decode_pass_time_) / (decode_pass_time_ == Duration() ? 1 : 4);
-  }
   integrity_.VerifyChunks(chunks);
   std::vector<GeneratedToken> tokens;
   for (size_t i = 0; i < chunks.size(); ++i) {
@@ -165,15 +186,13 @@ void Engine::EndPass(std::vector<SessionChunk> chunks, Session* failed_session) 
     CountChunk(session, chunks[i].row_count);
     session.sequence->CommitChunk(chunks[i].row_count);
     if (session.sequence->GetPendingCount() == 0) {
-      tokens.push_back(AppendToken(
-          session,
-          session.sampler.SampleToken(pipeline_.GetLogits(i), session.sequence->GetTokens())));
+      tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
     }
   }
   progress_tick_ = devices_.GetTick();
   sessions_.UpdateStandbys();
   if (!tokens.empty()) listener_->OnTokens(std::move(tokens));
-  StartPass();
+  StartPasses();
 }
 
 // Updates the statistics for a chunk that is about to be committed.

@@ -22,12 +22,9 @@ struct EngineTuning {
   RoundTuning rounds;
 
   uint32_t max_pass_row_count = kMaxRoundRows;
-  // Prompts that arrived during running answers get this many rows of a pass for each prompt that
-  // waits, or as many as the pass has decoding rows if that is more.
-  uint32_t prefill_rows_per_prompt = 8;
-  // All prompts together get this many rows of a pass that has decoding rows, or as many as those
-  // if that is more. It bounds the token gap.
-  uint32_t max_mixed_prefill_row_count = 40;
+  // The rows of a prompt pass while this owner decodes. They bound the token gap.
+  uint32_t max_concurrent_prompt_row_count = 64;
+  uint32_t max_bulk_row_count = 31;
   uint64_t repair_bytes_per_second = 8'000'000;
 };
 
@@ -55,7 +52,7 @@ class Engine final : public Generator, private DeviceObserver {
 
   // Becomes the handler of both transports. The references outlive the engine.
   Engine(EngineOptions options, EventLoop& loop, Transport& devices, Transport& cache_peers,
-         ThreadPool& pool);
+         TaskRunner& tasks);
 
   // Call before the loop runs. `listener` outlives the loop's last task.
   void SetListener(GeneratorListener& listener) { listener_ = &listener; }
@@ -79,9 +76,11 @@ class Engine final : public Generator, private DeviceObserver {
   void OnAvailabilityChanged() override { RequestPass(); }
 
   void HandleTick();
-  // Calls StartPass in a later task.
+  // Calls StartPasses in a later task.
   void RequestPass();
-  void StartPass();
+  void StartPasses();
+  void StartPass(PassPipeline& pipeline, std::vector<SessionChunk> chunks, bool is_bulk);
+  void EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_session);
   void EndPass(std::vector<SessionChunk> chunks, Session* failed_session);
   void CountChunk(Session& session, uint32_t row_count);
   GeneratedToken AppendToken(Session& session, SampledToken sampled);
@@ -101,11 +100,15 @@ class Engine final : public Generator, private DeviceObserver {
   SessionTable sessions_;
   BlockRepairer repairer_;
   WeightKeyMonitor key_monitor_;
-  PassPipeline pipeline_;
+  WeightRoundFactory weight_rounds_;
+  LaneServices lane_services_;
+  // The two passes run at the same time, so a prompt fills the waits of the answers' rounds.
+  PassPipeline answers_;
+  PassPipeline prompts_;
   IntegrityMonitor integrity_{options_.model, options_.codec, *options_.damage};
   GeneratorCounters counters_;
   uint64_t pass_count_ = 0;
-  TimePoint pass_start_time_;
+  TimePoint answer_start_time_;
   Duration decode_pass_time_{};
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;

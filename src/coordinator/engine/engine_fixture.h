@@ -18,6 +18,7 @@
 #include "testing/faulty_device/fault_injector.h"
 #include "testing/simulation/memory_device_storage.h"
 #include "testing/simulation/simulated_network.h"
+#include "testing/simulation/simulated_task_runner.h"
 
 namespace codedlm {
 
@@ -34,7 +35,8 @@ class EngineFixture : public testing::Test {
           loop(owner.scheduler_, id),
           devices(owner.network_.CreateTransport(loop, {"device-port", "devices", {id, 0}})),
           peers(owner.network_.CreateTransport(loop, {"peers", "peers", {id, 0}})),
-          engine(owner.MakeOptions(id), loop, *devices, *peers, owner.pool_) {
+          tasks(owner.scheduler_, loop, owner.worker_pool_, {{}, std::chrono::microseconds(100)}),
+          engine(owner.MakeOptions(id), loop, *devices, *peers, tasks) {
       engine.SetListener(*this);
       engine.SetSlotRecords(owner.records_);
     }
@@ -62,6 +64,7 @@ class EngineFixture : public testing::Test {
     SimulatedLoop loop;
     std::unique_ptr<Transport> devices;
     std::unique_ptr<Transport> peers;
+    SimulatedTaskRunner tasks;
     Engine engine;
     GeneratorStatus status;
   };
@@ -80,7 +83,9 @@ class EngineFixture : public testing::Test {
     Device device;
   };
 
-  EngineFixture() { spdlog::set_level(spdlog::level::off); }
+  explicit EngineFixture(size_t thread_count = 1) : worker_pool_(thread_count) {
+    spdlog::set_level(spdlog::level::off);
+  }
 
   void StartStation(uint32_t ready_count = kDeviceCount) {
     for (uint32_t id = 0; id < kEngineCount; ++id) {
@@ -204,6 +209,7 @@ class EngineFixture : public testing::Test {
 
   GeneratedModel generated_model_{MakeModelConfig()};
   ThreadPool pool_{1};
+  ThreadPool worker_pool_;  // Runs the engines' tasks.
   Model model_ = generated_model_.GetModel();
   Scheduler scheduler_{1};
   // Slow enough that a test's answers span many ticks.

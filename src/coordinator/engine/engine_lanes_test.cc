@@ -10,7 +10,10 @@ using testing::IsEmpty;
 
 class EngineLanesTest : public EngineFixture {
  protected:
-  EngineLanesTest() { tuning_.lanes = {.max_lane_count = 4, .min_lane_row_count = 8}; }
+  // Four threads, as on a board.
+  EngineLanesTest() : EngineFixture(4) {
+    tuning_.lanes = {.max_lane_count = 4, .min_lane_row_count = 8};
+  }
 
   // Answers `prompt`, whose uncached rows fit one pass, and returns the lane count of that pass.
   uint64_t CountLanes(const std::vector<TokenId>& prompt) {
@@ -24,7 +27,8 @@ class EngineLanesTest : public EngineFixture {
 };
 
 TEST_F(EngineLanesTest, BatchesOnSeveralLanesMatchTheReference) {
-  tuning_.lanes = {.max_lane_count = 3, .min_lane_row_count = 1};
+  tuning_.lanes = {.max_lane_count = 3, .min_lane_row_count = 1, .group_row_count = 3};
+  tuning_.rounds = {.link_mbit_per_s = 10, .min_tile_weight_count = 0, .min_input_frame_bytes = 0};
   tuning_.max_pass_row_count = 50;
   StartStation();
   for (uint32_t i = 0; i < 9; ++i) {

@@ -22,8 +22,8 @@ TEST_F(EngineRoundsTest, ExcludesExactlyTheLiars) {
   EXPECT_THAT(accused_slots_, ElementsAre(2, 11));
 }
 
-TEST_F(EngineRoundsTest, ExcludesLiarsInHalfRoundsAndDigests) {
-  tuning_.lanes.min_split_weight_count = 0;
+TEST_F(EngineRoundsTest, ExcludesLiarsInTilesAndDigests) {
+  tuning_.rounds.min_tile_weight_count = 0;
   tuning_.rounds.min_digest_value_count = 0;
   StartStation();
   for (uint32_t slot = 0; slot < 4; ++slot) {
@@ -35,7 +35,7 @@ TEST_F(EngineRoundsTest, ExcludesLiarsInHalfRoundsAndDigests) {
   EXPECT_THAT(accused_slots_, ElementsAre(0, 3, 6, 9));
 }
 
-TEST_F(EngineRoundsTest, FetchesTheSharesBehindDigestsWhenDevicesPause) {
+TEST_F(EngineRoundsTest, RequestsTheSharesBehindDigestsWhenDevicesPause) {
   tuning_.rounds.min_digest_value_count = 0;
   StartStation();
   StartJob(0, "job", MakePrompt(1, 20), 30);
@@ -136,17 +136,14 @@ TEST_F(EngineRoundsTest, StopsAtAStopToken) {
   EXPECT_THAT(answers_["stopped"], ElementsAre(answers_["job"][0]));
 }
 
-TEST_F(EngineRoundsTest, PromptYieldsOnlyToAnswersThatStartedBeforeIt) {
+TEST_F(EngineRoundsTest, PromptAndAnswerAdvanceAtTheSameTime) {
   StartStation();
   StartJob(0, "answer", MakePrompt(1, 1), 100);
-  StartJob(0, "simultaneous", MakePrompt(2, 400), 1);
-  WaitForTokens("simultaneous", 1);
-  // One pass runs during the prefix lookup.
-  const size_t token_count = 1 + 400 / tuning_.max_mixed_prefill_row_count;
-  EXPECT_EQ(answers_["answer"].size(), token_count);
-  StartJob(0, "later", MakePrompt(3, 400), 1);
-  WaitForTokens("later", 1);
-  EXPECT_GE(answers_["answer"].size(), token_count + 400 / tuning_.prefill_rows_per_prompt);
+  WaitForTokens("answer", 2);
+  StartJob(0, "prompt", MakePrompt(3, 400), 1);
+  WaitForTokens("prompt", 1);
+  // In virtual time every pass takes about as long, whatever its rows.
+  EXPECT_NEAR(answers_["answer"].size(), 2 + 400 / tuning_.max_bulk_row_count, 4);
   ExpectReferenceAnswers();
 }
 

@@ -1,71 +1,73 @@
 #include "coordinator/engine/lane.h"
 
+#include <algorithm>
+
 namespace codedlm {
 
-Lane::Lane(uint32_t index, const Model& model, WeightKeys keys, uint64_t min_split_weight_count,
-           ThreadPool& pool, RoundRunner& runner, BlockCache& cache,
-           std::function<void()> on_progress, std::function<void(Session&)> on_failed)
-    : runner_(runner),
-      on_progress_(std::move(on_progress)),
-      pass_(model, pool),
-      linear_map_(runner, cache.GetCodec().GetCode(), model.GetConfig(), std::move(keys),
-                  min_split_weight_count,
-                  [this](RoundResult result) {
-                    pass_.CompleteLinear(result.values, result.stride);
-                    EndWait();
-                  }),
-      attention_(
-          runner, cache, model.GetConfig(), pass_,
-          [this] {
-            pass_.CompleteAttention();
-            EndWait();
-          },
-          std::move(on_failed)) {
+Lane::Lane(const LaneServices& services, uint32_t index) : services_(services) {
   request_.set_lane(index);
 }
 
-void Lane::Start(std::vector<LaneChunk> chunks) {
-  chunks_ = std::move(chunks);
-  stored_layer_count_ = 0;
-  is_waiting_for_rounds_ = false;
-  request_.set_has_prefill_rows(false);
-  request_.set_has_decode_rows(false);
-  std::vector<Chunk> pass_chunks;
-  for (const auto& [session, position, row_count] : chunks_) {
-    const std::span tokens = session->sequence->GetTokens();
-    pass_chunks.push_back({.tokens = tokens.subspan(position, row_count),
-                           .first_position = position,
-                           .needs_logits = position + row_count == tokens.size()});
-    if (position < session->job.prompt_token_count) request_.set_has_prefill_rows(true);
-    if (position + row_count > session->job.prompt_token_count) request_.set_has_decode_rows(true);
-  }
-  pass_.Start(pass_chunks);
+void Lane::Reset(bool is_bulk, bool has_prefill_rows, bool has_decode_rows) {
+  request_.set_is_bulk(is_bulk);
+  request_.set_has_prefill_rows(has_prefill_rows);
+  request_.set_has_decode_rows(has_decode_rows);
+  groups_.clear();
+  round_groups_.clear();
+  submitted_count_ = 0;
+  next_matrix_index_ = 0;
 }
 
-void Lane::Advance(uint32_t layer_limit) {
-  while (!is_waiting_for_rounds_ && !IsDone()) {
-    const bool is_attention = pass_.GetStage() == ForwardPass::Stage::kAttention;
-    if (is_attention && pass_.GetLayer() >= layer_limit) return;
-    request_.set_stage(request_.stage() + 1);
-    if (is_attention) {
-      is_waiting_for_rounds_ = !attention_.StartLayer(chunks_, request_);
-      ++stored_layer_count_;
-      if (!is_waiting_for_rounds_) pass_.CompleteAttention();
-    } else {
-      is_waiting_for_rounds_ = true;
-      linear_map_.StartProduct(request_, pass_.GetMatrixIndex(), pass_.GetLinearInput());
+void Lane::AddGroup(RowGroup& group, const LaneChunk& chunk, const RowGroup* predecessor,
+                    bool ends_chunk) {
+  groups_.push_back(&group);
+  group.Start(chunk, predecessor, ends_chunk, request_);
+}
+
+void Lane::Advance() {
+  if (submitted_count_ < round_groups_.size() || TryStartRound()) {
+    while (submitted_count_ < round_groups_.size() &&
+           round_groups_[submitted_count_]->GetState() == RowGroup::State::kInputReady) {
+      round_groups_[submitted_count_++]->SubmitInput(round_id_, request_.stage());
     }
   }
+  for (RowGroup* group : groups_) group->TryStartAttention();
 }
 
 void Lane::Cancel() {
-  runner_.CancelLane(request_.lane());
-  attention_.ReleaseValues();
+  services_.runner.CancelLane(request_.lane());
+  for (RowGroup* group : std::exchange(groups_, {})) group->Abandon();
 }
 
-void Lane::EndWait() {
-  is_waiting_for_rounds_ = false;
-  on_progress_();
+bool Lane::IsDone() const {
+  return std::ranges::all_of(
+      groups_, [](const RowGroup* group) { return group->GetState() == RowGroup::State::kDone; });
+}
+
+bool Lane::TryStartRound() {
+  // After the last layer's attention, only the rows that give a token continue.
+  const uint32_t last_layer = services_.model.GetConfig().layer_count - 1;
+  const bool has_all_rows = next_matrix_index_ <= last_layer * ModelConfig::kMatricesPerLayer;
+  const auto has_rows = [&](const RowGroup* group) { return has_all_rows || group->NeedsToken(); };
+  const auto first = std::ranges::find_if(groups_, has_rows);
+  if (first == groups_.end() || (*first)->GetState() != RowGroup::State::kInputReady) return false;
+
+  round_groups_.clear();
+  submitted_count_ = 0;
+  std::vector<uint32_t> row_counts;
+  for (RowGroup* group : groups_) {
+    if (!has_rows(group)) continue;
+    round_groups_.push_back(group);
+    row_counts.push_back(has_all_rows ? group->GetChunk().row_count : 1);
+  }
+  request_.set_stage(request_.stage() + 1);
+  const auto groups = std::make_shared<const std::vector<RowGroup*>>(round_groups_);
+  RoundSpec spec = services_.weight_rounds.MakeSpec(
+      request_, next_matrix_index_++, std::move(row_counts),
+      [groups](size_t index, RoundResult result) { (*groups)[index]->ConsumeProducts(result); });
+  spec.on_accepted = [groups](size_t index) { (*groups)[index]->EndStep(); };
+  round_id_ = services_.runner.StartRound(std::move(spec));
+  return true;
 }
 
 }  // namespace codedlm

@@ -1,55 +1,46 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <vector>
 
-#include "coordinator/engine/coded_linear_map.h"
-#include "coordinator/engine/layer_attention.h"
+#include "coordinator/engine/row_group.h"
 
 namespace codedlm {
 
-// Runs the forward pass for some rows of a pass, with the devices as the backend of its linear
-// maps.
+// Row groups that share their weight rounds, and so one pass over the devices' shards. A round
+// starts with the first group's input, while the later groups still wait for the previous round.
 class Lane {
  public:
-  // `on_progress` is called when a round has completed, and the owner then calls Advance. After
-  // `on_failed`, which names the session whose cache round failed, it calls Cancel.
-  Lane(uint32_t index, const Model& model, WeightKeys keys, uint64_t min_split_weight_count,
-       ThreadPool& pool, RoundRunner& runner, BlockCache& cache, std::function<void()> on_progress,
-       std::function<void(Session&)> on_failed);
+  Lane(const LaneServices& services, uint32_t index);
   Lane(const Lane&) = delete;
   Lane& operator=(const Lane&) = delete;
+  ~Lane() { Cancel(); }
 
-  // The sessions of `chunks` have prepared their rows, and outlive the pass.
-  void Start(std::vector<LaneChunk> chunks);
-  // Computes until the lane is done, waits for a round, or reaches the attention of layer
-  // `layer_limit`. Runs no callback.
-  void Advance(uint32_t layer_limit);
-  // Ends its rounds without a callback. A lane that is done keeps its logits.
+  // Starts a pass without groups.
+  void Reset(bool is_bulk, bool has_prefill_rows, bool has_decode_rows);
+  // Starts `group`, which must outlive the pass. Add all groups before the loop's task ends.
+  void AddGroup(RowGroup& group, const LaneChunk& chunk, const RowGroup* predecessor,
+                bool ends_chunk);
+  // Starts whatever the groups are ready for. Runs no callback.
+  void Advance();
+  // Ends its rounds and tasks without a callback.
   void Cancel();
 
-  const std::vector<LaneChunk>& GetChunks() const { return chunks_; }
-  // Returns the number of layers whose keys and values this lane has written to the cache.
-  uint32_t GetStoredLayerCount() const { return stored_layer_count_; }
-  bool IsDone() const { return pass_.GetStage() == ForwardPass::Stage::kDone; }
-  // For a chunk of a lane that is done, which reached the end of its sequence.
-  std::span<const int32_t> GetLogits(size_t chunk_index) const {
-    return pass_.GetLogits(chunk_index);
-  }
+  bool IsDone() const;
 
  private:
-  void EndWait();
+  // Returns false if the next round has no rows, or its first group is not ready.
+  bool TryStartRound();
 
-  RoundRunner& runner_;
-  std::function<void()> on_progress_;
-  ForwardPass pass_;
-  CodedLinearMap linear_map_;
-  LayerAttention attention_;
-  std::vector<LaneChunk> chunks_;
+  const LaneServices& services_;
   proto::RoundRequest request_;  // The lane, the current stage and the flags.
-  uint32_t stored_layer_count_ = 0;
-  bool is_waiting_for_rounds_ = false;
+  std::vector<RowGroup*> groups_;
+  uint32_t next_matrix_index_ = 0;
+
+  // The latest round.
+  uint64_t round_id_ = 0;
+  std::vector<RowGroup*> round_groups_;
+  size_t submitted_count_ = 0;
 };
 
 }  // namespace codedlm

@@ -8,146 +8,149 @@ namespace codedlm {
 namespace {
 
 constexpr size_t kMaxActiveFetchCount = 8;
+// Attention that reads fewer bytes for all its rows together is a small task.
+constexpr size_t kMinWorkerBytes = 512 << 10;
 
 }  // namespace
 
-LayerAttention::LayerAttention(RoundRunner& runner, BlockCache& cache, const ModelConfig& config,
-                               ForwardPass& pass, std::function<void()> on_done,
-                               std::function<void(Session&)> on_failed)
-    : runner_(runner),
+LayerAttention::LayerAttention(TaskRunner& tasks, RoundRunner& runner, BlockCache& cache,
+                               const ModelConfig& config, ForwardPass& pass, Callbacks callbacks)
+    : tasks_(tasks),
+      runner_(runner),
       cache_(cache),
       config_(config),
       pass_(pass),
-      on_done_(std::move(on_done)),
-      on_failed_(std::move(on_failed)) {}
+      callbacks_(std::move(callbacks)) {}
 
-bool LayerAttention::StartLayer(std::span<const LaneChunk> chunks,
-                                const proto::RoundRequest& request) {
-  chunks_ = chunks;
-  request_ = request;
-  states_.resize(chunks.size());
-  queued_fetches_.clear();
-  active_fetch_count_ = 0;
-  unfinished_chunk_count_ = 0;
-  std::vector<KvSequenceView> views;
-  for (size_t i = 0; i < chunks.size(); ++i) {
-    CachedSequence& sequence = *chunks[i].session->sequence;
-    ChunkState& state = states_[i];
-    sequence.GetLayerViews(pass_.GetLayer(), state.views);
-    views.emplace_back(state.views);
-    state.resident_values.clear();
-    state.remote_blocks.clear();
-    for (const BlockPin& block : sequence.GetBlocks()) {
-      if (block->values == nullptr) state.remote_blocks.push_back(&*block);
+void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundRequest& request) {
+  chunk_ = chunk;
+  request_ = &request;
+  CachedSequence& sequence = *chunk.session->sequence;
+  sequence.GetLayerViews(pass_.GetLayer(), views_);
+  remote_blocks_.clear();
+  for (const BlockPin& block : sequence.GetBlocks()) {
+    viewed_bytes_.push_back(block->metadata);
+    if (block->values == nullptr) {
+      remote_blocks_.push_back(&*block);
+    } else {
+      viewed_bytes_.push_back(block->values);
     }
-    if (!state.remote_blocks.empty()) ++unfinished_chunk_count_;
   }
-  if (unfinished_chunk_count_ == 0) {
-    pass_.AttendResident(views);
-    return true;
-  }
+  if (remote_blocks_.empty()) return AttendLocally();
+  if (!IsFetchCheaper()) return StartScoresRound();
 
-  // The devices work on the remote chunks while the resident ones are attended here.
-  for (size_t i = 0; i < chunks.size(); ++i) {
-    pass_.StoreKeysAndValues(i, views[i]);
-    if (!states_[i].remote_blocks.empty()) StartRemoteChunk(i);
+  const size_t layer_size = cache_.GetLayout().GetLayerValueSize();
+  fetched_values_.resize(remote_blocks_.size() * layer_size);
+  for (size_t i = 0; i < remote_blocks_.size(); ++i) {
+    views_[remote_blocks_[i]->index].values =
+        reinterpret_cast<int8_t*>(&fetched_values_[i * layer_size]);
   }
+  requested_block_count_ = 0;
+  active_fetch_count_ = 0;
   StartFetches();
-  for (size_t i = 0; i < chunks.size(); ++i) {
-    if (states_[i].remote_blocks.empty()) pass_.Attend(i, views[i]);
-  }
-  return false;
+}
+
+void LayerAttention::ReleaseValues() {
+  viewed_bytes_.clear();
+  fetched_values_ = Bytes();
 }
 
 // Compares the bytes per position. A fetched byte counts double, because it is also decoded and
 // then attended on the coordinator.
-bool LayerAttention::IsFetchCheaper(uint32_t row_count, size_t block_count) const {
+bool LayerAttention::IsFetchCheaper() const {
   const size_t target_count = cache_.GetCodec().GetCode().GetDataShardCount() + 1;
-  const size_t round_bytes = row_count * config_.head_count * (target_count * sizeof(uint16_t) + 3);
+  const size_t round_bytes =
+      chunk_.row_count * config_.head_count * (target_count * sizeof(uint16_t) + 3);
   const size_t fetch_bytes = cache_.GetLayout().GetLayerValueSize() / kBlockPositions * 4 / 3;
-  return block_count > kMaxBlockListNames || round_bytes > 2 * fetch_bytes;
+  return remote_blocks_.size() > kMaxBlockListNames || round_bytes > 2 * fetch_bytes;
 }
 
-void LayerAttention::StartRemoteChunk(size_t chunk_index) {
-  ChunkState& state = states_[chunk_index];
-  for (const BlockPin& block : chunks_[chunk_index].session->sequence->GetBlocks()) {
-    if (block->values != nullptr) state.resident_values.push_back(block->values);
-  }
-  const size_t block_count = state.remote_blocks.size();
-  if (IsFetchCheaper(chunks_[chunk_index].row_count, block_count)) {
-    state.unfetched_count = block_count;
-    const size_t step = GetFetchBlockCount(cache_.GetLayout());
-    for (size_t first = 0; first < block_count; first += step) {
-      queued_fetches_.push_back({chunk_index, first, std::min(step, block_count - first)});
-    }
-    return;
-  }
-  StartRound(chunk_index, CacheOperation::kScores, state.remote_blocks,
-             ShareBytes(CopyBytes(ViewBytes(pass_.GetQueries(chunk_index)))),
-             [this, chunk_index](RoundResult scores) { ApplyScores(chunk_index, scores); });
-}
-
-void LayerAttention::StartRound(size_t chunk_index, CacheOperation operation,
-                                std::span<CacheBlock* const> blocks, SharedBytes input,
-                                std::function<void(RoundResult)> on_accepted) {
-  Session* session = chunks_[chunk_index].session;
+void LayerAttention::StartRound(CacheOperation operation, std::span<CacheBlock* const> blocks,
+                                SharedBytes input, std::function<void(RoundResult)> consume,
+                                std::function<void()> on_accepted) {
   StartCacheRound(runner_, cache_,
-                  {.request = request_,
+                  {.request = *request_,
                    .operation = operation,
                    .layer = pass_.GetLayer(),
-                   .row_count = input ? chunks_[chunk_index].row_count : 1,
+                   .row_count = input ? chunk_.row_count : 1,
                    .input = input,
                    .blocks = blocks,
-                   .tokens = session->sequence->ShareTokens()},
-                  std::move(on_accepted), [this, session] { on_failed_(*session); });
+                   .tokens = chunk_.session->sequence->ShareTokens()},
+                  {.consume = std::move(consume),
+                   .on_accepted = std::move(on_accepted),
+                   .on_failed = [this] { callbacks_.on_failed(*chunk_.session); }});
 }
 
-void LayerAttention::ApplyScores(size_t chunk_index, RoundResult scores) {
-  const std::span<const int32_t> values = RemovePadding(scores, kBlockPositions);
-  Bytes weights(values.size() * sizeof(uint16_t));
-  pass_.Attend(chunk_index, states_[chunk_index].views, values,
-               {reinterpret_cast<uint16_t*>(weights.data()), values.size()});
-  StartRound(chunk_index, CacheOperation::kValues, states_[chunk_index].remote_blocks,
-             ShareBytes(std::move(weights)), [this, chunk_index](RoundResult sums) {
-               pass_.AddRemoteValueSums(chunk_index, RemovePadding(sums, config_.head_size));
-               FinishChunk(chunk_index);
-             });
+void LayerAttention::StartScoresRound() {
+  StartRound(
+      CacheOperation::kScores, remote_blocks_,
+      ShareBytes(CopyBytes(ViewBytes(pass_.GetQueries(0)))),
+      [this](RoundResult result) {
+        const std::span<const int32_t> scores = RemovePadding(result, kBlockPositions);
+        weights_ = Bytes(scores.size() * sizeof(uint16_t));
+        pass_.StoreKeysAndValues(0, views_);
+        pass_.Attend(0, views_, scores,
+                     {reinterpret_cast<uint16_t*>(weights_.data()), scores.size()});
+      },
+      [this] { StartValuesRound(); });
+}
+
+void LayerAttention::StartValuesRound() {
+  StartRound(
+      CacheOperation::kValues, remote_blocks_, ShareBytes(std::move(weights_)),
+      [this](RoundResult sums) {
+        pass_.AddRemoteValueSums(0, RemovePadding(sums, config_.head_size));
+        callbacks_.finish_layer();
+      },
+      [this] { EndLayer(); });
 }
 
 void LayerAttention::StartFetches() {
-  for (; active_fetch_count_ < kMaxActiveFetchCount && !queued_fetches_.empty();
+  for (;
+       active_fetch_count_ < kMaxActiveFetchCount && requested_block_count_ < remote_blocks_.size();
        ++active_fetch_count_) {
-    const Fetch fetch = queued_fetches_.front();
-    queued_fetches_.pop_front();
-    const std::span blocks(states_[fetch.chunk_index].remote_blocks);
-    StartRound(fetch.chunk_index, CacheOperation::kFetch,
-               blocks.subspan(fetch.first_block, fetch.block_count), nullptr,
-               [this, fetch](RoundResult result) { ApplyFetch(fetch, result); });
+    const size_t first = requested_block_count_;
+    const size_t count =
+        std::min(GetFetchBlockCount(cache_.GetLayout()), remote_blocks_.size() - first);
+    requested_block_count_ += count;
+    StartRound(
+        CacheOperation::kFetch, std::span(remote_blocks_).subspan(first, count), nullptr,
+        [this, first, count](RoundResult result) { RestoreBlocks(first, count, result); },
+        [this] {
+          --active_fetch_count_;
+          StartFetches();
+        });
   }
+  if (active_fetch_count_ == 0) AttendLocally();
 }
 
-void LayerAttention::ApplyFetch(const Fetch& fetch, RoundResult result) {
-  --active_fetch_count_;
-  StartFetches();
-  ChunkState& state = states_[fetch.chunk_index];
+void LayerAttention::RestoreBlocks(size_t first_block, size_t block_count, RoundResult result) {
   const size_t layer_size = cache_.GetLayout().GetLayerValueSize();
-  state.fetched_values.resize(state.remote_blocks.size() * layer_size);
-  for (size_t i = 0; i < fetch.block_count; ++i) {
-    uint8_t* values = state.fetched_values.data() + (fetch.first_block + i) * layer_size;
-    cache_.GetCodec().RestoreLayer(result.values, i, {values, layer_size});
-    state.views[state.remote_blocks[fetch.first_block + i]->index].values =
-        reinterpret_cast<int8_t*>(values);
+  for (size_t i = 0; i < block_count; ++i) {
+    cache_.GetCodec().RestoreLayer(
+        result.values, i,
+        std::span(fetched_values_).subspan((first_block + i) * layer_size, layer_size));
   }
-  state.unfetched_count -= fetch.block_count;
-  if (state.unfetched_count > 0) return;
-  pass_.Attend(fetch.chunk_index, state.views);
-  FinishChunk(fetch.chunk_index);
 }
 
-void LayerAttention::FinishChunk(size_t chunk_index) {
-  states_[chunk_index].resident_values.clear();
-  states_[chunk_index].fetched_values = Bytes();
-  if (--unfinished_chunk_count_ == 0) on_done_();
+void LayerAttention::AttendLocally() {
+  const size_t byte_count =
+      views_.size() * cache_.GetLayout().GetLayerValueSize() * chunk_.row_count;
+  tasks_.SubmitTask({.lane = request_->lane(),
+                     .is_bulk = request_->is_bulk(),
+                     .is_small = byte_count < kMinWorkerBytes,
+                     .work =
+                         [this](size_t /*thread_index*/) {
+                           pass_.StoreKeysAndValues(0, views_);
+                           pass_.Attend(0, views_);
+                           callbacks_.finish_layer();
+                         },
+                     .on_done = [this] { EndLayer(); }});
+}
+
+void LayerAttention::EndLayer() {
+  ReleaseValues();
+  callbacks_.on_done();
 }
 
 std::span<const int32_t> LayerAttention::RemovePadding(RoundResult result, size_t length) {

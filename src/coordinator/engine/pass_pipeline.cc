@@ -3,53 +3,85 @@
 #include <algorithm>
 
 namespace codedlm {
+namespace {
 
-PassPipeline::PassPipeline(const Model& model, const WeightKeys& keys, LaneTuning tuning,
-                           ThreadPool& pool, RoundRunner& runner, BlockCache& cache,
+// Every group of a chunk would fetch the blocks that are not resident again.
+bool CanSplitChunk(const Session& session) { return !session.sequence->FindCommonSlots(); }
+
+}  // namespace
+
+PassPipeline::PassPipeline(const LaneServices& services, uint32_t first_lane, LaneTuning tuning,
                            EndHandler on_end)
-    : tuning_(tuning), on_end_(std::move(on_end)) {
-  for (uint32_t index = 0; index < tuning.max_lane_count; ++index) {
-    lanes_.push_back(std::make_unique<Lane>(
-        index, model, keys, tuning.min_split_weight_count, pool, runner, cache,
-        [this] { AdvanceLanes(); }, [this](Session& session) { EndPass(&session); }));
+    : services_(services), tuning_(tuning), on_end_(std::move(on_end)) {
+  while (lanes_.size() < tuning.max_lane_count) lanes_.emplace_back(services, first_lane++);
+}
+
+void PassPipeline::StartPass(std::vector<SessionChunk> chunks, bool is_bulk) {
+  chunks_ = std::move(chunks);
+  for (const SessionChunk& chunk : chunks_) {
+    chunk.session->is_in_pass = true;
+    chunk.session->sequence->PrepareChunk(chunk.row_count);
+  }
+  active_lane_count_ = 0;
+  active_group_count_ = 0;
+  for (const std::vector<LaneChunk>& lane_chunks : DivideRows()) {
+    Lane& lane = lanes_[active_lane_count_++];
+    bool has_prefill_rows = false;
+    bool has_decode_rows = false;
+    for (const auto& [session, position, row_count] : lane_chunks) {
+      has_prefill_rows |= position < session->job.prompt_token_count;
+      has_decode_rows |= position + row_count > session->job.prompt_token_count;
+    }
+    lane.Reset(is_bulk, has_prefill_rows, has_decode_rows);
+    for (const LaneChunk& chunk : lane_chunks) AddGroups(lane, chunk);
   }
 }
 
-void PassPipeline::StartPass(std::vector<SessionChunk> chunks) {
-  chunks_ = std::move(chunks);
-  for (const auto& [session, row_count] : chunks_) session->sequence->PrepareChunk(row_count);
-  active_lane_count_ = 0;
-  for (std::vector<LaneChunk>& lane_chunks : DivideRows()) {
-    lanes_[active_lane_count_++]->Start(std::move(lane_chunks));
+void PassPipeline::AddGroups(Lane& lane, const LaneChunk& chunk) {
+  const uint32_t pass_begin = chunk.session->sequence->GetComputedCount();
+  const uint32_t pass_end = pass_begin + FindChunk(*chunk.session).row_count;
+  const uint32_t end = chunk.first_position + chunk.row_count;
+  const uint32_t step = CanSplitChunk(*chunk.session) ? tuning_.group_row_count : chunk.row_count;
+  for (uint32_t position = chunk.first_position; position < end; position += step) {
+    if (active_group_count_ == groups_.size()) {
+      groups_.emplace_back(
+          services_, [this] { AdvanceLanes(); }, [this](Session& session) { EndPass(&session); });
+    }
+    const RowGroup* predecessor =
+        position > pass_begin ? &groups_[active_group_count_ - 1] : nullptr;
+    const uint32_t row_count = std::min(step, end - position);
+    lane.AddGroup(groups_[active_group_count_++], {chunk.session, position, row_count}, predecessor,
+                  position + row_count == pass_end);
   }
-  AdvanceLanes();
+}
+
+SessionChunk& PassPipeline::FindChunk(const Session& session) {
+  return *std::ranges::find(chunks_, &session,
+                            [](const SessionChunk& chunk) { return chunk.session.get(); });
 }
 
 // Returns the chunks of each lane, in order and with nearly equal row counts.
-std::vector<std::vector<LaneChunk>> PassPipeline::DivideRows() {
+std::vector<std::vector<LaneChunk>> PassPipeline::DivideRows() const {
   uint32_t remaining_count = 0;
   for (const SessionChunk& chunk : chunks_) remaining_count += chunk.row_count;
   const size_t lane_count =
       std::clamp(remaining_count / tuning_.min_lane_row_count, 1U, tuning_.max_lane_count);
   std::vector<std::vector<LaneChunk>> lane_chunks;
   uint32_t free_count = 0;  // In the last lane.
-  chunk_ends_.clear();
-  for (const auto& [session, row_count] : chunks_) {
-    // Every lane would fetch the blocks that are not resident again.
-    const bool can_split = !session->sequence->FindCommonSlots();
-    uint32_t position = session->sequence->GetComputedCount();
-    for (const uint32_t end = position + row_count; position < end;) {
+  for (const SessionChunk& chunk : chunks_) {
+    const bool can_split = CanSplitChunk(*chunk.session);
+    uint32_t position = chunk.session->sequence->GetComputedCount();
+    for (const uint32_t end = position + chunk.row_count; position < end;) {
       if (free_count == 0) {
         free_count = DivideRoundingUp(remaining_count, lane_count - lane_chunks.size());
         lane_chunks.emplace_back();
       }
-      const uint32_t count = can_split ? std::min(end - position, free_count) : row_count;
-      lane_chunks.back().push_back({session.get(), position, count});
+      const uint32_t count = can_split ? std::min(end - position, free_count) : chunk.row_count;
+      lane_chunks.back().push_back({chunk.session.get(), position, count});
       position += count;
       remaining_count -= count;
       free_count -= std::min(free_count, count);
     }
-    chunk_ends_.push_back({lane_chunks.size() - 1, lane_chunks.back().size() - 1});
   }
   return lane_chunks;
 }
@@ -57,17 +89,31 @@ std::vector<std::vector<LaneChunk>> PassPipeline::DivideRows() {
 void PassPipeline::AdvanceLanes() {
   bool is_done = true;
   for (size_t index = 0; index < active_lane_count_; ++index) {
-    Lane& lane = *lanes_[index];
-    const LaneChunk& first = lane.GetChunks().front();
-    const bool is_continuation = first.first_position > first.session->sequence->GetComputedCount();
-    lane.Advance(is_continuation ? lanes_[index - 1]->GetStoredLayerCount() : UINT32_MAX);
-    is_done &= lane.IsDone();
+    lanes_[index].Advance();
+    is_done = is_done && lanes_[index].IsDone();
   }
   if (is_done) EndPass(nullptr);
 }
 
+void PassPipeline::DropUnusedPass() {
+  if (IsIdle() || !std::ranges::all_of(
+                      chunks_, [](const SessionChunk& chunk) { return chunk.session->is_stopped; }))
+    return;
+  CancelLanes();
+  chunks_.clear();
+}
+
+void PassPipeline::CancelLanes() {
+  for (size_t index = 0; index < active_lane_count_; ++index) lanes_[index].Cancel();
+}
+
 void PassPipeline::EndPass(Session* failed_session) {
-  for (size_t index = 0; index < active_lane_count_; ++index) lanes_[index]->Cancel();
+  CancelLanes();
+  for (SessionChunk& chunk : chunks_) chunk.session->is_in_pass = false;
+  for (size_t index = 0; index < active_group_count_ && failed_session == nullptr; ++index) {
+    RowGroup& group = groups_[index];
+    if (group.NeedsToken()) FindChunk(*group.GetChunk().session).token = group.TakeToken();
+  }
   on_end_(std::exchange(chunks_, {}), failed_session);
 }
 

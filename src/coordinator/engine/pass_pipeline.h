@@ -1,9 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
-#include <memory>
-#include <span>
 #include <vector>
 
 #include "coordinator/engine/lane.h"
@@ -11,54 +10,51 @@
 namespace codedlm {
 
 struct LaneTuning {
-  uint32_t max_lane_count = 6;  // Below kMaxLaneCount.
+  uint32_t max_lane_count = 4;
   // Each lane reads every shard from the devices' memory, which fewer rows would not repay.
-  uint32_t min_lane_row_count = 8;
-  // A weight round is split into halves if each shard has this many weights.
-  uint64_t min_split_weight_count = 8 << 20;
+  uint32_t min_lane_row_count = 16;
+  // The rows of a prompt that one task computes. More share the attention's reads of the cache,
+  // and fewer start the next round sooner.
+  uint32_t group_row_count = 4;
 };
 
-// Runs one pass at a time. Its rows are divided among lanes, so that one lane's transfers overlap
-// the others' device work and local work. A prompt can span several lanes: each then attends to a
-// layer only after the preceding lane has stored that layer's keys and values.
+// Runs one pass at a time. Its rows are divided among lanes, so that one lane's transfers fill the
+// others' waits. A prompt can span several lanes.
 class PassPipeline {
  public:
   // Receives the pass's chunks. If a cache round of `failed_session` failed, the pass is abandoned
-  // and the sequences are unchanged; otherwise that is null. The pipeline is idle again, and
-  // GetLogits is valid until its next StartPass.
+  // and the sequences are unchanged; otherwise that is null. The pipeline is idle again.
   using EndHandler = std::function<void(std::vector<SessionChunk> chunks, Session* failed_session)>;
 
-  PassPipeline(const Model& model, const WeightKeys& keys, LaneTuning tuning, ThreadPool& pool,
-               RoundRunner& runner, BlockCache& cache, EndHandler on_end);
+  // Uses tuning.max_lane_count lanes from `first_lane` on.
+  PassPipeline(const LaneServices& services, uint32_t first_lane, LaneTuning tuning,
+               EndHandler on_end);
   PassPipeline(const PassPipeline&) = delete;
   PassPipeline& operator=(const PassPipeline&) = delete;
 
   bool IsIdle() const { return chunks_.empty(); }
-  // `chunks` is not empty.
-  void StartPass(std::vector<SessionChunk> chunks);
-  // For a chunk of a complete pass that reached the end of its sequence.
-  std::span<const int32_t> GetLogits(size_t chunk_index) const {
-    const ChunkEnd end = chunk_ends_[chunk_index];
-    return lanes_[end.lane_index]->GetLogits(end.lane_chunk_index);
-  }
+  // `chunks` is not empty, and has no session of another running pass. A bulk pass yields to the
+  // others on the owner, the devices and the link.
+  void StartPass(std::vector<SessionChunk> chunks, bool is_bulk);
+  // Ends the pass without a callback if all its sessions have been stopped.
+  void DropUnusedPass();
 
  private:
-  // Where the last row of a chunk is.
-  struct ChunkEnd {
-    size_t lane_index = 0;
-    size_t lane_chunk_index = 0;
-  };
-
-  std::vector<std::vector<LaneChunk>> DivideRows();
+  std::vector<std::vector<LaneChunk>> DivideRows() const;
+  void AddGroups(Lane& lane, const LaneChunk& chunk);
+  SessionChunk& FindChunk(const Session& session);
   void AdvanceLanes();
+  void CancelLanes();
   void EndPass(Session* failed_session);
 
+  const LaneServices& services_;
   LaneTuning tuning_;
   EndHandler on_end_;
-  std::vector<std::unique_ptr<Lane>> lanes_;
-  size_t active_lane_count_ = 0;
   std::vector<SessionChunk> chunks_;
-  std::vector<ChunkEnd> chunk_ends_;
+  std::deque<RowGroup> groups_;
+  size_t active_group_count_ = 0;
+  std::deque<Lane> lanes_;  // Destroyed first, which ends the tasks that use the groups.
+  size_t active_lane_count_ = 0;
 };
 
 }  // namespace codedlm

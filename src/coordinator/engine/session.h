@@ -34,6 +34,7 @@ struct Session {
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
   bool is_stopped = false;
+  bool is_in_pass = false;   // Only the pass may change the sequence then.
   uint64_t model_epoch = 0;  // Model::GetDamageEpoch at the start of its last chunk.
 
   // The owner's count of prefilled tokens at admission. See PlanBatch.
@@ -59,9 +60,10 @@ struct Session {
 struct SessionChunk {
   std::shared_ptr<Session> session;
   uint32_t row_count = 0;
+  SampledToken token;  // After a pass in which the chunk reached the end of its sequence.
 };
 
-// The rows of a SessionChunk that one lane computes.
+// The rows of a SessionChunk that one lane or row group computes.
 struct LaneChunk {
   Session* session = nullptr;
   uint32_t first_position = 0;

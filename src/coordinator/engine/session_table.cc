@@ -79,7 +79,7 @@ SessionTable::SessionList SessionTable::FindRunnableSessions() {
   AdmitWaitingSessions();
   SessionList runnable;
   for (const auto& session : admitted_) {
-    if (PrepareSession(session)) runnable.push_back(session);
+    if (!session->is_in_pass && PrepareSession(session)) runnable.push_back(session);
   }
   return runnable;
 }

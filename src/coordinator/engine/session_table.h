@@ -31,8 +31,7 @@ class SessionTable {
   void UpdateStandbys();
   void HandleTick();
 
-  // Admits what fits, and returns the sessions whose next rows can be computed. It changes their
-  // sequences, so no pass may be running.
+  // Admits what fits, and returns the sessions outside a pass whose next rows can be computed.
   SessionList FindRunnableSessions();
 
   const SessionList& GetAdmittedSessions() const { return admitted_; }

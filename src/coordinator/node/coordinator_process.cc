@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "base/heap_trimmer.h"
 #include "base/physical_memory.h"
+#include "base/worker_pool.h"
 #include "coordinator/fleet/fleet_generator.h"
 #include "coordinator/log/request_log.h"
 #include "coordinator/node/evidence_replicator.h"
@@ -94,8 +95,8 @@ Status RunCoordinator(const CoordinatorConfig& config) {
       ConnectCoordinatorMesh(control_loop, config, &CoordinatorAddress::control_port));
   TransportMultiplexer channels(*control_peers, kControlChannelCount);
   const HeapTrimmer trimmer(control_loop, config.memory_bytes - kHeapReserveBytes);
-  ThreadPool pool(config.thread_count);
-  Engine engine(engine_options, engine_loop, *devices, *cache_peers, pool);
+  WorkerPool workers(engine_loop, config.thread_count - 1);
+  Engine engine(engine_options, engine_loop, *devices, *cache_peers, workers);
 
   const WitnessSender send_witness_request = [&](uint64_t request_id, const std::string& record) {
     engine_loop.PostTask(

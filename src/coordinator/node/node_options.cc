@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "base/knob.h"
 #include "base/random.h"
 
 namespace codedlm {
@@ -21,11 +22,20 @@ Result<WeightKeys> LoadWeightKeys(const CoordinatorConfig& config, const Code& c
   return keys;
 }
 
-// A lane with less input than this spends more on the fixed cost of its rounds than it overlaps.
-constexpr uint32_t kMinLaneInputBytes = 32 << 10;
-
-uint32_t ChooseMinLaneRowCount(const ModelConfig& config) {
-  return std::max(LaneTuning().min_lane_row_count, kMinLaneInputBytes / config.hidden_size);
+// A narrow model needs more rows in a lane or a task, or their fixed costs would outweigh what they
+// overlap.
+LaneTuning ChooseLaneTuning(const ModelConfig& config) {
+  constexpr uint32_t kMinLaneInputBytes = 32 << 10;
+  constexpr uint32_t kMinGroupInputBytes = 8 << 10;
+  LaneTuning tuning;
+  tuning.min_lane_row_count = KNOB("LANEROWS", 16);
+  tuning.group_row_count = KNOB("GROUP", 4);
+  tuning.max_lane_count = KNOB("LANES", 4);
+  tuning.min_lane_row_count =
+      std::max(tuning.min_lane_row_count, kMinLaneInputBytes / config.hidden_size);
+  tuning.group_row_count =
+      std::max(tuning.group_row_count, kMinGroupInputBytes / config.hidden_size);
+  return tuning;
 }
 
 // One file per device and coordinator, which bounds the directory's size.
@@ -66,15 +76,9 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
       .secret = config.station_secret,
       .memory_plan = plan,
       .write_evidence = std::bind_front(SaveEvidence, GetEvidenceDirectory(config), config.id),
-      .tuning = {
-          .lanes = {config.max_lane_count,
-                    config.min_lane_row_count.value_or(ChooseMinLaneRowCount(model.GetConfig())),
-                    config.min_split_weight_count},
-          .rounds = {config.spare_share_count, config.min_digest_value_count},
-          .max_pass_row_count = config.max_pass_row_count,
-          .prefill_rows_per_prompt = config.prefill_rows_per_prompt,
-          .max_mixed_prefill_row_count = config.max_mixed_prefill_row_count,
-          .repair_bytes_per_second = config.repair_bytes_per_second}};
+      .tuning = {.lanes = ChooseLaneTuning(model.GetConfig()),
+                 .rounds = {.link_mbit_per_s = config.link_mbit_per_s},
+                 .repair_bytes_per_second = config.repair_bytes_per_second}};
 }
 
 EtcdOptions MakeEtcdOptions(const CoordinatorConfig& config) {

@@ -1,1 +1,1 @@
-codedlm_add_module(rounds DEPENDS codedlm_coding codedlm_protocol)
+codedlm_add_module(rounds DEPENDS codedlm_coding codedlm_protocol TEST_DEPENDS codedlm_simulation)

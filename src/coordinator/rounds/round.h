@@ -2,67 +2,68 @@
 
 #include <array>
 #include <cstdint>
-#include <functional>
-#include <memory>
-#include <span>
+#include <vector>
 
-#include "base/event_loop.h"
-#include "coding/evidence.h"
-#include "coding/share_collector.h"
-#include "protocol/device.pb.h"
+#include "coordinator/rounds/lag_tracker.h"
+#include "coordinator/rounds/round_replies.h"
+#include "coordinator/rounds/round_spec.h"
 
 namespace codedlm {
 
-// A verified result, int32[vector_count][stride]. Valid only during the callback that receives it.
-struct RoundResult {
-  std::span<const int32_t> values;
-  size_t stride = 0;
+// A round moves through these states in order, and can skip kHedged and kAskingAll. A weight round
+// that has no accepted result in kAskingAll starts another attempt, in kCollecting.
+enum class RoundState {
+  kSendingInput,  // The first devices have been chosen, and receive the rows that are ready.
+  kCollecting,    // Just enough devices have been asked for each tile.
+  kHedged,        // Other devices have been asked for the tiles of a late or failed one.
+  kAskingAll,     // Every device has been asked for every tile.
+  kAccepted,      // Every group is accepted. Replies that still arrive are checked.
 };
 
-struct RoundSpec {
-  proto::RoundRequest request;  // The runner sets round_id.
-  SharedBytes input;            // May be null.
-  RoundShape shape;
-  // What the check refers to must stay valid until the round ends or its lane is cancelled.
-  std::unique_ptr<ResultCheck> check;
-  // The devices that store the round's data.
-  SlotMask candidate_slots = ~SlotMask{0};
-  // Called for evidence, possibly after the round has ended, so it must own what it captures.
-  std::function<RoundDescription()> describe_round;
+struct RoundGroup {
+  enum class State { kWaiting, kVerifying, kAccepted };
 
-  std::function<void(RoundResult)> on_accepted;
-  // Cache rounds only: the candidates cannot form a quorum, and `failed_slots` sent no usable
-  // reply. A weight round is repeated until it is accepted.
-  std::function<void(SlotMask failed_slots)> on_failed;
+  RowRange rows;
+  SharedBytes input;
+  State state = State::kWaiting;
+  // What its last verification saw. Another one needs something new.
+  uint32_t verified_arrival = 0;
+  SlotMask verified_exclusions = 0;
+  uint32_t accepted_arrival = 0;  // The last piece that its acceptance saw.
 };
 
-// One try at a round: who was asked for what, and who has answered.
+using SlotGenerations = std::array<uint32_t, kMaxDeviceCount>;
+
+// One try at a round, under one round id.
 struct RoundAttempt {
+  RoundReplies replies;
   uint64_t id = 0;
   uint64_t start_tick = 0;
-  TimePoint start_time;
-  // When every eligible device is asked for its share, unless that has happened.
-  TimePoint hedge_time = TimePoint::max();
-  bool is_hedged = false;
-
-  SlotMask requested_slots = 0;
-  SlotMask digest_only_slots = 0;  // Requested slots that have not been asked for their share.
-  SlotMask answered_slots = 0;     // Those whose last request has a reply, usable or not.
-  SlotMask digest_slots = 0;       // Those that have sent a digest.
-  SlotMask reported_slots = 0;     // Those whose wrong share has been counted.
-  std::array<uint32_t, kMaxDeviceCount> generations{};  // Of the requested devices.
-
-  SlotMask GetPendingSlots() const { return requested_slots & ~answered_slots; }
+  TimePoint input_time;  // When the last input was sent.
+  TimePoint timeout_time = TimePoint::max();
+  LagTracker lags;
+  TileAssignment first_tiles{};
+  SlotGenerations generations{};  // Of the requested devices.
+  SlotMask late_slots = 0;
+  SlotMask failed_slots = 0;    // Those that were not ready or sent something malformed.
+  SlotMask reported_slots = 0;  // Those whose wrong share has been counted.
+  bool has_rejection = false;
+  bool is_timed = false;  // Whether DeviceTimings has its latencies.
 };
 
-// A RoundRunner's state of one round. It is reused, to keep the collector's buffers.
 struct Round {
-  explicit Round(Decoder& decoder) : collector(decoder) {}
-
   RoundSpec spec;
-  ShareCollector collector;
-  uint64_t start_tick = 0;
   RoundAttempt attempt;
+  RoundState state = RoundState::kSendingInput;
+  uint64_t start_tick = 0;
+  uint32_t row_count = 0;
+  std::vector<RoundGroup> groups;
+  size_t input_group_count = 0;
+  size_t accepted_group_count = 0;
+  Bytes encoded_input;
+  uint64_t input_checksum = 0;  // Of the whole encoded input, when it was first sent.
+  size_t sent_input_bytes = 0;
+  uint32_t sent_row_count = 0;
 };
 
 }  // namespace codedlm

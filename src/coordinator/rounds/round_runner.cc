@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
 #include "coordinator/rounds/tick.h"
+#include "kernels/checksum.h"
+#include "protocol/frames.h"
 
 namespace codedlm {
 namespace {
@@ -10,44 +13,82 @@ namespace {
 constexpr uint64_t kAttemptTimeoutTicks = ConvertToTicks(std::chrono::seconds(10));
 // The least time between two attempts at a weight round whose replies give no accepted result.
 constexpr uint64_t kRetryDelayTicks = ConvertToTicks(std::chrono::milliseconds(200));
-
-// A round is hedged when it has taken this many times as long as the slowest recent round, or about
-// this many times as long as half of its quorum or an average round needed, whichever is longer.
-constexpr int kHedgeFactor = 4;
-constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
+// Other rounds overtake a bulk round on each device, at different times.
+constexpr int kBulkToleranceFactor = 4;
 
 // The window in which late replies are still checked.
 constexpr size_t kMaxAcceptedRoundCount = 32;
-constexpr size_t kMaxAcceptedResultBytes = 24 << 20;
-constexpr size_t kMaxFreeRoundCount = 8;
+constexpr size_t kMaxAcceptedBytes = 24 << 20;
+// The tasks that check them belong to no lane's pass.
+constexpr uint32_t kLateCheckLane = kMaxLaneCount;
+
+bool HasGroup(const Round& round, RoundGroup::State state) {
+  return std::ranges::count(round.groups, state, &RoundGroup::state) > 0;
+}
+
+// Returns when the round stops waiting for the devices that it has asked.
+TimePoint GetDeadline(const Round& round) {
+  if (round.state != RoundState::kCollecting && round.state != RoundState::kHedged) {
+    return TimePoint::max();
+  }
+  if (!HasGroup(round, RoundGroup::State::kWaiting)) return TimePoint::max();
+  return std::min(round.attempt.timeout_time, round.attempt.lags.GetNextDeadline());
+}
 
 }  // namespace
 
-RoundRunner::RoundRunner(EventLoop& loop, DevicePool& devices, Accuser& accuser,
+RoundRunner::RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices, Accuser& accuser,
                          const Digest& model_digest, RoundTuning tuning)
     : loop_(loop),
+      tasks_(tasks),
       devices_(devices),
       accuser_(accuser),
       model_digest_(model_digest),
       tuning_(tuning),
-      decoder_(devices.GetCode()),
-      selector_(devices.GetCode()) {
+      timings_(devices.GetCode().GetDeviceCount()),
+      dispatcher_(loop, devices, timings_, tuning) {
+  while (scratch_by_thread_.size() < tasks.GetThreadCount()) {
+    scratch_by_thread_.emplace_back(devices.GetCode());
+  }
   devices_.AddObserver(*this);
 }
 
-void RoundRunner::StartRounds(std::span<RoundSpec> specs) {
-  std::vector<RoundPointer> rounds;
-  for (RoundSpec& spec : specs) {
-    if (free_rounds_.empty()) free_rounds_.push_back(std::make_unique<Round>(decoder_));
-    Round& round = *rounds.emplace_back(std::move(free_rounds_.back()));
-    free_rounds_.pop_back();
-    round.spec = std::move(spec);
-    round.start_tick = devices_.GetTick();
+RoundRunner::~RoundRunner() {
+  for (uint32_t lane = 0; lane <= kLateCheckLane; ++lane) tasks_.CancelTasks(lane);
+}
+
+uint64_t RoundRunner::StartRound(RoundSpec spec) {
+  std::vector<RoundGroup> groups;
+  uint32_t row_count = 0;
+  for (const uint32_t count : spec.group_row_counts) {
+    groups.push_back({.rows = {row_count, count}});
+    row_count += count;
   }
-  StartAttempts(rounds);
+  RoundAttempt attempt = MakeAttempt(spec, row_count);
+  active_rounds_[last_round_id_] = std::make_shared<Round>(Round{.spec = std::move(spec),
+                                                                 .attempt = std::move(attempt),
+                                                                 .start_tick = devices_.GetTick(),
+                                                                 .row_count = row_count,
+                                                                 .groups = std::move(groups)});
+  return last_round_id_;
+}
+
+void RoundRunner::AddInput(uint64_t round_id, ByteView encoded_input, SharedBytes values) {
+  Round& round = *active_rounds_.at(round_id);
+  round.groups.at(round.input_group_count++).input = std::move(values);
+  AppendBytes(round.encoded_input, encoded_input);
+  if (round.input_group_count == round.groups.size()) {
+    round.start_tick = devices_.GetTick();
+    StartCollecting(round);
+    round.input_checksum = ComputeChecksum(round.encoded_input);
+  } else if (round.encoded_input.size() - round.sent_input_bytes >=
+             KNOB("INPUT", 1) * tuning_.min_input_frame_bytes) {
+    dispatcher_.SendInput(round);
+  }
 }
 
 void RoundRunner::CancelLane(uint32_t lane) {
+  tasks_.CancelTasks(lane);
   std::erase_if(active_rounds_,
                 [&](const auto& entry) { return entry.second->spec.request.lane() == lane; });
 }
@@ -55,300 +96,356 @@ void RoundRunner::CancelLane(uint32_t lane) {
 uint64_t RoundRunner::GetOldestRoundAge() const {
   uint64_t age = 0;
   for (const auto& [id, round] : active_rounds_) {
-    if (round->spec.request.is_background()) continue;
+    if (round->spec.request.is_background() || round->state == RoundState::kSendingInput) continue;
     age = std::max(age, devices_.GetTick() - round->start_tick);
   }
   return age;
 }
 
+// The slot's next connection may be another device, which must not answer for these pieces.
 void RoundRunner::OnDeviceDisconnected(uint32_t slot) {
-  selector_.ResetSlot(slot);
-  // The device may be asked again on its next connection, unless its share has arrived.
-  for (auto& [id, round] : active_rounds_) {
-    const SlotMask kept = ~MakeSlotMask(slot) | round->collector.GetReceivedSlots();
-    round->attempt.requested_slots &= kept;
-    round->attempt.digest_only_slots &= kept;
-    round->attempt.answered_slots &= kept;
-  }
-  for (const RoundPointer& round : accepted_rounds_) {
-    round->attempt.digest_only_slots &= ~MakeSlotMask(slot);
-    round->attempt.answered_slots |= MakeSlotMask(slot);
-  }
+  timings_.ResetSlot(slot);
+  const auto remove_slot = [&](RoundAttempt& attempt) {
+    attempt.replies.RemoveSlot(slot);
+    attempt.lags.StopTracking(MakeSlotMask(slot));
+    attempt.failed_slots &= ~MakeSlotMask(slot);
+  };
+  for (const auto& [id, round] : active_rounds_) remove_slot(round->attempt);
+  for (const RoundPointer& round : accepted_rounds_) remove_slot(round->attempt);
+  ScheduleReview();
 }
 
 void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
                                   const SharedBytes& payload) {
   if (!message.has_reply()) return;
   const proto::RoundReply& reply = message.reply();
+  timings_.RecordActivity(slot, loop_.GetTime());
   if (const auto active = active_rounds_.find(reply.round_id()); active != active_rounds_.end()) {
-    if (AddReply(*active->second, slot, reply, payload)) ReviewRound(reply.round_id());
+    Round& round = *active->second;
+    if (!AddReply(round, slot, reply, payload)) return;
+    round.attempt.lags.UpdateProgress(round.attempt.replies, loop_.GetTime());
+    StartVerifications(active->second);
+    SetTimer(round);
+    if (round.state == RoundState::kAskingAll) ScheduleReview();
     return;
   }
-  const auto accepted = std::find_if(
-      accepted_rounds_.begin(), accepted_rounds_.end(),
-      [&](const RoundPointer& round) { return round->attempt.id == reply.round_id(); });
-  if (accepted == accepted_rounds_.end()) {
-    // The reply is too late to check, but it shows that the device is answering again.
-    if (reply.is_ready()) selector_.RecordReply(slot, selector_.GetLatency(slot));
-    return;
-  }
-  if (!AddReply(**accepted, slot, reply, payload)) return;
-  CheckReplies(**accepted);
-  if ((*accepted)->attempt.GetPendingSlots() == 0) {
-    RecycleRound(std::move(*accepted));
-    accepted_rounds_.erase(accepted);
+  const auto accepted =
+      std::ranges::find(accepted_rounds_, reply.round_id(),
+                        [](const RoundPointer& round) { return round->attempt.id; });
+  if (accepted != accepted_rounds_.end() && AddReply(**accepted, slot, reply, payload) &&
+      !HasSlot((*accepted)->attempt.replies.GetPendingSlots(), slot)) {
+    StartVerifications(*accepted);
+    TrimAcceptedRounds();
   }
 }
 
-void RoundRunner::OnAvailabilityChanged() {
-  // Deferred, because an accusation changes the availability from inside this class.
-  loop_.PostTask(guard_.WrapCallback([this] { ReviewAllRounds(); }));
+RoundAttempt RoundRunner::MakeAttempt(const RoundSpec& spec, uint32_t row_count) {
+  return {.replies = {spec.tiles, row_count, devices_.GetCode().GetDeviceCount()},
+          .id = ++last_round_id_};
 }
 
-void RoundRunner::StartAttempts(std::span<RoundPointer> rounds) {
-  const TimePoint now = loop_.GetTime();
-  const SharedBytes input = rounds.front()->spec.input;
-  // A sole target would set the latency by which its own lateness is judged.
-  const uint32_t target_count = std::max(2U, devices_.GetQuorumSize() + tuning_.spare_share_count);
-  const uint32_t digest_count = devices_.GetQuorumSize() - devices_.GetCode().GetDataShardCount();
-  proto::CoordinatorMessage message;
-  SlotMask busy_slots = 0;
-  for (RoundPointer& round : rounds) {
-    const RoundShape& shape = round->spec.shape;
-    round->attempt = {.id = ++last_round_id_, .start_tick = devices_.GetTick(), .start_time = now};
-    round->spec.request.set_round_id(last_round_id_);
-    round->collector.StartRound(shape);
-
-    const SlotMask targets =
-        selector_.SelectTargets(devices_.SelectUncongestedSlots(GetEligibleSlots(*round)),
-                                target_count, shape.rotation, busy_slots, now);
-    SlotMask share_slots = targets;
-    if (shape.GetShareValueCount() >= tuning_.min_digest_value_count) {
-      share_slots = selector_.SelectTargets(targets, target_count - digest_count, shape.rotation,
-                                            busy_slots, now);
-    }
-    busy_slots |= targets;
-    AddRequest(*round, share_slots, targets & ~share_slots, *message.mutable_rounds());
-    SetHedgeTime(*round, now + kHedgeFactor * std::max(kMinHedgeDelay, selector_.GetPeakLatency()));
-    active_rounds_.emplace(last_round_id_, std::move(round));
-  }
-  SendRequests(message, input);
-}
-
-SlotMask RoundRunner::GetEligibleSlots(const Round& round) const {
-  return round.spec.candidate_slots &
-         (round.spec.request.has_weights() ? devices_.GetReadySlots() : devices_.GetUsableSlots());
-}
-
-void RoundRunner::AddRequest(Round& round, SlotMask share_slots, SlotMask digest_slots,
-                             proto::RoundGroup& group) {
-  proto::RoundGroup::Member& member = *group.add_members();
-  *member.mutable_request() = round.spec.request;
-  member.set_share_slots(share_slots);
-  member.set_digest_slots(digest_slots);
-  const SlotMask slots = share_slots | digest_slots;
-  round.attempt.requested_slots |= slots;
-  round.attempt.digest_only_slots |= digest_slots;
-  ForEachSlot(slots, [&](uint32_t slot) {
-    round.attempt.generations[slot] = devices_.GetGeneration(slot);
-  });
-}
-
-void RoundRunner::SendRequests(const proto::CoordinatorMessage& message, const SharedBytes& input) {
-  SlotMask slots = 0;
-  for (const proto::RoundGroup::Member& member : message.rounds().members()) {
-    slots |= member.share_slots() | member.digest_slots();
-  }
-  devices_.SendMessage(slots, message, input);
-  if (!message.rounds().members(0).request().is_background()) {
-    selector_.RecordRequest(slots, loop_.GetTime());
-  }
-}
-
-// Asks those of `slots` that were asked only for a digest for their share.
-void RoundRunner::FetchShares(Round& round, SlotMask slots) {
-  slots &= round.attempt.digest_only_slots;
-  if (slots == 0) return;
-  proto::CoordinatorMessage message;
-  message.mutable_share_fetch()->set_round_id(round.attempt.id);
-  devices_.SendMessage(slots, message);
-  round.attempt.digest_only_slots &= ~slots;
-  round.attempt.answered_slots &= ~slots;
-}
-
-void RoundRunner::HedgeRound(Round& round) {
-  if (!std::exchange(round.attempt.is_hedged, true)) ++counters_.hedged_rounds;
-  const SlotMask eligible = GetEligibleSlots(round);
-  FetchShares(round, eligible);
-  const SlotMask targets =
-      devices_.SelectUncongestedSlots(eligible & ~round.attempt.requested_slots);
-  if (targets == 0) return;
-  proto::CoordinatorMessage message;
-  AddRequest(round, targets, 0, *message.mutable_rounds());
-  SendRequests(message, round.spec.input);
-}
-
-// One timer serves all rounds, because most rounds end long before their hedge time.
-void RoundRunner::SetHedgeTime(Round& round, TimePoint time) {
-  round.attempt.hedge_time = time;
-  if (time >= hedge_timer_time_) return;
-  hedge_timer_time_ = time;
-  loop_.ScheduleTask(std::max(Duration::zero(), time - loop_.GetTime()),
-                     guard_.WrapCallback([this, time] {
-                       if (time == hedge_timer_time_) HandleHedgeTimer();
-                     }));
-}
-
-void RoundRunner::HandleHedgeTimer() {
-  const TimePoint timer_time = std::exchange(hedge_timer_time_, TimePoint::max());
-  for (auto& [id, round] : active_rounds_) {
-    if (round->attempt.is_hedged) continue;
-    if (round->attempt.hedge_time <= timer_time) {
-      if (!round->spec.request.is_background()) {
-        selector_.RecordTimeout(round->attempt.GetPendingSlots(), loop_.GetTime());
-      }
-      HedgeRound(*round);
-    } else {
-      SetHedgeTime(*round, round->attempt.hedge_time);
-    }
-  }
-}
-
-// Returns false for a reply that was not requested on this connection, or is a repetition.
-bool RoundRunner::AddReply(Round& round, uint32_t slot, const proto::RoundReply& reply,
-                           const SharedBytes& share) {
+// Sends the last input.
+void RoundRunner::StartCollecting(Round& round) {
+  dispatcher_.SendInput(round);
+  round.state = RoundState::kCollecting;
   RoundAttempt& attempt = round.attempt;
-  if (!HasSlot(attempt.GetPendingSlots(), slot)) return false;
-  ShareDigest digest;
-  bool is_usable = false;
-  if (reply.is_ready() && reply.share_digest().size() == digest.size()) {
-    std::copy_n(reply.share_digest().begin(), digest.size(), digest.begin());
-    if (!round.collector.AddShareDigest(slot, digest).IsOk()) return false;
-    attempt.digest_slots |= MakeSlotMask(slot);
-    // The digest may have crossed a request for the share, which is then still pending.
-    attempt.answered_slots |= MakeSlotMask(slot) & attempt.digest_only_slots;
-    is_usable = HasSlot(attempt.digest_only_slots, slot);
-  } else {
-    attempt.answered_slots |= MakeSlotMask(slot);
-    attempt.digest_only_slots &= ~MakeSlotMask(slot);
-    is_usable = reply.is_ready() && round.collector.AddShare(slot, share).IsOk();
-    if (reply.is_ready() && !is_usable) devices_.RecordMalformedMessage(slot);
+  const TimePoint now = loop_.GetTime();
+  attempt.start_tick = devices_.GetTick();
+  attempt.input_time = now;
+  attempt.timeout_time = now + timings_.GetRoundTimeout() + 2 * dispatcher_.GetReplyTime(round);
+  const SlotMask slots = attempt.replies.GetRequestedSlots();
+  if (!round.spec.request.is_background()) {
+    const Duration tolerance = timings_.GetLagTolerance() + dispatcher_.GetFramePeriod(round);
+    attempt.lags.StartTracking(
+        slots, now, tolerance * (round.spec.request.is_bulk() ? kBulkToleranceFactor : 1));
   }
-  if (is_usable && !round.spec.request.is_background()) {
-    selector_.RecordReply(slot, loop_.GetTime() - attempt.start_time);
+  // Devices may have failed while the input was being sent.
+  attempt.late_slots = slots & timings_.GetLateSlots(now);
+  CoverTiles(round);
+  SetTimer(round);
+}
+
+void RoundRunner::RepeatRound(const RoundPointer& round) {
+  active_rounds_.erase(round->attempt.id);
+  round->attempt = MakeAttempt(round->spec, round->row_count);
+  active_rounds_[round->attempt.id] = round;
+  round->sent_row_count = 0;
+  round->sent_input_bytes = 0;
+  for (RoundGroup& group : round->groups) group.verified_arrival = group.accepted_arrival = 0;
+  StartCollecting(*round);
+}
+
+// Returns whether the reply has added pieces.
+bool RoundRunner::AddReply(Round& round, uint32_t slot, const proto::RoundReply& reply,
+                           const SharedBytes& payload) {
+  RoundAttempt& attempt = round.attempt;
+  if (!HasSlot(attempt.replies.GetPendingSlots() & ~attempt.failed_slots, slot)) return false;
+  if (!reply.pieces().empty()) {
+    if (round.state != RoundState::kSendingInput &&
+        attempt.replies.AddReply(slot, reply, payload)) {
+      return true;
+    }
+    devices_.RecordMalformedMessage(slot);
   }
-  return true;
+  attempt.failed_slots |= MakeSlotMask(slot);
+  attempt.lags.StopTracking(MakeSlotMask(slot));
+  if (round.spec.request.has_weights()) timings_.RecordTimeout(slot, loop_.GetTime());
+  ScheduleReview();
+  return false;
+}
+
+void RoundRunner::ScheduleReview() {
+  if (std::exchange(is_review_scheduled_, true)) return;
+  loop_.PostTask(guard_.WrapCallback([this] {
+    is_review_scheduled_ = false;
+    ReviewAllRounds();
+  }));
 }
 
 void RoundRunner::ReviewAllRounds() {
   std::vector<uint64_t> ids;
   ids.reserve(active_rounds_.size());
   for (const auto& [id, round] : active_rounds_) ids.push_back(id);
-  for (const uint64_t id : ids) ReviewRound(id);
+  for (const uint64_t id : ids) {
+    const auto active = active_rounds_.find(id);
+    if (active == active_rounds_.end() || active->second->state == RoundState::kSendingInput)
+      continue;
+    const RoundPointer round = active->second;
+    StartVerifications(round);
+    if (!HasGroup(*round, RoundGroup::State::kWaiting)) continue;
+    CoverTiles(*round);
+    if (round->state == RoundState::kAskingAll &&
+        !HasGroup(*round, RoundGroup::State::kVerifying)) {
+      EndHopelessAttempt(round);
+    }
+  }
 }
 
-// Accepts, hedges, repeats or fails the round, as its replies and its age require.
-void RoundRunner::ReviewRound(uint64_t id) {
-  const auto active = active_rounds_.find(id);
-  if (active == active_rounds_.end()) return;
-  Round& round = *active->second;
-  RoundAttempt& attempt = round.attempt;
-  const auto take_round = [&] { return std::move(active_rounds_.extract(active).mapped()); };
-  if (round.collector.TryAccept(devices_.GetExcludedSlots(), *round.spec.check)) {
-    AcceptRound(take_round());
-    return;
+// Makes sure that every tile has been requested from enough devices that can be counted on.
+void RoundRunner::CoverTiles(Round& round) {
+  if (round.state == RoundState::kAskingAll) return AskAllDevices(round);
+  const std::optional<SlotMask> slots = dispatcher_.RequestMissingTiles(round);
+  if (!slots) return AskAllDevices(round);
+  if (*slots == 0) return;
+  round.attempt.lags.StopTracking(*slots);
+  if (std::exchange(round.state, RoundState::kHedged) == RoundState::kCollecting) {
+    ++counters_.hedged_rounds;
   }
+}
 
-  const uint32_t quorum_size = devices_.GetQuorumSize();
-  const SlotMask shares = round.collector.GetReceivedSlots() & ~devices_.GetExcludedSlots();
-  const SlotMask replies = shares | (attempt.digest_slots & ~devices_.GetExcludedSlots());
-  const SlotMask pending = attempt.GetPendingSlots() & GetEligibleSlots(round);
-  const bool has_wrong_reply = CountSlots(replies) >= quorum_size &&
-                               CountSlots(shares) >= devices_.GetCode().GetDataShardCount();
-  if (attempt.is_hedged || has_wrong_reply || pending == 0 ||
-      CountSlots(replies | pending) < quorum_size) {
-    HedgeRound(round);
-  } else if (CountSlots(replies) == DivideRoundingUp(quorum_size, 2)) {
-    // Under load, the other devices may be serving other rounds for an average latency or two.
-    const Duration latency =
-        std::max(loop_.GetTime() - attempt.start_time, selector_.GetAverageLatency());
-    SetHedgeTime(
-        round, std::min(attempt.hedge_time,
-                        loop_.GetTime() + std::max(kMinHedgeDelay, (kHedgeFactor - 1) * latency)));
+void RoundRunner::AskAllDevices(Round& round) {
+  if (std::exchange(round.state, RoundState::kAskingAll) == RoundState::kCollecting) {
+    ++counters_.hedged_rounds;
   }
-  if (!attempt.is_hedged) return;
+  round.attempt.lags.StopTracking(~SlotMask{0});
+  dispatcher_.RequestAllTiles(round, ~SlotMask{0});
+}
 
+// Repeats a weight round, or fails a cache round, if no further reply can give it a result.
+void RoundRunner::EndHopelessAttempt(const RoundPointer& round) {
+  const RoundAttempt& attempt = round->attempt;
   const uint64_t age = devices_.GetTick() - attempt.start_tick;
-  const SlotMask unanswered = GetEligibleSlots(round) & ~attempt.answered_slots;
   const bool is_timed_out = age >= kAttemptTimeoutTicks;
-  if (round.spec.request.has_weights()) {
-    const bool is_exhausted =
-        unanswered == 0 && age >= kRetryDelayTicks && devices_.HasQuorum(devices_.GetReadySlots());
-    if (!is_exhausted && !is_timed_out) return;
-    RoundPointer repeated = take_round();
-    StartAttempts({&repeated, 1});
-  } else if (is_timed_out || unanswered == 0 || CountSlots(replies | unanswered) < quorum_size) {
-    SlotMask failed_slots = attempt.answered_slots & ~replies;
+  const SlotMask complete_slots = attempt.replies.GetRequestedSlots() &
+                                  ~attempt.replies.GetPendingSlots() & ~attempt.failed_slots &
+                                  ~devices_.GetExcludedSlots();
+  const SlotMask unanswered_slots =
+      dispatcher_.GetEligibleSlots(*round) & ~complete_slots & ~attempt.failed_slots;
+  if (round->spec.request.has_weights()) {
+    if (is_timed_out || (unanswered_slots == 0 && age >= kRetryDelayTicks &&
+                         devices_.HasQuorum(devices_.GetReadySlots()))) {
+      RepeatRound(round);
+    }
+  } else if (is_timed_out || unanswered_slots == 0 ||
+             CountSlots(complete_slots | unanswered_slots) < devices_.GetQuorumSize()) {
+    SlotMask failed_slots = attempt.failed_slots;
     // Live traffic may legitimately starve a background round.
-    if (is_timed_out && !round.spec.request.is_background()) failed_slots |= unanswered;
+    if (is_timed_out && !round->spec.request.is_background()) failed_slots |= unanswered_slots;
     // Without an accepted result, the wrong replies cannot be told from the correct ones.
-    if (has_wrong_reply && unanswered == 0) failed_slots |= replies;
-    take_round()->spec.on_failed(failed_slots);
+    if (attempt.has_rejection && unanswered_slots == 0 &&
+        CountSlots(complete_slots) >= devices_.GetQuorumSize()) {
+      failed_slots |= complete_slots;
+    }
+    active_rounds_.erase(attempt.id);
+    round->spec.on_failed(failed_slots);
   }
 }
 
-void RoundRunner::AcceptRound(RoundPointer round) {
-  ++(round->spec.request.has_weights() ? counters_.weight_rounds : counters_.cache_rounds);
-  if (!round->spec.request.is_background()) {
-    selector_.RecordAcceptance(loop_.GetTime() - round->attempt.start_time,
-                               round->attempt.is_hedged);
-  }
-  round->spec.check.reset();
-  round->spec.on_failed = nullptr;
-  std::exchange(round->spec.on_accepted,
-                nullptr)({round->collector.GetResult(), round->collector.GetResultStride()});
-  CheckReplies(*round);
+// One timer serves all rounds, because most rounds end long before their deadline.
+void RoundRunner::SetTimer(const Round& round) {
+  const TimePoint time = GetDeadline(round);
+  if (time >= timer_time_) return;
+  timer_time_ = time;
+  loop_.ScheduleTask(
+      std::max(Duration::zero(), time - loop_.GetTime()), guard_.WrapCallback([this, time] {
+        if (time != timer_time_) return;
+        // Replies that arrived while this process was busy are not late.
+        loop_.ScheduleTask(Duration::zero(), guard_.WrapCallback([this] { HandleDeadlines(); }));
+      }));
+}
 
-  if (round->attempt.GetPendingSlots() == 0) {
-    RecycleRound(std::move(round));
-    return;
-  }
-  accepted_rounds_.push_back(std::move(round));
-  size_t result_bytes = 0;
-  for (const RoundPointer& accepted : accepted_rounds_) {
-    result_bytes += accepted->collector.GetResult().size_bytes();
-  }
-  while (accepted_rounds_.size() > kMaxAcceptedRoundCount ||
-         (result_bytes > kMaxAcceptedResultBytes && accepted_rounds_.size() > 1)) {
-    result_bytes -= accepted_rounds_.front()->collector.GetResult().size_bytes();
-    RecycleRound(std::move(accepted_rounds_.front()));
-    accepted_rounds_.pop_front();
+void RoundRunner::HandleDeadlines() {
+  const TimePoint now = loop_.GetTime();
+  const TimePoint due_time = std::min(now, std::exchange(timer_time_, TimePoint::max()));
+  for (const auto& [id, round] : active_rounds_) {
+    RoundAttempt& attempt = round->attempt;
+    if (GetDeadline(*round) <= due_time) {
+      const SlotMask overdue_slots = attempt.lags.FindOverdueSlots(due_time);
+      ForEachSlot(overdue_slots, [&](uint32_t slot) { timings_.RecordTimeout(slot, now); });
+      attempt.late_slots |= overdue_slots;
+      attempt.lags.StopTracking(overdue_slots);
+      if (attempt.timeout_time <= due_time) {
+        AskAllDevices(*round);
+      } else {
+        CoverTiles(*round);
+      }
+    }
+    SetTimer(*round);
   }
 }
 
-// Compares an accepted round's replies with its result.
-void RoundRunner::CheckReplies(Round& round) {
-  if (round.attempt.digest_only_slots != 0)
-    FetchShares(round, round.collector.FindWrongDigestSlots());
-  const SlotMask wrong_slots = round.collector.FindWrongSlots() & ~round.attempt.reported_slots;
-  round.attempt.reported_slots |= wrong_slots;
-  counters_.wrong_shares += CountSlots(wrong_slots);
-  ForEachSlot(wrong_slots, [&](uint32_t slot) {
-    const AccusedDevice device{slot, round.attempt.generations[slot]};
-    if (!accuser_.NeedsEvidence(device)) return;
-    const proto::RoundRequest& request = round.spec.request;
-    const uint32_t row_count =
-        request.has_weights() ? request.weights().row_count() : request.cache().row_count();
-    accuser_.AccuseDevice(
-        MakeEvidence(round.collector, model_digest_, round.spec.describe_round(), row_count,
-                     round.spec.input ? ByteView(*round.spec.input) : ByteView(), device));
+void RoundRunner::RecordTimings(Round& round) {
+  RoundAttempt& attempt = round.attempt;
+  if (std::exchange(attempt.is_timed, true) || round.spec.request.is_background()) return;
+  timings_.RecordRound(loop_.GetTime() - attempt.input_time,
+                       round.state != RoundState::kCollecting);
+  if (attempt.lags.GetCompletedSlots() == 0) return;
+  const Duration median_latency = attempt.lags.FindMedianLatency();
+  ForEachSlot(attempt.lags.GetCompletedSlots(), [&](uint32_t slot) {
+    timings_.RecordCompletion(slot, attempt.lags.GetLatency(slot), median_latency);
   });
 }
 
-void RoundRunner::RecycleRound(RoundPointer round) {
-  if (free_rounds_.size() == kMaxFreeRoundCount) return;
-  round->spec = {};
-  free_rounds_.push_back(std::move(round));
+// Verifies each group that has a quorum and something new: a waiting one, or after the round's
+// acceptance any.
+void RoundRunner::StartVerifications(const RoundPointer& round) {
+  const RoundReplies& replies = round->attempt.replies;
+  const SlotMask excluded_slots = devices_.GetExcludedSlots();
+  const bool is_late = round->state == RoundState::kAccepted;
+  for (size_t index = 0; index < round->groups.size(); ++index) {
+    const RoundGroup& group = round->groups[index];
+    if (group.state != (is_late ? RoundGroup::State::kAccepted : RoundGroup::State::kWaiting))
+      continue;
+    const bool has_changed = replies.GetLastArrival(group.rows) != group.verified_arrival ||
+                             (!is_late && excluded_slots != group.verified_exclusions);
+    if (has_changed && replies.HasQuorum(group.rows, devices_.GetCode(), excluded_slots)) {
+      StartVerification(round, index);
+    }
+  }
+  if (!HasGroup(*round, RoundGroup::State::kWaiting)) RecordTimings(*round);
+}
+
+void RoundRunner::StartVerification(const RoundPointer& round, size_t group_index) {
+  RoundGroup& group = round->groups[group_index];
+  const RoundSpec& spec = round->spec;
+  const bool is_late = round->state == RoundState::kAccepted;
+  group.state = RoundGroup::State::kVerifying;
+  group.verified_arrival = round->attempt.replies.GetLastArrival(group.rows);
+  group.verified_exclusions = devices_.GetExcludedSlots();
+  struct Verification {
+    GroupPieces pieces;
+    SlotGenerations generations;
+    GroupVerdict verdict;
+  };
+  const auto verification = std::make_shared<Verification>(
+      Verification{{.group_index = group_index,
+                    .first_row = static_cast<uint32_t>(group.rows.first_row),
+                    .row_count = static_cast<uint32_t>(group.rows.row_count),
+                    .input = group.input,
+                    .pieces = round->attempt.replies.ListPieces(group.rows),
+                    .excluded_slots = group.verified_exclusions,
+                    .is_accepted = is_late},
+                   round->attempt.generations});
+  for (SharePiece& piece : verification->pieces.pieces)
+    piece.is_late = is_late && piece.arrival_number > group.accepted_arrival;
+  const size_t value_count =
+      size_t{round->row_count} * devices_.GetCode().GetDataShardCount() * spec.tiles.segment_length;
+  tasks_.SubmitTask(
+      {.lane = is_late ? kLateCheckLane : spec.request.lane(),
+       .is_bulk = is_late || spec.request.is_bulk() || spec.request.is_background(),
+       .is_small = value_count < tuning_.min_worker_value_count,
+       .work =
+           [this, verification, verifier = spec.verifier](size_t thread_index) {
+             verification->verdict =
+                 verifier->VerifyGroup(verification->pieces, scratch_by_thread_[thread_index]);
+           },
+       .on_done =
+           [this, round, group_index, verification] {
+             EndVerification(round, group_index, verification->verdict, verification->generations);
+           }});
+}
+
+void RoundRunner::EndVerification(const RoundPointer& round, size_t group_index,
+                                  const GroupVerdict& verdict, const SlotGenerations& generations) {
+  RoundAttempt& attempt = round->attempt;
+  attempt.failed_slots |= verdict.malformed_slots;
+  ForEachSlot(verdict.malformed_slots, [&](uint32_t slot) {
+    devices_.RecordMalformedMessage(slot);
+    timings_.RecordTimeout(slot, loop_.GetTime());
+  });
+  for (const GroupVerdict::WrongShare& wrong : verdict.wrong_shares) {
+    if (!HasSlot(attempt.reported_slots, wrong.slot)) ++counters_.wrong_shares;
+    attempt.reported_slots |= MakeSlotMask(wrong.slot);
+    const AccusedDevice device{wrong.slot, generations[wrong.slot]};
+    // After a bit flip in the input, a device that was asked later has multiplied other values.
+    if (accuser_.NeedsEvidence(device) &&
+        ComputeChecksum(round->encoded_input) == round->input_checksum) {
+      accuser_.AccuseDevice(wrong.make_evidence(device));
+    }
+  }
+  if (verdict.wrong_digest_slots != 0) {
+    dispatcher_.RequestAllTiles(*round,
+                                verdict.wrong_digest_slots & attempt.replies.GetRequestedSlots());
+  }
+
+  RoundGroup& group = round->groups[group_index];
+  if (round->state == RoundState::kAccepted) {
+    group.state = RoundGroup::State::kAccepted;
+    StartVerifications(round);
+  } else if (verdict.is_accepted) {
+    group.state = RoundGroup::State::kAccepted;
+    group.accepted_arrival = group.verified_arrival;
+    const auto on_accepted = round->spec.on_accepted;
+    if (++round->accepted_group_count == round->groups.size()) AcceptRound(round);
+    if (round->accepted_group_count < round->groups.size() &&
+        round->state == RoundState::kAskingAll) {
+      ScheduleReview();
+    }
+    on_accepted(group_index);
+  } else {
+    group.state = RoundGroup::State::kWaiting;
+    attempt.has_rejection = true;
+    AskAllDevices(*round);
+    ScheduleReview();
+  }
+}
+
+void RoundRunner::AcceptRound(const RoundPointer& round) {
+  ++(round->spec.request.has_weights() ? counters_.weight_rounds : counters_.cache_rounds);
+  active_rounds_.erase(round->attempt.id);
+  round->state = RoundState::kAccepted;
+  round->spec.on_accepted = nullptr;
+  round->spec.on_failed = nullptr;
+  StartVerifications(round);
+  accepted_rounds_.push_back(round);
+  TrimAcceptedRounds();
+}
+
+void RoundRunner::TrimAcceptedRounds() {
+  std::erase_if(accepted_rounds_, [](const RoundPointer& round) {
+    return (round->attempt.replies.GetPendingSlots() & ~round->attempt.failed_slots) == 0 &&
+           !HasGroup(*round, RoundGroup::State::kVerifying);
+  });
+  const auto count_bytes = [](const RoundPointer& round) {
+    return 3 * round->attempt.replies.GetByteCount() + 3 * round->encoded_input.size();
+  };
+  size_t byte_count = 0;
+  for (const RoundPointer& round : accepted_rounds_) byte_count += count_bytes(round);
+  while (accepted_rounds_.size() > kMaxAcceptedRoundCount ||
+         (byte_count > kMaxAcceptedBytes && accepted_rounds_.size() > 1)) {
+    byte_count -= count_bytes(accepted_rounds_.front());
+    accepted_rounds_.pop_front();
+  }
 }
 
 }  // namespace codedlm

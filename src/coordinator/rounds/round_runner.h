@@ -4,23 +4,14 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "base/event_loop.h"
-#include "coding/decoder.h"
+#include "base/task_runner.h"
 #include "coordinator/rounds/accuser.h"
-#include "coordinator/rounds/device_pool.h"
-#include "coordinator/rounds/round.h"
-#include "coordinator/rounds/target_selector.h"
+#include "coordinator/rounds/round_dispatcher.h"
 
 namespace codedlm {
-
-struct RoundTuning {
-  uint32_t spare_share_count = 1;
-  // The devices beyond k + spare_share_count reply with a digest if a share has this many values.
-  size_t min_digest_value_count = 2048;
-};
 
 struct RoundCounters {
   uint64_t weight_rounds = 0;
@@ -29,65 +20,75 @@ struct RoundCounters {
   uint64_t wrong_shares = 0;
 };
 
-// Runs rounds to a verified result. A round first goes to a quorum plus spare devices. As soon as a
-// reply is unusable, wrong or late, the round is *hedged*: every device is asked for its share. So
-// it never waits for a specific device. Replies that arrive after acceptance are checked too, while
-// the round is among the recent ones.
+// Runs rounds to verified results, through the states of RoundState. It does no arithmetic: each
+// group of rows that has enough replies becomes a task. A round never waits for a specific device,
+// because the tiles of one that falls behind go to others. The callbacks of a RoundSpec run only
+// from a task's completion or from a loop task of their own, so they can call the runner.
 class RoundRunner final : private DeviceObserver {
  public:
-  RoundRunner(EventLoop& loop, DevicePool& devices, Accuser& accuser, const Digest& model_digest,
-              RoundTuning tuning);
+  RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices, Accuser& accuser,
+              const Digest& model_digest, RoundTuning tuning);
+  ~RoundRunner() override;
 
-  // Starts rounds that have one input, which is sent once, and spreads their parity roles over
-  // different devices. Consumes `specs`, and runs none of their callbacks before it returns.
-  void StartRounds(std::span<RoundSpec> specs);
-  // Ends the lane's rounds without a callback.
+  // Returns the id for AddInput.
+  uint64_t StartRound(RoundSpec spec);
+  // Adds the input of the round's next group: what the devices receive, and the `values` that the
+  // verifier gets.
+  void AddInput(uint64_t round_id, ByteView encoded_input, SharedBytes values);
+  // Ends the lane's rounds and tasks without a callback.
   void CancelLane(uint32_t lane);
   void HandleTick() { ReviewAllRounds(); }
 
   // Returns the age in ticks of the oldest foreground round, or 0.
   uint64_t GetOldestRoundAge() const;
-  Duration GetDeviceLatency(uint32_t slot) const { return selector_.GetLatency(slot); }
+  Duration GetDeviceLatency(uint32_t slot) const { return timings_.GetLatency(slot); }
   const RoundCounters& GetCounters() const { return counters_; }
+  const Digest& GetModelDigest() const { return model_digest_; }
 
  private:
-  using RoundPointer = std::unique_ptr<Round>;
+  using RoundPointer = std::shared_ptr<Round>;
 
   void OnDeviceDisconnected(uint32_t slot) override;
   void OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
                        const SharedBytes& payload) override;
-  void OnAvailabilityChanged() override;
+  void OnAvailabilityChanged() override { ScheduleReview(); }
 
-  void StartAttempts(std::span<RoundPointer> rounds);
-  SlotMask GetEligibleSlots(const Round& round) const;
-  void AddRequest(Round& round, SlotMask share_slots, SlotMask digest_slots,
-                  proto::RoundGroup& group);
-  void SendRequests(const proto::CoordinatorMessage& message, const SharedBytes& input);
-  void FetchShares(Round& round, SlotMask slots);
-  void HedgeRound(Round& round);
-  void SetHedgeTime(Round& round, TimePoint time);
-  void HandleHedgeTimer();
-
+  RoundAttempt MakeAttempt(const RoundSpec& spec, uint32_t row_count);
+  void StartCollecting(Round& round);
+  void RepeatRound(const RoundPointer& round);
   bool AddReply(Round& round, uint32_t slot, const proto::RoundReply& reply,
-                const SharedBytes& share);
+                const SharedBytes& payload);
+
+  void ScheduleReview();
   void ReviewAllRounds();
-  void ReviewRound(uint64_t id);
-  void AcceptRound(RoundPointer round);
-  void CheckReplies(Round& round);
-  void RecycleRound(RoundPointer round);
+  void CoverTiles(Round& round);
+  void AskAllDevices(Round& round);
+  void EndHopelessAttempt(const RoundPointer& round);
+  void SetTimer(const Round& round);
+  void HandleDeadlines();
+  void RecordTimings(Round& round);
+
+  void StartVerifications(const RoundPointer& round);
+  void StartVerification(const RoundPointer& round, size_t group_index);
+  void EndVerification(const RoundPointer& round, size_t group_index, const GroupVerdict& verdict,
+                       const SlotGenerations& generations);
+  void AcceptRound(const RoundPointer& round);
+  void TrimAcceptedRounds();
 
   EventLoop& loop_;
+  TaskRunner& tasks_;
   DevicePool& devices_;
   Accuser& accuser_;
   Digest model_digest_;
   RoundTuning tuning_;
-  Decoder decoder_;
-  TargetSelector selector_;
+  DeviceTimings timings_;
+  RoundDispatcher dispatcher_;
+  std::deque<VerifierScratch> scratch_by_thread_;
   std::map<uint64_t, RoundPointer> active_rounds_;
   std::deque<RoundPointer> accepted_rounds_;  // Those that still expect replies, oldest first.
-  std::vector<RoundPointer> free_rounds_;
   uint64_t last_round_id_ = 0;
-  TimePoint hedge_timer_time_ = TimePoint::max();
+  TimePoint timer_time_ = TimePoint::max();
+  bool is_review_scheduled_ = false;
   RoundCounters counters_;
   CallbackGuard guard_;
 };

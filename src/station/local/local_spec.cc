@@ -103,6 +103,7 @@ Status SetNodeOptions(const LocalStationOptions& options, const std::vector<uint
   }
   spec.coordinator_options.insert("model_directory",
                                   std::filesystem::absolute(options.model_directory).string());
+  spec.coordinator_options.insert("link_mbit_per_s", int64_t{options.link_mbit_per_s.value_or(0)});
   if (options.uses_namespaces) {
     spec.coordinator_options.insert("use_https", false);  // Clients connect through loopback.
   } else {

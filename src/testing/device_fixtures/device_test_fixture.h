@@ -22,13 +22,10 @@ class DeviceTestFixture : public testing::Test {
   explicit DeviceTestFixture(const ModelConfig& config = kMicroModelConfig,
                              uint64_t memory_bytes = 100'000'000)
       : generated_model_(config),
-        device_(scheduler_, network_, kDeviceNode,
-                {.slot = kSlot,
-                 .coordinator_count = 3,
-                 .memory_bytes = memory_bytes,
-                 .pool = &pool_,
-                 .max_merged_row_count = 32,
-                 .prefetch_bytes = 1 << 20}) {}
+        device_(
+            scheduler_, network_, kDeviceNode,
+            {.slot = kSlot, .coordinator_count = 3, .memory_bytes = memory_bytes, .pool = &pool_}) {
+  }
 
   void StartCoordinator(uint32_t id, const Model& model, const Code& code) {
     coordinators_[id].emplace(scheduler_, network_, id, model, code);

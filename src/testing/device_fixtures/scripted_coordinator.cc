@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "coding/packed_integers.h"
 #include "protocol/frames.h"
 #include "testing/device_fixtures/simulated_device.h"
 
@@ -25,20 +26,49 @@ void ScriptedCoordinator::SendMessage(uint32_t slot, const proto::CoordinatorMes
 
 uint64_t ScriptedCoordinator::SendRound(uint32_t slot, proto::RoundRequest request, ByteView input,
                                         ReplyForm form) {
-  request.set_round_id(next_round_id_);
+  if (request.round_id() == 0) request.set_round_id(next_round_id_++);
+  if (request.share_tiles().empty()) {
+    (form == ReplyForm::kShare ? request.mutable_share_tiles() : request.mutable_digest_tiles())
+        ->Resize(kMaxDeviceCount, 1);
+  }
+  if (request.input_row_count() == 0)
+    request.set_input_row_count(std::max(1U, request.weights().row_count()));
+  const ModelConfig& config = model_.GetConfig();
+  Bytes payload = CopyBytes(input);
+  if (request.has_weights() && request.weights().matrix_index() < config.GetMatrixCount()) {
+    const MatrixShape shape = config.GetMatrixShape(request.weights().matrix_index());
+    if (request.weights().tile_length() == 0) {
+      request.mutable_weights()->set_tile_length(code_.GetSegmentLength(shape.row_count));
+    }
+    if (input.size() % shape.column_count == 0) {
+      payload = EncodeInputRows(ViewElements<int8_t>(input), shape.column_count);
+    }
+  }
+  if (const auto format = ReplyFormat::Create({.config = config, .code = code_}, request)) {
+    formats_[request.round_id()] = *format;
+  }
   proto::CoordinatorMessage message;
-  proto::RoundGroup::Member& member = *message.mutable_rounds()->add_members();
-  *member.mutable_request() = std::move(request);
-  form == ReplyForm::kShare ? member.set_share_slots(MakeSlotMask(slot))
-                            : member.set_digest_slots(MakeSlotMask(slot));
-  SendMessage(slot, message, input);
-  return next_round_id_++;
+  *message.mutable_round() = request;
+  SendMessage(slot, message, payload);
+  return request.round_id();
 }
 
-void ScriptedCoordinator::FetchShare(uint32_t slot, uint64_t round_id) {
-  proto::CoordinatorMessage message;
-  message.mutable_share_fetch()->set_round_id(round_id);
-  SendMessage(slot, message);
+ScriptedCoordinator::Reply ScriptedCoordinator::DecodeReply(const proto::RoundReply& message,
+                                                            SharedBytes payload) const {
+  Reply reply{.round_id = message.round_id(),
+              .arrival_time = loop_.GetTime(),
+              .payload = std::move(payload)};
+  if (message.pieces().empty()) return reply;
+  const auto pieces = formats_.at(reply.round_id).DecodeReply(message, *reply.payload);
+  if (!pieces) return reply;
+  reply.pieces = *pieces;
+  Buffer<int64_t> values;
+  for (const PieceValues& piece : reply.pieces) {
+    if (piece.tiles.shares != 0)
+      values.insert(values.end(), piece.values.begin(), piece.values.end());
+  }
+  reply.share = PackIntegers(values);
+  return reply;
 }
 
 void ScriptedCoordinator::OnConnected(const PeerIdentity& peer) {
@@ -59,12 +89,7 @@ void ScriptedCoordinator::OnFrame(uint32_t slot, Frame frame) {
   if (message.has_status()) record.status = message.status();
   if (message.has_witness_reply()) record.witness_replies.push_back(message.witness_reply());
   record.stored_block_names += message.stored_blocks().names();
-  if (message.has_reply()) {
-    record.replies.push_back(
-        {message.reply().round_id(),
-         message.reply().is_ready() ? std::optional(*frame.payload) : std::nullopt, loop_.GetTime(),
-         message.reply().share_digest()});
-  }
+  if (message.has_reply()) record.replies.push_back(DecodeReply(message.reply(), frame.payload));
   if (message.has_shard_request()) {
     record.shard_requests.push_back(message.shard_request());
     shard_server_.HandleRequest(slot, message.shard_request());

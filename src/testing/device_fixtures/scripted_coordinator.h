@@ -9,22 +9,27 @@
 
 #include "coding/code.h"
 #include "coordinator/provisioning/shard_server.h"
-#include "device/round_replier.h"
 #include "model/model.h"
 #include "protocol/device.pb.h"
+#include "testing/faulty_device/reply_format.h"
 #include "testing/simulation/simulated_network.h"
 
 namespace codedlm {
+
+enum class ReplyForm { kShare, kDigest };
 
 // A coordinator for tests of devices. It sends the hello and provisions devices with the production
 // ShardServer, sends whatever else the test says, and records what devices send.
 class ScriptedCoordinator final : private TransportHandler {
  public:
+  // One reply frame.
   struct Reply {
     uint64_t round_id = 0;
-    std::optional<Bytes> share;  // Empty for "not ready".
+    // The values of its share pieces, packed. Nullopt for "not ready" and for a malformed reply.
+    std::optional<Bytes> share;
     TimePoint arrival_time;
-    std::string share_digest;
+    std::vector<PieceValues> pieces;
+    SharedBytes payload;
   };
   struct DeviceRecord {
     proto::DeviceStatus status;  // The last one of the current connection.
@@ -40,16 +45,17 @@ class ScriptedCoordinator final : private TransportHandler {
                       Model model, const Code& code);
 
   void SendMessage(uint32_t slot, const proto::CoordinatorMessage& message, ByteView payload = {});
-  // Returns the round id that it gives to `request`.
+  // Returns the round id, which it chooses unless `request` has one. Also fills in a single tile
+  // and the number of input rows if `request` has none, and encodes the `input` of a weight round.
   uint64_t SendRound(uint32_t slot, proto::RoundRequest request, ByteView input,
                      ReplyForm form = ReplyForm::kShare);
-  void FetchShare(uint32_t slot, uint64_t round_id);
 
   DeviceRecord& GetRecord(uint32_t slot) { return records_[slot]; }
   SimulatedLoop& GetLoop() { return loop_; }
   ShardServer& GetShardServer() { return shard_server_; }
 
  private:
+  Reply DecodeReply(const proto::RoundReply& message, SharedBytes payload) const;
   void OnConnected(const PeerIdentity& peer) override;
   void OnFrame(uint32_t slot, Frame frame) override;
   void OnDisconnected(uint32_t slot) override;
@@ -60,6 +66,7 @@ class ScriptedCoordinator final : private TransportHandler {
   std::unique_ptr<Transport> transport_;
   ShardServer shard_server_;
   std::map<uint32_t, DeviceRecord> records_;  // By slot.
+  std::map<uint64_t, ReplyFormat> formats_;   // By round id.
   uint64_t next_round_id_ = 1;
 };
 

@@ -72,42 +72,50 @@ TEST_F(FaultInjectorTest, ModesAlterValuesAsNamed) {
   EXPECT_EQ(device_.GetWrongShareCount(), 5);
 }
 
-TEST_F(FaultInjectorTest, DigestIsOfAlteredShareThatFetchReturns) {
-  device_.SetFaults({.lie = {LieMode::kOffByOne}});
-  const uint64_t id = coordinators_[0]->SendRound(kSlot, request_, input_, ReplyForm::kDigest);
-  scheduler_.RunFor(1s);
-  device_.SetFaults({});
-  coordinators_[0]->FetchShare(kSlot, id);
-  scheduler_.RunFor(1s);
-  const auto& replies = GetRecord().replies;
-  ASSERT_EQ(replies.size(), 2);
-  EXPECT_EQ(replies[0].share_digest, ViewText(ComputeShareDigest(replies[1].share.value())));
-  EXPECT_EQ(FindErrors(UnpackShare(*replies[1].share)).size(), 1);
-}
+class DigestFaultTest : public FaultInjectorTest {
+ protected:
+  // Asks for the digests of a round, and then for its share.
+  void RequestDigestsAndShare(LieMode mode) {
+    device_.SetFaults({.lie = {mode}});
+    proto::RoundRequest request = request_;
+    request.set_round_id(coordinators_[0]->SendRound(kSlot, request, input_, ReplyForm::kDigest));
+    scheduler_.RunFor(1s);
+    device_.SetFaults({});
+    coordinators_[0]->SendRound(kSlot, request, input_);
+    scheduler_.RunFor(1s);
+  }
 
-TEST_F(FaultInjectorTest, WithholdingDeviceSendsCorrectDigestsOnly) {
-  const Bytes share = PackIntegers(correct_);
-  device_.SetFaults({.lie = {LieMode::kWithholdShare}});
-  const uint64_t id = coordinators_[0]->SendRound(kSlot, request_, input_, ReplyForm::kDigest);
-  scheduler_.RunFor(1s);
-  coordinators_[0]->FetchShare(kSlot, id);
-  coordinators_[0]->SendRound(kSlot, request_, input_);
-  scheduler_.RunFor(1s);
-  ASSERT_EQ(GetRecord().replies.size(), 1);
-  EXPECT_EQ(GetRecord().replies[0].share_digest, ViewText(ComputeShareDigest(share)));
-}
+  // Returns whether the first reply has the digests of the rows of `share`.
+  bool HasDigestsOf(std::span<const int64_t> share) {
+    const std::vector<PieceValues>& pieces = GetRecord().replies.at(0).pieces;
+    const size_t length = share.size() / kRowCount;
+    return pieces.size() == kRowCount && std::ranges::all_of(pieces, [&](const PieceValues& piece) {
+             return ReadPieceDigest(piece.bytes, piece.tiles, 0) ==
+                    ComputeShareDigest(PackIntegers(share.subspan(piece.row * length, length)));
+           });
+  }
+};
 
-TEST_F(FaultInjectorTest, WrongDigestComesWithCorrectShare) {
-  const Bytes share = PackIntegers(correct_);
-  device_.SetFaults({.lie = {LieMode::kWrongDigest}});
-  const uint64_t id = coordinators_[0]->SendRound(kSlot, request_, input_, ReplyForm::kDigest);
-  scheduler_.RunFor(1s);
-  coordinators_[0]->FetchShare(kSlot, id);
-  scheduler_.RunFor(1s);
+TEST_F(DigestFaultTest, DigestIsOfAlteredShareThatFollows) {
+  RequestDigestsAndShare(LieMode::kOffByOne);
   ASSERT_EQ(GetRecord().replies.size(), 2);
-  EXPECT_EQ(GetRecord().replies[0].share_digest.size(), sizeof(ShareDigest));
-  EXPECT_NE(GetRecord().replies[0].share_digest, ViewText(ComputeShareDigest(share)));
-  EXPECT_EQ(GetRecord().replies[1].share, share);
+  const Buffer<int64_t> share = UnpackShare(GetRecord().replies[1].share.value());
+  EXPECT_TRUE(HasDigestsOf(share));
+  EXPECT_EQ(FindErrors(share).size(), 1);
+}
+
+TEST_F(DigestFaultTest, WithholdingDeviceSendsCorrectDigestsOnly) {
+  RequestDigestsAndShare(LieMode::kWithholdShare);
+  ASSERT_EQ(GetRecord().replies.size(), 1);
+  EXPECT_TRUE(HasDigestsOf(correct_));
+}
+
+TEST_F(DigestFaultTest, WrongDigestComesWithCorrectShare) {
+  RequestDigestsAndShare(LieMode::kWrongDigest);
+  ASSERT_EQ(GetRecord().replies.size(), 2);
+  EXPECT_EQ(GetRecord().replies[0].payload->size(), kRowCount * sizeof(ShareDigest));
+  EXPECT_FALSE(HasDigestsOf(correct_));
+  EXPECT_EQ(GetRecord().replies[1].share, PackIntegers(correct_));
   EXPECT_EQ(device_.GetWrongShareCount(), 0);
 }
 
@@ -123,7 +131,7 @@ TEST_F(FaultInjectorTest, MalformedRepliesNeverParse) {
   EXPECT_GT(GetRecord().malformed_header_count, 0);
   EXPECT_EQ(GetRecord().malformed_header_count + GetRecord().replies.size(), 40);
   for (const auto& reply : GetRecord().replies) {
-    EXPECT_FALSE(ValidatePackedIntegers(reply.share.value(), value_count_).IsOk());
+    EXPECT_EQ(reply.share, std::nullopt);
   }
 }
 
@@ -202,8 +210,11 @@ TEST_F(FaultInjectorTest, RespondFirstSkipsThrottle) {
 TEST_F(FaultInjectorTest, LinkRateDelaysBothDirections) {
   // At 8 kbit/s a byte takes 1 ms. Each direction has one packet with 90 bytes of overhead.
   const Duration duration = MeasureRound({.throttle = {.link_mbit_per_s = 0.008}});
-  const size_t payload_bytes = input_.size() + GetRecord().replies[0].share->size();
-  EXPECT_NEAR(duration / 1ms, payload_bytes + 2 * 90 + 15, 10);
+  const size_t payload_bytes =
+      EncodeInputRows(ViewElements<int8_t>(input_), kMicroModelConfig.hidden_size).size() +
+      GetRecord().replies[0].payload->size();
+  constexpr size_t kHeaderBytes = 70;
+  EXPECT_NEAR(duration / 1ms, payload_bytes + 2 * 90 + kHeaderBytes, 10);
 }
 
 TEST_F(FaultInjectorTest, PacketLossDelaysRepliesWithoutReordering) {

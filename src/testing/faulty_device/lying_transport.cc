@@ -5,15 +5,14 @@
 #include <cstdlib>
 #include <utility>
 
-#include "coding/packed_integers.h"
-#include "device/share_service.h"
+#include "device/device_round.h"
 #include "protocol/frames.h"
 #include "testing/faulty_device/alternative_codeword.h"
 
 namespace codedlm {
 namespace {
 
-// Superseded rounds are never answered, so the oldest entries are dropped.
+// A round can be requested again, so only the oldest entries are dropped.
 constexpr size_t kMaxPendingLieCount = 4096;
 constexpr size_t kMaxPreviousShareCount = 16;
 // The range of a share that is sent without computing the correct one; typical of 4-bit weights.
@@ -42,36 +41,13 @@ bool IsInScope(LieScope scope, const ModelConfig& config, const proto::RoundRequ
   return false;
 }
 
-// Returns nullopt for a request that no device answers with a share.
-std::optional<RoundShape> FindRoundShape(const ServiceSpec& spec,
-                                         const proto::RoundRequest& request) {
-  const proto::WeightRound& weights = request.weights();
-  const proto::CacheRound& cache = request.cache();
-  const std::optional<CacheOperation> operation = ConvertCacheOperation(cache.operation());
-  if (std::max(weights.row_count(), cache.row_count()) > kMaxRoundRows) return std::nullopt;
-  RoundShape shape;
-  if (request.has_weights() && weights.matrix_index() < spec.config.GetMatrixCount()) {
-    const std::optional<ShardPart> part = ConvertShardPart(
-        weights.part(),
-        spec.code.GetSegmentLength(spec.config.GetMatrixShape(weights.matrix_index()).row_count));
-    if (!part) return std::nullopt;
-    shape = GetWeightRoundShape(spec.code, spec.config, weights.matrix_index(), weights.row_count(),
-                                *part);
-  } else if (request.has_cache() && operation && cache.layer() < spec.config.layer_count) {
-    shape = CacheCodec(spec.code, spec.config)
-                .GetRoundShape(*operation, cache.layer(), cache.row_count(),
-                               cache.block_names().size() / sizeof(Digest));
-  }
-  return shape.GetShareValueCount() > 0 ? std::optional(shape) : std::nullopt;
-}
-
-// The same on every device that receives the round, whatever its round id there.
-uint64_t HashRound(uint64_t seed, const proto::RoundRequest& request, ByteView input) {
+// The same on every device that receives the round, whatever its round id and its tiles there.
+uint64_t HashRound(uint64_t seed, const proto::RoundRequest& request) {
   return DigestHash()(Hasher()
                           .AddInteger(seed)
                           .AddText(request.weights().SerializeAsString())
                           .AddText(request.cache().SerializeAsString())
-                          .AddBytes(input)
+                          .AddInteger(request.stage())
                           .FinishDigest());
 }
 
@@ -82,8 +58,8 @@ int64_t FindMaxMagnitude(std::span<const int64_t> values) {
 }
 
 // Swaps two rows of a batch, or two values of a single row.
-void SwapRows(const RoundShape& shape, SplitMix64& random, std::span<int64_t> values) {
-  const size_t row_size = shape.vector_count > 1 ? shape.segment_length : 1;
+void SwapRows(size_t row_size, SplitMix64& random, std::span<int64_t> values) {
+  if (values.size() < 2 * row_size) row_size = 1;
   const size_t row_count = values.size() / row_size;
   if (row_count < 2) return;
   const size_t first = random.DrawBelow(row_count);
@@ -119,10 +95,13 @@ void LyingTransport::SendFrame(uint32_t peer_index, Frame frame) {
   Connection& connection = connections_[peer_index];
   proto::DeviceMessage message;
   if (!connection.lies.empty() && message.ParseFromString(frame.header) && message.has_reply()) {
-    const auto entry = connection.lies.extract(message.reply().round_id());
-    if (entry && message.reply().is_ready()) {
-      SendLie(peer_index, entry.key(), entry.mapped(), *frame.payload);
-      return;
+    const auto lie = connection.lies.find(message.reply().round_id());
+    const auto& pieces = message.reply().pieces();
+    // Digests answer a request from before the lie.
+    if (lie != connection.lies.end() && !pieces.empty() &&
+        std::ranges::none_of(pieces, &proto::RoundReply::Piece::digest_tiles)) {
+      return SendLie(peer_index, lie->first, lie->second,
+                     lie->second.format.DecodeReply(message.reply(), *frame.payload).value());
     }
   }
   TransportDecorator::SendFrame(peer_index, std::move(frame));
@@ -135,12 +114,8 @@ void LyingTransport::OnFrame(uint32_t peer_index, Frame frame) {
     if (message.has_hello()) {
       const Result<ServiceSpec> parsed = ParseStationHello(message.hello(), slot_);
       if (parsed.IsOk()) spec = *parsed;
-    } else if (message.has_share_fetch()) {
-      if (HandleShareFetch(peer_index, message.share_fetch().round_id())) return;
-    } else if (message.has_rounds() && spec && config_.mode != LieMode::kNone) {
-      for (auto& member : *message.mutable_rounds()->mutable_members()) {
-        PlanLie(peer_index, member, *frame.payload);
-      }
+    } else if (message.has_round() && spec) {
+      PlanLie(peer_index, *message.mutable_round());
       frame.header = message.SerializeAsString();
     }
   }
@@ -152,70 +127,108 @@ void LyingTransport::OnDisconnected(uint32_t peer_index) {
   TransportDecorator::OnDisconnected(peer_index);
 }
 
-void LyingTransport::PlanLie(uint32_t peer_index, proto::RoundGroup::Member& member,
-                             ByteView input) {
+void LyingTransport::PlanLie(uint32_t peer_index, proto::RoundRequest& request) {
   Connection& connection = connections_[peer_index];
-  const proto::RoundRequest& request = member.request();
-  const std::optional<ReplyForm> form = FindReplyForm(member, slot_);
-  const std::optional<RoundShape> shape = FindRoundShape(*connection.spec, request);
-  if (!form || !shape || !IsInScope(config_.scope, connection.spec->config, request)) return;
-  SplitMix64 random(config_.mode == LieMode::kAlternativeCodeword
-                        ? HashRound(config_.seed, request, input)
-                        : random_.DrawBits());
-  if (random.DrawFraction() >= config_.probability) return;
-  const Lie lie{config_.mode, *shape, random.DrawBits(), *form};
-
-  member.clear_digest_slots();
-  if (config_.respond_first &&
-      (lie.mode == LieMode::kRandomInRange || lie.mode == LieMode::kMalformedMessage)) {
-    member.clear_share_slots();
-    const Buffer<int64_t> values(shape->GetShareValueCount(), kTypicalMagnitude);
-    SendLie(peer_index, request.round_id(), lie, PackIntegers(values));
-    return;
-  }
-  member.set_share_slots(MakeSlotMask(slot_));
-  if (connection.lies.size() == kMaxPendingLieCount) connection.lies.erase(connection.lies.begin());
-  connection.lies[request.round_id()] = lie;
-}
-
-bool LyingTransport::HandleShareFetch(uint32_t peer_index, uint64_t round_id) {
-  Connection& connection = connections_[peer_index];
-  if (const auto lie = connection.lies.find(round_id); lie != connection.lies.end()) {
-    lie->second.form = ReplyForm::kShare;
-  }
-  SharedBytes share = connection.replier.FindRetainedShare(round_id);
-  if (share == nullptr) return false;
-  if (config_.mode == LieMode::kWithholdShare) return true;
-  TransportDecorator::SendFrame(peer_index,
-                                connection.replier.MakeReply(round_id, std::move(share)));
-  return true;
-}
-
-void LyingTransport::SendLie(uint32_t peer_index, uint64_t round_id, const Lie& lie,
-                             ByteView correct_share) {
-  Connection& connection = connections_[peer_index];
-  if (lie.mode == LieMode::kWithholdShare && lie.form == ReplyForm::kShare) return;
-  Bytes share;
-  if (lie.mode == LieMode::kMalformedMessage) {
-    SplitMix64 random(lie.seed);
-    if (random.DrawBelow(4) == 0) {
-      TransportDecorator::SendFrame(peer_index, {"\xff\xff\xff"});  // An unterminated varint.
+  const TileSelection tiles = GetRequestedTiles(request, slot_);
+  const std::optional<ReplyFormat> format = ReplyFormat::Create(*connection.spec, request);
+  if (tiles.GetTiles() == 0 || !format) return;
+  if (request.first_input_row() == 0 && !connection.lies.contains(request.round_id())) {
+    if (config_.mode == LieMode::kNone ||
+        !IsInScope(config_.scope, connection.spec->config, request)) {
       return;
     }
-    share = MakeMalformedShare(random, correct_share);
-  } else {
-    Buffer<int64_t> values = *UnpackIntegers(correct_share, lie.shape.GetShareValueCount());
-    AlterValues(lie, connection.spec->code, values);
-    share = PackIntegers(values);
-    if (ViewText(share) != ViewText(correct_share)) ++wrong_share_count_;
+    SplitMix64 random(config_.mode == LieMode::kAlternativeCodeword
+                          ? HashRound(config_.seed, request)
+                          : random_.DrawBits());
+    if (random.DrawFraction() >= config_.probability) return;
+    if (connection.lies.size() == kMaxPendingLieCount)
+      connection.lies.erase(connection.lies.begin());
+    connection.lies[request.round_id()] = {config_.mode, *format, random.DrawBits(),
+                                           std::vector(format->row_count, tiles.digests)};
   }
-  Frame frame = connection.replier.MakeReply(round_id, ShareBytes(std::move(share)), lie.form);
-  // The digest is the last field of the header.
-  if (lie.mode == LieMode::kWrongDigest && lie.form == ReplyForm::kDigest) frame.header.back() ^= 1;
-  TransportDecorator::SendFrame(peer_index, std::move(frame));
+  const auto entry = connection.lies.find(request.round_id());
+  if (entry == connection.lies.end()) return;
+  Lie& lie = entry->second;
+
+  const bool needs_no_share = config_.respond_first && (lie.mode == LieMode::kRandomInRange ||
+                                                        lie.mode == LieMode::kMalformedMessage);
+  request.clear_digest_tiles();
+  request.mutable_share_tiles()->Resize(kMaxDeviceCount, 0);
+  request.set_share_tiles(static_cast<int>(slot_), needs_no_share ? 0 : tiles.GetTiles());
+  if (!needs_no_share ||
+      request.first_input_row() + request.input_row_count() < format->row_count) {
+    return;
+  }
+  std::vector<PieceValues> pieces;
+  for (uint32_t row = 0; row < format->row_count; ++row) {
+    pieces.push_back({row,
+                      {tiles.GetTiles()},
+                      Buffer<int64_t>(format->layout.segment_length, kTypicalMagnitude)});
+  }
+  SendLie(peer_index, request.round_id(), lie, std::move(pieces));
 }
 
-void LyingTransport::AlterValues(const Lie& lie, const Code& code, std::span<int64_t> values) {
+void LyingTransport::SendLie(uint32_t peer_index, uint64_t round_id, Lie& lie,
+                             std::vector<PieceValues> pieces) {
+  if (AlterPieces(lie, connections_[peer_index].spec->code, pieces)) ++wrong_share_count_;
+  SplitMix64 random(lie.seed);
+  if (lie.mode == LieMode::kMalformedMessage && random.DrawBelow(4) == 0) {
+    return TransportDecorator::SendFrame(peer_index, {"\xff\xff\xff"});  // An unterminated varint.
+  }
+  proto::DeviceMessage message;
+  message.mutable_reply()->set_round_id(round_id);
+  Bytes payload;
+  for (PieceValues& piece : pieces) {
+    piece.tiles.digests = piece.tiles.shares & lie.digest_tiles[piece.row];
+    piece.tiles.shares &= lie.mode == LieMode::kWithholdShare ? 0 : ~piece.tiles.digests;
+    lie.digest_tiles[piece.row] &= ~piece.tiles.digests;
+    if (piece.tiles.GetTiles() == 0) continue;
+    Bytes bytes = lie.format.EncodePiece(piece);
+    if (lie.mode == LieMode::kMalformedMessage) bytes = MakeMalformedShare(random, bytes);
+    // A piece starts with its digests.
+    if (lie.mode == LieMode::kWrongDigest && piece.tiles.digests != 0) bytes[0] ^= 1;
+    AddReplyPiece(*message.mutable_reply(), piece.row, piece.tiles, bytes.size());
+    AppendBytes(payload, bytes);
+  }
+  if (message.reply().pieces().empty()) return;
+  TransportDecorator::SendFrame(peer_index, MakeFrame(message, ShareBytes(std::move(payload))));
+}
+
+bool LyingTransport::AlterPieces(const Lie& lie, const Code& code, std::span<PieceValues> pieces) {
+  // Colluders have different tiles and frames, so each alters the same value of every tile.
+  SplitMix64 random(lie.seed);
+  const uint64_t colluded_row = random.DrawBelow(lie.format.row_count);
+  const uint64_t colluded_index = random.DrawBits();
+  const int64_t colluded_error =
+      lie.mode == LieMode::kAlternativeCodeword
+          ? ComputeAlternativeCodeword(code, lie.format.rotation, config_.colluders,
+                                       random.DrawBits())[slot_]
+          : 0;
+  std::vector<std::span<int64_t>> cells;
+  Buffer<int64_t> values;
+  bool is_altered = false;
+  for (PieceValues& piece : pieces) {
+    ForEachSlot(piece.tiles.shares, [&](uint32_t tile) {
+      const RowRange rows = lie.format.layout.GetRange(tile);
+      const std::span cell = cells.emplace_back(&piece.values[rows.first_row], rows.row_count);
+      if (piece.row == colluded_row && colluded_error != 0) {
+        cell[colluded_index % cell.size()] += colluded_error;
+        is_altered = true;
+      }
+      values.insert(values.end(), cell.begin(), cell.end());
+    });
+  }
+  AlterValues(lie, lie.format.vector_length, values);
+  std::span<const int64_t> altered = values;
+  for (const std::span<int64_t> cell : cells) {
+    is_altered |= !std::ranges::equal(cell, altered.first(cell.size()));
+    std::ranges::copy(altered.first(cell.size()), cell.begin());
+    altered = altered.subspan(cell.size());
+  }
+  return is_altered;
+}
+
+void LyingTransport::AlterValues(const Lie& lie, size_t row_size, std::span<int64_t> values) {
   SplitMix64 random(lie.seed);
   const size_t index = random.DrawBelow(values.size());
   switch (lie.mode) {
@@ -249,12 +262,9 @@ void LyingTransport::AlterValues(const Lie& lie, const Code& code, std::span<int
       break;
     }
     case LieMode::kSwapRows:
-      SwapRows(lie.shape, random, values);
+      SwapRows(row_size, random, values);
       break;
     case LieMode::kAlternativeCodeword:
-      values[index] += ComputeAlternativeCodeword(code, lie.shape.rotation, config_.colluders,
-                                                  random.DrawBits())[slot_];
-      break;
     case LieMode::kNone:
     case LieMode::kMalformedMessage:
     case LieMode::kWithholdShare:

@@ -6,10 +6,10 @@
 #include <span>
 
 #include "base/random.h"
-#include "device/round_replier.h"
 #include "device/service_spec.h"
 #include "protocol/device.pb.h"
 #include "testing/faulty_device/fault_config.h"
+#include "testing/faulty_device/reply_format.h"
 #include "testing/faulty_device/transport_decorator.h"
 
 namespace codedlm {
@@ -21,7 +21,7 @@ class LyingTransport final : public TransportDecorator {
 
   // Applies to the rounds that arrive afterwards.
   void SetConfig(const LieConfig& config);
-  // Counts the well-formed shares sent that were altered, and so may become evidence.
+  // Counts the well-formed reply frames that were altered, and so may become evidence.
   uint64_t GetWrongShareCount() const { return wrong_share_count_; }
 
   void SendFrame(uint32_t peer_index, Frame frame) override;
@@ -30,26 +30,26 @@ class LyingTransport final : public TransportDecorator {
   // A round whose reply will be altered.
   struct Lie {
     LieMode mode = LieMode::kNone;
-    RoundShape shape;
+    ReplyFormat format;
     uint64_t seed = 0;
-    ReplyForm form = ReplyForm::kShare;
+    // By row: the tiles whose next share is sent as its digest.
+    std::vector<TileMask> digest_tiles;
   };
   struct Connection {
     std::optional<ServiceSpec> spec;
     std::map<uint64_t, Lie> lies;  // By round id.
-    RoundReplier replier;
   };
 
   void OnFrame(uint32_t peer_index, Frame frame) override;
   void OnDisconnected(uint32_t peer_index) override;
 
-  // Plans a lie if one is due, and then changes `member` so that the device replies with its whole
-  // share, or not at all if the lie has been sent already.
-  void PlanLie(uint32_t peer_index, proto::RoundGroup::Member& member, ByteView input);
-  // Returns whether the fetch is for a lie, and so not for the device.
-  bool HandleShareFetch(uint32_t peer_index, uint64_t round_id);
-  void SendLie(uint32_t peer_index, uint64_t round_id, const Lie& lie, ByteView correct_share);
-  void AlterValues(const Lie& lie, const Code& code, std::span<int64_t> values);
+  // Plans a lie if one is due, and then changes `request` so that the device replies with shares
+  // only, or not at all if the lie needs none.
+  void PlanLie(uint32_t peer_index, proto::RoundRequest& request);
+  void SendLie(uint32_t peer_index, uint64_t round_id, Lie& lie, std::vector<PieceValues> pieces);
+  // Returns whether any value has changed.
+  bool AlterPieces(const Lie& lie, const Code& code, std::span<PieceValues> pieces);
+  void AlterValues(const Lie& lie, size_t row_size, std::span<int64_t> values);
 
   const uint32_t slot_;
   LieConfig config_;

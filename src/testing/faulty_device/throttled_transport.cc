@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "device/round_replier.h"
+#include "device/device_round.h"
 
 namespace codedlm {
 namespace {
@@ -25,9 +25,8 @@ size_t GetFrameBytes(const Frame& frame) {
   return frame.header.size() + (frame.payload ? frame.payload->size() : 0);
 }
 
-bool HasRoundForSlot(const proto::RoundGroup& group, uint32_t slot) {
-  return std::any_of(group.members().begin(), group.members().end(),
-                     [&](const auto& member) { return FindReplyForm(member, slot).has_value(); });
+bool StartsRoundForSlot(const proto::RoundRequest& request, uint32_t slot) {
+  return request.first_input_row() == 0 && GetRequestedTiles(request, slot).GetTiles() != 0;
 }
 
 Duration ConvertMilliseconds(double milliseconds) {
@@ -67,7 +66,7 @@ void ThrottledTransport::OnFrame(uint32_t peer_index, Frame frame) {
   proto::CoordinatorMessage message;
   // Rounds that arrive during a stall do not extend it: the device has not read them.
   if (config_.stall_probability > 0 && loop_.GetTime() >= stall_end_time_ &&
-      message.ParseFromString(frame.header) && HasRoundForSlot(message.rounds(), slot_) &&
+      message.ParseFromString(frame.header) && StartsRoundForSlot(message.round(), slot_) &&
       random_.DrawFraction() < config_.stall_probability) {
     stall_end_time_ = std::max(busy_end_time_, loop_.GetTime()) + DrawStall();
     busy_end_time_ = stall_end_time_;

@@ -1,11 +1,10 @@
 #include "testing/simulator/quorum_auditor.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
-#include "coding/share_collector.h"
-#include "device/share_service.h"
+#include "coding/packed_integers.h"
+#include "coding/weight_shard.h"
 
 namespace codedlm {
 
@@ -15,69 +14,91 @@ void QuorumAuditor::SetSlotRecords(const std::vector<SlotRecord>& records) {
     if (records[slot].is_excluded) excluded_slots_ |= MakeSlotMask(slot);
   }
   for (auto& [lane, stage] : stages_) {
-    for (auto& [id, round] : stage.rounds) UpdateQuorum(round);
+    for (HeadRow& row : stage.rows) UpdateQuorum(row);
   }
 }
 
-bool QuorumAuditor::ConsumeVerifiedPass() {
-  const auto stages = std::exchange(stages_, {});
-  return !stages.empty() && std::ranges::all_of(stages, [](const auto& entry) {
-    return IsStageVerified(entry.second);
-  });
+bool QuorumAuditor::ConsumeVerifiedRows(size_t token_count) {
+  size_t row_count = 0;
+  for (const auto& [lane, stage] : stages_) {
+    row_count += std::ranges::count(stage.rows, true, &HeadRow::has_had_quorum);
+  }
+  const bool is_verified = row_count >= consumed_count_ + token_count;
+  consumed_count_ = std::min(row_count, consumed_count_ + token_count);
+  return is_verified;
 }
 
-void QuorumAuditor::UpdateQuorum(HeadRound& round) const {
+void QuorumAuditor::UpdateQuorum(HeadRow& row) const {
   // Written out, so that a defect in Code::GetQuorumSize cannot hide itself.
-  const uint32_t unknown_liar_count =
-      code_.GetMaxLiarCount() - std::min(code_.GetMaxLiarCount(), CountSlots(excluded_slots_));
-  round.has_had_quorum |= CountSlots(round.correct_slots & ~excluded_slots_) >=
-                          code_.GetDataShardCount() + unknown_liar_count;
-}
-
-bool QuorumAuditor::IsStageVerified(const HeadStage& stage) {
-  std::set<proto::WeightRound::Part> parts;
-  for (const auto& [id, round] : stage.rounds) {
-    if (round.has_had_quorum) parts.insert(round.part);
+  const uint32_t max_liar_count = spec_.code.GetMaxLiarCount();
+  const uint32_t quorum_size = spec_.code.GetDataShardCount() + max_liar_count -
+                               std::min(max_liar_count, CountSlots(excluded_slots_));
+  for (const auto& [round_id, tiles] : row.correct_slots) {
+    row.has_had_quorum |= std::ranges::all_of(
+        tiles, [&](SlotMask slots) { return CountSlots(slots & ~excluded_slots_) >= quorum_size; });
   }
-  return parts.contains(proto::WeightRound::WHOLE) || parts.size() == 2;
 }
 
 void QuorumAuditor::SendFrame(uint32_t slot, Frame frame) {
   proto::CoordinatorMessage message;
   CODEDLM_CHECK(message.ParseFromString(frame.header));
-  for (const auto& member : message.rounds().members())
-    RecordRequest(member.request(), frame.payload);
+  if (message.round().has_weights()) RecordRequest(message.round(), *frame.payload);
   TransportDecorator::SendFrame(slot, std::move(frame));
 }
 
-void QuorumAuditor::RecordRequest(const proto::RoundRequest& request, const SharedBytes& input) {
-  // Lane 0 starts every pass. What remains then belongs to an abandoned one.
-  if (request.has_weights() && request.weights().matrix_index() == 0 && request.lane() == 0 &&
-      std::exchange(first_stage_, request.stage()) != request.stage()) {
-    stages_.clear();
+void QuorumAuditor::RecordRequest(const proto::RoundRequest& request, ByteView input) {
+  const auto known = stages_.find(request.lane());
+  // The lane has started another pass.
+  if (known != stages_.end() && known->second.stage < request.stage()) {
+    const size_t row_count = std::ranges::count(known->second.rows, true, &HeadRow::has_had_quorum);
+    consumed_count_ -= std::min(consumed_count_, row_count);
+    stages_.erase(known);
   }
-  if (request.weights().matrix_index() != head_matrix_index_) return;
-  HeadStage& stage = stages_[request.lane()];
-  if (stage.stage != request.stage()) stage = {request.stage()};
-  stage.rounds.try_emplace(request.round_id(), HeadRound{request.weights().part(), input});
+  if (request.weights().matrix_index() != spec_.config.GetMatrixCount() - 1) return;
+  HeadStage& stage =
+      stages_
+          .try_emplace(request.lane(),
+                       HeadStage{request.stage(), ReplyFormat::Create(spec_, request).value(),
+                                 std::vector<HeadRow>(request.weights().row_count())})
+          .first->second;
+  const size_t column_count = spec_.config.hidden_size;
+  std::vector<int8_t> values(request.input_row_count() * column_count);
+  CODEDLM_CHECK(DecodeInputRows(input, column_count, values));
+  for (uint32_t i = 0; i < request.input_row_count(); ++i) {
+    HeadRow& row = stage.rows.at(request.first_input_row() + i);
+    row.input.assign(&values[i * column_count], &values[i * column_count] + column_count);
+    row.correct_slots.try_emplace(request.round_id(), stage.format.layout.GetTileCount(), 0);
+  }
+}
+
+void QuorumAuditor::RecordPiece(HeadStage& stage, uint64_t round_id, uint32_t slot,
+                                const PieceValues& piece) {
+  HeadRow& row = stage.rows[piece.row];
+  const auto tiles = row.correct_slots.find(round_id);
+  if (tiles == row.correct_slots.end()) return;
+  const WeightShardView shard = *WeightShardView::Parse(head_shards_[slot]);
+  ForEachSlot(piece.tiles.GetTiles(), [&](uint32_t tile) {
+    const RowRange rows = stage.format.layout.GetRange(tile);
+    const Bytes expected = ComputeWeightShare(shard, row.input, rows);
+    const bool is_correct =
+        HasSlot(piece.tiles.shares, tile)
+            ? PackIntegers(std::span(piece.values).subspan(rows.first_row, rows.row_count)) ==
+                  expected
+            : ReadPieceDigest(piece.bytes, piece.tiles, tile) == ComputeShareDigest(expected);
+    if (is_correct) tiles->second[tile] |= MakeSlotMask(slot);
+  });
+  UpdateQuorum(row);
 }
 
 void QuorumAuditor::OnFrame(uint32_t slot, Frame frame) {
   proto::DeviceMessage message;
-  const bool is_share = message.ParseFromString(frame.header) && message.reply().is_ready();
-  const std::string& digest = message.reply().share_digest();
+  const bool is_reply = message.ParseFromString(frame.header) && message.has_reply();
+  const uint64_t round_id = message.reply().round_id();
   for (auto& [lane, stage] : stages_) {
-    const auto entry = stage.rounds.find(message.reply().round_id());
-    if (!is_share || entry == stage.rounds.end()) continue;
-    HeadRound& round = entry->second;
-    const WeightShardView shard = *WeightShardView::Parse(head_shards_[slot]);
-    const Bytes expected =
-        ComputeWeightShare(shard, ViewElements<int8_t>(*round.input), nullptr,
-                           ConvertShardPart(round.part, shard.GetMatrix().GetRowCount()).value());
-    if (digest.empty() ? *frame.payload == expected
-                       : digest == ViewText(ComputeShareDigest(expected))) {
-      round.correct_slots |= MakeSlotMask(slot);
-      UpdateQuorum(round);
+    if (!is_reply || !stage.rows.front().correct_slots.contains(round_id)) continue;
+    const auto pieces = stage.format.DecodeReply(message.reply(), *frame.payload);
+    for (const PieceValues& piece : pieces.value_or(std::vector<PieceValues>())) {
+      RecordPiece(stage, round_id, slot, piece);
     }
   }
   TransportDecorator::OnFrame(slot, std::move(frame));

@@ -8,6 +8,7 @@
 #include "coordinator/engine/generator.h"
 #include "model/model.h"
 #include "protocol/device.pb.h"
+#include "testing/faulty_device/reply_format.h"
 #include "testing/faulty_device/transport_decorator.h"
 
 namespace codedlm {
@@ -21,41 +22,39 @@ class QuorumAuditor final : public TransportDecorator {
   QuorumAuditor(Transport& inner, const Code& code, const ModelConfig& config,
                 const std::vector<Bytes>& head_shards)
       : TransportDecorator(inner),
-        code_(code),
-        head_matrix_index_(config.GetMatrixCount() - 1),
+        spec_{.config = config, .code = code},
         head_shards_(head_shards) {}
 
   void SetSlotRecords(const std::vector<SlotRecord>& records);
-  // Call when the engine reports the tokens of one pass. Returns whether the pass has an LM head
-  // stage, and whether that of each lane has a quorum of correct shares or digests for every row.
-  bool ConsumeVerifiedPass();
+  // Call when the engine reports tokens. Returns whether as many rows of the lanes' current LM head
+  // rounds, not counted before, have had a quorum of correct shares or digests in every tile.
+  bool ConsumeVerifiedRows(size_t token_count);
 
   void SendFrame(uint32_t slot, Frame frame) override;
 
  private:
-  struct HeadRound {
-    proto::WeightRound::Part part = proto::WeightRound::WHOLE;
-    SharedBytes input;
-    SlotMask correct_slots = 0;
+  struct HeadRow {
+    std::vector<int8_t> input;
+    // By round id, since a stage can have several attempts, and then by tile.
+    std::map<uint64_t, std::vector<SlotMask>> correct_slots;
     bool has_had_quorum = false;
   };
   struct HeadStage {
     uint64_t stage = 0;
-    std::map<uint64_t, HeadRound> rounds;  // By round id.
+    ReplyFormat format;
+    std::vector<HeadRow> rows;
   };
 
-  static bool IsStageVerified(const HeadStage& stage);
-  // The exclusions may change between the acceptance of one half and of the other.
-  void UpdateQuorum(HeadRound& round) const;
-  void RecordRequest(const proto::RoundRequest& request, const SharedBytes& input);
+  void UpdateQuorum(HeadRow& row) const;
+  void RecordRequest(const proto::RoundRequest& request, ByteView input);
+  void RecordPiece(HeadStage& stage, uint64_t round_id, uint32_t slot, const PieceValues& piece);
   void OnFrame(uint32_t slot, Frame frame) override;
 
-  const Code code_;
-  const uint32_t head_matrix_index_;
+  const ServiceSpec spec_;
   const std::vector<Bytes>& head_shards_;
   SlotMask excluded_slots_ = 0;
-  uint64_t first_stage_ = 0;              // Of the current pass, in lane 0.
   std::map<uint32_t, HeadStage> stages_;  // By lane.
+  size_t consumed_count_ = 0;             // Of the rows of stages_ that have had a quorum.
 };
 
 }  // namespace codedlm

@@ -136,10 +136,13 @@ Scenario GenerateScenario(uint64_t seed) {
       .max_jobs_per_owner = random.DrawChoice({1U, 32U, 32U}),
       .tuning = {.lanes = {.max_lane_count = random.DrawInteger(1, 4),
                            .min_lane_row_count = random.DrawChoice({1U, 12U}),
-                           .min_split_weight_count = random.DrawChoice({0U, 1U << 20})},
-                 .rounds = {.spare_share_count = random.DrawChoice({0U, 1U, 2U, 6U}),
-                            .min_digest_value_count = random.DrawChoice({0U, 2048U})},
+                           .group_row_count = random.DrawChoice({1U, 4U, 64U})},
+                 .rounds = {.link_mbit_per_s = random.DrawChoice({0U, 100U, 1000U}),
+                            .min_digest_value_count = random.DrawChoice({0U, 2048U}),
+                            .min_tile_weight_count = random.DrawChoice({0U, 1U << 20}),
+                            .min_input_frame_bytes = random.DrawChoice({0U, 1U << 20})},
                  .max_pass_row_count = random.DrawChoice({16U, 50U, kMaxRoundRows})},
+      .max_task_delay = random.DrawChoice<Duration>({0us, 100us, 500us}),
       .network = {.delay = {100us, random.DrawChoice<Duration>({1ms, 2ms, 3ms})}}};
   if (scenario.profile == Profile::kRepairCollusion) scenario.resident_block_count = 0;
   if (scenario.profile != Profile::kDeviceFaults) {
@@ -159,13 +162,13 @@ std::string_view GetProfileName(Profile profile) {
 std::string DescribeScenario(const Scenario& scenario) {
   std::string text = fmt::format(
       "seed {}: {}; n = {}, k = {}, f = {}; {}-bit weights\n"
-      "  resident blocks {}, device blocks {}, jobs per owner {}, lanes {}, spare shares {}, "
+      "  resident blocks {}, device blocks {}, jobs per owner {}, lanes {}, group rows {}, "
       "pass rows {}, delay up to {} ms, loss {}\n",
       scenario.seed, GetProfileName(scenario.profile), scenario.code.GetDeviceCount(),
       scenario.code.GetDataShardCount(), scenario.code.GetMaxLiarCount(), scenario.weight_bits,
       scenario.resident_block_count ? std::to_string(*scenario.resident_block_count) : "unlimited",
       scenario.device_block_count, scenario.max_jobs_per_owner,
-      scenario.tuning.lanes.max_lane_count, scenario.tuning.rounds.spare_share_count,
+      scenario.tuning.lanes.max_lane_count, scenario.tuning.lanes.group_row_count,
       scenario.tuning.max_pass_row_count, scenario.network.delay.max / 1ms,
       scenario.network.loss_fraction);
   for (size_t index = 0; index < scenario.requests.size(); ++index) {

@@ -98,6 +98,7 @@ struct Scenario {
   uint32_t device_block_count = 0;               // What a device's memory holds.
   uint32_t max_jobs_per_owner = 0;
   EngineTuning tuning;
+  Duration max_task_delay{};
   NetworkOptions network;
   SimulatedStoreOptions store;
   std::vector<PlannedRequest> requests;

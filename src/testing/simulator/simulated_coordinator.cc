@@ -4,6 +4,7 @@
 
 #include "coordinator/node/generator_bridge.h"
 #include "testing/device_fixtures/simulated_device.h"
+#include "testing/simulation/simulated_task_runner.h"
 #include "testing/simulator/quorum_auditor.h"
 
 namespace codedlm {
@@ -20,7 +21,9 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
         store_(environment_.store.CreateClient(machine.control_loop_)),
         auditor_(*device_transport_, environment_.engine_options.code,
                  environment_.engine_options.model.GetConfig(), environment_.head_shards),
-        engine_(MakeEngineOptions(), machine.engine_loop_, auditor_, *cache_transport_, pool_),
+        tasks_(environment_.scheduler, machine.engine_loop_, pool_,
+               {{}, environment_.max_task_delay}),
+        engine_(MakeEngineOptions(), machine.engine_loop_, auditor_, *cache_transport_, tasks_),
         generator_bridge_(machine.engine_loop_, *this),
         log_(RequestLog::Create(MakeLogOptions(), machine.control_loop_, *store_,
                                 *control_transport_, generator_bridge_)),
@@ -72,7 +75,7 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
     for (const GeneratedToken& token : tokens) {
       environment_.checker.CheckGeneratedToken(machine_.id_, token);
     }
-    if (!auditor_.ConsumeVerifiedPass()) {
+    if (!auditor_.ConsumeVerifiedRows(tokens.size())) {
       environment_.checker.ReportViolation(
           "P4", fmt::format("coordinator {} sampled tokens without a quorum of correct shares",
                             machine_.id_));
@@ -99,6 +102,7 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
   std::unique_ptr<KeyValueStore> store_;
   QuorumAuditor auditor_;
   ThreadPool pool_{1};
+  SimulatedTaskRunner tasks_;
   Engine engine_;
   GeneratorBridge generator_bridge_;
   std::unique_ptr<RequestLog> log_;

@@ -21,6 +21,7 @@ struct CoordinatorEnvironment {
   PromiseChecker& checker;
   EngineOptions engine_options;  // Except the coordinator id.
   uint32_t max_jobs_per_owner = 0;
+  Duration max_task_delay{};
   std::vector<Bytes> head_shards;  // See QuorumAuditor.
 };
 

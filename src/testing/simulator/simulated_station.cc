@@ -59,8 +59,7 @@ SimulatedStation::SimulatedStation(Scheduler& scheduler, const Scenario& scenari
         scheduler, network_, GetDeviceNode(slot),
         ShareService::Options{.slot = slot,
                               .coordinator_count = kSimulatedCoordinatorCount,
-                              .memory_bytes = plan.shard_bytes + plan.device_cache_bytes,
-                              .max_merged_row_count = 32});
+                              .memory_bytes = plan.shard_bytes + plan.device_cache_bytes});
   }
 }
 
@@ -91,7 +90,8 @@ CoordinatorEnvironment SimulatedStation::MakeEnvironment(const Scenario& scenari
                          .memory_plan = MakeScenarioMemoryPlan(scenario, model.GetConfig()),
                          .write_evidence = write_evidence,
                          .tuning = scenario.tuning},
-      .max_jobs_per_owner = scenario.max_jobs_per_owner};
+      .max_jobs_per_owner = scenario.max_jobs_per_owner,
+      .max_task_delay = scenario.max_task_delay};
   for (uint32_t slot = 0; slot < scenario.code.GetDeviceCount(); ++slot) {
     environment.head_shards.push_back(
         *EncodeWeightShard(scenario.code, model, model.GetConfig().GetMatrixCount() - 1, slot));

@@ -1,0 +1,105 @@
+#include "base/worker_pool.h"
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <latch>
+
+namespace codedlm {
+namespace {
+
+using testing::ElementsAre;
+
+// Runs posted tasks when the test asks for it.
+class ManualLoop final : public EventLoop {
+ public:
+  TimePoint GetTime() const override { return {}; }
+  std::chrono::system_clock::time_point GetCalendarTime() const override { return {}; }
+  void PostTask(Task task) override {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+    task_posted_.notify_one();
+  }
+  void ScheduleTask(Duration /*delay*/, Task task) override { PostTask(std::move(task)); }
+  void RunInBackground(Task /*work*/, Task /*on_done*/) override { ADD_FAILURE(); }
+
+  void RunUntil(const std::function<bool()>& condition) {
+    while (!condition()) {
+      std::unique_lock lock(mutex_);
+      task_posted_.wait(lock, [&] { return !tasks_.empty(); });
+      const Task task = std::move(tasks_.front());
+      tasks_.pop_front();
+      lock.unlock();
+      task();
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable task_posted_;
+  std::deque<Task> tasks_;
+};
+
+TEST(WorkerPoolTest, LoopRunsBulkTasksLastAndNoneInsideSubmit) {
+  ManualLoop loop;
+  WorkerPool pool(loop, 0);
+  std::vector<int> order;
+  for (const int index : {0, 1, 2}) {
+    pool.SubmitTask({.is_bulk = index == 0,
+                     .work = [](size_t thread_index) { EXPECT_EQ(thread_index, 0); },
+                     .on_done = [&, index] { order.push_back(index); }});
+  }
+  EXPECT_TRUE(order.empty());
+  loop.RunUntil([&] { return order.size() == 3; });
+  EXPECT_THAT(order, ElementsAre(1, 2, 0));
+}
+
+TEST(WorkerPoolTest, WorkersRunConcurrentlyAndCompleteOnTheLoop) {
+  ManualLoop loop;
+  WorkerPool pool(loop, 3);
+  std::latch all_running(4);
+  std::atomic<uint32_t> thread_mask = 0;
+  int done_count = 0;
+  for (int index = 0; index < 4; ++index) {
+    pool.SubmitTask({.is_small = index == 3,
+                     .work =
+                         [&](size_t thread_index) {
+                           thread_mask |= 1U << thread_index;
+                           all_running.arrive_and_wait();
+                         },
+                     .on_done =
+                         [&, loop_thread = std::this_thread::get_id()] {
+                           EXPECT_EQ(std::this_thread::get_id(), loop_thread);
+                           ++done_count;
+                         }});
+  }
+  loop.RunUntil([&] { return done_count == 4; });
+  EXPECT_EQ(thread_mask, 0b1111);
+}
+
+TEST(WorkerPoolTest, CancellingWaitsForRunningWorkAndDropsTheRest) {
+  ManualLoop loop;
+  WorkerPool pool(loop, 1);
+  std::latch started(1);
+  bool is_finished = false;
+  bool is_other_done = false;
+  const auto fail = [] { ADD_FAILURE() << "a cancelled task has run"; };
+  pool.SubmitTask({.lane = 1,
+                   .work =
+                       [&](size_t /*thread_index*/) {
+                         started.count_down();
+                         std::this_thread::sleep_for(std::chrono::milliseconds(20));
+                         is_finished = true;
+                       },
+                   .on_done = fail});
+  pool.SubmitTask({.lane = 1, .is_small = true, .work = [&](size_t) { fail(); }, .on_done = fail});
+  pool.SubmitTask({.lane = 1, .work = [](size_t) {}, .on_done = fail});
+  pool.SubmitTask({.lane = 2, .work = [](size_t) {}, .on_done = [&] { is_other_done = true; }});
+  started.wait();
+  pool.CancelTasks(1);
+  EXPECT_TRUE(is_finished);
+  loop.RunUntil([&] { return is_other_done; });
+}
+
+}  // namespace
+}  // namespace codedlm

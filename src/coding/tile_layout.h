@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "kernels/matrix_multiply.h"
+
+namespace codedlm {
+
+inline constexpr uint32_t kMaxTileCount = 16;
+
+// Bit i stands for tile i. ForEachSlot visits its bits too.
+using TileMask = uint32_t;
+
+// Cuts the segments of a round into *tiles*: equal ranges of a shard's rows, of which the last may
+// be shorter. Each tile is decoded by itself, so different devices can compute different tiles.
+struct TileLayout {
+  uint32_t segment_length = 0;
+  uint32_t tile_length = 0;
+
+  // Whether a device can compute such tiles.
+  bool IsValid() const {
+    return tile_length > 0 && tile_length <= segment_length && GetTileCount() <= kMaxTileCount &&
+           (tile_length == segment_length || tile_length % kPanelRows == 0);
+  }
+  uint32_t GetTileCount() const { return DivideRoundingUp(segment_length, tile_length); }
+  TileMask GetAllTiles() const { return (TileMask{1} << GetTileCount()) - 1; }
+  RowRange GetRange(uint32_t tile) const {
+    const uint32_t first_row = tile * tile_length;
+    return {first_row, std::min(tile_length, segment_length - first_row)};
+  }
+  size_t CountValues(TileMask tiles) const {
+    if (tiles == 0) return 0;
+    return size_t{tile_length} * (std::popcount(tiles) - 1) +
+           GetRange(std::bit_width(tiles) - 1).row_count;
+  }
+};
+
+// The tiles for which a device sends its share, and those for which it sends only the digest.
+struct TileSelection {
+  TileMask shares = 0;
+  TileMask digests = 0;
+
+  TileMask GetTiles() const { return shares | digests; }
+  uint32_t CountTiles() const { return std::popcount(shares) + std::popcount(digests); }
+  bool operator==(const TileSelection&) const = default;
+};
+
+}  // namespace codedlm

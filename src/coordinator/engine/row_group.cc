@@ -1,0 +1,98 @@
+#include "coordinator/engine/row_group.h"
+
+namespace codedlm {
+
+RowGroup::RowGroup(const LaneServices& services, std::function<void()> on_progress,
+                   std::function<void(Session&)> on_failed)
+    : services_(services),
+      on_progress_(std::move(on_progress)),
+      pass_(services.model, calling_thread_),
+      attention_(services.tasks, services.runner, services.cache, services.model.GetConfig(), pass_,
+                 {.finish_layer =
+                      [this] {
+                        pass_.CompleteAttention();
+                        PrepareStage();
+                      },
+                  .on_done =
+                      [this] {
+                        ++attended_layer_count_;
+                        EndStep();
+                      },
+                  .on_failed = std::move(on_failed)}) {}
+
+void RowGroup::Start(const LaneChunk& chunk, const RowGroup* predecessor, bool ends_chunk,
+                     const proto::RoundRequest& request) {
+  chunk_ = chunk;
+  predecessor_ = predecessor;
+  request_ = request;
+  state_ = State::kComputing;
+  attended_layer_count_ = 0;
+  const std::span tokens = chunk.session->sequence->GetTokens();
+  needs_token_ = chunk.first_position + chunk.row_count == tokens.size();
+  sealed_row_count_ = ends_chunk ? chunk.first_position + chunk.row_count -
+                                       chunk.session->sequence->GetComputedCount()
+                                 : 0;
+  const Chunk rows{.tokens = tokens.subspan(chunk.first_position, chunk.row_count),
+                   .first_position = chunk.first_position,
+                   .needs_logits = needs_token_};
+  services_.tasks.SubmitTask({.lane = request.lane(),
+                              .is_bulk = request.is_bulk(),
+                              .work =
+                                  [this, rows](size_t /*thread_index*/) {
+                                    pass_.Start({&rows, 1});
+                                    PrepareStage();
+                                  },
+                              .on_done = [this] { EndStep(); }});
+}
+
+void RowGroup::SubmitInput(uint64_t round_id, uint64_t stage) {
+  state_ = State::kComputing;
+  request_.set_stage(stage);
+  services_.runner.AddInput(round_id, encoded_input_, std::move(input_));
+}
+
+void RowGroup::ConsumeProducts(RoundResult result) {
+  pass_.CompleteLinear(result.values, result.stride);
+  PrepareStage();
+}
+
+void RowGroup::EndStep() {
+  switch (pass_.GetStage()) {
+    case ForwardPass::Stage::kLinear:
+      state_ = State::kInputReady;
+      break;
+    case ForwardPass::Stage::kAttention:
+      state_ = State::kAwaitingTurn;
+      break;
+    case ForwardPass::Stage::kDone:
+      state_ = State::kDone;
+      break;
+  }
+  on_progress_();
+}
+
+// Waiting for the predecessor's whole attention, and not just for its keys and values, keeps one
+// task from writing a block that another reads.
+void RowGroup::TryStartAttention() {
+  if (state_ != State::kAwaitingTurn ||
+      (predecessor_ != nullptr && predecessor_->attended_layer_count_ <= attended_layer_count_)) {
+    return;
+  }
+  state_ = State::kComputing;
+  attention_.StartLayer(chunk_, request_);
+}
+
+void RowGroup::PrepareStage() {
+  if (pass_.GetStage() == ForwardPass::Stage::kLinear) {
+    const std::span<const int8_t> input = pass_.GetLinearInput();
+    input_ = ShareBytes(CopyBytes(ViewBytes(input)));
+    encoded_input_ = EncodeInputRows(input, input.size() / pass_.GetLinearRowCount());
+  } else if (pass_.GetStage() == ForwardPass::Stage::kDone) {
+    CachedSequence& sequence = *chunk_.session->sequence;
+    if (sealed_row_count_ > 0) sequence.SealChunk(sealed_row_count_);
+    if (needs_token_)
+      token_ = chunk_.session->sampler.SampleToken(pass_.GetLogits(0), sequence.GetTokens());
+  }
+}
+
+}  // namespace codedlm

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "base/task_runner.h"
+#include "coordinator/engine/layer_attention.h"
+#include "coordinator/rounds/weight_round.h"
+
+namespace codedlm {
+
+// What all lanes of an engine use. The references outlive them.
+struct LaneServices {
+  Model model;
+  TaskRunner& tasks;
+  RoundRunner& runner;
+  const WeightRoundFactory& weight_rounds;
+  BlockCache& cache;
+};
+
+// A few consecutive rows of one session, which move through the graph by themselves: each step is a
+// task that starts as soon as these rows have their result, whatever the lane's other rows do.
+class RowGroup {
+ public:
+  enum class State {
+    kComputing,     // A task or a round will move it on.
+    kInputReady,    // For the lane's next weight round.
+    kAwaitingTurn,  // To attend, which the preceding rows of its session must do first.
+    kDone,
+  };
+
+  // `on_progress` is called after each change of state, and `on_failed` if a cache round of the
+  // session has failed.
+  RowGroup(const LaneServices& services, std::function<void()> on_progress,
+           std::function<void(Session&)> on_failed);
+  RowGroup(const RowGroup&) = delete;
+  RowGroup& operator=(const RowGroup&) = delete;
+
+  // `predecessor` has the session's preceding rows of this pass, or is null. `ends_chunk` says that
+  // no rows follow in it. `request` gives the lane and the flags.
+  void Start(const LaneChunk& chunk, const RowGroup* predecessor, bool ends_chunk,
+             const proto::RoundRequest& request);
+  // Releases what an abandoned pass holds. The lane's tasks must have been cancelled.
+  void Abandon() { attention_.ReleaseValues(); }
+
+  State GetState() const { return state_; }
+  const LaneChunk& GetChunk() const { return chunk_; }
+  // Whether its last row is the last of its sequence, and so gives a token.
+  bool NeedsToken() const { return needs_token_; }
+
+  // State kInputReady. Adds the input to the round, whose consumer and `on_accepted` must then call
+  // ConsumeProducts, on any thread, and EndStep.
+  void SubmitInput(uint64_t round_id, uint64_t stage);
+  void ConsumeProducts(RoundResult result);
+  void EndStep();
+
+  // Starts the attention if the state is kAwaitingTurn and the turn has come.
+  void TryStartAttention();
+
+  // State kDone, with NeedsToken.
+  SampledToken TakeToken() { return std::move(token_); }
+
+ private:
+  // Prepares what the graph's next stage needs. Runs at the end of each task.
+  void PrepareStage();
+
+  const LaneServices& services_;
+  std::function<void()> on_progress_;
+  ThreadPool calling_thread_{1};
+  ForwardPass pass_;
+  LayerAttention attention_;
+
+  LaneChunk chunk_;
+  const RowGroup* predecessor_ = nullptr;
+  proto::RoundRequest request_;
+  bool needs_token_ = false;
+  uint32_t sealed_row_count_ = 0;  // The session's rows in this pass if these end them, or else 0.
+  State state_ = State::kDone;
+  uint32_t attended_layer_count_ = 0;
+
+  // Written by tasks.
+  SharedBytes input_;
+  Bytes encoded_input_;
+  SampledToken token_;
+};
+
+}  // namespace codedlm

@@ -1,0 +1,54 @@
+#include "coordinator/rounds/lag_tracker.h"
+
+#include <algorithm>
+
+namespace codedlm {
+
+void LagTracker::StartTracking(SlotMask slots, TimePoint start_time, Duration tolerance) {
+  *this = {};
+  tracked_slots_ = slots;
+  start_time_ = start_time;
+  tolerance_ = tolerance;
+}
+
+void LagTracker::UpdateProgress(const RoundReplies& replies, TimePoint now) {
+  tracked_slots_ &= replies.GetRequestedSlots();
+  const double median = replies.FindMedianProgress(tracked_slots_);
+  ForEachSlot(tracked_slots_ & ~completed_slots_, [&](uint32_t index) {
+    Slot& slot = slots_[index];
+    const double progress = replies.GetProgress(index);
+    if (progress < slot.target_progress) return;
+    slot.target_progress = median;
+    // Devices drift apart as a round goes on.
+    slot.deadline =
+        progress < median ? now + tolerance_ + (now - start_time_) / 2 : TimePoint::max();
+    if (HasSlot(replies.GetPendingSlots(), index)) return;
+    completed_slots_ |= MakeSlotMask(index);
+    slot.latency = now - start_time_;
+  });
+}
+
+TimePoint LagTracker::GetNextDeadline() const {
+  TimePoint deadline = TimePoint::max();
+  ForEachSlot(tracked_slots_,
+              [&](uint32_t slot) { deadline = std::min(deadline, slots_[slot].deadline); });
+  return deadline;
+}
+
+SlotMask LagTracker::FindOverdueSlots(TimePoint now) const {
+  SlotMask overdue_slots = 0;
+  ForEachSlot(tracked_slots_, [&](uint32_t slot) {
+    if (slots_[slot].deadline <= now) overdue_slots |= MakeSlotMask(slot);
+  });
+  return overdue_slots;
+}
+
+Duration LagTracker::FindMedianLatency() const {
+  std::array<Duration, kMaxDeviceCount> latencies{};
+  size_t count = 0;
+  ForEachSlot(GetCompletedSlots(), [&](uint32_t slot) { latencies[count++] = GetLatency(slot); });
+  std::nth_element(latencies.begin(), latencies.begin() + count / 2, latencies.begin() + count);
+  return latencies[count / 2];
+}
+
+}  // namespace codedlm

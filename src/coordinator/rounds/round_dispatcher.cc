@@ -1,0 +1,141 @@
+#include "coordinator/rounds/round_dispatcher.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/knob.h"
+
+namespace codedlm {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+// Without a link limit, replies are cut into frames as on such a link.
+constexpr uint32_t kNominalMbitPerSecond = 1000;
+
+uint32_t CountInputRows(const Round& round) {
+  const RowRange last = round.groups[round.input_group_count - 1].rows;
+  return last.first_row + last.row_count;
+}
+
+}  // namespace
+
+SlotMask RoundDispatcher::GetEligibleSlots(const Round& round) const {
+  return round.spec.candidate_slots &
+         (round.spec.request.has_weights() ? devices_.GetReadySlots() : devices_.GetUsableSlots());
+}
+
+Duration RoundDispatcher::GetReplyTime(const Round& round) const {
+  const uint32_t rate =
+      tuning_.link_mbit_per_s > 0 ? tuning_.link_mbit_per_s : kNominalMbitPerSecond;
+  return Duration(round.spec.reply_bytes * 8000 / rate);
+}
+
+Duration RoundDispatcher::GetFramePeriod(const Round& round) const {
+  return GetReplyTime(round) / CountReplyFrames(round);
+}
+
+// Each frame costs the coordinator CPU time, and the last one's transfer overlaps nothing. The sum
+// of both is least at a square root. A bulk frame also delays the answers' frames behind it.
+uint32_t RoundDispatcher::CountReplyFrames(const Round& round) const {
+  const Seconds time = GetReplyTime(round);
+  const double count =
+      std::max(std::sqrt(time / Seconds(KNOB("FRAME", 0.2e-3))),
+               round.spec.request.is_bulk() ? time / Seconds(KNOB("BULKFRAME", 1e-3)) : 1);
+  return std::max(1L, std::lround(count));
+}
+
+void RoundDispatcher::SendInput(Round& round) {
+  if (round.sent_row_count == 0) {
+    round.attempt.first_tiles = PlanRequests(round).value_or(TileAssignment{});
+    RecordRequests(round, round.attempt.first_tiles);
+  }
+  SendRequest(round, round.attempt.first_tiles, round.sent_row_count, round.sent_input_bytes, true);
+  round.sent_row_count = CountInputRows(round);
+  round.sent_input_bytes = round.encoded_input.size();
+}
+
+std::optional<SlotMask> RoundDispatcher::RequestMissingTiles(Round& round) {
+  const std::optional<TileAssignment> tiles = PlanRequests(round);
+  if (!tiles) return std::nullopt;
+  SendRequest(round, *tiles, 0, 0, false);
+  return RecordRequests(round, *tiles);
+}
+
+void RoundDispatcher::RequestAllTiles(Round& round, SlotMask slots) {
+  TileAssignment tiles{};
+  slots &= GetEligibleSlots(round) & ~round.attempt.failed_slots;
+  ForEachSlot(devices_.SelectUncongestedSlots(slots), [&](uint32_t slot) {
+    tiles[slot].shares =
+        round.spec.tiles.GetAllTiles() & ~round.attempt.replies.GetRequestedTiles()[slot].shares;
+  });
+  SendRequest(round, tiles, 0, 0, true);
+  RecordRequests(round, tiles);
+}
+
+std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) const {
+  const Code& code = devices_.GetCode();
+  const RoundSpec& spec = round.spec;
+  const RoundAttempt& attempt = round.attempt;
+  const SlotMask pending_slots = attempt.replies.GetPendingSlots();
+  const SlotMask working_slots = GetEligibleSlots(round) & ~attempt.late_slots;
+  const bool uses_digests =
+      size_t{round.row_count} * spec.tiles.segment_length >= tuning_.min_digest_value_count;
+  TileDemand demand{
+      .tile_count = spec.tiles.GetTileCount(),
+      .share_count = uses_digests ? code.GetDataShardCount() : devices_.GetQuorumSize(),
+      .reply_count = devices_.GetQuorumSize(),
+      .requested = attempt.replies.GetRequestedTiles(),
+      .reliable_slots = attempt.replies.GetRequestedSlots() & (working_slots | ~pending_slots) &
+                        ~attempt.failed_slots & ~devices_.GetExcludedSlots(),
+      .candidate_slots = devices_.SelectUncongestedSlots(working_slots & ~attempt.failed_slots &
+                                                         ~timings_.GetLateSlots(loop_.GetTime()))};
+  // A sole device would set the pace by which its own lateness is judged.
+  if (CountSlots(demand.candidate_slots) > 1) demand.reply_count = std::max(2U, demand.reply_count);
+  ForEachSlot(demand.candidate_slots, [&](uint32_t slot) {
+    const bool is_parity = code.IsParityRole(code.GetRole(slot, spec.rotation));
+    demand.tile_costs[slot] = timings_.GetSlowdown(slot) * (is_parity ? spec.parity_cost : 1);
+  });
+  if (tuning_.link_mbit_per_s > 0 && attempt.replies.GetRequestedSlots() == 0) {
+    demand.free_load = demand.tile_count * KNOB("FREE", 0.4) * Seconds(GetReplyTime(round)) /
+                       std::max(spec.share_time, Duration(1));
+  }
+  return PlanTiles(demand);
+}
+
+SlotMask RoundDispatcher::RecordRequests(Round& round, const TileAssignment& tiles) {
+  SlotMask slots = 0;
+  ForEachSlot(devices_.GetCode().GetAllSlots(), [&](uint32_t slot) {
+    if (tiles[slot].GetTiles() == 0) return;
+    slots |= MakeSlotMask(slot);
+    round.attempt.replies.AddRequest(slot, tiles[slot]);
+    round.attempt.generations[slot] = devices_.GetGeneration(slot);
+  });
+  return slots;
+}
+
+void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tiles,
+                                  uint32_t first_row, size_t first_byte, bool is_paced) {
+  proto::CoordinatorMessage message;
+  proto::RoundRequest& request = *message.mutable_round();
+  request = round.spec.request;
+  SlotMask slots = 0;
+  ForEachSlot(devices_.GetCode().GetAllSlots(), [&](uint32_t slot) {
+    request.add_share_tiles(tiles[slot].shares);
+    request.add_digest_tiles(tiles[slot].digests);
+    if (tiles[slot].GetTiles() != 0) slots |= MakeSlotMask(slot);
+  });
+  if (slots == 0) return;
+  request.set_round_id(round.attempt.id);
+  request.set_first_input_row(first_row);
+  request.set_input_row_count(CountInputRows(round) - first_row);
+  request.set_reply_frame_count(CountReplyFrames(round));
+  if (is_paced && tuning_.link_mbit_per_s > 0 && KNOB("PACE", 1) > 0) {
+    request.set_reply_microseconds(GetReplyTime(round) * KNOB("PACE", 1) /
+                                   std::chrono::microseconds(1));
+  }
+  devices_.SendMessage(slots, message,
+                       ShareBytes(CopyBytes(ByteView(round.encoded_input).subspan(first_byte))));
+}
+
+}  // namespace codedlm

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/event_loop.h"
+#include "coordinator/rounds/device_pool.h"
+#include "coordinator/rounds/device_timings.h"
+#include "coordinator/rounds/round.h"
+
+namespace codedlm {
+
+// Choices that affect speed only.
+struct RoundTuning {
+  // The rate to which devices pace their replies, or 0 if the link does not limit them.
+  uint32_t link_mbit_per_s = 0;
+  // The devices beyond the first k of a tile reply with a digest if a share has this many values.
+  size_t min_digest_value_count = 2048;
+  // A tile has at least this many weights, unless it is a whole shard.
+  uint64_t min_tile_weight_count = 256 << 10;
+  // A round whose results have fewer values is verified on the loop's thread.
+  size_t min_worker_value_count = 8192;
+  // Input rows are sent as soon as they have this many bytes, while later rows are computed.
+  size_t min_input_frame_bytes = 12 << 10;
+};
+
+// Decides which device computes which tiles of a round, and sends the requests.
+class RoundDispatcher {
+ public:
+  RoundDispatcher(EventLoop& loop, DevicePool& devices, const DeviceTimings& timings,
+                  RoundTuning tuning)
+      : loop_(loop), devices_(devices), timings_(timings), tuning_(tuning) {}
+
+  SlotMask GetEligibleSlots(const Round& round) const;
+  // Returns the time between two reply frames of one device, on an idle link.
+  Duration GetFramePeriod(const Round& round) const;
+  Duration GetReplyTime(const Round& round) const;
+
+  // Sends the input that has not been sent in this attempt. The first call chooses the devices;
+  // there are none if too few are prompt.
+  void SendInput(Round& round);
+
+  // The rest requires the whole input.
+
+  // Asks prompt devices for the tiles that late and failed ones leave short. Returns the slots
+  // asked, or nullopt if they are too few.
+  std::optional<SlotMask> RequestMissingTiles(Round& round);
+  // Asks those of `slots` that can be asked for the share of every tile.
+  void RequestAllTiles(Round& round, SlotMask slots);
+
+ private:
+  std::optional<TileAssignment> PlanRequests(const Round& round) const;
+  uint32_t CountReplyFrames(const Round& round) const;
+  SlotMask RecordRequests(Round& round, const TileAssignment& tiles);
+  // Sends the input from `first_row` and `first_byte` on.
+  void SendRequest(const Round& round, const TileAssignment& tiles, uint32_t first_row,
+                   size_t first_byte, bool is_paced);
+
+  EventLoop& loop_;
+  DevicePool& devices_;
+  const DeviceTimings& timings_;
+  RoundTuning tuning_;
+};
+
+}  // namespace codedlm

@@ -1,0 +1,88 @@
+#include "coordinator/rounds/tile_planner.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace codedlm {
+namespace {
+
+// 16 tiles of a (14, 8) code in which slots 0 and 9 are excluded.
+TileDemand MakeDemand() {
+  TileDemand demand{
+      .tile_count = 16, .share_count = 8, .reply_count = 8, .candidate_slots = 0x3dfe};
+  for (uint32_t slot = 0; slot < 14; ++slot) demand.tile_costs[slot] = slot < 8 ? 1 : 1.6;
+  return demand;
+}
+
+double FindLargestLoad(const TileDemand& demand, const TileAssignment& assignment) {
+  double load = 0;
+  for (uint32_t slot = 0; slot < kMaxDeviceCount; ++slot) {
+    load = std::max(load, assignment[slot].CountTiles() * demand.tile_costs[slot]);
+  }
+  return load;
+}
+
+void ExpectExactCoverage(const TileDemand& demand, const TileAssignment& assignment) {
+  for (uint32_t tile = 0; tile < demand.tile_count; ++tile) {
+    uint32_t share_count = 0;
+    uint32_t reply_count = 0;
+    for (uint32_t slot = 0; slot < kMaxDeviceCount; ++slot) {
+      const TileSelection old = demand.requested[slot];
+      const TileSelection counted = HasSlot(demand.reliable_slots, slot) ? old : TileSelection{};
+      EXPECT_EQ(old.GetTiles() & assignment[slot].GetTiles(), 0);
+      EXPECT_TRUE(HasSlot(demand.candidate_slots, slot) || assignment[slot].GetTiles() == 0);
+      share_count += HasSlot(counted.shares | assignment[slot].shares, tile) ? 1 : 0;
+      reply_count += HasSlot(counted.GetTiles() | assignment[slot].GetTiles(), tile) ? 1 : 0;
+    }
+    EXPECT_EQ(share_count, demand.share_count) << "tile " << tile;
+    EXPECT_EQ(reply_count, demand.reply_count) << "tile " << tile;
+  }
+}
+
+TEST(TilePlannerTest, DividesTilesInProportionToSpeed) {
+  TileDemand demand = MakeDemand();
+  demand.tile_costs[3] = 2;
+  const TileAssignment assignment = PlanTiles(demand).value();
+  ExpectExactCoverage(demand, assignment);
+  EXPECT_EQ(FindLargestLoad(demand, assignment), 14);
+  EXPECT_LE(assignment[3].CountTiles(), 7);
+}
+
+TEST(TilePlannerTest, UsesFewDevicesWhenTheLinkIsSlower) {
+  TileDemand demand = MakeDemand();
+  demand.free_load = 16;
+  const TileAssignment assignment = PlanTiles(demand).value();
+  ExpectExactCoverage(demand, assignment);
+  for (uint32_t slot = 1; slot < 8; ++slot) EXPECT_EQ(assignment[slot].shares, 0xffff);
+  EXPECT_EQ(std::ranges::count(assignment, TileSelection{}), kMaxDeviceCount - 9);
+}
+
+TEST(TilePlannerTest, FailsWithTooFewCandidates) {
+  TileDemand demand = MakeDemand();
+  for (const SlotMask slots : {0x0U, 0xfeU}) {
+    demand.candidate_slots = slots;
+    EXPECT_EQ(PlanTiles(demand), std::nullopt);
+  }
+}
+
+TEST(TilePlannerTest, ReplacesExactlyTheTilesOfAnyLostDevice) {
+  SplitMix64 random(1);
+  for (int trial = 0; trial < 500; ++trial) {
+    TileDemand demand = MakeDemand();
+    demand.tile_count = 1 + random.DrawBelow(kMaxTileCount);
+    demand.reply_count = 8 + random.DrawBelow(3);
+    demand.free_load = random.DrawFraction() * 30;
+    for (double& cost : demand.tile_costs) cost *= 1 + 3 * random.DrawFraction();
+    const TileAssignment first = PlanTiles(demand).value();
+    ExpectExactCoverage(demand, first);
+
+    demand.requested = first;
+    demand.candidate_slots &= ~MakeSlotMask(random.DrawBelow(14));
+    demand.reliable_slots = demand.candidate_slots;
+    ExpectExactCoverage(demand, PlanTiles(demand).value());
+  }
+}
+
+}  // namespace
+}  // namespace codedlm

@@ -1,0 +1,63 @@
+#include "coordinator/rounds/whole_share_verifier.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace codedlm {
+namespace {
+
+class WholeShareVerifier final : public RoundVerifier {
+ public:
+  explicit WholeShareVerifier(WholeShareRound round) : round_(std::move(round)) {}
+
+  GroupVerdict VerifyGroup(const GroupPieces& group, VerifierScratch& scratch) override {
+    if (!group.is_accepted) {
+      collector_.emplace(scratch.decoder).StartRound(round_.shape);
+    }
+    collector_->SetDecoder(scratch.decoder);
+    GroupVerdict verdict;
+    for (const SharePiece& piece : group.pieces) {
+      if (!AddPiece(piece)) verdict.malformed_slots |= MakeSlotMask(piece.slot);
+    }
+    if (!group.is_accepted) {
+      if (!collector_->TryAccept(group.excluded_slots, *round_.check)) return verdict;
+      round_.consume({collector_->GetResult(), collector_->GetResultStride()});
+    }
+    verdict.is_accepted = true;
+    verdict.wrong_digest_slots = collector_->FindWrongDigestSlots();
+    ForEachSlot(collector_->FindWrongSlots(), [&](uint32_t slot) {
+      // No other verification of this round starts before the loop has seen the verdict.
+      verdict.wrong_shares.push_back({slot, [this, input = group.input](AccusedDevice device) {
+                                        return MakeEvidence(*collector_, round_.model_digest,
+                                                            round_.describe_round(),
+                                                            round_.row_count, *input, device);
+                                      }});
+    });
+    return verdict;
+  }
+
+ private:
+  // Returns false for a malformed piece. One that the collector has already is skipped.
+  bool AddPiece(const SharePiece& piece) {
+    if (piece.tiles.shares != 0) {
+      if (HasSlot(collector_->GetReceivedSlots(), piece.slot)) return true;
+      return piece.bytes.size() == piece.payload->size() &&
+             collector_->AddShare(piece.slot, piece.payload).IsOk();
+    }
+    if (piece.bytes.size() != sizeof(ShareDigest)) return false;
+    const Status status =
+        collector_->AddShareDigest(piece.slot, ReadPieceDigest(piece.bytes, piece.tiles, 0));
+    return status.IsOk() || status.GetCode() == StatusCode::kConflict;
+  }
+
+  WholeShareRound round_;
+  std::optional<ShareCollector> collector_;
+};
+
+}  // namespace
+
+std::shared_ptr<RoundVerifier> MakeWholeShareVerifier(WholeShareRound round) {
+  return std::make_shared<WholeShareVerifier>(std::move(round));
+}
+
+}  // namespace codedlm

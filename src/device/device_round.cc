@@ -1,0 +1,138 @@
+#include "device/device_round.h"
+
+#include <algorithm>
+
+#include "protocol/frames.h"
+
+namespace codedlm {
+namespace {
+
+// In multiplications, on one thread.
+constexpr uint64_t kStepCost = 12'000'000;
+
+}  // namespace
+
+TileSelection GetRequestedTiles(const proto::RoundRequest& request, uint32_t slot) {
+  const auto get_mask = [index = static_cast<int>(slot)](const auto& masks) {
+    return index < masks.size() ? masks[index] : 0;
+  };
+  const TileMask shares = get_mask(request.share_tiles());
+  return {shares, get_mask(request.digest_tiles()) & ~shares};
+}
+
+void AddReplyPiece(proto::RoundReply& reply, uint32_t row, TileSelection tiles, size_t byte_count) {
+  proto::RoundReply::Piece& piece = *reply.add_pieces();
+  piece.set_row(row);
+  piece.set_share_tiles(tiles.shares);
+  piece.set_digest_tiles(tiles.digests);
+  piece.set_byte_count(byte_count);
+}
+
+std::optional<DeviceRound> DeviceRound::Create(ShareService& service,
+                                               const proto::RoundRequest& request, uint32_t slot) {
+  const TileSelection tiles = GetRequestedTiles(request, slot);
+  if (request.lane() >= kMaxLaneCount) return std::nullopt;
+  if (request.has_cache() && tiles.GetTiles() == 1) return DeviceRound(service, request, tiles, 1);
+
+  const proto::WeightRound& work = request.weights();
+  const WeightShardView* shard = service.GetShards().FindShard(work.matrix_index());
+  if (shard == nullptr || !IsValidRowCount(work.row_count())) return std::nullopt;
+  const PackedMatrixView& matrix = shard->GetMatrix();
+  const TileLayout layout{static_cast<uint32_t>(matrix.GetRowCount()), work.tile_length()};
+  if (!layout.IsValid() || (tiles.GetTiles() & ~layout.GetAllTiles()) != 0) return std::nullopt;
+  DeviceRound round(service, request, tiles, work.row_count());
+  round.weights_.emplace(matrix, layout, work.row_count());
+  round.tile_cost_ = uint64_t{layout.tile_length} * matrix.GetColumnCount() *
+                     std::max<uint64_t>(work.row_count(), kMemoryBoundInputCount);
+  round.memory_bytes_ =
+      work.row_count() * (2 * matrix.GetColumnCount() + sizeof(int32_t) * matrix.GetRowCount());
+  return round;
+}
+
+DeviceRound::DeviceRound(ShareService& service, const proto::RoundRequest& request,
+                         TileSelection tiles, uint32_t row_count)
+    : service_(&service),
+      request_(request),
+      tiles_(tiles),
+      unsent_tiles_(row_count, tiles.GetTiles()) {}
+
+DeviceRound::State DeviceRound::GetState() const {
+  if (weights_ ? !weights_->HasAllInput() : cache_input_ == nullptr) return State::kReceivingInput;
+  if (computed_tiles_ != tiles_.GetTiles()) return State::kComputing;
+  return sent_cell_count_ < GetCellCount() ? State::kSending : State::kDone;
+}
+
+bool DeviceRound::AddInput(const proto::RoundRequest& frame, const SharedBytes& payload) {
+  if (weights_) {
+    return frame.first_input_row() == weights_->GetInputRowCount() &&
+           weights_->AddInputRows(*payload, frame.input_row_count());
+  }
+  cache_input_ = payload;
+  memory_bytes_ = payload->size();
+  return true;
+}
+
+std::optional<Duration> DeviceRound::ComputeStep(ThreadPool* pool) {
+  if (!weights_) {
+    cache_share_ = service_->ComputeCacheShare(request_.cache(), *cache_input_);
+    if (cache_share_ == nullptr) return std::nullopt;
+    computed_tiles_ = tiles_.GetTiles();
+    return GetLinkTime(1);
+  }
+  const uint64_t max_cost = kStepCost * (pool == nullptr ? 1 : pool->GetThreadCount());
+  TileMask step_tiles = 0;
+  ForEachSlot(tiles_.GetTiles() & ~computed_tiles_, [&](uint32_t tile) {
+    if (step_tiles == 0 || (std::popcount(step_tiles) + 1) * tile_cost_ <= max_cost) {
+      step_tiles |= MakeSlotMask(tile);
+    }
+  });
+  weights_->ComputeTiles(step_tiles, pool);
+  computed_tiles_ |= step_tiles;
+  return GetLinkTime(unsent_tiles_.size() * std::popcount(step_tiles));
+}
+
+bool DeviceRound::HasFrame() const {
+  const uint32_t computed_count = unsent_tiles_.size() * std::popcount(computed_tiles_);
+  return GetState() == State::kSending || computed_count >= sent_cell_count_ + GetFrameCellCount();
+}
+
+DeviceRound::Reply DeviceRound::TakeFrame() {
+  proto::DeviceMessage message;
+  proto::RoundReply& reply = *message.mutable_reply();
+  reply.set_round_id(request_.round_id());
+  const uint32_t unsent_count = GetCellCount() - sent_cell_count_;
+  // A short remainder does not get a frame of its own.
+  const uint32_t min_count =
+      2 * unsent_count < 3 * GetFrameCellCount() ? unsent_count : GetFrameCellCount();
+  Bytes payload;
+  uint32_t cell_count = 0;
+  for (uint32_t row = 0; row < unsent_tiles_.size() && cell_count < min_count; ++row) {
+    const TileMask tiles = unsent_tiles_[row] & computed_tiles_;
+    if (tiles == 0) continue;
+    unsent_tiles_[row] &= ~tiles;
+    cell_count += std::popcount(tiles);
+    const TileSelection selection{tiles_.shares & tiles, tiles_.digests & tiles};
+    const size_t offset = payload.size();
+    if (weights_) {
+      weights_->AppendPiece(row, selection, payload);
+    } else if (selection.digests != 0) {
+      AppendBytes(payload, ComputeShareDigest(*cache_share_));
+    } else {
+      AppendBytes(payload, *cache_share_);
+    }
+    AddReplyPiece(reply, row, selection, payload.size() - offset);
+  }
+  sent_cell_count_ += cell_count;
+  return {MakeFrame(message, ShareBytes(std::move(payload))), GetLinkTime(cell_count)};
+}
+
+uint32_t DeviceRound::GetFrameCellCount() const {
+  return std::max(1U, GetCellCount() / std::max(1U, request_.reply_frame_count()));
+}
+
+Duration DeviceRound::GetLinkTime(uint32_t cell_count) const {
+  return Duration(std::chrono::microseconds(request_.reply_microseconds())) * cell_count /
+         GetCellCount();
+}
+
+}  // namespace codedlm

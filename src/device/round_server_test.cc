@@ -1,0 +1,184 @@
+#include "device/round_server.h"
+
+#include <gmock/gmock.h>
+
+#include "coding/packed_integers.h"
+#include "protocol/frames.h"
+#include "testing/device_fixtures/device_test_fixture.h"
+
+namespace codedlm {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The shard of matrix 2 has four tiles of 16 rows.
+constexpr ModelConfig MakeTiledModelConfig() {
+  ModelConfig config = kMicroModelConfig;
+  config.feed_forward_size = 256;
+  return config;
+}
+
+class RoundServerTest : public DeviceTestFixture {
+ protected:
+  static constexpr uint32_t kMatrixIndex = 2;
+  static constexpr uint32_t kColumnCount = kMicroModelConfig.hidden_size;
+
+  RoundServerTest() : DeviceTestFixture(MakeTiledModelConfig()) {
+    StartCoordinators(2);
+    scheduler_.RunFor(1s);
+    network_.SetOptions({.delay = {1ms, 1ms}});
+  }
+
+  static proto::RoundRequest MakeRequest(uint32_t row_count, TileSelection tiles = {0b1111}) {
+    proto::RoundRequest request = MakeWeightRound(kMatrixIndex, row_count);
+    request.mutable_weights()->set_tile_length(kPanelRows);
+    request.mutable_share_tiles()->Resize(kMaxDeviceCount, tiles.shares);
+    request.mutable_digest_tiles()->Resize(kMaxDeviceCount, tiles.digests);
+    return request;
+  }
+
+  uint64_t SendRequest(const proto::RoundRequest& request, uint32_t id = 0) {
+    const uint32_t row_count =
+        request.input_row_count() > 0 ? request.input_row_count() : request.weights().row_count();
+    return coordinators_[id]->SendRound(
+        kSlot, request,
+        ByteView(input_).subspan(request.first_input_row() * kColumnCount,
+                                 row_count * kColumnCount));
+  }
+
+  // Sends requests while the device is paused, and returns the round id of each reply frame.
+  std::vector<uint64_t> ListReplies(const std::function<void()>& send_requests) {
+    device_.GetLoop().PauseTasks();
+    send_requests();
+    scheduler_.RunFor(1s);
+    device_.GetLoop().ResumeTasks();
+    scheduler_.RunFor(1s);
+    std::vector<uint64_t> ids;
+    for (const auto& reply : std::exchange(GetRecord().replies, {})) ids.push_back(reply.round_id);
+    return ids;
+  }
+
+  Bytes ComputeTile(uint32_t row, uint32_t tile) const {
+    return ComputeWeightShare(
+        *WeightShardView::Parse(shard_),
+        ViewElements<int8_t>(input_).subspan(row * kColumnCount, kColumnCount),
+        RowRange{tile * kPanelRows, kPanelRows});
+  }
+
+  const Bytes input_ = MakeRandomBytes(kMaxRoundRows * kColumnCount, 1);
+  const Bytes shard_ = *EncodeWeightShard(code_, model_, kMatrixIndex, kSlot);
+};
+
+TEST_F(RoundServerTest, SendsTheSharesAndDigestsOfItsTilesOnly) {
+  SendRequest(MakeRequest(2, {.shares = 0b1001, .digests = 0b0100}));
+  SendRequest(MakeRequest(2, {}));
+  scheduler_.RunFor(1s);
+  ASSERT_EQ(GetRecord().replies.size(), 1);
+  const std::vector<PieceValues>& pieces = GetRecord().replies[0].pieces;
+  ASSERT_EQ(pieces.size(), 2);
+  for (const PieceValues& piece : pieces) {
+    EXPECT_EQ(piece.tiles, (TileSelection{0b1001, 0b0100}));
+    for (const uint32_t tile : {0, 3}) {
+      EXPECT_EQ(PackIntegers(std::span(piece.values).subspan(tile * kPanelRows, kPanelRows)),
+                ComputeTile(piece.row, tile));
+    }
+    EXPECT_EQ(ReadPieceDigest(piece.bytes, piece.tiles, 2),
+              ComputeShareDigest(ComputeTile(piece.row, 2)));
+  }
+}
+
+TEST_F(RoundServerTest, WaitsForAllInputRows) {
+  proto::RoundRequest request = MakeRequest(3);
+  request.set_input_row_count(2);
+  request.set_round_id(SendRequest(request));
+  scheduler_.RunFor(1s);
+  EXPECT_THAT(GetRecord().replies, IsEmpty());
+  request.set_first_input_row(2);
+  request.set_input_row_count(1);
+  SendRequest(request);
+  scheduler_.RunFor(1s);
+  EXPECT_EQ(
+      GetRecord().replies.at(0).share,
+      ComputeExpectedShare(model_, code_, kMatrixIndex, ByteView(input_).first(3 * kColumnCount)));
+}
+
+TEST_F(RoundServerTest, SpreadsItsFramesOverTheReplyTimeLowestRowsFirst) {
+  proto::RoundRequest request = MakeRequest(8);
+  request.set_reply_frame_count(4);
+  request.set_reply_microseconds(40'000);
+  SendRequest(request);
+  scheduler_.RunFor(1s);
+  const auto& replies = GetRecord().replies;
+  ASSERT_EQ(replies.size(), 4);
+  for (uint32_t index = 0; index < replies.size(); ++index) {
+    EXPECT_EQ(replies[index].pieces.at(0).row, 2 * index);
+    EXPECT_NEAR((replies[index].arrival_time - replies[0].arrival_time) / 1us, index * 10'000, 500);
+  }
+}
+
+TEST_F(RoundServerTest, AnswerFramesOvertakeBulkFrames) {
+  proto::RoundRequest request = MakeRequest(8);
+  request.set_reply_frame_count(2);
+  request.set_reply_microseconds(40'000);
+  proto::RoundRequest bulk_request = request;
+  bulk_request.set_is_bulk(true);
+  bulk_request.set_lane(1);
+  const uint64_t bulk_id = SendRequest(bulk_request);
+  scheduler_.RunFor(5ms);
+  const uint64_t id = SendRequest(request);
+  scheduler_.RunFor(1s);
+  std::vector<uint64_t> ids;
+  for (const auto& reply : GetRecord().replies) ids.push_back(reply.round_id);
+  EXPECT_THAT(ids, ElementsAre(bulk_id, id, id, bulk_id));
+}
+
+TEST_F(RoundServerTest, ComputesAnswersThenBulkThenBackgroundRounds) {
+  std::array<proto::RoundRequest, 3> requests = {MakeRequest(1), MakeRequest(1), MakeRequest(1)};
+  requests[0].set_is_background(true);
+  requests[1].set_is_bulk(true);
+  EXPECT_THAT(ListReplies([&] {
+                for (const proto::RoundRequest& request : requests) SendRequest(request);
+              }),
+              ElementsAre(3, 2, 1));
+}
+
+TEST_F(RoundServerTest, DropsSupersededRoundsOfTheSameLaneAndCoordinatorAfterAPause) {
+  proto::RoundRequest request = MakeRequest(1);
+  const std::vector<uint64_t> ids = ListReplies([&] {
+    SendRequest(request, 1);
+    request.set_lane(1);
+    SendRequest(request);
+    request.set_lane(0);
+    for (uint64_t stage = 0; stage < 10; ++stage) {
+      request.set_stage(stage);
+      SendRequest(request);
+    }
+  });
+  EXPECT_THAT(ids, ElementsAre(1, 11));
+  EXPECT_EQ(GetRecord(1).replies.size(), 1);
+}
+
+TEST_F(RoundServerTest, PartialInputOfTheNextStageSupersedesNothing) {
+  proto::RoundRequest next = MakeRequest(2);
+  next.set_stage(1);
+  next.set_input_row_count(1);
+  EXPECT_THAT(ListReplies([&] {
+                SendRequest(MakeRequest(2));
+                SendRequest(next);
+              }),
+              ElementsAre(1));
+}
+
+TEST_F(RoundServerTest, RefusesRoundsPastItsLimit) {
+  proto::RoundRequest request = MakeRequest(2);
+  request.set_input_row_count(1);
+  EXPECT_THAT(ListReplies([&] {
+                for (size_t i = 0; i <= RoundServer::kMaxRoundCount; ++i) SendRequest(request);
+              }),
+              ElementsAre(RoundServer::kMaxRoundCount + 1));
+}
+
+}  // namespace
+}  // namespace codedlm
