@@ -100,7 +100,21 @@ def demonstrate_station(station: LocalStation, model_directory: Path) -> None:
     [expected_token_ids] = compute_reference_answers(model_directory, [body])
     if token_ids != expected_token_ids:
         raise LoadToolError(f"the answer is {token_ids}; the reference has {expected_token_ids}")
-    print(f"\nAll {len(token_ids)} tokens equal those of the single-machine reference.")
+    print_summary(station, len(token_ids))
+
+
+def print_summary(station: LocalStation, token_count: int) -> None:
+    liars = " and ".join(str(device_id) for device_id, _, _ in LIES.values())
+    print(
+        f"\n{len(station.devices)} devices computed this answer together, and devices {liars} lied"
+        " while it streamed.\nThe station excluded both, and no other device."
+        f"\nAll {token_count} tokens equal those of the single-machine reference."
+    )
+    if not supports_chat(station):
+        print(
+            "\nThis model has random weights. For an answer in words, and a chat, run:"
+            "\n  ./run --model HuggingFaceTB/SmolLM2-135M-Instruct"
+        )
 
 
 def run_chat(station: LocalStation) -> None:
