@@ -1,17 +1,23 @@
-# Installation and the Debian package. packaging/build-packages drives this.
+# Installation and the two Debian packages. packaging/build-packages drives this.
 
 if(NOT TARGET codedlm OR NOT TARGET codedlm-faulty-device)
   return()
 endif()
 
 set(packaging_directory ${PROJECT_SOURCE_DIR}/packaging)
-install(TARGETS codedlm codedlm-faulty-device DESTINATION bin)
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME main)
+install(TARGETS codedlm DESTINATION bin)
+install(TARGETS codedlm-faulty-device DESTINATION bin COMPONENT faulty)
 install(PROGRAMS ${packaging_directory}/codedlm-install-node DESTINATION sbin)
-install(FILES ${packaging_directory}/codedlm-coordinator.service
-              ${packaging_directory}/codedlm-device.service DESTINATION lib/systemd/system)
+file(GLOB units CONFIGURE_DEPENDS ${packaging_directory}/*.service ${packaging_directory}/*.path)
+install(FILES ${units} DESTINATION lib/systemd/system)
 install(FILES ${packaging_directory}/60-codedlm.conf DESTINATION lib/sysctl.d)
 install(DIRECTORY docs/ DESTINATION share/doc/codedlm/docs)
 install(FILES README.md DESTINATION share/doc/codedlm OPTIONAL)
+foreach(library IN ITEMS fmt pcre2 protobuf spdlog tomlplusplus utf8proc)
+  file(REAL_PATH /usr/share/doc/lib${library}-dev/copyright license_file)
+  install(FILES ${license_file} DESTINATION share/doc/codedlm/licenses RENAME ${library})
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
@@ -22,13 +28,19 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
 and returns only tokens that match a single-machine reference bit for bit.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+
+set(CPACK_DEBIAN_FAULTY_PACKAGE_NAME codedlm-faulty-device)
+set(CPACK_DEBIAN_FAULTY_DESCRIPTION "A codedlm device that lies or stalls on request, for tests.")
+
+set(CPACK_DEBIAN_MAIN_PACKAGE_NAME codedlm)
+set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA
     ${packaging_directory}/debian/postinst ${packaging_directory}/debian/prerm
     ${packaging_directory}/debian/postrm)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
 # Only coordinators run etcd.
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4)")
+set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4)")
 if(CMAKE_CROSSCOMPILING)
   # dpkg-shlibdeps knows only the host's packages, so the caller passes the dependencies.
   set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE arm64)

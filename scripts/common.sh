@@ -6,6 +6,13 @@ run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
+# list_packages LIST: prints the packages of scripts/packages/LIST.txt for this machine's release.
+list_packages() {
+  local codename
+  codename=$(source /etc/os-release && echo "${VERSION_CODENAME:-}")
+  sed -E "/^#/d; s/.* $codename=//; s/ .*//" "$repository/scripts/packages/$1.txt"
+}
+
 # install_packages LIST: installs the missing Debian packages of scripts/packages/LIST.txt.
 install_packages() {
   local package missing_packages=()
@@ -13,7 +20,7 @@ install_packages() {
     if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
       missing_packages+=("$package")
     fi
-  done < <(grep -v '^#' "$repository/scripts/packages/$1.txt")
+  done < <(list_packages "$1")
   ((${#missing_packages[@]} > 0)) || return 0
 
   echo "Installing ${missing_packages[*]}" >&2

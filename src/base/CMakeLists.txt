@@ -1,5 +1,3 @@
-find_package(fmt REQUIRED)
 find_package(OpenSSL REQUIRED)
-find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
-codedlm_add_module(base DEPENDS fmt::fmt spdlog::spdlog OpenSSL::Crypto Threads::Threads)
+codedlm_add_module(base DEPENDS codedlm::fmt codedlm::spdlog OpenSSL::Crypto Threads::Threads)
