@@ -57,6 +57,7 @@ struct CoordinatorConfig {
 
   std::string system_prompt;     // Starts the system message of every chat. Empty for none.
   std::string request_defaults;  // A JSON object of values for absent parameters. Empty for none.
+  std::vector<std::string> shared_prefixes;  // Starts of prompts whose cache all users share.
   std::string notice;  // Shown to users by the chat page and `codedlm ask`. Empty for none.
 
   uint32_t device_count = 14;     // n

@@ -198,6 +198,7 @@ Result<CoordinatorConfig> ParseCoordinatorConfig(const toml::table& table, const
   const fs::path api_key_file = ReadPathWithDefault(reader, "api_key_file", path, kApiKeyFileName);
   ReadListenerKeys(reader, config);
   reader.ReadString("system_prompt", config.system_prompt);
+  reader.ReadStringArray("shared_prefixes", 16, config.shared_prefixes);
   reader.ReadString("request_defaults", config.request_defaults);
   reader.ReadString("notice", config.notice);
   ReadCodeParameters(reader, config.device_count, config.data_shard_count, config.max_faulty_count);

@@ -88,6 +88,7 @@ TEST_F(ConfigTest, AnErrorNamesTheFileLineKeyAndValue) {
            {"https_key_file = \"k\"", "https_certificate_file and https_key_file"},
            {"api_key_file = \"absent\"", "cannot open"},
            {"station_secret_file = \"key.pem\"", path.parent_path() / "key.pem must hold 64"},
+           {"shared_prefixes = \"text\"", "expected an array of up to 16 non-empty strings"},
            {"thread_cuont = 4", "unknown key"}}) {
     EXPECT_THAT(GetError(keys),
                 HasSubstr(fmt::format("{}:5: {}: {}", path.string(), keys, problem)));

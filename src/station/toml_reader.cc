@@ -109,6 +109,22 @@ void TomlReader::ReadString(std::string_view key, std::string& value, Presence p
   value = text;
 }
 
+void TomlReader::ReadStringArray(std::string_view key, size_t max_count,
+                                 std::vector<std::string>& values) {
+  const toml::node* node = FindNode(key, Presence::kOptional);
+  if (node == nullptr) return;
+  const toml::array* array = node->as_array();
+  const auto get_text = [](const toml::node& element) {
+    return element.value_exact<std::string>().value_or("");
+  };
+  if (array == nullptr || array->size() > max_count ||
+      std::ranges::any_of(*array, &std::string::empty, get_text)) {
+    return RejectValue(key,
+                       fmt::format("expected an array of up to {} non-empty strings", max_count));
+  }
+  std::ranges::transform(*array, std::back_inserter(values), get_text);
+}
+
 void TomlReader::ReadPath(std::string_view key, fs::path& value, Presence presence) {
   std::string text;
   ReadString(key, text, presence);

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -40,6 +41,7 @@ class TomlReader {
   void ReadBoolean(std::string_view key, bool& value);
   void ReadString(std::string_view key, std::string& value,
                   Presence presence = Presence::kOptional);
+  void ReadStringArray(std::string_view key, size_t max_count, std::vector<std::string>& values);
   // A relative path is relative to the file's directory.
   void ReadPath(std::string_view key, std::filesystem::path& value,
                 Presence presence = Presence::kOptional);

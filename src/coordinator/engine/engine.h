@@ -35,12 +35,12 @@ struct EngineOptions {
   Code code;
   WeightKeys weight_keys;
   WeightKeyLoader load_weight_keys;
+  // The starts of prompts whose cache all users share.
+  std::vector<std::vector<TokenId>> shared_prefixes;
   StationSecret secret{};
   MemoryPlan memory_plan;
   EvidenceWriter write_evidence;
   EngineTuning tuning;
-  // The starts of prompts whose cache all users share.
-  std::vector<std::vector<TokenId>> shared_prefixes;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
 };
 

@@ -93,6 +93,21 @@ TEST_F(EngineCacheTest, FollowUpOnAnotherOwnerReusesTheAnswerAndMakesItResident)
             2 * KvLayout(model_.GetConfig()).GetBlockValueSize());
 }
 
+TEST_F(EngineCacheTest, ScopesShareOnlyTheSharedPrefixes) {
+  shared_prefixes_ = {MakePrompt(2, 200), MakePrompt(1, 2 * kBlockPositions)};
+  StartStation();
+  const std::vector<TokenId> prompt = MakePrompt(1, 4 * kBlockPositions + 1);
+  StartJob(0, "first", prompt, 1, "alice");
+  ExpectReferenceAnswers();
+  StartJob(0, "same owner", prompt, 1, "bob");
+  StartJob(1, "other owner", prompt, 1, "carol");
+  StartJob(2, "same user", prompt, 1, "alice");
+  ExpectReferenceAnswers();
+  EXPECT_EQ(cached_counts_["same owner"], 2 * kBlockPositions);
+  EXPECT_EQ(cached_counts_["other owner"], 2 * kBlockPositions);
+  EXPECT_EQ(cached_counts_["same user"], 4 * kBlockPositions);
+}
+
 TEST_F(EngineCacheTest, WholeBlockPromptStillComputesItsLastToken) {
   StartStation();
   StartJob(0, "first", MakePrompt(1, 2 * kBlockPositions), 2);

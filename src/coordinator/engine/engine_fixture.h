@@ -129,13 +129,14 @@ class EngineFixture : public testing::Test {
   }
 
   void StartJob(uint32_t owner, const std::string& id, const std::vector<TokenId>& prompt,
-                uint32_t answer_length) {
+                uint32_t answer_length, const std::string& cache_scope = "") {
     const auto prompt_length = static_cast<uint32_t>(prompt.size());
     jobs_[id] = {
         .request_id = id,
         .tokens = prompt,
         .prompt_token_count = prompt_length,
-        .parameters = {.max_token_count = answer_length, .sampling = {.seed = jobs_.size()}}};
+        .parameters = {.max_token_count = answer_length, .sampling = {.seed = jobs_.size()}},
+        .cache_scope = cache_scope};
     ResumeJob(owner, id);
   }
 
@@ -186,6 +187,7 @@ class EngineFixture : public testing::Test {
             .code = code_,
             .weight_keys = weight_keys_.insert_or_assign(id, *derive_keys()).first->second,
             .load_weight_keys = derive_keys,
+            .shared_prefixes = shared_prefixes_,
             .secret = secret,
             .memory_plan = plan,
             .write_evidence = [this](const Evidence& evidence) -> Result<std::string> {
@@ -203,6 +205,7 @@ class EngineFixture : public testing::Test {
   // Settings, read by StartStation.
   Code code_ = *Code::Create(kDeviceCount, 8, 2);
   EngineTuning tuning_;
+  std::vector<std::vector<TokenId>> shared_prefixes_;
   uint64_t resident_block_count_ = 1000;
   uint32_t block_capacity_ = 3000;
   bool is_disk_full_ = false;

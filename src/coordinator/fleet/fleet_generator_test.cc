@@ -146,6 +146,26 @@ class FleetGeneratorTest : public ::testing::Test {
   uint32_t job_count_ = 0;
 };
 
+TEST_F(FleetGeneratorTest, HostKeepsTheCacheScopesOfUsersAndStationsApart) {
+  for (uint32_t index = 3; index < kStationCount; ++index) KillStation(index);
+  PauseEngine(0);
+  PauseEngine(1);
+  scheduler_.RunFor(seconds(5));
+  for (const auto& [index, scope] : {std::pair(0, "a"), {0, "a"}, {0, "b"}, {1, "a"}}) {
+    stations_[index]->fleet.StartJob(
+        {.request_id = std::to_string(++job_count_),
+         .tokens = {1},
+         .prompt_token_count = 1,
+         .parameters = {.max_token_count = 1000, .top_logprob_count = 0},
+         .cache_scope = scope});
+  }
+  scheduler_.RunFor(seconds(2));
+  std::set<std::string> scopes = {"a", "b"};  // Those of the host's own users.
+  for (const auto& [id, job] : stations_[2]->engine.jobs) scopes.insert(job.cache_scope);
+  EXPECT_EQ(stations_[2]->engine.jobs.size(), 4);
+  EXPECT_EQ(scopes.size(), 5);
+}
+
 TEST_F(FleetGeneratorTest, LightLoadStaysAtHomeAndABurstSpreadsEvenly) {
   StartJobs(0, 2);
   EXPECT_THAT(CountEngineJobs(), ElementsAre(2, 0, 0, 0));

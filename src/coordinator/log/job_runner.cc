@@ -79,7 +79,8 @@ void JobRunner::StartJob(const RequestEntry& entry) {
                     .tokens = spec.prompt,
                     .prompt_token_count = static_cast<uint32_t>(spec.prompt.size()),
                     .parameters = spec.parameters,
-                    .submission_order = static_cast<uint64_t>(entry.spec_revision)};
+                    .submission_order = static_cast<uint64_t>(entry.spec_revision),
+                    .cache_scope = "user " + spec.user};
   job.tokens.insert(job.tokens.end(), request.answer.begin(), request.answer.end());
   generator_.StartJob(std::move(job));
 }

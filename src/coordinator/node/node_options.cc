@@ -5,6 +5,7 @@
 #include "base/file.h"
 #include "base/knob.h"
 #include "base/random.h"
+#include "model/request/system_prompt.h"
 
 namespace codedlm {
 namespace {
@@ -65,6 +66,8 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
                             .device_bytes = config.device_memory_bytes,
                             .resident_cache_bytes = config.resident_cache_bytes};
   CODEDLM_ASSIGN_OR_RETURN(const MemoryPlan plan, MakeMemoryPlan(model.GetConfig(), code, limits));
+  CODEDLM_ASSIGN_OR_RETURN(auto shared_prefixes, EncodeSharedPrefixes(codec, config.system_prompt,
+                                                                      config.shared_prefixes));
   CODEDLM_ASSIGN_OR_RETURN(WeightKeys keys, LoadWeightKeys(config, code, model));
   return EngineOptions{
       .coordinator_id = config.id,
@@ -73,6 +76,7 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
       .code = code,
       .weight_keys = std::move(keys),
       .load_weight_keys = std::bind_front(LoadWeightKeys, config, code, model),
+      .shared_prefixes = std::move(shared_prefixes),
       .secret = config.station_secret,
       .memory_plan = plan,
       .write_evidence = std::bind_front(SaveEvidence, GetEvidenceDirectory(config), config.id),
@@ -120,6 +124,7 @@ FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const FleetConfig
       .model_digest = engine.model.GetDigest(),
       .codec = engine.codec,
       .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits, engine.memory_plan),
+      .damage = engine.damage,
       .min_local_job_count = config.min_local_job_count,
       .max_hosting_job_count = config.max_hosting_job_count};
   for (const PeerStation& peer : fleet.peers) {

@@ -54,4 +54,33 @@ Result<std::vector<TokenId>> EncodeSystemPromptPrefix(const TextCodec& codec,
   return tokens;
 }
 
+Result<std::vector<std::vector<TokenId>>> EncodeSharedPrefixes(const TextCodec& codec,
+                                                               std::string_view system_prompt,
+                                                               std::span<const std::string> texts) {
+  std::vector<std::vector<TokenId>> prefixes;
+  const auto add_prefix = [&](Result<std::vector<TokenId>> tokens, std::string_view context) {
+    if (!tokens.IsOk()) return tokens.GetStatus().AddContext(context);
+    if (tokens->size() >= codec.GetContextLength()) {
+      return MakeError(StatusCode::kInvalidArgument, "{}: its {} tokens fill the context of {}",
+                       context, tokens->size(), codec.GetContextLength());
+    }
+    if (!tokens->empty()) prefixes.push_back(*std::move(tokens));
+    return Status();
+  };
+  CODEDLM_RETURN_IF_ERROR(add_prefix(EncodeSystemPromptPrefix(codec, system_prompt),
+                                     "the model cannot use the configured system_prompt"));
+  const bool takes_system_message = EncodeSystemPromptPrefix(codec, "A").IsOk();
+  for (size_t index = 0; index < texts.size(); ++index) {
+    const std::string context = fmt::format("the model cannot use shared_prefixes[{}]", index);
+    CODEDLM_RETURN_IF_ERROR(add_prefix(codec.EncodePrompt(texts[index]), context));
+    if (!takes_system_message) continue;
+    Json body = {{"messages", {{{"role", "system"}, {"content", texts[index]}}}}};
+    PrependSystemPrompt(system_prompt, body);
+    CODEDLM_RETURN_IF_ERROR(add_prefix(
+        EncodeSystemPromptPrefix(codec, body["messages"][0]["content"].get<std::string>()),
+        context));
+  }
+  return prefixes;
+}
+
 }  // namespace codedlm

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -17,5 +19,12 @@ void PrependSystemPrompt(std::string_view system_prompt, Json& body);
 // empty. Fails if the model's chat template rejects or omits it, or if it fills the context.
 Result<std::vector<TokenId>> EncodeSystemPromptPrefix(const TextCodec& codec,
                                                       std::string_view system_prompt);
+
+// Returns the token sequences whose cache all users share: the start of every chat, and each of
+// `texts` as the start of a completion prompt and, if the model takes one, of a chat's own system
+// message. Fails if one of them fills the context.
+Result<std::vector<std::vector<TokenId>>> EncodeSharedPrefixes(const TextCodec& codec,
+                                                               std::string_view system_prompt,
+                                                               std::span<const std::string> texts);
 
 }  // namespace codedlm

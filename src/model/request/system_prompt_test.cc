@@ -34,5 +34,18 @@ TEST(SystemPromptTest, PrefixEndsBeforeTheQuestionAndMustFitTheContext) {
   EXPECT_FALSE(EncodeSystemPromptPrefix(codec, std::string(200, 'x')).IsOk());
 }
 
+TEST(SystemPromptTest, SharedPrefixesStartChatsAndCompletions) {
+  const TextCodec codec = *TextCodec::Load({}, 512, 200);
+  const std::vector<std::string> texts = {"Label"};
+  EXPECT_THAT(
+      *EncodeSharedPrefixes(codec, "Rules", texts),
+      testing::ElementsAre(*EncodeSystemPromptPrefix(codec, "Rules"), *codec.EncodePrompt("Label"),
+                           *EncodeSystemPromptPrefix(codec, "Rules\n\nLabel")));
+  EXPECT_THAT(*EncodeSharedPrefixes(codec, "", {}), testing::IsEmpty());
+  const std::vector<std::string> long_texts = {"Label", std::string(200, 'x')};
+  EXPECT_THAT(EncodeSharedPrefixes(codec, "", long_texts).GetStatus().GetMessage(),
+              testing::HasSubstr("shared_prefixes[1]"));
+}
+
 }  // namespace
 }  // namespace codedlm
