@@ -64,6 +64,10 @@ void AddGeneratorMetrics(MetricSet& metrics, const GeneratorStatus& status) {
                      counters.device_bytes_sent);
   metrics.AddCounter("device_bytes_received", "Bytes received from devices.",
                      counters.device_bytes_received);
+  for (size_t kind = 0; kind < kDamageKindNames.size(); ++kind) {
+    metrics.AddCounter("memory_damage", "Items in memory that failed their integrity check.",
+                       status.damage_counts[kind], {{"kind", std::string(kDamageKindNames[kind])}});
+  }
   metrics.AddGauge("running_jobs", "Answers being computed.", status.running_job_count);
   metrics.AddGauge("waiting_jobs", "Owned requests that wait for memory.",
                    status.waiting_job_count);

@@ -27,6 +27,15 @@ Json FormatDevice(const StationStatus& status, size_t slot) {
           {"missing_cache_blocks", device.missing_block_count}};
 }
 
+// Has only the kinds with a positive count.
+Json FormatDamageCounts(const DamageCounts& counts) {
+  Json body = Json::object();
+  for (size_t kind = 0; kind < counts.size(); ++kind) {
+    if (counts[kind] > 0) body[std::string(kDamageKindNames[kind])] = counts[kind];
+  }
+  return body;
+}
+
 Json FormatCoordinator(const CoordinatorConfig& config, const StationStatus& status, uint32_t id) {
   const CoordinatorReport& coordinator = status.coordinators[id];
   const GeneratorStatus& generator = coordinator.generator;
@@ -39,6 +48,7 @@ Json FormatCoordinator(const CoordinatorConfig& config, const StationStatus& sta
           {"requests_waiting_for_memory", generator.waiting_job_count},
           {"cache_blocks", generator.session_block_count},
           {"resident_cache_bytes", generator.resident_cache_bytes},
+          {"memory_damage", FormatDamageCounts(generator.damage_counts)},
           {"generated_tokens", generator.counters.generated_tokens},
           {"prefilled_tokens", generator.counters.prefilled_tokens},
           {"wrong_shares", generator.counters.wrong_shares}};

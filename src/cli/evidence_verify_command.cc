@@ -28,6 +28,12 @@ Status VerifyEvidenceFile(const EvidenceVerifyOptions& options) {
       SummarizeEvidence(evidence), verdict->witness_count, verdict->wrong_value_count,
       verdict->value_count, verdict->first_wrong_index, verdict->received_value,
       verdict->expected_value);
+  if (const auto* round = std::get_if<CacheRoundDescription>(&evidence.round)) {
+    fmt::print("{}\n",
+               round->given_checksums.empty()
+                   ? "The file does not say whether the device was given correct cache shares."
+                   : "The device was given the correct cache shares.");
+  }
   return {};
 }
 

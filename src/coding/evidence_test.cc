@@ -88,6 +88,10 @@ class EvidenceTest : public testing::Test {
         layers.push_back(ViewBytes(blocks[index]).subspan(offset, size));
       }
       shares.push_back(codec.EncodeBlockShares(layers, code_.GetAllSlots()));
+      for (uint32_t slot = 0; slot < code_.GetDeviceCount(); ++slot) {
+        round.given_checksums[slot].push_back(
+            CacheCodec::ComputeLayerChecksum(shares.back()[slot], layer));
+      }
       sketches.push_back(keys.ComputeBlockSketch(layers, index));
     }
     const auto input =
@@ -189,6 +193,27 @@ TEST_F(EvidenceTest, HonestDeviceCannotBeFramed) {
               HasSubstr("differs from the one recomputed from the model"));
 }
 
+TEST_F(EvidenceTest, DoesNotConvictADeviceThatWasGivenAWrongShare) {
+  Evidence evidence = MakeCacheEvidence(CacheOperation::kValues);
+  auto& given_checksums = std::get<CacheRoundDescription>(evidence.round).given_checksums;
+  ++given_checksums.at(kLiar.slot).at(1);
+  EXPECT_THAT(VerifyEvidence(evidence, GetModel()).GetStatus().GetMessage(),
+              HasSubstr("device 3 was given a wrong share of block 2"));
+  given_checksums.clear();  // As in the files of the first release.
+  ExpectVerdictFromFile(evidence);
+}
+
+TEST_F(EvidenceTest, ConfirmsOnlyAShareThatDiffersFromTheOthers) {
+  const ModelConfig& config = GetModel().GetConfig();
+  for (Evidence evidence : {MakeWeightEvidence(), MakeCacheEvidence(CacheOperation::kFetch)}) {
+    EXPECT_TRUE(ConfirmEvidence(evidence, config).IsOk());
+    // A damaged result or generator matrix would make a correct share look wrong.
+    evidence.shares.erase(kLiar.slot);
+    evidence.accused_slot = 4;
+    EXPECT_THAT(ConfirmEvidence(evidence, config).GetMessage(), HasSubstr("slot 4 is correct"));
+  }
+}
+
 TEST_F(EvidenceTest, RejectsInvalidWeightEvidence) {
   const Evidence evidence = MakeWeightEvidence();
   const std::vector<std::pair<std::function<void(Evidence&)>, std::string>> cases = {
@@ -223,7 +248,12 @@ TEST_F(EvidenceTest, RejectsInvalidCacheEvidence) {
       {[](Round& round) { round.layer = 4; }, "has 4 layers"},
       {[](Round& round) { round.tokens.pop_back(); }, "191 tokens"},
       {[](Round& round) { round.tokens[0] = 512; }, "token 512"},
-      {[](Round& round) { round.tokens[70] ^= 1; }, "recomputed from the model"},
+      {[](Round& round) {
+         round.tokens[70] ^= 1;
+         round.given_checksums.clear();
+       },
+       "recomputed from the model"},
+      {[](Round& round) { round.given_checksums[kLiar.slot].pop_back(); }, "but 1 checksums"},
       {[](Round& round) { round.block_indexes = {}; }, "not among the 3"},
       {[](Round& round) { round.block_indexes[1] = 3; }, "not among the 3"}};
   for (const auto& [alter, message] : cases) {

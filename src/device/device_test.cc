@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "kernels/checksum.h"
 #include "model/kv_block.h"
 #include "protocol/frames.h"
 #include "testing/device_fixtures/device_test_fixture.h"
@@ -139,6 +140,19 @@ TEST_F(DeviceTest, IgnoresInvalidBlockShares) {
   StoreBlock(0, MakeName('a'), MakeBlockShare(kSlot + 1));
   StoreBlock(0, "short name", MakeBlockShare());
   EXPECT_THAT(GetRecord().stored_block_names, IsEmpty());
+}
+
+TEST_F(DeviceTest, IgnoresABlockShareThatDiffersFromItsChecksum) {
+  Bytes share = MakeBlockShare();
+  proto::CoordinatorMessage message;
+  message.mutable_store_block()->set_names(MakeName('a'));
+  message.mutable_store_block()->set_share_checksum(ComputeChecksum(share));
+  share.back() ^= 1;
+  SendAndWait(0, message, share);
+  EXPECT_THAT(GetRecord().stored_block_names, IsEmpty());
+  share.back() ^= 1;
+  SendAndWait(0, message, share);
+  EXPECT_EQ(GetRecord().stored_block_names, MakeName('a'));
 }
 
 TEST_F(DeviceTest, BlocksOutliveTheirHoldersConnection) {

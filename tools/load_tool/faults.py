@@ -1,10 +1,12 @@
 """Applies a workload's faults to a local station."""
 
+import random
 import signal
 import tempfile
 import threading
 from pathlib import Path
 
+from load_tool.bit_flips import flip_bits
 from load_tool.errors import LoadToolError
 from load_tool.history import Event, RunHistory
 from load_tool.network_faults import NetworkFaults
@@ -135,6 +137,16 @@ class FaultInjector:
                 self._throttle_nodes(nodes, params)
             case "lie":
                 self._start_lying(nodes, params)
+            case "flip_bits":
+                self._flip_bits(nodes, params)
+
+    def _flip_bits(self, nodes: list[Node], params: JsonObject) -> None:
+        generator = random.Random(params.get("seed"))
+        for node in nodes:
+            if node.process.is_running():
+                scope, count = params.get("scope", "cache"), params.get("count", 1)
+                flipped_count = flip_bits(node.process, scope, count, generator)
+                self._record_event(f"flipped {flipped_count} bits of {node.name}")
 
     def _start_stopped_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:

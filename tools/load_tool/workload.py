@@ -24,6 +24,7 @@ LIE_MODES = (
     "alternative_codeword",
 )
 LIE_SCOPES = ("all", "prefill", "decode", "attention", "output_projection", "rebuild")
+BIT_FLIP_SCOPES = ("cache", "all")
 PROCESSOR_PARAMETERS = ("stall_probability", "stall_min_ms", "stall_max_ms", "cpu_fraction")
 LINK_PARAMETERS = ("link_mbit_per_s", "packet_loss_fraction")
 PARAMETERS_BY_ACTION = {
@@ -38,6 +39,7 @@ PARAMETERS_BY_ACTION = {
     "heal": (),
     "throttle": (*PROCESSOR_PARAMETERS, *LINK_PARAMETERS, "seed"),
     "lie": ("mode", "probability", "seed", "respond_first", "scope", "colluders"),
+    "flip_bits": ("count", "scope", "seed"),
     "mark": (),
 }
 ACTIONS_WITHOUT_TARGET = ("power_cut_all", "heal", "mark")
@@ -257,6 +259,11 @@ def parse_fault(location: str, entry: Any) -> Fault:
     if action == "lie":
         _check_choice(f"{location}: mode", params.get("mode"), LIE_MODES)
         _check_choice(f"{location}: scope", params.get("scope", "all"), LIE_SCOPES)
+    if action == "flip_bits":
+        _check_choice(f"{location}: scope", params.get("scope", "cache"), BIT_FLIP_SCOPES)
+        _check_type(f"{location}.count", params.get("count", 1), int)
+        if not all(term.startswith("coordinator:") for term in fault.target.split()):
+            raise LoadToolError(f"{location}: flip_bits is supported only on coordinators")
     if action == "restore_old_disk":
         _check_type(f"{location}.snapshot_at_fraction", params.get("snapshot_at_fraction"), float)
     if fault.uses_faulty_device() and not all(

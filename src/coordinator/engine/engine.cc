@@ -255,6 +255,7 @@ std::string Engine::DescribePause() const {
 GeneratorStatus Engine::MakeStatus() const {
   GeneratorStatus status{
       .pause_reason = DescribePause(),
+      .impairment_reason = integrity_.DescribeImpairment(),
       .shard_count = options_.model.GetConfig().GetMatrixCount(),
       .running_job_count = sessions_.GetLoad().session_count(),
       .waiting_job_count = static_cast<uint32_t>(sessions_.GetWaitingCount()),

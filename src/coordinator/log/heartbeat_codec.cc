@@ -1,5 +1,6 @@
 #include "coordinator/log/heartbeat_codec.h"
 
+#include <algorithm>
 #include <array>
 
 namespace codedlm {
@@ -50,6 +51,7 @@ proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
   message.set_session_block_count(status.session_block_count);
   message.set_resident_cache_bytes(status.resident_cache_bytes);
   for (const auto field : kCounterFields) message.add_counters(status.counters.*field);
+  for (const uint64_t count : status.damage_counts) message.add_damage_counts(count);
   for (const PeerStationReport& report : status.peer_stations) {
     proto::HeartbeatPeerStation& peer = *message.add_peer_stations();
     peer.set_name(report.name);
@@ -84,6 +86,9 @@ GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) 
   for (int index = 0; index < counter_count; ++index) {
     status.counters.*kCounterFields[index] = message.counters(index);
   }
+  std::copy_n(message.damage_counts().begin(),
+              std::min<size_t>(message.damage_counts_size(), status.damage_counts.size()),
+              status.damage_counts.begin());
   for (const proto::HeartbeatPeerStation& peer : message.peer_stations()) {
     const bool is_known = peer.state() <= static_cast<uint32_t>(PeerStationState::kReady);
     status.peer_stations.push_back({peer.name(),

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-codedlm_add_module(simulator DEPENDS codedlm_device_fixtures codedlm_engine codedlm_log)
+codedlm_add_module(simulator DEPENDS codedlm_bit_flips codedlm_device_fixtures codedlm_engine codedlm_log)
 
 if(CODEDLM_BUILD_TESTS)
   add_executable(codedlm-simulator main.cc)

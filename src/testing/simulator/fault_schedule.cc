@@ -202,4 +202,15 @@ std::vector<Fault> GenerateFaults(Profile profile, const Code& code, ScenarioRan
   return FaultGenerator(code, random).GenerateFaults(profile);
 }
 
+void AddBitFlips(const std::vector<PlannedRequest>& requests, ScenarioRandom& random,
+                 std::vector<Fault>& faults) {
+  for (uint32_t count = random.DrawChoice({2U, 8U, 30U}); count > 0; --count) {
+    const PlannedRequest& request = requests[random.DrawBelow(requests.size())];
+    faults.push_back({.start_time = request.submit_time + random.DrawLogUniform(10ms, 2s),
+                      .duration = Duration(),
+                      .kind = FaultKind::kFlipBit,
+                      .targets = random.DrawSubset(kCoordinatorNodes, random.DrawInteger(1, 3))});
+  }
+}
+
 }  // namespace codedlm

@@ -12,4 +12,8 @@ inline constexpr Duration kActivePeriod = std::chrono::seconds(3);
 
 std::vector<Fault> GenerateFaults(Profile profile, const Code& code, ScenarioRandom& random);
 
+// Appends bit flips at times when `requests` are likely to run.
+void AddBitFlips(const std::vector<PlannedRequest>& requests, ScenarioRandom& random,
+                 std::vector<Fault>& faults);
+
 }  // namespace codedlm

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr std::array<std::string_view, kProfileCount> kProfileNames = {
     "device faults", "within budget",    "beyond budget",
     "collusion",     "repair collusion", "long outage"};
-constexpr std::array<std::string_view, 13> kFaultNames = {"pause",
+constexpr std::array<std::string_view, 14> kFaultNames = {"pause",
                                                           "kill",
                                                           "power loss",
                                                           "partition",
@@ -28,7 +28,8 @@ constexpr std::array<std::string_view, 13> kFaultNames = {"pause",
                                                           "replace board",
                                                           "fill disk",
                                                           "throttle",
-                                                          "lie"};
+                                                          "lie",
+                                                          "flip a bit of"};
 constexpr std::array<std::string_view, 5> kClientNames = {
     "normal", "disconnect and resume", "cancel", "duplicate submit", "crash on acknowledgement"};
 
@@ -152,6 +153,11 @@ Scenario GenerateScenario(uint64_t seed) {
   }
   scenario.requests = DrawRequests(scenario.profile, random);
   scenario.faults = GenerateFaults(scenario.profile, scenario.code, random);
+  if (seed >= kFirstBitFlipSeed) {
+    // The repair of a bit flip may stall an answer and recompute tokens.
+    if (scenario.profile == Profile::kDeviceFaults) scenario.profile = Profile::kWithinBudget;
+    AddBitFlips(scenario.requests, random, scenario.faults);
+  }
   return scenario;
 }
 

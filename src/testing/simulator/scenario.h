@@ -54,6 +54,8 @@ enum class FaultKind {
   kFillDisk,
   kThrottle,
   kLie,
+  // On coordinators.
+  kFlipBit,
 };
 
 // Nodes 0 to 2 are the coordinators; the devices follow by slot. Bit i stands for node i.
@@ -104,6 +106,9 @@ struct Scenario {
   std::vector<PlannedRequest> requests;
   std::vector<Fault> faults;
 };
+
+// From this seed on, a scenario also has bit flips in the coordinators' memory.
+inline constexpr uint64_t kFirstBitFlipSeed = 6'000'000'000;
 
 // The profile is `seed` modulo kProfileCount.
 Scenario GenerateScenario(uint64_t seed);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "coordinator/node/generator_bridge.h"
+#include "testing/bit_flips/engine_memory.h"
 #include "testing/device_fixtures/simulated_device.h"
 #include "testing/simulation/simulated_task_runner.h"
 #include "testing/simulator/quorum_auditor.h"
@@ -32,6 +33,12 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
   }
 
   Api& GetApi() { return api_; }
+
+  void FlipBit() {
+    SplitMix64& random = environment_.scheduler.GetRandom();
+    const auto kind = static_cast<EngineMemory>(random.DrawBelow(kEngineMemoryNames.size()));
+    FlipRandomBit(ListEngineMemory(engine_, kind), random);
+  }
 
  private:
   std::unique_ptr<Transport> CreateTransport(SimulatedLoop& loop, const char* group,
@@ -137,6 +144,10 @@ void SimulatedCoordinator::SetPaused(bool is_paused) {
   for (SimulatedLoop* loop : {&engine_loop_, &control_loop_}) {
     is_paused ? loop->PauseTasks() : loop->ResumeTasks();
   }
+}
+
+void SimulatedCoordinator::FlipBit() {
+  if (process_) process_->FlipBit();
 }
 
 void SimulatedCoordinator::PostCall(std::function<void(Api&)> call) {

@@ -43,6 +43,8 @@ class SimulatedCoordinator {
   void KillProcess();
   bool IsRunning() const { return process_ != nullptr; }
   void SetPaused(bool is_paused);
+  // Flips one bit in a random kind of the running process's long-lived memory.
+  void FlipBit();
 
   // Runs `call` on the control loop, unless the process is dead or dies first.
   void PostCall(std::function<void(Api&)> call);

@@ -166,6 +166,8 @@ void SimulatedStation::ApplyOneTimeEffect(const Fault& fault, NodeId node) {
     }
   } else if (fault.kind == FaultKind::kReplaceBoard) {
     ReplaceBoard(slot);
+  } else if (fault.kind == FaultKind::kFlipBit) {
+    coordinators_[node].FlipBit();
   }
 }
 

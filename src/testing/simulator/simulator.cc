@@ -217,6 +217,12 @@ class Simulation {
     for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) CheckReplica(id, pending_count);
     RequireWithin(kCompletionTimeout, "liveness", "a replica did not catch up",
                   [&] { return *pending_count == 0; });
+    for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) {
+      if (scenario_.seed < kFirstBitFlipSeed &&
+          station_.GetCoordinator(id).GetEngineStatus().damage_counts != DamageCounts{}) {
+        checker_.ReportViolation("liveness", "intact memory was reported as damaged");
+      }
+    }
     if (station_.GetStore().GetDivergenceCount() > 0) {
       checker_.ReportViolation("P3", "replicas of an intact store were reported as different");
     }
@@ -262,6 +268,10 @@ class Simulation {
       counts["repaired block shares"] += counters.repaired_block_shares;
       counts["cached tokens"] += counters.cached_tokens;
       counts["recomputed tokens"] += counters.recomputed_tokens;
+      const DamageCounts& damage = station_.GetCoordinator(id).GetEngineStatus().damage_counts;
+      for (size_t kind = 0; kind < damage.size(); ++kind) {
+        if (damage[kind] > 0) counts[kDamageKindNames[kind]] += damage[kind];
+      }
     }
     return counts;
   }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <numeric>
 #include <set>
 #include <thread>
 
@@ -25,6 +26,11 @@ class SimulatorTest : public testing::Test {
     for (uint64_t index = 0; index < kSeedsPerProfile; ++index) {
       seeds.push_back(index * kProfileCount + static_cast<uint64_t>(profile));
     }
+    RunSeeds(seeds, required_events);
+  }
+
+  void RunSeeds(const std::vector<uint64_t>& seeds,
+                std::initializer_list<std::string_view> required_events) {
     SeedRangeResult result = simulator_.RunSeeds(seeds, GetAvailableCpuCount());
     for (const auto& [seed, violation] : result.violations) {
       ADD_FAILURE() << "codedlm-simulator --replay " << seed << ": " << violation;
@@ -58,6 +64,12 @@ TEST_F(SimulatorTest, ColludersCannotCorruptRepairs) {
 
 TEST_F(SimulatorTest, LongOutageEndsInRefusal) {
   RunProfile(Profile::kLongOutage, {"paused requests", "refused requests"});
+}
+
+TEST_F(SimulatorTest, BitFlipsChangeNoTokenAndExcludeNoDevice) {
+  std::vector<uint64_t> seeds(std::max<uint64_t>(2 * kSeedsPerProfile, 60));
+  std::iota(seeds.begin(), seeds.end(), kFirstBitFlipSeed);
+  RunSeeds(seeds, {"resident_block", "open_block", "block_metadata", "job", "check_keys"});
 }
 
 TEST_F(SimulatorTest, SeedsReplayExactly) {

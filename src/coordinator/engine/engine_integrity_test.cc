@@ -1,0 +1,154 @@
+#include <gmock/gmock.h>
+
+#include "coordinator/engine/engine_fixture.h"
+#include "testing/bit_flips/engine_memory.h"
+
+namespace codedlm {
+namespace {
+
+class EngineIntegrityTest : public EngineFixture {
+ protected:
+  std::vector<ByteView> ListMemory(uint32_t id, EngineMemory kind) const {
+    return ListEngineMemory(engines_.at(id)->engine, kind);
+  }
+
+  // Changes many bytes, so that the answer would certainly differ if they were used.
+  static void DamageRange(ByteView range) {
+    for (size_t index = 0; index < range.size(); index += 4) {
+      const_cast<uint8_t&>(range[index]) ^= 0x40;
+    }
+  }
+
+  uint64_t GetDamageCount(uint32_t id, DamageKind kind) const {
+    return engines_.at(id)->status.damage_counts[static_cast<size_t>(kind)];
+  }
+
+  void StartAnswer() {
+    StartStation();
+    StartJob(0, "job", MakePrompt(1, 200), 80);
+    WaitForTokens("job", 20);
+  }
+
+  void ExpectNoWrongAnswerOrAccusation() {
+    ExpectReferenceAnswers();
+    EXPECT_THAT(accused_slots_, testing::IsEmpty());
+  }
+
+  SplitMix64 random_{1};
+};
+
+struct DamageCase {
+  EngineMemory memory;
+  uint64_t resident_block_count;
+  DamageKind expected_kind;
+};
+
+class DamagedMemoryTest : public EngineIntegrityTest,
+                          public testing::WithParamInterface<DamageCase> {};
+
+TEST_P(DamagedMemoryTest, IsCountedOnceAndRepaired) {
+  resident_block_count_ = GetParam().resident_block_count;
+  StartAnswer();
+  DamageRange(ListMemory(0, GetParam().memory).front());
+  ExpectNoWrongAnswerOrAccusation();
+  DamageCounts expected{};
+  expected[static_cast<size_t>(GetParam().expected_kind)] = 1;
+  EXPECT_EQ(engines_[0]->status.damage_counts, expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, DamagedMemoryTest,
+    testing::Values(DamageCase{EngineMemory::kResidentValues, 100, DamageKind::kResidentBlock},
+                    DamageCase{EngineMemory::kScales, 100, DamageKind::kBlockMetadata},
+                    DamageCase{EngineMemory::kScales, 0, DamageKind::kBlockMetadata},
+                    DamageCase{EngineMemory::kSketches, 0, DamageKind::kBlockMetadata},
+                    DamageCase{EngineMemory::kBlockNames, 0, DamageKind::kBlockMetadata},
+                    DamageCase{EngineMemory::kOpenBlocks, 100, DamageKind::kOpenBlock},
+                    DamageCase{EngineMemory::kTokens, 100, DamageKind::kJob},
+                    DamageCase{EngineMemory::kJobParameters, 100, DamageKind::kJob},
+                    DamageCase{EngineMemory::kCacheKeys, 0, DamageKind::kCheckKeys},
+                    DamageCase{EngineMemory::kCacheKeys, 100, DamageKind::kCheckKeys}));
+
+TEST_F(EngineIntegrityTest, RestoresResidentBlocksFromTheDevicesAndReportsRepeatedDamage) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 200), 150);
+  for (uint64_t count = 1; count <= 5; ++count) {
+    WaitForTokens("job", 20 * count);
+    EXPECT_EQ(engines_[0]->status.impairment_reason, "");
+    ASSERT_TRUE(FlipRandomBit(ListMemory(0, EngineMemory::kResidentValues), random_));
+    WaitUntil([&] { return GetDamageCount(0, DamageKind::kResidentBlock) == count; });
+  }
+  ExpectNoWrongAnswerOrAccusation();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+  EXPECT_EQ(ListMemory(0, EngineMemory::kResidentValues).size(), 5);
+  EXPECT_THAT(engines_[0]->status.impairment_reason, testing::HasSubstr("memory was damaged"));
+  scheduler_.RunFor(std::chrono::minutes(10));
+  EXPECT_EQ(engines_[0]->status.impairment_reason, "");
+}
+
+TEST_F(EngineIntegrityTest, ReloadsDamagedRowScales) {
+  StartAnswer();
+  DamageRange(ViewBytes(model_.GetParameters().row_scales[2].mantissas));
+  ExpectNoWrongAnswerOrAccusation();
+  EXPECT_EQ(GetDamageCount(0, DamageKind::kModelParameters), 1);
+}
+
+TEST_F(EngineIntegrityTest, DamageBeforeSealingDoesNotReachOtherOwners) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 120), 20);
+  WaitForTokens("job", 8);  // The pass in progress completes the second block.
+  scheduler_.RunFor(std::chrono::milliseconds(15));
+  ASSERT_EQ(answers_["job"].size(), 8);
+  // Attention has already read the first layer.
+  DamageRange(ListMemory(0, EngineMemory::kOpenBlocks).front().first(1024));
+  ExpectReferenceAnswers();
+  std::vector<TokenId> prompt = jobs_["job"].tokens;
+  prompt.insert(prompt.end(), answers_["job"].begin(), answers_["job"].end());
+  StartJob(1, "follow-up", prompt, 20);
+  ExpectNoWrongAnswerOrAccusation();
+  EXPECT_GE(cached_counts_["follow-up"], 2 * kBlockPositions);
+  EXPECT_EQ(GetDamageCount(0, DamageKind::kOpenBlock), 1);
+  EXPECT_EQ(engines_[1]->status.damage_counts, DamageCounts{});
+}
+
+TEST_F(EngineIntegrityTest, RepairFromADamagedBlockAccusesNoDevice) {
+  StartAnswer();
+  engines_[0]->engine.SetStandby("job", 1);
+  // Without a quorum no pass reads the blocks, so the repair is their first user.
+  for (uint32_t slot = 0; slot < 6; ++slot) devices_.erase(slot);
+  scheduler_.RunFor(std::chrono::seconds(1));
+  for (const ByteView values : ListMemory(0, EngineMemory::kResidentValues)) DamageRange(values);
+  StartDevice(0);
+  WaitUntil([&] { return GetDamageCount(0, DamageKind::kResidentBlock) == 3; });
+  EXPECT_EQ(SumCounter(&GeneratorCounters::repaired_block_shares), 0);
+  for (uint32_t slot = 1; slot < 6; ++slot) StartDevice(slot);
+  WaitForTokens("job", 30);
+  engines_.erase(0);
+  ResumeJob(1, "job");
+  ExpectNoWrongAnswerOrAccusation();
+}
+
+TEST_F(EngineIntegrityTest, TakeoverRecomputesDamagedStandbyState) {
+  StartAnswer();
+  engines_[0]->engine.SetStandby("job", 1);
+  WaitForTokens("job", 30);
+  engines_.erase(0);
+  DamageRange(ListMemory(1, EngineMemory::kStandbyBlocks).front());
+  ResumeJob(1, "job");
+  ExpectNoWrongAnswerOrAccusation();
+  EXPECT_EQ(GetDamageCount(1, DamageKind::kStandbyState), 1);
+  EXPECT_LT(SumCounter(&GeneratorCounters::recomputed_tokens), kBlockPositions);
+}
+
+TEST_F(EngineIntegrityTest, DamagedMetadataIsNotGivenToPeers) {
+  StartAnswer();
+  ExpectReferenceAnswers();
+  for (const ByteView scales : ListMemory(0, EngineMemory::kScales)) DamageRange(scales);
+  StartJob(1, "repeated", jobs_["job"].tokens, 20);
+  ExpectNoWrongAnswerOrAccusation();
+  EXPECT_EQ(GetDamageCount(0, DamageKind::kBlockMetadata), 1);
+  EXPECT_EQ(engines_[1]->status.damage_counts, DamageCounts{});
+}
+
+}  // namespace
+}  // namespace codedlm

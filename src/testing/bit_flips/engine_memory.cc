@@ -1,0 +1,78 @@
+#include "testing/bit_flips/engine_memory.h"
+
+namespace codedlm {
+namespace {
+
+template <typename T>
+ByteView ViewObject(const T& object) {
+  return ViewBytes(std::span(&object, 1));
+}
+
+void AddBlockMemory(const BlockCache& cache, const CacheBlock& block, EngineMemory kind,
+                    std::vector<ByteView>& ranges) {
+  const ByteView metadata = *block.metadata;
+  const ByteView sketch = cache.GetMetadataLayout().GetSketch(metadata);
+  const ByteView scales = metadata.subspan(sketch.size(), cache.GetLayout().GetBlockScaleSize());
+  if (kind == EngineMemory::kResidentValues && block.values) ranges.emplace_back(*block.values);
+  if (kind == EngineMemory::kSketches) ranges.push_back(sketch);
+  if (kind == EngineMemory::kScales) ranges.push_back(scales);
+  if (kind == EngineMemory::kBlockChecksums) {
+    ranges.push_back(metadata.subspan(sketch.size() + scales.size()));
+  }
+  if (kind == EngineMemory::kBlockNames) {
+    ranges.insert(ranges.end(), {block.storage_name, block.name});
+  }
+}
+
+void AddOpenBlockMemory(const OpenBlock& block, std::vector<ByteView>& ranges) {
+  ranges.insert(ranges.end(), {block.GetValues(), block.GetScales(), block.ViewChecksums()});
+}
+
+void AddSessionMemory(const Session& session, EngineMemory kind, std::vector<ByteView>& ranges) {
+  const GenerationJob& job = session.job;
+  if (kind == EngineMemory::kOpenBlocks && session.sequence->GetOpenCount() > 0) {
+    AddOpenBlockMemory(session.sequence->GetOpenBlock(), ranges);
+  }
+  if (kind == EngineMemory::kTokens) {
+    ranges.insert(ranges.end(), {ViewBytes(session.sequence->GetTokens()), ViewBytes(job.tokens)});
+  }
+  if (kind == EngineMemory::kJobParameters) {
+    const GenerationParameters& parameters = job.parameters;
+    ranges.insert(ranges.end(),
+                  {ViewObject(job.prompt_token_count), ViewObject(parameters.max_token_count),
+                   ViewBytes(parameters.stop_token_ids), ViewObject(parameters.sampling.seed),
+                   ViewObject(parameters.sampling.temperature)});
+  }
+}
+
+}  // namespace
+
+std::vector<ByteView> ListEngineMemory(const Engine& engine, EngineMemory kind) {
+  const BlockCache& cache = engine.GetCache();
+  if (kind == EngineMemory::kCacheKeys) return cache.GetSealer().GetKeys().ListMemory();
+  std::vector<ByteView> ranges;
+  for (const auto& [name, block] : cache.GetBlocks()) AddBlockMemory(cache, block, kind, ranges);
+  for (const auto& session : engine.GetSessions().GetAdmittedSessions()) {
+    AddSessionMemory(*session, kind, ranges);
+  }
+  if (kind == EngineMemory::kStandbyBlocks) {
+    for (const PartialBlock* block : engine.GetSessions().GetStandbyStore().ListOpenBlocks()) {
+      AddOpenBlockMemory(block->GetBlock(), ranges);
+      ranges.push_back(ViewBytes(block->GetTokens()));
+    }
+  }
+  return ranges;
+}
+
+bool FlipRandomBit(const std::vector<ByteView>& ranges, SplitMix64& random) {
+  size_t size = 0;
+  for (const ByteView range : ranges) size += range.size();
+  if (size == 0) return false;
+  size_t offset = random.DrawBelow(size);
+  auto range = ranges.begin();
+  for (; offset >= range->size(); ++range) offset -= range->size();
+  const_cast<uint8_t&>((*range)[offset]) ^= 1U << random.DrawBelow(8);
+  return true;
+}
+
+}  // namespace codedlm
