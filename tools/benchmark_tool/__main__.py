@@ -1,6 +1,7 @@
 """Measures the speed of a local station, for one or more sets of `codedlm up` arguments.
 
 Prints one line per measure and variant, and then compares every answer with the reference.
+`scripts/benchmark emulate --help` lists the further arguments that a variant can have.
 """
 
 import argparse
@@ -8,17 +9,18 @@ import shlex
 import signal
 import sys
 import tempfile
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from benchmark_tool import rooflines
+from benchmark_tool.emulation import SLOW_CORE_COUNT, add_emulation_arguments, emulate_hardware
 from benchmark_tool.measures import MEASURES
 from benchmark_tool.station_driver import StationDriver, TrafficOptions
 from load_tool import generators
 from load_tool.checker import check_station_events, find_violations
 from load_tool.errors import LoadToolError
 from load_tool.history import RunHistory
-from load_tool.station import start_station
+from load_tool.station import LocalStation, start_station
 
 
 def parse_measure(text: str) -> tuple[str, int | None]:
@@ -68,7 +70,11 @@ def measure_variant(variant: str, arguments: argparse.Namespace) -> list[RunHist
         window_s=arguments.window_s,
         has_faults=not arguments.no_faults,
     )
-    up_arguments = ["--faulty-devices", *shlex.split(variant)]
+    parser = argparse.ArgumentParser(prog="scripts/benchmark --variant", allow_abbrev=False)
+    add_emulation_arguments(parser)
+    emulation, up_arguments = parser.parse_known_args(["--faulty-devices", *shlex.split(variant)])
+    if emulation.slow_cores:
+        up_arguments[:0] = ["--coordinator-option", f"thread_count={SLOW_CORE_COUNT}"]
     if "--pin-cores" not in up_arguments:
         up_arguments.append("--pin-cores")
     with ExitStack() as stack:
@@ -76,6 +82,7 @@ def measure_variant(variant: str, arguments: argparse.Namespace) -> list[RunHist
             stack.enter_context(tempfile.TemporaryDirectory(prefix="codedlm-"))
         )
         station = stack.enter_context(start_station(arguments.model, directory, up_arguments))
+        stack.enter_context(emulate_hardware(station, emulation))
         driver = StationDriver(station, options)
         for name, request_count in arguments.measures:
             measure, default_request_count = MEASURES[name]
@@ -98,21 +105,41 @@ def check_histories(histories: list[RunHistory], model_directory: Path) -> list[
     return violations + find_violations(total, model_directory)
 
 
-def main() -> int:
+def run_measures() -> int:
     arguments = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops a started station.
     histories = []
-    try:
-        for variant in arguments.variant or [""]:
-            print(f"[{variant}]", flush=True)
-            histories += measure_variant(variant, arguments)
-        violations = check_histories(histories, arguments.model)
-    except (LoadToolError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
-        return 2
+    for variant in arguments.variant or [""]:
+        print(f"[{variant}]", flush=True)
+        histories += measure_variant(variant, arguments)
+    violations = check_histories(histories, arguments.model)
     verdict = "\n".join(violations) or "every answer equals the reference"
     print(f"{verdict}; {rooflines.describe_processor()}")
     return 1 if violations else 0
+
+
+def run_emulation() -> int:
+    parser = argparse.ArgumentParser(
+        prog="scripts/benchmark emulate",
+        description="Emulates hardware for a running `codedlm up --pin-cores`, until interrupted.",
+    )
+    parser.add_argument("--directory", type=Path, required=True, help="the station's directory")
+    add_emulation_arguments(parser)
+    arguments = parser.parse_args(sys.argv[2:])
+    station = LocalStation(arguments.directory / "cluster.json")
+    with emulate_hardware(station, arguments), suppress(KeyboardInterrupt):
+        print("ready", flush=True)
+        signal.pause()
+    return 0
+
+
+def main() -> int:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops a started station.
+    subcommands = {"emulate": run_emulation}
+    try:
+        return subcommands.get("".join(sys.argv[1:2]), run_measures)()
+    except (LoadToolError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 2
 
 
 if __name__ == "__main__":

@@ -6,6 +6,14 @@ TABLE = "inet load_tool"
 LOSS_RESOLUTION = 1_000_000
 
 
+def list_link_ends(station: LocalStation, node: Node) -> list[tuple[str, str]]:
+    """Returns the namespace and the interface of each end of the node's link."""
+    return [
+        (node.entry["namespace"], node.entry["interface"]),
+        (station.cluster["switch_namespace"], node.entry["switch_interface"]),
+    ]
+
+
 class NetworkFaults:
     """Changes only the namespaces of `station`. Client traffic is never cut off or dropped."""
 
@@ -34,10 +42,7 @@ class NetworkFaults:
     def set_link_rate(self, node: Node, mbit_per_s: float) -> None:
         """Limits both directions of the node's link."""
         burst_bytes = max(int(mbit_per_s * 125), 16384)  # 1 ms of traffic.
-        for namespace, interface in (
-            (node.entry["namespace"], node.entry["interface"]),
-            (self._station.cluster["switch_namespace"], node.entry["switch_interface"]),
-        ):
+        for namespace, interface in list_link_ends(self._station, node):
             run_command(
                 *("tc", "-netns", namespace, "qdisc", "replace", "dev", interface, "root", "tbf"),
                 *("rate", f"{mbit_per_s}mbit", "burst", burst_bytes, "latency", "50ms"),

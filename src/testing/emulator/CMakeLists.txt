@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+codedlm_add_module(emulator DEPENDS codedlm_base)
+
+add_executable(codedlm-emulator main.cc)
+target_link_libraries(codedlm-emulator PRIVATE codedlm_emulator CLI11::CLI11)

@@ -1,0 +1,144 @@
+"""Makes a running local station resemble boards, with codedlm-emulator.
+
+It changes only the station's links and affinities, so it works with any version of codedlm.
+"""
+
+import argparse
+import os
+import subprocess
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from load_tool.errors import LoadToolError
+from load_tool.network_faults import NetworkFaults, list_link_ends
+from load_tool.processes import find_children
+from load_tool.station import LocalStation, Node, run_command
+
+EMULATOR_PATH = Path(__file__).resolve().parents[2] / "build/bin/codedlm-emulator"
+SLOW_CORE_COUNT = 4
+
+
+def add_emulation_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--switch-cores",
+        type=int,
+        default=3,
+        metavar="COUNT",
+        help="cores for the switch of capped links; 0 keeps the kernel's token buckets",
+    )
+    parser.add_argument("--loss-fraction", type=float, default=0, help="of all Ethernet frames")
+    parser.add_argument("--delay-us", type=int, default=0, help="added one-way delay")
+    parser.add_argument(
+        "--slow-cores",
+        action="store_true",
+        help=f"each coordinator gets {SLOW_CORE_COUNT} cores at a third of the speed",
+    )
+
+
+@contextmanager
+def emulate_hardware(station: LocalStation, arguments: argparse.Namespace) -> Iterator[None]:
+    """`arguments` are those of add_emulation_arguments."""
+    switch_core_count = arguments.switch_cores if "link_mbit_per_s" in station.cluster else 0
+    if (arguments.loss_fraction or arguments.delay_us) and switch_core_count <= 0:
+        raise LoadToolError("--loss-fraction and --delay-us need --link-mbit-per-s and a switch")
+    running_nodes = [node for node in station.nodes if node.process.is_running()]
+    node_cores = (os.sched_getaffinity(node.process.pid) for node in running_nodes)
+    free_cores = sorted(os.sched_getaffinity(0).difference(*node_cores))
+    with ExitStack() as stack:
+        if switch_core_count > 0:
+            cores = _take_cores(free_cores, switch_core_count, "--switch-cores")
+            stack.enter_context(run_switch(station, cores, arguments))
+        if arguments.slow_cores:
+            stack.enter_context(_slow_down_coordinators(station, free_cores))
+        yield
+
+
+def _take_cores(free_cores: list[int], core_count: int, option: str) -> list[int]:
+    if len(free_cores) < core_count:
+        raise LoadToolError(
+            f"{option} needs {core_count} more cores that no node is pinned to, "
+            f"and {len(free_cores)} are left"
+        )
+    return [free_cores.pop(0) for _ in range(core_count)]
+
+
+def _format_cores(cores: Sequence[int]) -> str:
+    return ",".join(map(str, cores))
+
+
+@contextmanager
+def _run_emulator(*command: object) -> Iterator[None]:
+    words = [str(word) for word in command]
+    pipe = subprocess.PIPE
+    # Closing its standard input ends the emulator, also when this process is killed.
+    with subprocess.Popen(words, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process:
+        assert process.stdout is not None
+        if process.stdout.readline() != "ready\n":
+            raise LoadToolError(f"codedlm-emulator failed: {process.communicate()[1]}")
+        yield
+
+
+@contextmanager
+def run_switch(
+    station: LocalStation, cores: Sequence[int], arguments: argparse.Namespace
+) -> Iterator[None]:
+    """Replaces the bridge and its token buckets between nodes. Clients still use the bridge."""
+    namespace, rate = station.cluster["switch_namespace"], station.cluster["link_mbit_per_s"]
+    ports = [node.entry["switch_interface"] for node in station.nodes]
+
+    def set_port_isolation(state: str) -> None:
+        script = "".join(f"link set dev {port} isolated {state}\n" for port in ports)
+        run_command("bridge", "-netns", namespace, "-batch", "-", input_text=script)
+
+    try:
+        with _run_emulator(
+            *("ip", "netns", "exec", namespace, EMULATOR_PATH, "switch"),
+            *("--cores", _format_cores(cores), "--mbit-per-s", rate, "--ports", *ports),
+            *("--loss-fraction", arguments.loss_fraction, "--delay-us", arguments.delay_us),
+            *("--multicast-ports", *(node.entry["switch_interface"] for node in station.devices)),
+        ):
+            set_port_isolation("on")
+            for node in station.nodes:
+                for end_namespace, interface in list_link_ends(station, node):
+                    run_command("tc", "-n", end_namespace, "qdisc", "del", "dev", interface, "root")
+            yield
+    finally:
+        set_port_isolation("off")
+        for node in station.nodes:
+            NetworkFaults(station).set_link_rate(node, rate)
+
+
+@contextmanager
+def _slow_down_coordinators(station: LocalStation, free_cores: list[int]) -> Iterator[None]:
+    cores_by_node = {
+        node: [
+            min(os.sched_getaffinity(node.process.pid)),
+            *_take_cores(free_cores, SLOW_CORE_COUNT - 1, "--slow-cores"),
+        ]
+        for node in station.coordinators
+    }
+    slow_cores = [core for cores in cores_by_node.values() for core in cores]
+    with ExitStack() as stack:
+        for node, cores in cores_by_node.items():
+            stack.callback(_move_node, node, cores[:1])
+            # The calibration needs idle cores.
+            _move_node(node, sorted(os.sched_getaffinity(0) - set(slow_cores)))
+        stack.enter_context(
+            _run_emulator(EMULATOR_PATH, "slow-cores", "--cores", _format_cores(slow_cores))
+        )
+        for node, cores in cores_by_node.items():
+            _move_node(node, cores)
+        yield
+
+
+def _move_node(node: Node, cores: Sequence[int]) -> None:
+    """Sets the affinity of every thread of the node and its store member, also after a restart."""
+    command = node.entry["command"]
+    command[command.index("--cpu-list") + 1] = _format_cores(cores)
+    if not node.process.is_running():
+        return
+    for process in (node.process, *find_children([node.process])):
+        for thread_path in Path(f"/proc/{process.pid}/task").iterdir():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread_path.name), cores)
