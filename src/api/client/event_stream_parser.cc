@@ -20,8 +20,10 @@ Result<std::vector<StreamEvent>> EventStreamParser::ParseBytes(std::string_view 
 
 void EventStreamParser::ParseLine(std::string_view line, std::vector<StreamEvent>& events) {
   if (line.empty()) {
-    if (!data_.empty()) events.push_back({.id = id_, .data = data_.substr(0, data_.size() - 1)});
+    if (!data_.empty())
+      events.push_back({.id = id_, .data = data_.substr(0, data_.size() - 1), .type = type_});
     data_.clear();
+    type_.clear();
     return;
   }
   const std::string_view name = line.substr(0, line.find(':'));
@@ -29,6 +31,7 @@ void EventStreamParser::ParseLine(std::string_view line, std::vector<StreamEvent
   if (value.starts_with(' ')) value.remove_prefix(1);
   if (name.empty()) events.push_back({.is_comment = true, .data = std::string(value)});
   if (name == "id") id_ = value;
+  if (name == "event") type_ = value;
   if (name == "data") data_.append(value).push_back('\n');
 }
 

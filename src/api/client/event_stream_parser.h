@@ -8,10 +8,14 @@
 
 namespace codedlm {
 
+// The data of the last event of a complete answer.
+inline constexpr std::string_view kDoneEventData = "[DONE]";
+
 struct StreamEvent {
   bool is_comment = false;
   std::string id;    // The stream's last id; empty for a comment.
   std::string data;  // Or the comment's text.
+  std::string type;  // The field "event", if there is one.
   bool operator==(const StreamEvent&) const = default;
 };
 
@@ -28,6 +32,7 @@ class EventStreamParser {
 
   std::string line_;
   std::string id_;
+  std::string type_;
   std::string data_;  // Each line is followed by LF.
 };
 

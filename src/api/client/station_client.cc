@@ -49,6 +49,11 @@ std::string GetErrorMessage(std::string_view body) {
   return message.empty() ? AbbreviateJson(body) : message;
 }
 
+Status ConvertErrorResponse(const HttpResponse& response, const ServerUrl& url) {
+  return MakeError(ConvertHttpStatus(response.status), "{} (HTTP {} from {})",
+                   GetErrorMessage(response.body), response.status, FormatServerUrl(url));
+}
+
 Result<StationClient> StationClient::Create(const StationLocation& location) {
   StationClient client;
   if (!location.directory.empty()) {
@@ -71,6 +76,7 @@ Result<StationClient> StationClient::Create(const StationLocation& location) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the API key must be printable ASCII without spaces");
   }
+  client.discovers_urls_ = client.urls_.size() == 1;
   return client;
 }
 
@@ -118,14 +124,28 @@ Result<std::unique_ptr<HttpCall>> StationClient::StartCall(HttpRequest request) 
 
 Result<std::unique_ptr<HttpCall>> StationClient::StartCall(const ServerUrl& url,
                                                            HttpRequest request) const {
+  CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, AuthorizeRequest(std::move(request))));
+  HttpResponse response = call->GetResponse();
+  if (response.status == 200) return call;
+  CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxJsonBytes));
+  return ConvertErrorResponse(response, url);
+}
+
+Result<std::unique_ptr<HttpCall>> StationClient::StartRawCall(
+    const ServerUrl& url, const HttpRequest& request,
+    std::function<bool()> should_keep_waiting) const {
+  return HttpCall::Start(url, request, {ca_file_, kCallTimeout, std::move(should_keep_waiting)});
+}
+
+HttpRequest StationClient::AuthorizeRequest(HttpRequest request) const {
   request.headers["authorization"] = "Bearer " + api_key_;
   if (!request.body.empty()) request.headers["content-type"] = "application/json";
-  CODEDLM_ASSIGN_OR_RETURN(auto call, HttpCall::Start(url, request, {ca_file_, kCallTimeout}));
-  const unsigned status = call->GetResponse().status;
-  if (status == 200) return call;
-  CODEDLM_ASSIGN_OR_RETURN(const std::string body, call->ReadBody(kMaxJsonBytes));
-  return MakeError(ConvertHttpStatus(status), "{} (HTTP {} from {})", GetErrorMessage(body), status,
-                   FormatServerUrl(url));
+  return request;
+}
+
+void StationClient::SelectCoordinator(const ServerUrl& url) {
+  const auto position = std::find(urls_.begin(), urls_.end(), url);
+  if (position != urls_.end()) url_index_ = position - urls_.begin();
 }
 
 Result<Json> StationClient::FetchJsonOnce(const HttpRequest& request) const {
@@ -146,13 +166,18 @@ Result<Json> StationClient::FetchJson(const HttpRequest& request) {
 }
 
 Status StationClient::DiscoverCoordinators() {
-  if (urls_.size() > 1) return {};
+  if (!discovers_urls_) return {};
   CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchJson({.path = "/v1/status"}));
+  std::vector<ServerUrl> urls = {urls_[0]};
   for (const std::string& text : ListCoordinatorUrls(status)) {
     CODEDLM_ASSIGN_OR_RETURN(const ServerUrl url, ParseServerUrl(text));
     // Behind an HTTPS proxy the station reports plain URLs, which must not get the key.
-    if (url != urls_[0] && url.is_https == urls_[0].is_https) urls_.push_back(url);
+    if (url != urls[0] && url.is_https == urls[0].is_https) urls.push_back(url);
   }
+  const ServerUrl current_url = GetCurrentUrl();
+  urls_ = std::move(urls);
+  url_index_ = 0;
+  SelectCoordinator(current_url);
   return {};
 }
 

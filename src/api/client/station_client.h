@@ -29,12 +29,21 @@ class StationClient {
   // Calls the current coordinator. Returns only a successful response.
   Result<std::unique_ptr<HttpCall>> StartCall(HttpRequest request) const;
   Result<std::unique_ptr<HttpCall>> StartCall(const ServerUrl& url, HttpRequest request) const;
+  // Sends `request` as it is, without the API key, and returns a response of any status.
+  Result<std::unique_ptr<HttpCall>> StartRawCall(
+      const ServerUrl& url, const HttpRequest& request,
+      std::function<bool()> should_keep_waiting = {}) const;
+  // Adds the API key, and the content type of a body.
+  HttpRequest AuthorizeRequest(HttpRequest request) const;
   // Calls each coordinator in turn until one is available.
   Result<Json> FetchJson(const HttpRequest& request);
 
   const ServerUrl& GetCurrentUrl() const { return urls_[url_index_]; }
   void SelectNextCoordinator() { url_index_ = (url_index_ + 1) % urls_.size(); }
-  // If only one URL is known, adds those that the station reports. Fails if that one is unusable.
+  // Does nothing if `url` is no longer a coordinator's.
+  void SelectCoordinator(const ServerUrl& url);
+  size_t GetUrlCount() const { return urls_.size(); }
+  // If the user named only one URL, sets the others to those that the station reports now.
   Status DiscoverCoordinators();
 
  private:
@@ -45,9 +54,13 @@ class StationClient {
 
   std::vector<ServerUrl> urls_;
   size_t url_index_ = 0;
+  bool discovers_urls_ = false;
   std::string api_key_;
   std::filesystem::path ca_file_;
 };
+
+// Returns the error that `response`, which came from `url`, reports.
+Status ConvertErrorResponse(const HttpResponse& response, const ServerUrl& url);
 
 // Returns the member `key` of `object` if it is a string, and otherwise an empty string.
 std::string GetText(const Json& object, std::string_view key);

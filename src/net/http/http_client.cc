@@ -18,6 +18,7 @@ namespace http = beast::http;
 
 constexpr size_t kMaxUrlSize = 300;
 constexpr size_t kReadBufferSize = 64 << 10;
+constexpr auto kWaitCheckPeriod = std::chrono::seconds(1);
 
 class Call final : public HttpCall {
  public:
@@ -55,7 +56,8 @@ class Call final : public HttpCall {
                      FormatServerUrl(url_), X509_verify_cert_error_string(verification));
   }
 
-  Status ExchangeHeaders(const HttpRequest& request) {
+  Status ExchangeHeaders(const HttpRequest& request,
+                         const std::function<bool()>& should_keep_waiting) {
     http::request<http::string_body> message;
     message.method_string(request.method);
     message.target(request.path);
@@ -65,9 +67,11 @@ class Call final : public HttpCall {
     message.prepare_payload();
     CODEDLM_RETURN_IF_ERROR(RunStreamStep(
         [&](auto& stream, auto handler) { http::async_write(stream, message, handler); }));
-    CODEDLM_RETURN_IF_ERROR(RunStreamStep([&](auto& stream, auto handler) {
-      http::async_read_header(stream, input_, parser_, handler);
-    }));
+    CODEDLM_RETURN_IF_ERROR(RunStreamStep(
+        [&](auto& stream, auto handler) {
+          http::async_read_header(stream, input_, parser_, handler);
+        },
+        should_keep_waiting));
     response_.status = parser_.get().result_int();
     for (const auto& field : parser_.get()) {
       response_.headers.emplace(boost::algorithm::to_lower_copy(std::string(field.name_string())),
@@ -95,22 +99,33 @@ class Call final : public HttpCall {
     return MakeError(StatusCode::kUnavailable, "{}: {}", FormatServerUrl(url_), error.message());
   }
 
-  // Runs the asynchronous operation that `start` begins, within the timeout.
+  // Runs the asynchronous operation that `start` begins, within the timeout or for as long as
+  // `should_keep_waiting` allows.
   template <typename StartOperation>
-  Status RunStep(StartOperation start) {
-    beast::error_code error;
-    tcp_stream_.expires_after(timeout_);
+  Status RunStep(StartOperation start, const std::function<bool()>& should_keep_waiting = {}) {
+    std::optional<beast::error_code> error;
+    should_keep_waiting ? tcp_stream_.expires_never() : tcp_stream_.expires_after(timeout_);
     start([&error](beast::error_code result, auto&&... /*values*/) { error = result; });
     io_context_.restart();
+    while (should_keep_waiting && !error) {
+      io_context_.run_for(kWaitCheckPeriod);
+      if (error || should_keep_waiting()) continue;
+      tcp_stream_.close();
+      io_context_.run();
+      error = beast::error::timeout;
+    }
     io_context_.run();
-    return error ? MakeNetworkError(error) : Status();
+    return *error ? MakeNetworkError(*error) : Status();
   }
 
   template <typename StartOperation>
-  Status RunStreamStep(StartOperation start) {
-    return RunStep([&](auto handler) {
-      tls_stream_ ? start(*tls_stream_, handler) : start(tcp_stream_, handler);
-    });
+  Status RunStreamStep(StartOperation start,
+                       const std::function<bool()>& should_keep_waiting = {}) {
+    return RunStep(
+        [&](auto handler) {
+          tls_stream_ ? start(*tls_stream_, handler) : start(tcp_stream_, handler);
+        },
+        should_keep_waiting);
   }
 
   ServerUrl url_;
@@ -154,7 +169,7 @@ Result<std::unique_ptr<HttpCall>> HttpCall::Start(const ServerUrl& url, const Ht
   auto call = std::make_unique<Call>(url, options.timeout);
   CODEDLM_RETURN_IF_ERROR(call->Connect());
   if (url.is_https) CODEDLM_RETURN_IF_ERROR(call->StartTls(options.ca_file));
-  CODEDLM_RETURN_IF_ERROR(call->ExchangeHeaders(request));
+  CODEDLM_RETURN_IF_ERROR(call->ExchangeHeaders(request, options.should_keep_waiting));
   return std::unique_ptr<HttpCall>(std::move(call));
 }
 

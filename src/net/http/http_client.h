@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -24,6 +25,9 @@ std::string FormatServerUrl(const ServerUrl& url);
 struct HttpClientOptions {
   std::filesystem::path ca_file;                // Empty selects the system's CAs.
   Duration timeout = std::chrono::seconds(10);  // For each step, such as connecting or one read.
+  // If set, it replaces the timeout for the response's headers. It is called after each second
+  // without them, and returns whether to go on.
+  std::function<bool()> should_keep_waiting;
 };
 
 // One blocking request on its own connection. Network failures and timeouts are kUnavailable.

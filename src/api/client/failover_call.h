@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "api/client/event_stream_parser.h"
+#include "api/client/station_client.h"
+
+namespace codedlm {
+
+struct FailoverOptions {
+  // How long to go on after the last contact. Each coordinator is tried at least once.
+  Duration retry_timeout{};
+  bool retries_overload = false;  // Whether a 429 for the first request is retried.
+  // Gets one line at the start of each series of failures.
+  std::function<void(std::string_view notice)> on_notice = [](std::string_view) {};
+  // Polled at least every few seconds.
+  std::function<bool()> is_interrupted;
+};
+
+// One blocking API call that moves to another coordinator when its own fails. The request carries
+// its own API key, and must be safe to repeat.
+class FailoverCall {
+ public:
+  // `client` supplies the coordinators, and is left at the last one that was tried.
+  FailoverCall(StationClient& client, HttpRequest request, FailoverOptions options);
+
+  // Returns the first response that is not worth a retry, or else the last one. The body is read,
+  // unless the response starts a stream. Fails if there is no response.
+  Result<HttpResponse> FetchResponse();
+  bool HasStream() const { return stream_ != nullptr; }
+  // Gives `on_event` the stream's comments, and each event exactly once, through [DONE] or an
+  // error event. Fails if the stream cannot be resumed.
+  Status ReadStream(const std::function<void(const StreamEvent&)>& on_event);
+
+ private:
+  Result<HttpResponse> FetchResponseOnce();
+  // Succeeds once the stream has ended with an outcome.
+  Status ReadEvents(const std::function<void(const StreamEvent&)>& on_event);
+  bool IsWorthRetrying(const HttpResponse& response) const;
+  // Returns false if the retries are used up.
+  bool PrepareRetry(const Status& failure);
+
+  StationClient& client_;
+  HttpRequest request_;  // Once a stream has started, its resumption.
+  FailoverOptions options_;
+  std::unique_ptr<HttpCall> stream_;
+  bool is_acknowledged_ = false;
+  size_t failure_count_ = 0;  // Since the last contact.
+  std::chrono::steady_clock::time_point last_contact_time_ = std::chrono::steady_clock::now();
+};
+
+// Returns a random value for the header Idempotency-Key.
+std::string DrawIdempotencyKey();
+
+}  // namespace codedlm

@@ -1,0 +1,1 @@
+codedlm_add_module(proxy DEPENDS codedlm_api codedlm_client)

@@ -1,0 +1,95 @@
+#include "api/proxy/proxy_exchange.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/client/terminal_text.h"
+#include "api/json_response.h"
+
+namespace codedlm {
+namespace {
+
+constexpr auto kWritablePollPeriod = std::chrono::milliseconds(10);
+
+// These describe one connection, and each side writes its own.
+void RemoveConnectionHeaders(HttpHeaders& headers) {
+  for (const char* name : {"connection", "content-length", "expect", "host", "keep-alive", "te",
+                           "transfer-encoding", "upgrade"}) {
+    headers.erase(name);
+  }
+}
+
+bool IsStreamingSubmission(const HttpRequest& request) {
+  const Result<Json> body = ParseJsonObject(request.body);
+  return body.IsOk() && GetMember(*body, "stream") == true;
+}
+
+// No blank line follows a comment, because OpenAI's Python client would take it as an empty event.
+std::string FormatEvent(const StreamEvent& event) {
+  if (event.is_comment) return fmt::format(": {}\n", event.data);
+  return fmt::format("{}{}data: {}\n\n", event.id.empty() ? "" : fmt::format("id: {}\n", event.id),
+                     event.type.empty() ? "" : fmt::format("event: {}\n", event.type), event.data);
+}
+
+}  // namespace
+
+ProxyExchange::ProxyExchange(EventLoop& loop, StationClient client, HttpRequest request,
+                             Duration retry_timeout, std::shared_ptr<HttpResponder> responder,
+                             std::function<void(const StationClient&)> on_finished)
+    : loop_(loop), client_(std::move(client)), responder_(std::move(responder)) {
+  // The responder destroys its callback when the client is gone.
+  const std::shared_ptr<Flags> flags(flags_.get(),
+                                     [owner = flags_](Flags*) { owner->is_interrupted = true; });
+  responder_->SetWritableCallback([flags] { flags->is_writable = true; });
+  thread_ = std::jthread([this, request = std::move(request), retry_timeout,
+                          on_finished = std::move(on_finished)]() mutable {
+    ForwardRequest(std::move(request), retry_timeout);
+    loop_.PostTask([client = client_, on_finished] { on_finished(client); });
+  });
+}
+
+void ProxyExchange::ForwardRequest(HttpRequest request, Duration retry_timeout) {
+  RemoveConnectionHeaders(request.headers);
+  const bool is_submission = request.method == "POST" && request.path.ends_with("/completions");
+  // A non-streaming call gets no key, so the station cancels it when its connection closes.
+  if (is_submission && IsStreamingSubmission(request)) {
+    request.headers.try_emplace("idempotency-key", DrawIdempotencyKey());
+  }
+  const bool waits_for_station = is_submission || request.path.ends_with("/stream");
+  FailoverCall call(
+      client_, std::move(request),
+      {.retry_timeout = waits_for_station ? retry_timeout : Duration(),
+       .on_notice =
+           [](std::string_view notice) { spdlog::warn("{}", ReplaceControlCharacters(notice)); },
+       .is_interrupted = [this] { return flags_->is_interrupted.load(); }});
+  Result<HttpResponse> result = call.FetchResponse();
+  HttpResponse response = result.IsOk() ? *std::move(result)
+                                        : MakeErrorResponse({503, "unavailable",
+                                                             "the proxy reaches no coordinator: " +
+                                                                 result.GetStatus().GetMessage()});
+  RemoveConnectionHeaders(response.headers);
+  if (!call.HasStream()) {
+    return loop_.PostTask(
+        [this, response = std::move(response)] { responder_->SendResponse(response); });
+  }
+  loop_.PostTask([this, response] { responder_->StartStream(response); });
+  const Status status = call.ReadStream([this](const StreamEvent& event) { WriteEvent(event); });
+  if (!status.IsOk()) {
+    WriteEvent({.data = FormatJson(
+                    FormatError({503, "stream_lost",
+                                 "the answer is incomplete, because the proxy cannot resume it: " +
+                                     status.GetMessage()})),
+                .type = "error"});
+  }
+  loop_.PostTask([this] { responder_->FinishStream(); });
+}
+
+void ProxyExchange::WriteEvent(const StreamEvent& event) {
+  while (!flags_->is_writable && !flags_->is_interrupted)
+    std::this_thread::sleep_for(kWritablePollPeriod);
+  loop_.PostTask([this, bytes = FormatEvent(event)] {
+    responder_->WriteStream(bytes);
+    flags_->is_writable = responder_->IsWritable();
+  });
+}
+
+}  // namespace codedlm

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <thread>
+
+#include "api/client/failover_call.h"
+#include "net/http/http_server.h"
+
+namespace codedlm {
+
+// Forwards one request to a station on a thread of its own, and writes the response on `loop`.
+class ProxyExchange {
+ public:
+  // `on_finished` runs on `loop`, with the client as the call left it, and may destroy this object.
+  ProxyExchange(EventLoop& loop, StationClient client, HttpRequest request, Duration retry_timeout,
+                std::shared_ptr<HttpResponder> responder,
+                std::function<void(const StationClient&)> on_finished);
+  // Waits for the thread. Unless `on_finished` has run, `loop` must run no further tasks.
+  ~ProxyExchange() { Interrupt(); }
+
+  // Makes the thread end within a few seconds.
+  void Interrupt() { flags_->is_interrupted = true; }
+
+ private:
+  struct Flags {
+    std::atomic<bool> is_interrupted = false;
+    std::atomic<bool> is_writable = true;
+  };
+
+  // These run on the thread.
+  void ForwardRequest(HttpRequest request, Duration retry_timeout);
+  void WriteEvent(const StreamEvent& event);
+
+  EventLoop& loop_;
+  StationClient client_;
+  std::shared_ptr<HttpResponder> responder_;  // Used on the loop only.
+  std::shared_ptr<Flags> flags_ = std::make_shared<Flags>();
+  std::jthread thread_;
+};
+
+}  // namespace codedlm

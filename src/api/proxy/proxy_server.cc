@@ -1,0 +1,91 @@
+#include "api/proxy/proxy_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/json_response.h"
+#include "api/proxy/proxy_exchange.h"
+#include "net/asio_event_loop.h"
+
+namespace codedlm {
+namespace {
+
+constexpr size_t kMaxExchangeCount = 256;
+constexpr auto kDiscoveryPeriod = std::chrono::seconds(30);
+
+class ProxyHandler final : public HttpHandler {
+ public:
+  ProxyHandler(EventLoop& loop, StationClient client, Duration retry_timeout)
+      : loop_(loop), client_(std::move(client)), retry_timeout_(retry_timeout) {
+    ScheduleDiscovery();
+  }
+
+  ~ProxyHandler() override {
+    for (auto& [id, exchange] : exchanges_) exchange.Interrupt();
+  }
+
+  void CheckHeaders(const HttpRequest& /*request*/, bool /*has_body*/,
+                    const std::string& /*client_address*/, CheckCallback on_checked) override {
+    on_checked(std::nullopt);
+  }
+
+  void HandleRequest(HttpRequest request, std::shared_ptr<HttpResponder> responder) override {
+    if (exchanges_.size() == kMaxExchangeCount) {
+      return responder->SendResponse(
+          MakeProtocolError(429, fmt::format("the proxy has {} open requests", kMaxExchangeCount)));
+    }
+    const uint64_t id = next_exchange_id_++;
+    exchanges_.try_emplace(
+        id, loop_, client_, std::move(request), retry_timeout_, std::move(responder),
+        [this, id, first_url = client_.GetCurrentUrl()](const StationClient& client) {
+          // Later requests skip the coordinator that this one had to leave.
+          if (client.GetCurrentUrl() != first_url)
+            client_.SelectCoordinator(client.GetCurrentUrl());
+          exchanges_.erase(id);
+        });
+  }
+
+  HttpResponse MakeProtocolError(unsigned status, std::string message) override {
+    return MakeErrorResponse(
+        {status, status == 429 ? "overloaded" : "invalid_http_request", std::move(message)});
+  }
+
+ private:
+  void ScheduleDiscovery() {
+    loop_.ScheduleTask(kDiscoveryPeriod, [this] {
+      const auto client = std::make_shared<StationClient>(client_);
+      loop_.RunInBackground(
+          [client] {
+            if (const Status status = client->DiscoverCoordinators(); !status.IsOk()) {
+              spdlog::warn("cannot update the coordinators' addresses: {}", status.GetMessage());
+            }
+          },
+          [this, client] {
+            client_ = *client;
+            ScheduleDiscovery();
+          });
+    });
+  }
+
+  EventLoop& loop_;
+  StationClient client_;
+  Duration retry_timeout_;
+  std::map<uint64_t, ProxyExchange> exchanges_;
+  uint64_t next_exchange_id_ = 0;
+};
+
+}  // namespace
+
+Status RunProxy(StationClient client, const ProxyOptions& options) {
+  CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
+  AsioEventLoop loop;
+  ProxyHandler handler(loop, std::move(client), options.retry_timeout);
+  CODEDLM_ASSIGN_OR_RETURN(const auto server,
+                           HttpServer::Start(loop, {.endpoint = options.endpoint}, handler));
+  loop.StopOnTerminationSignals();
+  options.on_listening(FormatServerUrl({false, {options.endpoint.host, server->GetPort()}}));
+  loop.RunLoop();
+  loop.JoinBackgroundThread();
+  return {};
+}
+
+}  // namespace codedlm
