@@ -1,4 +1,4 @@
-"""Fixtures that generate models and run real stations. CODEDLM_BINARY selects the build."""
+"""Fixtures for models, real stations and a browser. CODEDLM_BINARY selects the build."""
 
 import re
 import shutil
@@ -7,9 +7,11 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import expect, sync_playwright
 
 from load_tool.station import get_binary_path, run_command, start_station
 
+BROWSER_TIMEOUT_MS = 120_000
 FATAL_LOG_PATTERN = re.compile(r"\w+Sanitizer|runtime error:|check failed|terminate called", re.I)
 
 
@@ -76,3 +78,23 @@ def launch_station(tiny_model, tmp_path):
             return stack.enter_context(start_checked_station(model, directory, up_arguments))
 
         yield launch
+
+
+@pytest.fixture(scope="module")
+def browser():
+    expect.set_options(timeout=BROWSER_TIMEOUT_MS)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def page(browser):
+    """A phone-sized page, which must raise no error and request nothing beyond loopback."""
+    problems = []
+    with browser.new_context(viewport={"width": 360, "height": 700}) as context:
+        context.set_default_timeout(BROWSER_TIMEOUT_MS)
+        new_page = context.new_page()
+        new_page.on("pageerror", lambda error: problems.append(error.message))
+        new_page.on("request", lambda call: "//127.0.0.1:" in call.url or problems.append(call.url))
+        yield new_page
+    assert problems == []
