@@ -118,6 +118,16 @@ def test_errors_pass_through_and_a_lost_stream_is_an_error(launch_station):
             client.models.list()
 
 
+@pytest.mark.sanitized
+def test_proxy_reaches_an_https_station_and_its_exit_breaks_an_open_stream(launch_station):
+    station = launch_station("--coordinator-option=use_https=true")
+    with start_proxy(station.replicas[0], "--directory", station.directory) as client:
+        stream = create_chat(client, 8000, stream=True)
+        assert len(next(stream).choices[0].token_ids) == 1
+    with pytest.raises(openai.APIConnectionError):
+        list(stream)
+
+
 class BreakingCoordinator(BaseHTTPRequestHandler):
     """Closes its first stream between the finish reason and [DONE]."""
 
