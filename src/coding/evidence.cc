@@ -21,8 +21,8 @@ size_t FindFirstWrongIndex(const ShareCollector& collector, uint32_t slot) {
   const Buffer<int64_t> received = UnpackShare(collector, collector.GetShare(slot));
   const Buffer<int64_t> expected = UnpackShare(collector, collector.EncodeCorrectShare(slot));
   const size_t index = std::ranges::mismatch(received, expected).in1 - received.begin();
-  CODEDLM_CHECK(index < received.size());
-  return index;
+  // A damaged decoder can take a correct share for a wrong one, which ConfirmEvidence then rejects.
+  return index < received.size() ? index : 0;
 }
 
 proto::EvidenceContent ConvertToMessage(const Evidence& evidence) {

@@ -53,6 +53,7 @@ class Engine final : public Generator, private DeviceObserver {
   // Becomes the handler of both transports. The references outlive the engine.
   Engine(EngineOptions options, EventLoop& loop, Transport& devices, Transport& cache_peers,
          TaskRunner& tasks);
+  ~Engine() override { runner_.CancelAllTasks(); }
 
   // Call before the loop runs. `listener` outlives the loop's last task.
   void SetListener(GeneratorListener& listener) { listener_ = &listener; }

@@ -38,6 +38,19 @@ TEST_F(EngineLanesTest, BatchesOnSeveralLanesMatchTheReference) {
   EXPECT_THAT(accused_slots_, IsEmpty());
 }
 
+// In the last layer, the rounds after the attention have only the first prompt's last row.
+TEST_F(EngineLanesTest, EndOfAPromptDoesNotSupersedeTheRowsOfAnUnfinishedOne) {
+  tuning_.lanes.max_lane_count = 1;
+  tuning_.rounds.link_mbit_per_s = 10;
+  tuning_.max_pass_row_count = 60;
+  StartStation();
+  StartJob(0, "short", MakePrompt(1, 4), 1);
+  StartJob(0, "long", MakePrompt(2, 60), 1);
+  const TimePoint start_time = scheduler_.GetTime();
+  ExpectReferenceAnswers();
+  EXPECT_LT((scheduler_.GetTime() - start_time) / milliseconds(1), 2000);
+}
+
 TEST_F(EngineLanesTest, LaneCountFollowsTheRowCount) {
   StartStation();
   EXPECT_EQ(CountLanes(MakePrompt(1, 1)), 1);

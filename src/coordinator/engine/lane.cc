@@ -51,6 +51,12 @@ bool Lane::TryStartRound() {
   const auto has_rows = [&](const RowGroup* group) { return has_all_rows || group->NeedsToken(); };
   const auto first = std::ranges::find_if(groups_, has_rows);
   if (first == groups_.end() || (*first)->GetState() != RowGroup::State::kInputReady) return false;
+  // The devices drop the lane's earlier rounds when they have the whole input of this one.
+  if (std::ranges::any_of(groups_, [&](const RowGroup* group) {
+        return !has_rows(group) && group->GetState() != RowGroup::State::kDone;
+      })) {
+    return false;
+  }
 
   round_groups_.clear();
   submitted_count_ = 0;

@@ -34,7 +34,9 @@ class DeviceTimings {
   // Records that a device completed its part of a round after `latency`, and half of the devices
   // after `median_latency`.
   void RecordCompletion(uint32_t slot, Duration latency, Duration median_latency);
-  // Records the time from a round's last input to its last needed reply.
+  // Records the time from a round's last input until half of its devices had finished. It
+  // excludes the wait for late ones, which could otherwise extend their own deadlines without
+  // bound.
   void RecordRound(Duration latency, bool is_hedged);
   void ResetSlot(uint32_t slot) { devices_[slot] = {}; }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "coordinator/rounds/lag_tracker.h"
@@ -39,7 +40,8 @@ struct RoundAttempt {
   RoundReplies replies;
   uint64_t id = 0;
   uint64_t start_tick = 0;
-  TimePoint input_time;  // When the last input was sent.
+  TimePoint input_time;                      // When the last input was sent.
+  std::optional<TimePoint> median_end_time;  // When devices with half of the cells had finished.
   TimePoint timeout_time = TimePoint::max();
   LagTracker lags;
   TileAssignment first_tiles{};

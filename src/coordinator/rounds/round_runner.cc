@@ -35,6 +35,14 @@ TimePoint GetDeadline(const Round& round) {
   return std::min(round.attempt.timeout_time, round.attempt.lags.GetNextDeadline());
 }
 
+void RecordProgress(RoundAttempt& attempt, uint32_t slot, TimePoint now) {
+  attempt.lags.UpdateProgress(attempt.replies, now);
+  if (!attempt.median_end_time && !HasSlot(attempt.replies.GetPendingSlots(), slot) &&
+      attempt.replies.FindMedianProgress(~SlotMask{0}) == 1) {
+    attempt.median_end_time = now;
+  }
+}
+
 }  // namespace
 
 RoundRunner::RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices, Accuser& accuser,
@@ -46,14 +54,12 @@ RoundRunner::RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices
       model_digest_(model_digest),
       tuning_(tuning),
       timings_(devices.GetCode().GetDeviceCount()),
-      dispatcher_(loop, devices, timings_, tuning) {
-  while (scratch_by_thread_.size() < tasks.GetThreadCount()) {
-    scratch_by_thread_.emplace_back(devices.GetCode());
-  }
+      dispatcher_(loop, devices, timings_, tuning),
+      scratch_by_thread_(tasks.GetThreadCount()) {
   devices_.AddObserver(*this);
 }
 
-RoundRunner::~RoundRunner() {
+void RoundRunner::CancelAllTasks() {
   for (uint32_t lane = 0; lane <= kLateCheckLane; ++lane) tasks_.CancelTasks(lane);
 }
 
@@ -123,7 +129,7 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
   if (const auto active = active_rounds_.find(reply.round_id()); active != active_rounds_.end()) {
     Round& round = *active->second;
     if (!AddReply(round, slot, reply, payload)) return;
-    round.attempt.lags.UpdateProgress(round.attempt.replies, loop_.GetTime());
+    RecordProgress(round.attempt, slot, loop_.GetTime());
     StartVerifications(active->second);
     SetTimer(round);
     if (round.state == RoundState::kAskingAll) ScheduleReview();
@@ -166,6 +172,7 @@ void RoundRunner::StartCollecting(Round& round) {
 }
 
 void RoundRunner::RepeatRound(const RoundPointer& round) {
+  ++scratch_epoch_;
   active_rounds_.erase(round->attempt.id);
   round->attempt = MakeAttempt(round->spec, round->row_count);
   active_rounds_[round->attempt.id] = round;
@@ -266,6 +273,7 @@ void RoundRunner::EndHopelessAttempt(const RoundPointer& round) {
         CountSlots(complete_slots) >= devices_.GetQuorumSize()) {
       failed_slots |= complete_slots;
     }
+    ++scratch_epoch_;
     active_rounds_.erase(attempt.id);
     round->spec.on_failed(failed_slots);
   }
@@ -307,7 +315,7 @@ void RoundRunner::HandleDeadlines() {
 void RoundRunner::RecordTimings(Round& round) {
   RoundAttempt& attempt = round.attempt;
   if (std::exchange(attempt.is_timed, true) || round.spec.request.is_background()) return;
-  timings_.RecordRound(loop_.GetTime() - attempt.input_time,
+  timings_.RecordRound(attempt.median_end_time.value_or(loop_.GetTime()) - attempt.input_time,
                        round.state != RoundState::kCollecting);
   if (attempt.lags.GetCompletedSlots() == 0) return;
   const Duration median_latency = attempt.lags.FindMedianLatency();
@@ -365,14 +373,24 @@ void RoundRunner::StartVerification(const RoundPointer& round, size_t group_inde
        .is_bulk = is_late || spec.request.is_bulk() || spec.request.is_background(),
        .is_small = value_count < tuning_.min_worker_value_count,
        .work =
-           [this, verification, verifier = spec.verifier](size_t thread_index) {
+           [this, verification, verifier = spec.verifier,
+            epoch = scratch_epoch_](size_t thread_index) {
              verification->verdict =
-                 verifier->VerifyGroup(verification->pieces, scratch_by_thread_[thread_index]);
+                 verifier->VerifyGroup(verification->pieces, GetScratch(thread_index, epoch));
            },
        .on_done =
            [this, round, group_index, verification] {
              EndVerification(round, group_index, verification->verdict, verification->generations);
            }});
+}
+
+VerifierScratch& RoundRunner::GetScratch(size_t thread_index, uint64_t epoch) {
+  ThreadScratch& thread = scratch_by_thread_[thread_index];
+  if (thread.epoch >= epoch) return *thread.scratch;
+  thread.epoch = epoch;
+  const Code& code = devices_.GetCode();
+  return thread.scratch.emplace(
+      *Code::Create(code.GetDeviceCount(), code.GetDataShardCount(), code.GetMaxLiarCount()));
 }
 
 void RoundRunner::EndVerification(const RoundPointer& round, size_t group_index,
@@ -390,6 +408,7 @@ void RoundRunner::EndVerification(const RoundPointer& round, size_t group_index,
     // After a bit flip in the input, a device that was asked later has multiplied other values.
     if (accuser_.NeedsEvidence(device) &&
         ComputeChecksum(round->encoded_input) == round->input_checksum) {
+      ++scratch_epoch_;
       accuser_.AccuseDevice(wrong.make_evidence(device));
     }
   }

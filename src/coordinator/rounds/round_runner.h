@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -28,7 +29,7 @@ class RoundRunner final : private DeviceObserver {
  public:
   RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices, Accuser& accuser,
               const Digest& model_digest, RoundTuning tuning);
-  ~RoundRunner() override;
+  ~RoundRunner() override { CancelAllTasks(); }
 
   // Returns the id for AddInput.
   uint64_t StartRound(RoundSpec spec);
@@ -37,6 +38,8 @@ class RoundRunner final : private DeviceObserver {
   void AddInput(uint64_t round_id, ByteView encoded_input, SharedBytes values);
   // Ends the lane's rounds and tasks without a callback.
   void CancelLane(uint32_t lane);
+  // Call before destroying anything that a verifier uses. No round ends afterwards.
+  void CancelAllTasks();
   void HandleTick() { ReviewAllRounds(); }
 
   // Returns the age in ticks of the oldest foreground round, or 0.
@@ -47,6 +50,11 @@ class RoundRunner final : private DeviceObserver {
 
  private:
   using RoundPointer = std::shared_ptr<Round>;
+
+  struct ThreadScratch {
+    uint64_t epoch = 0;
+    std::optional<VerifierScratch> scratch;
+  };
 
   void OnDeviceDisconnected(uint32_t slot) override;
   void OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
@@ -70,6 +78,8 @@ class RoundRunner final : private DeviceObserver {
 
   void StartVerifications(const RoundPointer& round);
   void StartVerification(const RoundPointer& round, size_t group_index);
+  // Runs on that thread.
+  VerifierScratch& GetScratch(size_t thread_index, uint64_t epoch);
   void EndVerification(const RoundPointer& round, size_t group_index, const GroupVerdict& verdict,
                        const SlotGenerations& generations);
   void AcceptRound(const RoundPointer& round);
@@ -83,7 +93,10 @@ class RoundRunner final : private DeviceObserver {
   RoundTuning tuning_;
   DeviceTimings timings_;
   RoundDispatcher dispatcher_;
-  std::deque<VerifierScratch> scratch_by_thread_;
+  std::vector<ThreadScratch> scratch_by_thread_;
+  // A bit flip in a decoder's matrices makes correct shares fail. Each failed attempt and each
+  // accusation therefore starts an epoch, in which the threads create their decoders again.
+  uint64_t scratch_epoch_ = 1;
   std::map<uint64_t, RoundPointer> active_rounds_;
   std::deque<RoundPointer> accepted_rounds_;  // Those that still expect replies, oldest first.
   uint64_t last_round_id_ = 0;

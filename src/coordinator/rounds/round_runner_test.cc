@@ -211,6 +211,21 @@ TEST_F(RoundRunnerTest, DeviceThatTricklesIsReplaced) {
   EXPECT_EQ(runner_.GetCounters().hedged_rounds, 1);
 }
 
+TEST_F(RoundRunnerTest, DeviceThatAnswersJustAfterItsDeadlinesCannotKeepExtendingThem) {
+  const SlotMask slow = MakeSlotMask(0);
+  for (int cycle = 0; cycle < 40; ++cycle) {
+    StartRound();
+    const uint64_t hedged_count = runner_.GetCounters().hedged_rounds;
+    AnswerRequests(~slow);
+    ASSERT_TRUE(scheduler_.RunUntil(
+        [&] { return runner_.GetCounters().hedged_rounds > hedged_count; }, 5ms))
+        << cycle;
+    AnswerRequests(kAllSlots);
+    StartRound();  // A timely round keeps the device from being demoted.
+    AnswerRequests(kAllSlots);
+  }
+}
+
 TEST_F(RoundRunnerTest, AsksEveryDeviceWhenMostAreSilent) {
   StartRound();
   scheduler_.RunFor(10ms);

@@ -26,17 +26,23 @@ class WholeShareVerifier final : public RoundVerifier {
     verdict.is_accepted = true;
     verdict.wrong_digest_slots = collector_->FindWrongDigestSlots();
     ForEachSlot(collector_->FindWrongSlots(), [&](uint32_t slot) {
-      // No other verification of this round starts before the loop has seen the verdict.
-      verdict.wrong_shares.push_back({slot, [this, input = group.input](AccusedDevice device) {
-                                        return MakeEvidence(*collector_, round_.model_digest,
-                                                            round_.describe_round(),
-                                                            round_.row_count, *input, device);
-                                      }});
+      verdict.wrong_shares.push_back(
+          {slot, std::bind_front(&WholeShareVerifier::MakeShareEvidence, this,
+                                 scratch.decoder.GetCode(), group.input)});
     });
     return verdict;
   }
 
  private:
+  // Runs on the loop, before any other verification of this round starts. The decoder of the last
+  // one belongs to a worker.
+  Evidence MakeShareEvidence(const Code& code, const SharedBytes& input, AccusedDevice device) {
+    Decoder decoder(code);
+    collector_->SetDecoder(decoder);
+    return MakeEvidence(*collector_, round_.model_digest, round_.describe_round(), round_.row_count,
+                        *input, device);
+  }
+
   // Returns false for a malformed piece. One that the collector has already is skipped.
   bool AddPiece(const SharePiece& piece) {
     if (piece.tiles.shares != 0) {
