@@ -67,6 +67,11 @@ void IntegrityMonitor::VerifyChunks(std::span<SessionChunk> chunks) {
 
 bool IntegrityMonitor::VerifySampler(Session& session) {
   const GenerationJob& job = session.job;
+  if (session.sampler.TakeRepairFlag()) {
+    damage_.ReportDamage(
+        DamageKind::kJob,
+        fmt::format("the grammar of request {} is compiled again", job.request_id));
+  }
   if (session.sampler.HasArguments(job.parameters, job.prompt_token_count)) return true;
   damage_.ReportDamage(DamageKind::kJob,
                        fmt::format("the sampler of request {} is created again", job.request_id));

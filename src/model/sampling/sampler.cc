@@ -78,7 +78,8 @@ std::span<const int32_t> Sampler::AdjustLogits(std::span<const int32_t> logits,
   adjusted_logits_.resize(logits.size());
   std::ranges::copy(logits, adjusted_logits_.begin());
   for (const auto& [token, bias] : sampling.logit_bias) {
-    adjusted_logits_[token] = SaturateLogit(int64_t{logits[token]} + bias);
+    if (token < logits.size())
+      adjusted_logits_[token] = SaturateLogit(int64_t{logits[token]} + bias);
   }
   if (has_penalty) ApplyPenalties(sampling, tokens, prompt_token_count);
   if (!mask.empty()) ApplyMask(mask, adjusted_logits_);
@@ -90,6 +91,10 @@ void Sampler::ApplyPenalties(const SamplingParameters& sampling, std::span<const
   counts_.resize(adjusted_logits_.size());
   // Calls `penalize` with the logit and the count of each distinct token of `counted`.
   const auto penalize_tokens = [&](std::span<const TokenId> counted, const auto& penalize) {
+    // The caller finds a damaged token afterwards, and discards the result.
+    if (std::ranges::any_of(counted, [&](TokenId token) { return token >= counts_.size(); }))
+      return;
+    for (const TokenId token : counted) counts_[token] = 0;
     for (const TokenId token : counted) ++counts_[token];
     for (const TokenId token : counted) {
       const int64_t count = std::exchange(counts_[token], 0);

@@ -40,7 +40,7 @@ class Sampler {
   Buffer<int32_t> adjusted_logits_;
   Buffer<int32_t> ranked_logits_;
   Buffer<uint32_t> weights_;
-  std::vector<uint32_t> counts_;  // By token; all 0 between calls.
+  std::vector<uint32_t> counts_;  // By token.
 };
 
 }  // namespace codedlm

@@ -38,13 +38,31 @@ TokenSampler::TokenSampler(TextCodec codec, GenerationParameters parameters,
 
 std::span<const uint64_t> TokenSampler::ComputeMask(std::span<const TokenId> answer) {
   if (parameters_.grammar.empty()) return {};
-  if (matcher_ == nullptr)
-    matcher_ = *TokenMatcher::Create(parameters_.grammar, codec_.GetTokenVocabulary());
+  while (true) {
+    const std::span mask = AdvanceMatcher(0, answer);
+    if (std::ranges::equal(mask, AdvanceMatcher(1, answer))) return mask;
+    matchers_ = {};
+    codec_.DiscardTokenVocabularies();
+    was_repaired_ = true;
+  }
+}
+
+std::span<const uint64_t> TokenSampler::AdvanceMatcher(size_t index,
+                                                       std::span<const TokenId> answer) {
+  auto& [matcher, matched_tokens] = matchers_[index];
+  if (matcher == nullptr ||
+      std::ranges::mismatch(matched_tokens, answer).in1 != matched_tokens.end()) {
+    auto created = TokenMatcher::Create(parameters_.grammar, codec_.GetTokenVocabulary(index));
+    if (!created.IsOk()) return {};  // The grammar is damaged, so HasArguments fails.
+    matcher = *std::move(created);
+    matched_tokens.clear();
+  }
   // Only a faulty peer station can supply a token that the grammar rejects, and it is skipped.
-  for (const TokenId token : answer.subspan(matched_token_count_))
-    std::ignore = matcher_->AcceptToken(token);
-  matched_token_count_ = answer.size();
-  return matcher_->ComputeMask();
+  for (const TokenId token : answer.subspan(matched_tokens.size())) {
+    std::ignore = matcher->AcceptToken(token);
+    matched_tokens.push_back(token);
+  }
+  return matcher->ComputeMask();
 }
 
 SampledToken TokenSampler::SampleToken(std::span<const int32_t> logits,

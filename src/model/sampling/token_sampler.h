@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "model/grammar/token_matcher.h"
 #include "model/sampling/generation_parameters.h"
@@ -18,24 +20,32 @@ class TokenSampler {
   // `parameters` passed CheckGenerationParameters. Construction is cheap.
   TokenSampler(TextCodec codec, GenerationParameters parameters, uint32_t prompt_token_count);
 
-  // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token. Each
-  // call's `tokens` start with those of the previous call.
+  // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token.
   SampledToken SampleToken(std::span<const int32_t> logits, std::span<const TokenId> tokens);
 
   // Returns whether the sampler's copies of the constructor's arguments equal these.
   bool HasArguments(const GenerationParameters& parameters, uint32_t prompt_token_count) const {
     return parameters_ == parameters && prompt_token_count_ == prompt_token_count;
   }
+  // Returns whether a damaged matcher was created again since the last call. No token was affected.
+  bool TakeRepairFlag() { return std::exchange(was_repaired_, false); }
 
  private:
+  struct AnswerMatcher {
+    std::unique_ptr<TokenMatcher> matcher;  // Created by the first call that needs it.
+    std::vector<TokenId> matched_tokens;
+  };
+
   // Returns the tokens that the grammar allows after `answer`, or nothing if there is no grammar.
   std::span<const uint64_t> ComputeMask(std::span<const TokenId> answer);
+  std::span<const uint64_t> AdvanceMatcher(size_t index, std::span<const TokenId> answer);
 
   TextCodec codec_;
   GenerationParameters parameters_;
   uint32_t prompt_token_count_;
-  std::unique_ptr<TokenMatcher> matcher_;  // Created by the first call that needs it.
-  size_t matched_token_count_ = 0;
+  // They share no memory, so a bit flip that matters makes their masks differ.
+  std::array<AnswerMatcher, 2> matchers_;
+  bool was_repaired_ = false;
 };
 
 // Checks parameters from an untrusted source against the limits of the sampler.

@@ -120,6 +120,8 @@ class BpeTokenizer final : public Tokenizer {
     for (const Json& entry : GetMember(description, "added_tokens")) {
       CODEDLM_RETURN_IF_ERROR(LoadAddedToken(entry, is_turn_marker));
     }
+    std::ranges::transform(token_bytes_, std::back_inserter(token_hashes_),
+                           std::hash<std::string>());
     return {};
   }
 
@@ -140,7 +142,10 @@ class BpeTokenizer final : public Tokenizer {
   }
 
   std::string_view GetTokenBytes(TokenId token) const override {
-    return token < token_bytes_.size() ? token_bytes_[token] : std::string_view();
+    if (token >= token_bytes_.size()) return {};
+    // After a bit flip, a restart reads the tokenizer from the model file again.
+    CODEDLM_CHECK(std::hash<std::string>()(token_bytes_[token]) == token_hashes_[token]);
+    return token_bytes_[token];
   }
 
   std::map<TokenId, std::string> ListSpecialTokens() const override { return special_tokens_; }
@@ -182,6 +187,7 @@ class BpeTokenizer final : public Tokenizer {
   TokenDecoder decoder_;
   AddedTokenIndex added_tokens_;
   std::vector<std::string> token_bytes_;
+  std::vector<size_t> token_hashes_;  // Of token_bytes_.
   std::map<TokenId, std::string> special_tokens_;
 };
 

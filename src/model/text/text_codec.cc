@@ -72,12 +72,19 @@ Status TextCodec::LoadBundle(ByteView bytes) {
   return {};
 }
 
-std::shared_ptr<const TokenVocabulary> TextCodec::GetTokenVocabulary() const {
-  std::call_once(lazy_vocabulary_->once, [this] {
-    lazy_vocabulary_->vocabulary = std::make_shared<TokenVocabulary>(
+std::shared_ptr<const TokenVocabulary> TextCodec::GetTokenVocabulary(size_t copy_index) const {
+  const std::lock_guard lock(lazy_vocabulary_->mutex);
+  std::shared_ptr<const TokenVocabulary>& vocabulary = lazy_vocabulary_->copies.at(copy_index);
+  if (vocabulary == nullptr) {
+    vocabulary = std::make_shared<TokenVocabulary>(
         vocabulary_size_, [this](TokenId token) { return GetTokenBytes(token); }, end_tokens_);
-  });
-  return lazy_vocabulary_->vocabulary;
+  }
+  return vocabulary;
+}
+
+void TextCodec::DiscardTokenVocabularies() const {
+  const std::lock_guard lock(lazy_vocabulary_->mutex);
+  lazy_vocabulary_->copies = {};
 }
 
 std::string_view TextCodec::GetTokenSpelling(TokenId token) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -55,13 +56,16 @@ class TextCodec {
 
   // The request parameters that the model's generation_config.json recommends, or null.
   const Json& GetSamplingDefaults() const { return sampling_defaults_; }
-  // The first call among all copies builds the index, in about 0.1 s for 150,000 tokens.
-  std::shared_ptr<const TokenVocabulary> GetTokenVocabulary() const;
+  // Returns one of two equal indexes that share no memory. The first call among all copies of the
+  // codec builds it, in about 0.1 s for 150,000 tokens.
+  std::shared_ptr<const TokenVocabulary> GetTokenVocabulary(size_t copy_index = 0) const;
+  // Makes the next calls build the indexes again.
+  void DiscardTokenVocabularies() const;
 
  private:
   struct LazyVocabulary {
-    std::once_flag once;
-    std::shared_ptr<const TokenVocabulary> vocabulary;
+    std::mutex mutex;
+    std::array<std::shared_ptr<const TokenVocabulary>, 2> copies;
   };
 
   TextCodec(uint32_t vocabulary_size, uint32_t context_length)
