@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/engine/engine_fixture.h"
-#include "testing/bit_flips/engine_memory.h"
+#include "testing/bit_flips/coordinator_memory.h"
 
 namespace codedlm {
 namespace {

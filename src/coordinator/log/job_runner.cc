@@ -50,18 +50,18 @@ void JobRunner::ReconcileJob(const std::string& id) {
   const auto position = jobs_.find(id);
   if (!IsOwned(entry)) {
     if (position == jobs_.end()) return;
-    if (!position->second.outcome) generator_.StopJob(id);
+    if (!position->second.output.outcome) generator_.StopJob(id);
     jobs_.erase(position);
     return;
   }
   // The answer is ahead of the job if another owner had the request in between.
   if (position == jobs_.end() || position->second.spec_revision != entry->spec_revision ||
-      position->second.answer.size() < entry->record->answer.size()) {
+      position->second.output.answer.size() < entry->record->answer.size()) {
     StartJob(*entry);
   }
   Job& job = jobs_.at(id);
   job.request = entry->record;
-  if (job.standby_id != entry->assignment.standby_id && !job.outcome) {
+  if (job.standby_id != entry->assignment.standby_id && !job.output.outcome) {
     job.standby_id = entry->assignment.standby_id;
     generator_.SetStandby(id, job.standby_id);
   }
@@ -71,10 +71,11 @@ void JobRunner::StartJob(const RequestEntry& entry) {
   const RequestRecord& request = *entry.record;
   const RequestSpec& spec = request.spec;
   if (!request.answer.empty()) ++counters_.takeovers;
-  jobs_[request.id] = {.spec_revision = entry.spec_revision,
-                       .answer = request.answer,
-                       .logprobs = request.logprobs,
-                       .cached_prompt_token_count = request.cached_prompt_token_count};
+  jobs_.insert_or_assign(
+      request.id, Job{.spec_revision = entry.spec_revision,
+                      .output = {.answer = request.answer,
+                                 .logprobs = request.logprobs,
+                                 .cached_prompt_token_count = request.cached_prompt_token_count}});
   GenerationJob job{.request_id = request.id,
                     .tokens = spec.prompt,
                     .prompt_token_count = static_cast<uint32_t>(spec.prompt.size()),
@@ -91,7 +92,7 @@ void JobRunner::OnTokens(const std::vector<GeneratedToken>& tokens) {
     if (position == jobs_.end()) continue;
     Job& job = position->second;
     // A stopped job's late tokens are the same as its successor's, so only the index matters.
-    if (!job.outcome && token.answer_index == job.answer.size() &&
+    if (!job.output.outcome && token.answer_index == job.output.answer.size() &&
         token.logprobs.size() == job.request->spec.parameters.GetLogprobCount())
       AppendToken(job, token);
   }
@@ -99,23 +100,25 @@ void JobRunner::OnTokens(const std::vector<GeneratedToken>& tokens) {
 }
 
 void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
-  if (job.answer.empty()) job.cached_prompt_token_count = token.cached_prompt_token_count;
-  job.answer.push_back(token.token);
-  job.logprobs.insert(job.logprobs.end(), token.logprobs.begin(), token.logprobs.end());
-  if (token.finish_reason) {
-    job.outcome = token.finish_reason == FinishReason::kStop ? RequestState::kStopped
-                                                             : RequestState::kLengthReached;
-  }
+  job.output_copies.ApplyChange(job.output, [&](Output& output) {
+    if (output.answer.empty()) output.cached_prompt_token_count = token.cached_prompt_token_count;
+    output.answer.push_back(token.token);
+    output.logprobs.insert(output.logprobs.end(), token.logprobs.begin(), token.logprobs.end());
+    if (token.finish_reason) {
+      output.outcome = token.finish_reason == FinishReason::kStop ? RequestState::kStopped
+                                                                  : RequestState::kLengthReached;
+    }
+  });
   // A replaced job may lag behind late tokens.
-  if (job.outcome) generator_.StopJob(token.request_id);
-  if (job.outcome || job.answer.size() == 1) next_commit_time_ = {};
+  if (job.output.outcome) generator_.StopJob(token.request_id);
+  if (job.output.outcome || job.output.answer.size() == 1) next_commit_time_ = {};
 }
 
 void JobRunner::CommitTokens() {
   if (!committer_.IsIdle()) return;
   std::vector<Job*> jobs;
   for (auto& [id, job] : jobs_) {
-    if (job.answer.size() > job.request->answer.size()) jobs.push_back(&job);
+    if (job.output.answer.size() > job.request->answer.size()) jobs.push_back(&job);
   }
   if (jobs.empty()) return;
   const TimePoint time = loop_.GetTime();
@@ -141,19 +144,24 @@ void JobRunner::CommitTokens() {
   committer_.CommitTransaction(std::move(transaction));
 }
 
-void JobRunner::PlanJobCommit(const Job& job, Transaction& transaction) const {
+void JobRunner::PlanJobCommit(Job& job, Transaction& transaction) const {
+  if (!job.output_copies.VerifyAndRepair(job.output)) {
+    options_.damage->ReportDamage(DamageKind::kJob, "an answer is restored from a copy");
+  }
   const std::string& id = job.request->id;
   const RequestEntry& entry = *mirror_.GetState().FindRequest(id);
   entry.RequireSameAssignment(transaction);
   entry.RequireSameAnswer(transaction);
   size_t token_index = entry.record->answer.size();
-  for (size_t count = 0; count < kMaxChunksPerCommit && token_index < job.answer.size(); ++count) {
-    transaction.puts.push_back(EncodeTokenChunk(*entry.record, job.answer, job.logprobs,
-                                                token_index, job.cached_prompt_token_count));
+  for (size_t count = 0; count < kMaxChunksPerCommit && token_index < job.output.answer.size();
+       ++count) {
+    transaction.puts.push_back(EncodeTokenChunk(*entry.record, job.output.answer,
+                                                job.output.logprobs, token_index,
+                                                job.output.cached_prompt_token_count));
     token_index = RoundUp(token_index + 1, GetChunkTokenCount(*entry.record));
   }
-  if (job.outcome && token_index >= job.answer.size()) {
-    transaction.puts.push_back(EncodeOutcome(id, *job.outcome));
+  if (job.output.outcome && token_index >= job.output.answer.size()) {
+    transaction.puts.push_back(EncodeOutcome(id, *job.output.outcome));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/redundant_copies.h"
 #include "coordinator/engine/generator.h"
 #include "coordinator/log/committer.h"
 #include "coordinator/log/log_options.h"
@@ -22,13 +23,19 @@ class JobRunner {
   void OnTokens(const std::vector<GeneratedToken>& tokens);
 
  private:
-  struct Job {
-    std::shared_ptr<const RequestRecord> request;
-    Revision spec_revision = 0;
+  struct Output {
+    bool operator==(const Output&) const = default;
+
     std::vector<TokenId> answer;         // The committed tokens, and then the uncommitted ones.
     std::vector<TokenLogprob> logprobs;  // Of `answer`.
     std::optional<RequestState> outcome;
     uint32_t cached_prompt_token_count = 0;
+  };
+  struct Job {
+    std::shared_ptr<const RequestRecord> request;
+    Revision spec_revision = 0;
+    Output output;
+    RedundantCopies<Output> output_copies{output};
     std::optional<uint32_t> standby_id;
     uint64_t last_commit_number = 0;
   };
@@ -38,7 +45,7 @@ class JobRunner {
   void StartJob(const RequestEntry& entry);
   void AppendToken(Job& job, const GeneratedToken& token);
   void CommitTokens();
-  void PlanJobCommit(const Job& job, Transaction& transaction) const;
+  void PlanJobCommit(Job& job, Transaction& transaction) const;
 
   const RequestLogOptions& options_;
   EventLoop& loop_;

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
 
 #include "base/event_loop.h"
 #include "coordinator/cache/memory_plan.h"
@@ -34,6 +35,7 @@ struct RequestLogOptions {
   // Must differ at every process start; request ids derive from it.
   Digest random_seed{};
   CacheCapacity capacity;
+  std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
 
   // An idle coordinator gets a request only when every other owner has this many. Each owner's pass
   // streams all shards from DRAM, so on gigabit links one owner decodes 3 requests 1.7 times as

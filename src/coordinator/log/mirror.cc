@@ -6,6 +6,8 @@
 #include <iterator>
 #include <utility>
 
+#include "coordinator/log/record_checksum.h"
+
 namespace codedlm {
 namespace {
 
@@ -21,10 +23,12 @@ constexpr Duration kContentErrorRetryDelay = milliseconds(2000);
 
 }  // namespace
 
-Mirror::Mirror(EventLoop& loop, KeyValueStore& store, Duration timeout, ChangeListener on_changed)
+Mirror::Mirror(EventLoop& loop, KeyValueStore& store, Duration timeout, DamageCounter& damage,
+               ChangeListener on_changed)
     : loop_(loop),
       store_(store),
       timeout_(timeout),
+      damage_(damage),
       on_changed_(std::move(on_changed)),
       timer_(loop, kTickInterval, [this] { RunTick(); }) {}
 
@@ -200,6 +204,11 @@ void Mirror::StartWatch(Revision first_revision) {
 }
 
 Status Mirror::ApplyChanges(const std::vector<KeyChange>& changes) {
+  for (const KeyChange& change : changes) {
+    const RequestEntry* entry =
+        content_.state.FindRequest(ParseKey(change.key).value_or(ParsedKey()).request_id);
+    if (entry != nullptr && !VerifyRequest(*entry)) return {};
+  }
   ChangeSummary summary;
   for (size_t index = 0; index < changes.size(); ++index) {
     const KeyChange& change = changes[index];
@@ -228,6 +237,15 @@ void Mirror::HandleFeedError(const Status& error) {
   if (content_error_.IsOk()) spdlog::error("cannot read the store: {}", error.GetMessage());
   content_error_ = error;
   feed_restart_time_ = loop_.GetTime() + kContentErrorRetryDelay;
+}
+
+bool Mirror::VerifyRequest(const RequestEntry& entry) {
+  if (is_loaded_ && ComputeRecordChecksum(*entry.record) != entry.record_checksum) {
+    damage_.ReportDamage(DamageKind::kLogMirror, "the requests are read from the store again");
+    StopFeed();
+    is_loaded_ = false;
+  }
+  return is_loaded_;
 }
 
 void Mirror::RepairDivergence(const Status& cause) {

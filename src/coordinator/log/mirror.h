@@ -23,7 +23,8 @@ class Mirror {
   using StatusCallback = std::function<void(Status)>;
 
   // A wait fails with kUnavailable after `timeout`.
-  Mirror(EventLoop& loop, KeyValueStore& store, Duration timeout, ChangeListener on_changed);
+  Mirror(EventLoop& loop, KeyValueStore& store, Duration timeout, DamageCounter& damage,
+         ChangeListener on_changed);
 
   // While not loaded, the state is empty or out of date.
   bool IsLoaded() const { return is_loaded_; }
@@ -45,6 +46,9 @@ class Mirror {
   // Waits for everything that was committed before the call.
   void WaitUntilCurrent(StatusCallback on_done);
 
+  // Returns whether the mirror is loaded and the memory of the request is intact. Damage starts a
+  // reload. Call it before a record leaves the log.
+  bool VerifyRequest(const RequestEntry& entry);
   // Has the store copy this replica again, and then reloads.
   void RepairDivergence(const Status& cause);
 
@@ -91,6 +95,7 @@ class Mirror {
   EventLoop& loop_;
   KeyValueStore& store_;
   Duration timeout_;
+  DamageCounter& damage_;
   ChangeListener on_changed_;
 
   Content content_;

@@ -26,7 +26,7 @@ class ReplicatedRequestLog final : public RequestLog {
         loop_(loop),
         store_(store),
         generator_(generator),
-        mirror_(loop, store, options_.store_timeout,
+        mirror_(loop, store, options_.store_timeout, *options_.damage,
                 [this](const ChangeSummary& summary, bool is_reload) {
                   OnMirrorChanged(summary, is_reload);
                 }),
@@ -74,7 +74,7 @@ class ReplicatedRequestLog final : public RequestLog {
 
   void GetRequest(std::string id, RequestCallback on_done) override {
     const RequestEntry* entry = mirror_.IsLoaded() ? mirror_.GetState().FindRequest(id) : nullptr;
-    if (entry != nullptr && entry->record->IsFinished()) {
+    if (entry != nullptr && entry->record->IsFinished() && mirror_.VerifyRequest(*entry)) {
       return PostResult(std::move(on_done), SharedRequest(entry->record));
     }
     if (entry != nullptr) subscriptions_.RecordRead(id);
@@ -306,11 +306,12 @@ class ReplicatedRequestLog final : public RequestLog {
   }
 
   // Returns a callback that answers with its error, or else with the mirror's request.
-  StatusCallback MakeRequestReply(std::string id, RequestCallback on_done) const {
+  StatusCallback MakeRequestReply(std::string id, RequestCallback on_done) {
     return [this, id = std::move(id), on_done = std::move(on_done)](const Status& status) {
       if (!status.IsOk()) return on_done(status);
       const RequestEntry* entry = mirror_.GetState().FindRequest(id);
       if (entry == nullptr) return on_done(MakeUnknownRequestError(id));
+      if (!mirror_.VerifyRequest(*entry)) return SynchronizeMirror(MakeRequestReply(id, on_done));
       on_done(SharedRequest(entry->record));
     };
   }

@@ -275,6 +275,26 @@ TEST_F(RequestLogTest, ReplicaWithADamagedValueOrAMissingKeyAsksForRepair) {
               ElementsAre(0, 1, 1));
 }
 
+TEST_F(RequestLogTest, BitFlipInAQueuedRunningOrFinishedRequestIsRepairedFromTheStore) {
+  options_.max_jobs_per_owner = 1;
+  StartStation(1);
+  const auto flip_bit = [](const TokenId& token) { const_cast<TokenId&>(token) ^= 4; };
+  const RequestSpec spec = MakeSpec(300);
+  const std::string running_id = SubmitRequest(0, spec);
+  const std::string queued_id = SubmitRequest(0, spec);
+  RunFor(2);
+  flip_bit((*GetRequest(0, running_id))->answer[0]);
+  const Stream& stream = OpenStream(0, running_id);
+  flip_bit((*GetRequest(0, queued_id))->spec.prompt[0]);
+  ExpectFullAnswer(stream, spec);
+  RunFor(1);
+  EXPECT_EQ(GetGenerator(0).jobs.at(queued_id).tokens[0], spec.prompt[0]);
+  flip_bit((*GetRequest(0, running_id))->answer[0]);
+  EXPECT_EQ((*GetRequest(0, running_id))->answer, stream.tokens);
+  EXPECT_EQ(options_.damage->GetCounts()[static_cast<size_t>(DamageKind::kLogMirror)], 3);
+  EXPECT_EQ(GetStore(0).divergence_count, 0);
+}
+
 TEST_F(RequestLogTest, LoadOfManyPagesSurvivesCompactionsAndConcurrentChanges) {
   store_options_.page_entry_count = 1;
   store_options_.compaction_fraction = 0.1;

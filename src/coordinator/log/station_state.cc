@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/log/record_checksum.h"
+
 namespace codedlm {
 namespace {
 
@@ -110,6 +112,7 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
       requests_.erase(position);
       return MakeError(StatusCode::kCorruption, "the store lacks the spec of request {}", id);
     }
+    entry.record_checksum = ComputeRecordChecksum(*entry.record);
     Revision& start_revision = start_revisions_[entry.record->spec.user];
     start_revision = std::max(start_revision, entry.start_revision);
     if (entry.record->IsFinished()) {

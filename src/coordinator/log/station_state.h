@@ -30,6 +30,7 @@ struct RequestEntry {
   Revision outcome_revision = 0;
   TimePoint finish_time;  // When this replica learned the outcome.
   size_t stored_bytes = 0;
+  uint64_t record_checksum = 0;
 };
 
 // What a sequence of changes affected.

@@ -81,6 +81,7 @@ void SubscriptionSet::SendUpdate(Subscriber& subscriber) const {
       subscriber.state == request.state && subscriber.pause_reason == update.pause_reason) {
     return;
   }
+  if (!mirror_.VerifyRequest(*entry)) return;
   subscriber.token_count = request.answer.size();
   subscriber.progress = update.progress;
   subscriber.state = request.state;

@@ -17,7 +17,7 @@ namespace codedlm {
 // Tells subscribers what the mirror has committed. It buffers no tokens.
 class SubscriptionSet {
  public:
-  SubscriptionSet(const RequestLogOptions& options, EventLoop& loop, const Mirror& mirror,
+  SubscriptionSet(const RequestLogOptions& options, EventLoop& loop, Mirror& mirror,
                   const PeerMonitor& peers, const ProgressTable& progress)
       : options_(options), loop_(loop), mirror_(mirror), peers_(peers), progress_(progress) {}
 
@@ -46,7 +46,7 @@ class SubscriptionSet {
 
   const RequestLogOptions& options_;
   EventLoop& loop_;
-  const Mirror& mirror_;
+  Mirror& mirror_;
   const PeerMonitor& peers_;
   const ProgressTable& progress_;
   std::map<uint32_t, TimePoint> poll_times_;  // By HashRequestId.

@@ -119,6 +119,7 @@ Status RunCoordinator(const CoordinatorConfig& config) {
   Generator& generator =
       fleet.generator ? static_cast<Generator&>(*fleet.generator) : local_generator;
   RequestLogOptions log_options = MakeRequestLogOptions(config, model, engine_options.memory_plan);
+  log_options.damage = engine_options.damage;
   const std::unique_ptr<RequestLog> log = RequestLog::Create(
       std::move(log_options), control_loop, *store, channels.GetChannel(kLogChannel), generator);
   EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop,

@@ -1,1 +1,1 @@
-codedlm_add_module(bit_flips DEPENDS codedlm_engine)
+codedlm_add_module(bit_flips DEPENDS codedlm_engine codedlm_log)

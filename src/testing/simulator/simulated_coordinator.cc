@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "coordinator/node/generator_bridge.h"
-#include "testing/bit_flips/engine_memory.h"
+#include "testing/bit_flips/coordinator_memory.h"
 #include "testing/device_fixtures/simulated_device.h"
 #include "testing/simulation/simulated_task_runner.h"
 #include "testing/simulator/quorum_auditor.h"
@@ -36,8 +36,11 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
 
   void FlipBit() {
     SplitMix64& random = environment_.scheduler.GetRandom();
-    const auto kind = static_cast<EngineMemory>(random.DrawBelow(kEngineMemoryNames.size()));
-    FlipRandomBit(ListEngineMemory(engine_, kind), random);
+    const size_t kind = random.DrawBelow(kEngineMemoryKindCount + 1);
+    FlipRandomBit(kind < kEngineMemoryKindCount
+                      ? ListEngineMemory(engine_, static_cast<EngineMemory>(kind))
+                      : ListLogMemory(*log_),
+                  random);
   }
 
  private:
@@ -49,7 +52,7 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
   EngineOptions MakeEngineOptions() const {
     EngineOptions options = environment_.engine_options;
     options.coordinator_id = machine_.id_;
-    options.damage = std::make_shared<DamageCounter>();
+    options.damage = damage_;
     return options;
   }
 
@@ -61,6 +64,7 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
             .random_seed =
                 Hasher().AddInteger(environment_.scheduler.GetRandom().DrawBits()).FinishDigest(),
             .capacity = GetCacheCapacity(environment_.engine_options.memory_plan),
+            .damage = damage_,
             .max_jobs_per_owner = environment_.max_jobs_per_owner,
             .refusal_timeout = kSimulatedRefusalTimeout};
   }
@@ -103,6 +107,7 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
 
   SimulatedCoordinator& machine_;
   const CoordinatorEnvironment& environment_;
+  std::shared_ptr<DamageCounter> damage_ = std::make_shared<DamageCounter>();
   std::unique_ptr<Transport> device_transport_;
   std::unique_ptr<Transport> cache_transport_;
   std::unique_ptr<Transport> control_transport_;

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <array>
-#include <string_view>
 #include <vector>
 
 #include "base/random.h"
 #include "coordinator/engine/engine.h"
+#include "coordinator/log/request_log.h"
 
-// Finds the long-lived memory of an engine through its read-only accessors, and damages it.
+// Finds the long-lived memory of a coordinator through its read-only accessors, and damages it.
 
 namespace codedlm {
 
@@ -24,13 +23,12 @@ enum class EngineMemory {
   kCacheKeys,
 };
 
-// Indexed by EngineMemory.
-inline constexpr std::array<std::string_view, 10> kEngineMemoryNames = {
-    "resident_values", "scales",         "sketches", "block_checksums", "block_names",
-    "open_blocks",     "standby_blocks", "tokens",   "job_parameters",  "cache_keys"};
+inline constexpr size_t kEngineMemoryKindCount = static_cast<size_t>(EngineMemory::kCacheKeys) + 1;
 
 // The ranges are valid until the engine's next task.
 std::vector<ByteView> ListEngineMemory(const Engine& engine, EngineMemory kind);
+// Returns the prompts, answers and seeds in the mirror of the store.
+std::vector<ByteView> ListLogMemory(const RequestLog& log);
 
 // Flips one bit, drawn uniformly from all of `ranges`. Returns false if they have no bytes.
 bool FlipRandomBit(const std::vector<ByteView>& ranges, SplitMix64& random);

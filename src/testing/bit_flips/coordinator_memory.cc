@@ -1,4 +1,4 @@
-#include "testing/bit_flips/engine_memory.h"
+#include "testing/bit_flips/coordinator_memory.h"
 
 namespace codedlm {
 namespace {
@@ -60,6 +60,16 @@ std::vector<ByteView> ListEngineMemory(const Engine& engine, EngineMemory kind) 
       AddOpenBlockMemory(block->GetBlock(), ranges);
       ranges.push_back(ViewBytes(block->GetTokens()));
     }
+  }
+  return ranges;
+}
+
+std::vector<ByteView> ListLogMemory(const RequestLog& log) {
+  std::vector<ByteView> ranges;
+  for (const ListedRequest& listed : log.ListRequests()) {
+    const RequestRecord& request = *listed.request;
+    ranges.insert(ranges.end(), {ViewBytes(request.spec.prompt), ViewBytes(request.answer),
+                                 ViewObject(request.spec.parameters.sampling.seed)});
   }
   return ranges;
 }
