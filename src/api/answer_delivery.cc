@@ -170,6 +170,7 @@ void StreamAnswer(const ApiContext& context, const SharedRequest& request,
   responder->StartStream({200,
                           {{"content-type", "text/event-stream; charset=utf-8"},
                            {"x-accel-buffering", "no"},
+                           {"x-model-digest", FormatHex(request->model_digest)},
                            {"x-request-id", request->id}}});
   auto stream = std::make_shared<AnswerStream>(context, request, streamed_token_count, responder);
   responder->SetWritableCallback([stream] { stream->WriteEvents(); });

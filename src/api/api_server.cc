@@ -21,10 +21,11 @@ Result<std::unique_ptr<ApiServer>> ApiServer::Start(AsioEventLoop& loop, Request
       .endpoint = {config.listen_address, config.GetOwnAddress().api_port},
       // A page fails over to the other coordinators, which are other origins. Allowing any origin
       // is safe because browsers never attach an API key by themselves.
-      .common_response_headers = {{"access-control-allow-origin", "*"},
-                                  {"access-control-expose-headers", "x-request-id, retry-after"},
-                                  {"cache-control", "no-store"},
-                                  {"x-content-type-options", "nosniff"}}};
+      .common_response_headers = {
+          {"access-control-allow-origin", "*"},
+          {"access-control-expose-headers", "x-model-digest, x-request-id, retry-after"},
+          {"cache-control", "no-store"},
+          {"x-content-type-options", "nosniff"}}};
   if (config.use_https) {
     CODEDLM_ASSIGN_OR_RETURN(
         http_options.tls_context,

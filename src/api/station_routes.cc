@@ -5,6 +5,7 @@
 #include "api/status_format.h"
 #include "api/status_history.h"
 #include "base/file.h"
+#include "model/request/completion_request.h"
 
 namespace codedlm {
 namespace {
@@ -32,14 +33,17 @@ HttpResponse ReportMetrics(const RequestLog& log) {
 }
 
 Json FormatModel(const ApiOptions& options) {
-  return {{"id", options.model_name},
-          {"object", "model"},
-          {"created", 0},
-          {"owned_by", "codedlm"},
-          {"digest", FormatHex(options.model_digest)},
-          {"vocabulary_size", options.codec.GetVocabularySize()},
-          {"context_length", options.codec.GetContextLength()},
-          {"supports_chat", options.codec.GetChatSupport().IsOk()}};
+  return {
+      {"id", options.model_name},
+      {"object", "model"},
+      {"created", 0},
+      {"owned_by", "codedlm"},
+      {"digest", FormatHex(options.model_digest)},
+      {"vocabulary_size", options.codec.GetVocabularySize()},
+      {"context_length", options.codec.GetContextLength()},
+      // The coordinator has checked the defaults at its start.
+      {"request_defaults", *MergeRequestDefaults(options.codec, options.config.request_defaults)},
+      {"supports_chat", options.codec.GetChatSupport().IsOk()}};
 }
 
 HttpResponse DescribeModel(const ApiOptions& options, const std::string& name) {

@@ -1,6 +1,8 @@
 """What HTTP clients and the client commands see while nodes fail."""
 
 import json
+import os
+import re
 import signal
 import subprocess
 from dataclasses import replace
@@ -21,10 +23,10 @@ def run_client(station, *arguments, input_text=""):
     return run_command(*command, input_text=input_text)
 
 
-def start_ask(replica, *arguments):
+def start_ask(replica, *arguments, stderr=subprocess.PIPE):
     command = [get_binary_path(), "ask", "--url", replica.url, "--api-key", replica.api_key]
     return subprocess.Popen(
-        [*command, "--ignore-eos", *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE
+        [*command, "--ignore-eos", *arguments], stdout=subprocess.PIPE, stderr=stderr
     )
 
 
@@ -46,6 +48,28 @@ def test_ask_resumes_on_a_coordinator_that_it_discovered(launch_station):
     assert output.decode().removesuffix("\n") == expected_text.removesuffix("\n")
     assert b"trying the next coordinator" in notices
     assert "0            unavailable" in run_client(station, "status")
+
+
+def test_ask_shows_the_queue_position_and_the_prompts_progress_on_a_terminal(launch_station):
+    options = ["--coordinators=1", "--coordinator-option=max_jobs_per_owner=1"]
+    replica = launch_station(*options).replicas[0]
+    controller, terminal = os.openpty()
+
+    def read_until(pattern):
+        output = b""
+        while not re.search(pattern, output):
+            output += os.read(controller, 4096)
+
+    with (
+        replica.send_request("POST", "/v1/completions", LONG_REQUEST) as stream,
+        start_ask(replica, "--raw", "--max-tokens=1", "x" * 7000, stderr=terminal) as ask,
+    ):
+        os.close(terminal)
+        read_until(rb"position 1 in the queue")
+        replica.fetch_json("/v1/requests/" + stream.headers["X-Request-Id"], "DELETE")
+        read_until(rb"reading the prompt: [1-9]\d* of 700\d tokens")
+        ask.terminate()
+    os.close(controller)
 
 
 def test_interrupted_ask_cancels_its_request(launch_station):

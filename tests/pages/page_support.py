@@ -1,8 +1,12 @@
 """Browser steps that the tests of all pages share."""
 
+import json
 import re
+import string
 
 from playwright.sync_api import expect
+
+LETTER_BIASES = {ord(letter): 100 for letter in string.ascii_lowercase}
 
 
 def open_page(page, replica, path="/"):
@@ -16,14 +20,21 @@ def assert_no_horizontal_overflow(page):
     )
 
 
-def fix_answer_length(page, token_count):
-    """Makes the page's submissions long and repeatable; random weights may stop at any token."""
-
+def override_parameters(page, **overrides):
     def rewrite_body(route):
-        overrides = {"ignore_eos": True, "max_tokens": token_count, "seed": 1}
         route.continue_(post_data=route.request.post_data_json | overrides)
 
     page.route("**/v1/chat/completions", rewrite_body)
+
+
+def fix_answer_length(page, token_count):
+    """Makes each answer `token_count` letters, which Markdown leaves unchanged, and cuts it off."""
+    override_parameters(page, max_tokens=token_count, logit_bias=LETTER_BIASES)
+
+
+def fix_answer_text(page, text):
+    """Makes the model write `text` and stop."""
+    override_parameters(page, token_grammar=json.dumps({"text": text}))
 
 
 def ask_question(page, question):
@@ -37,3 +48,18 @@ def ask_question(page, question):
 
 def wait_for_text(page):
     expect(page.locator(".answer-text").last).to_have_text(re.compile(r"\S"))
+
+
+def click_button(page, name):
+    page.get_by_role("button", name=name, exact=True).last.click()
+
+
+def wait_for_outcome(page, text="Content not checked"):
+    expect(page.locator(".answer .badge").last).to_contain_text(text)
+
+
+def complete_turn(page, question):
+    """Returns the body of the first submission."""
+    submission = ask_question(page, question)
+    wait_for_outcome(page)
+    return submission.request.post_data_json

@@ -1,13 +1,20 @@
 """Drives the chat page in headless Chromium against real stations."""
 
+import json
+import re
 import signal
+from contextlib import ExitStack
 
 import pytest
 from page_support import (
     ask_question,
     assert_no_horizontal_overflow,
+    click_button,
+    complete_turn,
     fix_answer_length,
+    fix_answer_text,
     open_page,
+    wait_for_outcome,
     wait_for_text,
 )
 from playwright.sync_api import expect
@@ -18,7 +25,7 @@ MARKUP = "<img src=x onerror=alert(1)><script>alert(2)</script> &amp; <b>bold</b
 
 
 def assert_answer_is_complete(page, replica, submission):
-    expect(page.locator(".answer .badge").last).to_contain_text("Content not checked")
+    wait_for_outcome(page)
     request = replica.fetch_json("/v1/requests/" + submission.headers["x-request-id"])
     assert page.locator(".answer-text").last.text_content() == request["text"]
 
@@ -38,7 +45,10 @@ def test_sign_in_rejects_a_wrong_key_and_sign_out_forgets_the_chat(page, shared_
     page.keyboard.press("Enter")
     assert_answer_is_complete(page, replica, ask_question(page, "Hello"))
 
-    page.get_by_role("button", name="Sign out").click()
+    click_button(page, "Sign out")  # Playwright dismisses the confirmation.
+    assert page.evaluate("localStorage.length") == 2
+    page.on("dialog", lambda dialog: dialog.accept())
+    click_button(page, "Sign out")
     expect(page.get_by_label("API key")).to_be_visible()
     assert page.evaluate("localStorage.length") == 0
 
@@ -50,6 +60,9 @@ def test_another_key_does_not_see_the_previous_chat(page, launch_station):
     fix_answer_length(page, 5)
     assert_answer_is_complete(page, replica, ask_question(page, "Hello"))
 
+    page.goto("about:blank")
+    page.goto(f"{replica.url}/#key=mistyped")
+    expect(page.get_by_text("unknown or revoked")).to_be_visible()
     for key, turn_count in [(replica.api_key, 1), (user_key, 0)]:
         page.goto("about:blank")
         page.goto(f"{replica.url}/#key={key}")
@@ -112,3 +125,96 @@ def test_answer_resumes_after_a_reload_and_after_its_coordinator_is_killed(page,
     signal_devices(station, signal.SIGCONT)
     assert_answer_is_complete(page, station.replicas[1], submission)
     expect(page.locator(".answer .badge")).to_contain_text("500 tokens")
+
+
+def test_page_follows_the_answer_after_a_long_paste_until_the_user_scrolls_up(page, shared_station):
+    open_page(page, shared_station.replicas[0])
+    badge = page.locator(".answer .badge").last
+    ask_question(page, "Too long for the context.\n" * 400)
+    wait_for_outcome(page, "maximum context length")
+    expect(badge).to_be_in_viewport(ratio=1)
+    click_button(page, "Edit")
+    expect(page.get_by_label("Your question")).to_have_value("Too long for the context.\n" * 400)
+
+    fix_answer_length(page, 7000)
+    ask_question(page, "A label.\n" * 80)
+    answer = page.locator(".answer-text").last
+    expect(answer).to_have_text(re.compile(r"\w{800}"))
+    expect(badge).to_be_in_viewport()
+    page.locator("#history").hover()
+    page.mouse.wheel(0, -10_000)
+    expect(page.locator(".question").first).to_be_in_viewport()
+    expect(answer).to_have_text(re.compile(rf"\w{{{len(answer.text_content()) + 100}}}"))
+    expect(page.locator(".question").first).to_be_in_viewport()
+    click_button(page, "Stop")
+    wait_for_outcome(page, "Incomplete")
+
+    question = page.locator(".question").last
+    assert question.bounding_box()["height"] < 250
+    click_button(page, "Show all")
+    assert question.bounding_box()["height"] > 80 * 20
+    assert_no_horizontal_overflow(page)
+
+
+def test_answer_is_continued_copied_and_retried(page, shared_station):
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    open_page(page, shared_station.replicas[0])
+    fix_answer_length(page, 20)
+    complete_turn(page, "Hello")
+    answer = page.locator(".answer-text")
+    first_part = answer.text_content()
+
+    fix_answer_text(page, " **end**")
+    with page.expect_response("**/v1/chat/completions") as continuation:
+        click_button(page, "Continue")
+    body = continuation.value.request.post_data_json
+    assert (body["continue_final_message"], body["messages"][-1]["content"]) == (True, first_part)
+    wait_for_outcome(page)
+    expect(answer).to_have_text(first_part + " end")
+    expect(page.get_by_role("button", name="Continue")).to_be_hidden()
+    click_button(page, "Copy")
+    assert page.evaluate("navigator.clipboard.readText()") == first_part + " **end**"
+
+    fix_answer_text(page, "Another answer")
+    with page.expect_response("**/v1/chat/completions") as retry:
+        click_button(page, "Retry")
+    assert retry.value.request.post_data_json["messages"] == [{"role": "user", "content": "Hello"}]
+    expect(answer).to_have_text("Another answer")
+
+
+def test_reasoning_is_shown_apart_and_is_left_out_of_later_prompts(page, shared_station):
+    # The preset's chat template has no reasoning, so the test supplies the stream.
+    choices = [
+        {"delta": {"content": "", "reasoning_content": MARKUP}},
+        {"delta": {"content": "27.75"}, "finish_reason": "stop"},
+    ]
+    events = "".join(
+        f"id: {count}\ndata: {json.dumps({'choices': [choice]})}\n\n"
+        for count, choice in enumerate(choices, 1)
+    )
+    page.route("**/v1/chat/completions", lambda route: route.fulfill(body=events))
+    open_page(page, shared_station.replicas[0])
+    complete_turn(page, "first")
+    expect(page.locator(".answer-text")).to_have_text("27.75")
+    page.get_by_text("Reasoning").click()
+    expect(page.locator(".reasoning").get_by_text(MARKUP)).to_be_visible()
+    assert complete_turn(page, "second")["messages"][1] == {"role": "assistant", "content": "27.75"}
+
+
+def test_page_shows_progress_and_uses_the_operators_defaults(page, launch_station):
+    options = ["max_jobs_per_owner=1", 'request_defaults={"temperature": 0.25}']
+    replica = launch_station("--coordinators=1", "--coordinator-option", *options).replicas[0]
+    open_page(page, replica)
+    body = {"prompt": [1], "max_tokens": 8000, "ignore_eos": True, "stream": True}
+    with ExitStack() as stack:
+        streams = [
+            stack.enter_context(replica.send_request("POST", "/v1/completions", body))
+            for _ in range(2)
+        ]
+        submitted_body = ask_question(page, "x" * 7000).request.post_data_json
+        assert (submitted_body["temperature"], submitted_body["top_p"]) == (0.25, 0.95)
+        badge = page.locator(".answer .badge")
+        expect(badge).to_have_text("Position 2 in the queue")
+        for stream in streams:
+            replica.fetch_json("/v1/requests/" + stream.headers["X-Request-Id"], "DELETE")
+    expect(badge).to_have_text(re.compile(r"Reading the prompt: [1-9]\d* of 70\d\d tokens"))

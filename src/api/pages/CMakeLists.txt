@@ -11,9 +11,11 @@ endfunction()
 
 embed_asset(/ chat.html text/html)
 embed_asset(/station station.html text/html)
+embed_asset(/assets/chat.css chat.css text/css)
 embed_asset(/assets/style.css style.css text/css)
 embed_asset(/assets/icon.svg icon.svg image/svg+xml)
-foreach(script IN ITEMS answer.js chat.js client.js page.js plot.js station.js)
+file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.js)
+foreach(script IN LISTS scripts)
   embed_asset(/assets/${script} ${script} text/javascript)
 endforeach()
 

@@ -1,48 +1,47 @@
 // Reads one answer to its outcome, across failures of coordinators and of the network.
-//
-// A turn is plain data that survives a reload:
-//   question, answer   the text so far
-//   idempotencyKey     makes a repeated submission resolve to the same request
-//   requestId          null until the station has acknowledged the request
-//   tokenCount         the id of the last event whose text is in `answer`
-//   outcome            null, "stop", "length" or "incomplete"
-//   notice             why the answer is waiting or incomplete
-//   isStopRequested    whether the user has asked to cancel
 
 import {ApiError, sleep} from "./client.js";
+import {continueLastTurn, dropOldestTurns, formatPrompt, hasHistory} from "./conversation.js";
 
 // A waiting stream has a comment every second, so a longer silence means a failed coordinator.
 const SILENCE_TIMEOUT_MS = 5000;
 const RETRY_DELAY_MS = 500;
-const SAMPLING = {temperature: 0.7, top_p: 0.95, max_tokens: 1024};
+const MAX_TOKEN_COUNT = 1024;
 
-export function createTurn(question) {
-  return {
-    question,
-    answer: "",
-    idempotencyKey: crypto.getRandomValues(new Uint32Array(4)).join("-"),
-    requestId: null,
-    tokenCount: 0,
-    outcome: null,
-    notice: "Sending",
-    isStopRequested: false,
-  };
+// The page's own values apply only where neither the model nor the operator has a default.
+async function fetchSampling(client) {
+  const [model] = (await client.fetchJson("/v1/models")).data;
+  const {temperature = 0.7, top_p = 0.95} = model.request_defaults ?? {};
+  return {temperature, top_p, max_tokens: MAX_TOKEN_COUNT};
+}
+
+// Returns undefined for an unknown phase.
+function describeProgress({phase, queue_position, done_tokens, total_tokens}) {
+  if (phase === "queued") return `Position ${queue_position} in the queue`;
+  if (phase === "prompt") return `Reading the prompt: ${done_tokens} of ${total_tokens} tokens`;
+  if (phase === "recomputing") return `Recovering the answer: ${done_tokens} of ${total_tokens} tokens`;
 }
 
 function applyComment(turn, comment) {
   if (comment.startsWith("paused: ")) turn.notice = `Paused: ${comment.slice("paused: ".length)}`;
   if (comment === "queued") turn.notice = "Waiting in the queue";
   if (comment === "running") turn.notice = "";
+  if (comment.startsWith("progress ")) {
+    turn.notice = describeProgress(JSON.parse(comment.slice("progress ".length))) ?? turn.notice;
+  }
 }
 
 function applyEvent(turn, {id, data}) {
-  const {error, choices} = JSON.parse(data);
+  const {error, choices, seed} = JSON.parse(data);
   if (error) {
     Object.assign(turn, {outcome: "incomplete", notice: error.message});
     return;
   }
-  turn.answer += choices[0].delta.content;
-  Object.assign(turn, {tokenCount: Number(id), outcome: choices[0].finish_reason, notice: ""});
+  const [{delta, finish_reason}] = choices;
+  turn.reasoning += delta.reasoning_content ?? "";
+  turn.answer += delta.content;
+  Object.assign(turn, {outcome: finish_reason, notice: ""});
+  Object.assign(turn.requests.at(-1), {seed, tokenCount: Number(id)});
 }
 
 // Returns when the turn has an outcome, and throws if the stream ends before that.
@@ -66,35 +65,41 @@ async function readEvents(response, turn, onInput) {
   }
 }
 
-function openStream(client, turn, messages, signal) {
-  if (turn.requestId) {
-    const headers = {"Last-Event-ID": turn.tokenCount};
-    return client.sendRequest(`/v1/requests/${turn.requestId}/stream`, {headers, signal});
+function openStream(client, conversation, request, signal) {
+  if (request.id) {
+    const headers = {"Last-Event-ID": request.tokenCount};
+    return client.sendRequest(`/v1/requests/${request.id}/stream`, {headers, signal});
   }
   return client.sendRequest("/v1/chat/completions", {
     method: "POST",
-    headers: {"Idempotency-Key": turn.idempotencyKey},
-    body: {messages, stream: true, ...SAMPLING},
+    headers: {"Idempotency-Key": request.idempotencyKey},
+    body: {...formatPrompt(conversation), stream: true, ...request.sampling},
     signal,
   });
 }
 
-async function readFromCurrentCoordinator(client, turn, messages, onChange) {
+async function readFromCurrentCoordinator(client, conversation, onChange) {
+  const turn = conversation.turns.at(-1);
+  const request = turn.requests.at(-1);
+  request.sampling ??= await fetchSampling(client);
   const controller = new AbortController();
-  const startTimer = () => setTimeout(() => controller.abort(), SILENCE_TIMEOUT_MS);
+  const startTimer = () => setTimeout(() => controller.abort(new Error("no response")), SILENCE_TIMEOUT_MS);
   let timer = startTimer();
   let hasCancelled = false;
   try {
-    const response = await openStream(client, turn, messages, controller.signal);
-    Object.assign(turn, {requestId: response.headers.get("X-Request-Id"), notice: ""});
+    const response = await openStream(client, conversation, request, controller.signal);
+    request.id = response.headers.get("X-Request-Id");
+    request.modelDigest = response.headers.get("X-Model-Digest");
+    turn.notice = "";
     onChange();
     await readEvents(response, turn, async () => {
+      if (turn.outcome) return;
       clearTimeout(timer);
       timer = startTimer();
       onChange();
       if (!turn.isStopRequested || hasCancelled) return;
       hasCancelled = true;
-      await client.fetchJson(`/v1/requests/${turn.requestId}`, {method: "DELETE"});
+      await client.fetchJson(`/v1/requests/${request.id}`, {method: "DELETE"});
     });
   } finally {
     clearTimeout(timer);
@@ -102,20 +107,34 @@ async function readFromCurrentCoordinator(client, turn, messages, onChange) {
   }
 }
 
-// Updates `turn` until it has an outcome, and calls `onChange` after each update.
-export async function readAnswer(client, turn, messages, onChange) {
+// The station lowers max_tokens to what the prompt leaves of the context.
+function isCutOffByContext({outcome, requests, isStopRequested}) {
+  return outcome === "length" && requests.at(-1).tokenCount < MAX_TOKEN_COUNT && !isStopRequested;
+}
+
+// Updates the conversation's last turn until it has an outcome, and calls `onChange` after each update.
+export async function readAnswer(client, conversation, onChange) {
+  const turn = conversation.turns.at(-1);
   while (!turn.outcome) {
     const origin = client.origin;
     try {
-      await readFromCurrentCoordinator(client, turn, messages, onChange);
+      await readFromCurrentCoordinator(client, conversation, onChange);
+      if (isCutOffByContext(turn) && hasHistory(conversation)) {
+        continueLastTurn(conversation);
+        dropOldestTurns(conversation);
+      }
     } catch (error) {
-      if (turn.outcome) return;
-      const isFinal = error instanceof ApiError || turn.isStopRequested;
-      turn.outcome = isFinal ? "incomplete" : null;
-      turn.notice = isFinal ? error.message : `Reconnecting (${error.message})`;
-      onChange();
-      client.selectNextCoordinator(origin);
-      await sleep(RETRY_DELAY_MS);
+      if (error.code === "context_length_exceeded" && hasHistory(conversation)) {
+        dropOldestTurns(conversation);
+      } else if (error instanceof ApiError || turn.isStopRequested) {
+        Object.assign(turn, {outcome: "incomplete", notice: error.message});
+      } else {
+        turn.notice = `Reconnecting (${error.message})`;
+        onChange();
+        client.selectNextCoordinator(origin);
+        await sleep(RETRY_DELAY_MS);
+      }
     }
+    onChange();
   }
 }

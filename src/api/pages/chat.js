@@ -1,108 +1,143 @@
-import {createTurn, readAnswer} from "./answer.js";
+import {readAnswer} from "./answer.js";
 import {sleep} from "./client.js";
+import {addTurn, continueLastTurn, createConversation, getOpenTurn, retryLastTurn} from "./conversation.js";
+import {exportConversation} from "./conversation_export.js";
+import {ConversationStore} from "./conversation_store.js";
 import {createElement, getElement, signIn} from "./page.js";
+import {TurnView, createButton} from "./turn_view.js";
 
-const TURNS_ITEM = "codedlm.turns.v1";
-const SCROLL_MARGIN_PX = 60;
+const SHOWN_ID_ITEM = "codedlm.shown-conversation";
+const SCROLL_MARGIN_PX = 8;
+const MAX_TITLE_LENGTH = 80;
 
 const client = await signIn();
-let turns = [];
+const store = new ConversationStore(handleReplacedConversation);
+const pane = getElement("history");
+let shownConversation;
+let turnViews = [];
+let isFollowingAnswer = true;
+let lastScrollTop = 0;
 
-function getOpenTurn() {
-  return turns.find((turn) => !turn.outcome);
+const TURN_ACTIONS = {
+  onContinue: () => startAnswer(continueLastTurn),
+  onRetry: () => startAnswer(retryLastTurn),
+  onEdit: () => {
+    const input = getElement("question");
+    input.value = [shownConversation.turns.at(-1).question, input.value].filter(Boolean).join("\n");
+    input.focus();
+  },
+};
+
+function scrollToAnswer() {
+  if (!isFollowingAnswer) return;
+  pane.scrollTop = pane.scrollHeight;
+  lastScrollTop = pane.scrollTop;
 }
 
-// Returns the class and the text of an answer's badge.
-function describeTurn({outcome, notice, tokenCount}) {
-  if (outcome === "stop") return ["finished", `${tokenCount} tokens. Content not checked.`];
-  if (outcome === "length") return ["paused", `Cut off at ${tokenCount} tokens. Content not checked.`];
-  if (outcome === "incomplete") return ["incomplete", `Incomplete: ${notice}`];
-  return notice ? ["paused", notice] : ["pending", "Answering"];
-}
-
-function createTurnElement(turn) {
-  return createElement(
-    "article",
-    {className: "turn"},
-    createElement("div", {className: "question", dir: "auto"}, turn.question),
-    createElement(
-      "div",
-      {className: "answer"},
-      createElement("div", {className: "answer-text", dir: "auto"}, new Text()),
-      createElement("div", {className: "badge"}),
-    ),
-  );
-}
-
-function updateTurnElement(element, turn) {
-  const [tone, description] = describeTurn(turn);
-  // Appending keeps the user's selection while the answer grows.
-  const text = element.querySelector(".answer-text").firstChild;
-  text.appendData(turn.answer.slice(text.length));
-  element.querySelector(".answer").className = `answer card stack ${tone}`;
-  element.querySelector(".badge").textContent = description;
-  element.ariaBusy = !turn.outcome;
-}
-
-function renderTurns() {
-  const pane = getElement("history");
+// Only the user scrolls upwards, so growing content never ends the following.
+function updateFollowing() {
   const isAtEnd = pane.scrollHeight - pane.scrollTop - pane.clientHeight < SCROLL_MARGIN_PX;
-  const container = getElement("turns");
-  turns.forEach((turn, index) => {
-    const element = container.children[index] ?? container.appendChild(createTurnElement(turn));
-    updateTurnElement(element, turn);
-  });
-  const openTurn = getOpenTurn();
+  if (isAtEnd || pane.scrollTop < lastScrollTop) isFollowingAnswer = isAtEnd;
+  lastScrollTop = pane.scrollTop;
+}
+
+function renderConversation() {
+  const {turns} = shownConversation;
+  // Only the last turn changes, and a retry replaces it.
+  if (turnViews.at(-1)?.turn !== turns[turnViews.length - 1]) turnViews.pop().element.remove();
+  for (let index = Math.max(turnViews.length - 1, 0); index < turns.length; ++index) {
+    if (index === turnViews.length) {
+      turnViews.push(new TurnView(turns[index], TURN_ACTIONS));
+      getElement("turns").append(turnViews[index].element);
+    }
+    turnViews[index].renderTurn(index === turns.length - 1);
+  }
+  const openTurn = getOpenTurn(shownConversation);
   getElement("welcome").hidden = turns.length > 0;
   getElement("send").hidden = Boolean(openTurn);
   getElement("stop").hidden = !openTurn;
   getElement("stop").disabled = Boolean(openTurn?.isStopRequested);
-  getElement("new-chat").disabled = Boolean(openTurn) || turns.length === 0;
-  if (isAtEnd) pane.scrollTop = pane.scrollHeight;
+  getElement("new-chat").disabled = turns.length === 0;
+  getElement("export").disabled = turns.length === 0;
+  getElement("storage-warning").hidden = !store.hasUnsavedChanges;
 }
 
-function saveAndRenderTurns() {
-  try {
-    localStorage.setItem(TURNS_ITEM, JSON.stringify(turns));
-  } catch (error) {
-    console.warn("the conversation will not survive a reload:", error);
-  }
-  renderTurns();
-}
-
-// An incomplete turn is left out, so the model never continues from a broken answer.
-function listMessages(openTurn) {
-  const history = turns.filter(({outcome}) => outcome && outcome !== "incomplete");
-  return [
-    ...history.flatMap(({question, answer}) => [
-      {role: "user", content: question},
-      {role: "assistant", content: answer},
-    ]),
-    {role: "user", content: openTurn.question},
-  ];
-}
-
-function readOpenTurn() {
-  const turn = getOpenTurn();
-  if (turn) readAnswer(client, turn, listMessages(turn), saveAndRenderTurns);
-}
-
-function showTurns(newTurns) {
-  turns = newTurns;
+function showConversation(conversation = createConversation()) {
+  shownConversation = conversation;
+  sessionStorage.setItem(SHOWN_ID_ITEM, conversation.id);
+  turnViews = [];
   getElement("turns").replaceChildren();
-  renderTurns();
-  readOpenTurn();
+  renderConversation();
+  isFollowingAnswer = true;
+  scrollToAnswer();
+}
+
+// An answer is read to its end even while another conversation is shown.
+function readOpenTurn(conversation) {
+  if (!getOpenTurn(conversation)) return;
+  readAnswer(client, conversation, () => {
+    store.saveProgress(conversation);
+    if (conversation === shownConversation) renderConversation();
+  });
+}
+
+function handleReplacedConversation(id) {
+  const conversation = store.findConversation(id);
+  if (conversation) readOpenTurn(conversation);
+  if (id === shownConversation.id) showConversation(conversation);
+  renderConversationList();
+}
+
+// `openTurn` gives the shown conversation an open turn.
+function startAnswer(openTurn) {
+  openTurn(shownConversation);
+  store.saveRevision(shownConversation);
+  renderConversation();
+  isFollowingAnswer = true;
+  scrollToAnswer();
+  readOpenTurn(shownConversation);
 }
 
 function submitQuestion(event) {
   event.preventDefault();
   const input = getElement("question");
-  if (getOpenTurn() || !input.value.trim()) return;
-  turns.push(createTurn(input.value));
+  if (getOpenTurn(shownConversation) || !input.value.trim()) return;
+  startAnswer((conversation) => addTurn(conversation, input.value));
   input.value = "";
-  saveAndRenderTurns();
-  getElement("turns").lastChild.scrollIntoView();
-  readOpenTurn();
+}
+
+function getTitle({turns}) {
+  return turns[0].question.trim().slice(0, MAX_TITLE_LENGTH);
+}
+
+function deleteConversation(conversation) {
+  if (!confirm(`Delete the chat "${getTitle(conversation)}"?`)) return;
+  conversation.turns.at(-1).isStopRequested = true;
+  store.deleteConversation(conversation);
+  conversation === shownConversation ? showConversation() : renderConversation();
+  renderConversationList();
+}
+
+function createConversationItem(conversation) {
+  const titleButton = createButton(getTitle(conversation), () => {
+    getElement("chats").close();
+    showConversation(conversation);
+  });
+  Object.assign(titleButton, {className: "quiet title", dir: "auto", ariaCurrent: conversation === shownConversation});
+  const date = new Date(conversation.revision).toLocaleDateString([], {month: "short", day: "numeric"});
+  return createElement(
+    "li",
+    {className: "row"},
+    titleButton,
+    createElement("span", {className: "note"}, date),
+    createButton("Delete", () => deleteConversation(conversation)),
+  );
+}
+
+function renderConversationList() {
+  const items = store.listConversations().map(createConversationItem);
+  getElement("chat-list").replaceChildren(...items);
+  getElement("no-chats").hidden = items.length > 0;
 }
 
 async function discoverStation() {
@@ -126,17 +161,29 @@ getElement("question").onkeydown = (event) => {
   if (sends && matchMedia("(pointer: fine)").matches) submitQuestion(event);
 };
 getElement("stop").onclick = () => {
-  getOpenTurn().isStopRequested = true;
-  saveAndRenderTurns();
+  getOpenTurn(shownConversation).isStopRequested = true;
+  store.saveProgress(shownConversation);
+  renderConversation();
 };
-getElement("new-chat").onclick = () => {
-  localStorage.removeItem(TURNS_ITEM);
-  showTurns([]);
+getElement("new-chat").onclick = () => showConversation();
+getElement("export").onclick = () => exportConversation(client, shownConversation);
+getElement("open-chats").onclick = () => {
+  renderConversationList();
+  getElement("chats").showModal();
 };
-// Another tab has changed the conversation.
-addEventListener("storage", ({key, newValue}) => {
-  if (key === TURNS_ITEM && !getOpenTurn()) showTurns(JSON.parse(newValue) ?? []);
-});
+getElement("close-chats").onclick = () => getElement("chats").close();
+pane.onscroll = updateFollowing;
+// Opening a question or the reasoning must not scroll it out of view.
+pane.onclick = ({target}) => {
+  if (target.matches(".question button, summary") && !target.closest(".turn[aria-busy=true] .reasoning")) {
+    isFollowingAnswer = false;
+  }
+};
+const resizeObserver = new ResizeObserver(scrollToAnswer);
+resizeObserver.observe(pane);
+resizeObserver.observe(getElement("turns"));
 
 discoverStation();
-showTurns(JSON.parse(localStorage.getItem(TURNS_ITEM)) ?? []);
+const shownId = sessionStorage.getItem(SHOWN_ID_ITEM);
+showConversation(store.findConversation(shownId) ?? store.listConversations()[0]);
+store.listConversations().forEach(readOpenTurn);

@@ -4,9 +4,10 @@ const REQUEST_TIMEOUT_MS = 5000;
 
 // An error response that another attempt or coordinator would repeat.
 export class ApiError extends Error {
-  constructor(status, message) {
+  constructor(status, message, code) {
     super(message);
     this.status = status;
+    this.code = code;
   }
 }
 
@@ -40,10 +41,10 @@ export class StationClient {
       signal,
     });
     if (response.ok) return response;
-    const {message} = (await response.json()).error;
+    const {message, code} = (await response.json()).error;
     if (response.status === 401) this.#onUnauthorized(message);
     const isTransient = response.status === 429 || response.status === 503;
-    throw isTransient ? new Error(message) : new ApiError(response.status, message);
+    throw isTransient ? new Error(message) : new ApiError(response.status, message, code);
   }
 
   // Tries each coordinator once.

@@ -3,6 +3,7 @@
 import {StationClient} from "./client.js";
 
 const API_KEY_ITEM = "codedlm.api-key";
+const REJECTED_KEY_ITEM = "codedlm.rejected-api-key";
 const SIGN_IN_ERROR_ITEM = "codedlm.sign-in-error";
 
 // String children become text nodes, so they are never parsed as markup. Skips falsy children.
@@ -16,14 +17,19 @@ export function getElement(id) {
   return document.getElementById(id);
 }
 
-// Also deletes the conversation, which the next user of this browser must not see.
+// Also deletes the conversations, which the next user of this browser must not see.
 function signOut() {
+  const hasConversations = Object.keys(localStorage).some((key) => key !== API_KEY_ITEM);
+  if (hasConversations && !confirm("Sign out, and delete all chats from this browser?")) return;
   localStorage.clear();
   location.reload();
 }
 
-function forgetRejectedKey(message) {
-  localStorage.removeItem(API_KEY_ITEM);
+function forgetRejectedKey(apiKey, message) {
+  if (apiKey === localStorage.getItem(API_KEY_ITEM)) {
+    localStorage.removeItem(API_KEY_ITEM);
+    localStorage.setItem(REJECTED_KEY_ITEM, apiKey);
+  }
   sessionStorage.setItem(SIGN_IN_ERROR_ITEM, message);
   location.reload();
 }
@@ -62,11 +68,18 @@ export async function signIn() {
   const linkedKey = new URLSearchParams(location.hash.slice(1)).get("key");
   if (linkedKey) history.replaceState(null, "", location.pathname);
   const apiKey = linkedKey || localStorage.getItem(API_KEY_ITEM) || (await promptForKey());
-  // The stored conversation belongs to the stored key.
-  if (apiKey !== localStorage.getItem(API_KEY_ITEM)) localStorage.clear();
+  const client = new StationClient(apiKey, (message) => forgetRejectedKey(apiKey, message));
+  const previousKey = localStorage.getItem(API_KEY_ITEM) ?? localStorage.getItem(REJECTED_KEY_ITEM);
+  // The stored conversations belong to the previous key. A mistyped key must not delete them.
+  if (apiKey !== previousKey && localStorage.length > 0) {
+    const error = await client.fetchStatus().then(() => null, (reason) => reason);
+    if (error?.status === 401) await new Promise(() => {}); // The page is reloading.
+    localStorage.clear();
+  }
+  localStorage.removeItem(REJECTED_KEY_ITEM);
   localStorage.setItem(API_KEY_ITEM, apiKey);
   Object.assign(getElement("sign-out"), {hidden: false, onclick: signOut});
   addEventListener("storage", ({key}) => key === null && location.reload());
   document.querySelector("main").hidden = false;
-  return new StationClient(apiKey, forgetRejectedKey);
+  return client;
 }

@@ -30,20 +30,6 @@ constexpr std::array<std::string_view, 11> kDefaultableNames = {"temperature",
                                                                 "chat_template_kwargs",
                                                                 "tool_prompt"};
 
-Result<Json> MergeDefaults(const TextCodec& codec, std::string_view request_defaults) {
-  Json defaults = codec.GetSamplingDefaults();
-  if (request_defaults.empty()) return defaults;
-  CODEDLM_ASSIGN_OR_RETURN(const Json overrides, ParseJsonObject(request_defaults));
-  for (const auto& [name, value] : overrides.items()) {
-    if (std::ranges::count(kDefaultableNames, name) == 0) {
-      return MakeParameterError(name, fmt::format("cannot have a default; these can: {}",
-                                                  fmt::join(kDefaultableNames, ", ")));
-    }
-    defaults[name] = value;
-  }
-  return defaults;
-}
-
 Result<std::vector<TokenId>> ReadPrompt(ParameterReader& reader, const TextCodec& codec) {
   const Json& value = reader.ReadValue("prompt");
   if (value.is_null()) return MakeParameterError("prompt", "is required");
@@ -115,10 +101,25 @@ Status FitToContext(ParameterReader& reader, uint32_t context_length, Completion
 
 }  // namespace
 
+Result<Json> MergeRequestDefaults(const TextCodec& codec, std::string_view request_defaults) {
+  Json defaults = codec.GetSamplingDefaults();
+  if (request_defaults.empty()) return defaults;
+  CODEDLM_ASSIGN_OR_RETURN(const Json overrides, ParseJsonObject(request_defaults));
+  for (const auto& [name, value] : overrides.items()) {
+    if (std::ranges::count(kDefaultableNames, name) == 0) {
+      return MakeParameterError(name, fmt::format("cannot have a default; these can: {}",
+                                                  fmt::join(kDefaultableNames, ", ")));
+    }
+    defaults[name] = value;
+  }
+  return defaults;
+}
+
 Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const TextCodec& codec,
                                                  const RequestParserOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(Json root, ParseJsonObject(body));
-  CODEDLM_ASSIGN_OR_RETURN(const Json defaults, MergeDefaults(codec, options.request_defaults));
+  CODEDLM_ASSIGN_OR_RETURN(const Json defaults,
+                           MergeRequestDefaults(codec, options.request_defaults));
   PrependSystemPrompt(options.system_prompt, root);
   const bool is_chat = options.kind == RequestKind::kChat ||
                        (options.kind == RequestKind::kAny && root.contains("messages"));

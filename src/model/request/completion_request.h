@@ -37,6 +37,9 @@ struct RequestParserOptions {
   std::string_view request_defaults;
 };
 
+// Returns the model's defaults, overridden by the operator's `request_defaults`.
+Result<Json> MergeRequestDefaults(const TextCodec& codec, std::string_view request_defaults);
+
 // Parses an OpenAI-style JSON body. A prompt that exceeds the context gets kResourceExhausted, and
 // other errors kInvalidArgument. An error about one parameter starts with its name in 'quotes'.
 Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const TextCodec& codec,

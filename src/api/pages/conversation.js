@@ -1,0 +1,103 @@
+// Conversations as plain data, and the prompts that they give.
+//
+// A conversation has an `id`, its `turns`, and a `revision`: the time in ms of the user's last action.
+//
+// A turn has:
+//   question, answer, reasoning   the text so far
+//   requests                      the request that began the answer, and one for each continuation
+//   outcome                       null, "stop", "length" or "incomplete"
+//   notice                        why the answer is waiting or incomplete
+//   isStopRequested               whether the user has asked to cancel
+//
+// A request has:
+//   idempotencyKey                makes a repeated submission resolve to the same request
+//   firstTurnIndex                earlier turns are left out of the prompt, to fit the context
+//   sampling                      null until the first submission
+//   id, modelDigest, seed         null until the station has reported them
+//   tokenCount                    the id of the last event whose text is in the turn
+
+function drawIdentifier() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
+
+export function createRequest(idempotencyKey, firstTurnIndex) {
+  return {
+    idempotencyKey,
+    firstTurnIndex,
+    sampling: null,
+    id: null,
+    modelDigest: null,
+    seed: null,
+    tokenCount: 0,
+  };
+}
+
+export function createConversation() {
+  return {id: drawIdentifier(), revision: 0, turns: []};
+}
+
+// Only the last turn can be open.
+export function getOpenTurn({turns}) {
+  return turns.find((turn) => !turn.outcome);
+}
+
+// An incomplete turn is left out of later prompts, so the model never builds on a broken answer.
+function isUsableAsHistory({outcome, answer}) {
+  return outcome !== "incomplete" && answer !== "";
+}
+
+function addRequest(turn, firstTurnIndex) {
+  const {requests} = turn;
+  // Two tabs that continue the same answer derive the same key, and so share one request.
+  const key = requests.length > 0 ? `${requests[0].idempotencyKey}-${requests.length}` : drawIdentifier();
+  requests.push(createRequest(key, firstTurnIndex));
+  Object.assign(turn, {outcome: null, notice: "Sending", isStopRequested: false});
+}
+
+export function addTurn({turns}, question) {
+  const turn = {question, answer: "", reasoning: "", requests: []};
+  addRequest(turn, turns.findLast(isUsableAsHistory)?.requests.at(-1).firstTurnIndex ?? 0);
+  turns.push(turn);
+}
+
+export function retryLastTurn(conversation) {
+  addTurn(conversation, conversation.turns.pop().question);
+}
+
+export function continueLastTurn({turns}) {
+  addRequest(turns.at(-1), turns.at(-1).requests.at(-1).firstTurnIndex);
+}
+
+function listHistory({turns}) {
+  return turns.slice(turns.at(-1).requests.at(-1).firstTurnIndex, -1).filter(isUsableAsHistory);
+}
+
+export function hasHistory(conversation) {
+  return listHistory(conversation).length > 0;
+}
+
+// Leaves the oldest turn out of the last request, and as many more as fit in half of the history's
+// text. A prompt with a new start is computed again in full, so large steps save time later.
+export function dropOldestTurns(conversation) {
+  const history = listHistory(conversation);
+  const sizes = history.map(({question, answer}) => question.length + answer.length);
+  let remainingSize = sizes.reduce((sum, size) => sum + size) / 2;
+  const lastDroppedTurn = history.filter((_, index) => (remainingSize -= sizes[index]) >= 0).at(-1) ?? history[0];
+  const {turns} = conversation;
+  turns.at(-1).requests.at(-1).firstTurnIndex = turns.indexOf(lastDroppedTurn) + 1;
+}
+
+// Returns the prompt of the last turn's last request, as members of a chat completion's body.
+export function formatPrompt(conversation) {
+  const {question, answer, reasoning} = conversation.turns.at(-1);
+  const messages = [
+    ...listHistory(conversation).flatMap((turn) => [
+      {role: "user", content: turn.question},
+      {role: "assistant", content: turn.answer},
+    ]),
+    {role: "user", content: question},
+  ];
+  if (!answer && !reasoning) return {messages};
+  const reply = answer ? {content: answer, reasoning_content: reasoning} : {content: `<think>\n${reasoning}`};
+  return {messages: [...messages, {role: "assistant", ...reply}], continue_final_message: true};
+}

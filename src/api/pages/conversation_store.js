@@ -1,0 +1,96 @@
+// Keeps each conversation in one item of localStorage, which all tabs of a browser share.
+
+import {createRequest} from "./conversation.js";
+
+const ITEM_PREFIX = "codedlm.conversation.v2.";
+const VERSION_1_ITEM = "codedlm.turns.v1";
+
+function convertVersion1Turn({idempotencyKey, requestId, tokenCount, ...turn}) {
+  const sampling = {temperature: 0.7, top_p: 0.95, max_tokens: 1024};
+  const request = {...createRequest(idempotencyKey, 0), sampling, id: requestId, tokenCount};
+  return {...turn, reasoning: "", requests: [request]};
+}
+
+function readItem(key) {
+  return JSON.parse(localStorage.getItem(key));
+}
+
+// Returns false if the storage is full.
+function tryWriteItem(key, value) {
+  try {
+    localStorage.setItem(key, JSON.stringify(value));
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+export class ConversationStore {
+  #conversations = new Map();
+  #unsavedIds = new Set();
+
+  // `onReplaced` gets the id of a conversation that another tab has changed or deleted.
+  constructor(onReplaced) {
+    for (const key of Object.keys(localStorage)) {
+      if (key.startsWith(ITEM_PREFIX)) this.#conversations.set(key.slice(ITEM_PREFIX.length), readItem(key));
+    }
+    this.#migrateVersion1();
+    addEventListener("storage", ({key}) => {
+      if (!key?.startsWith(ITEM_PREFIX)) return;
+      const id = key.slice(ITEM_PREFIX.length);
+      const stored = readItem(key);
+      if (stored?.revision <= this.#conversations.get(id)?.revision) return;
+      stored ? this.#conversations.set(id, stored) : this.#conversations.delete(id);
+      onReplaced(id);
+    });
+  }
+
+  get hasUnsavedChanges() {
+    return this.#unsavedIds.size > 0;
+  }
+
+  findConversation(id) {
+    return this.#conversations.get(id);
+  }
+
+  // The most recently used one is first.
+  listConversations() {
+    return [...this.#conversations.values()].sort((left, right) => right.revision - left.revision);
+  }
+
+  // Saves an action of the user.
+  saveRevision(conversation) {
+    conversation.revision = Math.max(Date.now(), conversation.revision + 1);
+    this.#conversations.set(conversation.id, conversation);
+    this.#writeConversation(conversation);
+  }
+
+  // Saves an answer's progress, unless a tab has deleted the conversation or saved a later revision.
+  saveProgress(conversation) {
+    const stored = readItem(ITEM_PREFIX + conversation.id);
+    if (stored?.revision <= conversation.revision) this.#writeConversation(conversation);
+  }
+
+  deleteConversation({id}) {
+    localStorage.removeItem(ITEM_PREFIX + id);
+    this.#conversations.delete(id);
+    this.#unsavedIds.delete(id);
+    for (const conversation of this.#conversations.values()) {
+      if (this.#unsavedIds.has(conversation.id)) this.#writeConversation(conversation);
+    }
+  }
+
+  #writeConversation(conversation) {
+    const isSaved = tryWriteItem(ITEM_PREFIX + conversation.id, conversation);
+    isSaved ? this.#unsavedIds.delete(conversation.id) : this.#unsavedIds.add(conversation.id);
+  }
+
+  // Version 1 held the turns of a single conversation. Its item stays until the new one is written.
+  #migrateVersion1() {
+    const turns = readItem(VERSION_1_ITEM);
+    if (!turns?.length) return;
+    const id = turns.at(-1).idempotencyKey;
+    if (!this.#conversations.has(id)) this.saveRevision({id, revision: 0, turns: turns.map(convertVersion1Turn)});
+    if (!this.hasUnsavedChanges) localStorage.removeItem(VERSION_1_ITEM);
+  }
+}

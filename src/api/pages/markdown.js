@@ -1,0 +1,185 @@
+// Converts a model's Markdown to DOM nodes. Its characters become text nodes only: HTML is never
+// parsed, and no image is loaded.
+//
+// It departs from CommonMark wherever that would change a quantity. "2*3*4" keeps its asterisks,
+// "> 5 mm" keeps its sign, list items keep their numbers, and a table row keeps its surplus cells.
+
+import {createElement} from "./page.js";
+
+// Deeper lists, quotations and emphasis stay plain text.
+const MAX_NESTING_DEPTH = 12;
+
+const FENCE_PATTERN = /^(\s*)(`{3,}(?=[^`]*$)|~{3,}(?=[^~]*$))(.*)$/;
+const HEADING_PATTERN = /^ {0,3}(#{1,6}) +(\S.*)$/;
+const RULE_PATTERN = /^ {0,3}([-*_])(?: *\1){2,} *$/;
+const QUOTATION_PATTERN = /^ {0,3}>(?! *(?:=|[-+−.,$€£]?\d)) ?/;
+const LIST_ITEM_PATTERN = /^(\s*)(?:[-*+]|(\d{1,2})[.)]) +/;
+const TABLE_DELIMITER_PATTERN = /^:?-+:?$/;
+// The bounds on the spans keep the time linear in the length of the text.
+const INLINE_PATTERN = new RegExp(
+  [
+    /\\(?<escaped>[*_`#|])/u,
+    /(?<!`)(?<backticks>`{1,3})(?!`)(?<code>[^]{1,1000}?)(?<!`)\k<backticks>(?!`)/u,
+    /!?\[(?<label>[^[\]\n]{1,300})\]\((?<target>https?:\/\/[^\s()]{1,1000})\)/u,
+    /(?<![\p{L}\p{N}*_)\]%])(?<marker>\*{1,3}|_{1,3})(?![\s*_])(?<emphasized>.{1,1000}?)(?<![\s*_\\])\k<marker>(?![\p{L}\p{N}*_(]|[-+.,]\d)/u,
+  ].map(({source}) => source).join("|"),
+  "gu",
+);
+
+function createInlineNodes(text, depth) {
+  if (depth > MAX_NESTING_DEPTH) return [text];
+  const nodes = [];
+  let offset = 0;
+  for (const match of text.matchAll(INLINE_PATTERN)) {
+    nodes.push(text.slice(offset, match.index), ...createSpanNodes(match.groups, depth));
+    offset = match.index + match[0].length;
+  }
+  return [...nodes, text.slice(offset)];
+}
+
+function createSpanNodes({escaped, code, label, target, marker, emphasized}, depth) {
+  if (escaped) return [escaped];
+  if (code) return [createElement("code", {}, code)];
+  if (target) {
+    // The link's text is its address, so a label cannot misrepresent it.
+    const link = createElement("a", {href: target, target: "_blank", rel: "noreferrer"}, target);
+    return label === target ? [link] : [...createInlineNodes(label, depth + 1), " (", link, ")"];
+  }
+  const children = createInlineNodes(emphasized, depth + 1);
+  const element = createElement(marker.length === 1 ? "em" : "strong", {}, ...children);
+  return [marker.length === 3 ? createElement("em", {}, element) : element];
+}
+
+// Returns the index of the first line from `startIndex` on that fails `predicate`.
+function findEndIndex(lines, startIndex, predicate) {
+  let index = startIndex;
+  while (index < lines.length && predicate(lines[index], index)) ++index;
+  return index;
+}
+
+function getIndentation(line) {
+  return line.length - line.trimStart().length;
+}
+
+function removeIndentation(line, maxWidth) {
+  return line.slice(Math.min(getIndentation(line), maxWidth));
+}
+
+// Each block parser returns the element that starts at lines[index] and the index of the line after
+// it, or null if no such block starts there.
+
+function parseCodeBlock(lines, index) {
+  const [, indentation, fence, information] = FENCE_PATTERN.exec(lines[index]) ?? [];
+  if (!fence) return null;
+  const closingPattern = new RegExp(`^\\s*${fence}+\\s*$`);
+  const endIndex = findEndIndex(lines, index + 1, (line) => !closingPattern.test(line));
+  const codeLines = lines.slice(index + 1, endIndex).map((line) => removeIndentation(line, indentation.length));
+  // Only the name of a language is omitted.
+  if (!/^([a-z][\w+#-]*)?$/i.test(information.trim())) codeLines.unshift(information);
+  return [createElement("pre", {dir: "ltr"}, codeLines.join("\n")), endIndex + 1];
+}
+
+function parseHeading(lines, index, depth) {
+  const [, marker, text] = HEADING_PATTERN.exec(lines[index]) ?? [];
+  if (!marker) return null;
+  const tag = `h${Math.min(marker.length + 1, 6)}`;
+  return [createElement(tag, {}, ...createInlineNodes(text, depth)), index + 1];
+}
+
+function parseRule(lines, index) {
+  return RULE_PATTERN.test(lines[index]) ? [createElement("hr"), index + 1] : null;
+}
+
+function parseQuotation(lines, index, depth) {
+  const endIndex = findEndIndex(lines, index, (line) => QUOTATION_PATTERN.test(line));
+  if (endIndex === index) return null;
+  const quotedLines = lines.slice(index, endIndex).map((line) => line.replace(QUOTATION_PATTERN, ""));
+  return [createElement("blockquote", {}, ...createBlocks(quotedLines, depth + 1)), endIndex];
+}
+
+function parseList(lines, index, depth) {
+  let match = LIST_ITEM_PATTERN.exec(lines[index]);
+  if (!match) return null;
+  const isOrdered = Boolean(match[2]);
+  const list = createElement(isOrdered ? "ol" : "ul");
+  while (match && Boolean(match[2]) === isOrdered) {
+    const [prefix, indentation, number] = match;
+    const isInItem = (line) => !line.trim() || getIndentation(line) > indentation.length;
+    const endIndex = findEndIndex(lines, index + 1, isInItem);
+    const itemLines = [
+      lines[index].slice(prefix.length),
+      ...lines.slice(index + 1, endIndex).map((line) => removeIndentation(line, prefix.length)),
+    ];
+    list.append(createElement("li", isOrdered ? {value: number} : {}, ...createBlocks(itemLines, depth + 1)));
+    index = endIndex;
+    match = LIST_ITEM_PATTERN.exec(lines[index] ?? "");
+  }
+  return [list, index];
+}
+
+function splitTableRow(line) {
+  return line.trim().replace(/^\||(?<!\\)\|$/g, "").split(/(?<!\\)\|/).map((cell) => cell.trim());
+}
+
+function isTableStart(lines, index) {
+  return (
+    lines[index].includes("|") &&
+    lines[index + 1]?.includes("|") &&
+    splitTableRow(lines[index + 1]).every((cell) => TABLE_DELIMITER_PATTERN.test(cell))
+  );
+}
+
+function parseTable(lines, index, depth) {
+  if (!isTableStart(lines, index)) return null;
+  const createRow = (line, cellTag) => {
+    const createCell = (text) => createElement(cellTag, {}, ...createInlineNodes(text, depth));
+    return createElement("tr", {}, ...splitTableRow(line).map(createCell));
+  };
+  const endIndex = findEndIndex(lines, index + 2, (line) => line.includes("|"));
+  const rows = lines.slice(index + 2, endIndex).map((line) => createRow(line, "td"));
+  return [createElement("table", {}, createRow(lines[index], "th"), ...rows), endIndex];
+}
+
+function parseParagraph(lines, index, depth) {
+  const blockPatterns = [FENCE_PATTERN, HEADING_PATTERN, RULE_PATTERN, QUOTATION_PATTERN, LIST_ITEM_PATTERN];
+  const isInParagraph = (line, lineIndex) =>
+    line.trim() && !blockPatterns.some((pattern) => pattern.test(line)) && !isTableStart(lines, lineIndex);
+  const endIndex = findEndIndex(lines, index + 1, isInParagraph);
+  const text = lines.slice(index, endIndex).join("\n");
+  return [createElement("p", {}, ...createInlineNodes(text, depth)), endIndex];
+}
+
+const BLOCK_PARSERS = [parseCodeBlock, parseHeading, parseRule, parseQuotation, parseList, parseTable, parseParagraph];
+
+function createBlocks(lines, depth) {
+  if (depth > MAX_NESTING_DEPTH) return [createElement("p", {}, lines.join("\n"))];
+  const blocks = [];
+  let index = 0;
+  while ((index = findEndIndex(lines, index, (line) => !line.trim())) < lines.length) {
+    const [block, endIndex] = BLOCK_PARSERS.reduce((result, parse) => result ?? parse(lines, index, depth), null);
+    blocks.push(block);
+    index = endIndex;
+  }
+  return blocks;
+}
+
+// Keeps the nodes that have only grown, so that the user's selection survives a new token.
+function updateChildren(parent, newNodes) {
+  newNodes.forEach((newNode, index) => {
+    const node = parent.childNodes[index];
+    if (!node) {
+      parent.append(newNode);
+    } else if (node instanceof Text && newNode instanceof Text && newNode.data.startsWith(node.data)) {
+      node.appendData(newNode.data.slice(node.length));
+    } else if (!node.cloneNode().isEqualNode(newNode.cloneNode())) {
+      node.replaceWith(newNode);
+    } else if (!node.isEqualNode(newNode)) {
+      updateChildren(node, [...newNode.childNodes]);
+    }
+  });
+  while (parent.childNodes.length > newNodes.length) parent.lastChild.remove();
+}
+
+export function renderMarkdown(container, text) {
+  updateChildren(container, createBlocks(text.split(/\r\n|[\n\r\u2028\u2029]/), 0));
+}

@@ -1,0 +1,101 @@
+// The elements of one question and its answer.
+
+import {renderMarkdown} from "./markdown.js";
+import {createElement} from "./page.js";
+
+const MAX_SHORT_QUESTION_LENGTH = 400;
+const MAX_SHORT_QUESTION_LINE_COUNT = 8;
+const COPY_RESULT_DURATION_MS = 2000;
+
+export function createButton(label, onclick) {
+  return createElement("button", {type: "button", className: "quiet", onclick}, label);
+}
+
+// Returns the class and the text of an answer's badge.
+function describeTurn({outcome, notice, answer, reasoning, requests}) {
+  const tokenCount = requests.reduce((sum, request) => sum + request.tokenCount, 0);
+  if (outcome === "stop") return ["finished", `${tokenCount} tokens. Content not checked.`];
+  if (outcome === "length") return ["paused", `Cut off at ${tokenCount} tokens. Content not checked.`];
+  if (outcome === "incomplete") return ["incomplete", `Incomplete: ${notice}`];
+  if (notice) return ["paused", notice];
+  return ["pending", reasoning && !answer ? "Reasoning" : "Answering"];
+}
+
+function describeDroppedTurns({requests}) {
+  const count = requests.findLast(({id}) => id)?.firstTurnIndex;
+  if (!count) return "";
+  const subject = count === 1 ? "the oldest turn was" : `the ${count} oldest turns were`;
+  return `This chat exceeds the model's context, so ${subject} dropped from the prompt.`;
+}
+
+function createQuestionElement(question) {
+  const text = createElement("div", {className: "question-text", dir: "auto"}, question);
+  const element = createElement("div", {className: "question"}, text);
+  if (question.length > MAX_SHORT_QUESTION_LENGTH || question.split("\n").length > MAX_SHORT_QUESTION_LINE_COUNT) {
+    text.classList.add("collapsed");
+    const toggleText = ({target}) => {
+      target.textContent = text.classList.toggle("collapsed") ? "Show all" : "Show less";
+    };
+    element.append(createButton("Show all", toggleText));
+  }
+  return element;
+}
+
+export class TurnView {
+  #droppedTurns = createElement("p", {className: "dropped-turns note"});
+  #reasoningText = createElement("div", {className: "markdown", dir: "auto"});
+  #reasoning = createElement(
+    "details",
+    {className: "reasoning"},
+    createElement("summary", {}, "Reasoning"),
+    this.#reasoningText,
+  );
+  #answerText = createElement("div", {className: "answer-text markdown", dir: "auto"});
+  #badge = createElement("div", {className: "badge"});
+  #buttons;
+  #card;
+
+  constructor(turn, {onContinue, onRetry, onEdit}) {
+    this.turn = turn;
+    this.#buttons = {
+      copy: createButton("Copy", () => this.#copyAnswer()),
+      continue: createButton("Continue", onContinue),
+      retry: createButton("Retry", onRetry),
+      edit: createButton("Edit", onEdit),
+    };
+    const actions = createElement("div", {className: "turn-actions"}, ...Object.values(this.#buttons));
+    this.#card = createElement("div", {}, this.#reasoning, this.#answerText, this.#badge, this.#droppedTurns, actions);
+    this.element = createElement("article", {className: "turn"}, createQuestionElement(turn.question), this.#card);
+  }
+
+  renderTurn(isLastTurn) {
+    const {answer, reasoning, outcome} = this.turn;
+    const [tone, description] = describeTurn(this.turn);
+    renderMarkdown(this.#reasoningText, reasoning);
+    renderMarkdown(this.#answerText, answer);
+    this.#reasoning.hidden = !reasoning;
+    this.#droppedTurns.textContent = describeDroppedTurns(this.turn);
+    this.#card.className = `answer card stack ${tone}`;
+    this.#badge.textContent = description;
+    this.element.ariaBusy = !outcome;
+
+    const isChangeable = isLastTurn && outcome;
+    this.#buttons.copy.hidden = !(outcome && answer);
+    this.#buttons.continue.hidden = !(isChangeable && outcome !== "stop" && (answer || reasoning));
+    this.#buttons.retry.hidden = !isChangeable;
+    this.#buttons.edit.hidden = !(isChangeable && outcome === "incomplete");
+  }
+
+  async #copyAnswer() {
+    const button = this.#buttons.copy;
+    try {
+      await navigator.clipboard.writeText(this.turn.answer);
+      button.textContent = "Copied";
+    } catch {
+      // Browsers offer no clipboard to a page on plain HTTP beyond loopback.
+      getSelection().selectAllChildren(this.#answerText);
+      button.textContent = "Selected";
+    }
+    setTimeout(() => (button.textContent = "Copy"), COPY_RESULT_DURATION_MS);
+  }
+}

@@ -1,0 +1,193 @@
+"""The chat page's stored conversations, their export, and histories that exceed the context."""
+
+import json
+
+import pytest
+from page_support import (
+    ask_question,
+    assert_no_horizontal_overflow,
+    click_button,
+    complete_turn,
+    fix_answer_length,
+    fix_answer_text,
+    open_page,
+    wait_for_outcome,
+    wait_for_text,
+)
+from playwright.sync_api import expect
+
+from load_tool.checker import compute_reference_answers
+from load_tool.processes import wait_until
+
+pytestmark = pytest.mark.xdist_group("conversations")
+
+
+@pytest.fixture
+def replica(page, shared_station):
+    open_page(page, shared_station.replicas[0])
+    return shared_station.replicas[0]
+
+
+def export_turns(page):
+    with page.expect_download() as download:
+        click_button(page, "Export")
+    return json.loads(download.value.path().read_text())["turns"]
+
+
+def list_contents(body):
+    return [message["content"] for message in body["messages"]]
+
+
+def test_conversations_are_separate_and_deleting_one_cancels_its_answer(page, replica):
+    fix_answer_text(page, "In April")
+    complete_turn(page, "Barley?")
+    click_button(page, "New chat")
+    fix_answer_length(page, 7000)
+    long_title = "<b>Wheat</b>" * 20
+    submission = ask_question(page, long_title)
+    assert list_contents(submission.request.post_data_json) == [long_title]
+    wait_for_text(page)
+
+    click_button(page, "Chats")
+    expect(page.locator("#chat-list .title")).to_have_text([long_title[:80], "Barley?"])
+    expect(page.get_by_role("button", name="Delete").first).to_be_in_viewport(ratio=1)
+    click_button(page, "Barley?")
+    page.reload()
+    fix_answer_text(page, "3 cm")
+    assert list_contents(complete_turn(page, "Depth?")) == ["Barley?", "In April", "Depth?"]
+    assert_no_horizontal_overflow(page)
+
+    page.on("dialog", lambda dialog: dialog.accept())
+    click_button(page, "Chats")
+    click_button(page, "Delete")
+    path = "/v1/requests/" + submission.headers["x-request-id"]
+
+    def is_cancelled():
+        page.wait_for_timeout(10)  # Playwright forwards the page's requests only during its calls.
+        return replica.fetch_json(path)["state"] == "cancelled"
+
+    wait_until(is_cancelled, "the deleted conversation's request is cancelled")
+    page.reload()
+    click_button(page, "Chats")
+    expect(page.locator("#chat-list .title")).to_have_text(["Barley?"])
+
+
+def test_two_tabs_keep_each_others_turns(page, replica):
+    fix_answer_text(page, "one")
+    complete_turn(page, "first")
+    other_page = page.context.new_page()
+    other_page.goto(replica.url)
+    for tab, question, answer in [(other_page, "second", "two"), (page, "third", "three")]:
+        fix_answer_text(page, answer)
+        fix_answer_text(other_page, answer)
+        complete_turn(tab, question)
+        for shown_tab in (page, other_page):
+            expect(shown_tab.locator(".answer-text").last).to_have_text(answer)
+    page.reload()
+    expect(page.locator(".answer-text")).to_have_text(["one", "two", "three"])
+
+
+def test_export_identifies_each_request_and_the_reference_replays_it(page, replica, tiny_model):
+    fix_answer_length(page, 20)
+    complete_turn(page, "Hello")
+    click_button(page, "Continue")
+    wait_for_outcome(page, "40 tokens")
+    [turn] = export_turns(page)
+    requests = turn["requests"]
+    replays = compute_reference_answers(tiny_model, [request["request"] for request in requests])
+    assert replays == [request["token_ids"] for request in requests]
+    assert bytes(replays[0] + replays[1]).decode() == turn["answer"]
+
+    page.context.set_offline(True)
+    [offline_turn] = export_turns(page)
+    assert offline_turn["requests"] == [
+        request | {"request": None, "token_ids": None} for request in requests
+    ]
+    for request in requests:
+        record = replica.fetch_json("/v1/requests/" + request["id"])
+        assert (request["seed"], request["model_digest"]) == (
+            record["seed"],
+            record["model_digest"],
+        )
+
+
+def test_conversation_in_the_first_storage_format_is_migrated_and_resumed(page, replica):
+    body = {
+        "messages": [{"role": "user", "content": "Depth?"}],
+        "token_grammar": '{"text": "3 cm"}',
+    }
+    completion = replica.fetch_json("/v1/chat/completions", "POST", body)
+    names = ["question", "answer", "idempotencyKey", "requestId", "tokenCount", "outcome"]
+    rows = [
+        ("Barley?", "In April", "1", "expired", 3, "stop"),
+        ("Depth?", "", "2", completion["id"], 0, None),
+    ]
+    turns = [dict(zip(names, row, strict=True), notice="", isStopRequested=False) for row in rows]
+    page.evaluate("(text) => localStorage.setItem('codedlm.turns.v1', text)", json.dumps(turns))
+    for _ in range(2):
+        page.reload()
+        wait_for_outcome(page)
+        expect(page.locator(".answer-text")).to_have_text(["In April", "3 cm"])
+    assert page.evaluate("localStorage.length") == 2
+    requests = [request for turn in export_turns(page) for request in turn["requests"]]
+    assert [(request["id"], request["seed"]) for request in requests] == [
+        ("expired", None),
+        (completion["id"], completion["seed"]),
+    ]
+
+
+def test_full_storage_is_reported_until_a_write_succeeds(page, replica):
+    page.evaluate("""() => {
+      let filler = "";
+      for (let size = 1 << 23; size > 0; size >>= 1) {
+        try {
+          localStorage.setItem("filler", filler + "x".repeat(size));
+          filler += "x".repeat(size);
+        } catch {}
+      }
+    }""")
+    fix_answer_text(page, "Yes")
+    complete_turn(page, "first")
+    expect(page.get_by_text("storage is full")).to_be_visible()
+    page.evaluate("localStorage.removeItem('filler')")
+    complete_turn(page, "second")
+    expect(page.get_by_text("storage is full")).to_be_hidden()
+    page.reload()
+    expect(page.locator(".question")).to_have_text(["first", "second"])
+
+
+def test_oldest_turns_are_dropped_when_the_prompt_exceeds_the_context(page, replica):
+    # Computing 8,000 tokens of history would be slow, so the test supplies their answers.
+    choice = {"delta": {"content": "Noted"}, "finish_reason": "stop"}
+    event = f"id: 1\ndata: {json.dumps({'choices': [choice]})}\n\n"
+    page.route("**/v1/chat/completions", lambda route: route.fulfill(body=event))
+    for question in ("a" * 8000, "b" * 300):
+        complete_turn(page, question)
+
+    fix_answer_text(page, "Hello")
+    complete_turn(page, "Hi")
+    expect(page.locator(".answer-text").last).to_have_text("Hello")
+    expect(page.get_by_text("the oldest turn was dropped")).to_be_in_viewport()
+    # A question that is too long by itself does not cost the history.
+    ask_question(page, "c" * 9000)
+    wait_for_outcome(page, "maximum context length")
+    assert list_contents(complete_turn(page, "Again")) == [
+        "b" * 300,
+        "Noted",
+        "Hi",
+        "Hello",
+        "Again",
+    ]
+
+
+def test_answer_that_reaches_the_end_of_the_context_goes_on_without_the_oldest_turn(page, replica):
+    fix_answer_text(page, "Noted")
+    complete_turn(page, "first")
+    fix_answer_length(page, 7)  # As if the context left 7 tokens.
+    complete_turn(page, "second")
+    wait_for_outcome(page, "Cut off at 14 tokens")
+    expect(page.get_by_text("the oldest turn was dropped")).to_be_visible()
+    turn = export_turns(page)[1]
+    prompts = ["".join(map(chr, request["request"]["prompt"])) for request in turn["requests"]]
+    assert ["first" in prompt for prompt in prompts] == [True, False]
+    assert prompts[1].endswith(turn["answer"][:7])

@@ -1,0 +1,90 @@
+"""The chat page's rendering of Markdown."""
+
+import random
+import re
+
+import pytest
+from page_support import assert_no_horizontal_overflow, complete_turn, fix_answer_text, open_page
+from playwright.sync_api import expect
+
+pytestmark = pytest.mark.xdist_group("markdown")
+
+LINK = '<a href="https://a.example/b" target="_blank" rel="noreferrer">https://a.example/b</a>'
+EXPECTED_HTML = {
+    "a\r\nb\r\n\r\nc": "<p>a\nb</p><p>c</p>",
+    "# A\ntext\n---": "<h2>A</h2><p>text</p><hr>",
+    "**2 L** *a* _b_ `*c*`": "<p><strong>2 L</strong> <em>a</em> <em>b</em> <code>*c*</code></p>",
+    "***a*** **b *c* d**": "<p><em><strong>a</strong></em> <strong>b <em>c</em> d</strong></p>",
+    r"\*a\*": "<p>*a*</p>",
+    "- a\n  - b\n\n- c": "<ul><li><p>a</p><ul><li><p>b</p></li></ul></li><li><p>c</p></li></ul>",
+    "3. a\n7) b": '<ol><li value="3"><p>a</p></li><li value="7"><p>b</p></li></ol>',
+    "> a\n> b": "<blockquote><p>a\nb</p></blockquote>",
+    "```py\n# <a>\n\n  b\n```\nc": '<pre dir="ltr"># &lt;a&gt;\n\n  b</pre><p>c</p>',
+    "```\nunfinished": '<pre dir="ltr">unfinished</pre>',
+    "|a|\n|:-|\n|1|2|": "<table><tr><th>a</th></tr><tr><td>1</td><td>2</td></tr></table>",
+    "[label](https://a.example/b)": f"<p>label ({LINK})</p>",
+    "![image](https://a.example/b)": f"<p>image ({LINK})</p>",
+}
+LITERAL_TEXTS = [
+    "2*3*4 and 2 * 3 * 4 and 2**3**4",
+    "(1+2)*3*(4+5) and 5%*2*.5",
+    "> 5 mm\n>= 7 mm",
+    "~5 to ~7 L, field_a_b, \\(x\\)",
+    "2024. A dry year",
+    "**unfinished",
+    "[a](javascript:alert`1) [b](data:text/html,x)",
+    "[rate]: 2.5",
+    "<img src=x onerror=alert(1)> <!-- 5 L --> &lt;",
+]
+
+
+def render_texts(page, texts):
+    """Renders each text at once, and character by character as a stream does."""
+    return page.evaluate(
+        """async (texts) => {
+          const {renderMarkdown} = await import("/assets/markdown.js");
+          return texts.map((text) => {
+            const [whole, streamed] = [0, 1].map(() => document.createElement("div"));
+            renderMarkdown(whole, text);
+            for (let size = 0; size <= text.length; ++size) {
+              renderMarkdown(streamed, text.slice(0, size));
+            }
+            return {html: whole.innerHTML, text: whole.textContent, streamed: streamed.innerHTML};
+          });
+        }""",
+        list(texts),
+    )
+
+
+@pytest.fixture(autouse=True)
+def open_chat_page(page, shared_station):
+    open_page(page, shared_station.replicas[0])
+
+
+def test_constructs_become_elements_and_quantities_and_html_stay_text(page):
+    results = render_texts(page, EXPECTED_HTML)
+    assert [result["html"] for result in results] == list(EXPECTED_HTML.values())
+    assert [result["text"] for result in render_texts(page, LITERAL_TEXTS)] == LITERAL_TEXTS
+
+
+def test_random_markup_loses_no_digit_and_streams_to_the_same_elements(page):
+    generator = random.Random(1)
+    pieces = [*"*_`|\\[]()>#-~ \n\n579", "**", "```", "- ", "1. ", "\n|-|\n", "<b>", "](http://a"]
+    texts = ["".join(generator.choices(pieces, k=40)) for _ in range(300)]
+    texts += [">" * 200 + "a5", "- " * 200 + "5"]
+    for text, result in zip(texts, render_texts(page, texts), strict=True):
+        assert re.findall(
+            "[579]", re.sub(r'</?h\d>|href="[^"]*"', "", result["html"])
+        ) == re.findall("[579]", text), text
+        assert result["streamed"] == result["html"], text
+        assert "<b>" not in result["html"], text
+
+
+def test_streamed_table_and_code_fit_a_phone(page):
+    row = "|" + "Application|" * 6
+    fix_answer_text(page, f"## Plan\n{row}\n|{'-|' * 6}\n{row}\n```\n{'x' * 90}\n```")
+    complete_turn(page, "**Plan?**")
+    expect(page.locator(".question")).to_have_text("**Plan?**")
+    expect(page.get_by_role("heading", name="Plan")).to_be_visible()
+    expect(page.locator(".answer-text td")).to_have_count(6)
+    assert_no_horizontal_overflow(page)
