@@ -27,10 +27,12 @@ install_packages() {
   run_as_root apt-get update -qq >&2
   run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends \
     "${missing_packages[@]}" >&2
-  # Debian starts a system etcd on installation. Coordinators run their own members instead.
-  if [[ " ${missing_packages[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
-    run_as_root systemctl disable --now etcd.service >&2
-  fi
+  # Debian starts these services on installation. Only the programs are needed.
+  for package in etcd-server prometheus; do
+    if [[ " ${missing_packages[*]} " == *" $package "* && -d /run/systemd/system ]]; then
+      run_as_root systemctl disable --now "${package%-server}.service" >&2
+    fi
+  done
 }
 
 # install_python_packages LIST: installs scripts/requirements/LIST.txt into .venv.

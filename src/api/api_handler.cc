@@ -52,6 +52,7 @@ ApiHandler::ApiHandler(EventLoop& loop, RequestLog& log, ApiOptions options)
   AddStationRoutes(context_, routes_);
   AddKeyRoutes(context_, routes_);
   AddOperationRoutes(context_, routes_);
+  AddFleetRoutes(context_, routes_);
   AddPageRoutes(context_, routes_);
 }
 

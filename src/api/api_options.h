@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/digest.h"
+#include "coordinator/health/health_summary.h"
 #include "model/text/text_codec.h"
 #include "station/config.h"
 
@@ -22,6 +23,8 @@ struct ApiOptions {
   std::function<Status(uint32_t token_count)> check_memory_fit;
   // As EtcdStore::AcceptLoss.
   std::function<Result<std::string>()> accept_store_loss;
+  // As HealthExchange::ListMembers.
+  std::function<std::vector<FleetMember>()> list_fleet_members;
 };
 
 }  // namespace codedlm

@@ -31,6 +31,11 @@ Json FormatOptional(const std::optional<T>& value) {
   return value ? Json(*value) : Json();
 }
 
+template <typename Value, typename Unit>
+Json FormatInUnit(const std::optional<Value>& value, Unit unit) {
+  return value ? Json(*value / unit) : Json();
+}
+
 // Returns null for an empty `text`.
 inline Json FormatOptionalText(const std::string& text) {
   return text.empty() ? Json() : Json(text);

@@ -97,6 +97,27 @@ void AddRequestMetrics(MetricSet& metrics, const StationStatus& status) {
   }
 }
 
+void AddBoardMetrics(MetricSet& metrics, const std::string& node, const BoardReadings& board,
+                     std::optional<Duration> silence_time) {
+  const auto add_reading = [&](std::string_view name, std::string_view help, auto value,
+                               auto unit) {
+    if (value) metrics.AddGauge(name, help, *value / unit, {{"node", node}});
+  };
+  add_reading("node_last_contact_seconds", "Time since the node's last message.", silence_time,
+              std::chrono::seconds(1));
+  add_reading("node_temperature_celsius", "Board temperature.", board.temperature_millicelsius,
+              1e3);
+  add_reading("node_disk_free_bytes", "Free space in the data directory.", board.disk_free_bytes,
+              1);
+  add_reading("node_disk_sync_seconds", "Upper quartile of the recent sync times.",
+              board.disk_sync_microseconds, 1e6);
+  add_reading("node_link_bytes_per_second", "Negotiated link speed.", board.link_mbit_per_second,
+              8e-6);
+  if (board.version.empty()) return;
+  metrics.AddGauge("node_info", "1, with the node's version.", 1,
+                   {{"node", node}, {"version", board.version}});
+}
+
 void AddDeviceMetrics(MetricSet& metrics, const DeviceReport& device, const std::string& id) {
   for (size_t state = 0; state < kDeviceStateNames.size(); ++state) {
     metrics.AddGauge("device_state", "1 for the device's current state.",
@@ -110,21 +131,47 @@ void AddDeviceMetrics(MetricSet& metrics, const DeviceReport& device, const std:
                    labels);
   metrics.AddGauge("device_missing_cache_blocks", "Cache blocks still to rebuild.",
                    device.missing_block_count, labels);
-  if (device.temperature_millicelsius) {
-    metrics.AddGauge("device_temperature_celsius", "Board temperature.",
-                     *device.temperature_millicelsius / 1e3, labels);
+  if (const auto temperature = device.board.temperature_millicelsius) {
+    metrics.AddGauge("device_temperature_celsius", "Board temperature.", *temperature / 1e3,
+                     labels);
+  }
+  if (device.round_trip) {
+    metrics.AddGauge("device_round_trip_seconds", "The shortest recent round trip of a ping.",
+                     std::chrono::duration<double>(*device.round_trip).count(), labels);
+  }
+  AddBoardMetrics(metrics, "device-" + id, device.board, device.silence_time);
+}
+
+void AddHealthMetrics(MetricSet& metrics, const StationHealth& health) {
+  for (size_t level = 0; level < kHealthLevelNames.size(); ++level) {
+    metrics.AddGauge("station_health", "1 for the station's current health.",
+                     level == static_cast<size_t>(health.level),
+                     {{"health", std::string(kHealthLevelNames[level])}});
+  }
+  for (const HealthReason& reason : health.reasons) {
+    metrics.AddGauge("station_health_reason", "1 for each reason why the health is not ok.", 1,
+                     {{"code", reason.code}, {"node", reason.node}});
+  }
+  for (const auto& [role, margin] : {std::pair("device", health.device_margin),
+                                     std::pair("coordinator", health.coordinator_margin)}) {
+    metrics.AddGauge("station_margin", "How many more nodes may fail.", margin, {{"role", role}});
   }
 }
 
 }  // namespace
 
-std::string FormatMetrics(const StationStatus& status, bool is_ready) {
+std::string FormatMetrics(const StationStatus& status, const StationHealth& health, bool is_ready) {
   const CoordinatorReport& coordinator = status.coordinators.at(status.coordinator_id);
   MetricSet metrics;
   metrics.AddGauge("ready", "1 while /healthz returns 200.", is_ready);
   metrics.AddGauge("leader", "1 on the store's leader.", coordinator.is_leader);
   AddGeneratorMetrics(metrics, coordinator.generator);
   AddRequestMetrics(metrics, status);
+  AddHealthMetrics(metrics, health);
+  for (size_t id = 0; id < status.coordinators.size(); ++id) {
+    const CoordinatorReport& report = status.coordinators[id];
+    AddBoardMetrics(metrics, fmt::format("coordinator-{}", id), report.board, report.silence_time);
+  }
   for (size_t slot = 0; slot < status.devices.size(); ++slot) {
     AddDeviceMetrics(metrics, status.devices[slot], std::to_string(slot));
   }

@@ -25,11 +25,11 @@ HttpResponse ReportHealth(const RequestLog& log) {
   return readiness.IsOk() ? MakeJsonResponse({{"status", "ready"}}) : MakeErrorResponse(readiness);
 }
 
-HttpResponse ReportMetrics(const RequestLog& log) {
+HttpResponse ReportMetrics(const CoordinatorConfig& config, const RequestLog& log) {
   const StationStatus status = log.GetStationStatus();
   return {200,
           {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
-          FormatMetrics(status, CheckReadiness(log, status).IsOk())};
+          FormatMetrics(status, AssessHealth(config, status), CheckReadiness(log, status).IsOk())};
 }
 
 Json FormatModel(const ApiOptions& options) {
@@ -105,7 +105,8 @@ void AddStationRoutes(ApiContext& context, std::vector<Route>& routes) {
                       }});
   };
   add_route("/healthz", Access::kPublic, [&](auto&) { return ReportHealth(context.log); });
-  add_route("/metrics", Access::kPublic, [&](auto&) { return ReportMetrics(context.log); });
+  add_route("/metrics", Access::kPublic,
+            [&](auto&) { return ReportMetrics(context.options.config, context.log); });
   add_route("/v1/status", Access::kUser, [&](auto&) {
     return MakeJsonResponse(FormatStatus(context.options, context.log.GetStationStatus()));
   });

@@ -6,6 +6,20 @@
 namespace codedlm {
 namespace {
 
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+// Returns the members that devices and coordinators have in common.
+Json FormatBoard(const BoardReadings& board, const std::string& address,
+                 std::optional<Duration> silence_time) {
+  return {{"address", FormatOptionalText(address)},
+          {"last_contact_seconds", FormatInUnit(silence_time, std::chrono::seconds(1))},
+          {"version", FormatOptionalText(board.version)},
+          {"temperature_celsius", FormatInUnit(board.temperature_millicelsius, 1e3)},
+          {"disk_free_bytes", FormatOptional(board.disk_free_bytes)},
+          {"disk_sync_ms", FormatInUnit(board.disk_sync_microseconds, 1e3)},
+          {"link_mbit_per_s", FormatOptional(board.link_mbit_per_second)}};
+}
+
 // A replica that has not yet loaded the store knows no slot records.
 uint32_t GetGeneration(const StationStatus& status, size_t slot) {
   return slot < status.slots.size() ? status.slots[slot].generation : 0;
@@ -16,15 +30,17 @@ Json FormatDevice(const StationStatus& status, size_t slot) {
   const auto latency = std::chrono::round<std::chrono::microseconds>(device.round_latency);
   const bool is_in_use =
       device.state == DeviceState::kReady || device.state == DeviceState::kRebuilding;
-  const auto& temperature = device.temperature_millicelsius;
-  return {{"id", slot},
-          {"state", kDeviceStateNames.at(static_cast<size_t>(device.state))},
-          {"generation", GetGeneration(status, slot)},
-          {"latency_ms", is_in_use && latency.count() > 0 ? Json(latency.count() / 1e3) : Json()},
-          {"temperature_celsius", temperature ? Json(*temperature / 1e3) : Json()},
-          {"loaded_shards", device.loaded_shard_count},
-          {"total_shards", status.shard_count},
-          {"missing_cache_blocks", device.missing_block_count}};
+  Json body = {
+      {"id", slot},
+      {"state", kDeviceStateNames.at(static_cast<size_t>(device.state))},
+      {"generation", GetGeneration(status, slot)},
+      {"latency_ms", is_in_use && latency.count() > 0 ? Json(latency.count() / 1e3) : Json()},
+      {"round_trip_ms", FormatInUnit(device.round_trip, Milliseconds(1))},
+      {"loaded_shards", device.loaded_shard_count},
+      {"total_shards", status.shard_count},
+      {"missing_cache_blocks", device.missing_block_count}};
+  body.update(FormatBoard(device.board, device.address, device.silence_time));
+  return body;
 }
 
 // Has only the kinds with a positive count.
@@ -39,19 +55,22 @@ Json FormatDamageCounts(const DamageCounts& counts) {
 Json FormatCoordinator(const CoordinatorConfig& config, const StationStatus& status, uint32_t id) {
   const CoordinatorReport& coordinator = status.coordinators[id];
   const GeneratorStatus& generator = coordinator.generator;
-  return {{"id", id},
-          {"state", kCoordinatorStateNames.at(static_cast<size_t>(coordinator.state))},
-          {"is_leader", coordinator.is_leader},
-          {"url", GetCoordinatorUrl(config, id)},
-          {"reason", FormatOptionalText(coordinator.reason)},
-          {"owned_requests", coordinator.owned_request_count},
-          {"requests_waiting_for_memory", generator.waiting_job_count},
-          {"cache_blocks", generator.session_block_count},
-          {"resident_cache_bytes", generator.resident_cache_bytes},
-          {"memory_damage", FormatDamageCounts(generator.damage_counts)},
-          {"generated_tokens", generator.counters.generated_tokens},
-          {"prefilled_tokens", generator.counters.prefilled_tokens},
-          {"wrong_shares", generator.counters.wrong_shares}};
+  Json body = {{"id", id},
+               {"state", kCoordinatorStateNames.at(static_cast<size_t>(coordinator.state))},
+               {"is_leader", coordinator.is_leader},
+               {"url", GetCoordinatorUrl(config, id)},
+               {"reason", FormatOptionalText(coordinator.reason)},
+               {"owned_requests", coordinator.owned_request_count},
+               {"requests_waiting_for_memory", generator.waiting_job_count},
+               {"cache_blocks", generator.session_block_count},
+               {"resident_cache_bytes", generator.resident_cache_bytes},
+               {"memory_damage", FormatDamageCounts(generator.damage_counts)},
+               {"generated_tokens", generator.counters.generated_tokens},
+               {"prefilled_tokens", generator.counters.prefilled_tokens},
+               {"wrong_shares", generator.counters.wrong_shares}};
+  body.update(
+      FormatBoard(coordinator.board, config.coordinators[id].host, coordinator.silence_time));
+  return body;
 }
 
 Json FormatPeerStation(const PeerStationReport& peer) {
@@ -83,6 +102,34 @@ std::string GetCoordinatorUrl(const CoordinatorConfig& config, uint32_t coordina
   return FormatServerUrl({config.use_https, {address.host, address.api_port}});
 }
 
+StationHealth AssessHealth(const CoordinatorConfig& config, const StationStatus& status) {
+  return AssessHealth(
+      status, *Code::Create(config.device_count, config.data_shard_count, config.max_faulty_count));
+}
+
+proto::HealthSummary SummarizeStation(const CoordinatorConfig& config,
+                                      const std::string& model_name, const StationStatus& status) {
+  proto::HealthSummary summary = MakeHealthSummary(status, AssessHealth(config, status));
+  summary.set_model_name(model_name);
+  summary.set_url(GetCoordinatorUrl(config, config.id));
+  return summary;
+}
+
+Json FormatHealthReasons(const std::vector<HealthReason>& reasons) {
+  Json body = Json::array();
+  for (const auto& [code, node, message] : reasons) {
+    body.push_back({{"code", code}, {"node", FormatOptionalText(node)}, {"message", message}});
+  }
+  return body;
+}
+
+Json FormatHealth(const StationHealth& health) {
+  return {
+      {"health", kHealthLevelNames.at(static_cast<size_t>(health.level))},
+      {"health_reasons", FormatHealthReasons(health.reasons)},
+      {"margin", {{"devices", health.device_margin}, {"coordinators", health.coordinator_margin}}}};
+}
+
 Json FormatStatus(const ApiOptions& options, const StationStatus& status) {
   const CoordinatorConfig& config = options.config;
   Json body = {
@@ -103,6 +150,7 @@ Json FormatStatus(const ApiOptions& options, const StationStatus& status) {
       {"coordinators", Json::array()},
       {"peers", Json::array()},
       {"exclusions", Json::array()}};
+  body.update(FormatHealth(AssessHealth(config, status)));
   for (size_t slot = 0; slot < status.devices.size(); ++slot) {
     body["devices"].push_back(FormatDevice(status, slot));
   }

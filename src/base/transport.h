@@ -18,6 +18,7 @@ struct Frame {
 struct PeerIdentity {
   uint32_t index = 0;       // A device's slot, or a coordinator's id.
   uint32_t generation = 0;  // Increases each time that an operator replaces the node.
+  std::string address;      // The connection's remote IP address, which no certificate proves.
 };
 
 // Receives a transport's events on its event loop, never from inside a call to the transport.

@@ -4,7 +4,6 @@ find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(codedlm ${sources})
 set_target_properties(codedlm PROPERTIES UNITY_BUILD ON)  # Compiles the header-only CLI11 once.
-target_compile_definitions(codedlm PRIVATE CODEDLM_VERSION="${PROJECT_VERSION}")
 target_link_libraries(codedlm PRIVATE CLI11::CLI11)
 foreach(module IN LISTS CODEDLM_MODULES)
   cmake_path(GET module FILENAME name)

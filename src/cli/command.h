@@ -19,4 +19,7 @@ class CommandRegistration {
   CommandRegistration(std::string_view path, std::string_view description, Definition define);
 };
 
+// Sets the exit code of an action that returns no error; the default is 0.
+void SetExitCode(int exit_code);
+
 }  // namespace codedlm

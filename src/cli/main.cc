@@ -1,10 +1,13 @@
 #include <map>
 
 #include "base/program.h"
+#include "base/version.h"
 #include "cli/command.h"
 
 namespace codedlm {
 namespace {
+
+int action_exit_code = 0;
 
 struct Command {
   std::string_view description;
@@ -33,7 +36,7 @@ CLI::App& AddCommand(CLI::App& app, std::string_view path, std::string_view desc
 
 Result<int> RunCommandLine(int argument_count, char** arguments) {
   CLI::App app("Verified language model inference on erasure-coded boards", "codedlm");
-  app.set_version_flag("--version", CODEDLM_VERSION);
+  app.set_version_flag("--version", std::string(GetVersion()));
   app.require_subcommand(1);
   CommandRegistration::Action selected_action;
   for (const auto& [path, command] : GetCommands()) {
@@ -42,10 +45,12 @@ Result<int> RunCommandLine(int argument_count, char** arguments) {
   }
   CLI11_PARSE(app, argument_count, arguments);
   CODEDLM_RETURN_IF_ERROR(selected_action());
-  return 0;
+  return action_exit_code;
 }
 
 }  // namespace
+
+void SetExitCode(int exit_code) { action_exit_code = exit_code; }
 
 CommandRegistration::CommandRegistration(std::string_view path, std::string_view description,
                                          Definition define) {

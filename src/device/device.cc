@@ -7,27 +7,22 @@
 #include <utility>
 
 #include "kernels/checksum.h"
+#include "protocol/board_codec.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
-namespace {
-
-constexpr Duration kTemperaturePeriod = std::chrono::seconds(2);
-
-}  // namespace
 
 Device::Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
-               const ShareService::Options& options, TemperatureReader read_temperature)
+               const ShareService::Options& options, BoardReader read_board)
     : loop_(loop),
       transport_(transport),
       storage_(storage),
       options_(options),
-      read_temperature_(std::move(read_temperature)),
+      read_board_(std::move(read_board)),
       connections_(options.coordinator_count),
       rounds_(loop, transport, options.slot, options.coordinator_count, options.pool),
       witness_(loop, transport, storage),
       station_timer_(loop, std::chrono::seconds(1), [this] { FollowMajorityStation(); }) {
-  if (read_temperature_) UpdateTemperature();
   transport_.SetHandler(*this);
 }
 
@@ -182,16 +177,6 @@ void Device::FollowMajorityStation() {
   }
 }
 
-void Device::UpdateTemperature() {
-  const auto temperature = std::make_shared<std::optional<int32_t>>();
-  loop_.RunInBackground([temperature, read = read_temperature_] { *temperature = read(); },
-                        guard_.WrapCallback([this, temperature] {
-                          temperature_millicelsius_ = *temperature;
-                          loop_.ScheduleTask(kTemperaturePeriod,
-                                             guard_.WrapCallback([this] { UpdateTemperature(); }));
-                        }));
-}
-
 void Device::SendStatus(uint32_t coordinator_id) {
   proto::DeviceMessage message;
   proto::DeviceStatus& status = *message.mutable_status();
@@ -201,7 +186,7 @@ void Device::SendStatus(uint32_t coordinator_id) {
     status.set_loaded_shard_count(service_->GetShards().GetLoadedCount());
     status.set_cache_bytes(service_->GetBlocks().GetUsedBytes());
   }
-  if (temperature_millicelsius_) status.set_temperature_millicelsius(*temperature_millicelsius_);
+  if (read_board_) *status.mutable_board() = EncodeBoardReadings(read_board_());
   transport_.SendFrame(coordinator_id, MakeFrame(message));
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/board_readings.h"
 #include "base/event_loop.h"
 #include "base/transport.h"
 #include "device/device_storage.h"
@@ -27,11 +28,9 @@ class Device final : private TransportHandler {
   // its cache and reprovisions. Reconnections after a network failure take less.
   static constexpr Duration kStationChangeDelay = std::chrono::seconds(5);
 
-  using TemperatureReader = std::function<std::optional<int32_t>()>;
-
-  // `read_temperature` may be empty; it runs on the background thread.
+  // `read_board` may be empty.
   Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
-         const ShareService::Options& options, TemperatureReader read_temperature = {});
+         const ShareService::Options& options, BoardReader read_board = {});
 
  private:
   struct Connection {
@@ -56,7 +55,6 @@ class Device final : private TransportHandler {
   void StartService(const ServiceSpec& spec);
   void UpdateDownloadSources();
   void FollowMajorityStation();
-  void UpdateTemperature();
 
   void SendStatus(uint32_t coordinator_id);
   void SendStoredBlocks(uint32_t coordinator_id, std::string names);
@@ -65,13 +63,12 @@ class Device final : private TransportHandler {
   Transport& transport_;
   DeviceStorage& storage_;
   const ShareService::Options options_;
-  const TemperatureReader read_temperature_;
+  const BoardReader read_board_;
   std::vector<Connection> connections_;  // By coordinator id.
   std::optional<ShareService> service_;
   TimePoint service_confirmation_time_;  // When no other spec last had more coordinators.
   RoundServer rounds_;
   Witness witness_;
-  std::optional<int32_t> temperature_millicelsius_;
   PeriodicTimer station_timer_;
   CallbackGuard guard_;
 };

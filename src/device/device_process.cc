@@ -1,10 +1,10 @@
 #include "device/device_process.h"
 
+#include "base/board_monitor.h"
 #include "base/heap_trimmer.h"
 #include "base/physical_memory.h"
 #include "base/thread_pool.h"
 #include "device/device.h"
-#include "device/temperature.h"
 #include "protocol/device_memory.h"
 
 namespace codedlm {
@@ -19,12 +19,13 @@ Status RunDevice(const DeviceConfig& config, AsioEventLoop& loop, Transport& tra
   const HeapTrimmer trimmer(loop, config.memory_bytes - kDeviceOverheadBytes / 4);
   ThreadPool pool(config.thread_count);
   DiskDeviceStorage storage(config.data_directory);
+  const BoardMonitor board({config.data_directory, !IsLoopbackHost(config.coordinators[0].host)});
   Device device(loop, transport, storage,
                 {.slot = config.id,
                  .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
                  .memory_bytes = config.memory_bytes - kDeviceOverheadBytes,
                  .pool = &pool},
-                [] { return ReadTemperature(); });
+                [&] { return board.GetReadings(); });
   loop.StopOnTerminationSignals();
   loop.RunLoop();
   loop.JoinBackgroundThread();

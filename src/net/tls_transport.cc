@@ -214,6 +214,7 @@ class TlsTransport final : public SocketTransport, private TlsConnection::Observ
           "the certificate names {}, which is not expected here", DescribePeer(identity->index)));
     }
     pending.identity = *identity;
+    pending.identity.address = connection.GetRemoteAddress().to_string();
     if (pending.dialed_index) connection.SendFrame({greeting_, nullptr});
   }
 

@@ -59,7 +59,7 @@ Result<std::unique_ptr<Transport>> ConnectPeerStations(AsioEventLoop& loop,
                                                        const CoordinatorConfig& config,
                                                        const FleetConfig& fleet) {
   // The id in the channel name keeps a station's other coordinators off this connection.
-  TlsTransportOptions options{.channel_name = fmt::format("fleet-{}", config.id),
+  TlsTransportOptions options{.channel_name = fmt::format("stations-{}", config.id),
                               .credentials = config.credentials,
                               .peer_count = static_cast<uint32_t>(fleet.peers.size()),
                               .listen_endpoint = Endpoint{config.listen_address, fleet.listen_port},

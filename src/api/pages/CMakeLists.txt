@@ -11,6 +11,7 @@ endfunction()
 
 embed_asset(/ chat.html text/html)
 embed_asset(/station station.html text/html)
+embed_asset(/fleet fleet.html text/html)
 embed_asset(/assets/chat.css chat.css text/css)
 embed_asset(/assets/style.css style.css text/css)
 embed_asset(/assets/icon.svg icon.svg image/svg+xml)

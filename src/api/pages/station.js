@@ -1,8 +1,10 @@
 import {ApiError, sleep} from "./client.js";
+import {createReasonItems, describeLastContact, describeMargin, showSummary} from "./health.js";
 import {createElement, getElement, signIn} from "./page.js";
 import {createPlot} from "./plot.js";
 
 const REFRESH_PERIOD_MS = 1000;
+const HEADLINES = {ok: "Healthy", degraded: "Degraded", paused: "Paused"};
 
 const client = await signIn();
 let shownExclusions = null;
@@ -11,39 +13,46 @@ function createLine(text) {
   return createElement("p", {}, text);
 }
 
-function createNodeCard(title, state, ...details) {
+// `hasReason` tells whether a health reason names the node.
+function createNodeCard(title, node, hasReason, ...details) {
+  const state = node.state === "ready" && hasReason ? "impaired" : node.state;
+  const readings = [
+    node.temperature_celsius !== null && `${node.temperature_celsius.toFixed(0)} °C`,
+    node.disk_free_bytes !== null && `${(node.disk_free_bytes / 1e9).toFixed(1)} GB free`,
+  ];
   return createElement(
     "div",
     {className: `card ${state}`},
     createElement("h3", {}, title),
     createElement("div", {className: "badge"}, state),
     ...details,
+    createLine(node.address),
+    createLine(readings.filter(Boolean).join(", ")),
+    node.version && createLine(`Version ${node.version}`),
+    createLine(describeLastContact(node)),
   );
 }
 
-function createDeviceCard(device) {
-  const measurements = [
-    device.latency_ms !== null && `${device.latency_ms.toFixed(1)} ms`,
-    device.temperature_celsius !== null && `${device.temperature_celsius.toFixed(0)} °C`,
-  ];
+function createDeviceCard(device, namedNodes) {
   const isRebuilding = device.state === "rebuilding";
   const lacksShards = isRebuilding && device.loaded_shards < device.total_shards;
   return createNodeCard(
     `Board ${device.id}`,
-    device.state,
-    createLine(measurements.filter(Boolean).join(", ")),
+    device,
+    namedNodes.has(`device-${device.id}`),
+    device.latency_ms !== null && createLine(`${device.latency_ms.toFixed(1)} ms per round`),
     lacksShards && createElement("progress", {max: device.total_shards, value: device.loaded_shards}),
     lacksShards && createLine(`${device.loaded_shards} of ${device.total_shards} shards`),
     isRebuilding && createLine(`${device.missing_cache_blocks} cache blocks left`),
   );
 }
 
-function createCoordinatorCard(coordinator) {
+function createCoordinatorCard(coordinator, namedNodes) {
   return createNodeCard(
     `Coordinator ${coordinator.id}${coordinator.is_leader ? " (leader)" : ""}`,
-    coordinator.state,
+    coordinator,
+    namedNodes.has(`coordinator-${coordinator.id}`),
     createLine(coordinator.reason ?? `Requests: ${coordinator.owned_requests}`),
-    createLine(coordinator.url),
   );
 }
 
@@ -77,22 +86,21 @@ function createExclusionCard(status, exclusion) {
   );
 }
 
-function showSummary(tone, headline, details) {
-  getElement("summary").className = `card ${tone}`;
-  getElement("headline").textContent = headline;
-  getElement("details").textContent = details;
-}
-
 function showStatus(status) {
   const {n, k, f} = status.code;
   const readyCount = status.devices.filter(({state}) => state === "ready").length;
   showSummary(
-    status.pause_reason ? "paused" : "ready",
-    status.pause_reason ? `Paused: ${status.pause_reason}` : "Serving answers",
-    `${readyCount} of ${n} boards ready. Model ${status.model.name}, k = ${k}, f = ${f}.`,
+    status.health,
+    HEADLINES[status.health],
+    `${readyCount} of ${n} boards ready. ${describeMargin(status.margin)} ` +
+      `Model ${status.model.name}, k = ${k}, f = ${f}.`,
   );
-  getElement("devices").replaceChildren(...status.devices.map(createDeviceCard));
-  getElement("coordinators").replaceChildren(...status.coordinators.map(createCoordinatorCard));
+  getElement("reasons").replaceChildren(...createReasonItems(status.health_reasons));
+  getElement("fleet-link").hidden = status.peers.length === 0;
+  const namedNodes = new Set(status.health_reasons.map(({node}) => node));
+  for (const [role, createCard] of [["devices", createDeviceCard], ["coordinators", createCoordinatorCard]]) {
+    getElement(role).replaceChildren(...status[role].map((node) => createCard(node, namedNodes)));
+  }
 
   // Replacing these cards on every refresh would clear a command that the user is copying.
   const exclusions = JSON.stringify(status.exclusions);

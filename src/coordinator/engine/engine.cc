@@ -20,7 +20,7 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                TaskRunner& tasks)
     : options_(std::move(options)),
       loop_(loop),
-      devices_(devices, options_.model, options_.code,
+      devices_(loop, devices, options_.model, options_.code,
                [this](uint32_t slot, uint32_t generation) {
                  loop_.PostTask(guard_.WrapCallback([this, slot, generation] {
                    listener_->OnReplacementConnected(slot, generation);

@@ -88,6 +88,8 @@ struct JobProgress {
 struct GeneratorStatus {
   // Why no verified round can finish now, written for users; empty while rounds can finish.
   std::string pause_reason;
+  // The engine's pause reason, while `pause_reason` is empty because peer stations do the work.
+  std::string local_pause_reason;
   // Why another owner should have the jobs although rounds can finish; empty if none should.
   std::string impairment_reason;
   std::vector<DeviceReport> devices;  // By slot.

@@ -257,7 +257,7 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
   // For the log, this coordinator is paused only if a present or a new job would have to wait.
   if ((HasReadyPeer() && !is_awaiting_standby) ||
       (!jobs_.empty() && CountOwnJobs(std::nullopt) == 0)) {
-    status.pause_reason.clear();
+    status.local_pause_reason = std::exchange(status.pause_reason, {});
   }
   listener_->OnStatus(std::move(status));
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/board_codec.h"
+
 namespace codedlm {
 namespace {
 
@@ -24,8 +26,13 @@ DeviceReport DecodeDeviceReport(const proto::HeartbeatDevice& message) {
   report.loaded_shard_count = message.loaded_shard_count();
   report.missing_block_count = message.missing_block_count();
   report.round_latency = Duration(message.round_latency_nanoseconds());
-  if (message.has_temperature_millicelsius()) {
-    report.temperature_millicelsius = message.temperature_millicelsius();
+  report.board = DecodeBoardReadings(message.board());
+  if (message.has_round_trip_nanoseconds()) {
+    report.round_trip = Duration(message.round_trip_nanoseconds());
+  }
+  report.address = message.address();
+  if (message.has_silence_nanoseconds()) {
+    report.silence_time = Duration(message.silence_nanoseconds());
   }
   return report;
 }
@@ -35,15 +42,17 @@ DeviceReport DecodeDeviceReport(const proto::HeartbeatDevice& message) {
 proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
   proto::HeartbeatGenerator message;
   message.set_pause_reason(status.pause_reason);
+  message.set_local_pause_reason(status.local_pause_reason);
   for (const DeviceReport& report : status.devices) {
     proto::HeartbeatDevice& device = *message.add_devices();
     device.set_state(static_cast<uint32_t>(report.state));
     device.set_loaded_shard_count(report.loaded_shard_count);
     device.set_missing_block_count(report.missing_block_count);
     device.set_round_latency_nanoseconds(report.round_latency.count());
-    if (report.temperature_millicelsius) {
-      device.set_temperature_millicelsius(*report.temperature_millicelsius);
-    }
+    *device.mutable_board() = EncodeBoardReadings(report.board);
+    if (report.round_trip) device.set_round_trip_nanoseconds(report.round_trip->count());
+    device.set_address(report.address);
+    if (report.silence_time) device.set_silence_nanoseconds(report.silence_time->count());
   }
   message.set_shard_count(status.shard_count);
   message.set_running_job_count(status.running_job_count);
@@ -76,6 +85,7 @@ proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
 GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) {
   GeneratorStatus status;
   status.pause_reason = message.pause_reason();
+  status.local_pause_reason = message.local_pause_reason();
   for (const auto& device : message.devices()) status.devices.push_back(DecodeDeviceReport(device));
   status.shard_count = message.shard_count();
   status.running_job_count = message.running_job_count();

@@ -36,6 +36,7 @@ struct RequestLogOptions {
   Digest random_seed{};
   CacheCapacity capacity;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
+  BoardReader read_board;  // May be empty.
 
   // An idle coordinator gets a request only when every other owner has this many. Each owner's pass
   // streams all shards from DRAM, so on gigabit links one owner decodes 3 requests 1.7 times as

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "coordinator/log/heartbeat_codec.h"
+#include "protocol/board_codec.h"
 
 namespace codedlm {
 namespace {
@@ -24,7 +25,8 @@ CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
   CoordinatorReport report{.state = CoordinatorState::kReady,
                            .is_leader = heartbeat.is_leader(),
                            .model_digest = ReadDigest(heartbeat.model_digest()).value_or(Digest()),
-                           .generator = DecodeGeneratorStatus(heartbeat.generator())};
+                           .generator = DecodeGeneratorStatus(heartbeat.generator()),
+                           .board = DecodeBoardReadings(heartbeat.board())};
   if (!heartbeat.store_error().empty()) {
     report.state = CoordinatorState::kRecovering;
     report.reason = heartbeat.store_error();
@@ -142,6 +144,7 @@ proto::Heartbeat PeerMonitor::MakeHeartbeat() {
   heartbeat.set_model_digest(std::string(ViewText(options_.model_digest)));
   heartbeat.set_store_error(mirror_.CheckFreshness(kMaxMirrorAge).GetMessage());
   heartbeat.set_is_leader(store_.IsLeader());
+  if (options_.read_board) *heartbeat.mutable_board() = EncodeBoardReadings(options_.read_board());
   *heartbeat.mutable_generator() = EncodeGeneratorStatus(generator_status_);
   if (std::string reason = stalls_.DescribeImpairment(); !reason.empty()) {
     heartbeat.mutable_generator()->set_impairment_reason(std::move(reason));
@@ -178,6 +181,7 @@ void PeerMonitor::SendHeartbeats() {
   CompareChecksums();
   Peer& self = peers_[options_.coordinator_id];
   self.heartbeat = MakeHeartbeat();
+  self.heartbeat_time = time;
   const std::string header = self.heartbeat.SerializeAsString();
   for (uint32_t id = 0; id < peers_.size(); ++id) SendFrame(id, header);
   UpdateViews();
@@ -201,6 +205,7 @@ void PeerMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
   const TimePoint time = loop_.GetTime();
   Peer& peer = peers_[id];
   CoordinatorView view{.report = std::move(report)};
+  if (peer.heartbeat_time) view.report.silence_time = time - *peer.heartbeat_time;
   if (view.IsAlive()) ReadPlanningFields(peer.heartbeat, view);
   if (view.IsReady()) peer.last_ready_time = time;
   if (!view.IsAlive() || view.IsImpaired()) peer.last_ready_time.reset();
@@ -262,6 +267,7 @@ void PeerMonitor::OnFrame(uint32_t peer_index, Frame frame) {
     sender.sample = {heartbeat.revision(), heartbeat.checksum()};
   }
   sender.heartbeat = std::move(heartbeat);
+  sender.heartbeat_time = loop_.GetTime();
   sender.is_relayed = sender_id != peer_index;
   if (sender.is_relayed) return;
   direct_links_.RecordMessage(sender_id, loop_.GetTime());

@@ -46,6 +46,7 @@ class PeerMonitor final : public TransportHandler {
   };
   struct Peer {
     proto::Heartbeat heartbeat;
+    std::optional<TimePoint> heartbeat_time;
     bool is_relayed = false;  // Whether `heartbeat` came through another coordinator.
     std::optional<TimePoint> last_ready_time;
     TimePoint state_time;  // When its state last changed, or this process last stalled.

@@ -117,7 +117,10 @@ struct CoordinatorReport {
   std::string reason;      // Why a coordinator that is alive is not kReady.
   Digest model_digest{};   // Zero while kUnavailable.
   uint32_t owned_request_count = 0;
-  GeneratorStatus generator;  // From its last heartbeat; empty while kUnavailable.
+  // These two are from its last heartbeat, and empty while kUnavailable.
+  GeneratorStatus generator;
+  BoardReadings board;
+  std::optional<Duration> silence_time;  // Since that heartbeat; nullopt before the first.
 };
 
 struct StationStatus {
@@ -130,6 +133,7 @@ struct StationStatus {
   // Oldest first, including those of replaced devices (a generation below their slot's).
   std::vector<ExclusionRecord> exclusions;
   std::string pause_reason;  // Empty if any coordinator is kReady or kImpaired.
+  std::string space_error;   // Empty unless the store lacks the space for new requests.
   uint32_t queued_request_count = 0;
   uint32_t running_request_count = 0;
   uint32_t unread_request_count = 0;    // Of the queued and running ones.

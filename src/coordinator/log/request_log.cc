@@ -142,6 +142,7 @@ class ReplicatedRequestLog final : public RequestLog {
   StationStatus GetStationStatus() const override {
     StationStatus status = BuildStationStatus(options_, mirror_.GetState(), peers_.GetViews());
     status.counters = counters_;
+    status.space_error = store_.CheckFreeSpace().GetMessage();
     for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
       status.unread_request_count += readers_.IsUnread(entry->record->id) ? 1 : 0;
     }

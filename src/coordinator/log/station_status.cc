@@ -6,6 +6,10 @@
 namespace codedlm {
 namespace {
 
+bool IsShorter(std::optional<Duration> time, std::optional<Duration> other_time) {
+  return time.value_or(Duration::max()) < other_time.value_or(Duration::max());
+}
+
 // A device is rebuilding if any coordinator says so, and otherwise ready if any can use it. It is
 // excluded only once the exclusion is committed.
 DeviceReport MergeDeviceReports(uint32_t slot, const SlotRecord& record,
@@ -21,8 +25,12 @@ DeviceReport MergeDeviceReports(uint32_t slot, const SlotRecord& record,
     merged.loaded_shard_count = std::max(merged.loaded_shard_count, report.loaded_shard_count);
     merged.missing_block_count += report.missing_block_count;
     merged.round_latency = std::max(merged.round_latency, report.round_latency);
-    merged.temperature_millicelsius =
-        std::max(merged.temperature_millicelsius, report.temperature_millicelsius);
+    if (IsShorter(report.round_trip, merged.round_trip)) merged.round_trip = report.round_trip;
+    if (IsShorter(report.silence_time, merged.silence_time)) {
+      merged.silence_time = report.silence_time;
+      merged.address = report.address;
+      merged.board = report.board;
+    }
   }
   if (record.is_excluded) merged.state = DeviceState::kExcluded;
   return merged;

@@ -6,11 +6,14 @@
 #include <thread>
 
 #include "api/api_server.h"
+#include "api/status_format.h"
+#include "base/board_monitor.h"
 #include "base/file.h"
 #include "base/heap_trimmer.h"
 #include "base/physical_memory.h"
 #include "base/worker_pool.h"
 #include "coordinator/fleet/fleet_generator.h"
+#include "coordinator/health/health_exchange.h"
 #include "coordinator/log/request_log.h"
 #include "coordinator/node/evidence_replicator.h"
 #include "coordinator/node/generator_bridge.h"
@@ -27,8 +30,11 @@ enum ControlChannel : uint8_t {
   kStoreChannel,
   kLogChannel,
   kEvidenceChannel,
+  kHealthChannel,
   kControlChannelCount
 };
+
+enum FleetChannel : uint8_t { kJobChannel, kPeerHealthChannel, kFleetChannelCount };
 
 std::vector<std::string> ListEvidenceFiles(const RequestLog& log) {
   std::vector<std::string> names;
@@ -41,9 +47,12 @@ std::vector<std::string> ListEvidenceFiles(const RequestLog& log) {
 // For the etcd member, and for growth between two checks of the resident set.
 constexpr uint64_t kHeapReserveBytes = 200'000'000;
 
-// Both members are null for a coordinator without peer stations.
+// The pointers are null for a coordinator without peer stations.
 struct Fleet {
+  std::string station_name;
+  std::vector<std::string> peer_names;
   std::unique_ptr<Transport> transport;
+  std::unique_ptr<TransportMultiplexer> channels;
   std::unique_ptr<FleetGenerator> generator;
 };
 
@@ -54,9 +63,12 @@ Result<Fleet> JoinFleet(const CoordinatorConfig& config, const EngineOptions& en
   CODEDLM_ASSIGN_OR_RETURN(const FleetConfig fleet_config, LoadFleetConfig(config));
   if (fleet_config.peers.empty()) return fleet;
   CODEDLM_ASSIGN_OR_RETURN(fleet.transport, ConnectPeerStations(loop, config, fleet_config));
+  fleet.channels = std::make_unique<TransportMultiplexer>(*fleet.transport, kFleetChannelCount);
+  fleet.station_name = fleet_config.station_name;
+  for (const PeerStation& peer : fleet_config.peers) fleet.peer_names.push_back(peer.name);
   fleet.generator =
       std::make_unique<FleetGenerator>(MakeFleetOptions(config, fleet_config, engine_options), loop,
-                                       *fleet.transport, local_generator);
+                                       fleet.channels->GetChannel(kJobChannel), local_generator);
   return fleet;
 }
 
@@ -120,6 +132,8 @@ Status RunCoordinator(const CoordinatorConfig& config) {
       fleet.generator ? static_cast<Generator&>(*fleet.generator) : local_generator;
   RequestLogOptions log_options = MakeRequestLogOptions(config, model, engine_options.memory_plan);
   log_options.damage = engine_options.damage;
+  const BoardMonitor board({config.data_directory, !IsLoopbackHost(config.GetOwnAddress().host)});
+  log_options.read_board = [&] { return board.GetReadings(); };
   const std::unique_ptr<RequestLog> log = RequestLog::Create(
       std::move(log_options), control_loop, *store, channels.GetChannel(kLogChannel), generator);
   EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop,
@@ -131,6 +145,14 @@ Status RunCoordinator(const CoordinatorConfig& config) {
       evidence);
   engine.SetListener(listener);
 
+  HealthExchange health(
+      control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(),
+      [&] { return SummarizeStation(config, model.GetName(), log->GetStationStatus()); });
+  if (fleet.channels) {
+    health.ConnectPeers(fleet.channels->GetChannel(kPeerHealthChannel), fleet.station_name,
+                        fleet.peer_names);
+  }
+
   ApiOptions api_options{.config = config,
                          .model_name = model.GetName(),
                          .model_digest = model.GetDigest(),
@@ -139,6 +161,7 @@ Status RunCoordinator(const CoordinatorConfig& config) {
                          .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits,
                                                              engine_options.memory_plan)};
   api_options.accept_store_loss = [&] { return store->AcceptLoss(); };
+  api_options.list_fleet_members = [&] { return health.ListMembers(); };
   CODEDLM_ASSIGN_OR_RETURN(const auto api,
                            ApiServer::Start(control_loop, *log, std::move(api_options)));
   spdlog::info("coordinator {} serves the API on port {}", config.id, api->GetPort());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/rounds/tick.h"
+#include "protocol/board_codec.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
@@ -17,13 +18,15 @@ constexpr size_t kCongestedQueueBytes = 16 << 20;
 
 }  // namespace
 
-DevicePool::DevicePool(Transport& transport, const Model& model, const Code& code,
-                       ReplacementHandler on_replacement)
-    : transport_(transport),
+DevicePool::DevicePool(const EventLoop& loop, Transport& transport, const Model& model,
+                       const Code& code, ReplacementHandler on_replacement)
+    : loop_(loop),
+      transport_(transport),
       code_(code),
       on_replacement_(std::move(on_replacement)),
       devices_(code.GetDeviceCount()),
-      slots_(code.GetDeviceCount()) {
+      slots_(code.GetDeviceCount()),
+      round_trips_(code.GetDeviceCount()) {
   proto::StationHello& hello = *hello_.mutable_hello();
   hello.set_protocol_version(kProtocolVersion);
   hello.set_model_digest(std::string(ViewText(model.GetDigest())));
@@ -47,6 +50,7 @@ void DevicePool::SetSlotRecords(const std::vector<SlotRecord>& records) {
 void DevicePool::HandleTick() {
   proto::CoordinatorMessage message;
   message.mutable_ping()->set_sequence(++tick_);
+  round_trips_.RecordPing(tick_, loop_.GetTime());
   SendMessage(SelectUncongestedSlots(connected_slots_), message);
   UpdateAvailability();
 }
@@ -88,15 +92,17 @@ SlotMask DevicePool::GetSynchronizedSlots(uint64_t tick) const {
 
 DeviceReport DevicePool::MakeReport(uint32_t slot) const {
   const Device& device = devices_[slot];
-  DeviceReport report;
+  DeviceReport report{.address = device.address};
+  if (device.message_tick) report.silence_time = (tick_ - *device.message_tick) * kTickPeriod;
+  if (HasSlot(connected_slots_, slot) && tick_ - device.answered_tick < kPingTimeoutTicks) {
+    report.board = DecodeBoardReadings(device.status.board());
+    report.round_trip = round_trips_.GetMinimum(slot);
+  }
   if (HasSlot(excluded_slots_, slot)) {
     report.state = DeviceState::kExcluded;
   } else if (HasSlot(usable_slots_, slot) && tick_ >= device.malformed_until_tick) {
     report.state = HasSlot(ready_slots_, slot) ? DeviceState::kReady : DeviceState::kRebuilding;
     report.loaded_shard_count = device.status.loaded_shard_count();
-    if (device.status.has_temperature_millicelsius()) {
-      report.temperature_millicelsius = device.status.temperature_millicelsius();
-    }
   }
   return report;
 }
@@ -108,8 +114,12 @@ bool DevicePool::IsPeerAllowed(const PeerIdentity& peer) {
 
 void DevicePool::OnConnected(const PeerIdentity& peer) {
   const uint32_t slot = peer.index;
-  devices_[slot] = {
-      .generation = peer.generation, .connection_tick = tick_, .answered_tick = tick_};
+  devices_[slot] = {.generation = peer.generation,
+                    .connection_tick = tick_,
+                    .answered_tick = tick_,
+                    .address = peer.address,
+                    .message_tick = tick_};
+  round_trips_.ResetSlot(slot);
   connected_slots_ |= MakeSlotMask(slot);
   SendMessage(MakeSlotMask(slot), hello_);
   ReportReplacement(slot);
@@ -122,6 +132,7 @@ void DevicePool::OnFrame(uint32_t slot, Frame frame) {
   Device& device = devices_[slot];
   const SlotRecord& record = slots_[slot].record;
   if (device.generation < record.generation) return;
+  device.message_tick = tick_;
   const bool is_excluded = device.generation == record.generation && record.is_excluded;
 
   proto::DeviceMessage message;
@@ -131,6 +142,7 @@ void DevicePool::OnFrame(uint32_t slot, Frame frame) {
   } else if (message.has_status()) {
     device.status = message.status();
     device.answered_tick = std::clamp(device.status.ping_sequence(), device.answered_tick, tick_);
+    round_trips_.RecordReply(slot, device.status.ping_sequence(), loop_.GetTime());
     UpdateAvailability();
   } else if (!is_excluded || message.has_witness_reply()) {
     for (DeviceObserver* observer : observers_) {

@@ -8,6 +8,7 @@
 #include "base/transport.h"
 #include "coding/code.h"
 #include "coordinator/rounds/device_records.h"
+#include "coordinator/rounds/round_trip_tracker.h"
 #include "model/model.h"
 #include "protocol/device.pb.h"
 
@@ -32,7 +33,7 @@ class DevicePool final : private TransportHandler {
  public:
   using ReplacementHandler = std::function<void(uint32_t slot, uint32_t generation)>;
 
-  DevicePool(Transport& transport, const Model& model, const Code& code,
+  DevicePool(const EventLoop& loop, Transport& transport, const Model& model, const Code& code,
              ReplacementHandler on_replacement);
 
   // `observer` must outlive the transport's last event.
@@ -86,6 +87,8 @@ class DevicePool final : private TransportHandler {
     uint64_t answered_tick = 0;  // The last answered ping, or connection_tick.
     uint64_t malformed_until_tick = 0;
     proto::DeviceStatus status;
+    std::string address;
+    std::optional<uint64_t> message_tick;
   };
   struct Slot {
     SlotRecord record;
@@ -100,6 +103,7 @@ class DevicePool final : private TransportHandler {
   void ReportReplacement(uint32_t slot);
   void UpdateAvailability();
 
+  const EventLoop& loop_;
   Transport& transport_;
   Code code_;
   ReplacementHandler on_replacement_;
@@ -107,6 +111,7 @@ class DevicePool final : private TransportHandler {
   std::vector<DeviceObserver*> observers_;
   std::vector<Device> devices_;
   std::vector<Slot> slots_;
+  RoundTripTracker round_trips_;
   bool has_records_ = false;
   SlotMask connected_slots_ = 0;
   SlotMask usable_slots_ = 0;

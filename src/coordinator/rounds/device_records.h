@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/board_readings.h"
 #include "base/event_loop.h"
 
 namespace codedlm {
@@ -32,7 +33,12 @@ struct DeviceReport {
   // Cache blocks of this coordinator's sessions that the device lacks.
   uint32_t missing_block_count = 0;
   Duration round_latency{};  // Moving average.
-  std::optional<int32_t> temperature_millicelsius;
+  // These two are empty while the device answers no pings.
+  BoardReadings board;                 // As the device claims.
+  std::optional<Duration> round_trip;  // The shortest of the recent pings.
+  // These two are empty until the device first connects to this process.
+  std::string address;
+  std::optional<Duration> silence_time;  // Since its last message.
 };
 
 }  // namespace codedlm

@@ -143,7 +143,7 @@ class RoundRunnerTest : public testing::Test {
   SimulatedTaskRunner tasks_{scheduler_, loop_, pool_, {1us, 1us}};
   ScriptedDevices transport_;
   std::vector<SlotRecord> records_{14};
-  DevicePool devices_{transport_, model_, code_, [](uint32_t, uint32_t) {}};
+  DevicePool devices_{loop_, transport_, model_, code_, [](uint32_t, uint32_t) {}};
   std::vector<uint32_t> accused_slots_;
   Accuser accuser_{
       loop_, devices_,

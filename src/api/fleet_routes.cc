@@ -1,0 +1,44 @@
+#include "api/json_response.h"
+#include "api/route.h"
+#include "api/status_format.h"
+#include "net/http/http_client.h"
+
+namespace codedlm {
+namespace {
+
+Json FormatFleetMember(const FleetMember& member) {
+  const proto::HealthSummary& summary = member.summary;
+  const Result<ServerUrl> url = ParseServerUrl(summary.url());  // The fleet page links to it.
+  Json body = {
+      {"name", member.name},
+      {"is_local", member.is_local},
+      {"url", url.IsOk() ? Json(FormatServerUrl(*url)) : Json()},
+      {"last_contact_seconds", FormatInUnit(member.silence_time, std::chrono::seconds(1))}};
+  if (!member.is_reachable) {
+    body["health"] = "unreachable";
+    body["health_reasons"] =
+        FormatHealthReasons({{"unreachable", "", "the station or the link to it is down"}});
+    return body;
+  }
+  body.update(FormatHealth(ReadStationHealth(summary)));
+  body["devices"] = {{"ready", summary.ready_device_count()}, {"total", summary.device_count()}};
+  body["requests"] = {{"running", summary.running_request_count()},
+                      {"queued", summary.queued_request_count()}};
+  body["model"] = summary.model_name();
+  body["versions"] = summary.versions();
+  return body;
+}
+
+}  // namespace
+
+void AddFleetRoutes(const ApiContext& context, std::vector<Route>& routes) {
+  routes.push_back({"GET", "/v1/fleet", Access::kUser, [&](const RouteCall& call) {
+                      Json stations = Json::array();
+                      for (const FleetMember& member : context.options.list_fleet_members()) {
+                        stations.push_back(FormatFleetMember(member));
+                      }
+                      call.responder->SendResponse(MakeJsonResponse({{"stations", stations}}));
+                    }});
+}
+
+}  // namespace codedlm

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+namespace codedlm {
+
+// What a node measures about its own board. A value that it cannot measure is nullopt.
+struct BoardReadings {
+  bool operator==(const BoardReadings&) const = default;
+
+  std::string version;  // Of the program; empty if unknown.
+  std::optional<int32_t> temperature_millicelsius;
+  // These three describe the file system of the node's data directory.
+  std::optional<uint64_t> disk_free_bytes;
+  std::optional<uint32_t> disk_sync_microseconds;  // See SyncTimeWindow.
+  bool has_disk_error = false;                     // Whether the last probe write failed.
+  // The negotiated speed of the network interface that carries the station's traffic.
+  std::optional<uint32_t> link_mbit_per_second;
+};
+
+// Returns the latest readings without blocking.
+using BoardReader = std::function<BoardReadings()>;
+
+}  // namespace codedlm

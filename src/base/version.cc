@@ -1,0 +1,7 @@
+#include "base/version.h"
+
+namespace codedlm {
+
+std::string_view GetVersion() { return CODEDLM_VERSION; }
+
+}  // namespace codedlm

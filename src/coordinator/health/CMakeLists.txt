@@ -1,0 +1,1 @@
+codedlm_add_module(health DEPENDS codedlm_coding codedlm_log TEST_DEPENDS codedlm_simulation)

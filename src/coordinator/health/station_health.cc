@@ -1,0 +1,202 @@
+#include "coordinator/health/station_health.h"
+
+#include <algorithm>
+
+#include "store/key_value_store.h"
+
+namespace codedlm {
+namespace {
+
+// The store refuses new requests below this, so the disk counts as full.
+constexpr uint64_t kFullDiskBytes = uint64_t{256} << 20;
+constexpr uint64_t kLowDiskBytes = 2 * kFullDiskBytes;
+constexpr uint32_t kSlowSyncMicroseconds = 500'000;
+// A Raspberry Pi lowers its clock from this temperature on.
+constexpr int32_t kHighTemperatureMillicelsius = 80'000;
+constexpr uint32_t kRequiredLinkMbitPerSecond = 1000;
+// Load delays the pings of all devices alike, so a slow link must also stand out from the median.
+constexpr Duration kSlowRoundTrip = std::chrono::milliseconds(20);
+constexpr int kSlowRoundTripRatio = 4;
+constexpr Duration kMaxWitnessSilence = std::chrono::seconds(3);
+
+// Appends the reasons that concern one node.
+class NodeReasons {
+ public:
+  NodeReasons(StationHealth& health, std::string_view role, size_t id)
+      : health_(health), role_(role), id_(id) {}
+
+  // `predicate` continues a sentence that starts with the node's name.
+  void AddReason(std::string code, std::string_view predicate) const {
+    health_.reasons.push_back({std::move(code), fmt::format("{}-{}", role_, id_),
+                               fmt::format("{} {} {}", role_, id_, predicate)});
+  }
+
+ private:
+  StationHealth& health_;
+  std::string_view role_;
+  size_t id_;
+};
+
+void CheckBoardReadings(const BoardReadings& board, const NodeReasons& node) {
+  const uint64_t free_bytes = board.disk_free_bytes.value_or(UINT64_MAX);
+  if (free_bytes < kFullDiskBytes) {
+    node.AddReason("disk_full", fmt::format("has a full disk: {} MiB are free", free_bytes >> 20));
+  } else if (free_bytes < kLowDiskBytes) {
+    node.AddReason("disk_low", fmt::format("has only {} MiB of free disk", free_bytes >> 20));
+  }
+  if (board.has_disk_error) node.AddReason("disk_error", "cannot write to its disk");
+  if (board.disk_sync_microseconds >= kSlowSyncMicroseconds) {
+    node.AddReason("disk_slow", fmt::format("has a slow disk: syncs often take {:.1f} s",
+                                            *board.disk_sync_microseconds / 1e6));
+  }
+  if (board.temperature_millicelsius >= kHighTemperatureMillicelsius) {
+    node.AddReason("temperature_high",
+                   fmt::format("is overheating at {} C", *board.temperature_millicelsius / 1000));
+  }
+  if (board.link_mbit_per_second.value_or(UINT32_MAX) < kRequiredLinkMbitPerSecond) {
+    node.AddReason("link_slow",
+                   fmt::format("has a link of only {} Mbit/s", *board.link_mbit_per_second));
+  }
+}
+
+void CheckCoordinatorState(const CoordinatorReport& report, const NodeReasons& node) {
+  if (report.state == CoordinatorState::kUnavailable) {
+    node.AddReason("node_down", "is down or unreachable");
+  } else if (report.state != CoordinatorState::kReady) {
+    node.AddReason("coordinator_impaired", "is impaired: " + report.reason);
+  } else if (!report.generator.local_pause_reason.empty()) {
+    node.AddReason("coordinator_impaired", "is impaired: " + report.generator.local_pause_reason);
+  }
+}
+
+void CheckDeviceState(const DeviceReport& report, uint32_t shard_count, const NodeReasons& node) {
+  if (report.state == DeviceState::kExcluded) {
+    node.AddReason("device_excluded", "is excluded because it sent a wrong share");
+  } else if (report.state == DeviceState::kUnavailable) {
+    node.AddReason("node_down", "is down or unreachable");
+  } else if (report.state == DeviceState::kRebuilding) {
+    node.AddReason("device_rebuilding",
+                   fmt::format("is rebuilding: it has {} of {} shards and lacks {} cache blocks",
+                               report.loaded_shard_count, shard_count, report.missing_block_count));
+  }
+}
+
+void CheckRoundTrips(const StationStatus& status, StationHealth& health) {
+  std::vector<Duration> round_trips;
+  for (const DeviceReport& device : status.devices) {
+    if (device.round_trip) round_trips.push_back(*device.round_trip);
+  }
+  if (round_trips.empty()) return;
+  std::ranges::sort(round_trips);
+  const Duration limit =
+      std::max(kSlowRoundTrip, kSlowRoundTripRatio * round_trips[(round_trips.size() - 1) / 2]);
+  for (size_t slot = 0; slot < status.devices.size(); ++slot) {
+    if (const std::optional<Duration> time = status.devices[slot].round_trip; time >= limit) {
+      NodeReasons(health, "device", slot)
+          .AddReason("link_delayed", fmt::format("answers every ping after {} ms or more",
+                                                 *time / std::chrono::milliseconds(1)));
+    }
+  }
+}
+
+// A device that lacks only cache blocks serves weight rounds, and its blocks can be recomputed.
+int32_t ComputeDeviceMargin(const StationStatus& status, const Code& code) {
+  int32_t serving_count = 0;
+  SlotMask excluded_slots = 0;
+  for (uint32_t slot = 0; slot < status.devices.size(); ++slot) {
+    const DeviceReport& device = status.devices[slot];
+    if (device.state == DeviceState::kExcluded) excluded_slots |= MakeSlotMask(slot);
+    if (device.state == DeviceState::kReady || (device.state == DeviceState::kRebuilding &&
+                                                device.loaded_shard_count == status.shard_count)) {
+      ++serving_count;
+    }
+  }
+  return serving_count - static_cast<int32_t>(code.GetQuorumSize(excluded_slots));
+}
+
+uint32_t CountWorkingVoters(const StationStatus& status) {
+  uint32_t count = 0;
+  for (uint32_t id = 0; id < GetVoterCount(status.coordinators.size()); ++id) {
+    const CoordinatorState state = status.coordinators[id].state;
+    if (state != CoordinatorState::kUnavailable && state != CoordinatorState::kRecovering) ++count;
+  }
+  return count;
+}
+
+// Returns why the station cannot acknowledge a new request; empty if it can.
+std::string FindRefusalReason(const StationStatus& status, const Code& code) {
+  if (!status.space_error.empty()) return status.space_error;
+  if (CountWorkingVoters(status) == GetVoterCount(status.coordinators.size())) return {};
+  // An excluded device is still a witness.
+  const auto witness_count = std::ranges::count_if(status.devices, [](const DeviceReport& device) {
+    return device.silence_time && device.silence_time < kMaxWitnessSilence;
+  });
+  const uint32_t required_count = code.GetDeviceCount() - code.GetDataShardCount() + 1;
+  if (witness_count >= required_count) return {};
+  return fmt::format("with a coordinator down, {} devices must confirm a request, but {} answer",
+                     required_count, witness_count);
+}
+
+// Returns why no coordinator generates on the station's own devices; empty if one does.
+std::string FindLocalPauseReason(const StationStatus& status) {
+  std::string reason;
+  for (const CoordinatorReport& report : status.coordinators) {
+    if (report.state != CoordinatorState::kReady && report.state != CoordinatorState::kImpaired) {
+      continue;
+    }
+    reason = report.generator.local_pause_reason;
+    if (reason.empty()) break;
+  }
+  return reason;
+}
+
+// `station_reason` is left out for each coordinator that merely repeats it.
+void CheckNodes(const StationStatus& status, const std::string& station_reason,
+                StationHealth& health) {
+  for (size_t id = 0; id < status.coordinators.size(); ++id) {
+    const CoordinatorReport& report = status.coordinators[id];
+    const std::string& reason =
+        report.reason.empty() ? report.generator.local_pause_reason : report.reason;
+    if (reason.empty() || reason != station_reason) {
+      CheckCoordinatorState(report, {health, "coordinator", id});
+    }
+  }
+  for (size_t slot = 0; slot < status.devices.size(); ++slot) {
+    CheckDeviceState(status.devices[slot], status.shard_count, {health, "device", slot});
+  }
+  for (size_t id = 0; id < status.coordinators.size(); ++id) {
+    CheckBoardReadings(status.coordinators[id].board, {health, "coordinator", id});
+  }
+  for (size_t slot = 0; slot < status.devices.size(); ++slot) {
+    CheckBoardReadings(status.devices[slot].board, {health, "device", slot});
+  }
+  CheckRoundTrips(status, health);
+}
+
+}  // namespace
+
+StationHealth AssessHealth(const StationStatus& status, const Code& code) {
+  const uint32_t majority_count = GetVoterCount(status.coordinators.size()) / 2 + 1;
+  StationHealth health{
+      .device_margin = ComputeDeviceMargin(status, code),
+      .coordinator_margin = static_cast<int32_t>(CountWorkingVoters(status) - majority_count)};
+  bool is_paused = !status.pause_reason.empty();
+  const std::string station_reason = is_paused ? status.pause_reason : FindLocalPauseReason(status);
+  if (is_paused) {
+    health.reasons.push_back({"paused", "", "no answer can proceed: " + station_reason});
+  } else if (!station_reason.empty()) {
+    health.reasons.push_back(
+        {"delegating", "", "peer stations do all the work: " + station_reason});
+  }
+  if (const std::string reason = FindRefusalReason(status, code); !reason.empty()) {
+    health.reasons.push_back({"refusing_requests", "", "new requests are refused: " + reason});
+    is_paused |= status.running_request_count + status.queued_request_count == 0;
+  }
+  CheckNodes(status, station_reason, health);
+  if (!health.reasons.empty()) {
+    health.level = is_paused ? HealthLevel::kPaused : HealthLevel::kDegraded;
+  }
+  return health;
+}
+
+}  // namespace codedlm

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "coding/code.h"
+#include "coordinator/log/records.h"
+
+namespace codedlm {
+
+enum class HealthLevel { kOk, kDegraded, kPaused };
+
+// Indexed by HealthLevel.
+inline constexpr std::array<std::string_view, 3> kHealthLevelNames = {"ok", "degraded", "paused"};
+
+struct HealthReason {
+  std::string code;     // Stable, for programs; docs/monitoring.md lists the codes.
+  std::string node;     // Such as "device-3"; empty for the whole station.
+  std::string message;  // For people. It names the node, and has no text from a device.
+};
+
+struct StationHealth {
+  HealthLevel level = HealthLevel::kOk;
+  // Empty exactly if `level` is kOk. Those of the whole station are first, then failed nodes, then
+  // measurements. No two have the same code and node.
+  std::vector<HealthReason> reasons;
+  // How many more may fail before the station cannot answer by itself; if negative, how many must
+  // return.
+  int32_t device_margin = 0;
+  int32_t coordinator_margin = 0;
+};
+
+StationHealth AssessHealth(const StationStatus& status, const Code& code);
+
+}  // namespace codedlm

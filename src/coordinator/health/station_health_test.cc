@@ -1,0 +1,103 @@
+#include "coordinator/health/station_health.h"
+
+#include <gmock/gmock.h>
+
+namespace codedlm {
+namespace {
+
+using std::chrono::milliseconds;
+
+class StationHealthTest : public testing::Test {
+ protected:
+  void SetDeviceStates(uint32_t first_slot, uint32_t count, DeviceState state) {
+    std::fill_n(status_.devices.begin() + first_slot, count, DeviceReport{.state = state});
+  }
+
+  StationHealth GetHealth() const { return AssessHealth(status_, *Code::Create(14, 8, 2)); }
+
+  // Each of `expected_reasons` is a code, a colon and a node.
+  void ExpectHealth(HealthLevel expected_level, const std::vector<std::string>& expected_reasons) {
+    const StationHealth health = GetHealth();
+    std::vector<std::string> reasons(health.reasons.size());
+    std::ranges::transform(health.reasons, reasons.begin(),
+                           [](const auto& reason) { return reason.code + ":" + reason.node; });
+    EXPECT_EQ(health.level, expected_level);
+    EXPECT_EQ(reasons, expected_reasons);
+  }
+
+  const BoardReadings board_{"1.0", 79999, uint64_t{512} << 20, 499999, false, 1000};
+  StationStatus status_{.coordinators = {3, {.state = CoordinatorState::kReady, .board = board_}},
+                        .devices = {14,
+                                    {.state = DeviceState::kReady,
+                                     .board = board_,
+                                     .round_trip = milliseconds(1),
+                                     .silence_time = Duration()}},
+                        .shard_count = 17};
+};
+
+TEST_F(StationHealthTest, IsOkJustWithinEveryLimit) {
+  ExpectHealth(HealthLevel::kOk, {});
+  EXPECT_EQ(GetHealth().device_margin, 4);
+  EXPECT_EQ(GetHealth().coordinator_margin, 1);
+}
+
+TEST_F(StationHealthTest, OnlyTheFirstFExclusionsCostNoMargin) {
+  SetDeviceStates(0, 2, DeviceState::kExcluded);
+  ExpectHealth(HealthLevel::kDegraded, {"device_excluded:device-0", "device_excluded:device-1"});
+  EXPECT_EQ(GetHealth().device_margin, 4);
+  SetDeviceStates(0, 6, DeviceState::kExcluded);
+  EXPECT_EQ(GetHealth().device_margin, 0);
+}
+
+TEST_F(StationHealthTest, RebuildingDeviceCountsOnceItHasAllShards) {
+  status_.devices[3] = {DeviceState::kRebuilding, 16};
+  ExpectHealth(HealthLevel::kDegraded, {"device_rebuilding:device-3"});
+  EXPECT_EQ(GetHealth().device_margin, 3);
+  status_.devices[3].loaded_shard_count = 17;
+  EXPECT_EQ(GetHealth().device_margin, 4);
+}
+
+TEST_F(StationHealthTest, NamesEachReadingBeyondItsLimit) {
+  status_.coordinators[0].board.disk_free_bytes = 0;
+  ++*status_.coordinators[1].board.disk_sync_microseconds;
+  --*status_.devices[1].board.disk_free_bytes;
+  status_.devices[2].board.has_disk_error = true;
+  ++*status_.devices[3].board.temperature_millicelsius;
+  status_.devices[4].board.link_mbit_per_second = 100;
+  status_.devices[5].round_trip = milliseconds(20);
+  status_.devices[6].board = {};
+  ExpectHealth(HealthLevel::kDegraded,
+               {"disk_full:coordinator-0", "disk_slow:coordinator-1", "disk_low:device-1",
+                "disk_error:device-2", "temperature_high:device-3", "link_slow:device-4",
+                "link_delayed:device-5"});
+}
+
+TEST_F(StationHealthTest, DelayOfAllPingsNamesNoDevice) {
+  for (DeviceReport& device : status_.devices) device.round_trip = milliseconds(50);
+  ExpectHealth(HealthLevel::kOk, {});
+}
+
+TEST_F(StationHealthTest, FullStoreIsPausedAfterTheLastAnswer) {
+  status_.space_error = "full";
+  status_.running_request_count = 1;
+  ExpectHealth(HealthLevel::kDegraded, {"refusing_requests:"});
+  status_.running_request_count = 0;
+  ExpectHealth(HealthLevel::kPaused, {"refusing_requests:"});
+}
+
+TEST_F(StationHealthTest, DelegatingStationNeedsAllVotersOrEnoughWitnesses) {
+  status_.coordinators[0].generator.local_pause_reason = "too few devices";
+  ExpectHealth(HealthLevel::kDegraded, {"coordinator_impaired:coordinator-0"});
+  status_.coordinators[2] = status_.coordinators[1] = status_.coordinators[0];
+  ExpectHealth(HealthLevel::kDegraded, {"delegating:"});
+  status_.coordinators[2] = {};
+  SetDeviceStates(0, 7, DeviceState::kUnavailable);
+  EXPECT_EQ(GetHealth().level, HealthLevel::kDegraded);
+  EXPECT_EQ(GetHealth().device_margin, -3);
+  EXPECT_EQ(GetHealth().coordinator_margin, 0);
+  SetDeviceStates(7, 1, DeviceState::kUnavailable);
+  EXPECT_EQ(GetHealth().level, HealthLevel::kPaused);
+}
+
+}  // namespace
+}  // namespace codedlm

@@ -1,0 +1,32 @@
+#include "coordinator/rounds/round_trip_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace codedlm {
+namespace {
+
+constexpr uint64_t kWindowReplyCount = 50;
+
+}  // namespace
+
+void RoundTripTracker::RecordPing(uint64_t sequence, TimePoint time) {
+  sent_sequence_ = sequence;
+  send_times_[sequence % send_times_.size()] = time;
+}
+
+void RoundTripTracker::RecordReply(uint32_t slot, uint64_t sequence, TimePoint time) {
+  Device& device = devices_[slot];
+  if (sequence <= device.answered_sequence || sequence > sent_sequence_ ||
+      sent_sequence_ - sequence >= send_times_.size()) {
+    return;
+  }
+  device.answered_sequence = sequence;
+  device.window_minimum =
+      std::min(device.window_minimum, time - send_times_[sequence % send_times_.size()]);
+  if (++device.reply_count % kWindowReplyCount == 0) {
+    device.minimum = std::exchange(device.window_minimum, Duration::max());
+  }
+}
+
+}  // namespace codedlm

@@ -1,0 +1,48 @@
+#include "protocol/board_codec.h"
+
+#include <algorithm>
+#include <cctype>
+#include <string_view>
+
+namespace codedlm {
+namespace {
+
+constexpr size_t kMaxVersionLength = 32;
+
+bool IsValidVersion(std::string_view version) {
+  return version.size() <= kMaxVersionLength && std::ranges::all_of(version, [](char character) {
+           return std::isalnum(static_cast<unsigned char>(character)) != 0 ||
+                  std::string_view(".+-~").find(character) != std::string_view::npos;
+         });
+}
+
+}  // namespace
+
+proto::BoardReadings EncodeBoardReadings(const BoardReadings& readings) {
+  proto::BoardReadings message;
+  message.set_version(readings.version);
+  if (const auto value = readings.temperature_millicelsius) {
+    message.set_temperature_millicelsius(*value);
+  }
+  if (const auto value = readings.disk_free_bytes) message.set_disk_free_bytes(*value);
+  if (const auto value = readings.disk_sync_microseconds) {
+    message.set_disk_sync_microseconds(*value);
+  }
+  message.set_has_disk_error(readings.has_disk_error);
+  if (const auto value = readings.link_mbit_per_second) message.set_link_mbit_per_second(*value);
+  return message;
+}
+
+BoardReadings DecodeBoardReadings(const proto::BoardReadings& message) {
+  const auto make_optional = [](bool is_present, auto value) {
+    return is_present ? std::optional(value) : std::nullopt;
+  };
+  return {IsValidVersion(message.version()) ? message.version() : "invalid",
+          make_optional(message.has_temperature_millicelsius(), message.temperature_millicelsius()),
+          make_optional(message.has_disk_free_bytes(), message.disk_free_bytes()),
+          make_optional(message.has_disk_sync_microseconds(), message.disk_sync_microseconds()),
+          message.has_disk_error(),
+          make_optional(message.has_link_mbit_per_second(), message.link_mbit_per_second())};
+}
+
+}  // namespace codedlm
