@@ -67,7 +67,8 @@ function promptForKey() {
 export async function signIn() {
   const linkedKey = new URLSearchParams(location.hash.slice(1)).get("key");
   if (linkedKey) history.replaceState(null, "", location.pathname);
-  const apiKey = linkedKey || localStorage.getItem(API_KEY_ITEM) || (await promptForKey());
+  const storedKey = sessionStorage.getItem(SIGN_IN_ERROR_ITEM) ? null : localStorage.getItem(API_KEY_ITEM);
+  const apiKey = linkedKey || storedKey || (await promptForKey());
   const client = new StationClient(apiKey, (message) => forgetRejectedKey(apiKey, message));
   const previousKey = localStorage.getItem(API_KEY_ITEM) ?? localStorage.getItem(REJECTED_KEY_ITEM);
   // The stored conversations belong to the previous key. A mistyped key must not delete them.
