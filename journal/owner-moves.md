@@ -25,8 +25,16 @@ includes the time in the queue and in the prefill.
 - The moves made `FinishesEveryAnswerUnderDiskStallsAndCompactions` fail for 4 of 30 scheduler seeds, against 0 of 30
   without them. A mirror's load started again at every compaction, and three busy owners compact more often than one.
   The load now reads each page at the latest revision and follows a watch meanwhile. That leaves 1 of 60 seeds, in which
-  a replica still has no mirror for 10 s and closes its streams. The probable cause is a compaction of that watch. The
+  a replica still has no mirror for 10 s and closes its streams. The
   test compacts after a fifth of all commits, and a station once a minute.
+- Traces of those seeds showed two causes. A load waited for its watch after every page, so it lasted 3 to 6 s under disk
+  stalls, and often lost that watch too. And a replica whose watch was compacted declared itself unavailable at once,
+  although its content was consistent and milliseconds old. A load now reads up to 16 pages ahead of its watch, and the old
+  content stays in use until it is 2.5 s old. The disk-stall test went from 6 failures in 300 seeds to 2 in 1,000, and
+  `LoadOfManyPagesSurvivesCompactionsAndConcurrentChanges` from 22 in 300 to 2 in 1,000. In three of these four, two loads in
+  a row lost their watch; in the fourth, a 3 s reload outlasted the test's 3 s retention. All end in an explicit error.
+  A consistent load cannot do without a watch that survives it, and etcd keeps at least a minute of history. Reading only
+  changed keys (`min_mod_revision`) was not built, because it does not show deletions.
 - The same test showed answers moving to a coordinator that kept losing the store, so a coordinator must now be ready
   for longer after each failure. That alone did not change the failure rate.
 - With that wait capped at 60 s, the stall detector forgot its own backoff, which also expires after 60 s. A coordinator

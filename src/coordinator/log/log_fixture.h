@@ -112,10 +112,13 @@ class InterceptedStore final : public KeyValueStore {
   }
   void ReadPosition(Callback<StorePosition> on_done) override { store_->ReadPosition(on_done); }
   void ReadRange(std::string first_key, Revision revision, Callback<RangePage> on_done) override {
+    ++page_count;
     store_->ReadRange(first_key, revision, on_done);
   }
   void WatchChanges(Revision first_revision, Callback<std::vector<KeyChange>> on_changes) override {
     store_->WatchChanges(first_revision, [=, this](Result<std::vector<KeyChange>> changes) {
+      if (std::exchange(compacts_next_changes, false))
+        changes = Status(StatusCode::kNotFound, "compacted");
       if (changes.IsOk() && alter_changes) alter_changes(*changes);
       RunOrHold(holds_changes, [=] { on_changes(changes); });
     });
@@ -135,8 +138,10 @@ class InterceptedStore final : public KeyValueStore {
   bool holds_commits = false;
   bool holds_changes = false;
   bool holds_protection = false;
+  bool compacts_next_changes = false;
   std::function<void(std::vector<KeyChange>&)> alter_changes;
   int divergence_count = 0;
+  int page_count = 0;
 
  private:
   void RunOrHold(bool is_held, EventLoop::Task call) {

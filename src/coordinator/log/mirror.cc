@@ -20,6 +20,8 @@ constexpr Duration kReadRetryDelay = milliseconds(500);
 // A watch that delivers nothing for this long, although the store is ahead, is started again.
 constexpr Duration kWatchStallTimeout = milliseconds(3000);
 constexpr Duration kContentErrorRetryDelay = milliseconds(2000);
+// A load that waited for the watch after each page would last long enough to lose that watch.
+constexpr size_t kMaxWaitingPageCount = 16;
 
 }  // namespace
 
@@ -67,13 +69,14 @@ void Mirror::RefreshTerm() {
 
 void Mirror::RunTick() {
   const TimePoint time = loop_.GetTime();
-  const bool awaits_watch = is_loaded_ ? read_revision_ > content_.revision : load_ && load_->page;
+  const bool awaits_watch =
+      load_ ? !load_->pages.empty() : is_loaded_ && read_revision_ > content_.revision;
   if (!awaits_watch) feed_progress_time_ = time;
   if (time - feed_progress_time_ > kWatchStallTimeout) StopFeed();
   if (!feed_guard_ && time >= feed_restart_time_) {
     feed_guard_.emplace();
-    if (!is_loaded_) load_ = Load();
-    is_loaded_ ? StartWatch(content_.revision + 1) : LoadPage();
+    if (!is_loaded_ || is_compacted_) load_ = Load();
+    load_ ? LoadPage() : StartWatch(content_.revision + 1);
   }
   if (time - read_start_time_ >= (is_reading_ ? kReadRetryDelay : kReadInterval)) StartRead();
   ReleaseWaiters();
@@ -140,25 +143,39 @@ Status Mirror::Content::ApplyChange(const KeyChange& change, TimePoint time,
 }
 
 void Mirror::LoadPage() {
-  auto on_page = [this](Result<RangePage> page) {
+  if (!load_->unread_key || load_->pages.size() == kMaxWaitingPageCount) return;
+  const std::string first_key = *std::exchange(load_->unread_key, std::nullopt);
+  auto on_page = [this, is_first = first_key.empty()](Result<RangePage> page) {
     if (!page.IsOk()) return HandleFeedError(page.GetStatus());
-    if (load_->next_key.empty()) {
+    if (is_first) {
       load_->content.revision = page->revision;
       StartWatch(page->revision + 1);
     }
-    load_->page = *std::move(page);
+    if (page->has_more) load_->unread_key = page->entries.back().key + '\0';
+    load_->pages.push_back(*std::move(page));
     const Status status = ContinueLoad();
     status.IsOk() ? ReleaseWaiters() : HandleFeedError(status);
   };
-  store_.ReadRange(load_->next_key, /*revision=*/0, feed_guard_->WrapCallback(on_page));
+  store_.ReadRange(first_key, /*revision=*/0, feed_guard_->WrapCallback(on_page));
 }
 
 Status Mirror::ContinueLoad() {
   Load& load = *load_;
+  const Revision watched_revision =
+      load.changes.empty() ? load.content.revision : load.changes.back().revision;
+  for (; !load.pages.empty() && load.pages.front().revision <= watched_revision;
+       load.pages.pop_front()) {
+    CODEDLM_RETURN_IF_ERROR(ApplyPage(load.pages.front()));
+    feed_progress_time_ = loop_.GetTime();
+    if (!load.pages.front().has_more) return FinishLoad();
+  }
+  LoadPage();
+  return {};
+}
+
+Status Mirror::ApplyPage(const RangePage& page) {
+  Load& load = *load_;
   Revision& revision = load.content.revision;
-  const Revision watched_revision = load.changes.empty() ? revision : load.changes.back().revision;
-  if (!load.page || load.page->revision > watched_revision) return {};
-  const RangePage page = *std::exchange(load.page, std::nullopt);
   auto change = load.changes.begin();
   for (; change != load.changes.end() && change->revision <= page.revision; ++change) {
     if (change->revision > revision + 1) break;
@@ -174,9 +191,7 @@ Status Mirror::ContinueLoad() {
   for (const KeyChange& entry : page.entries) {
     CODEDLM_RETURN_IF_ERROR(load.content.ApplyChange(entry, loop_.GetTime(), load.summary));
   }
-  if (!page.has_more) return FinishLoad();
-  load.next_key = page.entries.back().key + '\0';
-  LoadPage();
+  if (page.has_more) load.next_key = page.entries.back().key + '\0';
   return {};
 }
 
@@ -186,6 +201,7 @@ Status Mirror::FinishLoad() {
   CODEDLM_RETURN_IF_ERROR(load.content.state.IndexRequests(load.summary));
   content_ = std::move(load.content);
   is_loaded_ = true;
+  is_compacted_ = false;
   content_error_ = {};
   RefreshTerm();  // The read also confirms the mirror.
   on_changed_(load.summary, /*is_reload=*/true);
@@ -195,6 +211,10 @@ Status Mirror::FinishLoad() {
 void Mirror::StartWatch(Revision first_revision) {
   feed_progress_time_ = loop_.GetTime();
   auto on_changes = [this](Result<std::vector<KeyChange>> changes) {
+    if (changes.GetStatus().GetCode() == StatusCode::kNotFound) {
+      is_compacted_ = true;
+      return StopFeed();
+    }
     if (!changes.IsOk()) return HandleFeedError(changes.GetStatus());
     if (load_) std::ranges::move(*changes, std::back_inserter(load_->changes));
     const Status status = load_ ? ContinueLoad() : ApplyChanges(*changes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <memory>
@@ -65,8 +66,10 @@ class Mirror {
   struct Load {
     Content content;
     ChangeSummary summary;
-    std::string next_key;            // `content` has the keys below it.
-    std::optional<RangePage> page;   // Waits for the watch to reach its revision.
+    std::string next_key;         // `content` has the keys below it.
+    std::deque<RangePage> pages;  // These wait for the watch to reach their revisions.
+    std::optional<std::string> unread_key =
+        "";  // Starts the next read; nullopt during one, and after the last.
     std::vector<KeyChange> changes;  // Those after content.revision.
   };
   struct Waiter {
@@ -84,8 +87,9 @@ class Mirror {
   Status MakeUnavailableError() const;
 
   void LoadPage();
-  // Applies the waiting page, if the watch has reached it, and then loads the next or finishes.
+  // Applies the pages that the watch has reached, and then loads the next or finishes.
   Status ContinueLoad();
+  Status ApplyPage(const RangePage& page);
   Status FinishLoad();
   void StartWatch(Revision first_revision);
   Status ApplyChanges(const std::vector<KeyChange>& changes);
@@ -101,6 +105,8 @@ class Mirror {
   Content content_;
   std::optional<Load> load_;  // While a load is in progress.
   bool is_loaded_ = false;
+  // The watch cannot continue from content_.revision. The content stays usable during the load.
+  bool is_compacted_ = false;
   Status content_error_;  // Why the last load could not be decoded.
   // Exists while a load or a watch is in progress.
   std::optional<CallbackGuard> feed_guard_;

@@ -316,6 +316,29 @@ TEST_F(RequestLogTest, LoadOfManyPagesSurvivesCompactionsAndConcurrentChanges) {
   EXPECT_EQ(GetStore(2).divergence_count, 0);
 }
 
+TEST_F(RequestLogTest, ReplicaWithACompactedWatchStaysAvailableAndReadsAheadOfTheNextWatch) {
+  store_options_.page_entry_count = 1;
+  StartStation();
+  for (int index = 0; index < 10; ++index) SubmitRequest(0, MakeSpec(1));
+  const RequestSpec spec = MakeSpec(120);
+  const Stream& stream = OpenStream(2, SubmitRequest(0, spec));
+  RunFor(0.2);
+  InterceptedStore& store = GetStore(2);
+  store.page_count = 0;
+  store.compacts_next_changes = true;
+  ASSERT_TRUE(RunUntil([&] { return store.page_count > 0; }));
+  store.holds_changes = true;
+  for (int index = 0; index < 100; ++index) {
+    StartSubmission(0, MakeSpec(1));
+    RunFor(0.002);
+  }
+  EXPECT_GT(store.page_count, 16);
+  EXPECT_TRUE(GetLog(2).CheckStoreAccess().IsOk());
+  store.holds_changes = false;
+  store.RunHeldCalls();
+  ExpectFullAnswer(stream, spec);
+}
+
 TEST_F(RequestLogTest, NamesAnUnknownFormatVersionAndKeepsTheData) {
   StartStation();
   const Digest digest = Hasher().AddInteger(2).AddInteger(3).AddText("new").FinishDigest();
