@@ -3,6 +3,8 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/api_key.h"
+#include "cooperative/member_key.h"
+#include "coordinator/registry/registry_replica.h"
 #include "net/http/path_pattern.h"
 
 namespace codedlm {
@@ -65,7 +67,9 @@ void ApiHandler::CheckHeaders(const HttpRequest& request, bool has_body,
         {429, "rate_limit_exceeded",
          fmt::format("{} sent more than {} requests per second", client, kRequestsPerSecond)}));
   }
-  if (user == kAdministratorUser || !GetBearerToken(request).starts_with(kUserKeyPrefix)) {
+  const std::string_view key = GetBearerToken(request);
+  if (user == kAdministratorUser ||
+      (!key.starts_with(kUserKeyPrefix) && !key.starts_with(kMemberKeyPrefix))) {
     return on_checked(FindRefusal(request, has_body, {}));
   }
   if (const Status access = context_.log.CheckStoreAccess(); !access.IsOk()) {
@@ -114,6 +118,9 @@ std::optional<std::string> ApiHandler::FindUser(const HttpRequest& request) cons
   // The time that a comparison of digests takes reveals nothing about a key.
   const Digest digest = ComputeKeyDigest(key);
   if (digest == administrator_key_digest_) return std::string(kAdministratorUser);
+  if (key.starts_with(kMemberKeyPrefix) && context_.options.registry != nullptr) {
+    return context_.options.registry->FindUser(key);
+  }
   const std::optional<ApiKeyRecord> record = context_.log.FindApiKey(digest);
   if (!record || record->is_revoked) return std::nullopt;
   return record->user;

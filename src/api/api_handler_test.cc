@@ -25,6 +25,8 @@ class MockRequestLog : public RequestLog {
   MOCK_METHOD(Subscription, SubscribeToRequest, (std::string, UpdateListener), (override));
   MOCK_METHOD(std::vector<ListedRequest>, ListRequests, (), (const, override));
   MOCK_METHOD(RequestProgress, GetProgress, (const RequestRecord&), (const, override));
+  MOCK_METHOD(void, PutRegistryEntry, (RegistryEntry, StatusCallback), (override));
+  MOCK_METHOD(const RegistryEntries&, GetRegistryEntries, (), (const, override));
   MOCK_METHOD(void, AddApiKey, (std::string, const Digest&, StatusCallback), (override));
   MOCK_METHOD(void, RevokeApiKey, (std::string, StatusCallback), (override));
   MOCK_METHOD(std::optional<ApiKeyRecord>, FindApiKey, (const Digest&), (const, override));

@@ -11,8 +11,11 @@
 
 namespace codedlm {
 
+class RegistryReplica;
+
 struct ApiOptions {
   CoordinatorConfig config;
+  RegistryReplica* registry = nullptr;  // Null outside a cooperative.
   std::string model_name;
   Digest model_digest{};
   TextCodec codec;

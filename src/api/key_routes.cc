@@ -1,6 +1,8 @@
 #include "api/api_key.h"
 #include "api/json_response.h"
 #include "api/route.h"
+#include "base/base64.h"
+#include "coordinator/registry/registry_replica.h"
 #include "model/text/request_parameters.h"
 
 namespace codedlm {
@@ -59,10 +61,37 @@ void ListKeys(RequestLog& log, const RouteCall& call) {
   });
 }
 
+Result<RegistryUpdate> ParseRegistryRequest(std::string_view text) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json body, ParseJsonObject(text));
+  const Json& message = GetMember(body, "message");
+  const auto bytes = message.is_string() ? DecodeBase64(message.get<std::string>()) : std::nullopt;
+  if (!bytes) return MakeParameterError("message", "a registry message in base64", message);
+  return DecodeRegistryUpdate(*bytes);
+}
+
+void ExchangeRegistry(RegistryReplica* registry, const RouteCall& call) {
+  const auto send_reply = [responder = call.responder](const Result<RegistryUpdate>& reply) {
+    responder->SendResponse(
+        reply.IsOk() ? MakeJsonResponse({{"message", EncodeBase64(EncodeRegistryUpdate(*reply))}})
+                     : MakeErrorResponse(reply.GetStatus()));
+  };
+  if (registry == nullptr) {
+    return send_reply(MakeError(StatusCode::kConflict,
+                                "this coordinator belongs to no cooperative; run codedlm enroll, "
+                                "and install its directory again"));
+  }
+  const Result<RegistryUpdate> request = ParseRegistryRequest(call.request.body);
+  if (!request.IsOk()) return send_reply(request);
+  registry->ExchangeRecords(*request, send_reply);
+}
+
 }  // namespace
 
 void AddKeyRoutes(ApiContext& context, std::vector<Route>& routes) {
   RequestLog& log = context.log;
+  routes.push_back(
+      {"POST", "/v1/registry", Access::kAdministrator,
+       [&context](const RouteCall& call) { ExchangeRegistry(context.options.registry, call); }});
   routes.push_back({"POST", "/v1/keys", Access::kAdministrator,
                     [&log](const RouteCall& call) { CreateKey(log, call); }});
   routes.push_back({"GET", "/v1/keys", Access::kAdministrator,

@@ -1,21 +1,33 @@
 #include "api/api_key.h"
+#include "api/client/member_commands.h"
 #include "api/client/terminal_text.h"
 #include "cli/client_command.h"
+#include "cli/registry_command.h"
+#include "cooperative/member_list.h"
 
 namespace codedlm {
 namespace {
 
-std::shared_ptr<std::string> AddUserOption(CLI::App& command) {
-  auto user = std::make_shared<std::string>();
-  command.add_option("user", *user, "The user's name")
-      ->required()
-      ->check([](const std::string& name) {
-        return IsValidUserName(name) ? "" : fmt::format("expected {}", kUserNameRule);
-      });
-  return user;
+// Returns the action of a command that works on one station, or with --cooperative on all.
+CommandRegistration::Action DefineKeyAction(
+    CLI::App& command, std::function<Status(StationClient&)> run_at_station,
+    std::function<Status(CooperativeRegistry&)> run_in_cooperative) {
+  auto station_action = DefineClientAction(command, std::move(run_at_station));
+  auto cooperative_action = DefineRegistryAction(command, std::move(run_in_cooperative));
+  const CLI::Option* cooperative =
+      command.get_option("--cooperative")->required(false)->excludes("--directory", "--url");
+  return [=] { return cooperative->empty() ? station_action() : cooperative_action(); };
+}
+
+Status CheckStationUserName(const std::string& user) {
+  if (IsValidUserName(user)) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "user {}: expected {}; keys made with --cooperative take any name",
+                   AbbreviateJson(user), kUserNameRule);
 }
 
 Status CreateKey(StationClient& client, const std::string& user) {
+  CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
   const std::string body = FormatJson({{"user", user}});
   CODEDLM_ASSIGN_OR_RETURN(const Json key, client.FetchJson({"POST", "/v1/keys", {}, body}));
   fmt::print("{}\n", key.at("key").get<std::string>());
@@ -23,15 +35,28 @@ Status CreateKey(StationClient& client, const std::string& user) {
 }
 
 CommandRegistration::Action DefineKeyCreate(CLI::App& command) {
-  return DefineClientAction(command, [user = AddUserOption(command)](StationClient& client) {
-    return CreateKey(client, *user);
-  });
+  const auto user = std::make_shared<std::string>();
+  command.add_option("user", *user, "The user's name")->required();
+  return DefineKeyAction(
+      command, [user](StationClient& client) { return CreateKey(client, *user); },
+      [user](CooperativeRegistry& cooperative) { return CreateMemberKey(cooperative, *user); });
+}
+
+Status RevokeKeys(StationClient& client, const std::vector<std::string>& users) {
+  for (const std::string& user : users) {
+    CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
+    CODEDLM_RETURN_IF_ERROR(client.FetchJson({"DELETE", "/v1/keys/" + user}).GetStatus());
+  }
+  return {};
 }
 
 CommandRegistration::Action DefineKeyRevoke(CLI::App& command) {
-  return DefineClientAction(command, [user = AddUserOption(command)](StationClient& client) {
-    return client.FetchJson({"DELETE", "/v1/keys/" + *user}).GetStatus();
-  });
+  const auto users = std::make_shared<std::vector<std::string>>();
+  command.add_option("user", *users, "The name of each user, in quotes if it has spaces")
+      ->required();
+  return DefineKeyAction(
+      command, [users](StationClient& client) { return RevokeKeys(client, *users); },
+      [users](CooperativeRegistry& cooperative) { return RevokeMemberKeys(cooperative, *users); });
 }
 
 Status ListKeys(StationClient& client) {
@@ -46,13 +71,52 @@ Status ListKeys(StationClient& client) {
 }
 
 CommandRegistration::Action DefineKeyList(CLI::App& command) {
-  return DefineClientAction(command, ListKeys);
+  return DefineKeyAction(command, ListKeys, ListMemberKeys);
+}
+
+std::shared_ptr<std::string> AddKeyOutputOption(CLI::App& command) {
+  auto output_file = std::make_shared<std::string>();
+  command
+      .add_option("--output", *output_file,
+                  "A new CSV file for the names and keys (default: standard output)")
+      ->type_name("FILE");
+  return output_file;
+}
+
+CommandRegistration::Action DefineKeyImport(CLI::App& command) {
+  const auto input_file = std::make_shared<std::string>();
+  const auto options = std::make_shared<MemberListOptions>();
+  command.add_option("file", *input_file, "A CSV file with a header row")->required();
+  command
+      .add_option("--column", options->name_columns,
+                  "The header of the column with the names; repeat it to join several columns")
+      ->type_name("HEADER")
+      ->allow_extra_args(false);
+  command.add_option("--encoding", options->encoding, "The file's encoding, such as windows-1252")
+      ->capture_default_str();
+  const auto output_file = AddKeyOutputOption(command);
+  return DefineRegistryAction(command, [=](CooperativeRegistry& cooperative) -> Status {
+    CODEDLM_ASSIGN_OR_RETURN(const auto names, ReadMemberList(*input_file, *options));
+    return ImportMemberKeys(cooperative, names, *output_file);
+  });
+}
+
+CommandRegistration::Action DefineKeyExport(CLI::App& command) {
+  const auto output_file = AddKeyOutputOption(command);
+  return DefineRegistryAction(command, [=](CooperativeRegistry& cooperative) {
+    return ExportMemberKeys(cooperative, *output_file);
+  });
 }
 
 const CommandRegistration kKeyCreateCommand(
-    "key create", "Print a new API key for a user; the station keeps only its digest",
+    "key create", "Print a new API key for a user of one station, or of a whole cooperative",
     DefineKeyCreate);
-const CommandRegistration kKeyRevokeCommand("key revoke", "Revoke a user's API key",
+const CommandRegistration kKeyImportCommand(
+    "key import", "Create a cooperative's keys for the names in a CSV file", DefineKeyImport);
+const CommandRegistration kKeyExportCommand("key export",
+                                            "Write a cooperative's active keys as a CSV file",
+                                            DefineKeyExport);
+const CommandRegistration kKeyRevokeCommand("key revoke", "Revoke users' API keys",
                                             DefineKeyRevoke);
 const CommandRegistration kKeyListCommand("key list", "List the users that have API keys",
                                           DefineKeyList);

@@ -98,13 +98,10 @@ Result<TlsContext> CreateMutualTlsContext(const TlsCredentials& credentials,
   return context;
 }
 
-Result<OpenSslPointer<X509>> AddTrustedAuthority(SSL_CTX& context, const fs::path& ca_file) {
-  const OpenSslPointer<BIO> file(BIO_new_file(ca_file.c_str(), "r"));
-  OpenSslPointer<X509> authority(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr)
-                                      : nullptr);
-  if (!authority || X509_STORE_add_cert(SSL_CTX_get_cert_store(&context), authority.get()) != 1) {
-    return MakeLoadError("CA certificate", ca_file);
-  }
+OpenSslPointer<X509> AddTrustedAuthority(SSL_CTX& context, std::string_view pem_text) {
+  const OpenSslPointer<BIO> text(BIO_new_mem_buf(pem_text.data(), pem_text.size()));
+  OpenSslPointer<X509> authority(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr));
+  if (authority) X509_STORE_add_cert(SSL_CTX_get_cert_store(&context), authority.get());
   return authority;
 }
 

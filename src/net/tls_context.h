@@ -28,9 +28,9 @@ using TlsContext = OpenSslPointer<SSL_CTX>;
 Result<TlsContext> CreateMutualTlsContext(const TlsCredentials& credentials,
                                           const std::filesystem::path& peer_ca_file);
 
-// Makes `context` trust the first certificate of `ca_file` too, and returns that certificate.
-Result<OpenSslPointer<X509>> AddTrustedAuthority(SSL_CTX& context,
-                                                 const std::filesystem::path& ca_file);
+// Makes `context` trust the first certificate of `pem_text` too. Returns it, or null if it is
+// invalid.
+OpenSslPointer<X509> AddTrustedAuthority(SSL_CTX& context, std::string_view pem_text);
 
 // Returns a TLS 1.2 and 1.3 server context that asks for no client certificate.
 Result<TlsContext> CreateHttpsServerContext(const std::filesystem::path& certificate_file,

@@ -44,15 +44,14 @@ std::optional<uint32_t> ConvertToIpv4(const boost::asio::ip::address& address) {
 
 // After the TLS handshake the dialer sends a greeting frame, and the listener answers with its own
 // if it admits the dialer. Each side reports the connection when it receives the greeting.
-class TlsTransport final : public SocketTransport, private TlsConnection::Observer {
+class TlsTransport final : public StationTransport, private TlsConnection::Observer {
  public:
   TlsTransport(AsioEventLoop& loop, TlsTransportOptions options, TlsContext context,
-               std::vector<OpenSslPointer<X509>> authorities, std::unique_ptr<TcpListener> listener)
+               std::unique_ptr<TcpListener> listener)
       : loop_(loop),
         options_(std::move(options)),
         greeting_(fmt::format("codedlm/{}/{}", kTransportVersion, options_.channel_name)),
         context_(std::move(context)),
-        authorities_(std::move(authorities)),
         listener_(std::move(listener)),
         peers_(options_.peer_count) {}
 
@@ -66,6 +65,7 @@ class TlsTransport final : public SocketTransport, private TlsConnection::Observ
   void SetHandler(TransportHandler& handler) override {
     handler_ = &handler;
     loop_.PostTask(guard_.WrapCallback([this] {
+      is_started_ = true;
       for (const auto& [index, endpoint] : options_.dial_endpoints) DialPeer(index);
       if (!listener_) return;
       listener_->StartAccepting(
@@ -99,7 +99,31 @@ class TlsTransport final : public SocketTransport, private TlsConnection::Observ
     return Ipv4Path{*local, *remote, connection->GetPathMtu()};
   }
 
+  void AddPeerStation(std::string name, std::string_view ca_pem_text,
+                      std::optional<Endpoint> dial_endpoint) override {
+    const auto index = static_cast<uint32_t>(peers_.size());
+    peers_.emplace_back();
+    stations_.push_back({std::move(name), AddTrustedAuthority(*context_, ca_pem_text)});
+    if (!dial_endpoint) return;
+    options_.dial_endpoints[index] = *dial_endpoint;
+    if (is_started_) DialPeer(index);
+  }
+
+  void RemovePeerStation(uint32_t peer_index) override {
+    stations_.at(peer_index).authority = nullptr;
+    options_.dial_endpoints.erase(peer_index);
+    CloseConnection(peer_index);
+    for (const PendingConnection& pending : pending_) {
+      if (pending.identity.index == peer_index) pending.connection->CloseConnection("removed");
+    }
+  }
+
  private:
+  struct Station {
+    std::string name;
+    OpenSslPointer<X509> authority;  // Null once the station is removed.
+  };
+
   struct PendingConnection {
     std::shared_ptr<TlsConnection> connection;
     std::optional<uint32_t> dialed_index;
@@ -134,19 +158,18 @@ class TlsTransport final : public SocketTransport, private TlsConnection::Observ
   }
 
   std::string DescribePeer(uint32_t index) const {
-    if (index < authorities_.size()) {
-      return fmt::format("the station of {}", options_.peer_ca_files[index].string());
-    }
+    if (index < stations_.size()) return "station " + stations_[index].name;
     return fmt::format("{} {}", GetRoleName(options_.peer_role), index);
   }
 
   std::optional<PeerIdentity> IdentifyPeer(const X509& certificate) const {
     const std::optional<PeerIdentity> identity = ReadPeerIdentity(certificate, options_.peer_role);
-    if (!identity || authorities_.empty()) return identity;
+    if (!identity || stations_.empty()) return identity;
     const OpenSslPointer<X509> copy(X509_dup(&certificate));  // X509_verify is not const.
-    for (uint32_t index = 0; index < authorities_.size(); ++index) {
-      X509* authority = authorities_[index].get();
-      if (X509_NAME_cmp(X509_get_issuer_name(&certificate), X509_get_subject_name(authority)) ==
+    for (uint32_t index = 0; index < stations_.size(); ++index) {
+      X509* authority = stations_[index].authority.get();
+      if (authority != nullptr &&
+          X509_NAME_cmp(X509_get_issuer_name(&certificate), X509_get_subject_name(authority)) ==
               0 &&
           X509_verify(copy.get(), X509_get0_pubkey(authority)) == 1) {
         return PeerIdentity{index, identity->generation};
@@ -163,6 +186,7 @@ class TlsTransport final : public SocketTransport, private TlsConnection::Observ
   }
 
   void DialPeer(uint32_t index) {
+    if (!options_.dial_endpoints.contains(index)) return;
     DialTcp(loop_, options_.dial_endpoints.at(index), kConnectTimeout,
             guard_.WrapCallback([this, index](Result<tcp::socket> socket) {
               if (socket.IsOk()) return StartConnection(*std::move(socket), index);
@@ -171,6 +195,7 @@ class TlsTransport final : public SocketTransport, private TlsConnection::Observ
   }
 
   void HandleDialFailure(uint32_t index, const std::string& reason) {
+    if (!options_.dial_endpoints.contains(index)) return;
     // The first attempts fail whenever the peer is merely starting.
     if (peers_[index].redial_delay == kMaxRedialDelay) {
       LogFailure(peers_[index].next_failure_log_time,
@@ -275,10 +300,11 @@ class TlsTransport final : public SocketTransport, private TlsConnection::Observ
   }
 
   AsioEventLoop& loop_;
-  const TlsTransportOptions options_;
+  TlsTransportOptions options_;
   const std::string greeting_;
   TlsContext context_;
-  std::vector<OpenSslPointer<X509>> authorities_;  // Of options_.peer_ca_files.
+  std::vector<Station> stations_;  // By peer index; empty for peers of the own station.
+  bool is_started_ = false;
   std::unique_ptr<TcpListener> listener_;
   TransportHandler* handler_ = nullptr;
   std::vector<Peer> peers_;
@@ -287,10 +313,9 @@ class TlsTransport final : public SocketTransport, private TlsConnection::Observ
   CallbackGuard guard_;
 };
 
-}  // namespace
-
-Result<std::unique_ptr<SocketTransport>> CreateTlsTransport(AsioEventLoop& loop,
-                                                            TlsTransportOptions options) {
+Result<std::unique_ptr<StationTransport>> OpenTlsTransport(AsioEventLoop& loop,
+                                                           TlsTransportOptions options,
+                                                           bool trusts_own_station) {
   for (const auto& [index, endpoint] : options.dial_endpoints) {
     CODEDLM_CHECK(index < options.peer_count);
   }
@@ -300,19 +325,30 @@ Result<std::unique_ptr<SocketTransport>> CreateTlsTransport(AsioEventLoop& loop,
       CreateMutualTlsContext(credentials, options.peer_role == NodeRole::kDevice
                                               ? credentials.device_ca_file
                                               : credentials.coordinator_ca_file));
-  std::vector<OpenSslPointer<X509>> authorities;
-  if (!options.peer_ca_files.empty()) SSL_CTX_set_cert_store(context.get(), X509_STORE_new());
-  for (const std::filesystem::path& ca_file : options.peer_ca_files) {
-    CODEDLM_ASSIGN_OR_RETURN(authorities.emplace_back(), AddTrustedAuthority(*context, ca_file));
-  }
+  if (!trusts_own_station) SSL_CTX_set_cert_store(context.get(), X509_STORE_new());
   std::unique_ptr<TcpListener> listener;
   if (options.listen_endpoint) {
     CODEDLM_ASSIGN_OR_RETURN(listener,
                              TcpListener::Listen(loop, *options.listen_endpoint, AcceptLimits()));
   }
   RetainFreedHeapMemory();
-  return std::unique_ptr<SocketTransport>(std::make_unique<TlsTransport>(
-      loop, std::move(options), std::move(context), std::move(authorities), std::move(listener)));
+  return std::unique_ptr<StationTransport>(std::make_unique<TlsTransport>(
+      loop, std::move(options), std::move(context), std::move(listener)));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SocketTransport>> CreateTlsTransport(AsioEventLoop& loop,
+                                                            TlsTransportOptions options) {
+  CODEDLM_ASSIGN_OR_RETURN(std::unique_ptr<SocketTransport> transport,
+                           OpenTlsTransport(loop, std::move(options), /*trusts_own_station=*/true));
+  return transport;
+}
+
+Result<std::unique_ptr<StationTransport>> CreateStationTransport(AsioEventLoop& loop,
+                                                                 TlsTransportOptions options) {
+  CODEDLM_CHECK(options.peer_count == 0);
+  return OpenTlsTransport(loop, std::move(options), /*trusts_own_station=*/false);
 }
 
 }  // namespace codedlm

@@ -25,9 +25,6 @@ struct TlsTransportOptions {
   // The peers that this node connects to, by index.
   std::map<uint32_t, Endpoint> dial_endpoints;
   TransportLimits limits;
-  // For peers of other stations. If not empty, these CAs replace that of `peer_role`, and a peer's
-  // index is the index of the CA that signed its certificate.
-  std::vector<std::filesystem::path> peer_ca_files;
 };
 
 // The addresses of a connection, in host byte order.
@@ -47,5 +44,19 @@ class SocketTransport : public Transport {
 // runs, use and destroy the transport only on its thread. `loop` must outlive it.
 Result<std::unique_ptr<SocketTransport>> CreateTlsTransport(AsioEventLoop& loop,
                                                             TlsTransportOptions options);
+
+// Connects coordinators of different stations. A peer is whoever has a certificate of its CA.
+class StationTransport : public SocketTransport {
+ public:
+  // The peer gets the next index. Without a `dial_endpoint`, it must connect to this node.
+  virtual void AddPeerStation(std::string name, std::string_view ca_pem_text,
+                              std::optional<Endpoint> dial_endpoint) = 0;
+  // Closes the peer's connection, and leaves its index unused.
+  virtual void RemovePeerStation(uint32_t peer_index) = 0;
+};
+
+// As CreateTlsTransport, for `options` without peers.
+Result<std::unique_ptr<StationTransport>> CreateStationTransport(AsioEventLoop& loop,
+                                                                 TlsTransportOptions options);
 
 }  // namespace codedlm

@@ -30,6 +30,9 @@ struct CoordinatorAddress {
   uint16_t cache_port = 7403;    // Cache state for standbys.
   uint16_t etcd_client_port = 7404;
   uint16_t etcd_peer_port = 7405;
+  // For the other stations of a cooperative. An empty fleet_host stands for `host`.
+  std::string fleet_host;
+  uint16_t fleet_port = 7406;
   bool operator==(const CoordinatorAddress&) const = default;
 };
 
@@ -80,7 +83,10 @@ struct CoordinatorConfig {
   std::chrono::seconds request_retention{24 * 3600};
   std::filesystem::path etcd_executable = "etcd";  // A name without a slash is searched in PATH.
 
-  // Peer stations (docs/fleet.md). Without a fleet_file there are none.
+  // The station belongs to a cooperative if the first of these files exists (docs/cooperative.md).
+  std::filesystem::path cooperative_key_file;
+  std::filesystem::path registry_file;
+  // Peer stations (docs/fleet.md), in addition to those of the cooperative.
   std::filesystem::path fleet_file;
   uint32_t min_local_job_count = 1;
   uint32_t max_hosting_job_count = 16;

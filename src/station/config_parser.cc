@@ -18,6 +18,7 @@ constexpr uint64_t kMaxThreadCount = 256;
 constexpr uint64_t kMinMemoryBytes = 1'000'000;
 constexpr uint64_t kMaxByteCount = 1'000'000'000'000'000;
 constexpr uint64_t kMaxSeconds = uint64_t{366} * 24 * 3600;
+constexpr std::string_view kHostRule = "expected a DNS name or an IP address, without a port";
 constexpr size_t kMinApiKeyLength = 16;
 constexpr size_t kMaxApiKeyLength = 256;
 
@@ -139,7 +140,7 @@ void ReadApiKey(TomlReader& reader, const fs::path& file, std::string& api_key) 
 void ReadHost(TomlReader& reader, std::string& host) {
   reader.ReadString("host", host, Presence::kRequired);
   if (!IsValidHost(host)) {
-    reader.RejectValue("host", "expected a DNS name or an IP address, without a port");
+    reader.RejectValue("host", kHostRule);
   }
 }
 
@@ -153,6 +154,11 @@ std::vector<CoordinatorAddress> ReadCoordinatorAddresses(TomlReader& reader) {
   reader.ReadTableArray("coordinators", kMaxCoordinatorCount, [&](TomlReader& element) {
     CoordinatorAddress& address = addresses.emplace_back();
     ReadHost(element, address.host);
+    element.ReadString("fleet_host", address.fleet_host);
+    if (!address.fleet_host.empty() && !IsValidHost(address.fleet_host)) {
+      element.RejectValue("fleet_host", kHostRule);
+    }
+    element.ReadInteger("fleet_port", address.fleet_port, 1, kMaxPort);
     for (const PortKey& key : kPortKeys) {
       element.ReadInteger(key.name, address.*key.member, 1, kMaxPort);
       const std::string endpoint = FormatEndpoint({address.host, address.*key.member});
@@ -206,6 +212,9 @@ Result<CoordinatorConfig> ParseCoordinatorConfig(const toml::table& table, const
   reader.ReadInteger("link_mbit_per_s", config.link_mbit_per_s, 0, 1'000'000);
   for (const char* key : kRemovedCoordinatorKeys) reader.IgnoreKey(key);
   ReadEtcdExecutable(reader, config.etcd_executable);
+  config.cooperative_key_file =
+      ReadPathWithDefault(reader, "cooperative_key_file", path, kCooperativeKeyFileName);
+  config.registry_file = ReadPathWithDefault(reader, "registry_file", path, kRegistryFileName);
   reader.ReadPath("fleet_file", config.fleet_file);
   reader.ReadInteger("min_local_job_count", config.min_local_job_count, 0, 1024);
   reader.ReadInteger("max_hosting_job_count", config.max_hosting_job_count, 0, 1024);

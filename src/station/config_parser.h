@@ -31,6 +31,7 @@ inline constexpr const char* kStationSecretFileName = "station-secret";
 inline constexpr const char* kApiKeyFileName = "api-key";
 // Only the coordinators of a cooperative's stations have these.
 inline constexpr const char* kCooperativeKeyFileName = "cooperative-key.pem";
+inline constexpr const char* kRegistryFileName = "registry";
 
 void ReadVersion(TomlReader& reader);
 void ReadHost(TomlReader& reader, std::string& host);

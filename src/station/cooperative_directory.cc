@@ -66,6 +66,7 @@ std::optional<CooperativeDirectory> CooperativeDirectory::FindForStation(
 }
 
 fs::path CooperativeDirectory::GetPublicKeyFile() const { return path_ / kCooperativeKeyFileName; }
+fs::path CooperativeDirectory::GetRegistryFile() const { return path_ / kRegistryFileName; }
 
 std::map<std::string, StationDirectory> CooperativeDirectory::ListStations() const {
   std::map<std::string, StationDirectory> stations;

@@ -22,6 +22,7 @@ struct CooperativeOptions {
 //   root-ca.pem           the root that clients trust for every station
 //   join.toml             what a blank board needs to find a station; it holds no secret
 //   cooperative-key.pem   the public part of the signing key
+//   registry              the signed records of all stations and member keys
 //   authority/            the root's private key, and the Ed25519 signing key
 //   stations/NAME/        a StationDirectory, which is a member because it is here
 class CooperativeDirectory {
@@ -36,6 +37,7 @@ class CooperativeDirectory {
   std::filesystem::path GetRootKeyFile() const { return path_ / "authority/root-ca-key.pem"; }
   std::filesystem::path GetSigningKeyFile() const { return path_ / "authority/signing-key.pem"; }
   std::filesystem::path GetPublicKeyFile() const;
+  std::filesystem::path GetRegistryFile() const;
   std::filesystem::path GetJoinFile() const { return path_ / "join.toml"; }
   std::filesystem::path GetStationsDirectory() const { return path_ / "stations"; }
 

@@ -6,6 +6,7 @@
 
 #include "station/certificates.h"
 #include "station/config_parser.h"
+#include "station/cooperative_registry.h"
 #include "station/toml_reader.h"
 
 namespace codedlm {
@@ -21,13 +22,6 @@ struct FleetEntry {
 
 using FleetEntries = std::map<std::string, FleetEntry>;  // By name.
 
-bool IsValidStationName(const std::string& name) {
-  return !name.empty() && name.size() <= kMaxStationNameLength &&
-         std::all_of(name.begin(), name.end(), [](unsigned char character) {
-           return std::isalnum(character) != 0 || character == '-' || character == '_';
-         });
-}
-
 FleetEntries::const_iterator FindAuthority(const FleetEntries& entries, const X509& authority) {
   return std::find_if(entries.begin(), entries.end(), [&](const auto& entry) {
     return X509_cmp(entry.second.authority.get(), &authority) == 0;
@@ -40,13 +34,14 @@ void ReadFleetEntry(TomlReader& reader, FleetEntries& entries) {
   reader.ReadString("name", name, Presence::kRequired);
   reader.ReadPath("ca_file", entry.ca_file, Presence::kRequired);
   reader.ReadTableArray("coordinators", kMaxCoordinatorCount, [&](TomlReader& element) {
-    Endpoint& endpoint = entry.coordinators.emplace_back(Endpoint{.port = kDefaultFleetPort});
+    Endpoint& endpoint =
+        entry.coordinators.emplace_back(Endpoint{.port = CoordinatorAddress().fleet_port});
     ReadHost(element, endpoint.host);
     element.ReadInteger("port", endpoint.port, 1, UINT16_MAX);
   });
   if (reader.HasError()) return;
   if (!IsValidStationName(name)) {
-    return reader.RejectValue("name", "expected 1 to 63 ASCII letters, digits, '-' or '_'");
+    return reader.RejectValue("name", fmt::format("expected {}", kStationNameRule));
   }
   if (entries.contains(name)) return reader.RejectValue("name", "another station has this name");
   Result<OpenSslPointer<X509>> authority = ReadCertificate(entry.ca_file);
@@ -59,6 +54,13 @@ void ReadFleetEntry(TomlReader& reader, FleetEntries& entries) {
 }
 
 }  // namespace
+
+bool IsValidStationName(const std::string& name) {
+  return !name.empty() && name.size() <= kMaxStationNameLength &&
+         std::all_of(name.begin(), name.end(), [](unsigned char character) {
+           return std::isalnum(character) != 0 || character == '-' || character == '_';
+         });
+}
 
 Result<FleetConfig> LoadFleetConfig(const CoordinatorConfig& config) {
   CODEDLM_ASSIGN_OR_RETURN(const toml::table table, ReadTomlFile(config.fleet_file));
@@ -85,9 +87,55 @@ Result<FleetConfig> LoadFleetConfig(const CoordinatorConfig& config) {
   FleetConfig fleet{own->first, own->second.coordinators[config.id].port};
   for (const auto& [name, entry] : entries) {
     if (name == fleet.station_name || config.id >= entry.coordinators.size()) continue;
-    fleet.peers.push_back({name, entry.ca_file, entry.coordinators[config.id]});
+    fleet.peers.push_back(
+        {name, FormatCertificate(*entry.authority), entry.coordinators[config.id]});
   }
   return fleet;
+}
+
+std::vector<PeerStation> FleetMembership::ListPeers(const Registry& current) const {
+  std::vector<PeerStation> peers = fleet.peers;
+  for (const RegistryRecord& record : current.ListRecords(kStationRecordPrefix)) {
+    const std::string name = record.GetSubject();
+    std::erase_if(peers, [&](const PeerStation& peer) { return peer.name == name; });
+    if (name != fleet.station_name && !record.is_revoked &&
+        coordinator_id < record.coordinators.size()) {
+      peers.push_back({name, record.coordinator_ca, record.coordinators[coordinator_id]});
+    }
+  }
+  std::ranges::sort(peers, {}, &PeerStation::name);
+  return peers;
+}
+
+Result<FleetMembership> LoadFleetMembership(const CoordinatorConfig& config) {
+  FleetMembership membership{config.id};
+  FleetConfig& fleet = membership.fleet;
+  if (!config.fleet_file.empty()) {
+    CODEDLM_ASSIGN_OR_RETURN(fleet, LoadFleetConfig(config));
+  }
+  if (!std::filesystem::exists(config.cooperative_key_file)) return membership;
+  CODEDLM_ASSIGN_OR_RETURN(membership.registry,
+                           ReadRegistry(config.cooperative_key_file, config.registry_file));
+  CODEDLM_ASSIGN_OR_RETURN(const auto authority,
+                           ReadCertificate(config.credentials.coordinator_ca_file));
+  const uint16_t port = config.GetOwnAddress().fleet_port;
+  for (const RegistryRecord& record : membership.registry->ListRecords(kStationRecordPrefix)) {
+    if (record.is_revoked || record.coordinator_ca != FormatCertificate(*authority)) continue;
+    const std::string name = record.GetSubject();
+    if (!config.fleet_file.empty() && (fleet.station_name != name || fleet.listen_port != port)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "{} lists this station as {} on port {}, but in its cooperative it is {} "
+                       "with fleet_port {}; use the same name and port in both",
+                       config.fleet_file.string(), fleet.station_name, fleet.listen_port, name,
+                       port);
+    }
+    fleet.station_name = name;
+    fleet.listen_port = port;
+    return membership;
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is missing, or does not list this station; run codedlm enroll",
+                   config.registry_file.string());
 }
 
 }  // namespace codedlm

@@ -1,23 +1,28 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "cooperative/registry.h"
 #include "net/endpoint.h"
 #include "station/config.h"
 
 namespace codedlm {
 
 inline constexpr size_t kMaxFleetStationCount = 128;
-inline constexpr uint16_t kDefaultFleetPort = 7406;
+inline constexpr std::string_view kStationNameRule = "1 to 63 ASCII letters, digits, '-' or '_'";
+
+bool IsValidStationName(const std::string& name);
 
 // A coordinator connects to the coordinator with the same id at each other station.
 struct PeerStation {
   std::string name;
-  std::filesystem::path ca_file;  // Its coordinator CA.
+  std::string coordinator_ca;  // As PEM.
   Endpoint endpoint;
+  bool operator==(const PeerStation&) const = default;
 };
 
 // One coordinator's part of a fleet file. docs/fleet.md describes the file.
@@ -29,5 +34,17 @@ struct FleetConfig {
 
 // Reads `config.fleet_file`, in which the own station is the one with this coordinator's CA.
 Result<FleetConfig> LoadFleetConfig(const CoordinatorConfig& config);
+
+// The two sources of a coordinator's peers.
+struct FleetMembership {
+  uint32_t coordinator_id = 0;
+  FleetConfig fleet;                 // Its peers are those of the fleet file, if there is one.
+  std::optional<Registry> registry;  // In a cooperative: as of this coordinator's enrollment.
+
+  // Returns the peers by name. A record of `current` overrides the fleet file's entry.
+  std::vector<PeerStation> ListPeers(const Registry& current) const;
+};
+
+Result<FleetMembership> LoadFleetMembership(const CoordinatorConfig& config);
 
 }  // namespace codedlm

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "station/transports.h"
+#include "station/peer_station_links.h"
 #include "testing/tls/test_network.h"
 
 namespace codedlm {
@@ -17,9 +17,10 @@ class ConnectionCounter final : public TransportHandler {
  public:
   void OnConnected(const PeerIdentity& peer) override { ++counts[peer.index]; }
   void OnFrame(uint32_t /*peer_index*/, Frame /*frame*/) override {}
-  void OnDisconnected(uint32_t /*peer_index*/) override {}
+  void OnDisconnected(uint32_t peer_index) override { disconnected_indexes.push_back(peer_index); }
 
   std::map<uint32_t, int> counts;
+  std::vector<uint32_t> disconnected_indexes;
 };
 
 // Stations of one coordinator each, with their own CAs.
@@ -68,10 +69,10 @@ TEST_F(FleetConfigTest, ErrorsNameTheCause) {
 TEST_F(FleetConfigTest, OnlyListedStationsConnectEachUnderItsOwnIndex) {
   AsioEventLoop loop;
   std::array<ConnectionCounter, 4> counters;
-  std::vector<std::unique_ptr<Transport>> transports;
+  std::vector<PeerStationLinks> links;
   const auto start_station = [&](size_t index, const std::string& entries) {
-    transports.push_back(*ConnectPeerStations(loop, configs_[index], *LoadEntries(index, entries)));
-    transports.back()->SetHandler(counters[index]);
+    links.push_back(*PeerStationLinks::Create(loop, configs_[index], *LoadEntries(index, entries)));
+    links.back().GetTransport().SetHandler(counters[index]);
   };
   const std::string listed = FormatEntry("c", 2) + FormatEntry("a", 0) + FormatEntry("b", 1);
   start_station(3, FormatEntry("a", 0) + FormatEntry("b", 3));  // Claims a name, without its CA.
@@ -83,6 +84,31 @@ TEST_F(FleetConfigTest, OnlyListedStationsConnectEachUnderItsOwnIndex) {
   EXPECT_EQ(counters[0].counts, (std::map<uint32_t, int>{{1, 1}}));
   EXPECT_EQ(counters[2].counts, (std::map<uint32_t, int>{{0, 1}}));
   EXPECT_TRUE(counters[3].counts.empty());
+}
+
+TEST_F(FleetConfigTest, AddingAndRemovingAPeerKeepsTheOtherConnections) {
+  AsioEventLoop loop;
+  std::array<ConnectionCounter, 3> counters;
+  std::vector<PeerStationLinks> links;
+  const std::string without_a = FormatEntry("b", 1) + FormatEntry("c", 2);
+  const std::string without_c = FormatEntry("a", 0) + FormatEntry("b", 1);
+  const std::string all_entries = FormatEntry("a", 0) + without_a;
+  for (size_t index = 0; index < counters.size(); ++index) {
+    const FleetConfig fleet = *LoadEntries(index, index == 1 ? without_a : all_entries);
+    links.push_back(*PeerStationLinks::Create(loop, configs_[index], fleet));
+    links.back().GetTransport().SetHandler(counters[index]);
+  }
+  ConnectionCounter& counter = counters[1];
+  ASSERT_TRUE(RunLoopUntil(loop, [&] { return counter.counts.size() == 1; }));
+  links[1].SetPeers(LoadEntries(1, all_entries)->peers);
+  ASSERT_TRUE(RunLoopUntil(loop, [&] { return counter.counts.size() == 2; }));
+  EXPECT_TRUE(counter.disconnected_indexes.empty());
+
+  links[1].SetPeers(LoadEntries(1, without_c)->peers);
+  RunLoopFor(loop, std::chrono::milliseconds(700));  // Station c dials again meanwhile.
+  EXPECT_THAT(links[1].GetPeerNames(), ::testing::ElementsAre("", "a"));
+  EXPECT_THAT(counter.disconnected_indexes, ::testing::ElementsAre(0));
+  EXPECT_EQ(counter.counts, (std::map<uint32_t, int>{{0, 1}, {1, 1}}));
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include "base/random.h"
 #include "station/certificates.h"
 #include "station/config_parser.h"
-#include "station/cooperative_directory.h"
+#include "station/cooperative_registry.h"
 
 namespace codedlm {
 namespace {
@@ -40,6 +40,10 @@ toml::table MakeStationTable(const StationSpec& spec) {
   for (const CoordinatorAddress& address : spec.coordinators) {
     toml::table entry{{"host", address.host}};
     for (const PortKey& key : kPortKeys) entry.insert(key.name, address.*key.member);
+    if (!address.fleet_host.empty()) entry.insert("fleet_host", address.fleet_host);
+    if (address.fleet_port != CoordinatorAddress().fleet_port) {
+      entry.insert("fleet_port", address.fleet_port);
+    }
     coordinators.push_back(std::move(entry));
   }
   return toml::table{{"version", kConfigVersion},
@@ -243,6 +247,7 @@ std::vector<fs::path> StationDirectory::ListCoordinatorFiles() const {
                                  GetAuthorityDirectory() / kStationSecretFileName, GetApiKeyFile()};
   if (const auto cooperative = CooperativeDirectory::FindForStation(*this)) {
     files.push_back(cooperative->GetPublicKeyFile());
+    files.push_back(cooperative->GetRegistryFile());
   }
   return files;
 }
@@ -256,6 +261,7 @@ Result<uint32_t> StationDirectory::WriteNodeDirectory(const StationSpec& spec, c
                      GetSpecFile().string(), GetRoleName(node.role), node.id, node_count - 1);
   }
   CODEDLM_ASSIGN_OR_RETURN(const toml::table table, MakeNodeTable(spec, node, GetSpecFile()));
+  if (!is_device) CODEDLM_RETURN_IF_ERROR(UpdateStationRecord(*this, spec));
   const fs::path directory = GetNodeDirectory(node);
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
   const std::vector<fs::path> sources =

@@ -55,25 +55,4 @@ Result<std::unique_ptr<Transport>> ConnectCoordinatorMesh(AsioEventLoop& loop,
   return std::unique_ptr<Transport>(std::move(connections));
 }
 
-Result<std::unique_ptr<Transport>> ConnectPeerStations(AsioEventLoop& loop,
-                                                       const CoordinatorConfig& config,
-                                                       const FleetConfig& fleet) {
-  // The id in the channel name keeps a station's other coordinators off this connection.
-  TlsTransportOptions options{.channel_name = fmt::format("stations-{}", config.id),
-                              .credentials = config.credentials,
-                              .peer_count = static_cast<uint32_t>(fleet.peers.size()),
-                              .listen_endpoint = Endpoint{config.listen_address, fleet.listen_port},
-                              .limits = {.max_payload_bytes = 0,
-                                         .max_queued_bytes = size_t{8} << 20,
-                                         .max_frames_per_second = 20'000}};
-  for (uint32_t index = 0; index < fleet.peers.size(); ++index) {
-    const PeerStation& peer = fleet.peers[index];
-    options.peer_ca_files.push_back(peer.ca_file);
-    // Of each pair, the station with the later name dials.
-    if (peer.name < fleet.station_name) options.dial_endpoints[index] = peer.endpoint;
-  }
-  CODEDLM_ASSIGN_OR_RETURN(auto connections, CreateTlsTransport(loop, std::move(options)));
-  return std::unique_ptr<Transport>(std::move(connections));
-}
-
 }  // namespace codedlm

@@ -5,7 +5,6 @@
 #include "base/transport.h"
 #include "net/asio_event_loop.h"
 #include "station/config.h"
-#include "station/fleet_config.h"
 
 namespace codedlm {
 
@@ -29,10 +28,5 @@ Result<std::unique_ptr<Transport>> ConnectToCoordinators(AsioEventLoop& loop,
 Result<std::unique_ptr<Transport>> ConnectCoordinatorMesh(AsioEventLoop& loop,
                                                           const CoordinatorConfig& config,
                                                           uint16_t CoordinatorAddress::*port);
-
-// A coordinator's connections to other stations, indexed like `fleet.peers`, which is not empty.
-Result<std::unique_ptr<Transport>> ConnectPeerStations(AsioEventLoop& loop,
-                                                       const CoordinatorConfig& config,
-                                                       const FleetConfig& fleet);
 
 }  // namespace codedlm

@@ -1,11 +1,11 @@
 #include "store/etcd_client.h"
 
-#include <openssl/evp.h>
-
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 #include <utility>
+
+#include "base/base64.h"
 
 namespace codedlm {
 namespace {
@@ -20,24 +20,13 @@ constexpr int kGrpcOutOfRange = 11;  // The revision is compacted, or in the fut
 // As a key it is the lowest one; as the end of a range it means "no end".
 constexpr std::string_view kZeroByte("\0", 1);
 
-std::string EncodeBase64(std::string_view bytes) {
-  std::string text(DivideRoundingUp(bytes.size(), 3) * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()), ViewBytes(bytes).data(), bytes.size());
-  return text;
-}
-
 // The gateway omits fields that have their default value, and writes 64-bit integers as strings.
 // These readers throw std::exception for anything unexpected, and ParseResponse catches it.
 
 std::string ReadBytesField(const json& object, const char* name) {
-  const std::string text = object.value(name, "");
-  std::string bytes(DivideRoundingUp(text.size(), 4) * 3, '\0');
-  if (EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()), ViewBytes(text).data(),
-                      text.size()) < 0) {
-    throw std::invalid_argument("invalid base64");
-  }
-  bytes.resize((text.find_last_not_of('=') + 1) * 3 / 4);
-  return bytes;
+  std::optional<std::string> bytes = DecodeBase64(object.value(name, ""));
+  if (!bytes) throw std::invalid_argument("invalid base64");
+  return *std::move(bytes);
 }
 
 uint64_t ReadIntegerField(const json& object, const char* name) {

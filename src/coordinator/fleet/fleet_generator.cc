@@ -246,6 +246,7 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
   if (is_engine_ready_) engine_ready_time_ = engine_status_time_;
   if (HasEnginePaused() && HasReadyPeer()) MoveJobsFromEngine();
   for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (options_.peer_names[index].empty()) continue;
     status.peer_stations.push_back({options_.peer_names[index], GetPeerState(index),
                                     CountOwnJobs(index), host_.CountJobs(index)});
   }

@@ -25,6 +25,11 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
 
   // Call before the loop runs.
   void SetListener(GeneratorListener& listener) { listener_ = &listener; }
+  // Names may be appended, and the name of a removed peer is empty.
+  void SetPeerNames(std::vector<std::string> names) {
+    peers_.resize(names.size());
+    options_.peer_names = std::move(names);
+  }
 
   void StartJob(GenerationJob job) override;
   void StopJob(std::string request_id) override;
@@ -86,7 +91,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   void OnFrame(uint32_t peer_index, Frame frame) override;
   void OnDisconnected(uint32_t peer_index) override;
 
-  const FleetOptions options_;
+  FleetOptions options_;
   EventLoop& loop_;
   Transport& transport_;
   Generator& engine_;

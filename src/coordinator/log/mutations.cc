@@ -93,4 +93,16 @@ Mutation MakeApiKeyRevocation(const std::string& user) {
   return {.subject = EncodeApiKey({.user = user}).key, .plan = std::move(plan)};
 }
 
+Mutation MakeRegistryUpdate(const RegistryEntry& entry) {
+  const Transaction::Put put = EncodeRegistryEntry(entry);
+  auto plan = [entry, put](const StationState& state, Transaction& transaction) -> PlanResult {
+    const auto existing = state.GetRegistryEntries().find(entry.name);
+    if (existing != state.GetRegistryEntries().end() && existing->second.serial >= entry.serial) {
+      return Status();
+    }
+    return PlanPut(state, put, transaction);
+  };
+  return {.subject = put.key, .plan = std::move(plan)};
+}
+
 }  // namespace codedlm

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "coordinator/log/records.h"
+#include "coordinator/log/registry_entry.h"
 #include "coordinator/log/write_queue.h"
 
 namespace codedlm {
@@ -21,6 +22,8 @@ Mutation MakeExclusion(const ExclusionRecord& exclusion);
 Mutation MakeReplacement(uint32_t slot, uint32_t generation);
 Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key);
 Mutation MakeApiKeyRevocation(const std::string& user);
+// Succeeds once the entry of this name has at least this serial.
+Mutation MakeRegistryUpdate(const RegistryEntry& entry);
 
 Status MakeUnknownRequestError(const std::string& id);
 

@@ -15,10 +15,7 @@ double ConvertToSeconds(Duration duration) {
 std::optional<std::string> FindCancellationReason(const PlanningInput& input,
                                                   const RequestRecord& request,
                                                   bool are_all_alive) {
-  const auto api_key = input.state.GetApiKeys().find(request.spec.user);
-  if (api_key != input.state.GetApiKeys().end() && api_key->second.is_revoked) {
-    return kRevocationReason;
-  }
+  if (input.state.IsUserRevoked(request.spec.user)) return kRevocationReason;
   // A coordinator that is only paused or cut off may still have the client's connection.
   if (request.spec.is_bound_to_connection && are_all_alive && input.readers.IsUnread(request.id)) {
     return "its client disconnected";

@@ -107,6 +107,14 @@ class ReplicatedRequestLog final : public RequestLog {
     return progress_.GetProgress(request);
   }
 
+  void PutRegistryEntry(RegistryEntry entry, StatusCallback on_done) override {
+    CommitMutation(MakeRegistryUpdate(entry), std::move(on_done));
+  }
+
+  const RegistryEntries& GetRegistryEntries() const override {
+    return mirror_.GetState().GetRegistryEntries();
+  }
+
   void AddApiKey(std::string user, const Digest& key_digest, StatusCallback on_done) override {
     CommitUserMutation(MakeApiKeyAddition({std::move(user), key_digest, GetUnixSeconds()}),
                        std::move(on_done));

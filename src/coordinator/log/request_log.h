@@ -12,6 +12,7 @@
 #include "coordinator/engine/generator.h"
 #include "coordinator/log/log_options.h"
 #include "coordinator/log/records.h"
+#include "coordinator/log/registry_entry.h"
 #include "store/key_value_store.h"
 
 namespace codedlm {
@@ -75,6 +76,11 @@ class RequestLog : public GeneratorListener {
   // the finished ones, latest outcome first.
   virtual std::vector<ListedRequest> ListRequests() const = 0;
   virtual RequestProgress GetProgress(const RequestRecord& request) const = 0;
+
+  // Succeeds once the store has an entry of this name with at least this serial. The requests of a
+  // revoked user are cancelled soon afterwards.
+  virtual void PutRegistryEntry(RegistryEntry entry, StatusCallback on_done) = 0;
+  virtual const RegistryEntries& GetRegistryEntries() const = 0;  // Reads the mirror.
 
   // Fails with kConflict if `user` has another key that is not revoked.
   virtual void AddApiKey(std::string user, const Digest& key_digest, StatusCallback on_done) = 0;

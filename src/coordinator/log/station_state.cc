@@ -43,6 +43,12 @@ Status StationState::ApplyChange(const KeyChange& change, TimePoint time, Change
     return DecodeSlot(change).GetStatus();
   }
   key_revisions_[change.key] = change.revision;
+  if (key->kind == KeyKind::kRegistry) {
+    CODEDLM_ASSIGN_OR_RETURN(const RegistryEntry entry, DecodeRegistryEntry(change));
+    registry_entries_[entry.name] = entry;
+    if (!entry.revoked_user.empty()) revoked_members_.insert(entry.revoked_user);
+    return {};
+  }
   if (key->kind == KeyKind::kApiKey) {
     CODEDLM_ASSIGN_OR_RETURN(const ApiKeyRecord api_key, DecodeApiKey(change));
     api_keys_[api_key.user] = api_key;
@@ -160,6 +166,11 @@ std::vector<ExclusionRecord> StationState::ListExclusions() const {
   exclusions.reserve(exclusions_.size());
   for (const auto& [order, exclusion] : exclusions_) exclusions.push_back(exclusion);
   return exclusions;
+}
+
+bool StationState::IsUserRevoked(const std::string& user) const {
+  const auto api_key = api_keys_.find(user);
+  return api_key != api_keys_.end() ? api_key->second.is_revoked : revoked_members_.contains(user);
 }
 
 Revision StationState::GetKeyRevision(const std::string& key) const {

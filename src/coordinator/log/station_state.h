@@ -70,7 +70,9 @@ class StationState {
   bool HasExclusion(uint32_t slot, uint32_t generation) const;
   std::vector<ExclusionRecord> ListExclusions() const;  // Oldest first.
   const std::map<std::string, ApiKeyRecord>& GetApiKeys() const { return api_keys_; }  // By user.
-  // For slot and API keys only.
+  const RegistryEntries& GetRegistryEntries() const { return registry_entries_; }
+  bool IsUserRevoked(const std::string& user) const;
+  // For the keys that are not part of a request.
   Revision GetKeyRevision(const std::string& key) const;
 
  private:
@@ -86,6 +88,8 @@ class StationState {
   std::map<uint32_t, uint32_t> slot_generations_;
   std::map<std::pair<Revision, std::string>, ExclusionRecord> exclusions_;
   std::map<std::string, ApiKeyRecord> api_keys_;
+  RegistryEntries registry_entries_;
+  std::set<std::string> revoked_members_;
   std::map<std::string, Revision> key_revisions_;
 };
 

@@ -63,6 +63,7 @@ std::optional<ParsedKey> ParseKey(std::string_view key) {
   if (key.starts_with("slot/")) return ParsedKey{KeyKind::kSlot};
   if (key.starts_with("exclusion/")) return ParsedKey{KeyKind::kExclusion};
   if (key.starts_with("api_key/")) return ParsedKey{KeyKind::kApiKey};
+  if (key.starts_with("registry/")) return ParsedKey{KeyKind::kRegistry};
   if (!key.starts_with(kRequestPrefix)) return std::nullopt;
   key.remove_prefix(kRequestPrefix.size());
   const std::string id(key.substr(0, key.find('/')));
@@ -245,6 +246,20 @@ Result<ApiKeyRecord> DecodeApiKey(const KeyChange& change) {
   const std::optional<Digest> key_digest = ReadDigest(value.key_digest());
   if (!key_digest) return MakeDamageError(change);
   return ApiKeyRecord{value.user(), *key_digest, value.created_unix_seconds(), value.is_revoked()};
+}
+
+Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry) {
+  proto::RegistryEntryValue value;
+  value.set_name(entry.name);
+  value.set_serial(entry.serial);
+  value.set_revoked_user(entry.revoked_user);
+  value.set_signed_record(entry.signed_record);
+  return EncodeValue("registry/" + entry.name, value);
+}
+
+Result<RegistryEntry> DecodeRegistryEntry(const KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::RegistryEntryValue>(change));
+  return RegistryEntry{value.name(), value.serial(), value.revoked_user(), value.signed_record()};
 }
 
 }  // namespace codedlm

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "coordinator/log/records.h"
+#include "coordinator/log/registry_entry.h"
 #include "store/key_value_store.h"
 
 // The store's keys. Each value is a format version byte, an 8-byte checksum of the key and the
@@ -18,6 +19,7 @@
 //   slot/SLOT                SlotValue
 //   exclusion/SLOT/GENERATION  ExclusionValue, immutable
 //   api_key/USER             ApiKeyValue
+//   registry/NAME            RegistryEntryValue
 
 namespace codedlm {
 
@@ -30,7 +32,16 @@ inline size_t GetChunkTokenCount(const RequestRecord& request) {
   return request.spec.parameters.top_logprob_count ? kChunkTokenCount / 8 : kChunkTokenCount;
 }
 
-enum class KeyKind { kSpec, kAssignment, kTokenChunk, kOutcome, kSlot, kExclusion, kApiKey };
+enum class KeyKind {
+  kSpec,
+  kAssignment,
+  kTokenChunk,
+  kOutcome,
+  kSlot,
+  kExclusion,
+  kApiKey,
+  kRegistry
+};
 
 struct ParsedKey {
   KeyKind kind = KeyKind::kSpec;
@@ -63,6 +74,7 @@ Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
 Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation);
 Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion);
 Transaction::Put EncodeApiKey(const ApiKeyRecord& api_key);
+Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry);
 
 struct SlotGeneration {
   uint32_t slot = 0;
@@ -78,5 +90,6 @@ Result<Assignment> DecodeAssignment(const KeyChange& change);
 Result<SlotGeneration> DecodeSlot(const KeyChange& change);
 Result<ExclusionRecord> DecodeExclusion(const KeyChange& change);
 Result<ApiKeyRecord> DecodeApiKey(const KeyChange& change);
+Result<RegistryEntry> DecodeRegistryEntry(const KeyChange& change);
 
 }  // namespace codedlm

@@ -12,10 +12,10 @@
 #include "base/heap_trimmer.h"
 #include "base/physical_memory.h"
 #include "base/worker_pool.h"
-#include "coordinator/fleet/fleet_generator.h"
 #include "coordinator/health/health_exchange.h"
 #include "coordinator/log/request_log.h"
 #include "coordinator/node/evidence_replicator.h"
+#include "coordinator/node/fleet_node.h"
 #include "coordinator/node/generator_bridge.h"
 #include "coordinator/node/node_options.h"
 #include "model/model_text.h"
@@ -34,8 +34,6 @@ enum ControlChannel : uint8_t {
   kControlChannelCount
 };
 
-enum FleetChannel : uint8_t { kJobChannel, kPeerHealthChannel, kFleetChannelCount };
-
 std::vector<std::string> ListEvidenceFiles(const RequestLog& log) {
   std::vector<std::string> names;
   for (const ExclusionRecord& exclusion : log.GetStationStatus().exclusions) {
@@ -46,31 +44,6 @@ std::vector<std::string> ListEvidenceFiles(const RequestLog& log) {
 
 // For the etcd member, and for growth between two checks of the resident set.
 constexpr uint64_t kHeapReserveBytes = 200'000'000;
-
-// The pointers are null for a coordinator without peer stations.
-struct Fleet {
-  std::string station_name;
-  std::vector<std::string> peer_names;
-  std::unique_ptr<Transport> transport;
-  std::unique_ptr<TransportMultiplexer> channels;
-  std::unique_ptr<FleetGenerator> generator;
-};
-
-Result<Fleet> JoinFleet(const CoordinatorConfig& config, const EngineOptions& engine_options,
-                        AsioEventLoop& loop, Generator& local_generator) {
-  Fleet fleet;
-  if (config.fleet_file.empty()) return fleet;
-  CODEDLM_ASSIGN_OR_RETURN(const FleetConfig fleet_config, LoadFleetConfig(config));
-  if (fleet_config.peers.empty()) return fleet;
-  CODEDLM_ASSIGN_OR_RETURN(fleet.transport, ConnectPeerStations(loop, config, fleet_config));
-  fleet.channels = std::make_unique<TransportMultiplexer>(*fleet.transport, kFleetChannelCount);
-  fleet.station_name = fleet_config.station_name;
-  for (const PeerStation& peer : fleet_config.peers) fleet.peer_names.push_back(peer.name);
-  fleet.generator =
-      std::make_unique<FleetGenerator>(MakeFleetOptions(config, fleet_config, engine_options), loop,
-                                       fleet.channels->GetChannel(kJobChannel), local_generator);
-  return fleet;
-}
 
 void RunLoops(AsioEventLoop& control_loop, AsioEventLoop& engine_loop) {
   std::thread engine_thread([&] {
@@ -126,10 +99,10 @@ Status RunCoordinator(const CoordinatorConfig& config) {
   });
 
   GeneratorBridge local_generator(engine_loop, engine);
-  CODEDLM_ASSIGN_OR_RETURN(const Fleet fleet,
-                           JoinFleet(config, engine_options, control_loop, local_generator));
-  Generator& generator =
-      fleet.generator ? static_cast<Generator&>(*fleet.generator) : local_generator;
+  CODEDLM_ASSIGN_OR_RETURN(const auto fleet,
+                           FleetNode::Create(config, MakeFleetOptions(config, engine_options),
+                                             control_loop, local_generator));
+  Generator& generator = fleet ? static_cast<Generator&>(fleet->GetGenerator()) : local_generator;
   RequestLogOptions log_options = MakeRequestLogOptions(config, model, engine_options.memory_plan);
   log_options.damage = engine_options.damage;
   const BoardMonitor board({config.data_directory, !IsLoopbackHost(config.GetOwnAddress().host)});
@@ -139,19 +112,15 @@ Status RunCoordinator(const CoordinatorConfig& config) {
   EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop,
                               channels.GetChannel(kEvidenceChannel),
                               [&] { return ListEvidenceFiles(*log); });
-  if (fleet.generator) fleet.generator->SetListener(*log);
-  ListenerBridge listener(
-      control_loop, fleet.generator ? static_cast<GeneratorListener&>(*fleet.generator) : *log,
-      evidence);
+  ListenerBridge listener(control_loop,
+                          fleet ? static_cast<GeneratorListener&>(fleet->GetGenerator()) : *log,
+                          evidence);
   engine.SetListener(listener);
 
   HealthExchange health(
       control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(),
       [&] { return SummarizeStation(config, model.GetName(), log->GetStationStatus()); });
-  if (fleet.channels) {
-    health.ConnectPeers(fleet.channels->GetChannel(kPeerHealthChannel), fleet.station_name,
-                        fleet.peer_names);
-  }
+  if (fleet) fleet->ConnectStation(*log, health);
 
   ApiOptions api_options{.config = config,
                          .model_name = model.GetName(),
@@ -160,6 +129,7 @@ Status RunCoordinator(const CoordinatorConfig& config) {
                          .evidence_directory = GetEvidenceDirectory(config),
                          .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits,
                                                              engine_options.memory_plan)};
+  if (fleet) api_options.registry = fleet->GetRegistry();
   api_options.accept_store_loss = [&] { return store->AcceptLoss(); };
   api_options.list_fleet_members = [&] { return health.ListMembers(); };
   CODEDLM_ASSIGN_OR_RETURN(const auto api,

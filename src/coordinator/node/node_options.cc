@@ -118,22 +118,13 @@ RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const M
   return options;
 }
 
-FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const FleetConfig& fleet,
-                              const EngineOptions& engine) {
-  FleetOptions options{
-      .model_digest = engine.model.GetDigest(),
-      .codec = engine.codec,
-      .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits, engine.memory_plan),
-      .damage = engine.damage,
-      .min_local_job_count = config.min_local_job_count,
-      .max_hosting_job_count = config.max_hosting_job_count};
-  for (const PeerStation& peer : fleet.peers) {
-    options.peer_names.push_back(peer.name);
-    if (peer.name < fleet.station_name) ++options.first_peer_index;
-  }
-  // Coordinators of one station start at different peers too, so that a small burst spreads out.
-  options.first_peer_index += config.id;
-  return options;
+FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const EngineOptions& engine) {
+  return {.model_digest = engine.model.GetDigest(),
+          .codec = engine.codec,
+          .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits, engine.memory_plan),
+          .damage = engine.damage,
+          .min_local_job_count = config.min_local_job_count,
+          .max_hosting_job_count = config.max_hosting_job_count};
 }
 
 }  // namespace codedlm

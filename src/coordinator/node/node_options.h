@@ -6,7 +6,6 @@
 #include "coordinator/fleet/fleet_options.h"
 #include "coordinator/log/log_options.h"
 #include "station/config.h"
-#include "station/fleet_config.h"
 #include "store/etcd_options.h"
 
 // The options of a coordinator's components, from its configuration.
@@ -25,7 +24,6 @@ EtcdOptions MakeEtcdOptions(const CoordinatorConfig& config);
 RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const Model& model,
                                         const MemoryPlan& memory_plan);
 
-FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const FleetConfig& fleet,
-                              const EngineOptions& engine);
+FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const EngineOptions& engine);
 
 }  // namespace codedlm

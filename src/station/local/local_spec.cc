@@ -5,6 +5,7 @@
 #include "base/physical_memory.h"
 #include "base/thread_pool.h"
 #include "station/config_parser.h"
+#include "station/cooperative_directory.h"
 #include "station/local/namespace_network.h"
 
 namespace codedlm {
@@ -78,6 +79,17 @@ Status AssignPorts(const LocalStationOptions& options, bool is_existing, Station
   return {};
 }
 
+Status AssignFleetPorts(StationSpec& spec, PortReservation& ports) {
+  for (CoordinatorAddress& address : spec.coordinators) {
+    if (address.fleet_port == CoordinatorAddress().fleet_port) {
+      CODEDLM_ASSIGN_OR_RETURN(address.fleet_port, ports.ReserveFreePort());
+    } else {
+      CODEDLM_RETURN_IF_ERROR(ports.ReservePort(address.fleet_port).AddContext("fleet_port"));
+    }
+  }
+  return {};
+}
+
 Status SetNodeOptions(const LocalStationOptions& options, const std::vector<uint32_t>& cores,
                       StationSpec& spec) {
   spec.device_options = toml::table{{"data_directory", "data"}};
@@ -123,6 +135,9 @@ Result<StationSpec> PlanLocalStation(const LocalStationOptions& options,
   CODEDLM_ASSIGN_OR_RETURN(
       StationSpec spec, is_existing ? ReadExistingSpec(options, directory) : MakeNewSpec(options));
   CODEDLM_RETURN_IF_ERROR(AssignPorts(options, is_existing, spec, ports));
+  if (CooperativeDirectory::FindForStation(directory)) {
+    CODEDLM_RETURN_IF_ERROR(AssignFleetPorts(spec, ports));
+  }
   CODEDLM_RETURN_IF_ERROR(SetNodeOptions(options, cores, spec));
   CODEDLM_RETURN_IF_ERROR(directory.ValidateSpec(spec));
   return spec;

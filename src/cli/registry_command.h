@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cli/command.h"
+#include "station/cooperative_registry.h"
+
+namespace codedlm {
+
+// Adds the required option --cooperative to `command`, and returns the action that calls `run`.
+inline CommandRegistration::Action DefineRegistryAction(
+    CLI::App& command, std::function<Status(CooperativeRegistry&)> run) {
+  const auto path = std::make_shared<std::filesystem::path>();
+  command.add_option("--cooperative", *path, "The cooperative's directory, for all its stations")
+      ->type_name("DIR")
+      ->envname("CODEDLM_COOPERATIVE")
+      ->required();
+  return [path, run = std::move(run)]() -> Status {
+    CODEDLM_ASSIGN_OR_RETURN(const auto directory, CooperativeDirectory::Open(*path));
+    CODEDLM_ASSIGN_OR_RETURN(auto cooperative, CooperativeRegistry::Open(directory));
+    return run(cooperative);
+  };
+}
+
+}  // namespace codedlm

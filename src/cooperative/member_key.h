@@ -1,0 +1,37 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+// A member key is an API key that the cooperative has signed, so any station can check it alone.
+// Its user is "NAME#ID", with a random ID for each key. A station's own users never contain '#'.
+
+namespace codedlm {
+
+inline constexpr std::string_view kMemberKeyPrefix = "cdlm-coop1-";
+inline constexpr size_t kMaxMemberNameBytes = 128;
+
+// Returns `text` in Unicode NFC, without invisible marks, and with single spaces between its words
+// only. Fails if it is not UTF-8.
+Result<std::string> NormalizeText(std::string_view text);
+// As NormalizeText, and fails unless the result is valid as a person's name.
+Result<std::string> ParseMemberName(std::string_view text);
+// Returns a value that is equal for normalized names that differ only in case or character width.
+std::string FoldName(std::string_view name);
+
+std::string DrawMemberUser(std::string_view name);
+inline std::string_view GetMemberName(std::string_view user) {
+  return user.substr(0, user.find('#'));
+}
+
+// The same arguments always give the same key, so no file needs to hold it.
+std::string IssueMemberKey(EVP_PKEY& signing_key, std::string_view user);
+// Returns the user of `key`, if the cooperative has issued it. It may have been revoked.
+std::optional<std::string> VerifyMemberKey(EVP_PKEY& public_key, std::string_view key);
+
+}  // namespace codedlm

@@ -1,0 +1,12 @@
+// Parses arbitrary bytes as a CSV file of members.
+
+#include "base/bytes.h"
+#include "cooperative/member_key.h"
+#include "cooperative/member_list.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const auto names = codedlm::ParseMemberList(std::string(codedlm::ViewText({data, size})), {});
+  if (!names.IsOk()) return 0;
+  for (const std::string& name : *names) CODEDLM_CHECK(*codedlm::ParseMemberName(name) == name);
+  return 0;
+}

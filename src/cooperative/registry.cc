@@ -1,0 +1,170 @@
+#include "cooperative/registry.h"
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/base64.h"
+#include "base/digest.h"
+#include "base/file.h"
+#include "cooperative/registry.pb.h"
+#include "cooperative/signature.h"
+
+namespace codedlm {
+namespace {
+
+constexpr std::string_view kRecordPurpose = "registry record 1";
+// The file has this word, the record count, and each signed record in base64, on separate lines.
+constexpr std::string_view kRegistryFileFormat = "codedlm-registry-1";
+
+uint64_t HashRegistryBytes(std::string_view bytes) {
+  return DigestHash()(ComputeDigest(ViewBytes(bytes)));
+}
+
+std::string EncodeRecord(const RegistryRecord& record) {
+  proto::RegistryRecordValue value;
+  value.set_name(record.name);
+  value.set_serial(record.serial);
+  value.set_is_revoked(record.is_revoked);
+  value.set_created_unix_seconds(record.created_unix_seconds);
+  value.set_coordinator_ca(record.coordinator_ca);
+  for (const Endpoint& endpoint : record.coordinators) {
+    proto::RegistryRecordValue::Address& address = *value.add_coordinators();
+    address.set_host(endpoint.host);
+    address.set_port(endpoint.port);
+  }
+  return value.SerializeAsString();
+}
+
+Result<RegistryRecord> VerifyRecord(EVP_PKEY& public_key, std::string_view signed_bytes) {
+  const auto bytes = VerifyMessage(public_key, kRecordPurpose, signed_bytes);
+  proto::RegistryRecordValue value;
+  if (!bytes || !value.ParseFromArray(bytes->data(), bytes->size())) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a registry record lacks the signature of this cooperative");
+  }
+  RegistryRecord record{
+      .name = value.name(),
+      .serial = value.serial(),
+      .is_revoked = value.is_revoked(),
+      .created_unix_seconds = value.created_unix_seconds(),
+      .coordinator_ca = value.coordinator_ca(),
+      .signed_bytes = std::string(signed_bytes),
+      .bucket_index = HashRegistryBytes(value.name()) % std::tuple_size_v<RegistrySummary>};
+  for (const proto::RegistryRecordValue::Address& address : value.coordinators()) {
+    record.coordinators.push_back({address.host(), static_cast<uint16_t>(address.port())});
+  }
+  return record;
+}
+
+}  // namespace
+
+Status Registry::MergeRecord(std::string_view signed_bytes) {
+  const Digest digest = ComputeDigest(ViewBytes(signed_bytes));
+  if (merged_digests_.contains(digest)) return {};
+  CODEDLM_ASSIGN_OR_RETURN(RegistryRecord record, VerifyRecord(*public_key_, signed_bytes));
+  merged_digests_.insert(digest);
+  RegistryRecord& known = records_[record.name];
+  // The order is total, so that two records with one serial have the same winner everywhere.
+  if (std::tie(record.serial, record.is_revoked, record.signed_bytes) <
+      std::tie(known.serial, known.is_revoked, known.signed_bytes)) {
+    return {};
+  }
+  uint64_t& bucket_hash = summary_[record.bucket_index];
+  if (!known.signed_bytes.empty()) bucket_hash ^= HashRegistryBytes(known.signed_bytes);
+  bucket_hash ^= HashRegistryBytes(signed_bytes);
+  known = std::move(record);
+  return {};
+}
+
+Status Registry::MergeRecords(const std::vector<std::string>& signed_records) {
+  for (const std::string& record : signed_records) CODEDLM_RETURN_IF_ERROR(MergeRecord(record));
+  return {};
+}
+
+Status Registry::SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_t unix_seconds) {
+  const auto known = records_.find(record.name);
+  if (known == records_.end() && !record.is_revoked && records_.size() >= kMaxRegistryRecordCount) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "a cooperative has at most {} keys and stations", kMaxRegistryRecordCount);
+  }
+  record.serial =
+      std::max<uint64_t>(unix_seconds, known == records_.end() ? 1 : known->second.serial + 1);
+  record.created_unix_seconds =
+      known == records_.end() ? unix_seconds : known->second.created_unix_seconds;
+  return MergeRecord(SignMessage(signing_key, kRecordPurpose, EncodeRecord(record)));
+}
+
+Status Registry::MergeFile(const std::filesystem::path& path) {
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(path));
+  std::istringstream words{std::string(ViewText(content))};
+  std::string word;
+  size_t record_count = 0;
+  if (!(words >> word >> record_count) || word != kRegistryFileFormat) {
+    return MakeError(StatusCode::kCorruption, "{} does not have the format {}", path.string(),
+                     kRegistryFileFormat);
+  }
+  for (size_t index = 0; index < record_count; ++index) {
+    if (!(words >> word)) {
+      return MakeError(StatusCode::kCorruption, "{} ends after {} of {} records", path.string(),
+                       index, record_count);
+    }
+    CODEDLM_RETURN_IF_ERROR(MergeRecord(DecodeBase64(word).value_or("")).AddContext(path.string()));
+  }
+  return {};
+}
+
+Status Registry::WriteFile(const std::filesystem::path& path) const {
+  std::string text = fmt::format("{}\n{}\n", kRegistryFileFormat, records_.size());
+  for (const auto& [name, record] : records_) text += EncodeBase64(record.signed_bytes) + '\n';
+  return WriteFileAtomically(path, {ViewBytes(text)}, 0600);
+}
+
+const RegistryRecord* Registry::FindRecord(std::string_view prefix,
+                                           std::string_view subject) const {
+  const auto position = records_.find(fmt::format("{}{}", prefix, subject));
+  return position == records_.end() ? nullptr : &position->second;
+}
+
+std::vector<RegistryRecord> Registry::ListRecords(std::string_view prefix) const {
+  std::vector<RegistryRecord> records;
+  for (const auto& [name, record] : records_) {
+    if (name.starts_with(prefix)) records.push_back(record);
+  }
+  return records;
+}
+
+std::vector<std::vector<std::string>> Registry::ListDifferingBuckets(
+    const RegistrySummary& other) const {
+  if (other == summary_) return {};
+  std::vector<std::vector<std::string>> buckets(summary_.size());
+  for (const auto& [name, record] : records_) {
+    const size_t index = record.bucket_index;
+    if (summary_[index] != other[index]) buckets[index].push_back(record.signed_bytes);
+  }
+  std::erase_if(buckets, [](const auto& bucket) { return bucket.empty(); });
+  return buckets;
+}
+
+std::string EncodeRegistryUpdate(const RegistryUpdate& update) {
+  proto::RegistryMessage message;
+  if (update.summary) {
+    message.mutable_bucket_hashes()->Add(update.summary->begin(), update.summary->end());
+  }
+  for (const std::string& record : update.signed_records) message.add_signed_records(record);
+  return message.SerializeAsString();
+}
+
+Result<RegistryUpdate> DecodeRegistryUpdate(const std::string& bytes) {
+  proto::RegistryMessage message;
+  RegistrySummary summary{};
+  if (!message.ParseFromString(bytes) ||
+      (!message.bucket_hashes().empty() && message.bucket_hashes_size() != std::ssize(summary))) {
+    return MakeError(StatusCode::kInvalidArgument, "{} bytes are not a registry message",
+                     bytes.size());
+  }
+  std::ranges::copy(message.bucket_hashes(), summary.begin());
+  return RegistryUpdate{message.bucket_hashes().empty() ? std::nullopt : std::optional(summary),
+                        {message.signed_records().begin(), message.signed_records().end()}};
+}
+
+}  // namespace codedlm

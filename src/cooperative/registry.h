@@ -1,0 +1,84 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <array>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/status.h"
+#include "net/endpoint.h"
+
+namespace codedlm {
+
+inline constexpr std::string_view kKeyRecordPrefix = "key/";          // Before a user.
+inline constexpr std::string_view kStationRecordPrefix = "station/";  // Before a station's name.
+// Revoked keys and removed stations count too.
+inline constexpr size_t kMaxRegistryRecordCount = 5'000;
+
+// One statement of the cooperative about a member key or a station.
+struct RegistryRecord {
+  std::string GetSubject() const { return name.substr(name.find('/') + 1); }
+
+  std::string name;
+  uint64_t serial = 0;  // Of two records with one name, the higher serial counts.
+  bool is_revoked = false;
+  int64_t created_unix_seconds = 0;
+  // For a station: its CA as PEM, and where its coordinators accept other stations, by id.
+  std::string coordinator_ca;
+  std::vector<Endpoint> coordinators;
+
+  std::string signed_bytes;  // All of the above, with the cooperative's signature.
+  size_t bucket_index = 0;   // Follows from `name`.
+};
+
+// A hash of the records in each bucket. Two registries exchange only the buckets that differ.
+using RegistrySummary = std::array<uint64_t, 64>;
+
+// A set of signed records. Merging never drops a name or lowers a serial, so copies converge in
+// whatever order they meet, and an old copy cannot undo a revocation.
+class Registry {
+ public:
+  explicit Registry(std::shared_ptr<EVP_PKEY> public_key) : public_key_(std::move(public_key)) {}
+
+  // Ignores a record that is known or outdated. Fails unless the cooperative has signed it.
+  Status MergeRecord(std::string_view signed_bytes);
+  Status MergeRecords(const std::vector<std::string>& signed_records);
+  // Signs and merges `record`. Its serial is the time, so that it also replaces records that this
+  // copy lacks because it was restored from a backup.
+  Status SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_t unix_seconds);
+
+  Status MergeFile(const std::filesystem::path& path);
+  Status WriteFile(const std::filesystem::path& path) const;
+
+  EVP_PKEY& GetPublicKey() const { return *public_key_; }
+  const std::map<std::string, RegistryRecord>& GetRecords() const { return records_; }  // By name.
+  const RegistryRecord* FindRecord(std::string_view prefix, std::string_view subject) const;
+  std::vector<RegistryRecord> ListRecords(std::string_view prefix) const;
+
+  const RegistrySummary& GetSummary() const { return summary_; }
+  // Returns the signed records of each non-empty bucket that differs from `other`.
+  std::vector<std::vector<std::string>> ListDifferingBuckets(const RegistrySummary& other) const;
+
+ private:
+  std::shared_ptr<EVP_PKEY> public_key_;
+  std::map<std::string, RegistryRecord> records_;
+  RegistrySummary summary_{};
+  std::set<Digest> merged_digests_;  // Saves a signature check for each repeated record.
+};
+
+// What two holders of a registry send each other.
+struct RegistryUpdate {
+  std::optional<RegistrySummary> summary;  // Of the sender.
+  std::vector<std::string> signed_records;
+};
+
+std::string EncodeRegistryUpdate(const RegistryUpdate& update);
+Result<RegistryUpdate> DecodeRegistryUpdate(const std::string& bytes);
+
+}  // namespace codedlm

@@ -1,0 +1,91 @@
+#include "cooperative/registry.h"
+
+#include <gmock/gmock.h>
+#include <openssl/evp.h>
+
+#include "base/temporary_directory.h"
+#include "cooperative/member_key.h"
+#include "cooperative/signature.h"
+
+namespace codedlm {
+namespace {
+
+class RegistryTest : public ::testing::Test {
+ protected:
+  static std::shared_ptr<EVP_PKEY> GenerateSigningKey() {
+    return {EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free};
+  }
+
+  // Returns the number of records that were sent.
+  static size_t SendRecords(const Registry& sender, Registry& receiver) {
+    size_t record_count = 0;
+    for (const auto& bucket : sender.ListDifferingBuckets(receiver.GetSummary())) {
+      const RegistryUpdate update = *DecodeRegistryUpdate(EncodeRegistryUpdate({{}, bucket}));
+      EXPECT_TRUE(receiver.MergeRecords(update.signed_records).IsOk());
+      record_count += bucket.size();
+    }
+    return record_count;
+  }
+
+  std::shared_ptr<EVP_PKEY> key_ = GenerateSigningKey();
+  Registry registry_{key_};
+};
+
+TEST_F(RegistryTest, AMemberKeyIsValidOnlyUnchangedAndInItsCooperative) {
+  const std::string user = DrawMemberUser("José García");
+  const std::string key = IssueMemberKey(*key_, user);
+  EXPECT_THAT(key, ::testing::MatchesRegex("[-_a-zA-Z0-9]+"));
+  EXPECT_EQ(VerifyMemberKey(*key_, key), user);
+  EXPECT_FALSE(VerifyMemberKey(*GenerateSigningKey(), key));
+  for (size_t index = 0; index < key.size(); ++index) {
+    std::string changed_key = key;
+    changed_key[index] = key[index] == 'A' ? 'B' : 'A';
+    EXPECT_FALSE(VerifyMemberKey(*key_, changed_key)) << index;
+    EXPECT_FALSE(VerifyMemberKey(*key_, key.substr(0, index))) << index;
+  }
+}
+
+TEST_F(RegistryTest, ASignatureServesOnePurpose) {
+  const std::string signed_message = SignMessage(*key_, "first", "text");
+  EXPECT_EQ(VerifyMessage(*key_, "first", signed_message), "text");
+  EXPECT_FALSE(VerifyMessage(*key_, "second", signed_message));
+}
+
+TEST_F(RegistryTest, AnOldCopyCannotUndoARevocationAndReceivesOneBucket) {
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_TRUE(registry_.SignRecord(*key_, {fmt::format("key/{}", index)}, 1000).IsOk());
+  }
+  Registry old_copy = registry_;
+  // The operator's clock has been set back.
+  ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "key/7", .is_revoked = true}, 5).IsOk());
+  SendRecords(old_copy, registry_);
+  EXPECT_LT(SendRecords(registry_, old_copy), 15);
+  EXPECT_TRUE(old_copy.FindRecord(kKeyRecordPrefix, "7")->is_revoked);
+  EXPECT_EQ(old_copy.GetSummary(), registry_.GetSummary());
+}
+
+TEST_F(RegistryTest, RefusesARecordOfAnotherCooperative) {
+  const auto other_key = GenerateSigningKey();
+  Registry other(other_key);
+  ASSERT_TRUE(other.SignRecord(*other_key, {"station/north"}, 1).IsOk());
+  EXPECT_FALSE(registry_.MergeRecord(other.GetRecords().begin()->second.signed_bytes).IsOk());
+  EXPECT_TRUE(registry_.GetRecords().empty());
+}
+
+TEST_F(RegistryTest, AFileIsReadWholeOrRefused) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "registry";
+  ASSERT_TRUE(registry_.SignRecord(*key_, {"key/a"}, 1).IsOk());
+  ASSERT_TRUE(registry_.SignRecord(*key_, {"key/b"}, 1).IsOk());
+  ASSERT_TRUE(registry_.WriteFile(path).IsOk());
+  Registry copy(key_);
+  ASSERT_TRUE(copy.MergeFile(path).IsOk());
+  EXPECT_EQ(copy.GetSummary(), registry_.GetSummary());
+  for (size_t size = std::filesystem::file_size(path) - 1; size-- > 0;) {
+    std::filesystem::resize_file(path, size);
+    EXPECT_FALSE(Registry(key_).MergeFile(path).IsOk()) << size;
+  }
+}
+
+}  // namespace
+}  // namespace codedlm

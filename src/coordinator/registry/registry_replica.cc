@@ -1,0 +1,125 @@
+#include "coordinator/registry/registry_replica.h"
+
+#include <utility>
+
+#include "cooperative/member_key.h"
+
+namespace codedlm {
+namespace {
+
+constexpr Duration kRegistryTickInterval = std::chrono::milliseconds(500);
+// Bounds the writes that a submission can wait behind.
+constexpr size_t kMaxPendingCommitCount = 128;
+
+}  // namespace
+
+RegistryReplica::RegistryReplica(Registry initial, EventLoop& loop, Transport& peers,
+                                 RequestLog& log, ChangeListener on_changed)
+    : registry_(std::move(initial)),
+      transport_(peers),
+      log_(log),
+      on_changed_(std::move(on_changed)),
+      reported_summary_(registry_.GetSummary()),
+      timer_(loop, kRegistryTickInterval, [this] { RunTick(); }) {
+  transport_.SetHandler(*this);
+}
+
+std::optional<std::string> RegistryReplica::FindUser(std::string_view key) const {
+  std::optional<std::string> user = VerifyMemberKey(registry_.GetPublicKey(), key);
+  if (!user || (!has_read_store_ && !log_.CheckStoreAccess().IsOk())) return std::nullopt;
+  const RegistryRecord* record = registry_.FindRecord(kKeyRecordPrefix, *user);
+  const RegistryEntries& entries = log_.GetRegistryEntries();
+  const auto entry = entries.find(std::string(kKeyRecordPrefix) + *user);
+  const bool is_revoked = (record != nullptr && record->is_revoked) ||
+                          (entry != entries.end() && !entry->second.revoked_user.empty());
+  return is_revoked ? std::nullopt : user;
+}
+
+void RegistryReplica::ExchangeRecords(const RegistryUpdate& request,
+                                      std::function<void(Result<RegistryUpdate>)> on_done) {
+  if (Status status = registry_.MergeRecords(request.signed_records); !status.IsOk()) {
+    return on_done(std::move(status));
+  }
+  auto send_reply = [this, summary = request.summary,
+                     on_done = std::move(on_done)](const Status& status) {
+    if (!status.IsOk()) return on_done(status);
+    MergeStoredRecords();
+    RegistryUpdate reply{registry_.GetSummary()};
+    for (const auto& bucket : registry_.ListDifferingBuckets(summary.value_or(*reply.summary))) {
+      reply.signed_records.insert(reply.signed_records.end(), bucket.begin(), bucket.end());
+    }
+    on_done(std::move(reply));
+  };
+  log_.SynchronizeMirror(guard_.WrapCallback([this, send_reply](const Status& status) {
+    if (!status.IsOk()) return send_reply(status);
+    commit_waiters_.emplace_back(send_reply);
+    CommitMissingRecords();
+  }));
+}
+
+void RegistryReplica::RunTick() {
+  MergeStoredRecords();
+  if (log_.CheckStoreAccess().IsOk()) {
+    has_read_store_ = true;
+    CommitMissingRecords();
+  }
+  if (std::exchange(reported_summary_, registry_.GetSummary()) != registry_.GetSummary()) {
+    on_changed_(registry_);
+  }
+  for (auto& [index, peer] : peers_) UpdatePeer(index, peer);
+}
+
+void RegistryReplica::MergeStoredRecords() {
+  for (const auto& [name, entry] : log_.GetRegistryEntries()) {
+    if (std::exchange(stored_serials_[name], entry.serial) == entry.serial) continue;
+    // A station that has moved to another cooperative still stores the records of the former one.
+    static_cast<void>(registry_.MergeRecord(entry.signed_record));
+  }
+}
+
+void RegistryReplica::CommitMissingRecords() {
+  if (pending_commit_count_ > 0) return;
+  const RegistryEntries& entries = log_.GetRegistryEntries();
+  for (const auto& [name, record] : registry_.GetRecords()) {
+    if (!commit_error_.IsOk() || pending_commit_count_ == kMaxPendingCommitCount) break;
+    const auto entry = entries.find(name);
+    if (entry != entries.end() && entry->second.serial >= record.serial) continue;
+    const bool revokes_key = record.is_revoked && name.starts_with(kKeyRecordPrefix);
+    ++pending_commit_count_;
+    log_.PutRegistryEntry(
+        {name, record.serial, revokes_key ? record.GetSubject() : "", record.signed_bytes},
+        guard_.WrapCallback([this](const Status& status) { FinishCommit(status); }));
+  }
+  if (pending_commit_count_ > 0) return;
+  const Status status = std::exchange(commit_error_, {});
+  for (const auto& waiter : std::exchange(commit_waiters_, {})) waiter(status);
+}
+
+void RegistryReplica::FinishCommit(const Status& status) {
+  if (!status.IsOk()) commit_error_ = status;
+  --pending_commit_count_;
+  CommitMissingRecords();
+}
+
+void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
+  const RegistrySummary& summary = registry_.GetSummary();
+  const bool has_changed = std::exchange(peer.sent_summary, summary) != summary;
+  if ((std::exchange(peer.has_new_summary, false) || has_changed) && peer.received_summary) {
+    for (auto& bucket : registry_.ListDifferingBuckets(*peer.received_summary)) {
+      transport_.SendFrame(peer_index, {EncodeRegistryUpdate({{}, std::move(bucket)})});
+    }
+  }
+  if (has_changed) transport_.SendFrame(peer_index, {EncodeRegistryUpdate({summary})});
+}
+
+void RegistryReplica::OnFrame(uint32_t peer_index, Frame frame) {
+  const Result<RegistryUpdate> update = DecodeRegistryUpdate(frame.header);
+  // A peer from a fleet file may belong to another cooperative.
+  if (!update.IsOk() || !registry_.MergeRecords(update->signed_records).IsOk() || !update->summary)
+    return;
+  Peer& peer = peers_[peer_index];
+  peer.received_summary = update->summary;
+  peer.has_new_summary = true;
+}
+
+}  // namespace codedlm

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/transport.h"
+#include "cooperative/registry.h"
+#include "coordinator/log/request_log.h"
+
+namespace codedlm {
+
+// A coordinator's copy of the cooperative's registry. It merges the records of the operator, of
+// peer stations and of the station's store, and passes each record on to the last two.
+class RegistryReplica final : private TransportHandler {
+ public:
+  using ChangeListener = std::function<void(const Registry&)>;
+
+  // Becomes the handler of `peers`. `on_changed` runs on `loop` soon after each change.
+  RegistryReplica(Registry initial, EventLoop& loop, Transport& peers, RequestLog& log,
+                  ChangeListener on_changed);
+
+  // Returns the user of a member key, unless this copy or the log's mirror has its revocation.
+  // After a start, no key is valid until the store has been read.
+  std::optional<std::string> FindUser(std::string_view key) const;
+
+  // Merges an operator's `request`. Once the store has every record of this copy, replies with the
+  // summary, and with the records that the request's summary lacks.
+  void ExchangeRecords(const RegistryUpdate& request,
+                       std::function<void(Result<RegistryUpdate>)> on_done);
+
+ private:
+  struct Peer {
+    std::optional<RegistrySummary> sent_summary;
+    std::optional<RegistrySummary> received_summary;
+    bool has_new_summary = false;
+  };
+
+  void RunTick();
+  void MergeStoredRecords();
+  void CommitMissingRecords();
+  void FinishCommit(const Status& status);
+  void UpdatePeer(uint32_t peer_index, Peer& peer);
+
+  void OnConnected(const PeerIdentity& peer) override { peers_[peer.index] = {}; }
+  void OnFrame(uint32_t peer_index, Frame frame) override;
+  void OnDisconnected(uint32_t peer_index) override { peers_.erase(peer_index); }
+
+  Registry registry_;
+  Transport& transport_;
+  RequestLog& log_;
+  ChangeListener on_changed_;
+  RegistrySummary reported_summary_;
+  std::map<uint32_t, Peer> peers_;                  // The connected ones, by index.
+  std::map<std::string, uint64_t> stored_serials_;  // Of the entries already merged, by name.
+  bool has_read_store_ = false;
+  size_t pending_commit_count_ = 0;
+  Status commit_error_;  // Of the pending commits.
+  std::vector<RequestLog::StatusCallback> commit_waiters_;
+  CallbackGuard guard_;
+  PeriodicTimer timer_;
+};
+
+}  // namespace codedlm

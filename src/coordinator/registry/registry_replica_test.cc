@@ -1,0 +1,78 @@
+#include "coordinator/registry/registry_replica.h"
+
+#include <openssl/evp.h>
+
+#include "cooperative/member_key.h"
+#include "coordinator/log/log_fixture.h"
+
+namespace codedlm {
+namespace {
+
+// The three coordinators of a station without reachable peers.
+class RegistryReplicaTest : public RequestLogTest {
+ protected:
+  static constexpr const char* kUser = "José García#01";
+
+  RegistryReplicaTest() {
+    StartStation();
+    for (uint32_t id = 0; id < registries_.size(); ++id) StartRegistry(id);
+  }
+
+  void StartRegistry(uint32_t id) {
+    transports_[id] = network_.CreateTransport(loops_[id], {"station", "others", {.index = id}});
+    registries_[id] = std::make_unique<RegistryReplica>(
+        Registry(signing_key_), loops_[id], *transports_[id], GetLog(id), [](const Registry&) {});
+  }
+
+  Status RevokeKey(uint32_t id) {
+    Registry registry(signing_key_);
+    const std::string name = std::string(kKeyRecordPrefix) + kUser;
+    EXPECT_TRUE(registry.SignRecord(*signing_key_, {.name = name, .is_revoked = true}, 1).IsOk());
+    const RegistryUpdate update{{}, {registry.GetRecords().at(name).signed_bytes}};
+    return AwaitResult<Result<RegistryUpdate>>(
+               [&](auto on_done) { registries_[id]->ExchangeRecords(update, on_done); })
+        .GetStatus();
+  }
+
+  std::shared_ptr<EVP_PKEY> signing_key_{EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
+                                         EVP_PKEY_free};
+  std::string key_ = IssueMemberKey(*signing_key_, kUser);
+  std::array<std::unique_ptr<Transport>, 3> transports_;
+  std::array<std::unique_ptr<RegistryReplica>, 3> registries_;
+};
+
+TEST_F(RegistryReplicaTest, ARevocationCancelsOnlyTheRequestsOfItsKey) {
+  const RequestSpec other_spec = MakeSpec(300, "José García#02");
+  const Stream& other_stream = OpenStream(1, SubmitRequest(1, other_spec));
+  const Stream& stream = OpenStream(1, SubmitRequest(1, MakeSpec(300, kUser)));
+  ASSERT_TRUE(RevokeKey(0).IsOk());
+  ExpectFullAnswer(other_stream, other_spec);
+  EXPECT_EQ(stream.outcome, RequestState::kCancelled);
+}
+
+TEST_F(RegistryReplicaTest, ARestartedCoordinatorNeverAcceptsARevokedKey) {
+  ASSERT_EQ(registries_[2]->FindUser(key_), kUser);
+  ASSERT_TRUE(RevokeKey(2).IsOk());
+  registries_[2].reset();
+  transports_[2].reset();
+  KillReplica(2);
+  StartReplica(2);
+  StartRegistry(2);
+  for (int step = 0; step < 3000; ++step) {
+    ASSERT_FALSE(registries_[2]->FindUser(key_)) << step;
+    RunFor(0.001);
+  }
+  EXPECT_TRUE(registries_[2]->FindUser(IssueMemberKey(*signing_key_, "Ana#01")));
+}
+
+TEST_F(RegistryReplicaTest, ACoordinatorWithoutTheStoreConfirmsNothingAndCommitsLater) {
+  IsolateReplica(0);
+  EXPECT_EQ(RevokeKey(0).GetCode(), StatusCode::kUnavailable);
+  EXPECT_TRUE(registries_[1]->FindUser(key_));
+  network_.HealPartitions();
+  EXPECT_TRUE(RunUntil([&] { return !GetLog(1).GetRegistryEntries().empty(); }));
+  EXPECT_FALSE(registries_[1]->FindUser(key_));
+}
+
+}  // namespace
+}  // namespace codedlm

@@ -1,0 +1,133 @@
+#include "station/cooperative_registry.h"
+
+#include <sys/file.h>
+
+#include <ctime>
+
+#include "cooperative/member_key.h"
+#include "station/certificates.h"
+#include "station/fleet_config.h"
+
+namespace codedlm {
+
+Result<Registry> ReadRegistry(const std::filesystem::path& public_key_file,
+                              const std::filesystem::path& registry_file) {
+  CODEDLM_ASSIGN_OR_RETURN(OpenSslPointer<EVP_PKEY> public_key, ReadPublicKey(public_key_file));
+  Registry registry(std::move(public_key));
+  if (std::filesystem::exists(registry_file)) {
+    CODEDLM_RETURN_IF_ERROR(registry.MergeFile(registry_file));
+  }
+  return registry;
+}
+
+CooperativeRegistry::CooperativeRegistry(CooperativeDirectory directory, File lock,
+                                         OpenSslPointer<EVP_PKEY> signing_key, Registry registry)
+    : directory_(std::move(directory)),
+      lock_(std::move(lock)),
+      signing_key_(std::move(signing_key)),
+      registry_(std::move(registry)),
+      saved_summary_(registry_.GetSummary()) {}
+
+Result<CooperativeRegistry> CooperativeRegistry::Open(const CooperativeDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(File lock, File::OpenForReading(directory.GetSigningKeyFile()));
+  if (flock(lock.GetDescriptor(), LOCK_EX) != 0) return MakeFileError("lock", lock.GetPath());
+  CODEDLM_ASSIGN_OR_RETURN(auto signing_key, ReadPrivateKey(directory.GetSigningKeyFile()));
+  if (EVP_PKEY_is_a(signing_key.get(), "ED25519") != 1) {
+    return MakeError(StatusCode::kInvalidArgument, "{} is not an Ed25519 key",
+                     directory.GetSigningKeyFile().string());
+  }
+  CODEDLM_ASSIGN_OR_RETURN(Registry registry,
+                           ReadRegistry(directory.GetPublicKeyFile(), directory.GetRegistryFile()));
+  return CooperativeRegistry(directory, std::move(lock), std::move(signing_key),
+                             std::move(registry));
+}
+
+Status CooperativeRegistry::SaveChanges() {
+  if (saved_summary_ == registry_.GetSummary()) return {};
+  CODEDLM_RETURN_IF_ERROR(registry_.WriteFile(directory_.GetRegistryFile()));
+  saved_summary_ = registry_.GetSummary();
+  return {};
+}
+
+Status CooperativeRegistry::SignRecord(RegistryRecord record) {
+  return registry_.SignRecord(*signing_key_, std::move(record), std::time(nullptr));
+}
+
+Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
+                                            const StationSpec& spec) {
+  const std::string name = station.GetPath().filename();
+  if (!IsValidStationName(name)) {
+    return MakeError(StatusCode::kInvalidArgument, "rename {}: a station's name has {}",
+                     station.GetPath().string(), kStationNameRule);
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const auto authority,
+                           ReadCertificate(station.GetCaFile(NodeRole::kCoordinator)));
+  RegistryRecord record{.name = std::string(kStationRecordPrefix) + name,
+                        .coordinator_ca = FormatCertificate(*authority)};
+  for (const CoordinatorAddress& address : spec.coordinators) {
+    record.coordinators.push_back(
+        {address.fleet_host.empty() ? address.host : address.fleet_host, address.fleet_port});
+  }
+  size_t other_count = 0;
+  for (const RegistryRecord& known : registry_.ListRecords(kStationRecordPrefix)) {
+    const bool has_same_ca = known.coordinator_ca == record.coordinator_ca;
+    if (known.name == record.name && has_same_ca && known.is_revoked) {
+      return MakeError(StatusCode::kConflict, "station {} was removed from the cooperative", name);
+    }
+    if (known.name == record.name) {
+      if (has_same_ca && known.coordinators == record.coordinators) return {};
+    } else if (has_same_ca && !known.is_revoked) {
+      return MakeError(StatusCode::kConflict,
+                       "stations {0} and {1} have the same CA; to rename {1}, first run: codedlm "
+                       "cooperative remove {1}",
+                       name, known.GetSubject());
+    } else if (!known.is_revoked && ++other_count == kMaxFleetStationCount) {
+      return MakeError(StatusCode::kResourceExhausted, "a cooperative has at most {} stations",
+                       kMaxFleetStationCount);
+    }
+  }
+  return SignRecord(std::move(record));
+}
+
+Status CooperativeRegistry::RemoveStation(const std::string& name) {
+  const RegistryRecord* known = registry_.FindRecord(kStationRecordPrefix, name);
+  if (known == nullptr) {
+    return MakeError(StatusCode::kNotFound, "the cooperative has no station {}", name);
+  }
+  if (known->is_revoked) return {};
+  return SignRecord(
+      {.name = known->name, .is_revoked = true, .coordinator_ca = known->coordinator_ca});
+}
+
+std::map<std::string, std::vector<RegistryRecord>> CooperativeRegistry::GroupKeysByName() const {
+  std::map<std::string, std::vector<RegistryRecord>> groups;
+  for (const RegistryRecord& record : registry_.ListRecords(kKeyRecordPrefix)) {
+    groups[FoldName(GetMemberName(record.GetSubject()))].push_back(record);
+  }
+  return groups;
+}
+
+Result<std::string> CooperativeRegistry::AddMember(const std::string& name) {
+  std::string user = DrawMemberUser(name);
+  while (registry_.FindRecord(kKeyRecordPrefix, user) != nullptr) user = DrawMemberUser(name);
+  CODEDLM_RETURN_IF_ERROR(SignRecord({.name = std::string(kKeyRecordPrefix) + user}));
+  return user;
+}
+
+Status CooperativeRegistry::RevokeKey(const std::string& user) {
+  return SignRecord({.name = std::string(kKeyRecordPrefix) + user, .is_revoked = true});
+}
+
+std::string CooperativeRegistry::GetKey(const std::string& user) const {
+  return IssueMemberKey(*signing_key_, user);
+}
+
+Status UpdateStationRecord(const StationDirectory& station, const StationSpec& spec) {
+  const auto directory = CooperativeDirectory::FindForStation(station);
+  if (!directory) return {};
+  CODEDLM_ASSIGN_OR_RETURN(auto cooperative, CooperativeRegistry::Open(*directory));
+  CODEDLM_RETURN_IF_ERROR(cooperative.RegisterStation(station, spec));
+  return cooperative.SaveChanges();
+}
+
+}  // namespace codedlm

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "cooperative/registry.h"
+#include "net/openssl_pointer.h"
+#include "station/cooperative_directory.h"
+
+namespace codedlm {
+
+// Returns the records of `registry_file`, or none if that does not exist.
+Result<Registry> ReadRegistry(const std::filesystem::path& public_key_file,
+                              const std::filesystem::path& registry_file);
+
+// The registry in a cooperative's directory, with the key that signs its records. It locks the
+// directory against other commands. Changes last once SaveChanges has returned.
+class CooperativeRegistry {
+ public:
+  static Result<CooperativeRegistry> Open(const CooperativeDirectory& directory);
+
+  const CooperativeDirectory& GetDirectory() const { return directory_; }
+  Registry& GetRegistry() { return registry_; }
+  Status SaveChanges();
+
+  // Adds `station`, or updates its CA and addresses. Fails if it was removed.
+  Status RegisterStation(const StationDirectory& station, const StationSpec& spec);
+  Status RemoveStation(const std::string& name);
+
+  // Returns the key records, revoked or not, of each person, by FoldName of the person's name.
+  std::map<std::string, std::vector<RegistryRecord>> GroupKeysByName() const;
+  // Returns the user of a new key.
+  Result<std::string> AddMember(const std::string& name);
+  Status RevokeKey(const std::string& user);
+  std::string GetKey(const std::string& user) const;
+
+ private:
+  CooperativeRegistry(CooperativeDirectory directory, File lock,
+                      OpenSslPointer<EVP_PKEY> signing_key, Registry registry);
+  Status SignRecord(RegistryRecord record);
+
+  CooperativeDirectory directory_;
+  File lock_;
+  OpenSslPointer<EVP_PKEY> signing_key_;
+  Registry registry_;
+  RegistrySummary saved_summary_;
+};
+
+// Enters `station` into the registry of its cooperative, if it belongs to one.
+Status UpdateStationRecord(const StationDirectory& station, const StationSpec& spec);
+
+}  // namespace codedlm

@@ -1,0 +1,104 @@
+"""The `codedlm key` commands of a cooperative."""
+
+import csv
+import shutil
+import stat
+
+import pytest
+
+from load_tool.api_client import ApiClient, HttpStatusError
+from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command, start_station
+
+ONE_COORDINATOR = ("--coordinators", 1, "--devices", 1, "-k", 1, "-f", 0)
+
+
+def create_cooperative(directory):
+    run_command(get_binary_path(), "cooperative", "init", "--directory", directory)
+    return directory
+
+
+@pytest.fixture
+def cooperative(tmp_path):
+    return create_cooperative(tmp_path / "cooperative")
+
+
+def run_key_command(cooperative, *arguments, input_text=""):
+    command = (get_binary_path(), "key", *arguments, "--cooperative", cooperative)
+    return run_command(*command, input_text=input_text).strip()
+
+
+def parse_keys(text):
+    return {row["name"]: row["key"] for row in csv.DictReader(text.splitlines())}
+
+
+def import_names(cooperative, names, *arguments):
+    text = "\n".join(["name", *names])
+    return parse_keys(
+        run_key_command(cooperative, "import", "/dev/stdin", *arguments, input_text=text)
+    )
+
+
+def fetch_models(station, key):
+    return ApiClient(station.replicas[0].url, key).fetch_json("/v1/models")
+
+
+def test_second_import_creates_keys_only_for_new_names(cooperative):
+    keys = import_names(cooperative, ["José García", "García, Ana", "李娜"])
+    run_key_command(cooperative, "revoke", "JOSE\u0301  garcía")
+    new_keys = import_names(cooperative, ["José García", "garcía, ana", "Jose Garcia"])
+    assert list(new_keys) == ["Jose Garcia"]
+    revoked_key = keys.pop("José García")
+    assert parse_keys(run_key_command(cooperative, "export")) == keys | new_keys
+    assert run_key_command(cooperative, "create", "José García") != revoked_key
+    with pytest.raises(LoadToolError, match="already has a key"):
+        run_key_command(cooperative, "create", "josé garcía")
+    with pytest.raises(LoadToolError, match='no key has the name "José"'):
+        run_key_command(cooperative, "revoke", "José")
+
+
+def test_failed_import_creates_no_key_and_overwrites_no_file(cooperative, tmp_path):
+    output_file = tmp_path / "keys.csv"
+    import_names(cooperative, ["Ana"], "--output", output_file)
+    assert stat.S_IMODE(output_file.stat().st_mode) == 0o600
+    with pytest.raises(LoadToolError, match="already exists"):
+        import_names(cooperative, ["Li"], "--output", output_file)
+    with pytest.raises(LoadToolError, match="line 3"):
+        import_names(cooperative, ["Li", "=1+1"])
+    with pytest.raises(LoadToolError, match="at most 5000"):
+        import_names(cooperative, [f"Member {index}" for index in range(5000)])
+    expected_keys = parse_keys(output_file.read_text(encoding="utf-8-sig"))
+    assert parse_keys(run_key_command(cooperative, "export")) == expected_keys
+
+
+def test_directory_from_a_backup_revokes_a_later_key(cooperative, tiny_model, tmp_path):
+    with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as station:
+        backup_file = shutil.copy(cooperative / "registry", tmp_path)
+        keys = import_names(cooperative, [f"Member {index}" for index in range(300)])
+        run_key_command(cooperative, "revoke", "Member 1")
+        shutil.copy(backup_file, cooperative)
+        run_key_command(cooperative, "revoke", "Member 2")
+
+        foreign_key = run_key_command(create_cooperative(tmp_path / "other"), "create", "Member 3")
+        for key in (keys.pop("Member 1"), keys.pop("Member 2"), foreign_key):
+            with pytest.raises(HttpStatusError, match="HTTP 401"):
+                fetch_models(station, key)
+        assert fetch_models(station, keys["Member 3"])["data"]
+        assert parse_keys(run_key_command(cooperative, "export")) == keys
+        with pytest.raises(HttpStatusError, match="HTTP 403"):
+            ApiClient(station.replicas[0].url, keys["Member 3"]).fetch_json("/v1/keys")
+
+
+def test_revocation_without_a_reachable_station_fails_and_is_kept(cooperative, tiny_model):
+    with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as station:
+        key = run_key_command(cooperative, "create", "Ana")
+        coordinator = station.coordinators[0]
+        station.kill_nodes([coordinator])
+        with pytest.raises(LoadToolError, match="saved, but no station has it yet"):
+            run_key_command(cooperative, "revoke", "Ana")
+        station.start_node(coordinator)
+        wait_until(lambda: station.has_joined(coordinator), "the coordinator serves again")
+        run_command(get_binary_path(), "cooperative", "sync", "--cooperative", cooperative)
+        with pytest.raises(HttpStatusError, match="HTTP 401"):
+            fetch_models(station, key)
