@@ -17,6 +17,7 @@ def run_benchmark(model_directory, *measures):
 
 def test_measures_print_figures_and_check_answers(tiny_model):
     measures = ["fault-cost:30", "decode:2", "interference:3", "slow-device:2", "leader-loss:6"]
+    measures += ["prompt:200", "question:200", "long-prompt:2"]
     result = run_benchmark(tiny_model, *measures)
     assert result.returncode == 0, result.stdout + result.stderr
     *lines, verdict = result.stdout.splitlines()[1:]

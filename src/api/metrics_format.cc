@@ -52,6 +52,8 @@ void AddGeneratorMetrics(MetricSet& metrics, const GeneratorStatus& status) {
   metrics.AddCounter("cached_tokens", "Tokens taken from the cache.", counters.cached_tokens);
   metrics.AddCounter("recomputed_tokens", "Tokens computed again after a loss of cache state.",
                      counters.recomputed_tokens);
+  metrics.AddCounter("slice_tokens", "Prompt tokens computed for another coordinator's requests.",
+                     counters.slice_tokens);
   metrics.AddCounter("weight_rounds", "Coded weight rounds.", counters.weight_rounds);
   metrics.AddCounter("cache_rounds", "Coded cache rounds.", counters.cache_rounds);
   metrics.AddCounter("hedged_rounds", "Rounds for which every device was asked for its share.",

@@ -74,6 +74,13 @@ class KvLayout {
             block_scales + layer * GetLayerScaleSize()};
   }
 
+  // Returns the layout of one layer as a block of its own.
+  KvLayout GetSingleLayerLayout() const {
+    KvLayout layout = *this;
+    layout.layer_count_ = 1;
+    return layout;
+  }
+
   // Returns the size of one position in the form below.
   size_t GetSerializedPositionSize() const {
     return layer_count_ * kv_head_count_ * 2 * (head_size_ + 1);

@@ -24,6 +24,14 @@ def format_gaps(gaps_by_answer_s: list[list[float]]) -> str:
     return f"gap {percentiles} s, worst mean {worst_mean_s:.2f} s"
 
 
+def format_gap_change(clients: list[ClientHistory], start_s: float, end_s: float) -> str:
+    """Compares the token gaps before `start_s` with those from then until `end_s`."""
+    # Leaves out the gap that overlaps start_s.
+    before = [list_gaps_s(client, 0, start_s)[:-1] for client in clients]
+    during = [list_gaps_s(client, start_s, end_s) for client in clients]
+    return f"before: {format_gaps(before)}; during: {format_gaps(during)}"
+
+
 def format_throughput(history: RunHistory) -> str:
     summary = summarize_history(history)
     gaps = _format_percentiles(summary["gap_s"], 2, "p50", "p99", "max")

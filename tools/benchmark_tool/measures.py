@@ -3,7 +3,8 @@
 import random
 from collections.abc import Callable
 
-from benchmark_tool import figures, rooflines
+from benchmark_tool import figures, lone_question, rooflines
+from benchmark_tool.lone_question import LONG_PROMPT_TOKEN_COUNT, QUESTION_TOKEN_COUNT
 from benchmark_tool.station_driver import SESSION_COUNT, StationDriver
 from load_tool import generators
 from load_tool.history import ClientHistory, RunHistory
@@ -11,7 +12,6 @@ from load_tool.report import summarize_history
 from load_tool.runner import RunOptions
 
 PEAK_REQUEST_COUNT = 100
-LONG_PROMPT_TOKEN_COUNT = 4000
 # Of the tokens. By then nearly every prompt of a burst is prefilled.
 LEADER_KILL_FRACTION = 0.6
 
@@ -55,12 +55,9 @@ def measure_interference(driver: StationDriver, request_count: int) -> str:
     *answer_clients, _, prompt_client = history.clients
     start_s = prompt_client.submitted_s
     end_s = min([*prompt_client.token_times_s, start_s + options.window_s])
-    # Leaves out the gap that overlaps the prompt's arrival.
-    before = [figures.list_gaps_s(client, 0, start_s)[:-1] for client in answer_clients]
-    during = [figures.list_gaps_s(client, start_s, end_s) for client in answer_clients]
     prefilled_count = history.counters.get("codedlm_prefilled_tokens_total", 0) - request_count
     return (
-        f"before: {figures.format_gaps(before)}; during: {figures.format_gaps(during)}; "
+        f"{figures.format_gap_change(answer_clients, start_s, end_s)}; "
         f"prefilled {prefilled_count:.0f} of {LONG_PROMPT_TOKEN_COUNT} in {end_s - start_s:.0f} s"
     )
 
@@ -136,6 +133,9 @@ MEASURES: dict[str, tuple[Callable[[StationDriver, int], str], int]] = {
     "single": (measure_decode, 1),
     "prefill": (measure_prefill, 6),
     "interference": (measure_interference, SESSION_COUNT),
+    "prompt": (lone_question.measure_prompt, QUESTION_TOKEN_COUNT),
+    "question": (lone_question.measure_question, QUESTION_TOKEN_COUNT),
+    "long-prompt": (lone_question.measure_long_prompt, 6),
     "burst": (measure_peak, SESSION_COUNT),
     "peak": (measure_peak, PEAK_REQUEST_COUNT),
     "fault-cost": (measure_fault_cost, PEAK_REQUEST_COUNT),

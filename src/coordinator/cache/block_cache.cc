@@ -121,6 +121,15 @@ void BlockCache::MakeResident(CacheBlock& block, SharedBytes values) {
   if (resident_.emplace(block.name, &block).second) block.values = std::move(values);
 }
 
+CacheBlock* BlockCache::AdoptValues(const Digest& name, SharedBytes values) {
+  CacheBlock* block = FindBlock(name);
+  if (block != nullptr && values->size() == layout_.GetBlockValueSize() &&
+      GetMetadataLayout().AreValuesIntact(*block->metadata, *values)) {
+    MakeResident(*block, std::move(values));
+  }
+  return block;
+}
+
 bool BlockCache::VerifyMetadata(CacheBlock& block) {
   if (block.is_retired) return false;
   if (GetMetadataLayout().IsMetadataIntact(block.name, block.index, *block.metadata) &&

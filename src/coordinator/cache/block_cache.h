@@ -82,6 +82,10 @@ class BlockCache final : private DeviceObserver {
   // Adds a computed block as resident, and sends each device its share.
   CacheBlock& AddSealedBlock(const Digest& name, uint32_t index, Bytes values, BlockSeal seal);
   void MakeResident(CacheBlock& block, SharedBytes values);
+  // Makes the block called `name` resident if `values` match its metadata. Returns the block, or
+  // null if it is unknown.
+  CacheBlock* AdoptValues(const Digest& name, SharedBytes values);
+  void MarkAsRecentlyUsed(CacheBlock& block) { block.release_order = ++release_count_; }
 
   // Returns whether the block's metadata is intact, and retires the block if not.
   bool VerifyMetadata(CacheBlock& block);

@@ -3,10 +3,24 @@
 #include <algorithm>
 
 namespace codedlm {
+namespace {
+
+// Calls `visit(block_index, first, last)` for each block that has some of the positions
+// [begin, end). They are [first, last) within the block.
+template <typename Visit>
+void ForEachBlockPart(size_t begin, size_t end, const Visit& visit) {
+  for (size_t index = begin / kBlockPositions; index * kBlockPositions < end; ++index) {
+    const size_t offset = index * kBlockPositions;
+    visit(index, std::max(begin, offset) - offset, std::min<size_t>(end - offset, kBlockPositions));
+  }
+}
+
+}  // namespace
 
 CachedSequence::CachedSequence(BlockCache& cache, const std::vector<TokenId>& tokens,
-                               std::string_view scope)
+                               std::string_view scope, BlockPin::Kind pin_kind)
     : cache_(cache),
+      pin_kind_(pin_kind),
       tokens_(std::make_shared<std::vector<TokenId>>(tokens)),
       token_copies_(tokens),
       scope_key_(cache.GetNamer().ComputeScopeKey(scope)) {
@@ -42,7 +56,7 @@ void CachedSequence::AttachCachedBlocks() {
   for (const Digest& name : GetReusableNames()) {
     CacheBlock* block = cache_.FindBlock(name);
     if (block == nullptr || cache_.IsLost(*block)) return;
-    blocks_.emplace_back(cache_, *block, BlockPin::Kind::kSession);
+    blocks_.emplace_back(cache_, *block, pin_kind_);
     open_blocks_.clear();
     computed_count_ = blocks_.size() * kBlockPositions;
   }
@@ -137,19 +151,65 @@ void CachedSequence::CommitChunk(uint32_t row_count) {
         cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
                               std::move(open_blocks_.front()).TakeValues(), std::move(seal));
     open_blocks_.erase(open_blocks_.begin());
-    blocks_.emplace_back(cache_, block, BlockPin::Kind::kSession);
+    blocks_.emplace_back(cache_, block, pin_kind_);
   }
 }
 
-Digest CachedSequence::GetOpenKey() const {
-  return BlockNamer::ComputeBlockName(scope_key_,
+Bytes CachedSequence::SerializeLayer(uint32_t layer, uint32_t begin, uint32_t end) const {
+  Bytes bytes;
+  bytes.reserve(OpenBlock::GetSerializedSize(GetLayout().GetSingleLayerLayout(), end - begin));
+  ForEachBlockPart(begin, end, [&](size_t index, size_t first, size_t last) {
+    AppendBytes(bytes, open_blocks_[index - blocks_.size()].SerializePositions(first, last, layer));
+  });
+  return bytes;
+}
+
+bool CachedSequence::DeserializeLayer(uint32_t layer, uint32_t begin, uint32_t end,
+                                      ByteView bytes) {
+  const size_t position_size = OpenBlock::GetSerializedSize(GetLayout().GetSingleLayerLayout(), 1);
+  if (bytes.size() != (end - begin) * position_size) return false;
+  ForEachBlockPart(begin, end, [&](size_t index, size_t first, size_t last) {
+    const ByteView part = bytes.first((last - first) * position_size);
+    open_blocks_[index - blocks_.size()].DeserializePositions(part, first, last, layer);
+    bytes = bytes.subspan(part.size());
+  });
+  return true;
+}
+
+void CachedSequence::AttachPeerSealedBlocks() {
+  for (OpenBlock& open_block : open_blocks_) {
+    if (blocks_.size() == names_.size()) break;
+    CacheBlock* block =
+        cache_.AdoptValues(names_[blocks_.size()], ShareBytes(std::move(open_block).TakeValues()));
+    if (block == nullptr) break;
+    blocks_.emplace_back(cache_, *block, pin_kind_);
+  }
+  TruncateBlocks(blocks_.size());
+}
+
+Digest CachedSequence::ComputeOpenKey(const Digest& scope_key) const {
+  return BlockNamer::ComputeBlockName(scope_key,
                                       blocks_.empty() ? Digest{} : names_[blocks_.size() - 1], {});
 }
 
-void CachedSequence::AdoptOpenBlock(PartialBlock block) {
-  if (block.GetKey() != GetOpenKey() || GetOpenCount() != 0) return;
-  computed_count_ +=
+Digest CachedSequence::GetTailKey(uint32_t end) const {
+  return ComputeOpenKey(
+      cache_.GetNamer().SelectScopeKey(scope_key_, std::span(*tokens_).first(end)));
+}
+
+size_t CachedSequence::CountReusablePositions(const PartialBlock& block) const {
+  if (GetOpenCount() != 0) return 0;
+  const size_t count =
       block.CountMatches(std::span(*tokens_).subspan(computed_count_, GetPendingCount() - 1));
+  const bool has_key = count > 0 && (block.GetKey() == GetOpenKey() ||
+                                     block.GetKey() == GetTailKey(computed_count_ + count));
+  return has_key ? count : 0;
+}
+
+void CachedSequence::AdoptOpenBlock(PartialBlock block) {
+  const size_t count = CountReusablePositions(block);
+  if (count == 0) return;
+  computed_count_ += count;
   open_blocks_.clear();
   open_blocks_.push_back(std::move(block).TakeBlock());
 }

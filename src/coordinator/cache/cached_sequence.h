@@ -15,7 +15,8 @@ namespace codedlm {
 class CachedSequence {
  public:
   // Sequences share blocks only within one `scope`, and within the shared prefixes.
-  CachedSequence(BlockCache& cache, const std::vector<TokenId>& tokens, std::string_view scope);
+  CachedSequence(BlockCache& cache, const std::vector<TokenId>& tokens, std::string_view scope,
+                 BlockPin::Kind pin_kind = BlockPin::Kind::kSession);
   CachedSequence(const CachedSequence&) = delete;
   CachedSequence& operator=(const CachedSequence&) = delete;
   ~CachedSequence() { TruncateBlocks(0); }
@@ -55,21 +56,37 @@ class CachedSequence {
   // Marks the rows of a verified chunk as computed, and adds the blocks that they complete.
   void CommitChunk(uint32_t row_count);
 
+  // Copy positions [begin, end) of one layer of the open blocks, with their checksums. The second
+  // returns false, and changes nothing, if `bytes` has another size than the first returns.
+  Bytes SerializeLayer(uint32_t layer, uint32_t begin, uint32_t end) const;
+  bool DeserializeLayer(uint32_t layer, uint32_t begin, uint32_t end, ByteView bytes);
+  // Ends a chunk that a peer commits. The open blocks whose metadata the cache has meanwhile become
+  // resident and sealed; the others are dropped.
+  void AttachPeerSealedBlocks();
+  size_t GetOpenBlockCount() const { return open_blocks_.size(); }
+  const KvLayout& GetLayout() const { return cache_.GetLayout(); }
+
   // Identifies the scope and the sealed blocks that the open block follows.
-  Digest GetOpenKey() const;
+  Digest GetOpenKey() const { return ComputeOpenKey(scope_key_); }
+  // As GetOpenKey, but the same for all users if the positions before `end` are in a shared prefix.
+  Digest GetTailKey(uint32_t end) const;
   uint32_t GetOpenCount() const { return computed_count_ % kBlockPositions; }
   // The open block exists if GetOpenCount() is positive.
   const OpenBlock& GetOpenBlock() const { return open_blocks_.front(); }
-  // Takes over the positions of the intact `block`, as far as they match this sequence.
+  // Returns how many of the next positions `block` has; 0 unless GetOpenCount() is 0.
+  size_t CountReusablePositions(const PartialBlock& block) const;
+  // Takes over those positions of the intact `block`.
   void AdoptOpenBlock(PartialBlock block);
 
  private:
   void NameNextBlock();
+  Digest ComputeOpenKey(const Digest& scope_key) const;
   // Returns whether the tokens were intact, and repairs them.
   bool VerifyTokens();
   void RepairBlocks();
 
   BlockCache& cache_;
+  BlockPin::Kind pin_kind_;
   std::shared_ptr<std::vector<TokenId>> tokens_;
   RedundantCopies<std::vector<TokenId>> token_copies_;
   Digest scope_key_;

@@ -37,23 +37,29 @@ size_t OpenBlock::GetSerializedSize(const KvLayout& layout, size_t position_coun
                            layout.GetLayerCount() * layout.GetKvHeadCount() * sizeof(uint64_t));
 }
 
-Bytes OpenBlock::SerializePositions(size_t begin, size_t end) const {
-  Bytes bytes = layout_.SerializePositions(GetLayerView(0).values, scales_.data(), begin, end);
-  bytes.reserve(GetSerializedSize(layout_, end - begin));
-  for (size_t offset = 0; offset < checksums_.size(); offset += kBlockPositions) {
-    AppendBytes(bytes, ViewBytes(std::span(checksums_).subspan(offset + begin, end - begin)));
+Bytes OpenBlock::SerializePositions(size_t begin, size_t end, std::optional<uint32_t> layer) const {
+  const KvLayout layout = layer ? layout_.GetSingleLayerLayout() : layout_;
+  const KvLayerView view = GetLayerView(layer.value_or(0));
+  Bytes bytes = layout.SerializePositions(view.values, view.scales, begin, end);
+  bytes.reserve(GetSerializedSize(layout, end - begin));
+  for (size_t head = 0; head < layout.GetLayerCount() * layout.GetKvHeadCount(); ++head) {
+    const uint64_t* checksums = view.position_checksums + head * kBlockPositions;
+    AppendBytes(bytes, ViewBytes(std::span(checksums + begin, checksums + end)));
   }
   return bytes;
 }
 
-void OpenBlock::DeserializePositions(ByteView bytes, size_t begin, size_t end) {
-  CODEDLM_CHECK(bytes.size() == GetSerializedSize(layout_, end - begin));
-  const ByteView entries = bytes.first((end - begin) * layout_.GetSerializedPositionSize());
-  layout_.DeserializePositions(entries, begin, end, GetLayerView(0).values, scales_.data());
-  const uint8_t* source = bytes.data() + entries.size();
+void OpenBlock::DeserializePositions(ByteView bytes, size_t begin, size_t end,
+                                     std::optional<uint32_t> layer) {
+  const KvLayout layout = layer ? layout_.GetSingleLayerLayout() : layout_;
+  const KvLayerView view = GetLayerView(layer.value_or(0));
+  CODEDLM_CHECK(bytes.size() == GetSerializedSize(layout, end - begin));
+  const ByteView entries = bytes.first((end - begin) * layout.GetSerializedPositionSize());
+  layout.DeserializePositions(entries, begin, end, view.values, view.scales);
   const size_t size = (end - begin) * sizeof(uint64_t);
-  for (size_t offset = 0; offset < checksums_.size(); offset += kBlockPositions, source += size) {
-    std::memcpy(&checksums_[offset + begin], source, size);
+  for (size_t head = 0; head < layout.GetLayerCount() * layout.GetKvHeadCount(); ++head) {
+    std::memcpy(view.position_checksums + head * kBlockPositions + begin,
+                bytes.data() + entries.size() + head * size, size);
   }
 }
 

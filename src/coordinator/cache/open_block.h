@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,10 +20,12 @@ class OpenBlock {
   KvLayerView GetLayerView(uint32_t layer) const;
   bool IsIntact(size_t position_count) const;
 
-  // Copy positions [begin, end), with their checksums, to and from GetSerializedSize bytes.
+  // Copy positions [begin, end), with their checksums, to and from GetSerializedSize bytes. With
+  // `layer` they copy only that layer, whose size follows from KvLayout::GetSingleLayerLayout.
   static size_t GetSerializedSize(const KvLayout& layout, size_t position_count);
-  Bytes SerializePositions(size_t begin, size_t end) const;
-  void DeserializePositions(ByteView bytes, size_t begin, size_t end);
+  Bytes SerializePositions(size_t begin, size_t end, std::optional<uint32_t> layer = {}) const;
+  void DeserializePositions(ByteView bytes, size_t begin, size_t end,
+                            std::optional<uint32_t> layer = {});
 
   const Bytes& GetValues() const { return values_; }
   const Bytes& GetScales() const { return scales_; }
@@ -40,7 +43,8 @@ class OpenBlock {
 // are for. Stale content is therefore useless, but never wrong.
 class PartialBlock {
  public:
-  // `key` is CachedSequence::GetOpenKey, and `block` has one position for each of `tokens`.
+  // `key` is CachedSequence::GetOpenKey or GetTailKey, and `block` has one position for each of
+  // `tokens`.
   PartialBlock(const Digest& key, std::span<const TokenId> tokens, OpenBlock block);
 
   // Appends `tokens` and their serialized positions. Returns false, and changes nothing, if the
@@ -52,6 +56,7 @@ class PartialBlock {
 
   const Digest& GetKey() const { return key_; }
   std::span<const TokenId> GetTokens() const { return tokens_; }
+  uint64_t GetLabelChecksum() const { return label_checksum_; }
   const OpenBlock& GetBlock() const { return block_; }
   OpenBlock TakeBlock() && { return std::move(block_); }
 

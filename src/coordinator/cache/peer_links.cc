@@ -4,11 +4,6 @@
 #include "protocol/frames.h"
 
 namespace codedlm {
-namespace {
-
-constexpr size_t kCongestedQueueBytes = 4 << 20;
-
-}  // namespace
 
 PeerLinks::PeerLinks(Transport& transport, uint32_t own_id, uint32_t coordinator_count)
     : transport_(transport),
@@ -36,8 +31,8 @@ TimePoint PeerLinks::GetTickTime() const { return TimePoint(kTickPeriod * tick_)
 
 bool PeerLinks::IsResponsive(uint32_t peer) const { return liveness_.IsAlive(peer, GetTickTime()); }
 
-bool PeerLinks::CanSend(uint32_t peer) const {
-  return peers_[peer].is_connected && transport_.GetQueuedBytes(peer) < kCongestedQueueBytes;
+bool PeerLinks::CanSend(uint32_t peer, size_t max_queued_bytes) const {
+  return peers_[peer].is_connected && transport_.GetQueuedBytes(peer) < max_queued_bytes;
 }
 
 proto::PeerLoad PeerLinks::SumPeerLoads() const {

@@ -23,6 +23,8 @@ class PeerObserver {
 // The connections to the other coordinators' caches, and the load that each has reported.
 class PeerLinks final : private TransportHandler {
  public:
+  static constexpr size_t kCongestedQueueBytes = 4 << 20;
+
   PeerLinks(Transport& transport, uint32_t own_id, uint32_t coordinator_count);
 
   // `observer` must outlive the transport's last event.
@@ -38,7 +40,8 @@ class PeerLinks final : private TransportHandler {
   // Returns whether the peer is connected and has sent something within the last second.
   bool IsResponsive(uint32_t peer) const;
   // Returns whether the peer is connected and its send queue has room for bulk data.
-  bool CanSend(uint32_t peer) const;
+  bool CanSend(uint32_t peer, size_t max_queued_bytes = kCongestedQueueBytes) const;
+  const proto::PeerLoad& GetPeerLoad(uint32_t peer) const { return peers_[peer].load; }
   // Returns the sum of the loads of the responsive peers.
   proto::PeerLoad SumPeerLoads() const;
 

@@ -36,7 +36,7 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
              options_.shared_prefixes, *options_.damage),
       runner_(loop, tasks, devices_, accuser_, options_.model.GetDigest(), options_.tuning.rounds),
       sessions_(cache_, devices_, peers_, options_.memory_plan, [this] { RequestPass(); }),
-      repairer_(cache_, devices_, runner_, 2 * options_.tuning.lanes.max_lane_count,
+      repairer_(cache_, devices_, runner_, 3 * options_.tuning.lanes.max_lane_count,
                 options_.tuning.repair_bytes_per_second,
                 [this] {
                   std::vector<const CachedSequence*> sequences;
@@ -52,8 +52,14 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                std::bind_front(&Engine::EndAnswerPass, this)),
       prompts_(lane_services_, options_.tuning.lanes.max_lane_count, options_.tuning.lanes,
                std::bind_front(&Engine::EndPass, this)),
+      spreader_(loop, cache_, peers_, prompts_,
+                DivideRoundingUp(options_.tuning.lanes.min_lane_row_count, 2),
+                [this] { RequestPass(); }),
+      slice_server_(loop, lane_services_, 2 * options_.tuning.lanes.max_lane_count,
+                    options_.tuning.lanes, peers_, integrity_, options_.codec,
+                    [this] { return GetOfferedRowCount(); }),
       timer_(loop, kTickPeriod, [this] { HandleTick(); }) {
-  CODEDLM_CHECK(2 * options_.tuning.lanes.max_lane_count < kMaxLaneCount &&
+  CODEDLM_CHECK(3 * options_.tuning.lanes.max_lane_count < kMaxLaneCount &&
                 options_.tuning.max_pass_row_count <= kMaxRoundRows);
   devices_.AddObserver(*this);
 }
@@ -94,11 +100,16 @@ void Engine::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
 
 void Engine::HandleTick() {
   devices_.HandleTick();
-  peers_.HandleTick(sessions_.GetLoad());
+  proto::PeerLoad load = sessions_.GetLoad();
+  slice_server_.DescribeOffer(load);
+  peers_.HandleTick(load);
   runner_.HandleTick();
-  sessions_.HandleTick();
+  spreader_.HandleTick();
+  slice_server_.HandleTick();
+  sessions_.HandleTick(slice_server_.GetOpenBlockCount());
   cache_.EvictBlocks();
   repairer_.HandleTick();
+  if (devices_.HasQuorum(devices_.GetReadySlots())) warmer_.HandleTick();
   integrity_.HandleTick();
   key_monitor_.HandleTick(runner_.GetOldestRoundAge());
   if (sessions_.GetLoad().decoding_session_count() == 0) decode_pass_time_ = {};
@@ -125,6 +136,7 @@ void Engine::RequestPass() {
 void Engine::StartPasses() {
   answers_.DropUnusedPass();
   prompts_.DropUnusedPass();
+  if (prompts_.IsIdle()) spreader_.EndPass();
   if ((!answers_.IsIdle() && !prompts_.IsIdle()) || !devices_.HasQuorum(devices_.GetReadySlots()))
     return;
   const EngineTuning& tuning = options_.tuning;
@@ -141,27 +153,41 @@ void Engine::StartPasses() {
                      .can_seal = !cache_.IsWriteBackFull()};
   if (answers_.IsIdle()) {
     answer_start_time_ = loop_.GetTime();
-    StartPass(answers_, PlanBatch(std::move(answers), limits), false);
+    std::vector<SessionChunk> chunks = PlanBatch(std::move(answers), limits);
+    if (RecordPassStart(chunks)) answers_.StartPass(std::move(chunks), false);
   }
   if (!prompts_.IsIdle()) return;
   const bool is_bulk =
       KNOB("BULK", 1) > 0 && std::ranges::none_of(prompts, [](const auto& session) {
         return session->IsRecovering() || !session->yields_to_answers;
       });
-  if (!answers_.IsIdle()) {
-    limits.max_row_count = std::min<uint32_t>(
-        limits.max_row_count, is_bulk ? KNOB("BULKROWS", tuning.max_bulk_row_count)
-                                      : KNOB("ROWS", tuning.max_concurrent_prompt_row_count));
-  }
-  StartPass(prompts_, PlanBatch(std::move(prompts), limits), is_bulk);
+  limits.max_row_count = GetPromptRowLimit(is_bulk);
+  std::vector<SessionChunk> chunks = spreader_.PlanPass(prompts, limits);
+  if (RecordPassStart(chunks)) spreader_.StartPass(std::move(chunks), is_bulk);
 }
 
-void Engine::StartPass(PassPipeline& pipeline, std::vector<SessionChunk> chunks, bool is_bulk) {
-  if (chunks.empty()) return;
+bool Engine::RecordPassStart(std::span<const SessionChunk> chunks) {
+  if (chunks.empty()) return false;
   ++pass_count_;
   for (const SessionChunk& chunk : chunks) chunk.session->last_pass_number = pass_count_;
   integrity_.RecordStart(chunks);
-  pipeline.StartPass(std::move(chunks), is_bulk);
+  return true;
+}
+
+uint32_t Engine::GetPromptRowLimit(bool is_bulk) const {
+  const EngineTuning& tuning = options_.tuning;
+  if (answers_.IsIdle()) return tuning.max_pass_row_count;
+  return std::min<uint32_t>(tuning.max_pass_row_count,
+                            is_bulk ? KNOB("BULKROWS", tuning.max_bulk_row_count)
+                                    : KNOB("ROWS", tuning.max_concurrent_prompt_row_count));
+}
+
+uint32_t Engine::GetOfferedRowCount() const {
+  const bool is_available =
+      prompts_.IsIdle() && devices_.HasQuorum(devices_.GetReadySlots()) &&
+      sessions_.GetLoad().decoding_session_count() < options_.tuning.slice_answer_limit &&
+      integrity_.DescribeImpairment().empty();
+  return is_available ? GetPromptRowLimit(true) : 0;
 }
 
 void Engine::EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_session) {
@@ -185,7 +211,10 @@ void Engine::EndPass(std::vector<SessionChunk> chunks, Session* failed_session) 
     if (session.is_stopped || chunks[i].row_count == 0) continue;
     CountChunk(session, chunks[i].row_count);
     session.sequence->CommitChunk(chunks[i].row_count);
-    if (session.sequence->GetPendingCount() == 0) {
+    if (session.sequence->GetPendingCount() > 0) continue;
+    if (session.job.request_id == kSystemPromptRequestId) {
+      sessions_.FinishSession(session);
+    } else {
       tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
     }
   }
@@ -225,7 +254,7 @@ GeneratedToken Engine::AppendToken(Session& session, SampledToken sampled) {
   ++counters_.generated_tokens;
   if (generated.answer_index == 0) counters_.cached_tokens += generated.cached_prompt_token_count;
   session.sequence->AppendToken(sampled.token);
-  if (sampled.finish_reason) sessions_.RemoveJob(generated.request_id);
+  if (sampled.finish_reason) sessions_.FinishSession(session);
   return generated;
 }
 
@@ -277,6 +306,7 @@ GeneratorStatus Engine::MakeStatus() const {
       report.state = DeviceState::kRebuilding;
     }
   }
+  status.counters.slice_tokens = slice_server_.GetComputedRowCount();
   status.counters.weight_rounds = runner_.GetCounters().weight_rounds;
   status.counters.cache_rounds = runner_.GetCounters().cache_rounds;
   status.counters.hedged_rounds = runner_.GetCounters().hedged_rounds;

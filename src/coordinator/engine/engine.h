@@ -9,7 +9,10 @@
 #include "coordinator/engine/generator.h"
 #include "coordinator/engine/integrity_monitor.h"
 #include "coordinator/engine/pass_pipeline.h"
+#include "coordinator/engine/prompt_spreader.h"
 #include "coordinator/engine/session_table.h"
+#include "coordinator/engine/slice_server.h"
+#include "coordinator/engine/system_prompt_warmer.h"
 #include "coordinator/engine/weight_key_monitor.h"
 #include "coordinator/provisioning/shard_server.h"
 #include "protocol/frames.h"
@@ -25,6 +28,8 @@ struct EngineTuning {
   // The rows of a prompt pass while this owner decodes. They bound the token gap.
   uint32_t max_concurrent_prompt_row_count = 64;
   uint32_t max_bulk_row_count = 31;
+  // An owner computes slices of its peers' prompts only while it has fewer answers than this.
+  uint32_t slice_answer_limit = 5;
   uint64_t repair_bytes_per_second = 8'000'000;
 };
 
@@ -39,6 +44,8 @@ struct EngineOptions {
   std::vector<std::vector<TokenId>> shared_prefixes;
   StationSecret secret{};
   MemoryPlan memory_plan;
+  // The shared prefix that is computed before any question needs it. May be empty.
+  std::vector<TokenId> system_prompt;
   EvidenceWriter write_evidence;
   EngineTuning tuning;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
@@ -69,6 +76,7 @@ class Engine final : public Generator, private DeviceObserver {
 
   const BlockCache& GetCache() const { return cache_; }
   const SessionTable& GetSessions() const { return sessions_; }
+  const SliceServer& GetSliceServer() const { return slice_server_; }
 
  private:
   void OnDeviceDisconnected(uint32_t slot) override;
@@ -80,7 +88,10 @@ class Engine final : public Generator, private DeviceObserver {
   // Calls StartPasses in a later task.
   void RequestPass();
   void StartPasses();
-  void StartPass(PassPipeline& pipeline, std::vector<SessionChunk> chunks, bool is_bulk);
+  // Returns false if there are no chunks.
+  bool RecordPassStart(std::span<const SessionChunk> chunks);
+  uint32_t GetPromptRowLimit(bool is_bulk) const;
+  uint32_t GetOfferedRowCount() const;
   void EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_session);
   void EndPass(std::vector<SessionChunk> chunks, Session* failed_session);
   void CountChunk(Session& session, uint32_t row_count);
@@ -107,6 +118,10 @@ class Engine final : public Generator, private DeviceObserver {
   PassPipeline answers_;
   PassPipeline prompts_;
   IntegrityMonitor integrity_{options_.model, options_.codec, *options_.damage};
+  PromptSpreader spreader_;
+  SliceServer slice_server_;
+  SystemPromptWarmer warmer_{options_.system_prompt, options_.memory_plan, options_.codec,
+                             sessions_};
   GeneratorCounters counters_;
   uint64_t pass_count_ = 0;
   TimePoint answer_start_time_;

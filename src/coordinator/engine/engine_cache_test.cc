@@ -88,7 +88,7 @@ TEST_F(EngineCacheTest, FollowUpOnAnotherOwnerReusesTheAnswerAndMakesItResident)
   StartJob(1, "second", prompt, 30);
   ExpectReferenceAnswers();
   EXPECT_EQ(cached_counts_["first"], 0);
-  EXPECT_EQ(cached_counts_["second"], 2 * kBlockPositions);
+  EXPECT_EQ(cached_counts_["second"], prompt.size() - 1);
   EXPECT_EQ(engines_[1]->status.resident_cache_bytes,
             2 * KvLayout(model_.GetConfig()).GetBlockValueSize());
 }
@@ -118,6 +118,7 @@ TEST_F(EngineCacheTest, WholeBlockPromptStillComputesItsLastToken) {
 }
 
 TEST_F(EngineCacheTest, EvictsTheEndOfTheOldestSequenceFirst) {
+  tuning_.slice_answer_limit = 0;  // Otherwise the peers know the evicted blocks.
   block_capacity_ = 3 * 4;
   StartStation();
   for (const char* id : {"old", "new"}) {
@@ -226,6 +227,7 @@ TEST_F(EngineCacheTest, StandbyTakesOverWithoutRecomputing) {
 }
 
 TEST_F(EngineCacheTest, TakeoverWithoutAStandbyRecomputes) {
+  tuning_.slice_answer_limit = 0;  // Otherwise the peers know the blocks of the prompt.
   StartStation();
   StartJob(0, "job", MakePrompt(1, 200), 40);
   WaitForTokens("job", 20);

@@ -175,7 +175,7 @@ class EngineFixture : public testing::Test {
   }
 
   EngineOptions MakeOptions(uint32_t id) {
-    const StationSecret secret = ComputeDigest(ViewBytes("secret"));
+    const StationSecret secret = secret_;
     MemoryPlan plan =
         *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
     plan.resident_limit_bytes = resident_block_count_ * plan.block_value_bytes;
@@ -190,6 +190,7 @@ class EngineFixture : public testing::Test {
             .shared_prefixes = shared_prefixes_,
             .secret = secret,
             .memory_plan = plan,
+            .system_prompt = system_prompt_,
             .write_evidence = [this](const Evidence& evidence) -> Result<std::string> {
               if (is_disk_full_) return Status(StatusCode::kResourceExhausted, "disk full");
               EXPECT_TRUE(VerifyEvidence(evidence, model_).IsOk()) << SummarizeEvidence(evidence);
@@ -209,6 +210,8 @@ class EngineFixture : public testing::Test {
   uint64_t resident_block_count_ = 1000;
   uint32_t block_capacity_ = 3000;
   bool is_disk_full_ = false;
+  std::vector<TokenId> system_prompt_;
+  StationSecret secret_ = ComputeDigest(ViewBytes("secret"));
 
   GeneratedModel generated_model_{MakeModelConfig()};
   ThreadPool pool_{1};

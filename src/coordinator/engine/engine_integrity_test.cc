@@ -140,7 +140,18 @@ TEST_F(EngineIntegrityTest, TakeoverRecomputesDamagedStandbyState) {
   EXPECT_LT(SumCounter(&GeneratorCounters::recomputed_tokens), kBlockPositions);
 }
 
+TEST_F(EngineIntegrityTest, DamagedSliceIsNotGivenToItsOwner) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 900), 5);
+  WaitUntil([&] { return !ListMemory(1, EngineMemory::kResidentValues).empty(); });
+  DamageRange(ListMemory(1, EngineMemory::kResidentValues).front());
+  ExpectNoWrongAnswerOrAccusation();
+  EXPECT_EQ(GetDamageCount(1, DamageKind::kResidentBlock), 1);
+  EXPECT_EQ(engines_[0]->status.damage_counts, DamageCounts{});
+}
+
 TEST_F(EngineIntegrityTest, DamagedMetadataIsNotGivenToPeers) {
+  tuning_.slice_answer_limit = 0;  // Otherwise the peers know the blocks of the prompt.
   StartAnswer();
   ExpectReferenceAnswers();
   for (const ByteView scales : ListMemory(0, EngineMemory::kScales)) DamageRange(scales);

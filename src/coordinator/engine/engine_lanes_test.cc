@@ -52,6 +52,7 @@ TEST_F(EngineLanesTest, EndOfAPromptDoesNotSupersedeTheRowsOfAnUnfinishedOne) {
 }
 
 TEST_F(EngineLanesTest, LaneCountFollowsTheRowCount) {
+  tuning_.slice_answer_limit = 0;
   StartStation();
   EXPECT_EQ(CountLanes(MakePrompt(1, 1)), 1);
   EXPECT_EQ(CountLanes(MakePrompt(2, 15)), 1);
@@ -61,6 +62,7 @@ TEST_F(EngineLanesTest, LaneCountFollowsTheRowCount) {
 }
 
 TEST_F(EngineLanesTest, PromptWithNonResidentBlockUsesOneLane) {
+  tuning_.slice_answer_limit = 0;
   resident_block_count_ = 0;
   StartStation();
   EXPECT_EQ(CountLanes(MakePrompt(1, kBlockPositions)), 4);

@@ -137,6 +137,7 @@ TEST_F(EngineRoundsTest, StopsAtAStopToken) {
 }
 
 TEST_F(EngineRoundsTest, PromptAndAnswerAdvanceAtTheSameTime) {
+  tuning_.slice_answer_limit = 0;
   StartStation();
   StartJob(0, "answer", MakePrompt(1, 1), 100);
   WaitForTokens("answer", 2);
@@ -159,7 +160,7 @@ TEST_F(EngineRoundsTest, AwaitedPrefixOvertakesShorterPrompt) {
 
 TEST_F(EngineRoundsTest, ShortPromptOvertakesLongPrompt) {
   StartStation();
-  StartJob(0, "long", MakePrompt(1, 1000), 1);
+  StartJob(0, "long", MakePrompt(1, 3000), 1);
   scheduler_.RunFor(milliseconds(50));
   StartJob(0, "short", MakePrompt(2, 30), 1);
   WaitForTokens("short", 1);

@@ -57,6 +57,8 @@ struct GeneratorCounters {
   uint64_t prefilled_tokens = 0;
   uint64_t cached_tokens = 0;
   uint64_t recomputed_tokens = 0;
+  // Computed for another owner, which also counts them as prefilled or recomputed.
+  uint64_t slice_tokens = 0;
   uint64_t weight_rounds = 0;
   uint64_t cache_rounds = 0;
   uint64_t hedged_rounds = 0;

@@ -18,10 +18,10 @@ void Lane::Reset(bool is_bulk, bool has_prefill_rows, bool has_decode_rows) {
   next_matrix_index_ = 0;
 }
 
-void Lane::AddGroup(RowGroup& group, const LaneChunk& chunk, const RowGroup* predecessor,
+void Lane::AddGroup(RowGroup& group, const LaneChunk& chunk, const uint32_t* ready_layer_count,
                     bool ends_chunk) {
   groups_.push_back(&group);
-  group.Start(chunk, predecessor, ends_chunk, request_);
+  group.Start(chunk, ready_layer_count, ends_chunk, request_);
 }
 
 void Lane::Advance() {

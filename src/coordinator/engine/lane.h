@@ -19,7 +19,7 @@ class Lane {
   // Starts a pass without groups.
   void Reset(bool is_bulk, bool has_prefill_rows, bool has_decode_rows);
   // Starts `group`, which must outlive the pass. Add all groups before the loop's task ends.
-  void AddGroup(RowGroup& group, const LaneChunk& chunk, const RowGroup* predecessor,
+  void AddGroup(RowGroup& group, const LaneChunk& chunk, const uint32_t* ready_layer_count,
                 bool ends_chunk);
   // Starts whatever the groups are ready for. Runs no callback.
   void Advance();

@@ -38,8 +38,8 @@ void PassPipeline::StartPass(std::vector<SessionChunk> chunks, bool is_bulk) {
 }
 
 void PassPipeline::AddGroups(Lane& lane, const LaneChunk& chunk) {
-  const uint32_t pass_begin = chunk.session->sequence->GetComputedCount();
-  const uint32_t pass_end = pass_begin + FindChunk(*chunk.session).row_count;
+  const SessionChunk& whole = FindChunk(*chunk.session);
+  const uint32_t pass_end = chunk.session->sequence->GetComputedCount() + whole.row_count;
   const uint32_t end = chunk.first_position + chunk.row_count;
   const uint32_t step = CanSplitChunk(*chunk.session) ? tuning_.group_row_count : chunk.row_count;
   for (uint32_t position = chunk.first_position; position < end; position += step) {
@@ -47,11 +47,15 @@ void PassPipeline::AddGroups(Lane& lane, const LaneChunk& chunk) {
       groups_.emplace_back(
           services_, [this] { AdvanceLanes(); }, [this](Session& session) { EndPass(&session); });
     }
-    const RowGroup* predecessor =
-        position > pass_begin ? &groups_[active_group_count_ - 1] : nullptr;
+    const uint32_t* ready_layer_count = nullptr;
+    if (position > whole.GetOwnBegin()) {
+      ready_layer_count = &groups_[active_group_count_ - 1].GetAttendedLayerCount();
+    } else if (whole.exchange) {
+      ready_layer_count = &whole.exchange->GetReadyLayerCount();
+    }
     const uint32_t row_count = std::min(step, end - position);
-    lane.AddGroup(groups_[active_group_count_++], {chunk.session, position, row_count}, predecessor,
-                  position + row_count == pass_end);
+    lane.AddGroup(groups_[active_group_count_++], {chunk.session, position, row_count},
+                  ready_layer_count, position + row_count == pass_end);
   }
 }
 
@@ -60,23 +64,28 @@ SessionChunk& PassPipeline::FindChunk(const Session& session) {
                             [](const SessionChunk& chunk) { return chunk.session.get(); });
 }
 
+uint32_t PassPipeline::CountOwnRows() const {
+  uint32_t row_count = 0;
+  for (const SessionChunk& chunk : chunks_) row_count += chunk.GetOwnRowCount();
+  return row_count;
+}
+
 // Returns the chunks of each lane, in order and with nearly equal row counts.
 std::vector<std::vector<LaneChunk>> PassPipeline::DivideRows() const {
-  uint32_t remaining_count = 0;
-  for (const SessionChunk& chunk : chunks_) remaining_count += chunk.row_count;
+  uint32_t remaining_count = CountOwnRows();
   const size_t lane_count =
       std::clamp(remaining_count / tuning_.min_lane_row_count, 1U, tuning_.max_lane_count);
   std::vector<std::vector<LaneChunk>> lane_chunks;
   uint32_t free_count = 0;  // In the last lane.
   for (const SessionChunk& chunk : chunks_) {
     const bool can_split = CanSplitChunk(*chunk.session);
-    uint32_t position = chunk.session->sequence->GetComputedCount();
-    for (const uint32_t end = position + chunk.row_count; position < end;) {
+    uint32_t position = chunk.GetOwnBegin();
+    for (const uint32_t end = position + chunk.GetOwnRowCount(); position < end;) {
       if (free_count == 0) {
         free_count = DivideRoundingUp(remaining_count, lane_count - lane_chunks.size());
         lane_chunks.emplace_back();
       }
-      const uint32_t count = can_split ? std::min(end - position, free_count) : chunk.row_count;
+      const uint32_t count = can_split ? std::min(end - position, free_count) : end - position;
       lane_chunks.back().push_back({chunk.session.get(), position, count});
       position += count;
       remaining_count -= count;
@@ -92,15 +101,27 @@ void PassPipeline::AdvanceLanes() {
     lanes_[index].Advance();
     is_done = is_done && lanes_[index].IsDone();
   }
+  if (chunks_.front().exchange) ReportSliceProgress();
   if (is_done) EndPass(nullptr);
 }
 
-void PassPipeline::DropUnusedPass() {
-  if (IsIdle() || !std::ranges::all_of(
-                      chunks_, [](const SessionChunk& chunk) { return chunk.session->is_stopped; }))
-    return;
+void PassPipeline::ReportSliceProgress() {
+  const SessionChunk& chunk = chunks_.front();
+  size_t last = active_group_count_ - 1;
+  while (groups_[last].GetChunk().session != chunk.session.get()) --last;
+  chunk.exchange->RecordProgress(groups_[last].GetAttendedLayerCount(),
+                                 groups_.front().GetState() == RowGroup::State::kAwaitingTurn);
+}
+
+void PassPipeline::AbandonPass() {
+  if (IsIdle()) return;
   CancelLanes();
-  chunks_.clear();
+  for (const SessionChunk& chunk : std::exchange(chunks_, {})) chunk.session->is_in_pass = false;
+}
+
+void PassPipeline::DropUnusedPass() {
+  const auto is_stopped = [](const SessionChunk& chunk) { return chunk.session->is_stopped; };
+  if (std::ranges::all_of(chunks_, is_stopped)) AbandonPass();
 }
 
 void PassPipeline::CancelLanes() {

@@ -36,14 +36,19 @@ class PassPipeline {
   // `chunks` is not empty, and has no session of another running pass. A bulk pass yields to the
   // others on the owner, the devices and the link.
   void StartPass(std::vector<SessionChunk> chunks, bool is_bulk);
-  // Ends the pass without a callback if all its sessions have been stopped.
+  // Ends the pass, if there is one, without a callback. The sequences are unchanged.
+  void AbandonPass();
+  // Abandons the pass if all its sessions have been stopped.
   void DropUnusedPass();
+  // Starts whatever the running pass is ready for. Call it after its exchange has received a layer.
+  void AdvanceLanes();
+  uint32_t CountOwnRows() const;
 
  private:
   std::vector<std::vector<LaneChunk>> DivideRows() const;
   void AddGroups(Lane& lane, const LaneChunk& chunk);
   SessionChunk& FindChunk(const Session& session);
-  void AdvanceLanes();
+  void ReportSliceProgress();
   void CancelLanes();
   void EndPass(Session* failed_session);
 

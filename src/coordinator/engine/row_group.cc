@@ -20,10 +20,10 @@ RowGroup::RowGroup(const LaneServices& services, std::function<void()> on_progre
                       },
                   .on_failed = std::move(on_failed)}) {}
 
-void RowGroup::Start(const LaneChunk& chunk, const RowGroup* predecessor, bool ends_chunk,
+void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, bool ends_chunk,
                      const proto::RoundRequest& request) {
   chunk_ = chunk;
-  predecessor_ = predecessor;
+  ready_layer_count_ = ready_layer_count;
   request_ = request;
   state_ = State::kComputing;
   attended_layer_count_ = 0;
@@ -75,7 +75,7 @@ void RowGroup::EndStep() {
 // task from writing a block that another reads.
 void RowGroup::TryStartAttention() {
   if (state_ != State::kAwaitingTurn ||
-      (predecessor_ != nullptr && predecessor_->attended_layer_count_ <= attended_layer_count_)) {
+      (ready_layer_count_ != nullptr && *ready_layer_count_ <= attended_layer_count_)) {
     return;
   }
   state_ = State::kComputing;

@@ -37,14 +37,16 @@ class RowGroup {
   RowGroup(const RowGroup&) = delete;
   RowGroup& operator=(const RowGroup&) = delete;
 
-  // `predecessor` has the session's preceding rows of this pass, or is null. `ends_chunk` says that
-  // no rows follow in it. `request` gives the lane and the flags.
-  void Start(const LaneChunk& chunk, const RowGroup* predecessor, bool ends_chunk,
+  // `ready_layer_count` counts the layers in which the session's preceding rows of this pass have
+  // attended, or is null if there are none. `ends_chunk` says that no rows follow in the pass.
+  // `request` gives the lane and the flags.
+  void Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, bool ends_chunk,
              const proto::RoundRequest& request);
   // Releases what an abandoned pass holds. The lane's tasks must have been cancelled.
   void Abandon() { attention_.ReleaseValues(); }
 
   State GetState() const { return state_; }
+  const uint32_t& GetAttendedLayerCount() const { return attended_layer_count_; }
   const LaneChunk& GetChunk() const { return chunk_; }
   // Whether its last row is the last of its sequence, and so gives a token.
   bool NeedsToken() const { return needs_token_; }
@@ -72,7 +74,7 @@ class RowGroup {
   LayerAttention attention_;
 
   LaneChunk chunk_;
-  const RowGroup* predecessor_ = nullptr;
+  const uint32_t* ready_layer_count_ = nullptr;
   proto::RoundRequest request_;
   bool needs_token_ = false;
   uint32_t sealed_row_count_ = 0;  // The session's rows in this pass if these end them, or else 0.

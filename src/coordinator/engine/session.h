@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "coordinator/cache/cached_sequence.h"
 #include "coordinator/engine/generator.h"
+#include "coordinator/engine/slice_exchange.h"
 #include "model/sampling/token_sampler.h"
 
 namespace codedlm {
@@ -54,13 +57,34 @@ struct Session {
   // Cache rounds that failed since furthest_position last advanced.
   uint32_t cache_failure_count = 0;
   uint64_t retry_tick = 0;  // After such a failure, the session waits until this tick.
+
+  // For each peer that was asked for a slice: how many of the first blocks it has.
+  std::map<uint32_t, size_t> peer_block_counts;
+};
+
+// Consecutive rows of a chunk that another coordinator computes.
+struct PeerSlice {
+  uint32_t peer = 0;
+  uint32_t row_count = 0;
 };
 
 // The rows that one session contributes to a pass.
 struct SessionChunk {
+  // Return the first position and the number of the rows that this coordinator computes.
+  uint32_t GetOwnBegin() const {
+    return exchange ? exchange->GetOwnBegin() : session->sequence->GetComputedCount();
+  }
+  uint32_t GetOwnRowCount() const {
+    return exchange ? exchange->GetRowCount(exchange->GetOwnIndex()) : row_count;
+  }
+
   std::shared_ptr<Session> session;
   uint32_t row_count = 0;
   SampledToken token;  // After a pass in which the chunk reached the end of its sequence.
+
+  // Only the first chunk of a pass can be spread over several coordinators.
+  std::vector<PeerSlice> peer_slices;  // On the owner; they precede its rows.
+  std::shared_ptr<SliceExchange> exchange;
 };
 
 // The rows of a SessionChunk that one lane or row group computes.

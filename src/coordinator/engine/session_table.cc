@@ -26,7 +26,8 @@ SessionTable::SessionTable(BlockCache& cache, const DevicePool& devices, PeerLin
           cache, peers,
           [this](const Digest& name, uint32_t index) { return AwaitBlockForPeer(name, index); }),
       standby_sender_(cache, peers),
-      standby_store_(cache, peers, plan.session_capacity) {}
+      standby_store_(cache, peers, plan.session_capacity),
+      tails_(cache, peers) {}
 
 void SessionTable::AddJob(GenerationJob job, const TextCodec& codec) {
   RemoveJob(job.request_id);
@@ -52,6 +53,11 @@ void SessionTable::RemoveJob(const std::string& request_id) {
   std::erase(waiting_, session);
 }
 
+void SessionTable::FinishSession(const Session& session) {
+  tails_.AddTail(*session.sequence);
+  RemoveJob(session.job.request_id);
+}
+
 void SessionTable::SetStandby(const std::string& request_id, std::optional<uint32_t> standby) {
   if (FindSession(request_id) != nullptr) standby_sender_.SetStandby(request_id, standby);
 }
@@ -62,9 +68,10 @@ void SessionTable::UpdateStandbys() {
   }
 }
 
-void SessionTable::HandleTick() {
+void SessionTable::HandleTick(uint32_t other_open_block_count) {
   prefixes_.HandleTick();
   standby_store_.HandleTick();
+  tails_.HandleTick();
   for (const auto& session : admitted_) {
     session->unreadable_tick_count =
         IsReadable(*session->sequence) ? 0 : session->unreadable_tick_count + 1;
@@ -72,7 +79,15 @@ void SessionTable::HandleTick() {
   }
   UpdateStandbys();
   cache_.SetLimits(GetOwnLimit(plan_.block_capacity, peers_.SumPeerLoads().reserved_block_count()),
-                   admitted_.size() + standby_store_.GetSessionCount());
+                   admitted_.size() + standby_store_.GetSessionCount() + tails_.GetTails().size() +
+                       other_open_block_count);
+}
+
+bool SessionTable::TouchCachedPrompt(const GenerationJob& job) {
+  CachedSequence sequence(cache_, job.tokens, job.cache_scope);
+  sequence.AttachCachedBlocks();
+  tails_.TouchTail(sequence);
+  return sequence.GetReusableNames().empty();
 }
 
 SessionTable::SessionList SessionTable::FindRunnableSessions() {
@@ -204,6 +219,7 @@ bool SessionTable::PrepareSession(const std::shared_ptr<Session>& session) {
     session->lookup = is_started ? Session::Lookup::kActive : Session::Lookup::kDone;
     if (is_started) return false;
   }
+  tails_.RestoreTail(sequence);
   return IsReadable(sequence);
 }
 

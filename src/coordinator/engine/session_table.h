@@ -10,6 +10,7 @@
 #include "coordinator/cache/prefix_exchange.h"
 #include "coordinator/cache/standby_sender.h"
 #include "coordinator/cache/standby_store.h"
+#include "coordinator/cache/tail_store.h"
 #include "coordinator/engine/session.h"
 
 namespace codedlm {
@@ -27,15 +28,23 @@ class SessionTable {
   void AddJob(GenerationJob job, const TextCodec& codec);
   // A pass that includes the session keeps it alive, marked as stopped.
   void RemoveJob(const std::string& request_id);
+  // As RemoveJob, for a session that has its last token. Keeps its tail for a follow-up.
+  void FinishSession(const Session& session);
   void SetStandby(const std::string& request_id, std::optional<uint32_t> standby);
   void UpdateStandbys();
-  void HandleTick();
+  // `other_open_block_count` counts the open blocks that the engine holds outside this table.
+  void HandleTick(uint32_t other_open_block_count);
+
+  // Returns whether the cache has all reusable blocks of `job`, and marks them and its tail as
+  // recently used.
+  bool TouchCachedPrompt(const GenerationJob& job);
 
   // Admits what fits, and returns the sessions outside a pass whose next rows can be computed.
   SessionList FindRunnableSessions();
 
   const SessionList& GetAdmittedSessions() const { return admitted_; }
   const StandbyStore& GetStandbyStore() const { return standby_store_; }
+  const TailStore& GetTailStore() const { return tails_; }
   size_t GetWaitingCount() const { return waiting_.size(); }
   proto::PeerLoad GetLoad() const;
   std::vector<JobProgress> ListPrefillingJobs() const;
@@ -63,6 +72,7 @@ class SessionTable {
   PrefixExchange prefixes_;
   StandbySender standby_sender_;
   StandbyStore standby_store_;
+  TailStore tails_;
   std::deque<std::shared_ptr<Session>> waiting_;  // Started answers first, then by age.
   SessionList admitted_;                          // In the order of admission.
   uint64_t prefill_count_ = 0;

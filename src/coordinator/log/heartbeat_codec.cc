@@ -15,7 +15,7 @@ constexpr std::array kCounterFields = {
     &GeneratorCounters::weight_rounds,     &GeneratorCounters::cache_rounds,
     &GeneratorCounters::wrong_shares,      &GeneratorCounters::repaired_block_shares,
     &GeneratorCounters::device_bytes_sent, &GeneratorCounters::device_bytes_received,
-    &GeneratorCounters::hedged_rounds,
+    &GeneratorCounters::hedged_rounds,     &GeneratorCounters::slice_tokens,
 };
 
 DeviceReport DecodeDeviceReport(const proto::HeartbeatDevice& message) {

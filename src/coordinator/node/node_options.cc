@@ -69,6 +69,8 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
   CODEDLM_ASSIGN_OR_RETURN(auto shared_prefixes, EncodeSharedPrefixes(codec, config.system_prompt,
                                                                       config.shared_prefixes));
   CODEDLM_ASSIGN_OR_RETURN(WeightKeys keys, LoadWeightKeys(config, code, model));
+  CODEDLM_ASSIGN_OR_RETURN(auto system_prompt,
+                           EncodeSystemPromptPrefix(codec, config.system_prompt));
   return EngineOptions{
       .coordinator_id = config.id,
       .model = model,
@@ -79,6 +81,7 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
       .shared_prefixes = std::move(shared_prefixes),
       .secret = config.station_secret,
       .memory_plan = plan,
+      .system_prompt = std::move(system_prompt),
       .write_evidence = std::bind_front(SaveEvidence, GetEvidenceDirectory(config), config.id),
       .tuning = {.lanes = ChooseLaneTuning(model.GetConfig()),
                  .rounds = {.link_mbit_per_s = config.link_mbit_per_s},

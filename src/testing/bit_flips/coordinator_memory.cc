@@ -30,7 +30,7 @@ void AddOpenBlockMemory(const OpenBlock& block, std::vector<ByteView>& ranges) {
 
 void AddSessionMemory(const Session& session, EngineMemory kind, std::vector<ByteView>& ranges) {
   const GenerationJob& job = session.job;
-  if (kind == EngineMemory::kOpenBlocks && session.sequence->GetOpenCount() > 0) {
+  if (kind == EngineMemory::kOpenBlocks && session.sequence->GetOpenBlockCount() > 0) {
     AddOpenBlockMemory(session.sequence->GetOpenBlock(), ranges);
   }
   if (kind == EngineMemory::kTokens) {
@@ -55,8 +55,14 @@ std::vector<ByteView> ListEngineMemory(const Engine& engine, EngineMemory kind) 
   for (const auto& session : engine.GetSessions().GetAdmittedSessions()) {
     AddSessionMemory(*session, kind, ranges);
   }
+  if (const Session* session = engine.GetSliceServer().GetSession()) {
+    AddSessionMemory(*session, kind, ranges);
+  }
   if (kind == EngineMemory::kStandbyBlocks) {
-    for (const PartialBlock* block : engine.GetSessions().GetStandbyStore().ListOpenBlocks()) {
+    const SessionTable& sessions = engine.GetSessions();
+    std::vector<const PartialBlock*> blocks = sessions.GetStandbyStore().ListOpenBlocks();
+    for (const PartialBlock& tail : sessions.GetTailStore().GetTails()) blocks.push_back(&tail);
+    for (const PartialBlock* block : blocks) {
       AddOpenBlockMemory(block->GetBlock(), ranges);
       ranges.push_back(ViewBytes(block->GetTokens()));
     }

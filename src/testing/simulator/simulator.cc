@@ -272,6 +272,7 @@ class Simulation {
       for (size_t kind = 0; kind < damage.size(); ++kind) {
         if (damage[kind] > 0) counts[kDamageKindNames[kind]] += damage[kind];
       }
+      counts["slice tokens"] += counters.slice_tokens;
     }
     return counts;
   }

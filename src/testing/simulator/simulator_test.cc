@@ -47,7 +47,8 @@ TEST_F(SimulatorTest, DeviceFaultsNeverStallAnswers) {
 }
 
 TEST_F(SimulatorTest, RequestsCompleteWithinBudget) {
-  RunProfile(Profile::kWithinBudget, {"resumed answers", "cached tokens", "cancelled requests"});
+  RunProfile(Profile::kWithinBudget,
+             {"resumed answers", "cached tokens", "slice tokens", "cancelled requests"});
 }
 
 TEST_F(SimulatorTest, ArbitraryFaultsLoseNothing) {
