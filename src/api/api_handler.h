@@ -25,6 +25,11 @@ class ApiHandler final : public HttpHandler {
   // `loop` and `log` must outlive the handler.
   ApiHandler(EventLoop& loop, RequestLog& log, ApiOptions options);
 
+  // Call before the first request.
+  void AddRoutes(const std::vector<Route>& routes) {
+    routes_.insert(routes_.end(), routes.begin(), routes.end());
+  }
+
   void CheckHeaders(const HttpRequest& request, bool has_body, const std::string& client_address,
                     CheckCallback on_checked) override;
   void HandleRequest(HttpRequest request, std::shared_ptr<HttpResponder> responder) override;

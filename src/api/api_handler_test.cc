@@ -31,6 +31,8 @@ class MockRequestLog : public RequestLog {
   MOCK_METHOD(void, RevokeApiKey, (std::string, StatusCallback), (override));
   MOCK_METHOD(std::optional<ApiKeyRecord>, FindApiKey, (const Digest&), (const, override));
   MOCK_METHOD(std::vector<ApiKeyRecord>, ListApiKeys, (), (const, override));
+  MOCK_METHOD(void, AddAdmission, (AdmissionRecord, StatusCallback), (override));
+  MOCK_METHOD(const std::vector<AdmissionRecord>&, GetAdmissions, (), (const, override));
   MOCK_METHOD(void, SynchronizeMirror, (StatusCallback), (override));
   MOCK_METHOD(Status, CheckStoreAccess, (), (const, override));
   MOCK_METHOD(StationStatus, GetStationStatus, (), (const, override));

@@ -1,6 +1,8 @@
 #include "api/api_server.h"
 
 #include "api/api_handler.h"
+#include "api/board_service.h"
+#include "api/https_certificate.h"
 #include "model/request/completion_request.h"
 #include "model/request/system_prompt.h"
 #include "net/asio_event_loop.h"
@@ -26,19 +28,22 @@ Result<std::unique_ptr<ApiServer>> ApiServer::Start(AsioEventLoop& loop, Request
           {"access-control-expose-headers", "x-model-digest, x-request-id, retry-after"},
           {"cache-control", "no-store"},
           {"x-content-type-options", "nosniff"}}};
+  std::unique_ptr<ApiServer> server(new ApiServer(log, config));
   if (config.use_https) {
-    CODEDLM_ASSIGN_OR_RETURN(
-        http_options.tls_context,
-        CreateHttpsServerContext(config.https_certificate_file, config.https_key_file));
+    CODEDLM_ASSIGN_OR_RETURN(http_options.tls_context, server->certificate_->CreateServerContext());
   }
-  auto handler = std::make_unique<ApiHandler>(loop, log, std::move(options));
-  CODEDLM_ASSIGN_OR_RETURN(auto http_server,
-                           HttpServer::Start(loop, std::move(http_options), *handler));
-  return std::unique_ptr<ApiServer>(new ApiServer(std::move(handler), std::move(http_server)));
+  CODEDLM_RETURN_IF_ERROR(server->boards_->StartEnrollmentServer(loop));
+  server->handler_ = std::make_unique<ApiHandler>(loop, log, std::move(options));
+  server->handler_->AddRoutes(server->certificate_->MakeRoutes());
+  server->handler_->AddRoutes(MakeBoardRoutes(*server->boards_, log));
+  CODEDLM_ASSIGN_OR_RETURN(server->http_server_,
+                           HttpServer::Start(loop, std::move(http_options), *server->handler_));
+  return server;
 }
 
-ApiServer::ApiServer(std::unique_ptr<ApiHandler> handler, std::unique_ptr<HttpServer> http_server)
-    : handler_(std::move(handler)), http_server_(std::move(http_server)) {}
+ApiServer::ApiServer(RequestLog& log, const CoordinatorConfig& config)
+    : certificate_(std::make_unique<HttpsCertificate>(config)),
+      boards_(std::make_unique<BoardService>(log, config)) {}
 
 ApiServer::~ApiServer() = default;
 

@@ -9,6 +9,8 @@
 namespace codedlm {
 
 class ApiHandler;
+class BoardService;
+class HttpsCertificate;
 
 // A coordinator's HTTP interface (docs/api.md). Use and destroy it on the thread of its loop.
 class ApiServer {
@@ -21,8 +23,10 @@ class ApiServer {
   uint16_t GetPort() const { return http_server_->GetPort(); }
 
  private:
-  ApiServer(std::unique_ptr<ApiHandler> handler, std::unique_ptr<HttpServer> http_server);
+  ApiServer(RequestLog& log, const CoordinatorConfig& config);
 
+  std::unique_ptr<HttpsCertificate> certificate_;
+  std::unique_ptr<BoardService> boards_;
   std::unique_ptr<ApiHandler> handler_;
   std::unique_ptr<HttpServer> http_server_;
 };

@@ -62,7 +62,9 @@ Result<pid_t> SpawnChild(char* const* arguments, char* const* environment, int o
 Result<pid_t> StartProcess(std::vector<std::string> command, const fs::path& log_file,
                            std::optional<std::vector<std::string>> environment) {
   // A file, not a pipe: a paused parent must not block its child.
-  const int log = open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+  const int log = log_file.empty()
+                      ? dup(STDERR_FILENO)
+                      : open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   if (log < 0) return MakeFileError("open", log_file);
   Result<pid_t> pid = SpawnChild(MakePointerList(command).data(),
                                  environment ? MakePointerList(*environment).data() : environ, log);

@@ -13,6 +13,7 @@
 namespace codedlm {
 
 // Starts `command`, whose first element is a path, and appends both of its outputs to `log_file`.
+// An empty `log_file` stands for the caller's standard error.
 // The child inherits no other descriptor, and receives SIGKILL if the calling thread ends.
 // `environment` holds NAME=VALUE entries; without it, the child inherits the caller's.
 Result<pid_t> StartProcess(std::vector<std::string> command, const std::filesystem::path& log_file,

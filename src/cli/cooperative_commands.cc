@@ -1,7 +1,10 @@
 #include <fmt/ranges.h>
 
+#include <future>
 #include <memory>
 
+#include "api/client/station_client.h"
+#include "api/client/terminal_text.h"
 #include "cli/command.h"
 #include "station/cooperative_directory.h"
 
@@ -33,6 +36,76 @@ CommandRegistration::Action DefineCooperativeInit(CLI::App& command) {
   };
 }
 
+// Returns what the operator is told.
+Result<std::string> RenewHttpsCertificate(const StationDirectory& station, uint32_t id) {
+  CODEDLM_ASSIGN_OR_RETURN(
+      const CoordinatorConfig config,
+      LoadCoordinatorConfig(station.GetConfigFile({NodeRole::kCoordinator, id})));
+  if (!config.use_https || config.https_certificate_file != config.credentials.certificate_file) {
+    return std::string("does not use the cooperative's root");
+  }
+  const CoordinatorAddress& address = config.GetOwnAddress();
+  const std::string url = FormatServerUrl({true, {address.host, address.api_port}});
+  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath(), {url}}));
+  // This context trusts only the station's own CA, and accepts an expired certificate.
+  CODEDLM_ASSIGN_OR_RETURN(
+      TlsContext context,
+      CreateMutualTlsContext(config.credentials, config.credentials.coordinator_ca_file));
+  client.SetTlsContext(std::move(context));
+
+  constexpr const char* kPath = "/v1/https-certificate";
+  CODEDLM_ASSIGN_OR_RETURN(const Json present, client.FetchJson({.path = kPath}));
+  CODEDLM_ASSIGN_OR_RETURN(const auto node,
+                           ParseCertificates(GetText(present, "node_certificate")));
+  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey authority,
+                           station.ReadAuthority(NodeRole::kCoordinator));
+  if (!IsSignedBy(*node[0], *authority.certificate) || !ListsHost(*node[0], address.host)) {
+    return MakeError(StatusCode::kPermissionDenied, "{} is not coordinator {}", url, id);
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const std::string chain,
+                           station.CertifyHttpsKey(*X509_get0_pubkey(node[0].get()), address.host));
+  CODEDLM_ASSIGN_OR_RETURN(
+      const Json renewed,
+      client.FetchJson({"POST", kPath, {}, FormatJson({{"https_chain", chain}})}));
+  return "valid until " + FormatUnixTime(renewed.at("expires"));
+}
+
+Status RenewHttpsCertificates(const std::filesystem::path& path) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto cooperative, CooperativeDirectory::Open(path));
+  std::vector<std::vector<std::string>> rows = {{"STATION", "COORDINATOR", "CERTIFICATE"}};
+  std::vector<std::future<Result<std::string>>> renewals;
+  for (const auto& [name, station] : cooperative.ListStations()) {
+    CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, station.ReadSpec());
+    for (uint32_t id = 0; id < spec.coordinators.size(); ++id) {
+      rows.push_back({name, std::to_string(id)});
+      renewals.push_back(std::async(std::launch::async, RenewHttpsCertificate, station, id));
+    }
+  }
+  size_t failure_count = 0;
+  for (size_t index = 0; index < renewals.size(); ++index) {
+    const Result<std::string> result = renewals[index].get();
+    std::string text = result.IsOk() ? *result : "NOT RENEWED: " + result.GetStatus().GetMessage();
+    std::erase(text, '\n');
+    rows[index + 1].push_back(text);
+    failure_count += result.IsOk() ? 0 : 1;
+  }
+  fmt::print("{}", FormatTable(rows));
+  if (failure_count == 0) return {};
+  return MakeError(StatusCode::kUnavailable, "{} of {} certificates were not renewed",
+                   failure_count, renewals.size());
+}
+
+CommandRegistration::Action DefineCooperativeRenew(CLI::App& command) {
+  const auto path = std::make_shared<std::filesystem::path>();
+  command.add_option("--cooperative", *path, "The cooperative's directory")
+      ->envname("CODEDLM_COOPERATIVE")
+      ->required();
+  return [path] { return RenewHttpsCertificates(*path); };
+}
+
+const CommandRegistration kCooperativeRenew(
+    "cooperative renew", "Renew the HTTPS certificates of all stations, without a restart",
+    DefineCooperativeRenew);
 const CommandRegistration kCooperativeInit("cooperative init",
                                            "Create a cooperative's root certificate and join file",
                                            DefineCooperativeInit);

@@ -1,5 +1,6 @@
 #include <memory>
 
+#include "api/client/station_client.h"
 #include "cli/layout_options.h"
 #include "station/enrollment.h"
 
@@ -73,9 +74,36 @@ CommandRegistration::Action DefineEnroll(CLI::App& command) {
   };
 }
 
+Result<uint32_t> FetchSlotGeneration(const std::filesystem::path& directory, uint32_t slot) {
+  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({directory}));
+  // In every version, this route waits until the coordinator's mirror of the store is current.
+  CODEDLM_RETURN_IF_ERROR(client.FetchJson({.path = "/v1/keys"}).GetStatus());
+  CODEDLM_ASSIGN_OR_RETURN(const Json status, client.FetchJson({.path = "/v1/status"}));
+  const Json& devices = status.at("devices");
+  return slot < devices.size() ? devices[slot].at("generation").get<uint32_t>() : 0;
+}
+
+Status ReplaceSelectedNode(const NodeSelection& selection) {
+  const NodeName& node = *selection.node;
+  const Result<uint32_t> stored_generation =
+      node.role == NodeRole::kDevice ? FetchSlotGeneration(selection.directory, node.id) : 0;
+  CODEDLM_RETURN_IF_ERROR(
+      PrintReport(EnrollReplacement(StationDirectory(selection.directory), node,
+                                    stored_generation.IsOk() ? *stored_generation : 0)));
+  if (!stored_generation.IsOk()) {
+    fmt::print(
+        stderr,
+        "warning: the generation comes from this directory alone. If the station has already "
+        "used it, the new board logs that it is revoked or excluded; then repeat this command "
+        "where the station can be reached. The station was not asked: {}\n",
+        stored_generation.GetStatus().GetMessage());
+  }
+  return {};
+}
+
 CommandRegistration::Action DefineReplace(CLI::App& command) {
   return [selection = DefineNodeSelection(command, /*is_node_required=*/true)] {
-    return PrintReport(EnrollReplacement(StationDirectory(selection->directory), *selection->node));
+    return ReplaceSelectedNode(*selection);
   };
 }
 

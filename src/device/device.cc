@@ -40,6 +40,11 @@ void Device::OnFrame(uint32_t coordinator_id, Frame frame) {
                           connections_[coordinator_id].is_served ? &service_.value() : nullptr);
   } else if (message.has_ping()) {
     connections_[coordinator_id].ping_sequence = message.ping().sequence();
+    if (message.ping().is_excluded() &&
+        !std::exchange(connections_[coordinator_id].is_excluded, true)) {
+      spdlog::error("coordinator {} has excluded this device; see `codedlm evidence list`",
+                    coordinator_id);
+    }
     SendStatus(coordinator_id);
   } else if (message.has_hello()) {
     HandleHello(coordinator_id, message.hello());

@@ -37,6 +37,7 @@ class Device final : private TransportHandler {
     std::optional<ServiceSpec> spec;  // From a valid hello.
     bool is_served = false;           // Whether `spec` is that of `service_`.
     uint64_t ping_sequence = 0;
+    bool is_excluded = false;
   };
 
   bool IsPeerAllowed(const PeerIdentity& peer) override { return peer.index < connections_.size(); }

@@ -18,6 +18,8 @@ using boost::asio::ip::tcp;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
+// Sent in place of the greeting.
+constexpr const char* kRevocationNotice = "codedlm/revoked";
 constexpr uint32_t kTransportVersion = 1;
 // Past this many accepted connections that are not yet authenticated, the oldest is closed.
 constexpr size_t kMaxPendingConnections = 128;
@@ -247,6 +249,10 @@ class TlsTransport final : public StationTransport, private TlsConnection::Obser
     if (const auto index = FindPeerIndex(connection)) {
       return handler_->OnFrame(*index, std::move(frame));
     }
+    if (FindPending(connection)->dialed_index && frame.header == kRevocationNotice) {
+      return connection.CloseConnection(
+          "this node's generation is revoked, because the station has recorded a later one");
+    }
     if (frame.header != greeting_) {
       return connection.CloseConnection(fmt::format(
           "the peer's greeting is not {}: check its ports and software version", greeting_));
@@ -259,6 +265,7 @@ class TlsTransport final : public StationTransport, private TlsConnection::Obser
     Peer& peer = peers_[identity.index];
     if ((peer.connection && identity.generation < peer.generation) ||
         !handler_->IsPeerAllowed(identity)) {
+      connection->SendFrame({kRevocationNotice, nullptr});
       return connection->CloseConnection(fmt::format(
           "generation {} of {} is revoked", identity.generation, DescribePeer(identity.index)));
     }

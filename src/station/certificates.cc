@@ -1,5 +1,6 @@
 #include "station/certificates.h"
 
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
@@ -30,10 +31,9 @@ void AddExtension(X509& subject, X509& issuer, int id, const std::string& value)
 }
 
 std::string FormatAlternativeNames(const std::string& host) {
-  CODEDLM_CHECK(IsValidHost(host));
   std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
   if (host == "localhost" || host == "127.0.0.1" || host == "::1") return names;
-  return fmt::format("{}:{},{}", IsIpAddress(host) ? "IP" : "DNS", host, names);
+  return fmt::format("{},{}", FormatAlternativeName(host), names);
 }
 
 // Returns the text that `encode` gives to a BIO.
@@ -105,9 +105,11 @@ CertifiedKey CreateAuthority(NodeRole role) {
   return authority;
 }
 
-CertifiedKey IssueCertificate(const CertifiedKey& authority, NodeRole role,
-                              const PeerIdentity& identity, const std::string& host) {
+OpenSslPointer<X509> CertifyNodeKey(const CertifiedKey& authority, EVP_PKEY& key, NodeRole role,
+                                    const PeerIdentity& identity, const std::string& host,
+                                    const std::string& board_serial) {
   CertificateProfile profile{.common_name = FormatCommonName(role, identity),
+                             .board_serial = board_serial,
                              .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                             {NID_key_usage, "critical,digitalSignature"}}};
   if (role == NodeRole::kDevice) {
@@ -116,15 +118,62 @@ CertifiedKey IssueCertificate(const CertifiedKey& authority, NodeRole role,
     profile.extensions.emplace_back(NID_ext_key_usage, "serverAuth,clientAuth");
     profile.extensions.emplace_back(NID_subject_alt_name, FormatAlternativeNames(host));
   }
+  return CreateCertificate(profile, key, &authority);
+}
+
+CertifiedKey IssueCertificate(const CertifiedKey& authority, NodeRole role,
+                              const PeerIdentity& identity, const std::string& host) {
   CertifiedKey node{.key = GenerateKey()};
-  node.certificate = CreateCertificate(profile, *node.key, &authority);
+  node.certificate = CertifyNodeKey(authority, *node.key, role, identity, host, "");
   return node;
+}
+
+std::string FormatAlternativeName(const std::string& host) {
+  CODEDLM_CHECK(IsValidHost(host));
+  return (IsIpAddress(host) ? "IP:" : "DNS:") + host;
 }
 
 bool ListsHost(X509& certificate, const std::string& host) {
   return 1 == (IsIpAddress(host) ? X509_check_ip_asc(&certificate, host.c_str(), 0)
                                  : X509_check_host(&certificate, host.data(), host.size(),
                                                    X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr));
+}
+
+std::string GetSubjectAttribute(const X509& certificate, int id) {
+  std::array<char, 256> buffer{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), id, buffer.data(), buffer.size());
+  return buffer.data();
+}
+
+int64_t GetExpiryUnixSeconds(const X509& certificate) {
+  tm expiry{};
+  return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) == 1 ? timegm(&expiry) : 0;
+}
+
+std::string GetKeyFingerprint(const X509& certificate) {
+  Digest digest{};
+  CODEDLM_CHECK(X509_pubkey_digest(&certificate, EVP_sha256(), digest.data(), nullptr) == 1);
+  return FormatHex(digest);
+}
+
+bool IsSignedBy(X509& certificate, const X509& authority) {
+  const bool is_signed = X509_verify(&certificate, X509_get0_pubkey(&authority)) == 1;
+  ERR_clear_error();
+  return is_signed;
+}
+
+Result<CertificateChain> ParseCertificates(std::string_view pem_text) {
+  const OpenSslPointer<BIO> bio(
+      BIO_new_mem_buf(pem_text.data(), static_cast<int>(pem_text.size())));
+  CertificateChain chain;
+  // Without this callback, an encrypted block would prompt for a password.
+  pem_password_cb* refuse_password = [](char*, int, int, void*) { return -1; };
+  while (X509* certificate = PEM_read_bio_X509(bio.get(), nullptr, refuse_password, nullptr)) {
+    chain.emplace_back(certificate);
+  }
+  const std::string reason = TakeOpenSslError();
+  if (!chain.empty()) return chain;
+  return MakeError(StatusCode::kInvalidArgument, "expected a PEM certificate: {}", reason);
 }
 
 Result<OpenSslPointer<X509>> ReadCertificate(const fs::path& path) {

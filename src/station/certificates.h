@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/digest.h"
 #include "base/status.h"
 #include "net/tls_context.h"
 
@@ -36,14 +37,30 @@ OpenSslPointer<X509> CreateCertificate(const CertificateProfile& profile, EVP_PK
 // Returns a new self-signed CA for the nodes of one role.
 CertifiedKey CreateAuthority(NodeRole role);
 
-// Returns a new key, certified by `authority`. A device's certificate is a TLS client certificate
-// and ignores `host`. A coordinator's is also a server certificate for `host`, which must satisfy
-// IsValidHost, and for the loopback names.
+// Certifies `key` for a node. A device's certificate is a TLS client certificate and ignores
+// `host`. A coordinator's is also a server certificate for `host`, which must satisfy IsValidHost,
+// and for the loopback names.
+OpenSslPointer<X509> CertifyNodeKey(const CertifiedKey& authority, EVP_PKEY& key, NodeRole role,
+                                    const PeerIdentity& identity, const std::string& host,
+                                    const std::string& board_serial);
+// The same, for a new key.
 CertifiedKey IssueCertificate(const CertifiedKey& authority, NodeRole role,
                               const PeerIdentity& identity, const std::string& host);
 
+// Returns "IP:`host`" or "DNS:`host`".
+std::string FormatAlternativeName(const std::string& host);
 bool ListsHost(X509& certificate, const std::string& host);
+// Returns the subject's attribute with the NID `id`, or an empty string.
+std::string GetSubjectAttribute(const X509& certificate, int id);
+int64_t GetExpiryUnixSeconds(const X509& certificate);
+// Returns the SHA-256 of the certificate's public key, in hexadecimal.
+std::string GetKeyFingerprint(const X509& certificate);
+bool IsSignedBy(X509& certificate, const X509& authority);
 
+using CertificateChain = std::vector<OpenSslPointer<X509>>;  // The subject, then its issuers.
+
+// Returns the one or more certificates in `pem_text`.
+Result<CertificateChain> ParseCertificates(std::string_view pem_text);
 Result<OpenSslPointer<X509>> ReadCertificate(const std::filesystem::path& path);
 Result<OpenSslPointer<EVP_PKEY>> ReadPrivateKey(const std::filesystem::path& path);
 Result<OpenSslPointer<EVP_PKEY>> ReadPublicKey(const std::filesystem::path& path);

@@ -40,6 +40,7 @@ struct CoordinatorConfig {
   uint32_t id = 0;                               // This node's index in `coordinators`.
   std::vector<CoordinatorAddress> coordinators;  // By id; the same on every coordinator.
   std::string listen_address = "0.0.0.0";        // The IP address that all six ports bind.
+  std::filesystem::path directory;  // Not a key: the directory of the configuration file.
   std::filesystem::path model_directory;
   std::filesystem::path data_directory;  // May not exist yet. Holds no credentials.
 

@@ -193,6 +193,7 @@ Result<CoordinatorConfig> ParseCoordinatorConfig(const toml::table& table, const
                                                  FileAccess access) {
   TomlReader reader(table, path);
   CoordinatorConfig config;
+  config.directory = fs::absolute(path).parent_path();
   ReadVersion(reader);
   reader.ReadInteger("id", config.id, 0, kMaxCoordinatorCount - 1, Presence::kRequired);
   reader.ReadPath("model_directory", config.model_directory, Presence::kRequired);

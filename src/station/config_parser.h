@@ -32,6 +32,8 @@ inline constexpr const char* kApiKeyFileName = "api-key";
 // Only the coordinators of a cooperative's stations have these.
 inline constexpr const char* kCooperativeKeyFileName = "cooperative-key.pem";
 inline constexpr const char* kRegistryFileName = "registry";
+inline constexpr const char* kHttpsChainFileName = "https-chain.pem";
+inline constexpr const char* kDeviceCaKeyFileName = "device-ca-key.pem";
 
 void ReadVersion(TomlReader& reader);
 void ReadHost(TomlReader& reader, std::string& host);

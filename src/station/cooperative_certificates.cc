@@ -1,5 +1,6 @@
 #include "station/cooperative_certificates.h"
 
+#include <openssl/err.h>
 #include <openssl/x509v3.h>
 
 #include <boost/asio/ip/network_v4.hpp>
@@ -79,6 +80,51 @@ Result<CertifiedKey> CreateRootAuthority(const std::string& name,
   CertifiedKey root{.key = GenerateKey()};
   root.certificate = CreateCertificate(profile, *root.key, nullptr);
   return root;
+}
+
+Result<std::string> IssueHttpsChain(const CertifiedKey& root, const CertifiedKey& station_authority,
+                                    EVP_PKEY& key, const std::string& host) {
+  CODEDLM_ASSIGN_OR_RETURN(const std::string constraints, FormatNameConstraints({host}));
+  CertificateProfile issuer_profile = MakeExpiringProfile(
+      GetSubjectAttribute(*station_authority.certificate, NID_commonName), kHttpsLifetime);
+  issuer_profile.extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                               {NID_key_usage, "critical,keyCertSign"},
+                               {NID_ext_key_usage, "serverAuth"},
+                               {NID_name_constraints, constraints}};
+  CertificateProfile server_profile = MakeExpiringProfile("codedlm station", kHttpsLifetime);
+  server_profile.extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                               {NID_key_usage, "critical,digitalSignature"},
+                               {NID_ext_key_usage, "serverAuth"},
+                               {NID_subject_alt_name, FormatAlternativeName(host)}};
+  const OpenSslPointer<X509> server = CreateCertificate(server_profile, key, &station_authority);
+  std::string chain =
+      FormatCertificate(*server) +
+      FormatCertificate(*CreateCertificate(issuer_profile, *station_authority.key, &root));
+  const Status status = VerifyHttpsChain(chain, *server, *root.certificate).GetStatus();
+  if (status.IsOk()) return chain;
+  return status.AddContext(fmt::format(
+      "host {} is outside the networks and domains of `codedlm cooperative init --permit`", host));
+}
+
+Result<OpenSslPointer<X509>> VerifyHttpsChain(std::string_view pem_chain, const X509& certificate,
+                                              X509& authority) {
+  CODEDLM_ASSIGN_OR_RETURN(CertificateChain chain, ParseCertificates(pem_chain));
+  if (GetKeyFingerprint(*chain[0]) != GetKeyFingerprint(certificate)) {
+    return MakeError(StatusCode::kInvalidArgument, "the HTTPS certificate is for another key");
+  }
+  const OpenSslPointer<X509_STORE> store(X509_STORE_new());
+  const OpenSslPointer<X509_STORE_CTX> context(X509_STORE_CTX_new());
+  STACK_OF(X509)* issuers = sk_X509_new_null();
+  sk_X509_push(issuers, chain.back().get());
+  CODEDLM_CHECK(X509_STORE_add_cert(store.get(), &authority) == 1 &&
+                X509_STORE_set_flags(store.get(), X509_V_FLAG_NO_CHECK_TIME) == 1 &&
+                X509_STORE_CTX_init(context.get(), store.get(), chain[0].get(), issuers) == 1);
+  const bool is_valid = X509_verify_cert(context.get()) == 1;
+  sk_X509_free(issuers);
+  ERR_clear_error();
+  if (is_valid) return std::move(chain[0]);
+  return MakeError(StatusCode::kInvalidArgument, "the HTTPS certificate is invalid: {}",
+                   X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get())));
 }
 
 }  // namespace codedlm

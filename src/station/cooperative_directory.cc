@@ -77,4 +77,10 @@ std::map<std::string, StationDirectory> CooperativeDirectory::ListStations() con
   return stations;
 }
 
+Status CooperativeDirectory::CheckHostPermitted(const std::string& host) const {
+  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey root, ReadRoot());
+  const CertifiedKey trial_authority = CreateAuthority(NodeRole::kCoordinator);
+  return IssueHttpsChain(root, trial_authority, *GenerateKey(), host).GetStatus();
+}
+
 }  // namespace codedlm

@@ -42,6 +42,11 @@ class CooperativeDirectory {
   std::filesystem::path GetStationsDirectory() const { return path_ / "stations"; }
 
   std::map<std::string, StationDirectory> ListStations() const;  // By name.
+  Result<CertifiedKey> ReadRoot() const {
+    return ReadCertifiedKey(GetRootCaFile(), GetRootKeyFile());
+  }
+  // Fails unless the root's name constraints permit `host`.
+  Status CheckHostPermitted(const std::string& host) const;
 
  private:
   explicit CooperativeDirectory(const std::filesystem::path& path);

@@ -5,11 +5,8 @@
 namespace codedlm {
 namespace {
 
-// Where the Debian package's units expect a node's files.
-constexpr const char* kPackagedModelDirectory = "/var/lib/codedlm/model";
-
-std::string GetPackagedDataDirectory(NodeRole role) {
-  return fmt::format("/var/lib/codedlm/{}", GetRoleName(role));
+std::string GetPackagedDirectory(std::string_view name) {
+  return fmt::format("{}/{}", kPackagedStateDirectory, name);
 }
 
 std::string DescribeInstallation(std::string_view node_name) {
@@ -29,22 +26,27 @@ Result<std::string> InitializeStation(const StationDirectory& directory, InitOpt
   StationSpec& spec = options.spec;
   CODEDLM_RETURN_IF_ERROR(
       Code::Create(spec.device_count, spec.data_shard_count, spec.max_faulty_count).GetStatus());
-  spec.coordinator_options =
-      toml::table{{"data_directory", GetPackagedDataDirectory(NodeRole::kCoordinator)},
-                  {"model_directory", kPackagedModelDirectory}};
+  spec.coordinator_options = toml::table{{"data_directory", GetPackagedDirectory("coordinator")},
+                                         {"model_directory", GetPackagedDirectory("model")}};
   for (const CoordinatorAddress& address : spec.coordinators) {
     // This socket accepts IPv4 connections too.
     if (address.host.find(':') != std::string::npos) {
       spec.coordinator_options.insert("listen_address", "::");
     }
   }
-  spec.device_options =
-      toml::table{{"data_directory", GetPackagedDataDirectory(NodeRole::kDevice)}};
+  spec.device_options = toml::table{{"data_directory", GetPackagedDirectory("device")}};
   CODEDLM_RETURN_IF_ERROR(
       ApplyOptionAssignments(options.coordinator_options, spec.coordinator_options));
   CODEDLM_RETURN_IF_ERROR(ApplyOptionAssignments(options.device_options, spec.device_options));
   CODEDLM_RETURN_IF_ERROR(directory.WriteSpec(spec));
   CODEDLM_ASSIGN_OR_RETURN(const std::string report, EnrollNodes(directory, std::nullopt));
+  if (directory.CheckCooperativeMembership().IsOk()) {
+    return fmt::format(
+        "Created a station of {} boards, with the administrator's API key in {}.\n"
+        "Start the blank boards, and run on their LAN: codedlm station setup --directory {} "
+        "--coordinator-boards SERIAL,...\n",
+        spec.ListBoards().size(), directory.GetApiKeyFile().string(), directory.GetPath().string());
+  }
   return fmt::format(
       "{}Clients need the API key in {} and the CA certificate {}.\n"
       "Back up {}, and keep it off the boards: it can enrol any node.\n",
@@ -67,9 +69,11 @@ Result<std::string> EnrollNodes(const StationDirectory& directory, std::optional
   return report + DescribeInstallation(node ? FormatNodeName(*node) : "NODE_DIRECTORY");
 }
 
-Result<std::string> EnrollReplacement(const StationDirectory& directory, const NodeName& node) {
+Result<std::string> EnrollReplacement(const StationDirectory& directory, const NodeName& node,
+                                      uint32_t stored_generation) {
   CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, directory.ReadSpec());
-  CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation, directory.ReplaceNode(spec, node));
+  CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation,
+                           directory.ReplaceNode(spec, node, stored_generation));
   const std::string consequence =
       node.role == NodeRole::kDevice
           ? "When the new board connects, the old one is revoked and the slot's exclusion ends."

@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "station/certificates.h"
 #include "station/config_parser.h"
+#include "station/cooperative_certificates.h"
 #include "station/cooperative_registry.h"
 
 namespace codedlm {
@@ -12,7 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kSpecComment =
-    "# A codedlm station. After a change, run `codedlm enroll` and copy the node directories.\n";
+    "# A codedlm station. After a change, run `codedlm station update`, or for boards without the\n"
+    "# join file, run `codedlm enroll` and copy the node directories.\n";
 constexpr std::string_view kConfigComment =
     "# Generated from station.toml. `codedlm enroll` and `codedlm up` overwrite this file.\n";
 
@@ -28,10 +30,6 @@ Status UpdateFile(const fs::path& path, ByteView content, mode_t mode) {
   const Result<Bytes> old_content = ReadFile(path);
   if (old_content.IsOk() && std::ranges::equal(*old_content, content)) return {};
   return WriteFileAtomically(path, {content}, mode);
-}
-
-Status WriteTomlFile(const fs::path& path, std::string_view comment, const toml::table& table) {
-  return UpdateFile(path, ViewBytes(std::string(comment) + FormatToml(table)), 0644);
 }
 
 // Returns the keys that station.toml and a coordinator's file share.
@@ -211,7 +209,13 @@ Result<StationSpec> StationDirectory::ReadSpec() const {
 }
 
 Status StationDirectory::ValidateSpec(const StationSpec& spec) const {
-  return ParseSpec(MakeSpecTable(spec), GetSpecFile()).GetStatus();
+  CODEDLM_RETURN_IF_ERROR(ParseSpec(MakeSpecTable(spec), GetSpecFile()).GetStatus());
+  const auto cooperative = CooperativeDirectory::FindForStation(*this);
+  for (const CoordinatorAddress& address : spec.coordinators) {
+    if (!cooperative || IsLoopbackHost(address.host)) continue;
+    CODEDLM_RETURN_IF_ERROR(cooperative->CheckHostPermitted(address.host));
+  }
+  return {};
 }
 
 Status StationDirectory::WriteSpec(const StationSpec& spec) const {
@@ -220,7 +224,8 @@ Status StationDirectory::WriteSpec(const StationSpec& spec) const {
   if (!HasStation() && !fs::exists(GetApiKeyFile())) {
     CODEDLM_RETURN_IF_ERROR(CreateAuthorityDirectory());
   }
-  return WriteTomlFile(GetSpecFile(), kSpecComment, MakeSpecTable(spec));
+  return UpdateFile(GetSpecFile(),
+                    ViewBytes(std::string(kSpecComment) + FormatToml(MakeSpecTable(spec))), 0644);
 }
 
 Status StationDirectory::CreateAuthorityDirectory() const {
@@ -234,12 +239,12 @@ Status StationDirectory::CreateAuthorityDirectory() const {
 }
 
 Result<uint32_t> StationDirectory::EnrollNode(const StationSpec& spec, const NodeName& node) const {
-  return WriteNodeDirectory(spec, node, /*is_replacement=*/false);
+  return WriteNodeDirectory(spec, node, std::nullopt);
 }
 
-Result<uint32_t> StationDirectory::ReplaceNode(const StationSpec& spec,
-                                               const NodeName& node) const {
-  return WriteNodeDirectory(spec, node, /*is_replacement=*/true);
+Result<uint32_t> StationDirectory::ReplaceNode(const StationSpec& spec, const NodeName& node,
+                                               uint32_t stored_generation) const {
+  return WriteNodeDirectory(spec, node, stored_generation);
 }
 
 std::vector<fs::path> StationDirectory::ListCoordinatorFiles() const {
@@ -248,19 +253,18 @@ std::vector<fs::path> StationDirectory::ListCoordinatorFiles() const {
   if (const auto cooperative = CooperativeDirectory::FindForStation(*this)) {
     files.push_back(cooperative->GetPublicKeyFile());
     files.push_back(cooperative->GetRegistryFile());
+    // With these two, a coordinator can give an approved board its files.
+    files.insert(files.end(), {GetCaKeyFile(NodeRole::kDevice), GetSpecFile()});
   }
   return files;
 }
 
-Result<uint32_t> StationDirectory::WriteNodeDirectory(const StationSpec& spec, const NodeName& node,
-                                                      bool is_replacement) const {
+Result<uint32_t> StationDirectory::WriteNodeDirectory(
+    const StationSpec& spec, const NodeName& node,
+    std::optional<uint32_t> replaced_generation) const {
   const bool is_device = node.role == NodeRole::kDevice;
-  const size_t node_count = is_device ? spec.device_count : spec.coordinators.size();
-  if (node.id >= node_count) {
-    return MakeError(StatusCode::kInvalidArgument, "{} has no {} {}: the ids are 0 to {}",
-                     GetSpecFile().string(), GetRoleName(node.role), node.id, node_count - 1);
-  }
-  CODEDLM_ASSIGN_OR_RETURN(const toml::table table, MakeNodeTable(spec, node, GetSpecFile()));
+  CODEDLM_RETURN_IF_ERROR(CheckNodeExists(spec, node));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string config, FormatNodeConfig(spec, node));
   if (!is_device) CODEDLM_RETURN_IF_ERROR(UpdateStationRecord(*this, spec));
   const fs::path directory = GetNodeDirectory(node);
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
@@ -271,12 +275,26 @@ Result<uint32_t> StationDirectory::WriteNodeDirectory(const StationSpec& spec, c
     const mode_t mode = source.string().ends_with("-ca.pem") ? 0644 : 0600;
     CODEDLM_RETURN_IF_ERROR(UpdateFile(directory / source.filename(), content, mode));
   }
-  CODEDLM_RETURN_IF_ERROR(WriteTomlFile(GetConfigFile(node), kConfigComment, table));
-  return WriteNodeKey(node, is_device ? "" : spec.coordinators[node.id].host, is_replacement);
+  CODEDLM_RETURN_IF_ERROR(UpdateFile(GetConfigFile(node), ViewBytes(config), 0644));
+  const std::string host = is_device ? "" : spec.coordinators[node.id].host;
+  CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation,
+                           WriteNodeKey(node, host, replaced_generation));
+  if (!is_device) CODEDLM_RETURN_IF_ERROR(WriteHttpsChain(node, host));
+  return generation;
+}
+
+Status StationDirectory::WriteHttpsChain(const NodeName& node, const std::string& host) const {
+  if (!CheckCooperativeMembership().IsOk()) return {};
+  const fs::path directory = GetNodeDirectory(node);
+  CODEDLM_ASSIGN_OR_RETURN(const auto key, ReadPrivateKey(directory / kKeyFileName));
+  const Result<std::string> chain = CertifyHttpsKey(*key, host);
+  // No phone and no board can reach a loopback host, so the root need not permit it.
+  if (!chain.IsOk()) return IsLoopbackHost(host) ? Status() : chain.GetStatus();
+  return WriteFileAtomically(directory / kHttpsChainFileName, {ViewBytes(*chain)});
 }
 
 Result<uint32_t> StationDirectory::WriteNodeKey(const NodeName& node, const std::string& host,
-                                                bool is_replacement) const {
+                                                std::optional<uint32_t> replaced_generation) const {
   const fs::path certificate_file = GetNodeDirectory(node) / kCertificateFileName;
   const fs::path key_file = GetNodeDirectory(node) / kKeyFileName;
   const fs::path record_file = GetIssuedCertificateFile(node);
@@ -290,20 +308,57 @@ Result<uint32_t> StationDirectory::WriteNodeKey(const NodeName& node, const std:
     }
     identity.generation = recorded->generation;
     const Result<CertifiedKey> present = ReadCertifiedKey(certificate_file, key_file);
-    if (!is_replacement && present.IsOk() &&
+    if (!replaced_generation && present.IsOk() &&
         X509_cmp(present->certificate.get(), record.get()) == 0 &&
         (host.empty() || ListsHost(*record, host))) {
       return identity.generation;
     }
   }
-  if (is_replacement) ++identity.generation;
-  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey authority,
-                           ReadCertifiedKey(GetCaFile(node.role), GetCaKeyFile(node.role)));
+  if (replaced_generation) {
+    identity.generation = std::max(identity.generation, *replaced_generation) + 1;
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey authority, ReadAuthority(node.role));
   const CertifiedKey issued = IssueCertificate(authority, node.role, identity, host);
   // The record comes first, so that no generation is in use without being recorded.
   CODEDLM_RETURN_IF_ERROR(WriteCertificate(*issued.certificate, record_file));
   CODEDLM_RETURN_IF_ERROR(WriteCertifiedKey(issued, certificate_file, key_file));
   return identity.generation;
+}
+
+Status StationDirectory::CheckNodeExists(const StationSpec& spec, const NodeName& node) const {
+  const size_t node_count =
+      node.role == NodeRole::kDevice ? spec.device_count : spec.coordinators.size();
+  if (node.id >= node_count) {
+    return MakeError(StatusCode::kInvalidArgument, "{} has no {} {}: the ids are 0 to {}",
+                     GetSpecFile().string(), GetRoleName(node.role), node.id, node_count - 1);
+  }
+  return {};
+}
+
+Result<std::string> StationDirectory::FormatNodeConfig(const StationSpec& spec,
+                                                       const NodeName& node) const {
+  CODEDLM_ASSIGN_OR_RETURN(const toml::table table, MakeNodeTable(spec, node, GetSpecFile()));
+  return std::string(kConfigComment) + FormatToml(table);
+}
+
+Result<CertifiedKey> StationDirectory::ReadAuthority(NodeRole role) const {
+  return ReadCertifiedKey(GetCaFile(role), GetCaKeyFile(role));
+}
+
+Status StationDirectory::CheckCooperativeMembership() const {
+  if (CooperativeDirectory::FindForStation(*this)) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is not in the stations/ directory of `codedlm cooperative init`",
+                   path_.string());
+}
+
+Result<std::string> StationDirectory::CertifyHttpsKey(EVP_PKEY& key,
+                                                      const std::string& host) const {
+  const auto cooperative = CooperativeDirectory::FindForStation(*this);
+  if (!cooperative) return CheckCooperativeMembership();
+  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey root, cooperative->ReadRoot());
+  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey authority, ReadAuthority(NodeRole::kCoordinator));
+  return IssueHttpsChain(root, authority, key, host);
 }
 
 }  // namespace codedlm

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "station/board_layout.h"
+#include "station/certificates.h"
 #include "station/config.h"
 
 namespace codedlm {
@@ -14,6 +15,7 @@ namespace codedlm {
 struct NodeName {
   NodeRole role = NodeRole::kDevice;
   uint32_t id = 0;
+  bool operator==(const NodeName&) const = default;
 };
 
 // Returns a name such as "device-3".
@@ -64,8 +66,17 @@ class StationDirectory {
   // Writes the node's directory from `spec`, and returns the node's generation, which it keeps.
   // It issues a new key only if the present one is missing or unfit. Other files are untouched.
   Result<uint32_t> EnrollNode(const StationSpec& spec, const NodeName& node) const;
-  // As EnrollNode, with a new key and the next generation.
-  Result<uint32_t> ReplaceNode(const StationSpec& spec, const NodeName& node) const;
+  // As EnrollNode, with a new key and a generation above both its own record and
+  // `stored_generation`.
+  Result<uint32_t> ReplaceNode(const StationSpec& spec, const NodeName& node,
+                               uint32_t stored_generation = 0) const;
+
+  Status CheckNodeExists(const StationSpec& spec, const NodeName& node) const;
+  Result<std::string> FormatNodeConfig(const StationSpec& spec, const NodeName& node) const;
+  Result<CertifiedKey> ReadAuthority(NodeRole role) const;
+  Status CheckCooperativeMembership() const;
+  // As IssueHttpsChain, with the root of this station's cooperative.
+  Result<std::string> CertifyHttpsKey(EVP_PKEY& key, const std::string& host) const;
 
  private:
   std::filesystem::path GetAuthorityDirectory() const { return path_ / "authority"; }
@@ -74,10 +85,12 @@ class StationDirectory {
   Status CreateAuthorityDirectory() const;
   // The files that are copied into each coordinator's directory.
   std::vector<std::filesystem::path> ListCoordinatorFiles() const;
+  // A `replaced_generation` makes the node a replacement.
   Result<uint32_t> WriteNodeDirectory(const StationSpec& spec, const NodeName& node,
-                                      bool is_replacement) const;
+                                      std::optional<uint32_t> replaced_generation) const;
+  Status WriteHttpsChain(const NodeName& node, const std::string& host) const;
   Result<uint32_t> WriteNodeKey(const NodeName& node, const std::string& host,
-                                bool is_replacement) const;
+                                std::optional<uint32_t> replaced_generation) const;
 
   std::filesystem::path path_;  // Absolute.
 };

@@ -134,7 +134,8 @@ Result<std::unique_ptr<HttpCall>> StationClient::StartCall(const ServerUrl& url,
 Result<std::unique_ptr<HttpCall>> StationClient::StartRawCall(
     const ServerUrl& url, const HttpRequest& request,
     std::function<bool()> should_keep_waiting) const {
-  return HttpCall::Start(url, request, {ca_file_, kCallTimeout, std::move(should_keep_waiting)});
+  return HttpCall::Start(url, request,
+                         {ca_file_, kCallTimeout, std::move(should_keep_waiting), tls_context_});
 }
 
 HttpRequest StationClient::AuthorizeRequest(HttpRequest request) const {

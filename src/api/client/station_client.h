@@ -43,6 +43,8 @@ class StationClient {
   // Does nothing if `url` is no longer a coordinator's.
   void SelectCoordinator(const ServerUrl& url);
   size_t GetUrlCount() const { return urls_.size(); }
+  // Verifies coordinators with `context` alone (see HttpClientOptions).
+  void SetTlsContext(std::shared_ptr<ssl_ctx_st> context) { tls_context_ = std::move(context); }
   // If the user named only one URL, sets the others to those that the station reports now.
   Status DiscoverCoordinators();
 
@@ -57,6 +59,7 @@ class StationClient {
   bool discovers_urls_ = false;
   std::string api_key_;
   std::filesystem::path ca_file_;
+  std::shared_ptr<ssl_ctx_st> tls_context_;
 };
 
 // Returns the error that `response`, which came from `url`, reports.

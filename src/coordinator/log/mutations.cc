@@ -1,5 +1,6 @@
 #include "coordinator/log/mutations.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace codedlm {
@@ -60,6 +61,30 @@ Mutation MakeReplacement(uint32_t slot, uint32_t generation) {
     return PlanPut(state, put, transaction);
   };
   return {.subject = put.key, .plan = std::move(plan)};
+}
+
+Mutation MakeAdmission(const AdmissionRecord& admission) {
+  auto plan = [admission](const StationState& state, Transaction& transaction) -> PlanResult {
+    if (std::ranges::count(state.GetAdmissions(), admission) > 0) return Status();
+    const Transaction::Put put = EncodeAdmission(admission);
+    const SlotRecord slot = state.GetSlotRecord(admission.node_id);
+    const bool raises_slot =
+        !admission.is_coordinator && admission.action != AdmissionRecord::Action::kSetup;
+    if (state.GetKeyRevision(put.key) != 0 ||
+        (raises_slot && slot.generation >= admission.generation)) {
+      return MakeError(StatusCode::kConflict, "generation {} already belongs to another board",
+                       admission.generation);
+    }
+    if (raises_slot) {
+      const bool is_reinstatement = admission.action == AdmissionRecord::Action::kReinstatement;
+      const uint32_t reinstatement_count = is_reinstatement ? slot.reinstatement_count + 1 : 0;
+      PlanPut(state, EncodeSlot(admission.node_id, admission.generation, reinstatement_count),
+              transaction);
+    }
+    return PlanPut(state, put, transaction);
+  };
+  // MakeReplacement has the same subject, because it writes the same key.
+  return {.subject = EncodeSlot(admission.node_id, 0).key, .plan = std::move(plan)};
 }
 
 Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key) {

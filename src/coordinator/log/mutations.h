@@ -20,6 +20,8 @@ Mutation MakeCancellation(const std::string& id, const std::string& reason);
 Mutation MakeExclusion(const ExclusionRecord& exclusion);
 // Succeeds once the slot has at least this generation.
 Mutation MakeReplacement(uint32_t slot, uint32_t generation);
+// Succeeds once this record exists. A device's slot gets its generation in the same transaction.
+Mutation MakeAdmission(const AdmissionRecord& admission);
 Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key);
 Mutation MakeApiKeyRevocation(const std::string& user);
 // Succeeds once the entry of this name has at least this serial.

@@ -139,6 +139,15 @@ class ReplicatedRequestLog final : public RequestLog {
     return api_keys;
   }
 
+  void AddAdmission(AdmissionRecord admission, StatusCallback on_done) override {
+    admission.created_unix_seconds = GetUnixSeconds();
+    CommitUserMutation(MakeAdmission(admission), std::move(on_done));
+  }
+
+  const std::vector<AdmissionRecord>& GetAdmissions() const override {
+    return mirror_.GetState().GetAdmissions();
+  }
+
   void SynchronizeMirror(StatusCallback on_done) override {
     Status access = mirror_.CheckRecentAccess();
     if (!access.IsOk()) return PostResult(std::move(on_done), std::move(access));

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "base/transport.h"
 #include "coordinator/engine/generator.h"
+#include "coordinator/log/admission_record.h"
 #include "coordinator/log/log_options.h"
 #include "coordinator/log/records.h"
 #include "coordinator/log/registry_entry.h"
@@ -89,6 +90,11 @@ class RequestLog : public GeneratorListener {
   // These two read the mirror, which may lag; revoked keys are included.
   virtual std::optional<ApiKeyRecord> FindApiKey(const Digest& key_digest) const = 0;
   virtual std::vector<ApiKeyRecord> ListApiKeys() const = 0;
+
+  // Sets the record's time. Fails with kConflict if another board has this generation.
+  virtual void AddAdmission(AdmissionRecord admission, StatusCallback on_done) = 0;
+  // Reads the mirror, which may lag. The order is arbitrary.
+  virtual const std::vector<AdmissionRecord>& GetAdmissions() const = 0;
 
   // Waits until the mirror has everything committed before the call. Concurrent calls share a read.
   virtual void SynchronizeMirror(StatusCallback on_done) = 0;

@@ -55,9 +55,14 @@ Status StationState::ApplyChange(const KeyChange& change, TimePoint time, Change
     return {};
   }
   summary.has_slot_changes = true;
+  if (key->kind == KeyKind::kAdmission) {
+    CODEDLM_ASSIGN_OR_RETURN(AdmissionRecord admission, DecodeAdmission(change));
+    admissions_.push_back(std::move(admission));
+    return {};
+  }
   if (key->kind == KeyKind::kSlot) {
     CODEDLM_ASSIGN_OR_RETURN(const SlotGeneration record, DecodeSlot(change));
-    slot_generations_[record.slot] = record.generation;
+    slot_generations_[record.slot] = record;
     return {};
   }
   CODEDLM_ASSIGN_OR_RETURN(ExclusionRecord exclusion, DecodeExclusion(change));
@@ -144,8 +149,9 @@ Revision StationState::GetLastStartRevision(const std::string& user) const {
 
 SlotRecord StationState::GetSlotRecord(uint32_t slot) const {
   const auto position = slot_generations_.find(slot);
-  const uint32_t generation = position == slot_generations_.end() ? 0 : position->second;
-  return {.generation = generation, .is_excluded = HasExclusion(slot, generation)};
+  const SlotGeneration stored =
+      position == slot_generations_.end() ? SlotGeneration() : position->second;
+  return {stored.generation, HasExclusion(slot, stored.generation), stored.reinstatement_count};
 }
 
 std::vector<SlotRecord> StationState::GetSlotRecords(uint32_t slot_count) const {

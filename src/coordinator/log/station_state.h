@@ -67,6 +67,7 @@ class StationState {
 
   SlotRecord GetSlotRecord(uint32_t slot) const;
   std::vector<SlotRecord> GetSlotRecords(uint32_t slot_count) const;
+  const std::vector<AdmissionRecord>& GetAdmissions() const { return admissions_; }  // Unordered.
   bool HasExclusion(uint32_t slot, uint32_t generation) const;
   std::vector<ExclusionRecord> ListExclusions() const;  // Oldest first.
   const std::map<std::string, ApiKeyRecord>& GetApiKeys() const { return api_keys_; }  // By user.
@@ -85,7 +86,8 @@ class StationState {
   RequestOrder finished_requests_;
   uint64_t finished_bytes_ = 0;
   std::map<std::string, Revision> start_revisions_;  // By user.
-  std::map<uint32_t, uint32_t> slot_generations_;
+  std::map<uint32_t, SlotGeneration> slot_generations_;
+  std::vector<AdmissionRecord> admissions_;
   std::map<std::pair<Revision, std::string>, ExclusionRecord> exclusions_;
   std::map<std::string, ApiKeyRecord> api_keys_;
   RegistryEntries registry_entries_;

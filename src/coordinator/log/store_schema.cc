@@ -61,6 +61,7 @@ Result<Message> DecodeValue(const KeyChange& change) {
 
 std::optional<ParsedKey> ParseKey(std::string_view key) {
   if (key.starts_with("slot/")) return ParsedKey{KeyKind::kSlot};
+  if (key.starts_with("admission/")) return ParsedKey{KeyKind::kAdmission};
   if (key.starts_with("exclusion/")) return ParsedKey{KeyKind::kExclusion};
   if (key.starts_with("api_key/")) return ParsedKey{KeyKind::kApiKey};
   if (key.starts_with("registry/")) return ParsedKey{KeyKind::kRegistry};
@@ -200,16 +201,50 @@ Status DecodeOutcome(const KeyChange& change, RequestRecord& request) {
   return {};
 }
 
-Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation) {
+Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation, uint32_t reinstatement_count) {
   proto::SlotValue value;
   value.set_slot(slot);
   value.set_generation(generation);
+  value.set_reinstatement_count(reinstatement_count);
   return EncodeValue(fmt::format("slot/{}", slot), value);
 }
 
 Result<SlotGeneration> DecodeSlot(const KeyChange& change) {
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::SlotValue>(change));
-  return SlotGeneration{value.slot(), value.generation()};
+  return SlotGeneration{value.slot(), value.generation(), value.reinstatement_count()};
+}
+
+Transaction::Put EncodeAdmission(const AdmissionRecord& admission) {
+  proto::AdmissionValue value;
+  value.set_is_coordinator(admission.is_coordinator);
+  value.set_node_id(admission.node_id);
+  value.set_generation(admission.generation);
+  value.set_action(static_cast<proto::AdmissionValue::Action>(admission.action));
+  value.set_board_serial(admission.board_serial);
+  value.set_reason(admission.reason);
+  value.set_created_unix_seconds(admission.created_unix_seconds);
+  value.set_key_fingerprint(admission.key_fingerprint);
+  value.set_certificate(admission.certificate);
+  value.set_https_chain(admission.https_chain);
+  return EncodeValue(
+      fmt::format("admission/{}/{}/{}", admission.is_coordinator ? "coordinator" : "device",
+                  admission.node_id, admission.generation),
+      value);
+}
+
+Result<AdmissionRecord> DecodeAdmission(const KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::AdmissionValue>(change));
+  if (!proto::AdmissionValue::Action_IsValid(value.action())) return MakeDamageError(change);
+  return AdmissionRecord{.is_coordinator = value.is_coordinator(),
+                         .node_id = value.node_id(),
+                         .generation = value.generation(),
+                         .action = static_cast<AdmissionRecord::Action>(value.action()),
+                         .board_serial = value.board_serial(),
+                         .reason = value.reason(),
+                         .created_unix_seconds = value.created_unix_seconds(),
+                         .key_fingerprint = value.key_fingerprint(),
+                         .certificate = value.certificate(),
+                         .https_chain = value.https_chain()};
 }
 
 Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion) {

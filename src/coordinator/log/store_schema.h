@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "coordinator/log/admission_record.h"
 #include "coordinator/log/records.h"
 #include "coordinator/log/registry_entry.h"
 #include "store/key_value_store.h"
@@ -18,6 +19,7 @@
 //   request/ID/outcome       OutcomeValue, immutable
 //   slot/SLOT                SlotValue
 //   exclusion/SLOT/GENERATION  ExclusionValue, immutable
+//   admission/ROLE/ID/GENERATION  AdmissionValue, immutable
 //   api_key/USER             ApiKeyValue
 //   registry/NAME            RegistryEntryValue
 
@@ -39,6 +41,7 @@ enum class KeyKind {
   kOutcome,
   kSlot,
   kExclusion,
+  kAdmission,
   kApiKey,
   kRegistry
 };
@@ -71,7 +74,8 @@ Transaction::Put EncodeTokenChunk(const RequestRecord& request, std::span<const 
                                   uint32_t cached_prompt_token_count);
 Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
                                std::string_view outcome_reason = {});
-Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation);
+Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation, uint32_t reinstatement_count = 0);
+Transaction::Put EncodeAdmission(const AdmissionRecord& admission);
 Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion);
 Transaction::Put EncodeApiKey(const ApiKeyRecord& api_key);
 Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry);
@@ -79,6 +83,7 @@ Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry);
 struct SlotGeneration {
   uint32_t slot = 0;
   uint32_t generation = 0;
+  uint32_t reinstatement_count = 0;
 };
 
 // `change` must have a value. These fail with kCorruption for a damaged value, and with
@@ -88,6 +93,7 @@ Status DecodeTokenChunk(const KeyChange& change, RequestRecord& request);
 Status DecodeOutcome(const KeyChange& change, RequestRecord& request);
 Result<Assignment> DecodeAssignment(const KeyChange& change);
 Result<SlotGeneration> DecodeSlot(const KeyChange& change);
+Result<AdmissionRecord> DecodeAdmission(const KeyChange& change);
 Result<ExclusionRecord> DecodeExclusion(const KeyChange& change);
 Result<ApiKeyRecord> DecodeApiKey(const KeyChange& change);
 Result<RegistryEntry> DecodeRegistryEntry(const KeyChange& change);

@@ -51,7 +51,13 @@ void DevicePool::HandleTick() {
   proto::CoordinatorMessage message;
   message.mutable_ping()->set_sequence(++tick_);
   round_trips_.RecordPing(tick_, loop_.GetTime());
-  SendMessage(SelectUncongestedSlots(connected_slots_), message);
+  const SlotMask slots = SelectUncongestedSlots(connected_slots_);
+  SendMessage(slots & ~excluded_slots_, message);
+  ForEachSlot(slots & excluded_slots_, [&](uint32_t slot) {
+    message.mutable_ping()->set_is_excluded(devices_[slot].generation ==
+                                            slots_[slot].record.generation);
+    SendMessage(MakeSlotMask(slot), message);
+  });
   UpdateAvailability();
 }
 
@@ -108,13 +114,15 @@ DeviceReport DevicePool::MakeReport(uint32_t slot) const {
 }
 
 bool DevicePool::IsPeerAllowed(const PeerIdentity& peer) {
-  return peer.index < slots_.size() && peer.generation >= slots_[peer.index].record.generation &&
-         peer.generation >= devices_[peer.index].generation;
+  if (peer.index >= slots_.size()) return false;
+  const SlotRecord& record = slots_[peer.index].record;
+  return record.ResolveGeneration(peer.generation) >=
+         std::max(record.generation, devices_[peer.index].generation);
 }
 
 void DevicePool::OnConnected(const PeerIdentity& peer) {
   const uint32_t slot = peer.index;
-  devices_[slot] = {.generation = peer.generation,
+  devices_[slot] = {.generation = slots_[slot].record.ResolveGeneration(peer.generation),
                     .connection_tick = tick_,
                     .answered_tick = tick_,
                     .address = peer.address,

@@ -11,8 +11,16 @@ namespace codedlm {
 
 // The store's record of one slot.
 struct SlotRecord {
+  // Returns the generation of a device whose certificate names `certificate_generation`.
+  uint32_t ResolveGeneration(uint32_t certificate_generation) const {
+    return certificate_generation + reinstatement_count == generation ? generation
+                                                                      : certificate_generation;
+  }
+
   uint32_t generation = 0;  // Devices of a lower generation are revoked.
   bool is_excluded = false;
+  // Each reinstatement has raised `generation` for the same certificate.
+  uint32_t reinstatement_count = 0;
   bool operator==(const SlotRecord&) const = default;
 };
 

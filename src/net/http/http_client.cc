@@ -36,9 +36,14 @@ class Call final : public HttpCall {
     return RunStep([&](auto handler) { tcp_stream_.async_connect(addresses, handler); });
   }
 
-  Status StartTls(const std::filesystem::path& ca_file) {
-    CODEDLM_ASSIGN_OR_RETURN(TlsContext context, CreateHttpsClientContext(ca_file));
-    tls_context_.emplace(context.release());
+  Status StartTls(const HttpClientOptions& options) {
+    if (options.tls_context) {
+      SSL_CTX_up_ref(options.tls_context.get());
+      tls_context_.emplace(options.tls_context.get());
+    } else {
+      CODEDLM_ASSIGN_OR_RETURN(TlsContext context, CreateHttpsClientContext(options.ca_file));
+      tls_context_.emplace(context.release());
+    }
     tls_stream_.emplace(tcp_stream_, *tls_context_);
     std::string host = url_.endpoint.host;
     if (!IsIpAddress(host)) {
@@ -46,7 +51,9 @@ class Call final : public HttpCall {
                TLSEXT_NAMETYPE_host_name, host.data());
     }
     tls_stream_->set_verify_mode(asio::ssl::verify_peer);
-    tls_stream_->set_verify_callback(asio::ssl::host_name_verification(host));
+    if (!options.tls_context) {
+      tls_stream_->set_verify_callback(asio::ssl::host_name_verification(host));
+    }
     Status status = RunStep([&](auto handler) {
       tls_stream_->async_handshake(asio::ssl::stream_base::client, handler);
     });
@@ -168,7 +175,7 @@ Result<std::unique_ptr<HttpCall>> HttpCall::Start(const ServerUrl& url, const Ht
                                                   const HttpClientOptions& options) {
   auto call = std::make_unique<Call>(url, options.timeout);
   CODEDLM_RETURN_IF_ERROR(call->Connect());
-  if (url.is_https) CODEDLM_RETURN_IF_ERROR(call->StartTls(options.ca_file));
+  if (url.is_https) CODEDLM_RETURN_IF_ERROR(call->StartTls(options));
   CODEDLM_RETURN_IF_ERROR(call->ExchangeHeaders(request, options.should_keep_waiting));
   return std::unique_ptr<HttpCall>(std::move(call));
 }

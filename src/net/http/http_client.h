@@ -10,6 +10,8 @@
 #include "net/endpoint.h"
 #include "net/http/http_message.h"
 
+struct ssl_ctx_st;
+
 namespace codedlm {
 
 struct ServerUrl {
@@ -28,6 +30,8 @@ struct HttpClientOptions {
   // If set, it replaces the timeout for the response's headers. It is called after each second
   // without them, and returns whether to go on.
   std::function<bool()> should_keep_waiting;
+  // If set, it replaces `ca_file` and the check of the host name.
+  std::shared_ptr<ssl_ctx_st> tls_context;
 };
 
 // One blocking request on its own connection. Network failures and timeouts are kUnavailable.

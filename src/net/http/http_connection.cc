@@ -214,6 +214,11 @@ void Connection::CopyRequestHeader() {
     request_.headers.emplace(boost::algorithm::to_lower_copy(std::string(field.name_string())),
                              field.value());
   }
+  request_.client_address = client_address_;
+  if (tls_stream_) {
+    request_.client_certificate.reset(SSL_get1_peer_certificate(tls_stream_->native_handle()),
+                                      X509_free);
+  }
 }
 
 void Connection::OnHeader(ErrorCode error, size_t /*size*/) {

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
+
+struct x509_st;
 
 namespace codedlm {
 
@@ -20,6 +23,9 @@ struct HttpRequest {
   std::string path;  // Without the query string.
   HttpHeaders headers;
   std::string body;
+  std::string client_address;  // On a server.
+  // On a server that asks for one: the certificate whose key the client has proved to hold.
+  std::shared_ptr<x509_st> client_certificate;
 };
 
 struct HttpResponse {

@@ -1,0 +1,168 @@
+#include <boost/algorithm/string/trim.hpp>
+
+#include "api/board_service.h"
+#include "api/json_response.h"
+#include "api/status_format.h"
+#include "model/text/request_parameters.h"
+#include "station/certificates.h"
+
+namespace codedlm {
+namespace {
+
+using Admissions = std::vector<AdmissionRecord>;
+
+constexpr size_t kMaxAdmissionReasonBytes = 500;
+constexpr size_t kMaxAdmissionPemBytes = 4096;
+
+Json FormatAdmission(const AdmissionRecord& admission) {
+  constexpr std::array kActionNames = {"setup", "approval", "reinstatement"};
+  return {{"node", FormatNodeName(GetAdmittedNode(admission))},
+          {"generation", admission.generation},
+          {"action", kActionNames.at(static_cast<size_t>(admission.action))},
+          {"serial", FormatOptionalText(admission.board_serial)},
+          {"reason", FormatOptionalText(admission.reason)}};
+}
+
+Json FormatPendingBoard(const AdmissionPolicy& policy, const ReportingBoard& board) {
+  const Result<uint32_t> slot = policy.ChooseSlot(board.serial);
+  return {{"id", board.GetId()},
+          {"serial", board.serial},
+          {"address", board.address},
+          {"certificate", FormatCertificate(*board.certificate)},
+          {"default_device", slot.IsOk() ? Json(*slot) : Json()},
+          {"excluded_from_device", FormatOptional(policy.FindExcludedSlot(board.serial))}};
+}
+
+Json FormatBoards(const BoardService& service) {
+  AdmissionPolicy policy = service.GetPolicy();
+  Json body = {{"accepts_boards", service.AcceptsBoards()},
+               {"pending", Json::array()},
+               {"admissions", Json::array()}};
+  const auto add_node = [&](const NodeName& node, std::string_view state) {
+    body["nodes"].push_back({{"role", GetRoleName(node.role)},
+                             {"id", node.id},
+                             {"state", state},
+                             {"generation", policy.GetGeneration(node)},
+                             {"serial", FormatOptionalText(policy.GetSerial(node))}});
+  };
+  for (uint32_t id = 0; const CoordinatorReport& report : policy.status.coordinators) {
+    add_node({NodeRole::kCoordinator, id++},
+             kCoordinatorStateNames.at(static_cast<size_t>(report.state)));
+  }
+  for (uint32_t id = 0; const DeviceReport& report : policy.status.devices) {
+    add_node({NodeRole::kDevice, id++}, kDeviceStateNames.at(static_cast<size_t>(report.state)));
+  }
+  for (const ReportingBoard& board : service.ListPendingBoards()) {
+    if (!policy.ListApprovals(board.key_fingerprint).empty()) continue;
+    body["pending"].push_back(FormatPendingBoard(policy, board));
+  }
+  std::ranges::sort(policy.admissions, {}, [](const AdmissionRecord& admission) {
+    return std::tuple(!admission.is_coordinator, admission.node_id, admission.generation);
+  });
+  for (const AdmissionRecord& admission : policy.admissions) {
+    body["admissions"].emplace_back(FormatAdmission(admission))["created"] =
+        admission.created_unix_seconds;
+  }
+  return body;
+}
+
+Result<Json> ParseAdmissionBody(const std::string& text, const std::set<std::string>& known_names) {
+  CODEDLM_ASSIGN_OR_RETURN(Json body, ParseJsonObject(text.empty() ? "{}" : text));
+  for (const auto& [name, value] : body.items()) {
+    if (!known_names.contains(name)) return MakeUnknownParameterError(name);
+  }
+  return body;
+}
+
+Result<std::string> ReadBoundedText(const Json& body, std::string_view name, size_t max_bytes) {
+  const Json& value = GetMember(body, name);
+  if (value.is_null()) return std::string();
+  if (value.is_string() && value.get<std::string>().size() <= max_bytes) {
+    return value.get<std::string>();
+  }
+  return MakeParameterError(name, fmt::format("a string of at most {} bytes", max_bytes), value);
+}
+
+Result<std::string> ReadAdmissionReason(const Json& body) {
+  CODEDLM_ASSIGN_OR_RETURN(const std::string reason,
+                           ReadBoundedText(body, "reason", kMaxAdmissionReasonBytes));
+  return boost::trim_copy(reason);
+}
+
+Result<Admissions> PlanRequestedApproval(const BoardService& service, const RouteCall& call) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json body,
+                           ParseAdmissionBody(call.request.body, {"device", "coordinator", "reason",
+                                                                  "certificate", "https_chain"}));
+  ApprovalRequest request{call.path_argument};
+  const StationStatus status = service.GetPolicy().status;
+  for (const auto& [role, count] : {std::pair(NodeRole::kDevice, status.slots.size()),
+                                    {NodeRole::kCoordinator, status.coordinators.size()}}) {
+    CODEDLM_ASSIGN_OR_RETURN(
+        const std::optional<int64_t> id,
+        ParameterReader(body).ReadInteger(GetRoleName(role), 0, static_cast<int64_t>(count) - 1));
+    if (id && request.node) return MakeParameterError("coordinator", "excludes 'device'");
+    if (id) request.node = {role, static_cast<uint32_t>(*id)};
+  }
+  CODEDLM_ASSIGN_OR_RETURN(request.reason, ReadAdmissionReason(body));
+  CODEDLM_ASSIGN_OR_RETURN(request.certificates.certificate,
+                           ReadBoundedText(body, "certificate", kMaxAdmissionPemBytes));
+  CODEDLM_ASSIGN_OR_RETURN(request.certificates.https_chain,
+                           ReadBoundedText(body, "https_chain", kMaxAdmissionPemBytes));
+  return service.PlanApproval(request);
+}
+
+Result<Admissions> PlanRequestedReinstatement(const BoardService& service, const RouteCall& call) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json body, ParseAdmissionBody(call.request.body, {"reason"}));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string reason, ReadAdmissionReason(body));
+  const AdmissionPolicy policy = service.GetPolicy();
+  for (uint32_t slot = 0; slot < policy.status.slots.size(); ++slot) {
+    if (call.path_argument != std::to_string(slot)) continue;
+    CODEDLM_ASSIGN_OR_RETURN(const auto admission, policy.PlanReinstatement(slot, reason));
+    return Admissions{admission};
+  }
+  return MakeError(StatusCode::kNotFound, "there is no device {}: the ids are 0 to {}",
+                   AbbreviateJson(call.path_argument), policy.status.slots.size() - 1);
+}
+
+// Commits the records from `index` onwards, and then responds with all of them.
+void CommitAdmissions(RequestLog& log, const Admissions& admissions, size_t index,
+                      const std::shared_ptr<HttpResponder>& responder) {
+  if (index < admissions.size()) {
+    return log.AddAdmission(admissions[index], [=, &log](const Status& status) {
+      if (!status.IsOk()) return responder->SendResponse(MakeErrorResponse(status));
+      CommitAdmissions(log, admissions, index + 1, responder);
+    });
+  }
+  Json body;
+  for (const auto& admission : admissions) body["admissions"].push_back(FormatAdmission(admission));
+  responder->SendResponse(MakeJsonResponse(body));
+}
+
+}  // namespace
+
+std::vector<Route> MakeBoardRoutes(const BoardService& service, RequestLog& log) {
+  const auto make_route = [&log](std::string_view method, std::string_view pattern, auto handle) {
+    return Route{method, pattern, Access::kAdministrator, [&log, handle](const RouteCall& call) {
+                   log.SynchronizeMirror([call, handle](const Status& status) {
+                     if (status.IsOk()) return handle(call);
+                     call.responder->SendResponse(MakeErrorResponse(status));
+                   });
+                 }};
+  };
+  const auto make_committer = [&](auto plan) {
+    return [&service, &log, plan](const RouteCall& call) {
+      const Result<Admissions> admissions = plan(service, call);
+      if (admissions.IsOk()) return CommitAdmissions(log, *admissions, 0, call.responder);
+      call.responder->SendResponse(MakeErrorResponse(admissions.GetStatus()));
+    };
+  };
+  const auto list_boards = [&service](const RouteCall& call) {
+    call.responder->SendResponse(MakeJsonResponse(FormatBoards(service)));
+  };
+  return {
+      make_route("GET", "/v1/boards", list_boards),
+      make_route("POST", "/v1/boards/*/approve", make_committer(PlanRequestedApproval)),
+      make_route("POST", "/v1/devices/*/reinstate", make_committer(PlanRequestedReinstatement))};
+}
+
+}  // namespace codedlm

@@ -1,0 +1,230 @@
+#include "station/boards/board_agent.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <future>
+#include <map>
+
+#include "net/http/http_client.h"
+#include "station/boards/announcements.h"
+#include "station/boards/board_directory.h"
+#include "station/boards/enrollment_protocol.h"
+#include "station/boards/host_addresses.h"
+#include "station/boards/join_file.h"
+#include "station/config_parser.h"
+#include "station/local/node_supervisor.h"
+
+namespace codedlm {
+namespace {
+
+constexpr Duration kAgentTickPeriod = std::chrono::milliseconds(200);
+constexpr Duration kReportPeriod = std::chrono::seconds(1);
+constexpr Duration kSettledReportPeriod = std::chrono::seconds(10);
+constexpr Duration kReportTimeout = std::chrono::seconds(5);
+constexpr Duration kAnnouncementLifetime = std::chrono::seconds(5);
+constexpr Duration kAddressCheckPeriod = std::chrono::seconds(2);
+constexpr size_t kMaxAnnouncedServerCount = 64;
+constexpr size_t kMaxReplyBytes = 8 << 20;
+
+Result<std::string> ReadBoardSerial() {
+  for (const char* path : {"/sys/firmware/devicetree/base/serial-number", "/etc/machine-id"}) {
+    const Result<std::string> text = ReadSecretFile(path);
+    const std::string serial = text.IsOk() ? text->substr(0, text->find('\0')) : "";
+    if (IsValidSerial(serial)) return serial;
+  }
+  return MakeError(StatusCode::kNotFound,
+                   "this machine has neither a serial number nor a machine id; give --serial");
+}
+
+Result<proto::EnrollmentReply> SendReport(const std::string& host,
+                                          const TlsCredentials& credentials,
+                                          const proto::BoardReport& report) {
+  HttpClientOptions options{.timeout = kReportTimeout};
+  CODEDLM_ASSIGN_OR_RETURN(options.tls_context,
+                           CreateMutualTlsContext(credentials, credentials.coordinator_ca_file));
+  SSL_CTX_set_verify_depth(options.tls_context.get(), 1);
+  const HttpRequest request{"POST", kEnrollmentPath, {}, report.SerializeAsString()};
+  CODEDLM_ASSIGN_OR_RETURN(const auto call,
+                           HttpCall::Start({true, {host, kEnrollmentPort}}, request, options));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string body, call->ReadBody(kMaxReplyBytes));
+  proto::EnrollmentReply reply;
+  if (call->GetResponse().status == 200 && reply.ParseFromString(body)) return reply;
+  return MakeError(StatusCode::kUnavailable, "HTTP {}: {:.300}", call->GetResponse().status, body);
+}
+
+// Logs `message` on one line, unless it equals `last_message`.
+void LogChange(std::string_view subject, std::string message, std::string& last_message) {
+  std::ranges::replace_if(
+      message, [](unsigned char byte) { return std::iscntrl(byte) != 0; }, ' ');
+  if (message != last_message && !message.empty()) spdlog::info("{}: {}", subject, message);
+  last_message = std::move(message);
+}
+
+class BoardAgent {
+ public:
+  BoardAgent(AsioEventLoop& loop, BoardDirectory directory, std::vector<std::string> join_addresses)
+      : loop_(loop),
+        directory_(std::move(directory)),
+        join_addresses_(std::move(join_addresses)),
+        announcements_(loop) {}
+
+  Status StartAgent() {
+    CODEDLM_RETURN_IF_ERROR(announcements_.BindPort());
+    // The other coordinators get this long to say that another board has the address now.
+    address_check_time_ = loop_.GetTime() + kAddressCheckPeriod;
+    return LoadNodes();
+  }
+
+  Status RunTick() {
+    const TimePoint now = loop_.GetTime();
+    UpdateServers(now);
+    for (auto& [host, server] : servers_) CODEDLM_RETURN_IF_ERROR(PollServer(host, server, now));
+    if (!coordinator_host_.empty() && now >= address_check_time_) {
+      address_check_time_ = now + kAddressCheckPeriod;
+      LogChange("coordinator", AddHostAddress(coordinator_host_).GetMessage(), address_error_);
+    }
+    for (const NodeSupervisor::NodeExit& exit : supervisor_->CollectExits(now)) {
+      spdlog::warn("{}", exit.description);
+    }
+    return supervisor_->StartDueNodes(now).GetStatus();
+  }
+
+ private:
+  struct Server {
+    TimePoint expiry_time;
+    TimePoint report_time;
+    std::future<Result<proto::EnrollmentReply>> reply;
+    bool is_reply_stale = false;  // The board's nodes have changed since the report.
+    std::string last_message;
+  };
+
+  Status LoadNodes() {
+    CODEDLM_ASSIGN_OR_RETURN(report_, directory_.MakeReport());
+    fixed_hosts_ = {join_addresses_.begin(), join_addresses_.end()};
+    coordinator_host_.clear();
+    std::vector<NodeProcess> processes;
+    for (const NodeRole role : directory_.ListRoles()) {
+      CODEDLM_RETURN_IF_ERROR(ReadStationHosts(role));
+      const std::string name(GetRoleName(role));
+      processes.push_back({name, {executable_, name, "--config", directory_.GetConfigFile(role)}});
+    }
+    supervisor_.emplace(std::move(processes));
+    for (auto& [host, server] : servers_) server.is_reply_stale = true;
+    if (report_.nodes().empty()) {
+      spdlog::info("board {} is blank, and searches for a station", report_.serial());
+    }
+    return {};
+  }
+
+  Status ReadStationHosts(NodeRole role) {
+    CODEDLM_ASSIGN_OR_RETURN(const toml::table config,
+                             ReadTomlFile(directory_.GetConfigFile(role)));
+    // The node's own parser is not used: a board whose node refuses its configuration must still
+    // be able to receive a corrected one.
+    for (size_t id = 0; config["coordinators"][id]; ++id) {
+      const std::string host = config["coordinators"][id]["host"].value_or("");
+      fixed_hosts_.insert(host);
+      if (role == NodeRole::kCoordinator && config["id"].value<size_t>() == id) {
+        coordinator_host_ = host;
+      }
+    }
+    return {};
+  }
+
+  void UpdateServers(TimePoint now) {
+    for (const std::string& host : fixed_hosts_) servers_[host].expiry_time = now;
+    for (const std::string& host : announcements_.ReceiveAnnouncements()) {
+      if (servers_.contains(host) ||
+          servers_.size() < fixed_hosts_.size() + kMaxAnnouncedServerCount) {
+        servers_[host].expiry_time = now + kAnnouncementLifetime;
+      }
+    }
+    std::erase_if(servers_, [&](const auto& entry) {
+      return entry.second.expiry_time < now && !entry.second.reply.valid();
+    });
+  }
+
+  Status PollServer(const std::string& host, Server& server, TimePoint now) {
+    if (!server.reply.valid()) {
+      if (now < server.report_time) return {};
+      server.reply =
+          std::async(std::launch::async, SendReport, host, directory_.GetCredentials(), report_);
+      server.is_reply_stale = false;
+    }
+    if (server.reply.wait_for(Duration()) != std::future_status::ready) return {};
+    const Result<proto::EnrollmentReply> reply = server.reply.get();
+    if (server.is_reply_stale) return {};
+    const bool is_settled = reply.IsOk()
+                                ? reply->is_settled()
+                                : reply.GetStatus().GetCode() == StatusCode::kPermissionDenied;
+    server.report_time = now + (is_settled ? kSettledReportPeriod : kReportPeriod);
+    const Status status = reply.IsOk() ? CheckReply(*reply) : reply.GetStatus();
+    LogChange(host, status.IsOk() ? reply->message() : status.GetMessage(), server.last_message);
+    return status.IsOk() ? ApplyReply(*reply) : Status();
+  }
+
+  Status CheckReply(const proto::EnrollmentReply& reply) const {
+    for (const proto::NodeFiles& files : reply.nodes_to_install()) {
+      CODEDLM_RETURN_IF_ERROR(directory_.CheckNodeFiles(files));
+    }
+    return {};
+  }
+
+  Status ApplyReply(const proto::EnrollmentReply& reply) {
+    if (reply.nodes_to_install().empty() && !reply.is_device_replaced() &&
+        !reply.is_coordinator_replaced()) {
+      return {};
+    }
+    supervisor_.reset();
+    if (reply.is_device_replaced()) {
+      CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(NodeRole::kDevice));
+    }
+    if (reply.is_coordinator_replaced()) {
+      CODEDLM_RETURN_IF_ERROR(RemoveHostAddress(coordinator_host_));
+      CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(NodeRole::kCoordinator));
+    }
+    for (const proto::NodeFiles& files : reply.nodes_to_install()) {
+      CODEDLM_RETURN_IF_ERROR(directory_.InstallNode(files));
+    }
+    return LoadNodes();
+  }
+
+  AsioEventLoop& loop_;
+  const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
+  BoardDirectory directory_;
+  std::vector<std::string> join_addresses_;
+  AnnouncementReceiver announcements_;
+  proto::BoardReport report_;
+  std::set<std::string> fixed_hosts_;      // The servers that need no announcement.
+  std::map<std::string, Server> servers_;  // By host.
+  std::string coordinator_host_;           // Empty unless this board is a coordinator.
+  TimePoint address_check_time_;
+  std::string address_error_;
+  std::optional<NodeSupervisor> supervisor_;
+};
+
+}  // namespace
+
+Status RunBoardAgent(const BoardAgentOptions& options) {
+  // This process keeps CAP_NET_ADMIN, but the nodes do not inherit it.
+  prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0);
+  CODEDLM_ASSIGN_OR_RETURN(const JoinFile join_file, ReadJoinFile(options.join_file));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string serial,
+                           options.serial.empty() ? ReadBoardSerial() : options.serial);
+  CODEDLM_ASSIGN_OR_RETURN(BoardDirectory directory,
+                           BoardDirectory::Open(options.state_directory, serial, *join_file.root));
+  AsioEventLoop loop;
+  loop.StopOnTerminationSignals();
+  BoardAgent agent(loop, std::move(directory), join_file.addresses);
+  CODEDLM_RETURN_IF_ERROR(agent.StartAgent());
+  Status status;
+  const PeriodicTimer timer(loop, kAgentTickPeriod, [&] {
+    status = agent.RunTick();
+    if (!status.IsOk()) loop.StopLoop();
+  });
+  loop.RunLoop();
+  return status;
+}
+
+}  // namespace codedlm

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/tls_context.h"
+#include "station/boards/enrollment.pb.h"
+
+namespace codedlm {
+
+// The state of a board that runs `codedlm board run`:
+//
+//   key.pem, certificate.pem   the board's key, self-signed with its serial number
+//   root-ca.pem                from the join file
+//   coordinator/, device/      the directories of the nodes that a station has given it
+//   data/                      what a node's configuration has under /var/lib/codedlm
+class BoardDirectory {
+ public:
+  // Creates the directory and the key if they are missing.
+  static Result<BoardDirectory> Open(const std::filesystem::path& path, const std::string& serial,
+                                     const X509& root);
+
+  std::vector<NodeRole> ListRoles() const;  // Empty for a blank board.
+  std::filesystem::path GetConfigFile(NodeRole role) const;
+  // The CA is the cooperative's root while the board is blank, and afterwards its own station's.
+  TlsCredentials GetCredentials() const;
+  Result<proto::BoardReport> MakeReport() const;
+
+  // Refuses files that no station of the cooperative can have made for this board.
+  Status CheckNodeFiles(const proto::NodeFiles& files) const;
+  // Each of these takes full effect or none, also after a power loss. The node must not be running.
+  // A node that is new on this board starts with an empty data directory.
+  Status InstallNode(const proto::NodeFiles& files) const;
+  Status RemoveNode(NodeRole role) const;
+
+ private:
+  BoardDirectory(std::filesystem::path path, std::string serial)
+      : path_(std::move(path)), serial_(std::move(serial)) {}
+
+  std::filesystem::path GetNodeDirectory(NodeRole role) const { return path_ / GetRoleName(role); }
+  std::filesystem::path GetRootCaFile() const { return path_ / "root-ca.pem"; }
+  std::filesystem::path GetStagingDirectory() const { return path_ / "staging"; }
+  Status CreateKey() const;
+  Result<std::string> RelocateConfig(const proto::NodeFiles::File& file) const;
+
+  std::filesystem::path path_;  // Absolute.
+  std::string serial_;
+};
+
+}  // namespace codedlm

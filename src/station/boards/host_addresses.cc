@@ -1,0 +1,117 @@
+#include "station/boards/host_addresses.h"
+
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <unistd.h>
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/file.h"
+#include "net/endpoint.h"
+
+namespace codedlm {
+namespace {
+
+// An added address has the prefix length 32. So it never becomes the source of other traffic, and
+// it survives the renewal of the address that DHCP gave.
+constexpr in_addr_t kHostMask = 0xFFFFFFFF;
+
+// Addresses are in network byte order.
+struct InterfaceAddress {
+  bool HasInNetwork(in_addr_t other) const { return ((address ^ other) & mask) == 0; }
+
+  uint32_t interface_index = 0;
+  in_addr_t address = 0;
+  in_addr_t mask = 0;
+  bool can_broadcast = false;
+};
+
+std::optional<in_addr_t> ParseIpv4Address(const std::string& host) {
+  in_addr address{};
+  if (inet_pton(AF_INET, host.c_str(), &address) != 1) return std::nullopt;
+  return address.s_addr;
+}
+
+std::vector<InterfaceAddress> ListInterfaceAddresses() {
+  std::vector<InterfaceAddress> addresses;
+  ifaddrs* list = nullptr;
+  if (getifaddrs(&list) != 0) return addresses;
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    addresses.push_back({if_nametoindex(entry->ifa_name),
+                         reinterpret_cast<sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr,
+                         reinterpret_cast<sockaddr_in*>(entry->ifa_netmask)->sin_addr.s_addr,
+                         (entry->ifa_flags & IFF_BROADCAST) != 0});
+  }
+  freeifaddrs(list);
+  return addresses;
+}
+
+// `type` is RTM_NEWADDR or RTM_DELADDR; see rtnetlink(7).
+Status ChangeAddress(uint16_t type, uint32_t interface_index, const std::string& host) {
+  const struct Request {
+    nlmsghdr header;
+    ifaddrmsg message;
+    rtattr attribute;
+    in_addr_t address;
+  } request{{sizeof(Request), type, NLM_F_REQUEST | NLM_F_ACK},
+            {.ifa_family = AF_INET, .ifa_prefixlen = 32, .ifa_index = interface_index},
+            {RTA_LENGTH(sizeof(in_addr_t)), IFA_LOCAL},
+            *ParseIpv4Address(host)};
+  struct {
+    nlmsghdr header;
+    nlmsgerr result;
+  } reply{};
+  const int descriptor = socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE);
+  const bool has_reply = descriptor >= 0 && send(descriptor, &request, sizeof(request), 0) > 0 &&
+                         recv(descriptor, &reply, sizeof(reply), 0) > 0;
+  const int error = has_reply ? -reply.result.error : errno;
+  close(descriptor);
+  if (error == 0) return {};
+  errno = error;
+  return MakeFileError(type == RTM_NEWADDR ? "add the address" : "remove the address", host);
+}
+
+}  // namespace
+
+std::set<std::string> ListBroadcastAddresses(const std::string& host) {
+  std::set<std::string> addresses;
+  if (IsLoopbackHost(host)) return addresses;
+  const std::optional<in_addr_t> address = ParseIpv4Address(host);
+  for (const InterfaceAddress& entry : ListInterfaceAddresses()) {
+    if (!entry.can_broadcast || entry.mask == kHostMask) continue;
+    if (address && !entry.HasInNetwork(*address)) continue;
+    const in_addr broadcast{entry.address | ~entry.mask};
+    std::array<char, INET_ADDRSTRLEN> text{};
+    addresses.emplace(inet_ntop(AF_INET, &broadcast, text.data(), text.size()));
+  }
+  return addresses;
+}
+
+Status AddHostAddress(const std::string& host) {
+  const std::optional<in_addr_t> address = ParseIpv4Address(host);
+  if (!address || IsLoopbackHost(host)) return {};
+  std::optional<uint32_t> interface_index;
+  for (const InterfaceAddress& entry : ListInterfaceAddresses()) {
+    if (entry.address == *address) return {};
+    if (entry.HasInNetwork(*address) && !interface_index) interface_index = entry.interface_index;
+  }
+  if (interface_index) return ChangeAddress(RTM_NEWADDR, *interface_index, host);
+  return MakeError(StatusCode::kUnavailable,
+                   "cannot add the address {}: no interface is in its network", host);
+}
+
+Status RemoveHostAddress(const std::string& host) {
+  for (const InterfaceAddress& entry : ListInterfaceAddresses()) {
+    if (entry.address == ParseIpv4Address(host) && entry.mask == kHostMask) {
+      return ChangeAddress(RTM_DELADDR, entry.interface_index, host);
+    }
+  }
+  return {};
+}
+
+}  // namespace codedlm

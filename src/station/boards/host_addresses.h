@@ -1,0 +1,20 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/status.h"
+
+namespace codedlm {
+
+// Returns the IPv4 broadcast addresses of this machine's networks on which `host` can be: the one
+// that contains an IPv4 address, none for a loopback host, and all for any other.
+std::set<std::string> ListBroadcastAddresses(const std::string& host);
+
+// If `host` is an IPv4 address that this machine lacks, adds it to the interface whose network
+// contains it. That needs CAP_NET_ADMIN.
+Status AddHostAddress(const std::string& host);
+// Removes what AddHostAddress added, also in an earlier process.
+Status RemoveHostAddress(const std::string& host);
+
+}  // namespace codedlm

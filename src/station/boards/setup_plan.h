@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "station/boards/board_roster.h"
+
+namespace codedlm {
+
+// Which of the pending boards a new station uses. Each entry is a serial number or an id.
+struct BoardSelection {
+  // By coordinator id. Empty selects the boards that already have the coordinators' addresses.
+  std::vector<std::string> coordinator_boards;
+  std::vector<std::string> device_boards;  // In slot order. Empty selects all other boards.
+  std::vector<std::string> spare_boards;   // These stay pending.
+};
+
+struct PlannedBoard {
+  std::string serial;
+  std::string address;
+  std::string key_fingerprint;
+};
+
+// Parallel to StationSpec::ListBoards.
+using SetupPlan = std::vector<PlannedBoard>;
+
+// Fails with kNotFound if more boards must appear. It never chooses among surplus boards, because
+// any of them may be a stranger's.
+Result<SetupPlan> MakeSetupPlan(const StationSpec& spec, const BoardSelection& selection,
+                                std::vector<ReportingBoard> pending_boards);
+
+Status WriteSetupPlan(const SetupPlan& plan, const std::filesystem::path& path);
+Result<SetupPlan> ReadSetupPlan(const StationSpec& spec, const std::filesystem::path& path);
+
+}  // namespace codedlm

@@ -1,0 +1,187 @@
+"""A LAN of boards, each in its own network namespace. The test is the operator's computer on it."""
+
+import ctypes
+import json
+import os
+import re
+import shlex
+import shutil
+import subprocess
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+from load_tool.api_client import CONNECTION_ERRORS
+from load_tool.checker import compute_reference_answers
+from load_tool.processes import wait_until
+from load_tool.station import Station, get_binary_path, run_command
+
+CLONE_NEWNET = 0x40000000
+GUIDE = Path(__file__).parents[2] / "docs/deployment.md"
+STATION = "cooperative/stations/north"
+COORDINATOR_HOSTS = ["192.168.1.10", "192.168.1.11", "192.168.1.12"]
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+def read_guide_commands(heading):
+    """Returns the `codedlm` commands in the code blocks of one section of the guide."""
+    section = GUIDE.read_text().split(f" {heading}\n")[1].split("\n#")[0].replace("\\\n", "")
+    lines = re.findall(r"^codedlm .*", section, re.MULTILINE)
+    return [shlex.split(line, comments=True)[1:] for line in lines]
+
+
+class Board:
+    def __init__(self, network, serial, address):
+        self.serial, self.address = serial, address
+        self.directory = network.directory / f"board-{address}"
+        self.join_file = network.directory / "cooperative/join.toml"
+        self._log_file = network.directory / f"board-{address}.log"
+        self._process = None
+        holder = network.stack.enter_context(
+            subprocess.Popen(
+                ["unshare", "--net", "sh", "-c", "echo; exec cat"],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+            )
+        )
+        holder.stdout.readline()
+        network.stack.callback(self.switch_off)
+        self._prefix = ["nsenter", "--net", "--target", str(holder.pid)]
+        self.port = f"port{address.split('.')[-1]}"
+        run_command(
+            *("ip", "link", "add", self.port, "up", "master", "switch"),
+            *("type", "veth", "peer", "name", "eth0", "netns", holder.pid),
+        )
+        script = f"link set lo up\nlink set eth0 up\naddress add {address}/24 dev eth0\n"
+        run_command(*self._prefix, "ip", "-batch", "-", input_text=script)
+
+    def start_program(self, *command):
+        self.switch_off()
+        with self._log_file.open("ab") as log:
+            self._process = subprocess.Popen([*self._prefix, *command], stderr=log)
+
+    def switch_on(self):
+        self.start_program(
+            *(get_binary_path(), "board", "run", "--serial", self.serial),
+            *("--join-file", self.join_file, "--state-directory", self.directory),
+        )
+        return self
+
+    def switch_off(self):
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+
+    def write_blank_image(self):
+        self.switch_off()
+        shutil.move(self.directory, f"{self.directory}-erased")
+
+    def start_lying(self):
+        fault = {"lie": {"mode": "off_by_one", "scope": "all", "probability": 1.0, "seed": 1}}
+        (self.directory / "data/device/fault.json").write_text(json.dumps(fault))
+        program = get_binary_path().with_name("codedlm-faulty-device")
+        self.start_program(program, "--config", self.directory / "device/device.toml")
+
+    def list_addresses(self):
+        links = json.loads(
+            run_command(*self._prefix, "ip", "-4", "-json", "address", "show", "eth0")
+        )
+        return {entry["local"] for entry in links[0]["addr_info"]}
+
+    def read_log(self):
+        return self._log_file.read_text()
+
+    def wait_for_log(self, text):
+        wait_until(lambda: text in self.read_log(), f"board {self.serial} logs {text!r}")
+
+
+class BoardNetwork:
+    def __init__(self, directory, model, stack):
+        self.directory, self.model, self.stack = directory, model, stack
+        self.boards = []
+        (directory / "model").symlink_to(model)
+
+    def add_board(self, serial, address=None):
+        """The default address stands for one from DHCP."""
+        self.boards.append(Board(self, serial, address or f"192.168.1.{100 + len(self.boards)}"))
+        return self.boards[-1]
+
+    def run_codedlm(self, *arguments, input_text=""):
+        command = ("env", "--chdir", self.directory, get_binary_path(), *arguments)
+        return run_command(*command, input_text=input_text)
+
+    def run_on_station(self, *arguments, input_text=""):
+        return self.run_codedlm(*arguments, "--directory", STATION, input_text=input_text)
+
+    def create_station(self, *init_arguments, coordinator_count=3):
+        self.run_codedlm("cooperative", "init", "--directory", "cooperative")
+        self.run_on_station(
+            *("init", "--coordinator", ",".join(COORDINATOR_HOSTS[:coordinator_count])),
+            *("--coordinator-option", f"model_directory={self.model}", *init_arguments),
+        )
+
+    def connect_client(self, coordinator_id=0, ca_file="cooperative/root-ca.pem"):
+        """By default, the client trusts only what a phone trusts."""
+        key = (self.directory / STATION / "authority/api-key").read_text().strip()
+        url = f"https://{COORDINATOR_HOSTS[coordinator_id]}:8443"
+        return Station([url], key, self.directory / ca_file).replicas[0]
+
+    def fetch_boards(self):
+        return self.connect_client().fetch_json("/v1/boards")
+
+    def wait_for_pending(self, *serials):
+        def fetch_matching_list():
+            pending = self.fetch_boards()["pending"]
+            return [board["serial"] for board in pending] == sorted(serials) and [pending]
+
+        return wait_until(fetch_matching_list, f"exactly {serials} are pending")[0]
+
+    def wait_for_states(self, exceptions=None):
+        """Waits until every node is ready, but for `exceptions`, which has states by node name."""
+
+        def fetch_exceptions():
+            try:
+                nodes = self.fetch_boards()["nodes"]
+            except CONNECTION_ERRORS:
+                return None
+            states = {f"{node['role']}-{node['id']}": node["state"] for node in nodes}
+            return {name: state for name, state in states.items() if state != "ready"}
+
+        wait_until(lambda: fetch_exceptions() == (exceptions or {}), f"ready but for {exceptions}")
+
+    def check_answer(self, client=None):
+        request = {"prompt": "Maize", "max_tokens": 16, "seed": 1, "return_token_ids": True}
+        answer = (client or self.connect_client()).fetch_json("/v1/completions", "POST", request)
+        [expected_tokens] = compute_reference_answers(self.model, [request])
+        assert answer["choices"][0]["token_ids"] == expected_tokens
+        return answer["id"]
+
+    def cause_exclusion(self, board, slot):
+        def is_excluded_after_answer():
+            self.check_answer()
+            devices = self.connect_client().fetch_json("/v1/status")["devices"]
+            return devices[slot]["state"] == "excluded"
+
+        wait_until(
+            lambda: board.serial in [node["serial"] for node in self.fetch_boards()["nodes"]],
+            "the station has recorded the board",
+        )
+        board.start_lying()
+        wait_until(is_excluded_after_answer, f"device {slot} is excluded")
+
+
+@contextmanager
+def open_board_network(directory, model):
+    """Moves this thread, and so the programs that it starts, into a new network namespace."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as original_namespace, ExitStack() as stack:
+        assert libc.unshare(CLONE_NEWNET) == 0
+        stack.callback(libc.setns, original_namespace.fileno(), CLONE_NEWNET)
+        script = (
+            "link set lo up\nlink add switch up address 02:00:00:00:00:01 type bridge\n"
+            "address add 192.168.1.2/24 dev switch\n"
+        )
+        run_command("ip", "-batch", "-", input_text=script)
+        yield BoardNetwork(directory, model, stack)

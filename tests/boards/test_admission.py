@@ -1,0 +1,223 @@
+"""Blank boards become a station, and no board gets or regains a slot without an approval."""
+
+import time
+
+import pytest
+from board_network import COORDINATOR_HOSTS, STATION, read_guide_commands, requires_root
+
+from load_tool.api_client import ApiClient, HttpStatusError
+from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
+from load_tool.station import run_command
+
+pytestmark = requires_root
+SMALL_CODE = ("--devices", 4, "-k", 2, "-f", 1)
+
+
+def set_up_small_station(network):
+    """Returns the boards of the devices. The only coordinator has its address from the start."""
+    network.create_station(*SMALL_CODE, coordinator_count=1)
+    network.add_board("secured", COORDINATOR_HOSTS[0]).switch_on()
+    devices = [network.add_board(f"board-{slot}").switch_on() for slot in range(4)]
+    network.run_on_station("station", "setup", "--yes")
+    network.wait_for_states()
+    return devices
+
+
+def list_admissions(network, node_name):
+    records = network.fetch_boards()["admissions"]
+    return [
+        (record["generation"], record["action"], record["serial"], record["reason"])
+        for record in records
+        if record["node"] == node_name
+    ]
+
+
+@pytest.mark.skip(reason="needs `codedlm model install`")
+def test_the_guide_gives_an_answer_in_five_commands_and_a_swap_in_one(network):
+    [create_cooperative] = read_guide_commands("1. Create the cooperative")
+    station_commands = read_guide_commands("3. Set up a station")
+    [approve_device, approve_coordinator] = read_guide_commands("Swap a board")
+    assert len([create_cooperative, *station_commands]) <= 5
+
+    network.run_codedlm(*create_cooperative)
+    secured_serials = station_commands[1][-1].split(",")
+    coordinators = [network.add_board(serial).switch_on() for serial in secured_serials]
+    devices = [network.add_board(f"board-{slot:02}").switch_on() for slot in range(11)]
+    outputs = [network.run_codedlm(*command, input_text="y\n") for command in station_commands]
+    assert all(board.serial in outputs[1] for board in network.boards)
+    assert station_commands[-1][0] == "ask" and outputs[-1].strip()
+    network.wait_for_states()
+    request_id = network.check_answer()
+
+    devices[4].switch_off()
+    spare = network.add_board(approve_device[2]).switch_on()
+    network.wait_for_states({"device-4": "unavailable"})
+    network.wait_for_pending(spare.serial)
+    assert "device-4, generation 1" in network.run_codedlm(*approve_device)
+    network.wait_for_states()
+
+    spare = network.add_board(approve_coordinator[2]).switch_on()
+    network.wait_for_pending(spare.serial)
+    with pytest.raises(LoadToolError, match="coordinator 1 is running"):
+        network.run_codedlm(*approve_coordinator)
+    coordinators[1].switch_off()
+    run_command("ip", "link", "set", coordinators[1].port, "down")
+    network.wait_for_states({"coordinator-1": "unavailable"})
+    assert "coordinator-1, generation 1" in network.run_codedlm(*approve_coordinator)
+    network.wait_for_states()
+    assert COORDINATOR_HOSTS[1] in spare.list_addresses()
+    new_coordinator = network.connect_client(1)
+    assert new_coordinator.fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
+    network.check_answer(new_coordinator)
+
+    # Replaced boards that return give up their nodes, and become spares.
+    devices[4].switch_on()
+    coordinators[1].switch_on()
+    run_command("ip", "link", "set", coordinators[1].port, "up")
+    network.wait_for_pending(devices[4].serial, coordinators[1].serial)
+    assert coordinators[1].list_addresses() == {coordinators[1].address}
+    assert not list(coordinators[1].directory.rglob("station-secret"))
+    network.wait_for_states()
+    network.check_answer()
+
+
+def test_a_blank_board_and_an_excluded_board_stay_out_until_approved(network):
+    liar = set_up_small_station(network)[1]
+    network.cause_exclusion(liar, 1)
+    stranger = network.add_board("stranger").switch_on()
+    liar.switch_on().wait_for_log("this board is excluded as device-1")
+    liar.write_blank_image()
+    liar.switch_on()
+    pending = network.wait_for_pending(liar.serial, stranger.serial)
+    assert [board["excluded_from_device"] for board in pending] == [1, None]
+    assert "was excluded from slot 1" in network.run_on_station("board", "list")
+
+    administrator = network.connect_client()
+    user_key = administrator.fetch_json("/v1/keys", "POST", {"user": "maria"})["key"]
+    for key, status in (("", 401), (user_key, 403)):
+        client = ApiClient(administrator.url, key, administrator.tls_context)
+        for path in ("/v1/boards/stranger/approve", "/v1/devices/1/reinstate"):
+            with pytest.raises(HttpStatusError, match=f"HTTP {status}"):
+                client.fetch_json(path, "POST", {"reason": "test"})
+    with pytest.raises(LoadToolError, match="excluded from slot 1, so its approval needs a reason"):
+        network.run_on_station("board", "approve", liar.serial)
+    time.sleep(3)  # Each pending board reports several times.
+    for board in (liar, stranger):
+        files = {path.name for path in board.directory.iterdir()}
+        assert files == {"key.pem", "certificate.pem", "root-ca.pem"}
+    assert network.fetch_boards()["nodes"][2]["state"] == "excluded"
+
+    network.run_on_station("board", "approve", liar.serial, "--reason", "new card, José checked it")
+    network.wait_for_states()
+    network.check_answer()
+    network.wait_for_pending(stranger.serial)
+
+    network.cause_exclusion(liar, 1)
+    liar.switch_on().wait_for_log("has excluded this device")
+    network.run_on_station("board", "reinstate", "--device", 1, "--reason", "overheated")
+    network.wait_for_states()
+    network.check_answer()
+    assert list_admissions(network, "device-1") == [
+        (0, "setup", liar.serial, None),
+        (1, "approval", liar.serial, "new card, José checked it"),
+        (2, "reinstatement", liar.serial, "overheated"),
+    ]
+    assert "overheated" in network.run_on_station("board", "history")
+
+    network.cause_exclusion(liar, 1)
+    exclusions = administrator.fetch_json("/v1/status")["exclusions"]
+    assert [exclusion["generation"] for exclusion in exclusions] == [0, 1, 2]
+
+
+def test_an_approval_names_one_board_and_refuses_bad_input(network):
+    set_up_small_station(network)
+    twins = [network.add_board("twin").switch_on() for _ in range(2)]
+    pending = network.wait_for_pending("twin", "twin")
+    [board_id] = [board["id"] for board in pending if board["address"] == twins[1].address]
+    twins[1].wait_for_log(f"pending as {board_id}")
+    for path, body, message in (
+        ("boards/twin/approve", {"device": 0}, "2 pending boards claim to be twin"),
+        ("boards/absent/approve", {}, "HTTP 404.*no pending board"),
+        (f"boards/{board_id}/approve", {}, "no device is excluded or unavailable"),
+        (f"boards/{board_id}/approve", {"device": 4}, "HTTP 400.*'device'"),
+        (f"boards/{board_id}/approve", {"slot": 1}, "HTTP 400.*'slot'"),
+        (f"boards/{board_id}/approve", {"device": 0, "reason": "x" * 501}, "at most 500 bytes"),
+        ("devices/0/reinstate", {"reason": "test"}, "device 0 is not excluded"),
+        ("devices/0/reinstate", {"reason": " "}, "needs a reason"),
+        ("devices/4/reinstate", {"reason": "test"}, "the ids are 0 to 3"),
+    ):
+        with pytest.raises(HttpStatusError, match=message):
+            network.connect_client().fetch_json(f"/v1/{path}", "POST", body)
+    with pytest.raises(LoadToolError, match="already set up"):
+        network.run_on_station("station", "setup", "--yes")
+
+    network.run_on_station("board", "approve", board_id, "--device", 3)
+    twins[1].wait_for_log("in use as device-3")
+    network.wait_for_states()
+    assert not (twins[0].directory / "device").exists()
+
+
+def test_setup_approves_only_the_confirmed_boards_of_this_cooperative(network):
+    network.create_station("--devices", 1, "-k", 1, "-f", 0, coordinator_count=1)
+    network.run_codedlm("cooperative", "init", "--directory", "other")
+    foreigner = network.add_board("foreigner")
+    foreigner.join_file = network.directory / "other/join.toml"
+    foreigner.switch_on()
+    with pytest.raises(LoadToolError, match="only 0 of the station's 2 boards"):
+        network.run_on_station("station", "setup", "--timeout-seconds", 0)
+
+    boards = [network.add_board(serial).switch_on() for serial in ("first", "second", "third")]
+    setup = ("station", "setup", "--coordinator-boards", "second", "--spare-boards", "first")
+    with pytest.raises(LoadToolError, match="no board was approved"):
+        network.run_on_station(*setup, input_text="\n")
+    assert not [path for board in boards for path in board.directory.rglob("*.toml")]
+    network.run_on_station(*setup, input_text="Yes\r\n")
+    network.wait_for_states()
+    foreigner.wait_for_log("the certificate is not trusted")
+    network.wait_for_pending("first")
+    wait_until(
+        lambda: [node["serial"] for node in network.fetch_boards()["nodes"]] == ["second", "third"],
+        "the station has recorded its first boards",
+    )
+
+
+def test_boards_with_two_roles_join_and_are_updated_without_broadcast(network):
+    network.create_station("--boards", 4, *SMALL_CODE)
+    join_file = network.directory / "cooperative/join.toml"
+    text = join_file.read_text().replace("addresses = []", f"addresses = {COORDINATOR_HOSTS}")
+    join_file.write_bytes(b"\xef\xbb\xbf" + text.replace("\n", "\r\n").encode())  # As Notepad does.
+    chains = "".join(
+        f"chain {hook} {{\ntype filter hook {hook} priority 0\n"
+        "ip daddr { 192.168.1.255, 224.0.0.0/4 } drop\n}\n"
+        for hook in ("forward", "output")
+    )
+    run_command("nft", "-f", "-", input_text=f"table bridge test {{\n{chains}}}\n")
+    boards = [network.add_board(f"board-{index}").switch_on() for index in range(4)]
+    addresses = ("--board-addresses", ",".join(f"192.168.1.{100 + index}" for index in range(5)))
+    with pytest.raises(LoadToolError, match="only 0 of the station's 4 boards"):
+        network.run_on_station("station", "setup", "--timeout-seconds", 0)
+    network.run_on_station(
+        *("station", "setup", "--yes", "--coordinator-boards", "board-0,board-1,board-2"),
+        *addresses,
+    )
+    network.wait_for_states()
+
+    boards[2].switch_off()
+    run_command("ip", "link", "set", boards[2].port, "down")
+    network.add_board("spare").switch_on()
+    network.wait_for_states({"coordinator-2": "unavailable", "device-2": "unavailable"})
+    network.wait_for_pending("spare")
+    network.run_on_station("board", "approve", "spare", "--coordinator", 2)
+    network.wait_for_states()
+    network.check_answer()
+
+    assert "Boards updated: 0" in network.run_on_station("station", "update", *addresses)
+    spec_file = network.directory / STATION / "station.toml"
+    table = "[coordinator_options]\n"
+    spec_file.write_text(spec_file.read_text().replace(table, table + "notice = 'Frost tonight'\n"))
+    assert "Boards updated: 3" in network.run_on_station("station", "update", *addresses)
+    for coordinator_id in range(3):
+        status = network.connect_client(coordinator_id).fetch_json("/v1/status")
+        assert status["notice"] == "Frost tonight"
+    network.check_answer()
