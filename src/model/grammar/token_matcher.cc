@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <list>
+#include <set>
 
 #include "model/grammar/grammar_compiler.h"
 #include "model/grammar/state_table.h"
@@ -12,6 +13,28 @@ namespace {
 
 constexpr size_t kMaxUnneededStateBytes = 1 << 20;
 constexpr size_t kCachedMaskCount = 4;
+constexpr size_t kMaxComparedPairCount = 256;
+
+// Returns true only if both states survive the same plain texts of up to kMaxShortTokenSize bytes.
+bool AcceptSameShortTexts(StateTable& table, StateId first_state, StateId second_state) {
+  using StatePair = std::pair<StateId, StateId>;
+  std::vector<StatePair> pairs = {{first_state, second_state}};
+  std::set<StatePair> visited_pairs = {pairs.front()};
+  for (size_t depth = 0; depth < TokenVocabulary::kMaxShortTokenSize; ++depth) {
+    for (const auto& [left, right] : std::exchange(pairs, {})) {
+      StatePair previous;
+      for (int byte = 0; byte <= UINT8_MAX; ++byte) {
+        if (!IsPlainCharacter(byte)) continue;
+        const StatePair next = {table.GetNextState(left, byte), table.GetNextState(right, byte)};
+        if (next.first == next.second || next == std::exchange(previous, next)) continue;
+        if (next.first == kDeadState || next.second == kDeadState) return false;
+        if (visited_pairs.insert(next).second) pairs.push_back(next);
+      }
+      if (visited_pairs.size() > kMaxComparedPairCount) return false;
+    }
+  }
+  return true;
+}
 
 class NetworkMatcher final : public TokenMatcher {
  public:
@@ -46,6 +69,7 @@ class NetworkMatcher final : public TokenMatcher {
       state_ = table_.CompactStates(state_);
       needed_state_bytes_ = table_.GetByteCount();
       cached_masks_.clear();
+      last_walk_ = {};
     }
     return true;
   }
@@ -76,11 +100,23 @@ class NetworkMatcher final : public TokenMatcher {
     }
     if (free_character_count > 0) vocabulary_->AllowPlainTokens(free_character_count, mask);
     for (auto& [string_id, items] : items_by_string) {
-      WalkTrie(vocabulary_->GetPlainTrie(), table_.InternItems(std::move(items)), mask);
+      const StateId string_state = table_.InternItems(std::move(items));
+      AllowShortPlainTokens(string_state, mask);
+      WalkTrie(vocabulary_->GetLongPlainTrie(), string_state, mask);
     }
     WalkTrie(vocabulary_->GetOtherTrie(), state_, mask);
     if (!IsComplete()) return;
     for (const TokenId token : vocabulary_->GetEndTokens()) AllowToken(mask, token);
+  }
+
+  // Successive states in a pattern mostly differ in a length limit that no short token reaches.
+  void AllowShortPlainTokens(StateId state, TokenMask& mask) {
+    if (last_walk_.mask.empty() || !AcceptSameShortTexts(table_, last_walk_.state, state)) {
+      last_walk_.mask.assign(mask.size(), 0);
+      WalkTrie(vocabulary_->GetShortPlainTrie(), state, last_walk_.mask);
+    }
+    last_walk_.state = state;
+    std::ranges::transform(mask, last_walk_.mask, mask.begin(), std::bit_or<>());
   }
 
   void WalkTrie(const TokenTrie& trie, StateId start_state, std::span<uint64_t> mask) {
@@ -105,6 +141,7 @@ class NetworkMatcher final : public TokenMatcher {
   StateId state_;
   size_t needed_state_bytes_ = 0;
   std::list<CachedMask> cached_masks_;  // The most recently used one is first.
+  CachedMask last_walk_;                // Of the short plain tokens only.
 };
 
 }  // namespace

@@ -61,6 +61,8 @@ BENCHMARK_CAPTURE(MaskTokens, max_length, R"({"type":"string","maxLength":100})"
 BENCHMARK_CAPTURE(MaskTokens, number, R"({"type":"number","minimum":0,"maximum":12.5})");
 BENCHMARK_CAPTURE(MaskTokens, date_time, R"({"type":"string","format":"date-time"})");
 BENCHMARK_CAPTURE(MaskTokens, pattern, R"({"type":"string","pattern":"^[A-Za-z ]{1,40}$"})");
+BENCHMARK_CAPTURE(MaskTokens, any_text_pattern,
+                  R"({"type":"string","pattern":"^.*$","maxLength":1000})");
 
 }  // namespace
 }  // namespace codedlm::grammar

@@ -277,6 +277,25 @@ TEST(TokenMatcherTest, AlternativeThatTheVocabularyCannotCompleteIsMasked) {
   EXPECT_THAT(matcher->ComputeMask(), testing::ElementsAre(1 << 3));
 }
 
+TEST(TokenMatcherTest, MaskFollowsAPatternsRemainingLengthForTokensOfEverySize) {
+  Texts words;
+  for (size_t size = 1; size <= 20; ++size) words.emplace_back(size, 'a');
+  const auto vocabulary = MakeTestVocabulary(words);
+  for (const char* schema :
+       {R"({"pattern":"^[a-z]{1,40}$"})", R"({"pattern":"^.*$","maxLength":40})",
+        R"({"pattern":"^a{40}b*$"})"}) {
+    const auto matcher = *TokenMatcher::Create(MakeJsonGrammar(schema), vocabulary);
+    for (size_t length = 0; length <= 40; ++length) {
+      ASSERT_TRUE(matcher->AcceptToken(length == 0 ? '"' : 'a'));
+      const std::span<const uint64_t> mask = matcher->ComputeMask();
+      for (TokenId size = 1; size <= words.size(); ++size) {
+        EXPECT_EQ(IsTokenAllowed(mask, kTestSpecialToken + size), length + size <= 40)
+            << schema << ", length " << length << ", token size " << size;
+      }
+    }
+  }
+}
+
 // Each level is ambiguous until it closes, and the states are compacted several times.
 TEST(TokenMatcherTest, DeepAmbiguousNestingIsRemembered) {
   const std::string grammar = MakeJsonGrammar(R"({"anyOf":[{"type":"null"},

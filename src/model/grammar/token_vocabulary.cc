@@ -15,7 +15,7 @@ std::optional<uint32_t> CountPlainCharacters(std::string_view bytes) {
     utf8proc_int32_t character = 0;
     const utf8proc_ssize_t size = utf8proc_iterate(reinterpret_cast<const uint8_t*>(bytes.data()),
                                                    std::ssize(bytes), &character);
-    if (size < 0 || character < ' ' || character == '"' || character == '\\') return std::nullopt;
+    if (size < 0 || !IsPlainCharacter(character)) return std::nullopt;
     bytes.remove_prefix(size);
   }
   return character_count;
@@ -37,7 +37,8 @@ TokenVocabulary::TokenVocabulary(uint32_t token_count,
     }
     offsets_.push_back(bytes_.size());
   }
-  std::vector<TokenId> plain_tokens;
+  std::vector<TokenId> short_plain_tokens;
+  std::vector<TokenId> long_plain_tokens;
   std::vector<TokenId> other_tokens;
   const auto is_token = [&](uint8_t byte) { return single_byte_tokens_.test(byte); };
   for (TokenId token = 0; token < token_count; ++token) {
@@ -49,7 +50,7 @@ TokenVocabulary::TokenVocabulary(uint32_t token_count,
       other_tokens.push_back(token);
       continue;
     }
-    plain_tokens.push_back(token);
+    (bytes.size() <= kMaxShortTokenSize ? short_plain_tokens : long_plain_tokens).push_back(token);
     if (*character_count >= kLengthMaskCount) long_tokens_.emplace_back(*character_count, token);
     for (uint32_t count = std::min(*character_count, kLengthMaskCount); count <= kLengthMaskCount;
          ++count) {
@@ -57,7 +58,8 @@ TokenVocabulary::TokenVocabulary(uint32_t token_count,
     }
   }
   std::sort(long_tokens_.begin(), long_tokens_.end());
-  plain_trie_ = BuildTrie(std::move(plain_tokens));
+  short_plain_trie_ = BuildTrie(std::move(short_plain_tokens));
+  long_plain_trie_ = BuildTrie(std::move(long_plain_tokens));
   other_trie_ = BuildTrie(std::move(other_tokens));
 }
 

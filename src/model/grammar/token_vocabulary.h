@@ -23,6 +23,11 @@ inline void AllowToken(std::span<uint64_t> mask, TokenId token) {
   mask[token / 64] |= uint64_t{1} << (token % 64);
 }
 
+// Whether a JSON string holds this character, or this byte of a character, without an escape.
+inline bool IsPlainCharacter(int character) {
+  return character >= ' ' && character != '"' && character != '\\';
+}
+
 // The tokens' bytes as a trie in depth-first order.
 struct TokenTrie {
   static constexpr TokenId kNoToken = ~TokenId{0};
@@ -42,6 +47,7 @@ class TokenVocabulary {
  public:
   // A longer token is never allowed.
   static constexpr size_t kMaxTokenSize = 1024;
+  static constexpr size_t kMaxShortTokenSize = 16;
 
   // `get_token_bytes` returns no bytes for a special token. `end_tokens` end a complete answer.
   TokenVocabulary(uint32_t token_count,
@@ -59,7 +65,8 @@ class TokenVocabulary {
   const std::bitset<256>& GetSingleByteTokens() const { return single_byte_tokens_; }
 
   // A *plain* token is whole UTF-8 characters that a JSON string holds without escapes.
-  const TokenTrie& GetPlainTrie() const { return plain_trie_; }
+  const TokenTrie& GetShortPlainTrie() const { return short_plain_trie_; }
+  const TokenTrie& GetLongPlainTrie() const { return long_plain_trie_; }
   const TokenTrie& GetOtherTrie() const { return other_trie_; }
   void AllowPlainTokens(uint32_t max_character_count, std::span<uint64_t> mask) const;
 
@@ -72,7 +79,8 @@ class TokenVocabulary {
   std::vector<uint32_t> offsets_;  // Into bytes_, by token, and then its size.
   std::vector<TokenId> end_tokens_;
   std::bitset<256> single_byte_tokens_;
-  TokenTrie plain_trie_;
+  TokenTrie short_plain_trie_;  // Tokens of up to kMaxShortTokenSize bytes.
+  TokenTrie long_plain_trie_;
   TokenTrie other_trie_;
   // Mask n has the plain tokens of at most n characters, but the last mask has them all.
   std::vector<TokenMask> length_masks_;
