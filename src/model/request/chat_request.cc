@@ -21,12 +21,15 @@ Result<std::string> ParseContent(const std::string& name, const Json& content) {
   std::string text;
   for (size_t index = 0; index < content.size(); ++index) {
     const Json& part = content[index];
-    if (GetMember(part, "type") != "text" || !GetMember(part, "text").is_string()) {
+    const Json& type = GetMember(part, "type");
+    const bool is_text_part = type == "text" || type == "input_text" || type == "output_text";
+    const Json& part_text = is_text_part ? GetMember(part, "text") : part;
+    if (!part_text.is_string()) {
       return MakeParameterError(fmt::format("{}[{}]", name, index),
                                 R"(a part of the form {"type": "text", "text": STRING})", part);
     }
     if (index > 0) text += '\n';
-    text += part["text"].get_ref<const std::string&>();
+    text += part_text.get_ref<const std::string&>();
   }
   return text;
 }
@@ -169,14 +172,15 @@ Result<OrderedJson> ReadTemplateVariables(ParameterReader& reader) {
     }
   }
   OrderedJson variables = defaults;
-  // OpenAI's and Ollama's switches for reasoning.
+  // OpenAI's, Ollama's and Qwen's switches for reasoning.
   if (const Json& effort = reader.ReadValue("reasoning_effort"); !effort.is_null()) {
     if (!effort.is_string()) return MakeParameterError("reasoning_effort", "a string", effort);
     variables["reasoning_effort"] = effort;
     variables["enable_thinking"] = effort != "none";
   }
-  if (reader.IsInBody("think")) {
-    CODEDLM_ASSIGN_OR_RETURN(variables["enable_thinking"], reader.ReadFlag("think"));
+  for (const char* name : {"think", "enable_thinking"}) {
+    if (!reader.IsInBody(name)) continue;
+    CODEDLM_ASSIGN_OR_RETURN(variables["enable_thinking"], reader.ReadFlag(name));
   }
   CODEDLM_ASSIGN_OR_RETURN(const OrderedJson own_variables, reader.ReadOrderedValue(kName));
   if (!own_variables.is_null()) variables.update(own_variables);

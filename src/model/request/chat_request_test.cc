@@ -150,8 +150,9 @@ TEST(ChatRequestTest, ToolsAndVariablesCannotWriteSpecialTokens) {
 TEST(ChatRequestTest, RequestOverridesTheOperatorsThinkingSwitch) {
   const TextCodec codec = CreateChatCodec("", kThinkingSwitch);
   const std::string_view off = R"({"chat_template_kwargs": {"enable_thinking": false}})";
-  for (const char* members : {R"("chat_template_kwargs": {"enable_thinking": false})",
-                              R"("reasoning_effort": "none")", R"("think": false)"}) {
+  for (const char* members :
+       {R"("chat_template_kwargs": {"enable_thinking": false})", R"("reasoning_effort": "none")",
+        R"("think": false)", R"("enable_thinking": false)"}) {
     EXPECT_THAT(RenderChat(codec, members), EndsWith("</think>"));
     EXPECT_FALSE(ParseChat(codec, members)->response.may_start_reasoning);
   }

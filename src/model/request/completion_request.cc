@@ -60,8 +60,8 @@ Result<ResponseOptions> ReadResponseOptions(ParameterReader& reader, bool is_cha
 // Returns nullopt if no limit is given, and -1 for as many tokens as the context leaves.
 Result<std::optional<int64_t>> ReadMaxTokens(ParameterReader& reader) {
   std::optional<int64_t> limit;
-  // The later names take precedence; n_predict is llama-server's.
-  for (const char* name : {"max_tokens", "n_predict", "max_completion_tokens"}) {
+  // The later names take precedence; num_predict is Ollama's, and n_predict llama-server's.
+  for (const char* name : {"max_tokens", "num_predict", "n_predict", "max_completion_tokens"}) {
     CODEDLM_ASSIGN_OR_RETURN(const auto value, reader.ReadInteger(name, -1, INT64_MAX));
     if (value == 0) return MakeParameterError(name, "at least 1, or -1 for no limit", 0);
     if (value) limit = value;

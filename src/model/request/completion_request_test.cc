@@ -66,6 +66,8 @@ TEST_F(CompletionRequestTest, UntidyRequestEqualsTheCleanOne) {
        R"("prompt": "\ufffd \ufffd\ufffd🌾\\ud83c")"},
       {R"("repeat_penalty": 1.5)", R"("repetition_penalty": 1.5, "repeat_last_n": 64)"},
       {R"("logit_bias": [[5, false], [6, 1]])", R"("logit_bias": {"5": -100, "6": 1})"},
+      {R"("num_predict": 8)", R"("max_tokens": 8)"},
+      {R"("chat_id": "a", "options": {}, "reasoning_format": "auto")", R"("n": 1)"},
       {R"("keep_alive": "5m", "mirostat": 0, "mirostat_tau": 5, "typical_p": 1.0)", R"("n": 1)"}};
   for (const auto& [untidy, clean] : cases) {
     EXPECT_EQ(ParseMembers(untidy)->prompt_tokens, ParseMembers(clean)->prompt_tokens) << untidy;
@@ -153,10 +155,10 @@ TEST_F(CompletionRequestTest, ChatJoinsTextPartsAndDefaultsToTheRestOfTheContext
   const CompletionRequest request = *ParseCompletionRequest(
       "\xef\xbb\xbf"
       R"({"messages": [{"role": "developer", "content": "a"}, {"role": "user", "content":
-          [{"type": "text", "text": "b"}, {"type": "text", "text": "c"}]}]})",
+          [{"type": "text", "text": "b"}, {"type": "input_text", "text": "c"}, "d"]}]})",
       codec_);
   const std::string prompt(request.prompt_tokens.begin(), request.prompt_tokens.end());
-  EXPECT_EQ(prompt, "system: a\nuser: b\nc\nassistant: ");
+  EXPECT_EQ(prompt, "system: a\nuser: b\nc\nd\nassistant: ");
   EXPECT_EQ(request.parameters.max_token_count, 100 - prompt.size());
 }
 

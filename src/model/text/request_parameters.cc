@@ -19,6 +19,10 @@ const Json& GetNeutralValues() {
     "prompt_cache_key": "any", "prompt_cache_retention": "any", "request_id": "any",
     "return_progress": "any", "safety_identifier": "any", "service_tier": "any", "store": "any",
     "timings_per_token": "any", "use_mlock": "any", "use_mmap": "any", "user": "any",
+    "chat_id": "any", "conversation_id": "any", "id": "any", "session_id": "any", "usage": "any",
+
+    "extra_body": [{}], "options": [{}],
+    "include_reasoning": [true], "reasoning_format": ["auto", "deepseek"],
 
     "dry_multiplier": [0], "dry_allowed_length": "any", "dry_base": "any",
     "dry_penalty_last_n": "any", "dry_sequence_breakers": "any",
