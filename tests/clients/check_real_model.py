@@ -2,14 +2,13 @@
 
 import openai
 import pytest
-from huggingface_hub import snapshot_download
 from langchain_core.messages import HumanMessage
 from langchain_core.tools import tool
 from langchain_openai import ChatOpenAI
 from pydantic import BaseModel, Field
+from real_models import import_model
 
 from conftest import start_checked_station
-from load_tool.station import get_binary_path, run_command
 
 QUESTION = "What is 37 multiplied by 0.75?"
 
@@ -30,13 +29,10 @@ class Multiplication(BaseModel):
 @pytest.fixture(scope="module")
 def connection(tmp_path_factory):
     directory = tmp_path_factory.mktemp("smollm2")
-    source = snapshot_download(
-        "HuggingFaceTB/SmolLM2-1.7B-Instruct", allow_patterns=["*.json", "model.safetensors"]
-    )
-    run_command(get_binary_path(), "model", "import", source, "--output", directory / "model")
+    model = import_model("HuggingFaceTB/SmolLM2-1.7B-Instruct", directory / "model")
     # This model was trained to call tools, but its chat template does not mention them.
     arguments = ["--coordinator-option", 'request_defaults={"tool_prompt": true}']
-    with start_checked_station(directory / "model", directory / "station", arguments) as station:
+    with start_checked_station(model, directory / "station", arguments) as station:
         yield {"base_url": f"{station.replicas[0].url}/v1", "api_key": station.replicas[0].api_key}
 
 
