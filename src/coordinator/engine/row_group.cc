@@ -32,9 +32,9 @@ void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, 
   sealed_row_count_ = ends_chunk ? chunk.first_position + chunk.row_count -
                                        chunk.session->sequence->GetComputedCount()
                                  : 0;
-  const Chunk rows{.tokens = tokens.subspan(chunk.first_position, chunk.row_count),
-                   .first_position = chunk.first_position,
-                   .needs_logits = needs_token_};
+  tokens_.assign(&tokens[chunk.first_position], &tokens[chunk.first_position] + chunk.row_count);
+  const Chunk rows{
+      .tokens = tokens_, .first_position = chunk.first_position, .needs_logits = needs_token_};
   services_.tasks.SubmitTask({.lane = request.lane(),
                               .is_bulk = request.is_bulk(),
                               .work =

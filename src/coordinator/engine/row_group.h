@@ -74,6 +74,7 @@ class RowGroup {
   LayerAttention attention_;
 
   LaneChunk chunk_;
+  std::vector<TokenId> tokens_;  // Copied right after the sequence has verified them.
   const uint32_t* ready_layer_count_ = nullptr;
   proto::RoundRequest request_;
   bool needs_token_ = false;
