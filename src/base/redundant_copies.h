@@ -18,6 +18,9 @@ class RedundantCopies {
     change(second_);
   }
 
+  // Returns what VerifyAndRepair would make of `value`, and changes nothing.
+  const T& SelectMajority(const T& value) const { return first_ == second_ ? first_ : value; }
+
   // Returns whether `value` and the copies were equal, and makes them so. Aborts if no two agree.
   bool VerifyAndRepair(T& value) {
     if (value == first_) {

@@ -180,5 +180,20 @@ TEST_F(RoundServerTest, RefusesRoundsPastItsLimit) {
               ElementsAre(RoundServer::kMaxRoundCount + 1));
 }
 
+TEST_F(RoundServerTest, RefusesRoundsPastTheMemoryLimitOfOneCoordinator) {
+  proto::RoundRequest request = MakeRequest(kMaxRoundRows);
+  request.set_input_row_count(1);
+  constexpr size_t kRoundBytes =
+      kMaxRoundRows * (2 * kColumnCount + 4 * kPanelRows * sizeof(int32_t));
+  constexpr size_t kRoundCount = RoundServer::kMaxMemoryBytes / kRoundBytes + 2;
+  static_assert(kRoundCount < RoundServer::kMaxRoundCount);
+  EXPECT_THAT(ListReplies([&] {
+                for (size_t i = 0; i < kRoundCount; ++i) SendRequest(request);
+                SendRequest(MakeRequest(1), 1);
+              }),
+              ElementsAre(kRoundCount));
+  EXPECT_EQ(GetRecord(1).replies.at(0).pieces.size(), 1);
+}
+
 }  // namespace
 }  // namespace codedlm

@@ -37,7 +37,7 @@ class BlockRepairer {
     std::vector<BlockPin> pins;
     std::vector<CacheBlock*> blocks;
     std::vector<Bytes> values;
-    std::shared_ptr<const std::vector<TokenId>> tokens;
+    TokenReader tokens;
     uint32_t layer = 0;
     bool is_background = false;
     bool is_round_active = false;

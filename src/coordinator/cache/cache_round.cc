@@ -17,6 +17,39 @@ static_assert(static_cast<int>(CacheOperation::kScores) == proto::CacheRound::SC
               static_cast<int>(CacheOperation::kValues) == proto::CacheRound::VALUES &&
               static_cast<int>(CacheOperation::kFetch) == proto::CacheRound::FETCH);
 
+// What evidence needs of a block, which the cache may have dropped when a late share arrives.
+struct BlockRecord {
+  Digest name{};
+  uint32_t index = 0;
+  SharedBytes metadata;
+};
+
+bool VerifyBlockRecords(BlockCache& cache, const std::vector<BlockRecord>& records) {
+  return std::ranges::all_of(records, [&](const BlockRecord& record) {
+    if (cache.GetMetadataLayout().IsMetadataIntact(record.name, record.index, *record.metadata))
+      return true;
+    if (CacheBlock* block = cache.FindBlock(record.name)) cache.VerifyMetadata(*block);
+    return false;
+  });
+}
+
+CacheRoundDescription DescribeCacheRound(const BlockMetadataLayout& layout,
+                                         CacheOperation operation, uint32_t layer,
+                                         const std::vector<BlockRecord>& records, SlotMask slots,
+                                         const TokenReader& read_tokens) {
+  CacheRoundDescription description{.operation = operation, .layer = layer};
+  for (const BlockRecord& record : records) {
+    description.block_indexes.push_back(record.index);
+    ForEachSlot(slots, [&](uint32_t slot) {
+      description.given_checksums[slot].push_back(
+          layout.GetShareChecksums(*record.metadata, slot)[layer]);
+    });
+  }
+  description.tokens = read_tokens();
+  description.tokens.resize((records.back().index + 1) * kBlockPositions);
+  return description;
+}
+
 }  // namespace
 
 void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
@@ -27,14 +60,12 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
   work.set_layer(round.layer);
   work.set_row_count(round.row_count);
 
-  CacheRoundDescription description{.operation = round.operation, .layer = round.layer};
   std::vector<SketchedBlock> sketches;
-  std::vector<SharedBytes> metadata;
+  std::vector<BlockRecord> records;
   const BlockMetadataLayout& layout = cache.GetMetadataLayout();
   for (const CacheBlock* block : round.blocks) {
     AppendBlockName(*work.mutable_block_names(), block->storage_name);
-    metadata.push_back(block->metadata);
-    description.block_indexes.push_back(block->index);
+    records.push_back({block->name, block->index, block->metadata});
     sketches.push_back({block->index, layout.GetSketch(*block->metadata)});
     spec.candidate_slots &= block->stored_slots;
   }
@@ -44,20 +75,10 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
   std::unique_ptr<ResultCheck> check =
       keys.MakeCheck(round.operation, round.layer, round.row_count, std::move(sketches),
                      round.input ? ByteView(*round.input) : ByteView());
-  auto describe_round = [description = std::move(description), tokens = std::move(round.tokens),
-                         metadata = std::move(metadata), &layout,
-                         slots = spec.candidate_slots & cache.GetCodec().GetCode().GetAllSlots()] {
-    CacheRoundDescription result = description;
-    ForEachSlot(slots, [&](uint32_t slot) {
-      for (const SharedBytes& bytes : metadata) {
-        result.given_checksums[slot].push_back(
-            layout.GetShareChecksums(*bytes, slot)[result.layer]);
-      }
-    });
-    result.tokens.assign(tokens->begin(),
-                         tokens->begin() + (result.block_indexes.back() + 1) * kBlockPositions);
-    return result;
-  };
+  auto describe_round = std::bind_front(
+      DescribeCacheRound, std::cref(layout), round.operation, round.layer, records,
+      spec.candidate_slots & cache.GetCodec().GetCode().GetAllSlots(), std::move(round.tokens));
+  spec.verify_sources = std::bind_front(VerifyBlockRecords, std::ref(cache), records);
   const auto value_count = static_cast<uint32_t>(shape.GetShareValueCount());
   spec.tiles = {value_count, value_count};
   spec.rotation = shape.rotation;

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "coordinator/cache/block_cache.h"
+#include "coordinator/cache/cached_sequence.h"
 #include "coordinator/rounds/round_runner.h"
 
 namespace codedlm {
@@ -19,7 +19,7 @@ struct CacheRound {
   SharedBytes input;
   // In position order, and pinned until the round ends or its lane is cancelled.
   std::span<CacheBlock* const> blocks;
-  std::shared_ptr<const std::vector<TokenId>> tokens;
+  TokenReader tokens;
 };
 
 struct CacheRoundCallbacks {

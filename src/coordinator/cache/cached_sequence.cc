@@ -22,14 +22,14 @@ CachedSequence::CachedSequence(BlockCache& cache, const std::vector<TokenId>& to
     : cache_(cache),
       pin_kind_(pin_kind),
       tokens_(std::make_shared<std::vector<TokenId>>(tokens)),
-      token_copies_(tokens),
+      token_copies_(std::make_shared<RedundantCopies<std::vector<TokenId>>>(tokens)),
       scope_key_(cache.GetNamer().ComputeScopeKey(scope)) {
   CODEDLM_CHECK(!tokens.empty());
   while (names_.size() < tokens.size() / kBlockPositions) NameNextBlock();
 }
 
 void CachedSequence::AppendToken(TokenId token) {
-  token_copies_.ApplyChange(*tokens_, [&](auto& tokens) { tokens.push_back(token); });
+  token_copies_->ApplyChange(*tokens_, [&](auto& tokens) { tokens.push_back(token); });
   if (tokens_->size() % kBlockPositions != 0) return;
   VerifyTokens();
   NameNextBlock();
@@ -124,7 +124,7 @@ bool CachedSequence::VerifyChunk(uint32_t row_count) {
 }
 
 bool CachedSequence::VerifyTokens() {
-  if (token_copies_.VerifyAndRepair(*tokens_)) return true;
+  if (token_copies_->VerifyAndRepair(*tokens_)) return true;
   cache_.GetDamageCounter().ReportDamage(DamageKind::kJob, "a token list is restored from a copy");
   return false;
 }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -10,6 +11,9 @@
 #include "coordinator/cache/block_cache.h"
 
 namespace codedlm {
+
+// Returns the current tokens of a sequence, without any memory damage.
+using TokenReader = std::function<std::vector<TokenId>()>;
 
 // One session's tokens and the cache of its computed positions: sealed blocks, then open ones.
 class CachedSequence {
@@ -23,8 +27,10 @@ class CachedSequence {
 
   void AppendToken(TokenId token);
   const std::vector<TokenId>& GetTokens() const { return *tokens_; }
-  // The shared vector only grows, and outlives this object.
-  std::shared_ptr<const std::vector<TokenId>> ShareTokens() const { return tokens_; }
+  // The reader outlives this object.
+  TokenReader ShareTokens() const {
+    return [tokens = tokens_, copies = token_copies_] { return copies->SelectMajority(*tokens); };
+  }
   uint32_t GetComputedCount() const { return computed_count_; }
   uint32_t GetPendingCount() const { return tokens_->size() - computed_count_; }
 
@@ -88,7 +94,7 @@ class CachedSequence {
   BlockCache& cache_;
   BlockPin::Kind pin_kind_;
   std::shared_ptr<std::vector<TokenId>> tokens_;
-  RedundantCopies<std::vector<TokenId>> token_copies_;
+  std::shared_ptr<RedundantCopies<std::vector<TokenId>>> token_copies_;
   Digest scope_key_;
   std::vector<Digest> names_;  // Of every full block of tokens, computed or not.
   std::vector<BlockPin> blocks_;

@@ -161,5 +161,21 @@ TEST_F(EngineIntegrityTest, DamagedMetadataIsNotGivenToPeers) {
   EXPECT_EQ(engines_[1]->status.damage_counts, DamageCounts{});
 }
 
+// The fixture verifies each evidence file against the model.
+TEST_F(EngineIntegrityTest, EvidenceAgainstALiarHasNoDamagedTokenOrChecksum) {
+  resident_block_count_ = 0;
+  StartAnswer();
+  for (const auto& [slot, memory] :
+       {std::pair(3U, EngineMemory::kTokens), {4U, EngineMemory::kBlockChecksums}}) {
+    // The share checksums follow those of the heads, which attention checks.
+    const ByteView range = ListMemory(0, memory).front();
+    DamageRange(range.subspan(64));
+    SetLie(slot, LieMode::kOffByOne, LieScope::kAttention);
+    WaitUntil([&, liar = slot] { return accused_slots_.contains(liar); });
+    WaitForTokens("job", answers_["job"].size() + 2);
+  }
+  ExpectReferenceAnswers();
+}
+
 }  // namespace
 }  // namespace codedlm

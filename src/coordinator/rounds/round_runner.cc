@@ -407,7 +407,8 @@ void RoundRunner::EndVerification(const RoundPointer& round, size_t group_index,
     const AccusedDevice device{wrong.slot, generations[wrong.slot]};
     // After a bit flip in the input, a device that was asked later has multiplied other values.
     if (accuser_.NeedsEvidence(device) &&
-        ComputeChecksum(round->encoded_input) == round->input_checksum) {
+        ComputeChecksum(round->encoded_input) == round->input_checksum &&
+        round->spec.verify_sources()) {
       ++scratch_epoch_;
       accuser_.AccuseDevice(wrong.make_evidence(device));
     }

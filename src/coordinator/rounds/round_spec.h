@@ -82,6 +82,9 @@ struct RoundSpec {
   double parity_cost = 1;
 
   std::shared_ptr<RoundVerifier> verifier;
+  // Called on the loop before an accusation. Returns whether the evidence would be made of intact
+  // memory.
+  std::function<bool()> verify_sources = [] { return true; };
   // Called on the loop, once for each group, after the verifier has consumed its result.
   std::function<void(size_t group_index)> on_accepted;
   // Cache rounds only: the candidates cannot form a quorum, and `failed_slots` sent no usable

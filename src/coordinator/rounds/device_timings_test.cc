@@ -1,0 +1,39 @@
+#include "coordinator/rounds/device_timings.h"
+
+#include <gtest/gtest.h>
+
+namespace codedlm {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr TimePoint kTimeoutTime{1h};
+
+TEST(DeviceTimingsTest, SilentDeviceIsAvoidedAndProbedLater) {
+  DeviceTimings timings(4);
+  timings.RecordTimeout(2, kTimeoutTime);
+  EXPECT_EQ(timings.GetLateSlots(kTimeoutTime + 100ms), MakeSlotMask(2));
+  EXPECT_EQ(timings.GetLateSlots(kTimeoutTime + 2s), 0);
+}
+
+TEST(DeviceTimingsTest, LateReplyEndsTheFirstTimeoutButNotADemotion) {
+  DeviceTimings timings(4);
+  for (const SlotMask expected_slots : {SlotMask{0}, MakeSlotMask(2)}) {
+    timings.RecordTimeout(2, kTimeoutTime);
+    timings.RecordActivity(2, kTimeoutTime);
+    EXPECT_EQ(timings.GetLateSlots(kTimeoutTime + 10ms), expected_slots);
+  }
+}
+
+TEST(DeviceTimingsTest, SlowDeviceHasAHighCostButNotOneThatStalledOnce) {
+  DeviceTimings timings(4);
+  for (int round = 100; round > 0; --round) {
+    timings.RecordCompletion(0, 30ms, 10ms);
+    timings.RecordCompletion(1, round == 1 ? 500ms : 10ms, 10ms);
+  }
+  EXPECT_GT(timings.GetSlowdown(0), 2);
+  EXPECT_LT(timings.GetSlowdown(1), 1.1);
+}
+
+}  // namespace
+}  // namespace codedlm
