@@ -21,6 +21,8 @@ constexpr size_t kWriteBytes = 128 << 10;
 constexpr int kMaxConsecutiveWrites = 16;
 // The unsent bytes that the kernel holds, and that GetQueuedBytes therefore cannot see.
 constexpr int kNotSentLowWaterBytes = 128 << 10;
+constexpr int kMinRetransmissionTimeoutOption = 45;  // TCP_RTO_MIN_US
+constexpr int kMaxAcknowledgementDelayOption = 46;   // TCP_DELACK_MAX_US
 constexpr auto kRateWindow = std::chrono::milliseconds(100);
 constexpr uint32_t kRateWindowsPerSecond = std::chrono::seconds(1) / kRateWindow;
 
@@ -45,6 +47,11 @@ TlsConnection::TlsConnection(asio::ip::tcp::socket socket, SSL_CTX& context, Tls
   getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &info_size);
   path_mtu_ = info.tcpi_pmtu;
   ConfigureSocket();
+  if (limits.padding_header) {
+    prober_.emplace(socket_, [this, header = *limits.padding_header] {
+      EnqueueFrame({header, nullptr});
+    });
+  }
 }
 
 void TlsConnection::ConfigureSocket() {
@@ -53,6 +60,9 @@ void TlsConnection::ConfigureSocket() {
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kNotSentLowWaterBytes);
+  // Linux 6.15 and later accept these in place of 200 and 40 ms.
+  set_option(IPPROTO_TCP, kMinRetransmissionTimeoutOption, 20'000);
+  set_option(IPPROTO_TCP, kMaxAcknowledgementDelayOption, 12'000);
   // The peer's kernel answers the probes, so a stalled process keeps its connection, whereas a
   // rebooted board resets it within a second.
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -118,6 +128,8 @@ void TlsConnection::ProcessInput() {
     if (!frame.IsOk()) return CloseConnection(frame.GetStatus().GetMessage());
     if (std::optional<Frame>& complete_frame = *frame) {
       ++window_frame_count_;
+      if (complete_frame->header == limits_.padding_header && complete_frame->payload->empty())
+        continue;
       observer_->OnFrame(*this, std::move(*complete_frame));
     }
   }
@@ -153,6 +165,11 @@ bool TlsConnection::CheckReceiveRate() {
 }
 
 void TlsConnection::SendFrame(Frame frame) {
+  EnqueueFrame(std::move(frame));
+  if (prober_) prober_->RecordWrite();
+}
+
+void TlsConnection::EnqueueFrame(Frame frame) {
   if (!IsOpen()) return;
   queued_bytes_ += GetEncodedSize(frame);
   if (queued_bytes_ > limits_.max_queued_bytes) {

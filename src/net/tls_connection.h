@@ -7,6 +7,7 @@
 #include <string>
 
 #include "net/frame_codec.h"
+#include "net/tail_loss_prober.h"
 #include "net/tls_session.h"
 #include "net/transport_limits.h"
 
@@ -54,6 +55,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   bool AdvanceHandshake();
   // Returns whether the receive rate is within its limit; if not, schedules ProcessInput.
   bool CheckReceiveRate();
+  void EnqueueFrame(Frame frame);
   void FlushQueue();
   // Encrypts queued frames up to the size of one write.
   Status EncryptQueuedFrames();
@@ -82,6 +84,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   size_t front_offset_ = 0;  // The bytes of queue_.front() that are encrypted.
   size_t queued_bytes_ = 0;  // Not yet encrypted.
   bool is_waiting_for_socket_ = false;
+  std::optional<TailLossProber> prober_;
 };
 
 }  // namespace codedlm

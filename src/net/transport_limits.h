@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 
 #include "base/event_loop.h"
 
@@ -19,6 +21,9 @@ struct TransportLimits {
   Duration handshake_timeout = std::chrono::seconds(5);
   // How long a peer may leave sent bytes or keep-alive probes unacknowledged, or read nothing.
   Duration dead_peer_timeout = std::chrono::seconds(10);
+  // If set, a frame of only this header is padding, which is never delivered. A connection that
+  // loses packets sends it to limit the time that TCP takes to notice; see TailLossProber.
+  std::optional<std::string> padding_header;
 };
 
 }  // namespace codedlm

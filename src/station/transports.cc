@@ -1,5 +1,6 @@
 #include "station/transports.h"
 
+#include "net/multicast/frame_trailer.h"
 #include "net/multicast/multicast_transport.h"
 
 namespace codedlm {
@@ -19,6 +20,7 @@ Result<std::unique_ptr<Transport>> ListenForDevices(AsioEventLoop& loop,
       .listen_endpoint = Endpoint{config.listen_address, config.GetOwnAddress().device_port}};
   options.limits.max_payload_bytes = kMaxDevicePayloadBytes;
   options.limits.max_header_bytes = 64 << 10;  // The largest valid header has 1,024 block names.
+  options.limits.padding_header = MakePaddingHeader();
   CODEDLM_ASSIGN_OR_RETURN(auto connections, CreateTlsTransport(loop, std::move(options)));
   loop.SetBusyPollDuration(std::chrono::microseconds(config.busy_poll_microseconds));
   FanOutOptions fan_out{.uses_relays = config.use_relays};
@@ -31,6 +33,7 @@ Result<std::unique_ptr<Transport>> ConnectToCoordinators(AsioEventLoop& loop,
   TlsTransportOptions options{.channel_name = kDeviceChannel,
                               .credentials = config.credentials,
                               .peer_count = static_cast<uint32_t>(config.coordinators.size())};
+  options.limits.padding_header = MakePaddingHeader();
   for (uint32_t id = 0; id < options.peer_count; ++id) {
     options.dial_endpoints[id] = config.coordinators[id];
   }

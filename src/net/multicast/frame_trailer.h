@@ -22,6 +22,9 @@ inline Frame AppendTrailer(Frame frame, FrameTrailer trailer) {
   return frame;
 }
 
+// Returns the header of a control frame that has no effect on either end.
+inline std::string MakePaddingHeader() { return AppendTrailer({}, {.is_control = true}).header; }
+
 // Returns nullopt if the header is too short.
 inline std::optional<FrameTrailer> RemoveTrailer(Frame& frame) {
   uint64_t word = 0;

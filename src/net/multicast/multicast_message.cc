@@ -9,8 +9,6 @@
 namespace codedlm {
 namespace {
 
-constexpr size_t kMaxBodyBytes = kMaxDatagramBytes - sizeof(DatagramHeader);
-
 struct Descriptor {
   Digest digest{};
   uint32_t header_bytes = 0;
@@ -93,6 +91,12 @@ std::optional<Datagram> ConsumeDatagram(ByteView& bytes) {
   const ByteView body = bytes.subspan(sizeof(header), header.body_bytes);
   bytes = bytes.subspan(sizeof(header) + body.size());
   return Datagram{header, body};
+}
+
+void AppendDatagram(Bytes& bytes, Datagram datagram) {
+  datagram.header.body_bytes = datagram.body.size();
+  AppendBytes(bytes, ViewObject(datagram.header));
+  AppendBytes(bytes, datagram.body);
 }
 
 Bytes EncodeProbe(uint32_t stream_id) {
@@ -200,10 +204,15 @@ MessageAssembler::MessageAssembler(const RecipientCipher::Entry& entry, const Di
       header_(header_bytes, '\0'),
       payload_(payload_bytes) {}
 
+size_t MessageAssembler::GetBodySize(uint32_t index) const {
+  return index < datagram_count_ ? std::min(kMaxBodyBytes, total_bytes_ - index * kMaxBodyBytes)
+                                 : 0;
+}
+
 bool MessageAssembler::AddDatagram(const Datagram& datagram) {
   const uint32_t index = datagram.header.index;
   if (index < next_index_ || index >= datagram_count_ ||
-      datagram.body.size() != std::min(kMaxBodyBytes, total_bytes_ - index * kMaxBodyBytes)) {
+      datagram.body.size() != GetBodySize(index)) {
     return false;
   }
   if (index > next_index_) return early_bodies_.emplace(index, CopyBytes(datagram.body)).second;

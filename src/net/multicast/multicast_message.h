@@ -37,6 +37,8 @@ struct DatagramHeader {
   uint64_t message_number = 0;  // Never repeats within a stream; it is the AES-GCM nonce.
 };
 
+inline constexpr size_t kMaxBodyBytes = kMaxDatagramBytes - sizeof(DatagramHeader);
+
 struct Datagram {
   DatagramHeader header;
   ByteView body;
@@ -44,6 +46,8 @@ struct Datagram {
 
 // Removes the first datagram from `bytes`. Returns nullopt if `bytes` does not start with one.
 std::optional<Datagram> ConsumeDatagram(ByteView& bytes);
+// Writes the size of `datagram.body` as body_bytes.
+void AppendDatagram(Bytes& bytes, Datagram datagram);
 
 // Returns datagrams that are as hard to deliver as a message's, and carry nothing.
 Bytes EncodeProbe(uint32_t stream_id);
@@ -99,6 +103,8 @@ class MessageAssembler {
   uint64_t GetSequence() const { return sequence_; }
   uint32_t GetDatagramCount() const { return datagram_count_; }
   uint32_t GetForwardMask() const { return forward_mask_; }
+  // Returns zero for an index past the end.
+  size_t GetBodySize(uint32_t index) const;
   // Returns false for a duplicate, and for a datagram whose index or size does not fit the message.
   bool AddDatagram(const Datagram& datagram);
   bool IsComplete() const { return next_index_ == datagram_count_; }

@@ -8,10 +8,6 @@
 namespace codedlm {
 namespace {
 
-// How long a missing datagram may still arrive out of order.
-constexpr Duration kReorderDelay = std::chrono::milliseconds(1);
-// Consecutive messages take different relays, each of which may be computing.
-constexpr Duration kRelayReorderDelay = std::chrono::milliseconds(10);
 // A receiver that sends no frames acknowledges after this fraction of the sender's limits.
 constexpr size_t kAcknowledgementDivisor = 4;
 
@@ -74,7 +70,9 @@ bool MulticastReceiver::HandleControl(Peer& peer, const Frame& frame) {
     peer.relay_addresses[entry.recipient_index()] = {entry.address(),
                                                      static_cast<uint16_t>(entry.port())};
   }
-  if (control.is_repair()) HandleDatagrams(peer, *frame.payload);
+  ByteView repairs = control.is_repair() && peer.cipher ? ByteView(*frame.payload) : ByteView();
+  while (const auto datagram = ConsumeDatagram(repairs)) AssembleDatagram(peer, *datagram);
+  ForwardBatch(peer);
   peer.transmitted_end = std::max(peer.transmitted_end, control.transmitted_end());
   return true;
 }
@@ -117,29 +115,60 @@ std::unique_ptr<ReceiverSocket> MulticastReceiver::OpenSocket(Peer& peer,
 
 void MulticastReceiver::HandleDatagrams(Peer& peer, ByteView datagrams) {
   if (!peer.cipher) return;
+  const TimePoint now = loop_.GetTime();
   while (const std::optional<Datagram> datagram = ConsumeDatagram(datagrams)) {
-    if (datagram->header.stream_id == peer.stream_id) HandleDatagram(peer, *datagram);
+    const DatagramHeader& header = datagram->header;
+    if (header.stream_id != peer.stream_id) continue;
+    if (header.message_number == kProbeMessageNumber) {
+      proto::MulticastControl control;
+      control.set_is_probe_received(true);
+      if (std::exchange(peer.is_probe_expected, false)) SendControl(peer, control);
+      continue;
+    }
+    peer.repair_timeout.RecordLaterDatagram(header.message_number, now);
+    AssembleDatagram(peer, *datagram);
+    for (const Datagram& member : peer.parity_decoder.AddDatagram(*datagram)) {
+      AssembleDatagram(peer, member);
+    }
+    CheckEndOfMessage(peer, header);
   }
   ForwardBatch(peer);
   DeliverFrames(peer);
 }
 
-void MulticastReceiver::HandleDatagram(Peer& peer, const Datagram& datagram) {
-  if (datagram.header.message_number == kProbeMessageNumber) {
-    if (!std::exchange(peer.is_probe_expected, false)) return;
-    proto::MulticastControl control;
-    control.set_is_probe_received(true);
-    return SendControl(peer, control);
+// A message's datagrams take one path, so what is missing at its end is lost.
+void MulticastReceiver::CheckEndOfMessage(Peer& peer, const DatagramHeader& header) {
+  const auto entry = peer.assemblers.find(header.message_number);
+  if (entry == peer.assemblers.end()) return;
+  if (GetDataIndex(header) + 1 != entry->second->GetDatagramCount()) return;
+  const uint64_t sequence = entry->second->GetSequence();
+  peer.transmitted_end = std::max(peer.transmitted_end, sequence + 1);
+  if (!IsParity(header)) RequestRepair(peer, sequence);
+}
+
+void MulticastReceiver::AssembleDatagram(Peer& peer, Datagram datagram) {
+  const DatagramHeader& header = datagram.header;
+  if (header.index == 0 && !peer.assemblers.contains(header.message_number)) {
+    OpenMessage(peer, datagram);
   }
-  if (datagram.header.index == 0) OpenMessage(peer, datagram);
-  const auto entry = peer.assemblers.find(datagram.header.message_number);
+  const auto entry = peer.assemblers.find(header.message_number);
   if (entry == peer.assemblers.end()) return;
   MessageAssembler& assembler = *entry->second;
   const uint64_t sequence = assembler.GetSequence();
-  const bool is_last = datagram.header.index + 1U == assembler.GetDatagramCount();
-  peer.transmitted_end = std::max(peer.transmitted_end, sequence + (is_last ? 1 : 0));
+  peer.transmitted_end = std::max(peer.transmitted_end, sequence);
+  bool is_new = false;
+  if (IsParity(header)) {
+    uint32_t& parity_index = peer.pending[sequence].forwarded_parity_index;
+    is_new = header.index > parity_index && GetDataIndex(header) < assembler.GetDatagramCount() &&
+             datagram.body.size() == kMaxBodyBytes;
+    if (is_new) parity_index = header.index | (kParityGroupSize - 1);
+  } else {
+    datagram.body =
+        datagram.body.first(std::min(datagram.body.size(), assembler.GetBodySize(header.index)));
+    is_new = assembler.AddDatagram(datagram);
+  }
   // Each index is forwarded once, which bounds what forged datagrams can make a relay send.
-  if (assembler.AddDatagram(datagram) && assembler.GetForwardMask() != 0) {
+  if (is_new && assembler.GetForwardMask() != 0) {
     QueueForForwarding(peer, datagram, assembler.GetForwardMask());
   }
   if (!assembler.IsComplete()) return;
@@ -155,7 +184,10 @@ void MulticastReceiver::HandleDatagram(Peer& peer, const Datagram& datagram) {
 void MulticastReceiver::OpenMessage(Peer& peer, const Datagram& first) {
   std::unique_ptr<MessageAssembler> assembler =
       MessageAssembler::OpenMessage(first, peer.recipient_index, *peer.cipher);
-  if (!assembler || assembler->GetSequence() < peer.delivered_count) return;
+  if (!assembler) return;
+  peer.has_received_message = true;
+  peer.repair_timeout.RecordFirstDatagram(assembler->GetSequence(), loop_.GetTime());
+  if (assembler->GetSequence() < peer.delivered_count) return;
   PendingFrame& pending = peer.pending[assembler->GetSequence()];
   if (pending.frame || pending.message_number) return;
   pending.message_number = first.header.message_number;
@@ -168,8 +200,7 @@ void MulticastReceiver::QueueForForwarding(Peer& peer, const Datagram& datagram,
     ForwardBatch(peer);
   }
   peer.forward_mask = forward_mask;
-  AppendBytes(peer.forward_batch, ViewBytes(std::span(&datagram.header, 1)));
-  AppendBytes(peer.forward_batch, datagram.body);
+  AppendDatagram(peer.forward_batch, datagram);
 }
 
 void MulticastReceiver::ForwardBatch(Peer& peer) {
@@ -192,6 +223,7 @@ void MulticastReceiver::StoreFrame(Peer& peer, uint64_t sequence, Frame frame) {
   PendingFrame& pending = peer.pending[sequence];
   if (pending.message_number) peer.assemblers.erase(*pending.message_number);
   pending.frame = std::move(frame);
+  peer.repair_timeout.RecordCompletion(sequence, loop_.GetTime());
 }
 
 void MulticastReceiver::DeliverFrames(Peer& peer) {
@@ -216,32 +248,46 @@ void MulticastReceiver::ScheduleLossCheck(Peer& peer) {
   peer.checked_end = std::max(peer.checked_end, peer.delivered_count);
   if (peer.checked_end >= peer.transmitted_end || peer.is_loss_check_scheduled) return;
   peer.is_loss_check_scheduled = true;
-  loop_.ScheduleTask(peer.is_probe_expected ? kRelayReorderDelay : kReorderDelay,
-                     peer.guard.WrapCallback([this, &peer, end = peer.transmitted_end] {
-                       // After a long task, a socket may hold what seems to be missing.
-                       if (peer.group_socket) peer.group_socket->DeliverPendingDatagrams();
-                       if (peer.relay_socket) peer.relay_socket->DeliverPendingDatagrams();
-                       while (peer.checked_end < end) RequestRepair(peer, peer.checked_end++);
-                       peer.is_loss_check_scheduled = false;
-                       ScheduleLossCheck(peer);
-                     }));
+  loop_.ScheduleTask(peer.repair_timeout.GetTimeout(),
+                     peer.guard.WrapCallback(
+                         [this, &peer, end = peer.transmitted_end] { CheckForLosses(peer, end); }));
 }
 
-void MulticastReceiver::RequestRepair(Peer& peer, uint64_t sequence) {
+void MulticastReceiver::CheckForLosses(Peer& peer, uint64_t end_sequence) {
+  // After a long task, a socket may hold what seems to be missing.
+  for (ReceiverSocket* socket : {peer.group_socket.get(), peer.relay_socket.get()}) {
+    if (socket != nullptr && peer.delivered_count < end_sequence) socket->DeliverPendingDatagrams();
+  }
+  while (peer.checked_end < end_sequence) {
+    const uint64_t sequence = peer.checked_end++;
+    if (!RequestRepair(peer, sequence)) continue;
+    peer.repair_timeout.RecordRequest(sequence, peer.pending[sequence].message_number,
+                                      loop_.GetTime());
+  }
+  peer.is_loss_check_scheduled = false;
+  ScheduleLossCheck(peer);
+}
+
+bool MulticastReceiver::RequestRepair(Peer& peer, uint64_t sequence) {
   PendingFrame& pending = peer.pending[sequence];
-  if (pending.frame || pending.is_whole_frame_requested) return;
+  if (pending.frame || pending.is_whole_frame_requested) return false;
   proto::MulticastControl control;
   proto::MulticastRepairRequest& request = *control.mutable_repair_request();
   request.set_sequence(sequence);
   const auto assembler = peer.assemblers.find(pending.message_number.value_or(kProbeMessageNumber));
   if (assembler == peer.assemblers.end()) {
     pending.is_whole_frame_requested = true;
+    // A message that was opened has had a wrong digest.
+    request.set_has_received_message(std::exchange(peer.has_received_message, false) &&
+                                     !pending.message_number);
   } else {
+    if (std::exchange(pending.are_datagrams_requested, true)) return false;
     for (const uint32_t index : assembler->second->ListMissingIndexes()) {
       request.add_datagram_indexes(index);
     }
   }
   SendControl(peer, control);
+  return true;
 }
 
 }  // namespace codedlm

@@ -6,9 +6,11 @@
 
 #include "base/event_loop.h"
 #include "base/transport.h"
+#include "net/multicast/datagram_parity.h"
 #include "net/multicast/datagram_sockets.h"
 #include "net/multicast/multicast.pb.h"
 #include "net/multicast/multicast_message.h"
+#include "net/multicast/repair_timeout.h"
 
 namespace codedlm {
 
@@ -31,6 +33,8 @@ class MulticastReceiver final : public Transport, private TransportHandler {
   struct PendingFrame {
     std::optional<Frame> frame;
     std::optional<uint64_t> message_number;  // Set once a message for it has been opened.
+    uint32_t forwarded_parity_index = 0;
+    bool are_datagrams_requested = false;
     bool is_whole_frame_requested = false;
   };
 
@@ -57,6 +61,9 @@ class MulticastReceiver final : public Transport, private TransportHandler {
     // Lower sequences are complete, or their repair is requested.
     uint64_t checked_end = 0;
     bool is_loss_check_scheduled = false;
+    ParityDecoder parity_decoder;
+    RepairTimeout repair_timeout;
+    bool has_received_message = false;  // By UDP, since the last request for a whole frame.
     // Delivered since the last frame to the peer, whose trailer acknowledged all before.
     size_t unacknowledged_bytes = 0;
     size_t unacknowledged_count = 0;
@@ -77,15 +84,19 @@ class MulticastReceiver final : public Transport, private TransportHandler {
   std::unique_ptr<ReceiverSocket> OpenSocket(Peer& peer, std::optional<UdpAddress> group);
 
   void HandleDatagrams(Peer& peer, ByteView datagrams);
-  void HandleDatagram(Peer& peer, const Datagram& datagram);
-  static void OpenMessage(Peer& peer, const Datagram& first);
+  // `datagram.body` may be padded.
+  void AssembleDatagram(Peer& peer, Datagram datagram);
+  void CheckEndOfMessage(Peer& peer, const DatagramHeader& header);
+  void OpenMessage(Peer& peer, const Datagram& first);
   static void QueueForForwarding(Peer& peer, const Datagram& datagram, uint32_t forward_mask);
   static void ForwardBatch(Peer& peer);
-  static void StoreFrame(Peer& peer, uint64_t sequence, Frame frame);
+  void StoreFrame(Peer& peer, uint64_t sequence, Frame frame);
   // Delivers the frames that are next in order, and schedules a loss check if one is needed.
   void DeliverFrames(Peer& peer);
   void ScheduleLossCheck(Peer& peer);
-  void RequestRepair(Peer& peer, uint64_t sequence);
+  void CheckForLosses(Peer& peer, uint64_t end_sequence);
+  // Returns false if the frame is complete, or the repair has been requested before.
+  bool RequestRepair(Peer& peer, uint64_t sequence);
 
   EventLoop& loop_;
   std::unique_ptr<Transport> connections_;

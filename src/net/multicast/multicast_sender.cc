@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "net/frame_codec.h"
+#include "net/multicast/datagram_parity.h"
 #include "net/multicast/frame_trailer.h"
 
 namespace codedlm {
@@ -15,7 +16,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 // Longer than datagrams wait in the kernel, so that an announcement does not overtake them.
-constexpr Duration kAnnouncementDelay = milliseconds(10);
+constexpr Duration kMinAnnouncementDelay = milliseconds(1);
+constexpr Duration kMaxAnnouncementDelay = milliseconds(50);
 constexpr Duration kFirstProbeDelay = milliseconds(5);
 constexpr Duration kMaxProbeDelay = seconds(1);
 constexpr uint32_t kMaxConsecutiveLosses = 3;
@@ -27,7 +29,10 @@ constexpr size_t kMaxWriterQueueBytes = 64 << 20;
 // Below this size, the extra hop takes longer than the extra copies on a gigabit link.
 constexpr size_t kMinRelayedFrameBytes = 4096;
 constexpr uint32_t kMinRelayPort = 1024;
-constexpr Duration kRelayBan = seconds(1);
+constexpr Duration kRelayDemotion = seconds(1);
+// Two losses within the first number of messages give parity to the second number of messages.
+constexpr uint64_t kLossWindowMessageCount = 128;
+constexpr uint64_t kParityMessageCount = 2048;
 
 // With the square root, the sender's link and each relay's link carry about equally many copies.
 size_t ComputeRelayCount(size_t recipient_count) {
@@ -113,13 +118,11 @@ std::vector<Recipient> MulticastSender::PlanRelays(uint32_t peer_mask) {
   const TimePoint now = loop_.GetTime();
   const auto get_rank = [&](const Recipient& recipient) {
     const Peer& peer = *peers_[recipient.index];
-    return std::tuple(peer.relay_ban_end > now, peer.unacknowledged.size(),
+    return std::tuple(std::max(peer.relay_demotion_end, now), peer.unacknowledged.size(),
                       SplitMix64::ComputeOutput(last_message_number_, recipient.index));
   };
   std::ranges::sort(recipients, {}, get_rank);
-  size_t relay_count = ComputeRelayCount(recipients.size());
-  while (relay_count > 0 && std::get<0>(get_rank(recipients[relay_count - 1]))) --relay_count;
-  if (relay_count == 0) return {};
+  const size_t relay_count = ComputeRelayCount(recipients.size());
   for (size_t rank = relay_count; rank < recipients.size(); ++rank) {
     recipients[rank % relay_count].forward_mask |= 1U << recipients[rank].index;
   }
@@ -133,7 +136,11 @@ void MulticastSender::SendMessage(const Frame& frame, std::vector<Recipient> rec
   message->frame = frame;
   message->datagrams =
       ShareBytes(EncodeMessage(stream_id_, ++last_message_number_, frame, recipients));
-  SubmitDatagrams(message->datagrams, std::move(destinations));
+  message->send_time = loop_.GetTime();
+  SubmitDatagrams(last_message_number_ < parity_end_
+                      ? ShareBytes(InsertParityDatagrams(*message->datagrams))
+                      : message->datagrams,
+                  std::move(destinations));
   message->stream_end = submitted_bytes_;
   for (const Recipient& recipient : recipients) {
     Peer& peer = *peers_[recipient.index];
@@ -242,10 +249,17 @@ void MulticastSender::ScheduleProbe(Duration delay) {
   }));
 }
 
-void MulticastSender::BanRelayOf(uint32_t peer_index, const Message& message) {
+void MulticastSender::RecordDatagramLoss() {
+  if (last_message_number_ < loss_window_end_) {
+    parity_end_ = last_message_number_ + kParityMessageCount;
+  }
+  loss_window_end_ = last_message_number_ + kLossWindowMessageCount;
+}
+
+void MulticastSender::DemoteRelayOf(uint32_t peer_index, const Message& message) {
   for (const auto& [relay_index, forward_mask] : message.forward_masks) {
     if ((forward_mask >> peer_index & 1) != 0 && peers_[relay_index]) {
-      peers_[relay_index]->relay_ban_end = loop_.GetTime() + kRelayBan;
+      peers_[relay_index]->relay_demotion_end = loop_.GetTime() + kRelayDemotion;
     }
   }
 }
@@ -266,7 +280,9 @@ void MulticastSender::SuspendPeer(uint32_t peer_index) {
 void MulticastSender::ScheduleAnnouncement() {
   if (std::exchange(is_announcement_scheduled_, true)) return;
   const uint64_t transmitted_bytes = submitted_bytes_ - writer_.GetQueuedBytes();
-  loop_.ScheduleTask(kAnnouncementDelay, guard_.WrapCallback([this, transmitted_bytes] {
+  const Duration delay =
+      std::clamp(2 * mean_acknowledgement_time_, kMinAnnouncementDelay, kMaxAnnouncementDelay);
+  loop_.ScheduleTask(delay, guard_.WrapCallback([this, transmitted_bytes] {
     is_announcement_scheduled_ = false;
     AnnounceTransmittedFrames(transmitted_bytes);
     if (transmitted_bytes < submitted_bytes_) ScheduleAnnouncement();
@@ -291,6 +307,12 @@ void MulticastSender::AnnounceTransmittedFrames(uint64_t transmitted_bytes) {
 }
 
 void MulticastSender::ReleaseAcknowledgedFrames(Peer& peer, uint64_t delivered_count) {
+  if (peer.unacknowledged.empty() || peer.unacknowledged.front().sequence >= delivered_count)
+    return;
+  // The bound keeps a few stalled peers from deciding the mean.
+  const Duration sample = std::min(loop_.GetTime() - peer.unacknowledged.front().message->send_time,
+                                   2 * mean_acknowledgement_time_ + kMinAnnouncementDelay);
+  mean_acknowledgement_time_ += (sample - mean_acknowledgement_time_) / 256;
   while (!peer.unacknowledged.empty() && peer.unacknowledged.front().sequence < delivered_count) {
     const UnacknowledgedFrame& frame = peer.unacknowledged.front();
     if (frame.repair != Repair::kWholeFrame) peer.consecutive_loss_count = 0;
@@ -310,14 +332,16 @@ bool MulticastSender::RepairFrame(uint32_t peer_index,
       request.datagram_indexes().empty() ? Repair::kWholeFrame : Repair::kDatagrams;
   if (repair <= std::exchange(frame->repair, std::max(repair, frame->repair))) return false;
 
-  BanRelayOf(peer_index, *frame->message);
+  DemoteRelayOf(peer_index, *frame->message);
   if (repair == Repair::kWholeFrame) {
     connections_->SendFrame(peer_index, AppendTrailer(frame->message->frame, {frame->sequence}));
+    if (request.has_received_message()) peer.consecutive_loss_count = 0;
     if (++peer.consecutive_loss_count >= kMaxConsecutiveLosses && peer.mode != Mode::kSuspended) {
       SuspendPeer(peer_index);
     }
     return true;
   }
+  RecordDatagramLoss();
   const ByteView datagrams = *frame->message->datagrams;
   Bytes payload;
   payload.reserve(std::min(datagrams.size(), request.datagram_indexes_size() * kMaxDatagramBytes));

@@ -42,7 +42,8 @@ class MulticastSender final : public Transport, private TransportHandler {
  private:
   struct Message {
     Frame frame;
-    SharedBytes datagrams;
+    SharedBytes datagrams;  // Without parity.
+    TimePoint send_time;
     uint64_t stream_end = 0;  // submitted_bytes_ after this message.
     std::vector<std::pair<uint32_t, uint32_t>> forward_masks;  // Each with its relay's index.
   };
@@ -72,7 +73,7 @@ class MulticastSender final : public Transport, private TransportHandler {
     Duration suspension_length{};
     TimePoint suspension_end;
     std::optional<UdpAddress> relay_address;
-    TimePoint relay_ban_end;  // Until then it is not chosen to forward.
+    TimePoint relay_demotion_end;  // Until then, other peers are preferred as relays.
     CallbackGuard guard;
   };
 
@@ -96,13 +97,15 @@ class MulticastSender final : public Transport, private TransportHandler {
   void SuspendPeer(uint32_t peer_index);
   void RecordRelayPort(uint32_t peer_index, uint32_t port);
   // Any loss counts, because a tampered relay can delay a frame by dropping one datagram.
-  void BanRelayOf(uint32_t peer_index, const Message& message);
+  void DemoteRelayOf(uint32_t peer_index, const Message& message);
+  // Turns parity on if such losses are frequent.
+  void RecordDatagramLoss();
 
   // Tells peers of transmitted frames that they have not acknowledged, so that they notice a loss
   // that no later datagram reveals.
   void ScheduleAnnouncement();
   void AnnounceTransmittedFrames(uint64_t transmitted_bytes);
-  static void ReleaseAcknowledgedFrames(Peer& peer, uint64_t delivered_count);
+  void ReleaseAcknowledgedFrames(Peer& peer, uint64_t delivered_count);
   // Returns false if no honest receiver sends `request`.
   bool RepairFrame(uint32_t peer_index, const proto::MulticastRepairRequest& request);
 
@@ -116,6 +119,11 @@ class MulticastSender final : public Transport, private TransportHandler {
   uint32_t stream_id_ = 0;
   uint64_t last_message_number_ = kProbeMessageNumber;
   uint64_t submitted_bytes_ = 0;
+  Duration mean_acknowledgement_time_{};
+  // Message numbers: a loss before the first one is frequent, and those before the second get
+  // parity.
+  uint64_t loss_window_end_ = 0;
+  uint64_t parity_end_ = 0;
   bool is_announcement_scheduled_ = false;
   std::optional<TimePoint> next_probe_time_;
   CallbackGuard guard_;

@@ -1,0 +1,62 @@
+#include "net/tail_loss_prober.h"
+
+#include <array>
+
+namespace codedlm {
+namespace {
+
+constexpr Duration kTcpSamplePeriod = std::chrono::milliseconds(20);
+// After a retransmission.
+constexpr uint32_t kProbedWriteCount = 500;
+constexpr int kMaxProbeCount = 4;
+constexpr Duration kMinLossProbeDelay = std::chrono::microseconds(20);
+
+struct TcpStatistics {
+  uint32_t unacknowledged_count = 0;
+  uint32_t retransmission_count = 0;
+  Duration round_trip_time{};
+  Duration min_round_trip_time{};
+};
+
+// The indexes are those of Linux's struct tcp_info, whose glibc version lacks tcpi_min_rtt.
+TcpStatistics ReadTcpStatistics(int descriptor) {
+  std::array<uint32_t, 38> words{};
+  socklen_t size = sizeof(words);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, words.data(), &size);
+  return {words[6], words[25], std::chrono::microseconds(words[17]),
+          std::chrono::microseconds(words[37])};
+}
+
+}  // namespace
+
+void TailLossProber::RecordWrite() {
+  if (const TimePoint now = std::chrono::steady_clock::now(); now >= next_sample_time_) {
+    next_sample_time_ = now + kTcpSamplePeriod;
+    const TcpStatistics statistics = ReadTcpStatistics(socket_.native_handle());
+    if (statistics.retransmission_count != retransmission_count_) {
+      retransmission_count_ = statistics.retransmission_count;
+      remaining_write_count_ = kProbedWriteCount;
+    }
+    // RACK (RFC 8985) allows segments to be reordered by a quarter of the least round trip.
+    first_probe_delay_ = kMinLossProbeDelay + statistics.min_round_trip_time / 4;
+  }
+  if (remaining_write_count_ == 0) return;
+  --remaining_write_count_;
+  ScheduleProbe(first_probe_delay_, 0);
+}
+
+// Later probes reveal the loss of a probe or of a retransmission.
+void TailLossProber::ScheduleProbe(Duration delay, int probe_index) {
+  timer_.expires_after(delay);
+  timer_.async_wait(guard_.WrapCallback([this, probe_index](boost::system::error_code error) {
+    if (error) return;
+    const TcpStatistics statistics = ReadTcpStatistics(socket_.native_handle());
+    if (statistics.unacknowledged_count == 0) return;
+    send_probe_();
+    if (probe_index + 1 == kMaxProbeCount) return;
+    ScheduleProbe((statistics.round_trip_time + first_probe_delay_) * (1 << probe_index),
+                  probe_index + 1);
+  }));
+}
+
+}  // namespace codedlm

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+
+#include "base/event_loop.h"
+
+namespace codedlm {
+
+// TCP retransmits a segment within one round trip if a later segment is acknowledged, and otherwise
+// waits for a timer of 8 to 200 ms. While a connection loses segments, this follows each burst of
+// writes with small probes, which are those later segments.
+class TailLossProber {
+ public:
+  // `send_probe` writes bytes that the peer ignores.
+  TailLossProber(boost::asio::ip::tcp::socket& socket, std::function<void()> send_probe)
+      : socket_(socket), send_probe_(std::move(send_probe)), timer_(socket.get_executor()) {}
+
+  // Call after each write that is not a probe.
+  void RecordWrite();
+
+ private:
+  void ScheduleProbe(Duration delay, int probe_index);
+
+  boost::asio::ip::tcp::socket& socket_;
+  std::function<void()> send_probe_;
+  boost::asio::steady_timer timer_;
+  TimePoint next_sample_time_;
+  uint32_t retransmission_count_ = 0;
+  uint32_t remaining_write_count_ = 0;  // Of the writes that get probes.
+  Duration first_probe_delay_{};
+  CallbackGuard guard_;
+};
+
+}  // namespace codedlm
