@@ -69,6 +69,18 @@ class TlsTransportTest : public testing::Test {
   AsioEventLoop loop;
 };
 
+TEST_F(TlsTransportTest, DeliversNoPadding) {
+  TlsTransportOptions options = network.MakeCoordinatorOptions();
+  options.limits.padding_header = "padding";
+  const Node coordinator(loop, options);
+  const Node device(loop, network.MakeDeviceOptions({1, 0}));
+  ASSERT_TRUE(WaitForConnection(coordinator, device));
+  device.transport->SendFrame(0, {"padding", nullptr});
+  device.transport->SendFrame(0, {"padding", MakeRandomPayload(1, 1)});
+  ASSERT_TRUE(RunLoopUntil(loop, [&] { return !coordinator.frames.empty(); }));
+  EXPECT_EQ(coordinator.frames[0].payload->size(), 1);
+}
+
 TEST_F(TlsTransportTest, DeliversFramesOfEverySizeInOrderBothWays) {
   Node coordinator(loop, network.MakeCoordinatorOptions());
   Node device(loop, network.MakeDeviceOptions({3, 7}));

@@ -91,22 +91,22 @@ def run_switch(
         script = "".join(f"link set dev {port} isolated {state}\n" for port in ports)
         run_command("bridge", "-netns", namespace, "-batch", "-", input_text=script)
 
-    try:
-        with _run_emulator(
-            *("ip", "netns", "exec", namespace, EMULATOR_PATH, "switch"),
-            *("--cores", _format_cores(cores), "--mbit-per-s", rate, "--ports", *ports),
-            *("--loss-fraction", arguments.loss_fraction, "--delay-us", arguments.delay_us),
-            *("--multicast-ports", *(node.entry["switch_interface"] for node in station.devices)),
-        ):
+    with _run_emulator(
+        *("ip", "netns", "exec", namespace, EMULATOR_PATH, "switch"),
+        *("--cores", _format_cores(cores), "--mbit-per-s", rate, "--ports", *ports),
+        *("--loss-fraction", arguments.loss_fraction, "--delay-us", arguments.delay_us),
+        *("--multicast-ports", *(node.entry["switch_interface"] for node in station.devices)),
+    ):
+        try:
             set_port_isolation("on")
             for node in station.nodes:
                 for end_namespace, interface in list_link_ends(station, node):
                     run_command("tc", "-n", end_namespace, "qdisc", "del", "dev", interface, "root")
             yield
-    finally:
-        set_port_isolation("off")
-        for node in station.nodes:
-            NetworkFaults(station).set_link_rate(node, rate)
+        finally:
+            set_port_isolation("off")
+            for node in station.nodes:
+                NetworkFaults(station).set_link_rate(node, rate)
 
 
 @contextmanager

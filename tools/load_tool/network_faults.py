@@ -4,6 +4,7 @@ from load_tool.station import LocalStation, Node, run_command
 
 TABLE = "inet load_tool"
 LOSS_RESOLUTION = 1_000_000
+MAX_SEGMENT_COUNT = 65535  # The kernel's default for segmentation offload.
 
 
 def list_link_ends(station: LocalStation, node: Node) -> list[tuple[str, str]]:
@@ -35,8 +36,16 @@ class NetworkFaults:
             self._install_rules()
 
     def set_packet_loss(self, nodes: list[Node], fraction: float) -> None:
-        """Drops `fraction` of the packets to and from each of `nodes`."""
+        """Drops `fraction` of the Ethernet frames to and from each of `nodes`."""
         self._loss_fraction_by_node |= dict.fromkeys(nodes, fraction)
+        # Unless the switch segments it, a packet of up to 44 frames is dropped or kept as a whole.
+        segment_count = 1 if any(self._loss_fraction_by_node.values()) else MAX_SEGMENT_COUNT
+        script = "".join(
+            f"link set dev {node.entry['switch_interface']} gso_max_segs {segment_count}\n"
+            for node in self._station.nodes
+        )
+        namespace = self._station.cluster["switch_namespace"]
+        run_command("ip", "-netns", namespace, "-batch", "-", input_text=script)
         self._install_rules()
 
     def set_link_rate(self, node: Node, mbit_per_s: float) -> None:

@@ -8,6 +8,8 @@
 namespace codedlm {
 namespace {
 
+// Without a message for this long, losses mean that UDP does not work.
+constexpr Duration kUdpOutageTime = std::chrono::milliseconds(200);
 // A receiver that sends no frames acknowledges after this fraction of the sender's limits.
 constexpr size_t kAcknowledgementDivisor = 4;
 
@@ -185,7 +187,7 @@ void MulticastReceiver::OpenMessage(Peer& peer, const Datagram& first) {
   std::unique_ptr<MessageAssembler> assembler =
       MessageAssembler::OpenMessage(first, peer.recipient_index, *peer.cipher);
   if (!assembler) return;
-  peer.has_received_message = true;
+  peer.last_message_time = loop_.GetTime();
   peer.repair_timeout.RecordFirstDatagram(assembler->GetSequence(), loop_.GetTime());
   if (assembler->GetSequence() < peer.delivered_count) return;
   PendingFrame& pending = peer.pending[assembler->GetSequence()];
@@ -278,8 +280,8 @@ bool MulticastReceiver::RequestRepair(Peer& peer, uint64_t sequence) {
   if (assembler == peer.assemblers.end()) {
     pending.is_whole_frame_requested = true;
     // A message that was opened has had a wrong digest.
-    request.set_has_received_message(std::exchange(peer.has_received_message, false) &&
-                                     !pending.message_number);
+    request.set_has_received_message(!pending.message_number &&
+                                     peer.last_message_time > loop_.GetTime() - kUdpOutageTime);
   } else {
     if (std::exchange(pending.are_datagrams_requested, true)) return false;
     for (const uint32_t index : assembler->second->ListMissingIndexes()) {

@@ -63,7 +63,7 @@ class MulticastReceiver final : public Transport, private TransportHandler {
     bool is_loss_check_scheduled = false;
     ParityDecoder parity_decoder;
     RepairTimeout repair_timeout;
-    bool has_received_message = false;  // By UDP, since the last request for a whole frame.
+    std::optional<TimePoint> last_message_time;  // Of an authentic first datagram.
     // Delivered since the last frame to the peer, whose trailer acknowledged all before.
     size_t unacknowledged_bytes = 0;
     size_t unacknowledged_count = 0;

@@ -21,9 +21,10 @@ constexpr Duration kMaxAnnouncementDelay = milliseconds(50);
 constexpr Duration kFirstProbeDelay = milliseconds(5);
 constexpr Duration kMaxProbeDelay = seconds(1);
 constexpr uint32_t kMaxConsecutiveLosses = 3;
-constexpr Duration kMinSuspension = milliseconds(100);
-// Also the time without a suspension after which the length starts again from the minimum.
+constexpr Duration kMinSuspension = milliseconds(20);
 constexpr Duration kMaxSuspension = seconds(10);
+// A suspension is twice as long as the last one, unless UDP has delivered this many frames since.
+constexpr uint64_t kMinUsefulFrameCount = 64;
 // Peers that acknowledge what they have not received cannot grow the writer's queue past this.
 constexpr size_t kMaxWriterQueueBytes = 64 << 20;
 // Below this size, the extra hop takes longer than the extra copies on a gigabit link.
@@ -266,10 +267,8 @@ void MulticastSender::DemoteRelayOf(uint32_t peer_index, const Message& message)
 
 void MulticastSender::SuspendPeer(uint32_t peer_index) {
   Peer& peer = *peers_[peer_index];
-  const TimePoint now = loop_.GetTime();
-  if (now - peer.suspension_end > kMaxSuspension) peer.suspension_length = {};
+  if (std::exchange(peer.udp_frame_count, 0) >= kMinUsefulFrameCount) peer.suspension_length = {};
   peer.suspension_length = std::clamp(2 * peer.suspension_length, kMinSuspension, kMaxSuspension);
-  peer.suspension_end = now + peer.suspension_length;
   peer.mode = Mode::kSuspended;
   spdlog::info("device {} lost {} UDP frames in a row; it gets unicast for {} ms", peer_index,
                peer.consecutive_loss_count, peer.suspension_length / milliseconds(1));
@@ -315,7 +314,10 @@ void MulticastSender::ReleaseAcknowledgedFrames(Peer& peer, uint64_t delivered_c
   mean_acknowledgement_time_ += (sample - mean_acknowledgement_time_) / 256;
   while (!peer.unacknowledged.empty() && peer.unacknowledged.front().sequence < delivered_count) {
     const UnacknowledgedFrame& frame = peer.unacknowledged.front();
-    if (frame.repair != Repair::kWholeFrame) peer.consecutive_loss_count = 0;
+    if (frame.repair != Repair::kWholeFrame) {
+      peer.consecutive_loss_count = 0;
+      ++peer.udp_frame_count;
+    }
     peer.unacknowledged_bytes -= frame.message->datagrams->size();
     peer.unacknowledged.pop_front();
   }

@@ -71,7 +71,7 @@ class MulticastSender final : public Transport, private TransportHandler {
     size_t unacknowledged_bytes = 0;
     uint32_t consecutive_loss_count = 0;  // Of whole frames.
     Duration suspension_length{};
-    TimePoint suspension_end;
+    uint64_t udp_frame_count = 0;  // Delivered since the last suspension.
     std::optional<UdpAddress> relay_address;
     TimePoint relay_demotion_end;  // Until then, other peers are preferred as relays.
     CallbackGuard guard;

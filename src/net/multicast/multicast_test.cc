@@ -22,6 +22,16 @@ struct Station : SimulatedFanOut {
     }
   }
 
+  // Sends one frame per millisecond. Returns the number of copies.
+  uint32_t SendFrames(int count) {
+    uint32_t copy_count = 0;
+    for (int index = 0; index < count; ++index) {
+      copy_count += SendToMany(kAllReceivers, 4100);
+      scheduler.RunFor(milliseconds(1));
+    }
+    return copy_count;
+  }
+
   void SendRepairRequest(uint64_t sequence, const std::vector<uint32_t>& indexes) {
     proto::MulticastControl control;
     control.mutable_repair_request()->set_sequence(sequence);
@@ -87,6 +97,59 @@ TEST(MulticastTest, FallsBackToUnicastAndReturnsWhenTheNetworkDoes) {
   is_blocked = false;
   station.scheduler.RunFor(seconds(2));
   EXPECT_EQ(station.SendToMany(kAllReceivers, 3000), 1);
+  station.ExpectExactDelivery();
+}
+
+TEST(MulticastTest, RepeatedShortOutagesDoNotLengthenTheFallback) {
+  Station station(1);
+  for (int outage_index = 0; outage_index < 8; ++outage_index) {
+    station.group.carries_multicast = false;
+    station.SendFrames(210);
+    station.group.carries_multicast = true;
+    station.scheduler.RunFor(milliseconds(200));
+    ASSERT_EQ(station.SendFrames(100), 100) << outage_index;
+  }
+  station.ExpectExactDelivery();
+}
+
+TEST(MulticastTest, ParityRecoversAnyOneDatagramOfAGroupWithoutARepair) {
+  for (const bool carries_multicast : {true, false}) {
+    Station station(1, carries_multicast);
+    uint32_t lost_index = 1;
+    size_t parity_count = 0;
+    station.group.filter = [&](uint32_t, Bytes& bytes) {
+      ByteView view = bytes;
+      const DatagramHeader header = ConsumeDatagram(view).value().header;
+      parity_count += IsParity(header);
+      return header.index != lost_index;
+    };
+    station.SendFrames(10);
+    station.ExpectExactDelivery();
+    for (uint32_t node = 1; node <= kReceiverCount; ++node) station.network.BlockLink(node, 0);
+    for (lost_index = 0; lost_index < 18; ++lost_index) {
+      for (const size_t size : {4100, 11'418, 11'419, 25'000})
+        station.SendToMany(kAllReceivers, size);
+      if (carries_multicast) station.SendToMany(kAllReceivers, 1);
+      station.scheduler.RunFor(milliseconds(1));
+    }
+    station.ExpectExactDelivery();
+
+    station.network.HealPartitions();
+    station.SendFrames(2100);
+    parity_count = 0;
+    station.SendFrames(1);
+    EXPECT_EQ(parity_count, 0) << "parity must end with the losses";
+  }
+}
+
+TEST(RelayTest, RelaysBehindLongQueuesCauseNoFallbackToUnicast) {
+  Station station(1, /*carries_multicast=*/false);
+  station.group.relay_delays = {
+      {0, milliseconds(1)}, {1, milliseconds(2)}, {2, milliseconds(3)}, {3, milliseconds(3)}};
+  EXPECT_EQ(station.SendFrames(300), 600);
+  for (auto& [index, delay] : station.group.relay_delays) delay *= 40;
+  station.SendFrames(300);  // Until the first late datagram arrives, this is an outage.
+  EXPECT_EQ(station.SendFrames(300), 600);
   station.ExpectExactDelivery();
 }
 

@@ -32,6 +32,12 @@ struct SimulatedGroup {
     size_t GetQueuedBytes() const override { return 0; }
     void SendDatagrams(SharedBytes datagrams, std::vector<UdpAddress> destinations) override {
       if (index == group.silent_relay) return;
+      if (!group.relay_delays.contains(index)) return RouteDatagrams(datagrams, destinations);
+      group.scheduler.ScheduleEvent(group.relay_delays[index], guard.WrapCallback([=, this] {
+        RouteDatagrams(datagrams, destinations);
+      }));
+    }
+    void RouteDatagrams(const SharedBytes& datagrams, const std::vector<UdpAddress>& destinations) {
       for (size_t offset = 0; offset < datagrams->size(); offset += kMaxDatagramBytes) {
         const size_t size = std::min(kMaxDatagramBytes, datagrams->size() - offset);
         for (const UdpAddress& destination : destinations) {
@@ -62,6 +68,7 @@ struct SimulatedGroup {
   uint32_t receiver_count = kReceiverCount;
   bool carries_multicast = true;
   std::optional<uint32_t> silent_relay;
+  std::map<uint32_t, Duration> relay_delays;  // By the index of the relay.
   DurationRange delay{std::chrono::microseconds(100), std::chrono::microseconds(100)};
   // May alter the datagram. Returns whether it arrives.
   std::function<bool(uint32_t, Bytes&)> filter = [](uint32_t, Bytes&) { return true; };
