@@ -16,10 +16,10 @@ class AnswerStream {
  public:
   AnswerStream(const ApiContext& context, SharedRequest request, size_t streamed_token_count,
                std::shared_ptr<HttpResponder> responder)
-      : options_(context.options),
+      : model_(context.options.models->FindModel(request->model_digest)),
         request_(std::move(request)),
         responder_(std::move(responder)),
-        formatter_(options_.codec, *request_),
+        formatter_(model_->codec, *request_),
         keep_alive_timer_(context.loop, kKeepAlivePeriod, [this] { WriteKeepAlive(); }),
         subscription_(context.log.SubscribeToRequest(
             request_->id, [this](const RequestUpdate& update) { OnUpdate(update); })) {
@@ -52,7 +52,7 @@ class AnswerStream {
 
   void WriteChunk(size_t end_index) {
     WriteData(
-        FormatJson(FormatChunk(options_, *request_, formatter_.FormatDelta(*request_, end_index))));
+        FormatJson(FormatChunk(*model_, *request_, formatter_.FormatDelta(*request_, end_index))));
   }
 
   void WriteOutcome() {
@@ -65,7 +65,7 @@ class AnswerStream {
       WriteChunk(formatter_.GetTokenCount());
     }
     if (DecodeResponseOptions(request_->spec.api_options).includes_stream_usage) {
-      WriteData(FormatJson(FormatUsageChunk(options_, *request_)));
+      WriteData(FormatJson(FormatUsageChunk(*model_, *request_)));
     }
     WriteData("[DONE]");
     responder_->FinishStream();
@@ -104,7 +104,7 @@ class AnswerStream {
     has_recent_data_ = true;
   }
 
-  const ApiOptions& options_;
+  SharedModel model_;
   SharedRequest request_;
   std::shared_ptr<HttpResponder> responder_;
   ChoiceFormatter formatter_;  // Has had the tokens of this and of earlier connections.
@@ -118,10 +118,10 @@ class AnswerStream {
   Subscription subscription_;
 };
 
-HttpResponse MakeOutcomeResponse(const ApiOptions& options, const RequestUpdate& update) {
+HttpResponse MakeOutcomeResponse(const ServedModel& model, const RequestUpdate& update) {
   if (!update.status.IsOk()) return MakeErrorResponse(update.status);
   const std::optional<ApiError> error = FindOutcomeError(*update.request);
-  if (!error) return MakeJsonResponse(FormatCompletion(options, *update.request));
+  if (!error) return MakeJsonResponse(FormatCompletion(model, *update.request));
   HttpResponse response = MakeErrorResponse(*error);
   // The refusal timeout has already passed; automatic retries would multiply the wait.
   response.headers["x-should-retry"] = "false";
@@ -134,7 +134,7 @@ class WholeAnswerCall {
   WholeAnswerCall(const ApiContext& context, SharedRequest request,
                   std::shared_ptr<HttpResponder> responder)
       : log_(context.log),
-        options_(context.options),
+        model_(context.options.models->FindModel(request->model_digest)),
         request_(std::move(request)),
         responder_(std::move(responder)),
         subscription_(log_.SubscribeToRequest(
@@ -150,13 +150,13 @@ class WholeAnswerCall {
   void OnUpdate(const RequestUpdate& update) {
     if (update.status.IsOk() && !update.request->IsFinished()) return;
     is_answered_ = true;
-    HttpResponse response = MakeOutcomeResponse(options_, update);
+    HttpResponse response = MakeOutcomeResponse(*model_, update);
     response.headers["x-request-id"] = request_->id;
     responder_->SendResponse(std::move(response));
   }
 
   RequestLog& log_;
-  const ApiOptions& options_;
+  SharedModel model_;
   SharedRequest request_;
   std::shared_ptr<HttpResponder> responder_;
   bool is_answered_ = false;

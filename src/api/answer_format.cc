@@ -14,19 +14,19 @@ Json FormatUsage(const RequestRecord& record) {
           {"prompt_tokens_details", {{"cached_tokens", record.cached_prompt_token_count}}}};
 }
 
-Json FormatEnvelope(const ApiOptions& options, const RequestRecord& record,
+Json FormatEnvelope(const ServedModel& model, const RequestRecord& record,
                     std::string_view object) {
   return {{"id", record.id},
           {"object", object},
           {"created", record.created_unix_seconds},
-          {"model", options.model_name},
+          {"model", model.name},
           {"system_fingerprint", FormatModelFingerprint(record.model_digest)},
           {"seed", record.spec.parameters.sampling.seed}};
 }
 
-Json FormatChunkEnvelope(const ApiOptions& options, const RequestRecord& record) {
+Json FormatChunkEnvelope(const ServedModel& model, const RequestRecord& record) {
   const bool is_chat = DecodeResponseOptions(record.spec.api_options).is_chat;
-  return FormatEnvelope(options, record, is_chat ? "chat.completion.chunk" : "text_completion");
+  return FormatEnvelope(model, record, is_chat ? "chat.completion.chunk" : "text_completion");
 }
 
 }  // namespace
@@ -43,24 +43,24 @@ std::optional<ApiError> FindOutcomeError(const RequestRecord& record) {
   return std::nullopt;
 }
 
-Json FormatChunk(const ApiOptions& options, const RequestRecord& record, Json choice) {
-  Json chunk = FormatChunkEnvelope(options, record);
+Json FormatChunk(const ServedModel& model, const RequestRecord& record, Json choice) {
+  Json chunk = FormatChunkEnvelope(model, record);
   chunk["choices"].push_back(std::move(choice));
   return chunk;
 }
 
-Json FormatUsageChunk(const ApiOptions& options, const RequestRecord& record) {
-  Json chunk = FormatChunkEnvelope(options, record);
+Json FormatUsageChunk(const ServedModel& model, const RequestRecord& record) {
+  Json chunk = FormatChunkEnvelope(model, record);
   chunk["choices"] = Json::array();
   chunk["usage"] = FormatUsage(record);
   return chunk;
 }
 
-Json FormatCompletion(const ApiOptions& options, const RequestRecord& record) {
+Json FormatCompletion(const ServedModel& model, const RequestRecord& record) {
   const ResponseOptions response = DecodeResponseOptions(record.spec.api_options);
   Json completion =
-      FormatEnvelope(options, record, response.is_chat ? "chat.completion" : "text_completion");
-  Json choice = ChoiceFormatter(options.codec, record).FormatMessage(record);
+      FormatEnvelope(model, record, response.is_chat ? "chat.completion" : "text_completion");
+  Json choice = ChoiceFormatter(model.codec, record).FormatMessage(record);
   if (response.includes_token_ids) {
     // vLLM returns the prompt's ids in these two locations.
     (response.is_chat ? completion : choice)["prompt_token_ids"] = record.spec.prompt;
@@ -70,19 +70,19 @@ Json FormatCompletion(const ApiOptions& options, const RequestRecord& record) {
   return completion;
 }
 
-Json FormatRequestState(const ApiOptions& options, const RequestRecord& record) {
+Json FormatRequestState(const ServedModel& model, const RequestRecord& record) {
   const std::optional<ApiError> error = FindOutcomeError(record);
-  Json state = FormatEnvelope(options, record, "request");
+  Json state = FormatEnvelope(model, record, "request");
   state["state"] = GetRequestStateName(record.state);
   state["owner"] = FormatOptional(record.owner_id);
   state["token_ids"] = record.answer;
-  ChoiceFormatter formatter(options.codec, record);
+  ChoiceFormatter formatter(model.codec, record);
   const AnswerDelta delta = formatter.SkipTokens(record, record.answer.size());
   state["text"] = delta.content;
   state.update(formatter.FormatChatMembers(record, delta, /*is_streamed=*/false));
   state["finish_reason"] = formatter.FormatFinishReason(record);
   state["model_digest"] = FormatHex(record.model_digest);
-  state["request"] = FormatReplayRequest(options.codec, record.spec.prompt, record.spec.parameters);
+  state["request"] = FormatReplayRequest(model.codec, record.spec.prompt, record.spec.parameters);
   state["error"] = error ? FormatError(*error)["error"] : Json();
   state["usage"] = FormatUsage(record);
   return state;

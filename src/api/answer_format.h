@@ -3,9 +3,9 @@
 #include <optional>
 #include <string>
 
-#include "api/api_options.h"
 #include "api/json_response.h"
 #include "coordinator/log/records.h"
+#include "coordinator/models/model_catalog.h"
 #include "model/request/completion_request.h"
 
 // The JSON forms of a request's answer. All are pure functions of the committed record, so every
@@ -17,13 +17,13 @@ namespace codedlm {
 std::optional<ApiError> FindOutcomeError(const RequestRecord& record);
 
 // Returns the stream chunk that has `choice`, from ChoiceFormatter::FormatDelta.
-Json FormatChunk(const ApiOptions& options, const RequestRecord& record, Json choice);
-Json FormatUsageChunk(const ApiOptions& options, const RequestRecord& record);
+Json FormatChunk(const ServedModel& model, const RequestRecord& record, Json choice);
+Json FormatUsageChunk(const ServedModel& model, const RequestRecord& record);
 
 // Returns the non-streaming response for a complete answer.
-Json FormatCompletion(const ApiOptions& options, const RequestRecord& record);
+Json FormatCompletion(const ServedModel& model, const RequestRecord& record);
 
 // Returns the body of GET /v1/requests/{id}.
-Json FormatRequestState(const ApiOptions& options, const RequestRecord& record);
+Json FormatRequestState(const ServedModel& model, const RequestRecord& record);
 
 }  // namespace codedlm

@@ -55,6 +55,7 @@ ApiHandler::ApiHandler(EventLoop& loop, RequestLog& log, ApiOptions options)
   AddKeyRoutes(context_, routes_);
   AddOperationRoutes(context_, routes_);
   AddFleetRoutes(context_, routes_);
+  AddMaintenanceRoutes(context_, routes_);
   AddPageRoutes(context_, routes_);
 }
 

@@ -36,10 +36,26 @@ class MockRequestLog : public RequestLog {
   MOCK_METHOD(void, SynchronizeMirror, (StatusCallback), (override));
   MOCK_METHOD(Status, CheckStoreAccess, (), (const, override));
   MOCK_METHOD(StationStatus, GetStationStatus, (), (const, override));
+  MOCK_METHOD(std::optional<MaintenanceRecord>, GetMaintenanceRecord, (), (const, override));
+  MOCK_METHOD(void, UpdateMaintenanceRecord, (RecordUpdate, StatusCallback), (override));
+  MOCK_METHOD(void, SetGeneratorModel, (const Digest&, const CacheCapacity&), (override));
+  MOCK_METHOD(void, SetCoordinatorDrained, (bool), (override));
   MOCK_METHOD(void, OnTokens, (std::vector<GeneratedToken>), (override));
   MOCK_METHOD(void, OnStatus, (GeneratorStatus), (override));
   MOCK_METHOD(void, OnAccusation, (Accusation), (override));
   MOCK_METHOD(void, OnReplacementConnected, (uint32_t, uint32_t), (override));
+};
+
+struct SingleModelCatalog : ModelCatalog {
+  explicit SingleModelCatalog(ServedModel served)
+      : model(std::make_shared<ServedModel>(std::move(served))) {}
+
+  SharedModel GetCurrentModel() const override { return model; }
+  SharedModel FindModel(const Digest& digest) const override {
+    return digest == model->digest ? model : nullptr;
+  }
+
+  SharedModel model;
 };
 
 struct RecordingResponder : HttpResponder {
@@ -95,11 +111,9 @@ class ApiHandlerTest : public testing::Test {
   Scheduler scheduler_{1};
   SimulatedLoop loop_{scheduler_, 0};
   testing::NiceMock<MockRequestLog> log_;
-  ApiHandler handler_{loop_,
-                      log_,
-                      {.config = {.api_key = "secret"},
-                       .codec = *TextCodec::Load({}, 512, 100),
-                       .check_memory_fit = CheckMemoryFit}};
+  SingleModelCatalog models_{
+      {.codec = *TextCodec::Load({}, 512, 100), .check_memory_fit = CheckMemoryFit}};
+  ApiHandler handler_{loop_, log_, {.config = {.api_key = "secret"}, .models = &models_}};
   std::shared_ptr<RequestRecord> record_ =
       std::make_shared<RequestRecord>(RequestRecord{.id = "id", .state = RequestState::kRunning});
   RequestLog::UpdateListener listener_;

@@ -3,8 +3,6 @@
 #include "api/api_handler.h"
 #include "api/board_service.h"
 #include "api/https_certificate.h"
-#include "model/request/completion_request.h"
-#include "model/request/system_prompt.h"
 #include "net/asio_event_loop.h"
 
 namespace codedlm {
@@ -12,13 +10,6 @@ namespace codedlm {
 Result<std::unique_ptr<ApiServer>> ApiServer::Start(AsioEventLoop& loop, RequestLog& log,
                                                     ApiOptions options) {
   const CoordinatorConfig& config = options.config;
-  CODEDLM_RETURN_IF_ERROR(EncodeSystemPromptPrefix(options.codec, config.system_prompt)
-                              .GetStatus()
-                              .AddContext("the model cannot use the configured system_prompt"));
-  CODEDLM_RETURN_IF_ERROR(
-      CheckRequestDefaults(options.codec, config.request_defaults)
-          .AddContext(
-              "request_defaults, or the model's generation_config.json that it can override"));
   HttpServerOptions http_options{
       .endpoint = {config.listen_address, config.GetOwnAddress().api_port},
       // A page fails over to the other coordinators, which are other origins. Allowing any origin

@@ -1,6 +1,4 @@
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
+#include <boost/algorithm/string/replace.hpp>
 #include <map>
 
 #include "api/status_format.h"
@@ -8,41 +6,49 @@
 namespace codedlm {
 namespace {
 
+// Writes version 0.0.4 of the Prometheus text format.
 class MetricSet {
  public:
-  using Labels = std::vector<prometheus::ClientMetric::Label>;
+  struct Label {
+    std::string name;
+    std::string value;
+  };
+  using Labels = std::vector<Label>;
 
   void AddCounter(std::string_view name, std::string_view help, uint64_t value,
                   Labels labels = {}) {
-    AddMetric(fmt::format("{}_total", name), help, prometheus::MetricType::Counter,
-              std::move(labels))
-        .counter.value = static_cast<double>(value);
+    AddSample(fmt::format("{}_total", name), help, "counter", static_cast<double>(value),
+              std::move(labels));
   }
 
   template <typename Number>
   void AddGauge(std::string_view name, std::string_view help, Number value, Labels labels = {}) {
-    AddMetric(name, help, prometheus::MetricType::Gauge, std::move(labels)).gauge.value =
-        static_cast<double>(value);
+    AddSample(name, help, "gauge", static_cast<double>(value), std::move(labels));
   }
 
   std::string FormatText() const {
-    std::vector<prometheus::MetricFamily> families;
-    families.reserve(families_.size());
-    for (const auto& [name, family] : families_) families.push_back(family);
-    return prometheus::TextSerializer().Serialize(families);
+    std::string text;
+    for (const auto& [name, lines] : families_) text += lines;
+    return text;
   }
 
  private:
-  prometheus::ClientMetric& AddMetric(std::string_view name, std::string_view help,
-                                      prometheus::MetricType type, Labels labels) {
-    prometheus::MetricFamily& family = families_[std::string(name)];
-    family.name = fmt::format("codedlm_{}", name);
-    family.help = help;
-    family.type = type;
-    return family.metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
+  void AddSample(std::string_view name, std::string_view help, std::string_view type, double value,
+                 Labels labels) {
+    std::string& lines = families_[std::string(name)];
+    if (lines.empty())
+      lines = fmt::format("# HELP codedlm_{0} {1}\n# TYPE codedlm_{0} {2}\n", name, help, type);
+    std::string label_text;
+    for (auto& [label, text] : labels) {
+      boost::replace_all(text, "\\", "\\\\");
+      boost::replace_all(text, "\"", "\\\"");
+      boost::replace_all(text, "\n", "\\n");
+      label_text += fmt::format("{}{}=\"{}\"", label_text.empty() ? '{' : ',', label, text);
+    }
+    lines += fmt::format("codedlm_{}{}{} {}\n", name, label_text, labels.empty() ? "" : "}", value);
   }
 
-  std::map<std::string, prometheus::MetricFamily> families_;
+  std::map<std::string, std::string> families_;  // The lines of each metric name.
 };
 
 void AddGeneratorMetrics(MetricSet& metrics, const GeneratorStatus& status) {

@@ -46,11 +46,11 @@ Result<ParsedRequest> ParseRequest(const RouteCall& call, const TextCodec& codec
 }
 
 // A flexible limit shrinks until the session fits the station's memory.
-Status FitToMemory(const ApiOptions& options, ParsedRequest& request) {
+Status FitToMemory(const ServedModel& model, ParsedRequest& request) {
   const size_t prompt_size = request.spec.prompt.size();
   uint32_t& limit = request.spec.parameters.max_token_count;
   const auto check_fit = [&](uint32_t count) {
-    return options.check_memory_fit(prompt_size + count);
+    return model.check_memory_fit(prompt_size + count);
   };
   if (request.has_flexible_limit) {
     uint32_t fitting_limit = 0;
@@ -88,11 +88,10 @@ bool IsVisible(const RequestRecord& request, const std::string& user) {
 
 // Token ids have a meaning only in their own model's tokenizer.
 std::optional<ApiError> FindModelError(const ApiContext& context, const RequestRecord& request) {
-  if (request.model_digest == context.options.model_digest) return std::nullopt;
+  if (context.options.models->FindModel(request.model_digest)) return std::nullopt;
   const std::string message =
-      fmt::format("request {} belongs to model {}, and this coordinator has model {}", request.id,
-                  FormatModelFingerprint(request.model_digest),
-                  FormatModelFingerprint(context.options.model_digest));
+      fmt::format("request {} belongs to model {}, which this coordinator does not have",
+                  request.id, FormatModelFingerprint(request.model_digest));
   const std::vector<CoordinatorReport> reports = context.log.GetStationStatus().coordinators;
   const auto report =
       std::ranges::find(reports, request.model_digest, &CoordinatorReport::model_digest);
@@ -113,6 +112,8 @@ class RequestRoutes {
     if (const Status status = CheckSubmission(call.request); !status.IsOk()) {
       return call.responder->SendResponse(MakeErrorResponse(status));
     }
+    const SharedModel model = context_.options.models->GetCurrentModel();
+    if (!model) return SendModelError(call, "the coordinator has no model yet");
     struct ParseJob {
       RouteCall call;
       std::optional<Result<ParsedRequest>> parsed;
@@ -120,14 +121,14 @@ class RequestRoutes {
     unparsed_bytes_ += call.request.body.size();
     const auto job = std::make_shared<ParseJob>(ParseJob{std::move(call)});
     context_.loop.RunInBackground(
-        [job, kind, codec = context_.options.codec,
-         system_prompt = context_.options.config.system_prompt,
+        [job, kind, codec = model->codec, system_prompt = context_.options.config.system_prompt,
          defaults = context_.options.config.request_defaults] {
           job->parsed = ParseRequest(job->call, codec, {kind, DrawSeed(), system_prompt, defaults});
         },
-        guard_.WrapCallback([this, job] {
-          unparsed_bytes_ -= std::exchange(job->call.request.body, {}).size();
-          SubmitRequest(std::move(job->call), *std::move(job->parsed));
+        guard_.WrapCallback([this, job, kind, model] {
+          unparsed_bytes_ -= job->call.request.body.size();
+          if (!IsModelChanging(*model)) std::string().swap(job->call.request.body);
+          SubmitRequest(std::move(job->call), kind, *model, *std::move(job->parsed));
         }));
   }
 
@@ -154,7 +155,7 @@ class RequestRoutes {
     FindRequest(call, [this, call](const SharedRequest& request) {
       context_.log.CancelRequest(
           request->id, HandleErrors(call, [this, call](const SharedRequest& finished) {
-            if (finished->model_digest == context_.options.model_digest)
+            if (context_.options.models->FindModel(finished->model_digest))
               return SendState(call, *finished);
             call.responder->SendResponse(MakeJsonResponse(FormatRequestSummary({finished})));
           }));
@@ -176,14 +177,45 @@ class RequestRoutes {
     return {};
   }
 
-  void SubmitRequest(RouteCall call, Result<ParsedRequest> parsed) {
-    const Status status =
-        parsed.IsOk() ? FitToMemory(context_.options, *parsed) : parsed.GetStatus();
+  static void SendModelError(const RouteCall& call, const std::string& message) {
+    call.responder->SendResponse(MakeErrorResponse(Status(StatusCode::kUnavailable, message)));
+  }
+
+  bool IsModelChanging(const ServedModel& model) const {
+    const MaintenanceRecord record =
+        context_.log.GetMaintenanceRecord().value_or(MaintenanceRecord());
+    return record.next_model_digest != kNoModel ||
+           (record.model_digest != kNoModel && record.model_digest != model.digest);
+  }
+
+  // The model has changed between the tokenization of a request and its commit.
+  void RepeatCompletion(const RouteCall& call, RequestKind kind, const Digest& former_digest,
+                        const Status& error) {
+    const SharedModel model = context_.options.models->GetCurrentModel();
+    if (call.request.body.empty() || !model || model->digest == former_digest) {
+      return SendModelError(call, error.GetMessage());
+    }
+    CreateCompletion(call, kind);
+  }
+
+  // `call` has its body only during a model change.
+  void SubmitRequest(RouteCall call, RequestKind kind, const ServedModel& model,
+                     Result<ParsedRequest> parsed) {
+    const Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
     if (!status.IsOk()) return call.responder->SendResponse(MakeValidationResponse(status));
+    parsed->spec.prompt_model_digest = model.digest;
+    unparsed_bytes_ += call.request.body.size();
     context_.log.SubmitRequest(
         std::move(parsed->spec), std::string(GetHeader(call.request.headers, "idempotency-key")),
-        HandleErrors(call,
-                     [this, call](const SharedRequest& request) { DeliverAnswer(call, request); }));
+        guard_.WrapCallback(
+            [this, call, kind, digest = model.digest](const Result<SharedRequest>& request) {
+              unparsed_bytes_ -= call.request.body.size();
+              if (request.IsOk()) return DeliverAnswer(call, *request);
+              if (request.GetStatus().GetCode() == StatusCode::kNotFound) {
+                return RepeatCompletion(call, kind, digest, request.GetStatus());
+              }
+              call.responder->SendResponse(MakeErrorResponse(request.GetStatus()));
+            }));
   }
 
   void DeliverAnswer(const RouteCall& call, const SharedRequest& request) {
@@ -209,7 +241,8 @@ class RequestRoutes {
 
   void SendState(const RouteCall& call, const RequestRecord& record) const {
     if (RejectOtherModel(call, record)) return;
-    Json state = FormatRequestState(context_.options, record);
+    Json state =
+        FormatRequestState(*context_.options.models->FindModel(record.model_digest), record);
     state["progress"] = FormatProgress(context_.log.GetProgress(record));
     call.responder->SendResponse(MakeJsonResponse(state));
   }

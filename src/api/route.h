@@ -44,6 +44,7 @@ void AddStationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddKeyRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddFleetRoutes(const ApiContext& context, std::vector<Route>& routes);
+void AddMaintenanceRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddPageRoutes(const ApiContext& context, std::vector<Route>& routes);
 
 }  // namespace codedlm

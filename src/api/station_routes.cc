@@ -16,6 +16,7 @@ Status CheckReadiness(const RequestLog& log, const StationStatus& status) {
       own.state == CoordinatorState::kOtherModel) {
     return {StatusCode::kUnavailable, own.reason};
   }
+  if (status.is_coordinator_drained) return {StatusCode::kUnavailable, kDrainedReason};
   if (status.pause_reason.empty()) return {};
   return {StatusCode::kUnavailable, status.pause_reason};
 }
@@ -32,25 +33,31 @@ HttpResponse ReportMetrics(const CoordinatorConfig& config, const RequestLog& lo
           FormatMetrics(status, AssessHealth(config, status), CheckReadiness(log, status).IsOk())};
 }
 
-Json FormatModel(const ApiOptions& options) {
-  return {
-      {"id", options.model_name},
-      {"object", "model"},
-      {"created", 0},
-      {"owned_by", "codedlm"},
-      {"digest", FormatHex(options.model_digest)},
-      {"vocabulary_size", options.codec.GetVocabularySize()},
-      {"context_length", options.codec.GetContextLength()},
-      // The coordinator has checked the defaults at its start.
-      {"request_defaults", *MergeRequestDefaults(options.codec, options.config.request_defaults)},
-      {"supports_chat", options.codec.GetChatSupport().IsOk()}};
+Json FormatModel(const CoordinatorConfig& config, const ServedModel& model) {
+  return {{"id", model.name},
+          {"object", "model"},
+          {"created", 0},
+          {"owned_by", "codedlm"},
+          {"digest", FormatHex(model.digest)},
+          {"vocabulary_size", model.codec.GetVocabularySize()},
+          {"context_length", model.codec.GetContextLength()},
+          // The coordinator has checked the defaults when it loaded the model.
+          {"request_defaults", *MergeRequestDefaults(model.codec, config.request_defaults)},
+          {"supports_chat", model.codec.GetChatSupport().IsOk()}};
+}
+
+HttpResponse ListModels(const ApiOptions& options) {
+  const SharedModel model = options.models->GetCurrentModel();
+  const Json models = model ? Json::array({FormatModel(options.config, *model)}) : Json::array();
+  return MakeJsonResponse({{"object", "list"}, {"data", models}});
 }
 
 HttpResponse DescribeModel(const ApiOptions& options, const std::string& name) {
-  if (name == options.model_name) return MakeJsonResponse(FormatModel(options));
+  const SharedModel model = options.models->GetCurrentModel();
+  if (model && name == model->name) return MakeJsonResponse(FormatModel(options.config, *model));
   return MakeErrorResponse({404, "model_not_found",
                             fmt::format("there is no model {}; this station serves \"{}\"",
-                                        AbbreviateJson(name), options.model_name),
+                                        AbbreviateJson(name), model ? model->name : ""),
                             "model"});
 }
 
@@ -114,10 +121,7 @@ void AddStationRoutes(ApiContext& context, std::vector<Route>& routes) {
             [recorder = std::make_shared<HistoryRecorder>(context)](auto&) {
               return MakeJsonResponse(recorder->history.FormatSamples());
             });
-  add_route("/v1/models", Access::kUser, [&](auto&) {
-    return MakeJsonResponse(
-        {{"object", "list"}, {"data", Json::array({FormatModel(context.options)})}});
-  });
+  add_route("/v1/models", Access::kUser, [&](auto&) { return ListModels(context.options); });
   add_route("/v1/models/**", Access::kUser,
             [&](const std::string& name) { return DescribeModel(context.options, name); });
   routes.push_back({"GET", "/v1/evidence/*", Access::kAdministrator,

@@ -52,6 +52,14 @@ Json FormatDamageCounts(const DamageCounts& counts) {
   return body;
 }
 
+Json ListReadyDevices(const GeneratorStatus& generator) {
+  Json slots = Json::array();
+  for (size_t slot = 0; slot < generator.devices.size(); ++slot) {
+    if (generator.devices[slot].state == DeviceState::kReady) slots.push_back(slot);
+  }
+  return slots;
+}
+
 Json FormatCoordinator(const CoordinatorConfig& config, const StationStatus& status, uint32_t id) {
   const CoordinatorReport& coordinator = status.coordinators[id];
   const GeneratorStatus& generator = coordinator.generator;
@@ -61,6 +69,7 @@ Json FormatCoordinator(const CoordinatorConfig& config, const StationStatus& sta
                {"url", GetCoordinatorUrl(config, id)},
                {"reason", FormatOptionalText(coordinator.reason)},
                {"owned_requests", coordinator.owned_request_count},
+               {"ready_devices", ListReadyDevices(generator)},
                {"requests_waiting_for_memory", generator.waiting_job_count},
                {"cache_blocks", generator.session_block_count},
                {"resident_cache_bytes", generator.resident_cache_bytes},
@@ -71,6 +80,10 @@ Json FormatCoordinator(const CoordinatorConfig& config, const StationStatus& sta
   body.update(
       FormatBoard(coordinator.board, config.coordinators[id].host, coordinator.silence_time));
   return body;
+}
+
+Json FormatModelIdentity(const SharedModel& model) {
+  return {{"name", model ? model->name : ""}, {"digest", model ? FormatHex(model->digest) : ""}};
 }
 
 Json FormatPeerStation(const PeerStationReport& peer) {
@@ -132,24 +145,23 @@ Json FormatHealth(const StationHealth& health) {
 
 Json FormatStatus(const ApiOptions& options, const StationStatus& status) {
   const CoordinatorConfig& config = options.config;
-  Json body = {
-      {"coordinator_id", status.coordinator_id},
-      {"pause_reason", FormatOptionalText(status.pause_reason)},
-      {"model", {{"name", options.model_name}, {"digest", FormatHex(options.model_digest)}}},
-      {"notice", FormatOptionalText(config.notice)},
-      {"code",
-       {{"n", config.device_count},
-        {"k", config.data_shard_count},
-        {"f", config.max_faulty_count}}},
-      {"requests",
-       {{"queued", status.queued_request_count},
-        {"running", status.running_request_count},
-        {"unread", status.unread_request_count},
-        {"retained", status.retained_request_count}}},
-      {"devices", Json::array()},
-      {"coordinators", Json::array()},
-      {"peers", Json::array()},
-      {"exclusions", Json::array()}};
+  Json body = {{"coordinator_id", status.coordinator_id},
+               {"pause_reason", FormatOptionalText(status.pause_reason)},
+               {"model", FormatModelIdentity(options.models->GetCurrentModel())},
+               {"notice", FormatOptionalText(config.notice)},
+               {"code",
+                {{"n", config.device_count},
+                 {"k", config.data_shard_count},
+                 {"f", config.max_faulty_count}}},
+               {"requests",
+                {{"queued", status.queued_request_count},
+                 {"running", status.running_request_count},
+                 {"unread", status.unread_request_count},
+                 {"retained", status.retained_request_count}}},
+               {"devices", Json::array()},
+               {"coordinators", Json::array()},
+               {"peers", Json::array()},
+               {"exclusions", Json::array()}};
   body.update(FormatHealth(AssessHealth(config, status)));
   for (size_t slot = 0; slot < status.devices.size(); ++slot) {
     body["devices"].push_back(FormatDevice(status, slot));

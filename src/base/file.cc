@@ -49,6 +49,10 @@ Result<File> File::OpenForWriting(const fs::path& path, mode_t mode) {
   return OpenWithFlags(path, O_WRONLY | O_CREAT | O_TRUNC, mode);
 }
 
+Result<File> File::OpenForUpdate(const fs::path& path) {
+  return OpenWithFlags(path, O_WRONLY | O_CREAT, 0644);
+}
+
 Result<uint64_t> File::GetSize() const {
   struct stat attributes {};
   if (fstat(descriptor_, &attributes) != 0) return MakeFileError("stat", path_);

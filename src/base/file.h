@@ -17,6 +17,8 @@ class File {
   static Result<File> OpenForReading(const std::filesystem::path& path);
   // Creates or truncates `path`.
   static Result<File> OpenForWriting(const std::filesystem::path& path, mode_t mode = 0644);
+  // Creates `path`, or keeps its content.
+  static Result<File> OpenForUpdate(const std::filesystem::path& path);
 
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;

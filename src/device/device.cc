@@ -72,6 +72,7 @@ void Device::HandleHello(uint32_t coordinator_id, const proto::StationHello& hel
     transport_.CloseConnection(coordinator_id);
     return;
   }
+  connection.has_earlier_protocol = hello.protocol_version() < kProtocolVersion;
   Result<ServiceSpec> spec = ParseStationHello(hello, options_.slot);
   const uint64_t shard_bytes =
       spec.IsOk() ? EstimateWeightShardBytes(spec->code, spec->config, options_.slot) : 0;
@@ -183,8 +184,10 @@ void Device::FollowMajorityStation() {
 }
 
 void Device::SendStatus(uint32_t coordinator_id) {
+  if (connections_[coordinator_id].has_earlier_protocol) return;
   proto::DeviceMessage message;
   proto::DeviceStatus& status = *message.mutable_status();
+  status.set_protocol_version(kProtocolVersion);
   status.set_ping_sequence(connections_[coordinator_id].ping_sequence);
   if (connections_[coordinator_id].is_served) {
     status.set_has_all_shards(service_->GetShards().HasAllShards());

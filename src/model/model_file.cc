@@ -10,7 +10,6 @@
 namespace codedlm {
 namespace {
 
-constexpr std::string_view kFileName = "model.bin";
 constexpr std::array<char, 8> kMagic = {'C', 'O', 'D', 'E', 'D', 'L', 'M', 'M'};
 constexpr uint64_t kMaxFormatVersion = 2;
 constexpr uint64_t kSectionAlignment = 64;
@@ -121,7 +120,7 @@ Result<std::shared_ptr<const uint8_t>> MapFile(const File& file, size_t size) {
 }  // namespace
 
 Result<ModelFileReader> ModelFileReader::Open(const std::filesystem::path& directory) {
-  Result<File> file = File::OpenForReading(directory / kFileName);
+  Result<File> file = File::OpenForReading(directory / kModelFileName);
   if (!file.IsOk()) {
     return file.GetStatus().AddContext(
         "expected a directory from `codedlm model generate` or `codedlm model import`");
@@ -167,6 +166,13 @@ Result<ByteView> ModelFileReader::MapSection(std::string_view name) const {
   return ByteView(mapping_.get() + section.offset, section.size);
 }
 
+Status ModelFileReader::VerifySections() const {
+  for (const auto& [name, section] : index_.sections) {
+    CODEDLM_RETURN_IF_ERROR(MapSection(name).GetStatus());
+  }
+  return {};
+}
+
 std::string ModelFileReader::DescribeDamagedSection(std::string_view name) const {
   return MakeDamageError(file_, fmt::format("section {}", name)).GetMessage();
 }
@@ -191,8 +197,8 @@ Result<std::unique_ptr<ModelFileWriter>> ModelFileWriter::Create(
   CODEDLM_RETURN_IF_ERROR(ValidateName(name));
   CODEDLM_RETURN_IF_ERROR(ValidateModelConfig(config));
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory));
-  CODEDLM_ASSIGN_OR_RETURN(File file,
-                           File::OpenForWriting(directory / fmt::format("{}.partial", kFileName)));
+  CODEDLM_ASSIGN_OR_RETURN(
+      File file, File::OpenForWriting(directory / fmt::format("{}.partial", kModelFileName)));
   return std::make_unique<ModelFileWriter>(std::move(file),
                                            ModelIndex{.name = std::string(name), .config = config});
 }
@@ -223,7 +229,7 @@ Status ModelFileWriter::Commit() {
   CODEDLM_RETURN_IF_ERROR(file_.WriteBytes(0, ViewBytes(std::span(&header, 1))));
   CODEDLM_RETURN_IF_ERROR(file_.SyncToDisk());
   CODEDLM_RETURN_IF_ERROR(
-      RenameDurably(file_.GetPath(), file_.GetPath().parent_path() / kFileName));
+      RenameDurably(file_.GetPath(), file_.GetPath().parent_path() / kModelFileName));
   is_committed_ = true;
   return {};
 }

@@ -16,6 +16,8 @@
 
 namespace codedlm {
 
+inline constexpr std::string_view kModelFileName = "model.bin";
+
 struct SectionRecord {
   uint64_t offset = 0;
   uint64_t size = 0;
@@ -41,6 +43,7 @@ class ModelFileReader {
   Result<Bytes> ReadSection(std::string_view name) const;
   // Checks a section's digest without making its pages resident, and returns it in place.
   Result<ByteView> MapSection(std::string_view name) const;
+  Status VerifySections() const;
 
   // For callers that read a section in parts and check it themselves.
   const File& GetFile() const { return file_; }

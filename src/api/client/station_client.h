@@ -35,6 +35,7 @@ class StationClient {
       std::function<bool()> should_keep_waiting = {}) const;
   // Adds the API key, and the content type of a body.
   HttpRequest AuthorizeRequest(HttpRequest request) const;
+  Result<Json> FetchJsonOnce(const HttpRequest& request) const;  // From the current coordinator.
   // Calls each coordinator in turn until one is available.
   Result<Json> FetchJson(const HttpRequest& request);
 
@@ -52,7 +53,6 @@ class StationClient {
   StationClient() = default;
   Status ReadStationDirectory(const std::filesystem::path& directory);
   Status SetUrls(const std::vector<std::string>& urls);
-  Result<Json> FetchJsonOnce(const HttpRequest& request) const;
 
   std::vector<ServerUrl> urls_;
   size_t url_index_ = 0;

@@ -57,6 +57,20 @@ FleetGenerator::FleetGenerator(FleetOptions options, EventLoop& loop, Transport&
   transport_.SetHandler(*this);
 }
 
+void FleetGenerator::SetModel(const Digest& model_digest, TextCodec codec,
+                              std::function<Status(uint32_t token_count)> check_memory_fit) {
+  options_.model_digest = model_digest;
+  options_.codec = std::move(codec);
+  options_.check_memory_fit = std::move(check_memory_fit);
+  max_total_token_count_ = FindMaxTotalTokenCount(options_);
+}
+
+void FleetGenerator::ClearModel() {
+  options_.model_digest = {};
+  is_engine_ready_ = false;
+  for (uint32_t index = 0; index < peers_.size(); ++index) host_.ReturnJobs(index);
+}
+
 bool FleetGenerator::IsEngineReady() const {
   return is_engine_ready_ && loop_.GetTime() - engine_status_time_ < kEngineTimeout;
 }

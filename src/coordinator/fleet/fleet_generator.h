@@ -31,6 +31,12 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     options_.peer_names = std::move(names);
   }
 
+  // Call when the engine ends. The jobs of peers return to them.
+  void ClearModel();
+  // Call when an engine has started.
+  void SetModel(const Digest& model_digest, TextCodec codec,
+                std::function<Status(uint32_t token_count)> check_memory_fit);
+
   void StartJob(GenerationJob job) override;
   void StopJob(std::string request_id) override;
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;

@@ -73,7 +73,9 @@ void CheckDeviceState(const DeviceReport& report, uint32_t shard_count, const No
   if (report.state == DeviceState::kExcluded) {
     node.AddReason("device_excluded", "is excluded because it sent a wrong share");
   } else if (report.state == DeviceState::kUnavailable) {
-    node.AddReason("node_down", "is down or unreachable");
+    // There is a round trip only while the device answers pings.
+    node.AddReason("node_down", report.round_trip ? "answers, but is not usable; check its version"
+                                                  : "is down or unreachable");
   } else if (report.state == DeviceState::kRebuilding) {
     node.AddReason("device_rebuilding",
                    fmt::format("is rebuilding: it has {} of {} shards and lacks {} cache blocks",
@@ -191,6 +193,13 @@ StationHealth AssessHealth(const StationStatus& status, const Code& code) {
   if (const std::string reason = FindRefusalReason(status, code); !reason.empty()) {
     health.reasons.push_back({"refusing_requests", "", "new requests are refused: " + reason});
     is_paused |= status.running_request_count + status.queued_request_count == 0;
+  }
+  if (status.maintenance.is_drained) {
+    health.reasons.push_back({"maintenance", "", "the station is drained until 'codedlm resume'"});
+    is_paused |= status.running_request_count == 0;
+  }
+  if (status.maintenance.is_switching_model) {
+    health.reasons.push_back({"maintenance", "", "the station is changing its model"});
   }
   CheckNodes(status, station_reason, health);
   if (!health.reasons.empty()) {

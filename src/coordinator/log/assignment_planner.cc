@@ -25,8 +25,9 @@ class AssignmentPlanner {
         plans_(ListAssignments(input.state)),
         loads_(views_, input.options),
         prefill_counts_(views_.size()),
-        has_read_request_(std::ranges::any_of(
-            plans_, [this](const PlannedAssignment& plan) { return !IsUnread(plan); })) {
+        has_read_request_(std::ranges::any_of(plans_, [this](const PlannedAssignment& plan) {
+          return !IsUnread(plan) && !AwaitsModel(plan);
+        })) {
     for (const PlannedAssignment& plan : plans_) {
       if (!plan.assignment.owner_id) continue;
       loads_.AddRequest(*plan.assignment.owner_id, plan.GetRequest());
@@ -65,7 +66,8 @@ class AssignmentPlanner {
     bool is_blocked = false;
     for (const size_t index : OrderQueue(plans_, input_.state, input_.readers)) {
       PlannedAssignment& plan = plans_[index];
-      if (MustYield(plan)) return;
+      if (MustYield(plan) || plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance())) return;
+      if (AwaitsModel(plan)) continue;
       const bool may_preempt =
           !IsUnread(plan) && running_counts_[plan.GetRequest().spec.user] < kGuaranteedJobCount;
       if (is_blocked && !may_preempt) continue;
@@ -126,6 +128,11 @@ class AssignmentPlanner {
  private:
   bool IsUnread(const PlannedAssignment& plan) const {
     return input_.readers.IsUnread(plan.GetRequest().id);
+  }
+
+  // Unread requests of the former model must not yield to requests that wait for them to finish.
+  bool AwaitsModel(const PlannedAssignment& plan) const {
+    return plan.GetRequest().IsHeldByModelChange(input_.state.GetMaintenance());
   }
 
   bool MustYield(const PlannedAssignment& plan) const {

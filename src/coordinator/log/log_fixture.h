@@ -307,7 +307,7 @@ class RequestLogTest : public ::testing::Test {
   Scheduler scheduler_{1};
   SimulatedNetwork network_{scheduler_};
   SimulatedStoreOptions store_options_;
-  RequestLogOptions options_{.slot_count = kTestSlotCount};
+  RequestLogOptions options_{.slot_count = kTestSlotCount, .model_digest = {0, 0, 1}};
   std::optional<SimulatedStore> store_;
   std::deque<SimulatedLoop> loops_;
   std::vector<std::optional<Replica>> replicas_;

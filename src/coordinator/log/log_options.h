@@ -54,6 +54,10 @@ struct RequestLogOptions {
   Duration unread_timeout = std::chrono::seconds(10);
   // An unread request that still waits after this long is refused.
   Duration max_unread_time = std::chrono::hours(1);
+  // A drain that nobody ends, of the station or of one coordinator, ends after this long.
+  Duration max_drain_time = std::chrono::minutes(30);
+  // A request that waits for a drain or a model change is refused after this long.
+  Duration max_maintenance_wait = std::chrono::hours(1);
 
   // The oldest finished requests are deleted when any of these limits is exceeded.
   Duration retention_period = std::chrono::hours(24);

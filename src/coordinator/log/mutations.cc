@@ -17,6 +17,18 @@ PlanResult PlanPut(const StationState& state, Transaction::Put put, Transaction&
   return std::nullopt;
 }
 
+// The condition on the record makes a drain final: no request for a former model can follow it.
+PlanResult PlanSpec(const StationState& state, const Digest& model_digest,
+                    const Transaction::Put& put, Transaction& transaction) {
+  const Digest& station_digest = state.GetMaintenance().model_digest;
+  if (station_digest != kNoModel && station_digest != model_digest) {
+    return MakeError(StatusCode::kNotFound, "the station has changed to model {}",
+                     FormatModelFingerprint(station_digest));
+  }
+  transaction.conditions.push_back({kMaintenanceKey, state.GetKeyRevision(kMaintenanceKey)});
+  return PlanPut(state, put, transaction);
+}
+
 }  // namespace
 
 Status MakeUnknownRequestError(const std::string& id) {
@@ -24,10 +36,11 @@ Status MakeUnknownRequestError(const std::string& id) {
 }
 
 Mutation MakeSubmission(const RequestRecord& request) {
-  auto plan = [id = request.id, body_digest = request.spec.body_digest, put = EncodeSpec(request)](
+  auto plan = [id = request.id, body_digest = request.spec.body_digest,
+               model_digest = request.model_digest, put = EncodeSpec(request)](
                   const StationState& state, Transaction& transaction) -> PlanResult {
     const RequestEntry* entry = state.FindRequest(id);
-    if (entry == nullptr) return PlanPut(state, put, transaction);
+    if (entry == nullptr) return PlanSpec(state, model_digest, put, transaction);
     if (entry->record->spec.body_digest == body_digest) return Status();
     return MakeError(StatusCode::kConflict, "the idempotency key was used with a different body");
   };
@@ -128,6 +141,17 @@ Mutation MakeRegistryUpdate(const RegistryEntry& entry) {
     return PlanPut(state, put, transaction);
   };
   return {.subject = put.key, .plan = std::move(plan)};
+}
+
+Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update) {
+  auto plan = [update = std::move(update)](const StationState& state,
+                                           Transaction& transaction) -> PlanResult {
+    MaintenanceRecord record = state.GetMaintenance();
+    update(record);
+    if (record == state.GetMaintenance()) return Status();
+    return PlanPut(state, EncodeMaintenance(record), transaction);
+  };
+  return {.subject = kMaintenanceKey, .plan = std::move(plan)};
 }
 
 }  // namespace codedlm

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "coordinator/log/maintenance_control.h"
 #include "coordinator/log/records.h"
 #include "coordinator/log/registry_entry.h"
 #include "coordinator/log/write_queue.h"
@@ -28,5 +29,6 @@ Mutation MakeApiKeyRevocation(const std::string& user);
 Mutation MakeRegistryUpdate(const RegistryEntry& entry);
 
 Status MakeUnknownRequestError(const std::string& id);
+Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update);
 
 }  // namespace codedlm

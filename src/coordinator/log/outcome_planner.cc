@@ -35,6 +35,10 @@ std::optional<std::string> FindRefusalReason(const PlanningInput& input, const P
                          reason);
     }
   }
+  if (pauses.GetMaintenanceTime(request.id) >= options.max_maintenance_wait) {
+    return fmt::format("it has waited {:g} s for a model change or a drain to end",
+                       ConvertToSeconds(options.max_maintenance_wait));
+  }
   if (!request.owner_id && input.readers.GetUnreadTime(request.id) >= options.max_unread_time) {
     return fmt::format("no client has read it for {:g} s, and other requests need the station",
                        ConvertToSeconds(options.max_unread_time));

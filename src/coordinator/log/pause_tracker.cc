@@ -41,11 +41,21 @@ std::string FindPauseReason(const RequestRecord& request, std::span<const Coordi
   return memory_error.empty() ? "no reachable coordinator has the request's model" : memory_error;
 }
 
+std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record) {
+  if (request.IsHeldByModelChange(record)) return "the station is changing its model";
+  return request.IsHeldByDrain(record) ? "the station is drained for maintenance" : "";
+}
+
 void PauseTracker::AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
                                Duration elapsed) {
   std::map<std::string, Pause> pauses;
+  std::map<std::string, Duration> maintenance_times;
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const RequestRecord& request = *entry->record;
+    if (!FindMaintenanceReason(request, state.GetMaintenance()).empty()) {
+      maintenance_times[request.id] = GetMaintenanceTime(request.id) + elapsed;
+      continue;
+    }
     const auto previous = pauses_.find(request.id);
     Pause pause{.token_count = request.answer.size()};
     if (previous != pauses_.end() && previous->second.token_count == pause.token_count) {
@@ -63,6 +73,12 @@ void PauseTracker::AdvanceTime(const StationState& state, std::span<const Coordi
     if (pause.paused_time > Duration::zero()) pauses[request.id] = pause;
   }
   pauses_ = std::move(pauses);
+  maintenance_times_ = std::move(maintenance_times);
+}
+
+Duration PauseTracker::GetMaintenanceTime(const std::string& id) const {
+  const auto position = maintenance_times_.find(id);
+  return position == maintenance_times_.end() ? Duration::zero() : position->second;
 }
 
 Duration PauseTracker::GetPausedTime(const std::string& id) const {

@@ -18,6 +18,9 @@ std::string FindMemoryError(const RequestRecord& request, std::span<const Coordi
 // request only waits for its turn or for a new owner.
 std::string FindPauseReason(const RequestRecord& request, std::span<const CoordinatorView> views);
 
+// Returns why the active request waits for a drain or a model change to end; empty if it does not.
+std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record);
+
 // Measures how long each request has been paused since its last progress. Every replica runs one,
 // so that a change of owner or assigner does not restart the measurement.
 class PauseTracker {
@@ -29,6 +32,8 @@ class PauseTracker {
   void AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
                    Duration elapsed);
   Duration GetPausedTime(const std::string& id) const;
+  // The time for which FindMaintenanceReason has applied. It does not count as paused time.
+  Duration GetMaintenanceTime(const std::string& id) const;
 
  private:
   struct Pause {
@@ -39,6 +44,7 @@ class PauseTracker {
 
   Duration recovery_time_;
   std::map<std::string, Pause> pauses_;
+  std::map<std::string, Duration> maintenance_times_;
 };
 
 }  // namespace codedlm

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "coordinator/log/heartbeat_codec.h"
+#include "coordinator/log/other_models.h"
 #include "protocol/board_codec.h"
 
 namespace codedlm {
@@ -51,28 +51,6 @@ void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view
   const auto& hashes = heartbeat.readers().request_hashes();
   view.read_request_hashes.emplace(hashes.begin(), hashes.end());
   if (!heartbeat.has_readers()) view.read_request_hashes.reset();
-}
-
-// The station's model is that of the most live coordinators, because devices provision themselves
-// for it. In a tie the devices keep their model, which is that of a ready coordinator.
-void MarkOtherModels(std::vector<CoordinatorReport>& reports) {
-  std::map<Digest, std::pair<uint32_t, bool>> ranks;  // The count, and whether any is ready.
-  for (const CoordinatorReport& report : reports) {
-    if (report.state == CoordinatorState::kUnavailable) continue;
-    ++ranks[report.model_digest].first;
-    ranks[report.model_digest].second |= report.state == CoordinatorState::kReady;
-  }
-  const auto& [station_digest, station_rank] =
-      *std::ranges::max_element(ranks, {}, [](const auto& entry) { return entry.second; });
-  for (CoordinatorReport& report : reports) {
-    if (report.state == CoordinatorState::kUnavailable) continue;
-    if (ranks[report.model_digest] == station_rank) continue;
-    report.state = CoordinatorState::kOtherModel;
-    report.reason = report.generator.pause_reason = fmt::format(
-        "the coordinator has model {}, but the station serves model {}; install that model in its "
-        "model_directory and restart it",
-        FormatModelFingerprint(report.model_digest), FormatModelFingerprint(station_digest));
-  }
 }
 
 }  // namespace
@@ -149,6 +127,7 @@ proto::Heartbeat PeerMonitor::MakeHeartbeat() {
   if (std::string reason = stalls_.DescribeImpairment(); !reason.empty()) {
     heartbeat.mutable_generator()->set_impairment_reason(std::move(reason));
   }
+  if (is_drained_) heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);
   const bool defers_assignment = !heartbeat.generator().impairment_reason().empty() &&
                                  std::ranges::any_of(views_, [](const auto& view) {
                                    return view.can_assign && view.IsReady();
@@ -197,7 +176,7 @@ void PeerMonitor::UpdateViews() {
   for (uint32_t id = 0; id < peers_.size(); ++id) {
     if (IsAlive(id)) reports[id] = MakeReport(peers_[id].heartbeat);
   }
-  MarkOtherModels(reports);
+  MarkOtherModels(mirror_.GetState().GetMaintenance(), reports);
   for (uint32_t id = 0; id < peers_.size(); ++id) UpdateView(id, std::move(reports[id]));
 }
 

@@ -25,6 +25,9 @@ class PeerMonitor final : public TransportHandler {
               KeyValueStore& store, Mirror& mirror, EventLoop::Task on_peer_lost);
 
   void SetGeneratorStatus(GeneratorStatus status);
+  // A drained coordinator reports itself as impaired.
+  void SetDrained(bool is_drained) { is_drained_ = is_drained; }
+  bool IsDrained() const { return is_drained_; }
   // Names the requests that this replica's clients read, by HashRequestId.
   void SetReadRequests(std::vector<uint32_t> request_hashes);
   // Call every kHeartbeatInterval. Also compares this replica's mirror with the others'.
@@ -79,6 +82,7 @@ class PeerMonitor final : public TransportHandler {
   TimePoint last_send_time_;
   TimePoint listening_since_;  // The start of the process, or the end of its last stall.
   uint32_t differing_mask_ = 0;
+  bool is_drained_ = false;
 };
 
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);

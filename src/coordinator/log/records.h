@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/digest.h"
 #include "coordinator/engine/generator.h"
+#include "coordinator/log/maintenance_record.h"
 #include "model/sampling/generation_parameters.h"
 
 namespace codedlm {
@@ -27,6 +29,8 @@ struct RequestSpec {
   // Only the connection that submitted the request can read it, so it is cancelled without a
   // reader.
   bool is_bound_to_connection = false;
+  // For a submission: the model that tokenized `prompt`. The default is the generator's.
+  std::optional<Digest> prompt_model_digest;
 };
 
 enum class RequestState {
@@ -42,6 +46,12 @@ enum class RequestState {
 // The committed state of a request.
 struct RequestRecord {
   bool IsFinished() const { return state > RequestState::kRunning; }
+  bool IsHeldByDrain(const MaintenanceRecord& maintenance) const {
+    return maintenance.is_drained && !owner_id;
+  }
+  bool IsHeldByModelChange(const MaintenanceRecord& maintenance) const {
+    return maintenance.is_switching_model && model_digest == maintenance.model_digest && !owner_id;
+  }
   uint32_t GetMaxTotalTokenCount() const {
     return static_cast<uint32_t>(spec.prompt.size()) + spec.parameters.max_token_count;
   }
@@ -139,6 +149,10 @@ struct StationStatus {
   uint32_t unread_request_count = 0;    // Of the queued and running ones.
   uint32_t retained_request_count = 0;  // Finished, and still readable.
   LogCounters counters;
+  std::map<Digest, uint32_t> active_request_counts;  // By model; none is 0.
+  MaintenanceRecord maintenance;
+  bool is_coordinator_drained = false;  // This replica.
+  uint32_t open_answer_count = 0;       // The streams and calls that wait on this replica.
 };
 
 }  // namespace codedlm

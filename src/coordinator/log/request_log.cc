@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "coordinator/log/assigner.h"
+#include "coordinator/log/drain_timer.h"
 #include "coordinator/log/job_runner.h"
 #include "coordinator/log/mirror.h"
 #include "coordinator/log/mutations.h"
@@ -46,13 +47,18 @@ class ReplicatedRequestLog final : public RequestLog {
       return PostResult(std::move(on_done), std::move(access));
     }
     if (const CoordinatorReport& own = peers_.GetViews()[options_.coordinator_id].report;
-        own.state == CoordinatorState::kOtherModel) {
+        own.state == CoordinatorState::kOtherModel &&
+        mirror_.GetState().GetMaintenance().model_digest == kNoModel) {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, own.reason));
     }
+    if (peers_.IsDrained()) {
+      return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
+    }
     const std::string user = spec.user;
+    const Digest model_digest = spec.prompt_model_digest.value_or(options_.model_digest);
     Mutation submission = MakeSubmission({.id = id,
                                           .spec = std::move(spec),
-                                          .model_digest = options_.model_digest,
+                                          .model_digest = model_digest,
                                           .created_unix_seconds = GetUnixSeconds()});
     const Status admission = CheckAdmission(user);
     if (admission.IsOk())
@@ -163,8 +169,32 @@ class ReplicatedRequestLog final : public RequestLog {
     for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
       status.unread_request_count += readers_.IsUnread(entry->record->id) ? 1 : 0;
     }
+    status.is_coordinator_drained = peers_.IsDrained();
+    status.open_answer_count = subscriptions_.GetSubscriberCount() + pending_submissions_.size();
     return status;
   }
+
+  std::optional<MaintenanceRecord> GetMaintenanceRecord() const override {
+    return mirror_.IsLoaded() ? std::optional(mirror_.GetState().GetMaintenance()) : std::nullopt;
+  }
+
+  void UpdateMaintenanceRecord(RecordUpdate update, StatusCallback on_done) override {
+    CommitUserMutation(MakeMaintenanceUpdate(std::move(update)), std::move(on_done));
+  }
+
+  void SetGeneratorModel(const Digest& model_digest, const CacheCapacity& capacity) override {
+    options_.model_digest = model_digest;
+    options_.capacity = capacity;
+    peers_.SetGeneratorStatus({.pause_reason = "the coordinator is loading its model"});
+    if (!mirror_.IsLoaded()) return;
+    ChangeSummary summary;
+    for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
+      summary.request_ids.insert(entry->record->id);
+    }
+    OnMirrorChanged(summary, /*is_reload=*/true);
+  }
+
+  void SetCoordinatorDrained(bool is_drained) override { peers_.SetDrained(is_drained); }
 
   void OnTokens(std::vector<GeneratedToken> tokens) override { jobs_.OnTokens(tokens); }
 
@@ -193,6 +223,15 @@ class ReplicatedRequestLog final : public RequestLog {
     progress_.InvalidateQueue();
     writes_.RunMutations();
     subscriptions_.SendUpdates(nullptr);
+    EndExpiredDrains();
+  }
+
+  void EndExpiredDrains() {
+    const TimePoint time = loop_.GetTime();
+    if (coordinator_drain_timer_.CheckExpiry(peers_.IsDrained(), time)) peers_.SetDrained(false);
+    if (station_drain_timer_.CheckExpiry(mirror_.GetState().GetMaintenance().is_drained, time)) {
+      writes_.AddMutation(MakeMaintenanceUpdate([](auto& record) { record.is_drained = false; }));
+    }
   }
 
   void OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
@@ -344,7 +383,7 @@ class ReplicatedRequestLog final : public RequestLog {
     return std::chrono::system_clock::to_time_t(loop_.GetCalendarTime());
   }
 
-  const RequestLogOptions options_;
+  RequestLogOptions options_;
   EventLoop& loop_;
   KeyValueStore& store_;
   Generator& generator_;
@@ -352,6 +391,8 @@ class ReplicatedRequestLog final : public RequestLog {
   uint64_t generated_id_count_ = 0;
   std::map<std::string, std::string> pending_submissions_;  // The user, by request id.
   std::map<uint32_t, uint32_t> reported_generations_;       // By slot.
+  DrainTimer coordinator_drain_timer_{options_.max_drain_time};
+  DrainTimer station_drain_timer_{options_.max_drain_time};
 
   Mirror mirror_;
   PeerMonitor peers_;

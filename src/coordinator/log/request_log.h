@@ -12,6 +12,7 @@
 #include "coordinator/engine/generator.h"
 #include "coordinator/log/admission_record.h"
 #include "coordinator/log/log_options.h"
+#include "coordinator/log/maintenance_control.h"
 #include "coordinator/log/records.h"
 #include "coordinator/log/registry_entry.h"
 #include "store/key_value_store.h"
@@ -46,7 +47,7 @@ using Subscription = std::shared_ptr<void>;
 //
 // Use it on one event loop. Each callback runs once on that loop, never from inside a call, and
 // not after the log is destroyed. kUnavailable means that a write's outcome is unknown.
-class RequestLog : public GeneratorListener {
+class RequestLog : public GeneratorListener, public MaintenanceControl {
  public:
   using RequestCallback = std::function<void(Result<SharedRequest>)>;
   using StatusCallback = std::function<void(Status)>;
@@ -59,8 +60,9 @@ class RequestLog : public GeneratorListener {
 
   // Success is the acknowledgement: the request is committed. A non-empty `idempotency_key` that
   // `spec.user` has used before returns that request, or kConflict if body_digest differs.
-  // Fails with kResourceExhausted if the queue or the disk is full, and with kUnavailable if this
-  // coordinator has another model than the station.
+  // Fails with kResourceExhausted if the queue or the disk is full, with kUnavailable if this
+  // coordinator is drained or has another model than the station, and with kNotFound if the station
+  // no longer serves the prompt's model.
   virtual void SubmitRequest(RequestSpec spec, std::string idempotency_key,
                              RequestCallback on_done) = 0;
   // Returns a state at least as recent as any that a replica exposed before the call, or kNotFound.

@@ -49,6 +49,10 @@ Status StationState::ApplyChange(const KeyChange& change, TimePoint time, Change
     if (!entry.revoked_user.empty()) revoked_members_.insert(entry.revoked_user);
     return {};
   }
+  if (key->kind == KeyKind::kMaintenance) {
+    CODEDLM_ASSIGN_OR_RETURN(maintenance_, DecodeMaintenance(change));
+    return {};
+  }
   if (key->kind == KeyKind::kApiKey) {
     CODEDLM_ASSIGN_OR_RETURN(const ApiKeyRecord api_key, DecodeApiKey(change));
     api_keys_[api_key.user] = api_key;

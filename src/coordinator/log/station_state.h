@@ -73,6 +73,7 @@ class StationState {
   const std::map<std::string, ApiKeyRecord>& GetApiKeys() const { return api_keys_; }  // By user.
   const RegistryEntries& GetRegistryEntries() const { return registry_entries_; }
   bool IsUserRevoked(const std::string& user) const;
+  const MaintenanceRecord& GetMaintenance() const { return maintenance_; }
   // For the keys that are not part of a request.
   Revision GetKeyRevision(const std::string& key) const;
 
@@ -92,6 +93,7 @@ class StationState {
   std::map<std::string, ApiKeyRecord> api_keys_;
   RegistryEntries registry_entries_;
   std::set<std::string> revoked_members_;
+  MaintenanceRecord maintenance_;
   std::map<std::string, Revision> key_revisions_;
 };
 

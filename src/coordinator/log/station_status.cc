@@ -72,9 +72,11 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
   }
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
+    ++status.active_request_counts[entry->record->model_digest];
     ++(owner_id ? status.running_request_count : status.queued_request_count);
     if (owner_id && *owner_id < views.size()) ++status.coordinators[*owner_id].owned_request_count;
   }
+  status.maintenance = state.GetMaintenance();
   status.retained_request_count = state.GetFinishedRequests().size();
   return status;
 }

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "coordinator/log/stored_maintenance.pb.h"
 #include "coordinator/log/stored_records.pb.h"
 #include "coordinator/log/stored_spec.pb.h"
 
@@ -65,6 +66,7 @@ std::optional<ParsedKey> ParseKey(std::string_view key) {
   if (key.starts_with("exclusion/")) return ParsedKey{KeyKind::kExclusion};
   if (key.starts_with("api_key/")) return ParsedKey{KeyKind::kApiKey};
   if (key.starts_with("registry/")) return ParsedKey{KeyKind::kRegistry};
+  if (key == kMaintenanceKey) return ParsedKey{KeyKind::kMaintenance};
   if (!key.starts_with(kRequestPrefix)) return std::nullopt;
   key.remove_prefix(kRequestPrefix.size());
   const std::string id(key.substr(0, key.find('/')));
@@ -295,6 +297,25 @@ Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry) {
 Result<RegistryEntry> DecodeRegistryEntry(const KeyChange& change) {
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::RegistryEntryValue>(change));
   return RegistryEntry{value.name(), value.serial(), value.revoked_user(), value.signed_record()};
+}
+
+Transaction::Put EncodeMaintenance(const MaintenanceRecord& record) {
+  proto::MaintenanceValue value;
+  value.set_model_digest(std::string(ViewText(record.model_digest)));
+  value.set_next_model_digest(std::string(ViewText(record.next_model_digest)));
+  value.set_installation_count(record.installation_count);
+  value.set_is_switching_model(record.is_switching_model);
+  value.set_is_drained(record.is_drained);
+  return EncodeValue(kMaintenanceKey, value);
+}
+
+Result<MaintenanceRecord> DecodeMaintenance(const KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::MaintenanceValue>(change));
+  const std::optional<Digest> model_digest = ReadDigest(value.model_digest());
+  const std::optional<Digest> next_model_digest = ReadDigest(value.next_model_digest());
+  if (!model_digest || !next_model_digest) return MakeDamageError(change);
+  return MaintenanceRecord{*model_digest, *next_model_digest, value.installation_count(),
+                           value.is_switching_model(), value.is_drained()};
 }
 
 }  // namespace codedlm

@@ -22,10 +22,12 @@
 //   admission/ROLE/ID/GENERATION  AdmissionValue, immutable
 //   api_key/USER             ApiKeyValue
 //   registry/NAME            RegistryEntryValue
+//   maintenance              MaintenanceValue
 
 namespace codedlm {
 
 inline constexpr char kStoreFormatVersion = 1;
+inline constexpr const char* kMaintenanceKey = "maintenance";
 inline constexpr size_t kChunkTokenCount = 128;
 
 // Each commit rewrites a chunk, and etcd keeps recent values in memory, so chunks that hold
@@ -43,7 +45,8 @@ enum class KeyKind {
   kExclusion,
   kAdmission,
   kApiKey,
-  kRegistry
+  kRegistry,
+  kMaintenance
 };
 
 struct ParsedKey {
@@ -79,6 +82,7 @@ Transaction::Put EncodeAdmission(const AdmissionRecord& admission);
 Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion);
 Transaction::Put EncodeApiKey(const ApiKeyRecord& api_key);
 Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry);
+Transaction::Put EncodeMaintenance(const MaintenanceRecord& record);
 
 struct SlotGeneration {
   uint32_t slot = 0;
@@ -97,5 +101,6 @@ Result<AdmissionRecord> DecodeAdmission(const KeyChange& change);
 Result<ExclusionRecord> DecodeExclusion(const KeyChange& change);
 Result<ApiKeyRecord> DecodeApiKey(const KeyChange& change);
 Result<RegistryEntry> DecodeRegistryEntry(const KeyChange& change);
+Result<MaintenanceRecord> DecodeMaintenance(const KeyChange& change);
 
 }  // namespace codedlm

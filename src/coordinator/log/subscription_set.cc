@@ -74,8 +74,11 @@ void SubscriptionSet::SendUpdate(Subscriber& subscriber) const {
   const RequestRecord& request = *entry->record;
   RequestUpdate update{.request = entry->record, .progress = progress_.GetProgress(request)};
   if (!is_finished) {
-    update.pause_reason =
-        access.IsOk() ? FindPauseReason(request, peers_.GetViews()) : access.GetMessage();
+    std::string& reason = update.pause_reason;
+    reason = access.GetMessage();
+    if (reason.empty())
+      reason = FindMaintenanceReason(request, mirror_.GetState().GetMaintenance());
+    if (reason.empty()) reason = FindPauseReason(request, peers_.GetViews());
   }
   if (subscriber.token_count == request.answer.size() && subscriber.progress == update.progress &&
       subscriber.state == request.state && subscriber.pause_reason == update.pause_reason) {

@@ -29,6 +29,7 @@ class SubscriptionSet {
   void RecordRead(const std::string& id);
   // Returns HashRequestId of each request that has a subscriber or was just polled.
   std::vector<uint32_t> ListReadRequests();
+  size_t GetSubscriberCount() const { return subscribers_.size(); }
 
  private:
   struct Subscriber {

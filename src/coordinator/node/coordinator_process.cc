@@ -1,9 +1,6 @@
 #include "coordinator/node/coordinator_process.h"
 
-#include <pthread.h>
 #include <spdlog/spdlog.h>
-
-#include <thread>
 
 #include "api/api_server.h"
 #include "api/status_format.h"
@@ -14,11 +11,11 @@
 #include "base/worker_pool.h"
 #include "coordinator/health/health_exchange.h"
 #include "coordinator/log/request_log.h"
+#include "coordinator/node/changer_options.h"
 #include "coordinator/node/evidence_replicator.h"
 #include "coordinator/node/fleet_node.h"
 #include "coordinator/node/generator_bridge.h"
 #include "coordinator/node/node_options.h"
-#include "model/model_text.h"
 #include "net/transport_multiplexer.h"
 #include "station/transports.h"
 #include "store/etcd_store.h"
@@ -31,6 +28,7 @@ enum ControlChannel : uint8_t {
   kLogChannel,
   kEvidenceChannel,
   kHealthChannel,
+  kModelChannel,
   kControlChannelCount
 };
 
@@ -45,17 +43,13 @@ std::vector<std::string> ListEvidenceFiles(const RequestLog& log) {
 // For the etcd member, and for growth between two checks of the resident set.
 constexpr uint64_t kHeapReserveBytes = 200'000'000;
 
-void RunLoops(AsioEventLoop& control_loop, AsioEventLoop& engine_loop) {
-  std::thread engine_thread([&] {
-    pthread_setname_np(pthread_self(), "engine");
-    engine_loop.RunLoop();
-  });
-  control_loop.StopOnTerminationSignals();
-  control_loop.RunLoop();
-  engine_loop.StopLoop();
-  engine_thread.join();
-  engine_loop.JoinBackgroundThread();
-  control_loop.JoinBackgroundThread();
+Engine::WitnessHandler MakeWitnessHandler(EventLoop& control_loop, EtcdStore& store) {
+  return [&](uint32_t slot, const proto::WitnessReply& reply) {
+    control_loop.PostTask([&store, slot, reply] {
+      store.OnWitnessReply(slot, reply.request_id(),
+                           {reply.records().begin(), reply.records().end()});
+    });
+  };
 }
 
 }  // namespace
@@ -63,48 +57,27 @@ void RunLoops(AsioEventLoop& control_loop, AsioEventLoop& engine_loop) {
 Status RunCoordinator(const CoordinatorConfig& config) {
   CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
-  CODEDLM_ASSIGN_OR_RETURN(
-      const Model model, Model::Open(config.model_directory, config.data_directory / "embeddings"));
-  CODEDLM_ASSIGN_OR_RETURN(const TextCodec codec, LoadTextCodec(model));
-  CODEDLM_ASSIGN_OR_RETURN(const EngineOptions engine_options,
-                           MakeEngineOptions(config, model, codec));
 
   AsioEventLoop control_loop;
-  AsioEventLoop engine_loop;
-  CODEDLM_ASSIGN_OR_RETURN(const auto devices, ListenForDevices(engine_loop, config));
-  CODEDLM_ASSIGN_OR_RETURN(
-      const auto cache_peers,
-      ConnectCoordinatorMesh(engine_loop, config, &CoordinatorAddress::cache_port));
   CODEDLM_ASSIGN_OR_RETURN(
       const auto control_peers,
       ConnectCoordinatorMesh(control_loop, config, &CoordinatorAddress::control_port));
   TransportMultiplexer channels(*control_peers, kControlChannelCount);
   const HeapTrimmer trimmer(control_loop, config.memory_bytes - kHeapReserveBytes);
-  WorkerPool workers(engine_loop, config.thread_count - 1);
-  Engine engine(engine_options, engine_loop, *devices, *cache_peers, workers);
-
-  const WitnessSender send_witness_request = [&](uint64_t request_id, const std::string& record) {
-    engine_loop.PostTask(
-        [&engine, request_id, record] { engine.SendWitnessRequest(request_id, record); });
-  };
+  EngineHost engine(config, control_loop);
   CODEDLM_ASSIGN_OR_RETURN(
       const auto store,
       EtcdStore::Create(MakeEtcdOptions(config), control_loop, channels.GetChannel(kStoreChannel),
-                        send_witness_request));
-  engine.SetWitnessHandler([&](uint32_t slot, const proto::WitnessReply& reply) {
-    control_loop.PostTask([&store, slot, reply] {
-      store->OnWitnessReply(slot, reply.request_id(),
-                            {reply.records().begin(), reply.records().end()});
-    });
-  });
+                        std::bind_front(&EngineHost::SendWitnessRequest, &engine)));
 
-  GeneratorBridge local_generator(engine_loop, engine);
-  CODEDLM_ASSIGN_OR_RETURN(const auto fleet,
-                           FleetNode::Create(config, MakeFleetOptions(config, engine_options),
-                                             control_loop, local_generator));
-  Generator& generator = fleet ? static_cast<Generator&>(fleet->GetGenerator()) : local_generator;
-  RequestLogOptions log_options = MakeRequestLogOptions(config, model, engine_options.memory_plan);
-  log_options.damage = engine_options.damage;
+  const auto damage = std::make_shared<DamageCounter>();
+  CODEDLM_ASSIGN_OR_RETURN(
+      const auto fleet,
+      FleetNode::Create(config, MakeFleetOptions(config, damage), control_loop, engine));
+  FleetGenerator* const fleet_generator = fleet ? &fleet->GetGenerator() : nullptr;
+  Generator& generator = fleet ? static_cast<Generator&>(*fleet_generator) : engine;
+  RequestLogOptions log_options = MakeRequestLogOptions(config);
+  log_options.damage = damage;
   const BoardMonitor board({config.data_directory, !IsLoopbackHost(config.GetOwnAddress().host)});
   log_options.read_board = [&] { return board.GetReadings(); };
   const std::unique_ptr<RequestLog> log = RequestLog::Create(
@@ -112,30 +85,39 @@ Status RunCoordinator(const CoordinatorConfig& config) {
   EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop,
                               channels.GetChannel(kEvidenceChannel),
                               [&] { return ListEvidenceFiles(*log); });
-  ListenerBridge listener(control_loop,
-                          fleet ? static_cast<GeneratorListener&>(fleet->GetGenerator()) : *log,
-                          evidence);
-  engine.SetListener(listener);
+  ListenerBridge listener(
+      control_loop, fleet ? static_cast<GeneratorListener&>(*fleet_generator) : *log, evidence);
+  engine.SetListeners(listener, MakeWitnessHandler(control_loop, *store));
+
+  std::optional<ModelChanger> models;
+  WorkerPool disk_worker(control_loop, 1);  // Ends first, because its tasks use `models`.
+  models.emplace(MakeChangerOptions(config, damage, engine, fleet_generator), control_loop,
+                 disk_worker, channels.GetChannel(kModelChannel), *log);
+  CODEDLM_RETURN_IF_ERROR(models->StartCurrentModel());
 
   HealthExchange health(
-      control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(),
-      [&] { return SummarizeStation(config, model.GetName(), log->GetStationStatus()); });
+      control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(), [&] {
+        const SharedModel model = models->GetCurrentModel();
+        return SummarizeStation(config, model ? model->name : "", log->GetStationStatus());
+      });
   if (fleet) fleet->ConnectStation(*log, health);
 
   ApiOptions api_options{.config = config,
-                         .model_name = model.GetName(),
-                         .model_digest = model.GetDigest(),
-                         .codec = codec,
-                         .evidence_directory = GetEvidenceDirectory(config),
-                         .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits,
-                                                             engine_options.memory_plan)};
+                         .models = &*models,
+                         .model_changer = &*models,
+                         .evidence_directory = GetEvidenceDirectory(config)};
+  api_options.check_model_fit = [&](const ModelConfig& model) {
+    return PlanStationMemory(config, model).GetStatus();
+  };
   if (fleet) api_options.registry = fleet->GetRegistry();
   api_options.accept_store_loss = [&] { return store->AcceptLoss(); };
   api_options.list_fleet_members = [&] { return health.ListMembers(); };
   CODEDLM_ASSIGN_OR_RETURN(const auto api,
                            ApiServer::Start(control_loop, *log, std::move(api_options)));
   spdlog::info("coordinator {} serves the API on port {}", config.id, api->GetPort());
-  RunLoops(control_loop, engine_loop);
+  control_loop.StopOnTerminationSignals();
+  control_loop.RunLoop();
+  control_loop.JoinBackgroundThread();
   return {};
 }
 

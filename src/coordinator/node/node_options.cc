@@ -5,14 +5,15 @@
 #include "base/file.h"
 #include "base/knob.h"
 #include "base/random.h"
+#include "model/model_text.h"
+#include "model/request/completion_request.h"
 #include "model/request/system_prompt.h"
 
 namespace codedlm {
 namespace {
 
 Result<WeightKeys> LoadWeightKeys(const CoordinatorConfig& config, const Code& code,
-                                  const Model& model) {
-  const std::filesystem::path path = config.data_directory / "weight-keys";
+                                  const Model& model, const std::filesystem::path& path) {
   Result<WeightKeys> stored = WeightKeys::LoadFromFile(path, code, model, config.station_secret);
   if (stored.IsOk()) return stored;
   spdlog::info("checking the model and deriving the weight keys");
@@ -50,25 +51,45 @@ Result<std::string> SaveEvidence(const std::filesystem::path& directory, uint32_
   return name;
 }
 
+Result<Code> CreateStationCode(const CoordinatorConfig& config) {
+  return Code::Create(config.device_count, config.data_shard_count, config.max_faulty_count);
+}
+
+Status CheckOperatorTexts(const CoordinatorConfig& config, const TextCodec& codec) {
+  CODEDLM_RETURN_IF_ERROR(EncodeSystemPromptPrefix(codec, config.system_prompt)
+                              .GetStatus()
+                              .AddContext("the model cannot use the configured system_prompt"));
+  return CheckRequestDefaults(codec, config.request_defaults)
+      .AddContext("request_defaults, or the model's generation_config.json that it can override");
+}
+
 }  // namespace
 
 std::filesystem::path GetEvidenceDirectory(const CoordinatorConfig& config) {
   return config.data_directory / "evidence";
 }
 
-Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const Model& model,
-                                        const TextCodec& codec) {
-  CODEDLM_ASSIGN_OR_RETURN(
-      const Code code,
-      Code::Create(config.device_count, config.data_shard_count, config.max_faulty_count));
+Result<MemoryPlan> PlanStationMemory(const CoordinatorConfig& config, const ModelConfig& model) {
+  CODEDLM_ASSIGN_OR_RETURN(const Code code, CreateStationCode(config));
   const MemoryLimits limits{.coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
                             .coordinator_bytes = config.memory_bytes,
                             .device_bytes = config.device_memory_bytes,
                             .resident_cache_bytes = config.resident_cache_bytes};
-  CODEDLM_ASSIGN_OR_RETURN(const MemoryPlan plan, MakeMemoryPlan(model.GetConfig(), code, limits));
+  return MakeMemoryPlan(model, code, limits);
+}
+
+Result<EngineOptions> LoadEngineOptions(const CoordinatorConfig& config,
+                                        const ModelLocation& location) {
+  CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(location.model_directory,
+                                                          location.cache_directory / "embeddings"));
+  CODEDLM_ASSIGN_OR_RETURN(const TextCodec codec, LoadTextCodec(model));
+  CODEDLM_RETURN_IF_ERROR(CheckOperatorTexts(config, codec));
+  CODEDLM_ASSIGN_OR_RETURN(const Code code, CreateStationCode(config));
+  CODEDLM_ASSIGN_OR_RETURN(const MemoryPlan plan, PlanStationMemory(config, model.GetConfig()));
+  const std::filesystem::path key_path = location.cache_directory / "weight-keys";
   CODEDLM_ASSIGN_OR_RETURN(auto shared_prefixes, EncodeSharedPrefixes(codec, config.system_prompt,
                                                                       config.shared_prefixes));
-  CODEDLM_ASSIGN_OR_RETURN(WeightKeys keys, LoadWeightKeys(config, code, model));
+  CODEDLM_ASSIGN_OR_RETURN(WeightKeys keys, LoadWeightKeys(config, code, model, key_path));
   CODEDLM_ASSIGN_OR_RETURN(auto system_prompt,
                            EncodeSystemPromptPrefix(codec, config.system_prompt));
   return EngineOptions{
@@ -77,7 +98,7 @@ Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const M
       .codec = codec,
       .code = code,
       .weight_keys = std::move(keys),
-      .load_weight_keys = std::bind_front(LoadWeightKeys, config, code, model),
+      .load_weight_keys = std::bind_front(LoadWeightKeys, config, code, model, key_path),
       .shared_prefixes = std::move(shared_prefixes),
       .secret = config.station_secret,
       .memory_plan = plan,
@@ -105,13 +126,10 @@ EtcdOptions MakeEtcdOptions(const CoordinatorConfig& config) {
   return options;
 }
 
-RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const Model& model,
-                                        const MemoryPlan& memory_plan) {
+RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config) {
   RequestLogOptions options{.coordinator_id = config.id,
                             .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
                             .slot_count = config.device_count,
-                            .model_digest = model.GetDigest(),
-                            .capacity = GetCacheCapacity(memory_plan),
                             .min_jobs_per_owner = config.min_jobs_per_owner,
                             .max_jobs_per_owner = config.max_jobs_per_owner,
                             .max_queued_requests = config.max_queued_requests,
@@ -121,11 +139,12 @@ RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const M
   return options;
 }
 
-FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const EngineOptions& engine) {
-  return {.model_digest = engine.model.GetDigest(),
-          .codec = engine.codec,
-          .check_memory_fit = std::bind_front(&MemoryPlan::CheckSessionFits, engine.memory_plan),
-          .damage = engine.damage,
+FleetOptions MakeFleetOptions(const CoordinatorConfig& config,
+                              std::shared_ptr<DamageCounter> damage) {
+  // The codec and the check are placeholders until FleetGenerator::SetModel.
+  return {.codec = TextCodec::CreateByteLevel(/*vocabulary_size=*/512, /*context_length=*/2),
+          .check_memory_fit = [](uint32_t) { return Status(StatusCode::kUnavailable, "no model"); },
+          .damage = std::move(damage),
           .min_local_job_count = config.min_local_job_count,
           .max_hosting_job_count = config.max_hosting_job_count};
 }

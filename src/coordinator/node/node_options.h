@@ -5,6 +5,7 @@
 #include "coordinator/engine/engine.h"
 #include "coordinator/fleet/fleet_options.h"
 #include "coordinator/log/log_options.h"
+#include "coordinator/models/model_library.h"
 #include "station/config.h"
 #include "store/etcd_options.h"
 
@@ -14,16 +15,18 @@ namespace codedlm {
 
 std::filesystem::path GetEvidenceDirectory(const CoordinatorConfig& config);
 
-// Loads the secret weight keys from the data directory, or derives them, which reads and checks the
-// whole model.
-Result<EngineOptions> MakeEngineOptions(const CoordinatorConfig& config, const Model& model,
-                                        const TextCodec& codec);
+Result<MemoryPlan> PlanStationMemory(const CoordinatorConfig& config, const ModelConfig& model);
+
+// Opens the model. Loads its secret weight keys from the cache directory, or derives them, which
+// reads and checks the whole model.
+Result<EngineOptions> LoadEngineOptions(const CoordinatorConfig& config,
+                                        const ModelLocation& location);
 
 EtcdOptions MakeEtcdOptions(const CoordinatorConfig& config);
 
-RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config, const Model& model,
-                                        const MemoryPlan& memory_plan);
+RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config);
 
-FleetOptions MakeFleetOptions(const CoordinatorConfig& config, const EngineOptions& engine);
+FleetOptions MakeFleetOptions(const CoordinatorConfig& config,
+                              std::shared_ptr<DamageCounter> damage);
 
 }  // namespace codedlm

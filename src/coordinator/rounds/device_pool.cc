@@ -104,9 +104,13 @@ DeviceReport DevicePool::MakeReport(uint32_t slot) const {
     report.board = DecodeBoardReadings(device.status.board());
     report.round_trip = round_trips_.GetMinimum(slot);
   }
+  // Such a device answers pings, but will never load its shards for this coordinator.
+  const bool has_other_protocol =
+      !device.status.has_all_shards() && device.status.protocol_version() != kProtocolVersion;
   if (HasSlot(excluded_slots_, slot)) {
     report.state = DeviceState::kExcluded;
-  } else if (HasSlot(usable_slots_, slot) && tick_ >= device.malformed_until_tick) {
+  } else if (HasSlot(usable_slots_, slot) && tick_ >= device.malformed_until_tick &&
+             !has_other_protocol) {
     report.state = HasSlot(ready_slots_, slot) ? DeviceState::kReady : DeviceState::kRebuilding;
     report.loaded_shard_count = device.status.loaded_shard_count();
   }

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "api/client/station_client.h"
+#include "api/maintenance/restart_check.h"
+
+// `timeout` is that of WaitForCompletion. A drain that fails is undone.
+
+namespace codedlm {
+
+// Returns GET /v1/status, if possible of a coordinator that has the store and reports versions.
+// That coordinator becomes the client's current one.
+Result<Json> FetchBestStatus(StationClient& client);
+
+// Waits until `node` is safe to restart. A coordinator is then drained.
+Status DrainNode(StationClient& client, StatusNode node, Duration timeout);
+// Waits until the coordinator owns no request, and no client waits on it. One of version 0.1.0
+// cannot do that, and is left as it is.
+Status DrainCoordinator(StationClient client, size_t id, Duration timeout);
+// Waits until no answer runs. New requests are acknowledged, and wait.
+Status DrainStation(StationClient& client, Duration timeout);
+// Ends the drains of the station and of every reachable coordinator.
+Status ResumeStation(StationClient& client);
+
+}  // namespace codedlm

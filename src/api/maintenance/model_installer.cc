@@ -1,0 +1,172 @@
+#include "api/maintenance/model_installer.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "api/maintenance/progress_wait.h"
+#include "model/model_file.h"
+
+namespace codedlm {
+namespace {
+
+// The chunk size follows the link's speed, so that no call reaches the client's timeout.
+constexpr uint64_t kMinUploadChunkBytes = 16 << 10;
+constexpr uint64_t kMaxUploadChunkBytes = 2 << 20;
+constexpr Duration kTargetChunkTime = std::chrono::seconds(1);
+constexpr Duration kUploadReportInterval = std::chrono::seconds(10);
+
+class ModelInstaller {
+ public:
+  ModelInstaller(StationClient& client, const ModelFileReader& model, uint64_t total_bytes)
+      : client_(client),
+        model_(model),
+        digest_(FormatHex(model.GetDigest())),
+        path_("/v1/maintenance/models/" + digest_),
+        total_bytes_(total_bytes) {}
+
+  // As the `poll` of WaitForCompletion.
+  Result<std::string> AdvanceInstallation() {
+    if (installation_count_.is_null()) CODEDLM_RETURN_IF_ERROR(StartInstallation());
+    CODEDLM_ASSIGN_OR_RETURN(const Json state, client_.FetchJson({.path = "/v1/maintenance"}));
+    if (state.at("installation_count") < installation_count_) return std::string("starting");
+    const bool is_committed = state.at("model_digest") == digest_;
+    if (!is_committed && state.at("next_model_digest") != digest_) {
+      return MakeError(StatusCode::kConflict, "another 'model install' has replaced this one");
+    }
+    const Json& coordinators = state.at("coordinators");
+    for (const Json& coordinator : coordinators) {
+      if (GetCopyState(coordinator) != "failed") continue;
+      return MakeError(StatusCode::kConflict, "coordinator {} cannot use the model: {}",
+                       coordinator.at("id").dump(), GetText(coordinator.at("copy"), "error"));
+    }
+    const bool has_source = std::ranges::any_of(coordinators, [this](const Json& coordinator) {
+      return GetCopyState(coordinator) == "checking" || GetCopyState(coordinator) == "ready";
+    });
+    const Json& receiver = coordinators.at(state.at("coordinator_id").get<size_t>());
+    if (!has_source && GetCopyState(receiver) == "copying") {
+      return UploadChunks(receiver.at("copy").at("copied_bytes"));
+    }
+    if (std::string text = DescribeCopies(coordinators); !text.empty()) return text;
+    if (!is_committed) return std::string("waiting for a majority of the coordinators");
+    return DescribeSwitch(state);
+  }
+
+  const std::string& GetReport() const { return report_; }
+
+ private:
+  Status StartInstallation() {
+    const Result<Json> state =
+        client_.FetchJson({"POST", path_, {}, SerializeModelConfig(model_.GetIndex().config)});
+    if (state.GetStatus().GetCode() == StatusCode::kNotFound) {
+      return state.GetStatus().AddContext("upgrade the station first, with 'codedlm upgrade'");
+    }
+    if (state.IsOk()) installation_count_ = state->at("installation_count");
+    return state.GetStatus();
+  }
+
+  // Returns an empty text unless the coordinator's report belongs to this installation.
+  std::string GetCopyState(const Json& coordinator) const {
+    const Json& copy = coordinator.at("copy");
+    const bool is_current = coordinator.at("state") != "unavailable" && !copy.is_null() &&
+                            copy.at("digest") == digest_ &&
+                            copy.at("installation_count") >= installation_count_;
+    return is_current ? GetText(copy, "state") : "";
+  }
+
+  std::string FormatByteProgress(uint64_t byte_count) const {
+    return fmt::format("{:.1f} of {:.1f} MB", byte_count / 1e6, total_bytes_ / 1e6);
+  }
+
+  Result<std::string> UploadChunks(uint64_t offset) {
+    using Clock = std::chrono::steady_clock;
+    for (const TimePoint deadline = Clock::now() + kUploadReportInterval;
+         offset < total_bytes_ && Clock::now() < deadline;) {
+      Bytes chunk(std::min(chunk_bytes_, total_bytes_ - offset));
+      CODEDLM_RETURN_IF_ERROR(model_.GetFile().ReadBytes(offset, chunk));
+      const HttpHeaders headers = {{"upload-offset", std::to_string(offset)},
+                                   {"upload-length", std::to_string(total_bytes_)}};
+      const TimePoint start_time = Clock::now();
+      Status status =
+          client_.StartCall({"POST", path_ + "/chunks", headers, std::string(ViewText(chunk))})
+              .GetStatus();
+      const bool is_fast = status.IsOk() && Clock::now() - start_time < kTargetChunkTime;
+      chunk_bytes_ = std::clamp(is_fast ? 2 * chunk_bytes_ : chunk_bytes_ / 2, kMinUploadChunkBytes,
+                                kMaxUploadChunkBytes);
+      // The next poll finds the offset to continue from, or the coordinator's failure.
+      if (!status.IsOk()) return Status(StatusCode::kUnavailable, status.GetMessage());
+      offset += chunk.size();
+      uploaded_bytes_ += chunk.size();
+    }
+    return "uploading: " + FormatByteProgress(offset);
+  }
+
+  std::string DescribeCopies(const Json& coordinators) const {
+    std::vector<std::string> parts;
+    for (const Json& coordinator : coordinators) {
+      const std::string state = GetCopyState(coordinator);
+      if (coordinator.at("state") == "unavailable" || state == "ready") continue;
+      std::string text = state == "checking" ? "checks the model" : "has not started to copy";
+      if (state == "copying") {
+        text = "has " + FormatByteProgress(coordinator.at("copy").at("copied_bytes"));
+      }
+      parts.push_back(fmt::format("coordinator {} {}", coordinator.at("id").dump(), text));
+    }
+    return fmt::format("{}", fmt::join(parts, "; "));
+  }
+
+  Result<std::string> DescribeSwitch(const Json& state) {
+    if (const Json& count = state.at("former_model_requests"); count != 0) {
+      return fmt::format("draining: {} requests of the former model remain", count.dump());
+    }
+    CODEDLM_ASSIGN_OR_RETURN(const Json status, client_.FetchJson({.path = "/v1/status"}));
+    const auto count_nodes = [&](const char* role, std::string_view name) {
+      return std::ranges::count_if(
+          status.at(role), [&](const Json& node) { return GetText(node, "state") == name; });
+    };
+    uint64_t shard_count = 0;
+    for (const Json& device : status.at("devices")) {
+      shard_count += device.at("loaded_shards").get<uint64_t>();
+    }
+    const auto serving_count =
+        count_nodes("coordinators", "ready") + count_nodes("coordinators", "impaired");
+    const auto coordinator_count = std::ssize(status.at("coordinators"));
+    if (state.at("is_switching_model") == true || count_nodes("devices", "rebuilding") > 0 ||
+        serving_count + count_nodes("coordinators", "unavailable") < coordinator_count) {
+      return fmt::format("switching: {} of {} devices are ready, and {} shards are loaded",
+                         count_nodes("devices", "ready"), status.at("devices").size(), shard_count);
+    }
+    report_ = fmt::format(
+        "The station serves {} (digest {}) with {} of {} coordinators and {} of {} devices. "
+        "Uploaded {}.",
+        model_.GetIndex().name, digest_, serving_count, coordinator_count,
+        count_nodes("devices", "ready"), status.at("devices").size(),
+        FormatByteProgress(uploaded_bytes_));
+    return std::string();
+  }
+
+  StationClient& client_;
+  const ModelFileReader& model_;
+  std::string digest_;
+  std::string path_;
+  uint64_t total_bytes_;
+  uint64_t uploaded_bytes_ = 0;
+  uint64_t chunk_bytes_ = 4 * kMinUploadChunkBytes;
+  Json installation_count_;
+  std::string report_;
+};
+
+}  // namespace
+
+Result<std::string> InstallModel(StationClient& client,
+                                 const std::filesystem::path& model_directory, Duration timeout) {
+  CODEDLM_ASSIGN_OR_RETURN(const ModelFileReader model, ModelFileReader::Open(model_directory));
+  CODEDLM_RETURN_IF_ERROR(model.VerifySections());
+  CODEDLM_ASSIGN_OR_RETURN(const uint64_t total_bytes, model.GetFile().GetSize());
+  ModelInstaller installer(client, model, total_bytes);
+  CODEDLM_RETURN_IF_ERROR(
+      WaitForCompletion(timeout, [&] { return installer.AdvanceInstallation(); }));
+  return installer.GetReport();
+}
+
+}  // namespace codedlm

@@ -1,0 +1,210 @@
+#include "api/maintenance/rolling_upgrade.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <future>
+#include <set>
+
+#include "api/maintenance/drain.h"
+#include "api/maintenance/progress_wait.h"
+
+namespace codedlm {
+namespace {
+
+using StatusNodes = std::vector<StatusNode>;
+
+// An obstacle that lasts this long while no node recovers will not end by itself. Devices reconnect
+// to a restarted coordinator within this time.
+constexpr Duration kUpgradeSettleTime = std::chrono::seconds(8);
+
+std::string GetNodeText(const Json& status, StatusNode node, std::string_view key) {
+  return GetText(node.GetEntry(status), key);
+}
+
+std::string JoinNodeNames(const StatusNodes& nodes) {
+  std::vector<std::string> names;
+  for (const StatusNode node : nodes) names.push_back(node.GetName());
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+// A board can run a coordinator and a device, which restart together.
+StatusNodes ListBoardNodes(const Json& status, StatusNode node) {
+  StatusNodes nodes = ListStatusNodes(status);
+  const std::string address = GetNodeText(status, node, "address");
+  std::erase_if(nodes, [&](StatusNode other) {
+    return other != node && (address.empty() || GetNodeText(status, other, "address") != address);
+  });
+  return nodes;
+}
+
+Result<std::string> FindNodeAddress(const Json& status, StatusNode node) {
+  if (std::string address = GetNodeText(status, node, "address"); !address.empty()) return address;
+  // Version 0.1.0 reports only the URLs of coordinators.
+  const Result<ServerUrl> url = ParseServerUrl(GetNodeText(status, node, "url"));
+  if (url.IsOk()) return url->endpoint.host;
+  return MakeError(StatusCode::kNotFound, "the station reports no address of {}", node.GetName());
+}
+
+class RollingUpgrade {
+ public:
+  RollingUpgrade(StationClient& client, const UpgradeOptions& options)
+      : client_(client), options_(options) {}
+
+  Status UpgradeAllNodes() {
+    CODEDLM_RETURN_IF_ERROR(UpdateStatus());
+    while (true) {
+      StatusNodes nodes;
+      settle_start_time_ = std::chrono::steady_clock::now();
+      CODEDLM_RETURN_IF_ERROR(
+          WaitForCompletion(options_.timeout, [&] { return SelectNodes(nodes); }));
+      if (nodes.empty()) break;
+      CODEDLM_RETURN_IF_ERROR(UpgradeNodes(nodes));
+    }
+    const StatusNodes remaining_nodes = ListOutdatedNodes();
+    if (remaining_nodes.empty()) return {};
+    return MakeError(StatusCode::kUnavailable,
+                     "these nodes are unavailable, and all others have version {}: {}",
+                     options_.version, JoinNodeNames(remaining_nodes));
+  }
+
+ private:
+  Status UpdateStatus() {
+    CODEDLM_ASSIGN_OR_RETURN(status_, FetchBestStatus(client_));
+    return {};
+  }
+
+  std::string GetState(StatusNode node) const { return GetNodeText(status_, node, "state"); }
+
+  bool IsUpgraded(StatusNode node) const {
+    return GetNodeText(status_, node, "version") == options_.version;
+  }
+
+  // A device of another protocol is unavailable, but in contact.
+  bool IsInContact(StatusNode node) const {
+    const Json& seconds = GetMember(node.GetEntry(status_), "last_contact_seconds");
+    return GetState(node) != "unavailable" ||
+           (!node.is_coordinator && seconds.is_number() && seconds < 1);
+  }
+
+  StatusNodes ListOutdatedNodes() const {
+    StatusNodes nodes = ListStatusNodes(status_);
+    std::erase_if(nodes, [this](StatusNode node) {
+      return IsUpgraded(node) || GetState(node) == "excluded";
+    });
+    return nodes;
+  }
+
+  std::string FindObstacle(const StatusNodes& nodes) const {
+    for (const StatusNode node : nodes) {
+      if (const std::string obstacle = FindRestartObstacle(status_, node); !obstacle.empty()) {
+        return fmt::format("{} is not safe to restart: {}", node.GetName(), obstacle);
+      }
+    }
+    return {};
+  }
+
+  // As the `poll` of WaitForCompletion. Coordinator 0 is first, because it assigns the requests.
+  Result<std::string> SelectNodes(StatusNodes& selected_nodes) {
+    CODEDLM_RETURN_IF_ERROR(UpdateStatus());
+    StatusNodes nodes = ListOutdatedNodes();
+    if (nodes.empty()) return std::string();
+    std::string obstacle = "waiting for " + JoinNodeNames(nodes);
+    std::erase_if(nodes, [this](StatusNode node) { return !IsInContact(node); });
+    // Upgraded devices may be useless to the coordinators, so all of those must be able to follow.
+    for (const StatusNode node : nodes) {
+      if (node.is_coordinator && !FindStoreObstacle(status_, node.id).empty())
+        return FindObstacle({node});
+    }
+    for (const StatusNode node : nodes) {
+      obstacle = FindObstacle(ListBoardNodes(status_, node));
+      if (!obstacle.empty()) continue;
+      selected_nodes = ListBoardNodes(status_, node);
+      return std::string();
+    }
+    const TimePoint time = std::chrono::steady_clock::now();
+    if (std::ranges::any_of(ListStatusNodes(status_), [this](StatusNode node) {
+          return GetState(node) == "rebuilding" || GetState(node) == "recovering";
+        })) {
+      settle_start_time_ = time;
+    }
+    if (time - settle_start_time_ < kUpgradeSettleTime) return obstacle;
+    if (!nodes.empty()) selected_nodes = SelectUnsafeNodes(nodes);
+    return std::string();
+  }
+
+  StatusNodes SelectUnsafeNodes(const StatusNodes& nodes) const {
+    StatusNodes devices = nodes;
+    std::erase_if(devices, [this](StatusNode node) {
+      return ListBoardNodes(status_, node).front().is_coordinator;
+    });
+    const bool can_drain_station = IsUpgraded({/*is_coordinator=*/true, /*id=*/0});
+    return can_drain_station && !devices.empty() ? devices : ListBoardNodes(status_, nodes.front());
+  }
+
+  Status UpgradeNodes(const StatusNodes& nodes) {
+    const bool is_safe = FindObstacle(nodes).empty();
+    if (const StatusNode first = nodes.front(); first.is_coordinator) {
+      CODEDLM_RETURN_IF_ERROR(is_safe ? DrainNode(client_, first, options_.timeout)
+                                      : DrainCoordinator(client_, first.id, options_.timeout));
+    } else if (is_safe) {
+      return InstallPackages(nodes);
+    } else {
+      PrintProgress("the remaining devices restart together; new requests wait meanwhile");
+      CODEDLM_RETURN_IF_ERROR(DrainStation(client_, options_.timeout));
+    }
+    const Status installation = InstallPackages(nodes);
+    const Status resumption = WaitForCompletion(options_.timeout, [this]() -> Result<std::string> {
+      const Status status = ResumeStation(client_);
+      // Without an upgraded coordinator, nothing was drained.
+      if (status.GetCode() != StatusCode::kNotFound) CODEDLM_RETURN_IF_ERROR(status);
+      return std::string();
+    });
+    return installation.IsOk() ? resumption : installation;
+  }
+
+  Status InstallPackages(const StatusNodes& nodes) {
+    std::set<std::string> addresses;
+    for (const StatusNode node : nodes) {
+      CODEDLM_ASSIGN_OR_RETURN(const std::string address, FindNodeAddress(status_, node));
+      addresses.insert(address);
+    }
+    PrintProgress(
+        fmt::format("upgrading {} at {}", JoinNodeNames(nodes), fmt::join(addresses, ", ")));
+    std::vector<std::future<Status>> installations;
+    installations.reserve(addresses.size());
+    for (const std::string& address : addresses) {
+      installations.push_back(std::async(std::launch::async, options_.install_package, address));
+    }
+    for (std::future<Status>& installation : installations)
+      CODEDLM_RETURN_IF_ERROR(installation.get());
+    return WaitForCompletion(options_.timeout, [&]() -> Result<std::string> {
+      CODEDLM_RETURN_IF_ERROR(UpdateStatus());
+      StatusNodes pending_nodes = nodes;
+      std::erase_if(pending_nodes, [this](StatusNode node) { return HasReturned(node); });
+      if (pending_nodes.empty()) return std::string();
+      return fmt::format("waiting for {} with version {}", JoinNodeNames(pending_nodes),
+                         options_.version);
+    });
+  }
+
+  // A coordinator is paused until enough devices have its protocol.
+  bool HasReturned(StatusNode node) const {
+    const std::string state = GetState(node);
+    return state == "excluded" || (IsUpgraded(node) && state != "unavailable" &&
+                                   state != "recovering" && state != "rebuilding");
+  }
+
+  StationClient& client_;
+  const UpgradeOptions& options_;
+  Json status_;
+  TimePoint settle_start_time_;
+};
+
+}  // namespace
+
+Status UpgradeStation(StationClient& client, const UpgradeOptions& options) {
+  return RollingUpgrade(client, options).UpgradeAllNodes();
+}
+
+}  // namespace codedlm

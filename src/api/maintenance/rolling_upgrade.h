@@ -1,0 +1,19 @@
+#pragma once
+
+#include "api/client/station_client.h"
+
+namespace codedlm {
+
+struct UpgradeOptions {
+  std::string version;  // That of the package.
+  // Installs the package on a board, which restarts its nodes. Called on several threads at once.
+  std::function<Status(const std::string& address)> install_package;
+  Duration timeout{};  // That of WaitForCompletion, for each step.
+};
+
+// Upgrades every board that has another version, each as soon as it is safe to restart. The devices
+// that never become safe, as after a change of their protocol, restart together while the station
+// is drained. A second call continues an interrupted one.
+Status UpgradeStation(StationClient& client, const UpgradeOptions& options);
+
+}  // namespace codedlm

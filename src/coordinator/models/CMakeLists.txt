@@ -1,0 +1,1 @@
+codedlm_add_module(models DEPENDS codedlm_log codedlm_model TEST_DEPENDS codedlm_simulation)

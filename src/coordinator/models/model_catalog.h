@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/digest.h"
+#include "model/text/text_codec.h"
+
+namespace codedlm {
+
+// What the API needs of a model.
+struct ServedModel {
+  std::string name;
+  Digest digest{};
+  TextCodec codec;
+  // Returns an error, with the numbers, if a session of `token_count` tokens (the prompt and the
+  // longest answer) can never fit in memory. May be empty for a former model.
+  std::function<Status(uint32_t token_count)> check_memory_fit;
+};
+
+using SharedModel = std::shared_ptr<const ServedModel>;
+
+class ModelCatalog {
+ public:
+  virtual ~ModelCatalog() = default;
+
+  // Returns the model for new requests, or null if this coordinator has none.
+  virtual SharedModel GetCurrentModel() const = 0;
+  // Also finds a former model whose answers are still retained. Returns null for any other.
+  virtual SharedModel FindModel(const Digest& digest) const = 0;
+};
+
+}  // namespace codedlm

@@ -1,0 +1,204 @@
+#include "coordinator/models/model_changer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/models/disk_task.h"
+
+namespace codedlm {
+namespace {
+
+constexpr Duration kChangerTickInterval = std::chrono::milliseconds(100);
+constexpr Duration kDeletionInterval = std::chrono::minutes(10);
+
+// A coordinator that is down copies the model when it returns.
+bool IsPreparedEverywhere(const Digest& digest, const StationStatus& status,
+                          const std::vector<proto::ModelProgress>& progress) {
+  size_t prepared_count = 0;
+  for (size_t id = 0; id < progress.size(); ++id) {
+    if (status.coordinators[id].state == CoordinatorState::kUnavailable) continue;
+    if (progress[id].state() != proto::ModelProgress::READY ||
+        ReadDigest(progress[id].model_digest()) != digest) {
+      return false;
+    }
+    ++prepared_count;
+  }
+  return prepared_count > progress.size() / 2;
+}
+
+bool CanAnswerWithModel(const Digest& digest, const StationStatus& status) {
+  return std::ranges::any_of(status.coordinators, [&](const CoordinatorReport& report) {
+    return report.model_digest == digest && (report.state == CoordinatorState::kReady ||
+                                             report.state == CoordinatorState::kImpaired);
+  });
+}
+
+}  // namespace
+
+ModelChanger::ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, Transport& peers,
+                           RequestLog& log)
+    : options_(std::move(options)),
+      loop_(loop),
+      disk_(disk),
+      log_(log),
+      preparer_(loop, disk, options_.library, options_.load_model),
+      exchange_(loop, peers, disk, options_.library, preparer_),
+      timer_(loop, kChangerTickInterval, [this] { RunTick(); }),
+      deletion_timer_(loop, kDeletionInterval, [this] { DeleteUnusedModels(); }) {}
+
+Status ModelChanger::StartCurrentModel() {
+  for (const SharedModel& model : options_.library.LoadFormerModels()) {
+    known_models_[model->digest] = model;
+  }
+  if (const std::optional<ModelLocation> location = options_.library.FindCurrentModel()) {
+    spdlog::info("loading the model in {}", location->model_directory.string());
+    Status status = StartEngine(options_.load_model(*location));
+    if (status.GetCode() != StatusCode::kCorruption || !options_.library.DeleteModel(*location)) {
+      return status;
+    }
+    spdlog::error("deleted an installed model: {}", status.GetMessage());
+  }
+  spdlog::warn("there is no model; waiting for another coordinator or 'codedlm model install'");
+  return {};
+}
+
+// The record is read here, and not only at a tick, because it rejects the former model at once.
+SharedModel ModelChanger::GetCurrentModel() const {
+  const std::optional<MaintenanceRecord> record = log_.GetMaintenanceRecord();
+  const SharedModel& prepared = preparer_.GetPreparedModel();
+  return record && prepared && prepared->digest == record->model_digest ? prepared : current_model_;
+}
+
+SharedModel ModelChanger::FindModel(const Digest& digest) const {
+  const SharedModel& prepared = preparer_.GetPreparedModel();
+  if (prepared && prepared->digest == digest) return prepared;
+  const auto position = known_models_.find(digest);
+  return position == known_models_.end() ? nullptr : position->second;
+}
+
+void ModelChanger::InstallModel(const Digest& digest, RequestLog::StatusCallback on_done) {
+  const uint32_t count =
+      log_.GetMaintenanceRecord().value_or(MaintenanceRecord()).installation_count + 1;
+  log_.UpdateMaintenanceRecord(
+      [digest, count](MaintenanceRecord& record) {
+        record.next_model_digest = digest == record.model_digest ? kNoModel : digest;
+        record.installation_count = std::max(record.installation_count, count);
+      },
+      std::move(on_done));
+}
+
+std::vector<proto::ModelProgress> ModelChanger::ListProgress(const StationStatus& status) const {
+  std::vector<proto::ModelProgress> progress(status.coordinators.size());
+  for (const auto& [id, peer] : exchange_.GetPeerProgress()) progress.at(id) = peer;
+  progress.at(status.coordinator_id) = preparer_.GetProgress();
+  return progress;
+}
+
+void ModelChanger::RunTick() {
+  const std::optional<MaintenanceRecord> record = log_.GetMaintenanceRecord();
+  if (!record || is_replacing_engine_) return;
+  const Digest station_digest = FindStationDigest(*record);
+  const SharedModel prepared = preparer_.GetPreparedModel();
+  const bool is_engine_outdated = GetEngineDigest() != station_digest;
+  if (prepared && prepared->digest == station_digest) {
+    known_models_[station_digest] = current_model_ = prepared;
+    if (is_engine_outdated && !HasActiveRequest(GetEngineDigest())) {
+      return ReplaceEngine(station_digest);
+    }
+  }
+  // Requests for the station's model need its engine before a further change can start.
+  const bool needs_station_model =
+      record->next_model_digest == kNoModel ||
+      (is_engine_outdated && ((engine_model_ && current_model_->digest == station_digest) ||
+                              HasActiveRequest(station_digest)));
+  preparer_.RequireModel(needs_station_model ? station_digest : record->next_model_digest,
+                         record->installation_count, engine_model_, station_digest);
+  exchange_.RunTick();
+  AdvanceRecord(*record);
+}
+
+Digest ModelChanger::FindStationDigest(const MaintenanceRecord& record) const {
+  if (record.model_digest != kNoModel) return record.model_digest;
+  if (engine_model_) return engine_model_->digest;
+  for (const CoordinatorReport& report : log_.GetStationStatus().coordinators) {
+    if (report.model_digest != kNoModel && report.state != CoordinatorState::kOtherModel) {
+      return report.model_digest;
+    }
+  }
+  return kNoModel;
+}
+
+bool ModelChanger::HasActiveRequest(const Digest& digest) const {
+  return log_.GetStationStatus().active_request_counts.contains(digest);
+}
+
+void ModelChanger::AdvanceRecord(const MaintenanceRecord& record) {
+  if (is_updating_record_ || (record.next_model_digest == kNoModel && !record.is_switching_model)) {
+    return;
+  }
+  const StationStatus status = log_.GetStationStatus();
+  MaintenanceRecord advanced = record;
+  if (IsPreparedEverywhere(record.next_model_digest, status, ListProgress(status))) {
+    advanced.model_digest = std::exchange(advanced.next_model_digest, kNoModel);
+    advanced.is_switching_model = true;
+  } else if (CanAnswerWithModel(record.model_digest, status)) {
+    advanced.is_switching_model = false;
+  }
+  if (advanced == record) return;
+  is_updating_record_ = true;
+  log_.UpdateMaintenanceRecord(
+      [record, advanced](MaintenanceRecord& latest) {
+        if (latest == record) latest = advanced;
+      },
+      guard_.WrapCallback([this](const Status&) { is_updating_record_ = false; }));
+}
+
+// Two engines would not fit in memory, so the former one ends before the next model is loaded.
+void ModelChanger::ReplaceEngine(const Digest& digest) {
+  spdlog::info("switching to model {}", FormatModelFingerprint(digest));
+  const Digest former_digest = GetEngineDigest();
+  is_replacing_engine_ = true;
+  engine_model_.reset();
+  options_.stop_engine();
+  log_.SetGeneratorModel(kNoModel, {});
+  auto load_model = [this, digest, former_digest]() -> Result<LoadedModel> {
+    const ModelLibrary& library = options_.library;
+    const Status saved =
+        former_digest == kNoModel ? Status() : library.SaveTextBundle(former_digest);
+    // Neither file is needed before the next start.
+    for (const Status& status : {saved, library.SetCurrentModel(digest)}) {
+      if (!status.IsOk()) spdlog::warn("cannot record the model change: {}", status.GetMessage());
+    }
+    const std::optional<ModelLocation> location = library.FindModel(digest);
+    if (!location) return MakeError(StatusCode::kNotFound, "its file has been deleted");
+    return options_.load_model(*location);
+  };
+  RunDiskTask(disk_, load_model, guard_.WrapCallback([this](const Result<LoadedModel>& loaded) {
+    is_replacing_engine_ = false;
+    if (const Status status = StartEngine(loaded); !status.IsOk()) preparer_.RecordFailure(status);
+  }));
+}
+
+Status ModelChanger::StartEngine(const Result<LoadedModel>& loaded) {
+  CODEDLM_RETURN_IF_ERROR(loaded.GetStatus());
+  CODEDLM_RETURN_IF_ERROR(loaded->start_engine());
+  log_.SetGeneratorModel(loaded->model->digest, loaded->capacity);
+  known_models_[loaded->model->digest] = engine_model_ = current_model_ = loaded->model;
+  return {};
+}
+
+void ModelChanger::DeleteUnusedModels() {
+  if (known_models_.size() <= 1 || !engine_model_ || !log_.CheckStoreAccess().IsOk()) return;
+  std::set<Digest> used_digests = {engine_model_->digest, current_model_->digest};
+  for (const ListedRequest& listed : log_.ListRequests()) {
+    used_digests.insert(listed.request->model_digest);
+  }
+  std::erase_if(known_models_,
+                [&](const auto& entry) { return !used_digests.contains(entry.first); });
+  disk_.SubmitTask(
+      {.work = [this, used_digests](size_t) { options_.library.DeleteTextBundles(used_digests); },
+       .on_done = [] {}});
+}
+
+}  // namespace codedlm

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "coordinator/log/request_log.h"
+#include "coordinator/models/model_exchange.h"
+
+namespace codedlm {
+
+// Makes this coordinator follow the station's MaintenanceRecord, and advances that record:
+//
+// 1. Every coordinator prepares next_model_digest.
+// 2. Once all live ones have, it becomes model_digest. New requests use it from that revision on.
+// 3. A coordinator replaces its engine when no active request has the engine's model.
+//
+// Each step follows from the store and the disk alone, so it continues after any restart.
+class ModelChanger final : public ModelCatalog {
+ public:
+  struct Options {
+    ModelLibrary library;
+    ModelLoader load_model;
+    std::function<void()> stop_engine;
+  };
+
+  // Becomes the handler of `peers`. `disk` has one worker, which must end before this object.
+  ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, Transport& peers,
+               RequestLog& log);
+  ~ModelChanger() override { options_.stop_engine(); }
+
+  // Starts the engine, if the disk has a model. Blocks; call it before the loop runs.
+  Status StartCurrentModel();
+
+  SharedModel GetCurrentModel() const override;
+  SharedModel FindModel(const Digest& digest) const override;
+
+  // Starts step 1, and abandons any other model that is in that step.
+  void InstallModel(const Digest& digest, RequestLog::StatusCallback on_done);
+  ModelPreparer& GetPreparer() { return preparer_; }
+  // By coordinator id.
+  std::vector<proto::ModelProgress> ListProgress(const StationStatus& status) const;
+
+ private:
+  void RunTick();
+  Digest GetEngineDigest() const { return engine_model_ ? engine_model_->digest : kNoModel; }
+  Digest FindStationDigest(const MaintenanceRecord& record) const;
+  bool HasActiveRequest(const Digest& digest) const;
+  void AdvanceRecord(const MaintenanceRecord& record);
+  void ReplaceEngine(const Digest& digest);
+  Status StartEngine(const Result<LoadedModel>& loaded);
+  void DeleteUnusedModels();
+
+  const Options options_;
+  EventLoop& loop_;
+  TaskRunner& disk_;
+  RequestLog& log_;
+  ModelPreparer preparer_;
+  ModelExchange exchange_;
+  SharedModel engine_model_;   // Null while there is no engine.
+  SharedModel current_model_;  // Differs from engine_model_ between steps 2 and 3.
+  std::map<Digest, SharedModel> known_models_;
+  bool is_updating_record_ = false;
+  bool is_replacing_engine_ = false;
+  CallbackGuard guard_;
+  PeriodicTimer timer_;
+  PeriodicTimer deletion_timer_;
+};
+
+}  // namespace codedlm

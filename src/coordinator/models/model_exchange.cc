@@ -1,0 +1,96 @@
+#include "coordinator/models/model_exchange.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/models/disk_task.h"
+
+namespace codedlm {
+namespace {
+
+// Heartbeats share the connection, and wait behind at most one chunk of this size.
+constexpr uint64_t kPeerChunkBytes = 64 << 10;
+constexpr Duration kPeerChunkTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+ModelExchange::ModelExchange(EventLoop& loop, Transport& peers, TaskRunner& disk,
+                             const ModelLibrary& library, ModelPreparer& preparer)
+    : loop_(loop), peers_(peers), disk_(disk), library_(library), preparer_(preparer) {
+  peers_.SetHandler(*this);
+}
+
+void ModelExchange::RunTick() {
+  const std::string progress = preparer_.GetProgress().SerializeAsString();
+  if (progress != std::exchange(sent_progress_, progress)) {
+    for (const auto& [id, peer] : peer_progress_) SendProgress(id);
+    if (preparer_.GetProgress().state() == proto::ModelProgress::FAILED) ++source_index_;
+  }
+  if (request_time_ && loop_.GetTime() - *request_time_ < kPeerChunkTimeout) return;
+  if (request_time_) ++source_index_;
+  RequestChunk();
+}
+
+void ModelExchange::RequestChunk() {
+  request_time_.reset();
+  const proto::ModelProgress& own = preparer_.GetProgress();
+  if (own.state() != proto::ModelProgress::COPYING) return;
+  std::vector<uint32_t> source_ids;
+  for (const auto& [id, peer] : peer_progress_) {
+    if (peer.state() == proto::ModelProgress::READY && peer.model_digest() == own.model_digest()) {
+      source_ids.push_back(id);
+    }
+  }
+  if (source_ids.empty()) return;
+  const uint32_t source_id = source_ids[source_index_ % source_ids.size()];
+  proto::ModelMessage message;
+  proto::ModelChunk& request = *message.mutable_chunk_request();
+  request.set_model_digest(own.model_digest());
+  request.set_offset(own.copied_bytes());
+  request.set_total_bytes(peer_progress_.at(source_id).copied_bytes());
+  peers_.SendFrame(source_id, {.header = message.SerializeAsString()});
+  request_time_ = loop_.GetTime();
+}
+
+void ModelExchange::SendChunk(uint32_t peer_id, const proto::ModelChunk& request) {
+  const std::optional<Digest> digest = ReadDigest(request.model_digest());
+  if (!digest) return;
+  RunDiskTask(
+      disk_,
+      [this, digest, request] {
+        return library_.ReadChunk(*digest, request.offset(), kPeerChunkBytes);
+      },
+      guard_.WrapCallback([this, peer_id, request](Result<Bytes> bytes) {
+        if (!bytes.IsOk()) {
+          return spdlog::warn("cannot send the model to coordinator {}: {}", peer_id,
+                              bytes.GetStatus().GetMessage());
+        }
+        proto::ModelMessage message;
+        *message.mutable_chunk() = request;
+        peers_.SendFrame(peer_id, {message.SerializeAsString(), ShareBytes(*std::move(bytes))});
+      }));
+}
+
+void ModelExchange::SendProgress(uint32_t peer_id) {
+  proto::ModelMessage message;
+  *message.mutable_progress() = preparer_.GetProgress();
+  peers_.SendFrame(peer_id, {.header = message.SerializeAsString()});
+}
+
+void ModelExchange::OnConnected(const PeerIdentity& peer) {
+  peer_progress_[peer.index].Clear();
+  sent_progress_.clear();  // The next tick sends it.
+}
+
+void ModelExchange::OnFrame(uint32_t peer_index, Frame frame) {
+  proto::ModelMessage message;
+  if (!message.ParseFromString(frame.header)) return;
+  if (message.has_progress()) peer_progress_[peer_index] = message.progress();
+  if (message.has_chunk_request()) SendChunk(peer_index, message.chunk_request());
+  if (!message.has_chunk()) return;
+  preparer_.AppendChunk(message.chunk(), std::move(frame.payload),
+                        guard_.WrapCallback([this](const Status& status) {
+                          if (status.IsOk()) RequestChunk();
+                        }));
+}
+
+}  // namespace codedlm

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "base/transport.h"
+#include "coordinator/models/model_preparer.h"
+
+namespace codedlm {
+
+// Tells the other coordinators the preparer's progress, feeds the preparer from one that has
+// checked the model, and serves their copies.
+class ModelExchange final : private TransportHandler {
+ public:
+  // Becomes the handler of `peers`.
+  ModelExchange(EventLoop& loop, Transport& peers, TaskRunner& disk, const ModelLibrary& library,
+                ModelPreparer& preparer);
+
+  void RunTick();
+  // By coordinator id, for the connected ones. One that has reported nothing has no digest.
+  const std::map<uint32_t, proto::ModelProgress>& GetPeerProgress() const { return peer_progress_; }
+
+ private:
+  void RequestChunk();
+  void SendChunk(uint32_t peer_id, const proto::ModelChunk& request);
+  void SendProgress(uint32_t peer_id);
+
+  void OnConnected(const PeerIdentity& peer) override;
+  void OnFrame(uint32_t peer_index, Frame frame) override;
+  void OnDisconnected(uint32_t peer_index) override { peer_progress_.erase(peer_index); }
+
+  EventLoop& loop_;
+  Transport& peers_;
+  TaskRunner& disk_;
+  const ModelLibrary& library_;
+  ModelPreparer& preparer_;
+  std::map<uint32_t, proto::ModelProgress> peer_progress_;
+  std::string sent_progress_;
+  std::optional<TimePoint> request_time_;  // Of the one outstanding chunk.
+  size_t source_index_ = 0;  // Among the peers that have the model. A failure advances it.
+  CallbackGuard guard_;
+};
+
+}  // namespace codedlm

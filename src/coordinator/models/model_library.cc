@@ -1,0 +1,199 @@
+#include "coordinator/models/model_library.h"
+
+#include <spdlog/spdlog.h>
+
+#include "model/model_file.h"
+#include "model/model_sections.h"
+
+namespace codedlm {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kCurrentFileName = "current";
+constexpr std::string_view kPartialKind = "partial";
+constexpr std::string_view kWeightsKind = "weights";
+constexpr std::string_view kTextKind = "text";
+// Twice the free space below which the store refuses requests.
+constexpr uint64_t kStoreReserveBytes = uint64_t{512} << 20;
+
+// A file that cannot be examined counts as present, so that opening it reports the cause.
+bool HasModelFile(const fs::path& directory) {
+  std::error_code error;
+  return fs::exists(directory / kModelFileName, error) || error;
+}
+
+Status CheckCopySpace(const fs::path& directory, uint64_t offset, uint64_t total_bytes) {
+  // An eighth covers the copy of the embeddings and the weight keys.
+  const uint64_t required_bytes = total_bytes - offset + total_bytes / 8 + kStoreReserveBytes;
+  std::error_code error;
+  const uint64_t free_bytes = fs::space(directory, error).available;
+  if (free_bytes >= required_bytes) return {};
+  return MakeError(StatusCode::kResourceExhausted, "{} has {} MB free, and the model needs {} MB",
+                   directory.string(), free_bytes / 1'000'000, required_bytes / 1'000'000);
+}
+
+Result<SharedModel> LoadFormerModel(const fs::path& directory, const Digest& digest) {
+  CODEDLM_ASSIGN_OR_RETURN(const ModelFileReader file, ModelFileReader::Open(directory));
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, file.ReadSection(kTextBundleSection));
+  const ModelConfig& config = file.GetIndex().config;
+  CODEDLM_ASSIGN_OR_RETURN(TextCodec codec,
+                           TextCodec::Load(bundle, config.vocabulary_size, config.context_length));
+  return std::make_shared<const ServedModel>(
+      ServedModel{file.GetIndex().name, digest, std::move(codec)});
+}
+
+Status VerifyModelFile(const fs::path& directory, const Digest& digest) {
+  CODEDLM_ASSIGN_OR_RETURN(const ModelFileReader file, ModelFileReader::Open(directory));
+  if (file.GetDigest() == digest) return file.VerifySections();
+  return MakeError(StatusCode::kCorruption, "the model file has digest {}, expected {}",
+                   FormatHex(file.GetDigest()), FormatHex(digest));
+}
+
+}  // namespace
+
+ModelLibrary::ModelLibrary(fs::path model_directory, const fs::path& data_directory)
+    : configured_location_{std::move(model_directory), data_directory},
+      directory_(data_directory / "models") {
+  const Result<ModelFileReader> file = ModelFileReader::Open(configured_location_.model_directory);
+  if (file.IsOk()) configured_digest_ = file->GetDigest();
+}
+
+fs::path ModelLibrary::GetDirectory(std::string_view kind, const Digest& digest) const {
+  return directory_ / kind / FormatHex(digest);
+}
+
+std::vector<Digest> ModelLibrary::ListDigests(std::string_view kind) const {
+  std::vector<Digest> digests;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory_ / kind, error)) {
+    if (const auto digest = ParseHexDigest(entry.path().filename().string())) {
+      digests.push_back(*digest);
+    }
+  }
+  return digests;
+}
+
+void ModelLibrary::DeleteDirectories(std::string_view kind,
+                                     const std::set<Digest>& kept_digests) const {
+  for (const Digest& digest : ListDigests(kind)) {
+    if (!kept_digests.contains(digest)) DeleteModel({GetDirectory(kind, digest)});
+  }
+}
+
+bool ModelLibrary::DeleteModel(const ModelLocation& location) const {
+  if (location.model_directory == configured_location_.model_directory) return false;
+  std::error_code error;
+  fs::remove_all(location.model_directory, error);
+  if (error)
+    spdlog::warn("cannot delete {}: {}", location.model_directory.string(), error.message());
+  return !error;
+}
+
+std::optional<ModelLocation> ModelLibrary::FindCurrentModel() const {
+  if (const Result<Bytes> text = ReadFile(directory_ / kCurrentFileName); text.IsOk()) {
+    const std::optional<Digest> digest = ParseHexDigest(ViewText(*text));
+    return digest ? FindModel(*digest) : std::nullopt;
+  }
+  if (!HasModelFile(configured_location_.model_directory)) return std::nullopt;
+  return configured_location_;
+}
+
+Status ModelLibrary::SetCurrentModel(const Digest& digest) const {
+  CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory_));
+  return WriteFileAtomically(directory_ / kCurrentFileName, {ViewBytes(FormatHex(digest))});
+}
+
+std::optional<ModelLocation> ModelLibrary::FindModel(const Digest& digest) const {
+  const fs::path directory = GetDirectory(kWeightsKind, digest);
+  if (HasModelFile(directory)) return ModelLocation{directory, directory};
+  if (digest == configured_digest_) return configured_location_;
+  return std::nullopt;
+}
+
+Result<uint64_t> ModelLibrary::StartCopy(const Digest& digest,
+                                         const std::set<Digest>& kept_digests) const {
+  DeleteDirectories(kWeightsKind, kept_digests);
+  DeleteDirectories(kPartialKind, {digest});
+  const fs::path directory = GetDirectory(kPartialKind, digest);
+  CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory));
+  CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForUpdate(directory / kModelFileName));
+  CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
+  // A power loss may have ended the last sync.
+  return size - std::min(size, kSyncIntervalBytes + size % kSyncIntervalBytes);
+}
+
+Status ModelLibrary::AppendChunk(const Digest& digest, uint64_t offset, ByteView chunk,
+                                 uint64_t total_bytes) const {
+  const fs::path directory = GetDirectory(kPartialKind, digest);
+  CODEDLM_RETURN_IF_ERROR(CheckCopySpace(directory_, offset, total_bytes));
+  CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForUpdate(directory / kModelFileName));
+  CODEDLM_RETURN_IF_ERROR(file.WriteBytes(offset, chunk));
+  return offset % kSyncIntervalBytes + chunk.size() >= kSyncIntervalBytes ||
+                 offset + chunk.size() == total_bytes
+             ? file.SyncToDisk()
+             : Status();
+}
+
+Result<ModelLocation> ModelLibrary::VerifyModel(const Digest& digest) const {
+  const std::optional<ModelLocation> existing = FindModel(digest);
+  const ModelLocation source = existing.value_or(ModelLocation{GetDirectory(kPartialKind, digest)});
+  if (Status status = VerifyModelFile(source.model_directory, digest); !status.IsOk()) {
+    if (!existing || status.GetCode() == StatusCode::kCorruption) DeleteModel(source);
+    return status;
+  }
+  if (existing) return *existing;
+  const fs::path directory = GetDirectory(kWeightsKind, digest);
+  CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory));
+  CODEDLM_RETURN_IF_ERROR(
+      RenameDurably(source.model_directory / kModelFileName, directory / kModelFileName));
+  return ModelLocation{directory, directory};
+}
+
+Result<Bytes> ModelLibrary::ReadChunk(const Digest& digest, uint64_t offset,
+                                      uint64_t max_bytes) const {
+  const std::optional<ModelLocation> location = FindModel(digest);
+  if (!location)
+    return MakeError(StatusCode::kNotFound, "no model has digest {}", FormatHex(digest));
+  CODEDLM_ASSIGN_OR_RETURN(const File file,
+                           File::OpenForReading(location->model_directory / kModelFileName));
+  CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
+  Bytes chunk(std::min(max_bytes, size - std::min(size, offset)));
+  CODEDLM_RETURN_IF_ERROR(file.ReadBytes(offset, chunk));
+  return chunk;
+}
+
+Status ModelLibrary::SaveTextBundle(const Digest& digest) const {
+  const ModelLocation location = FindModel(digest).value_or(configured_location_);
+  CODEDLM_ASSIGN_OR_RETURN(const ModelFileReader file,
+                           ModelFileReader::Open(location.model_directory));
+  if (file.GetDigest() != digest) {
+    return MakeError(StatusCode::kNotFound, "the file of model {} was replaced", FormatHex(digest));
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, file.ReadSection(kTextBundleSection));
+  CODEDLM_ASSIGN_OR_RETURN(const auto writer,
+                           ModelFileWriter::Create(GetDirectory(kTextKind, digest),
+                                                   file.GetIndex().name, file.GetIndex().config));
+  CODEDLM_RETURN_IF_ERROR(writer->AddSection(kTextBundleSection, bundle));
+  return writer->Commit();
+}
+
+std::vector<SharedModel> ModelLibrary::LoadFormerModels() const {
+  std::vector<SharedModel> models;
+  for (const Digest& digest : ListDigests(kTextKind)) {
+    if (Result<SharedModel> model = LoadFormerModel(GetDirectory(kTextKind, digest), digest);
+        model.IsOk()) {
+      models.push_back(*std::move(model));
+    } else {
+      spdlog::warn("the answers of a former model are unreadable: {}",
+                   model.GetStatus().GetMessage());
+    }
+  }
+  return models;
+}
+
+void ModelLibrary::DeleteTextBundles(const std::set<Digest>& kept_digests) const {
+  DeleteDirectories(kTextKind, kept_digests);
+}
+
+}  // namespace codedlm

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "coordinator/log/maintenance_record.h"
+#include "coordinator/models/model_catalog.h"
+
+namespace codedlm {
+
+struct ModelLocation {
+  std::filesystem::path model_directory;
+  std::filesystem::path cache_directory;  // For files that are derived from the model.
+};
+
+// The models on a coordinator's disk: the one in model_directory, which is only read, and those in
+// data_directory/models:
+//
+//   current                   the digest of the model that the engine last ran, in hexadecimal
+//   partial/DIGEST/model.bin  a prefix of a model file, unchecked
+//   weights/DIGEST/           a model directory, which is also its cache directory
+//   text/DIGEST/model.bin     a model file with only the text bundle of a former model
+//
+// Every method blocks. Any one thread at a time may call them.
+class ModelLibrary {
+ public:
+  // A partial file is synced at each multiple of this size. That bounds the stall of the store's
+  // own syncs, and what a restart copies again.
+  static constexpr uint64_t kSyncIntervalBytes = 4 << 20;
+
+  ModelLibrary(std::filesystem::path model_directory, const std::filesystem::path& data_directory);
+
+  // Returns the model to start with, or nullopt if the disk has none.
+  std::optional<ModelLocation> FindCurrentModel() const;
+  Status SetCurrentModel(const Digest& digest) const;
+  std::optional<ModelLocation> FindModel(const Digest& digest) const;
+
+  // Deletes the weights of all other models but `kept_digests`, and returns the size from which
+  // the copy of `digest` continues.
+  Result<uint64_t> StartCopy(const Digest& digest, const std::set<Digest>& kept_digests) const;
+  // Fails with kResourceExhausted if the rest of the model would leave the store too little space.
+  Status AppendChunk(const Digest& digest, uint64_t offset, ByteView chunk,
+                     uint64_t total_bytes) const;
+  // Checks a model or a complete copy against all its digests. A damaged one is deleted.
+  Result<ModelLocation> VerifyModel(const Digest& digest) const;
+  // Does nothing for the model in model_directory. Returns whether it has deleted the model.
+  bool DeleteModel(const ModelLocation& location) const;
+  Result<Bytes> ReadChunk(const Digest& digest, uint64_t offset, uint64_t max_bytes) const;
+
+  Status SaveTextBundle(const Digest& digest) const;
+  std::vector<SharedModel> LoadFormerModels() const;
+  void DeleteTextBundles(const std::set<Digest>& kept_digests) const;
+
+ private:
+  std::filesystem::path GetDirectory(std::string_view kind, const Digest& digest) const;
+  std::vector<Digest> ListDigests(std::string_view kind) const;
+  void DeleteDirectories(std::string_view kind, const std::set<Digest>& kept_digests) const;
+
+  ModelLocation configured_location_;
+  std::filesystem::path directory_;
+  Digest configured_digest_ = kNoModel;
+};
+
+}  // namespace codedlm

@@ -1,0 +1,139 @@
+#include "coordinator/models/model_preparer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/log/records.h"
+#include "coordinator/models/disk_task.h"
+#include "model/model_file.h"
+
+namespace codedlm {
+namespace {
+
+using proto::ModelProgress;
+
+// A retry can write the whole model again, so a lasting fault must not repeat it often.
+constexpr Duration kMinPreparationRetryDelay = std::chrono::seconds(10);
+constexpr Duration kMaxPreparationRetryDelay = std::chrono::hours(12);
+
+struct StoredModel {
+  uint64_t byte_count = 0;
+  bool is_complete = false;
+};
+
+Result<StoredModel> FindOrStartCopy(const ModelLibrary& library, const Digest& digest,
+                                    const std::set<Digest>& kept_digests) {
+  if (const std::optional<ModelLocation> location = library.FindModel(digest)) {
+    CODEDLM_ASSIGN_OR_RETURN(const File file,
+                             File::OpenForReading(location->model_directory / kModelFileName));
+    CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
+    return StoredModel{size, /*is_complete=*/true};
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const uint64_t offset, library.StartCopy(digest, kept_digests));
+  return StoredModel{offset};
+}
+
+}  // namespace
+
+ModelPreparer::ModelPreparer(EventLoop& loop, TaskRunner& disk, const ModelLibrary& library,
+                             ModelLoader load)
+    : loop_(loop), disk_(disk), library_(library), load_(std::move(load)) {}
+
+void ModelPreparer::RequireModel(const Digest& digest, uint32_t installation_count,
+                                 const SharedModel& running_model, const Digest& station_digest) {
+  if (digest != digest_ || installation_count != progress_.installation_count()) retry_delay_ = {};
+  const bool is_retry_due =
+      progress_.state() == ModelProgress::FAILED && loop_.GetTime() - failure_time_ >= retry_delay_;
+  if (digest != digest_ || is_retry_due) {
+    digest_ = digest;
+    StartPreparation(running_model, station_digest);
+  }
+  progress_.set_installation_count(installation_count);
+}
+
+void ModelPreparer::StartPreparation(const SharedModel& running_model,
+                                     const Digest& station_digest) {
+  attempt_guard_.emplace();
+  prepared_model_.reset();
+  is_appending_ = false;
+  progress_.Clear();
+  if (digest_ == kNoModel) return;
+  progress_.set_model_digest(std::string(ViewText(digest_)));
+  const std::set<Digest> kept_digests = {station_digest,
+                                         running_model ? running_model->digest : kNoModel};
+  RunDiskTask(
+      disk_,
+      [this, digest = digest_, kept_digests] {
+        return FindOrStartCopy(library_, digest, kept_digests);
+      },
+      attempt_guard_->WrapCallback([this, running_model](const Result<StoredModel>& stored) {
+        if (!stored.IsOk()) return RecordFailure(stored.GetStatus());
+        progress_.set_copied_bytes(stored->byte_count);
+        if (!stored->is_complete) return progress_.set_state(ModelProgress::COPYING);
+        if (!running_model || running_model->digest != digest_) return CheckModel();
+        prepared_model_ = running_model;
+        progress_.set_state(ModelProgress::READY);
+      }));
+}
+
+void ModelPreparer::AppendChunk(const proto::ModelChunk& chunk, SharedBytes bytes,
+                                std::function<void(Status)> on_done) {
+  if (chunk.total_bytes() > kMaxModelBytes || chunk.offset() > chunk.total_bytes() ||
+      bytes->empty() || bytes->size() > chunk.total_bytes() - chunk.offset()) {
+    return on_done(MakeError(
+        StatusCode::kInvalidArgument,
+        "{} bytes at offset {} are no chunk of a model of {} bytes; a model has at most {} bytes",
+        bytes->size(), chunk.offset(), chunk.total_bytes(), kMaxModelBytes));
+  }
+  if (chunk.model_digest() != progress_.model_digest() || is_appending_ ||
+      progress_.state() != ModelProgress::COPYING || chunk.offset() != progress_.copied_bytes()) {
+    return on_done(MakeError(StatusCode::kConflict,
+                             "the coordinator expects no chunk of this model at offset {}",
+                             chunk.offset()));
+  }
+  is_appending_ = true;
+  const uint64_t end_offset = chunk.offset() + bytes->size();
+  RunDiskTask(
+      disk_,
+      [this, digest = digest_, chunk, bytes = std::move(bytes)] {
+        return library_.AppendChunk(digest, chunk.offset(), *bytes, chunk.total_bytes());
+      },
+      [on_done = std::move(on_done), record_result = attempt_guard_->WrapCallback(
+                                         [this, chunk, end_offset](const Status& status) {
+                                           is_appending_ = false;
+                                           if (!status.IsOk()) return RecordFailure(status);
+                                           progress_.set_copied_bytes(end_offset);
+                                           if (end_offset == chunk.total_bytes()) CheckModel();
+                                         })](const Status& status) mutable {
+        record_result(status);
+        on_done(status);
+      });
+}
+
+void ModelPreparer::CheckModel() {
+  progress_.set_state(ModelProgress::CHECKING);
+  RunDiskTask(
+      disk_,
+      [this, digest = digest_]() -> Result<SharedModel> {
+        CODEDLM_ASSIGN_OR_RETURN(const ModelLocation location, library_.VerifyModel(digest));
+        // Loading saves the weight keys, so the switch only has to read them.
+        CODEDLM_ASSIGN_OR_RETURN(const LoadedModel loaded, load_(location));
+        return loaded.model;
+      },
+      attempt_guard_->WrapCallback([this](const Result<SharedModel>& model) {
+        if (!model.IsOk()) return RecordFailure(model.GetStatus());
+        spdlog::info("model {} is copied and checked", FormatModelFingerprint(digest_));
+        prepared_model_ = *model;
+        progress_.set_state(ModelProgress::READY);
+      }));
+}
+
+void ModelPreparer::RecordFailure(const Status& error) {
+  spdlog::error("cannot prepare model {}: {}", FormatModelFingerprint(digest_), error.GetMessage());
+  prepared_model_.reset();
+  progress_.set_state(ModelProgress::FAILED);
+  progress_.set_error(error.GetMessage());
+  failure_time_ = loop_.GetTime();
+  retry_delay_ = std::clamp(4 * retry_delay_, kMinPreparationRetryDelay, kMaxPreparationRetryDelay);
+}
+
+}  // namespace codedlm

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "base/event_loop.h"
+#include "base/task_runner.h"
+#include "coordinator/log/log_options.h"
+#include "coordinator/models/model_exchange.pb.h"
+#include "coordinator/models/model_library.h"
+
+namespace codedlm {
+
+struct LoadedModel {
+  SharedModel model;
+  CacheCapacity capacity;
+  std::function<Status()> start_engine;  // Call it at most once, on the loop.
+};
+
+// Blocks. Fails if the model does not suit this coordinator's configuration.
+using ModelLoader = std::function<Result<LoadedModel>(const ModelLocation&)>;
+
+// Brings one model onto this coordinator's disk, and proves that the coordinator can run it.
+class ModelPreparer {
+ public:
+  static constexpr uint64_t kMaxModelBytes = uint64_t{1} << 40;
+
+  ModelPreparer(EventLoop& loop, TaskRunner& disk, const ModelLibrary& library, ModelLoader load);
+
+  // Call periodically. `running_model` is the engine's, which needs no preparation, or null. A copy
+  // deletes all models but that one and `station_digest`.
+  void RequireModel(const Digest& digest, uint32_t installation_count,
+                    const SharedModel& running_model, const Digest& station_digest);
+  // Fails with kConflict unless the chunk continues the required model's copy.
+  void AppendChunk(const proto::ModelChunk& chunk, SharedBytes bytes,
+                   std::function<void(Status)> on_done);
+  // Reports `error`, and prepares the model again after a delay.
+  void RecordFailure(const Status& error);
+
+  const proto::ModelProgress& GetProgress() const { return progress_; }
+  // Null unless the state is READY.
+  const SharedModel& GetPreparedModel() const { return prepared_model_; }
+
+ private:
+  void StartPreparation(const SharedModel& running_model, const Digest& station_digest);
+  void CheckModel();
+
+  EventLoop& loop_;
+  TaskRunner& disk_;
+  const ModelLibrary& library_;
+  ModelLoader load_;
+  Digest digest_ = kNoModel;
+  proto::ModelProgress progress_;
+  SharedModel prepared_model_;
+  bool is_appending_ = false;
+  TimePoint failure_time_;
+  Duration retry_delay_{};
+  std::optional<CallbackGuard> attempt_guard_;
+};
+
+}  // namespace codedlm

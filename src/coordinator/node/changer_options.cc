@@ -1,0 +1,33 @@
+#include "coordinator/node/changer_options.h"
+
+#include "coordinator/node/node_options.h"
+
+namespace codedlm {
+
+ModelChanger::Options MakeChangerOptions(const CoordinatorConfig& config,
+                                         const std::shared_ptr<DamageCounter>& damage,
+                                         EngineHost& engine, FleetGenerator* fleet) {
+  auto load_model = [&config, damage, &engine,
+                     fleet](const ModelLocation& location) -> Result<LoadedModel> {
+    CODEDLM_ASSIGN_OR_RETURN(EngineOptions loaded, LoadEngineOptions(config, location));
+    const auto options = std::make_shared<EngineOptions>(std::move(loaded));
+    options->damage = damage;
+    const auto model = std::make_shared<const ServedModel>(
+        ServedModel{options->model.GetName(), options->model.GetDigest(), options->codec,
+                    std::bind_front(&MemoryPlan::CheckSessionFits, options->memory_plan)});
+    auto start_engine = [&engine, fleet, options, model]() -> Status {
+      CODEDLM_RETURN_IF_ERROR(engine.StartEngine(std::move(*options)));
+      if (fleet != nullptr) fleet->SetModel(model->digest, model->codec, model->check_memory_fit);
+      return {};
+    };
+    return LoadedModel{model, GetCacheCapacity(options->memory_plan), std::move(start_engine)};
+  };
+  return {.library = {config.model_directory, config.data_directory},
+          .load_model = std::move(load_model),
+          .stop_engine = [&engine, fleet] {
+            engine.StopEngine();
+            if (fleet != nullptr) fleet->ClearModel();
+          }};
+}
+
+}  // namespace codedlm
