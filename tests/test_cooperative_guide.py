@@ -71,8 +71,10 @@ class Cooperative:
         """Runs the guide's command with this site's addresses, and with a small layout."""
         command = get_guide_blocks("Add a station")[0].replace("10.1.0", SUBNETS[site])
         self.run_script(
-            command.replace("cooperative/stations/north", directory)
-            + f" --devices {DEVICE_COUNT} -k 1 -f 0 --device-option data_directory=data"
+            command.replace("cooperative/stations/north", directory).replace(
+                "--boards 14", f"--boards {3 + DEVICE_COUNT} -f 0"
+            )
+            + " --device-option data_directory=data"
             + f" thread_count=1 --coordinator-option model_directory={self._model}"
             + " thread_count=1"
         )
@@ -123,7 +125,7 @@ class Cooperative:
     def make_ask_command(self, site, key, coordinator_id=0):
         return (
             f"exec codedlm ask --url https://{SUBNETS[site]}.{10 + coordinator_id}:8443"
-            f" --ca-file cooperative/stations/{site}/authority/coordinator-ca.pem"
+            " --ca-file cooperative/root-ca.pem"
             f" --api-key {key} --max-tokens 8 --seed 1 Maize"
         )
 

@@ -18,8 +18,7 @@ TEST(MemberListTest, SpreadsheetDialectsGiveTheSameNames) {
            "name\nJosé García\nAna O'Neil\n",
            "\ufeff\"Name\",\"Station\"\r\n\"José García\",\"a, \"\"b\"\"\r\nc\"\r\nAna O'Neil,d",
            "sep=;\rMembers of 2027;;\r;;\rId;Full Name;\r1;José García;\r;;\r2;Ana O'Neil;\r",
-           "station\tNAME \nnorth\t Jose\u0301\u00a0 Garci\u0301a\u200b\nstation\tNAME\n\tAna "
-           "O'Neil\n",
+           "id\tNAME \n1\t Jose\u0301\u00a0 García\u200b\nid\tNAME\n\tAna O'Neil\n",
            "Last name, First name\nGarcía, José\n\"O'Neil\", \"Ana\"\n",
            ";Nombre;Apellidos;Notas, dudas\n;José;García;a,b\n;Ana;O'Neil\n",
            "user,hectares\nJosé García,1\nAna O'Neil,2\nTotal,3\n",

@@ -44,7 +44,8 @@ Result<std::string> InitializeStation(const StationDirectory& directory, InitOpt
     return fmt::format(
         "Created a station of {} boards, with the administrator's API key in {}.\n"
         "Start the blank boards, and run on their LAN: codedlm station setup --directory {} "
-        "--coordinator-boards SERIAL,...\n",
+        "--coordinator-boards SERIAL,...\n"
+        "If the cooperative has other stations, tell them with: codedlm cooperative sync\n",
         spec.ListBoards().size(), directory.GetApiKeyFile().string(), directory.GetPath().string());
   }
   return fmt::format(

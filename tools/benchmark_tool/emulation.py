@@ -85,7 +85,8 @@ def run_switch(
 ) -> Iterator[None]:
     """Replaces the bridge and its token buckets between nodes. Clients still use the bridge."""
     namespace, rate = station.cluster["switch_namespace"], station.cluster["link_mbit_per_s"]
-    ports = [node.entry["switch_interface"] for node in station.nodes]
+    # Two nodes on one board share a port.
+    ports = {node.entry["switch_interface"]: node for node in station.nodes}
 
     def set_port_isolation(state: str) -> None:
         script = "".join(f"link set dev {port} isolated {state}\n" for port in ports)
@@ -99,13 +100,13 @@ def run_switch(
     ):
         try:
             set_port_isolation("on")
-            for node in station.nodes:
+            for node in ports.values():
                 for end_namespace, interface in list_link_ends(station, node):
                     run_command("tc", "-n", end_namespace, "qdisc", "del", "dev", interface, "root")
             yield
         finally:
             set_port_isolation("off")
-            for node in station.nodes:
+            for node in ports.values():
                 NetworkFaults(station).set_link_rate(node, rate)
 
 

@@ -38,7 +38,12 @@ Result<proto::NodeFiles> MakeNodeFiles(const std::filesystem::path& coordinator_
 }
 
 std::string ComputeFilesDigest(const proto::NodeFiles& files) {
-  return FormatHex(ComputeDigest(ViewBytes(files.SerializeAsString())));
+  proto::NodeFiles compared_files = files;
+  for (proto::NodeFiles::File& file : *compared_files.mutable_files()) {
+    // A running coordinator learns new records without a restart.
+    if (file.name() == kRegistryFileName) file.clear_content();
+  }
+  return FormatHex(ComputeDigest(ViewBytes(compared_files.SerializeAsString())));
 }
 
 Result<NodeCertificates> CertifyBoard(const StationDirectory& station, const NodeName& node,
