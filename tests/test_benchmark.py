@@ -1,10 +1,17 @@
 """scripts/benchmark runs its measures and checks their answers. No test asserts a speed."""
 
+import os
+import re
 import subprocess
+from argparse import Namespace
 from pathlib import Path
 
+from benchmark_tool.board import compute_limits, predict_token_rate
+from benchmark_tool.emulation import run_switch
 from benchmark_tool.figures import format_gaps, list_gaps_s
 from load_tool.history import ClientHistory
+from load_tool.station import run_command
+from station_checks import needs_root, run_checked_traffic
 
 SCRIPT_PATH = Path(__file__).resolve().parents[1] / "scripts/benchmark"
 
@@ -29,6 +36,41 @@ def test_fault_cost_rejects_a_station_that_has_had_faults(tiny_model):
     result = run_benchmark(tiny_model, "single", "fault-cost")
     assert result.returncode == 2
     assert "list fault-cost first" in result.stderr
+
+
+@needs_root
+def test_answers_are_correct_behind_a_switch_that_loses_frames(launch_station):
+    station = launch_station(
+        *("--coordinators", 1, "--devices", 4, "-k", 2, "-f", 1, "--link-mbit-per-s", 1000)
+    )
+    with (
+        run_switch(
+            station, [max(os.sched_getaffinity(0))], Namespace(loss_fraction=0.05, delay_us=0)
+        ),
+        run_checked_traffic(station) as traffic,
+    ):
+        traffic.wait_for_tokens(50)
+    namespace = station.devices[0].entry["namespace"]
+    assert " retrans:" in run_command("ss", "--net", namespace, "--tcp", "--info")
+
+
+def test_board_measures_the_link_to_a_peer_and_predicts_a_rate():
+    command = ["taskset", "--cpu-list", str(min(os.sched_getaffinity(0))), SCRIPT_PATH, "board"]
+    with subprocess.Popen([*command, "--listen", "127.0.0.1"]) as listener:
+        try:
+            output = run_command(*command, "--peer", "127.0.0.1", "--boards", 14)
+        finally:
+            listener.kill()
+    assert "assumed" not in output
+    for label in ("link", "kernel", "memory", "aes-128-gcm", "replies"):
+        assert float(re.search(rf"{label}:? ([\d.]+)", output)[1]) > 0, output
+    assert re.search(r"predicted: \d+ tokens/s", output)
+
+
+def test_a_slow_link_decides_the_predicted_rate():
+    limits = compute_limits(["--preset=13b", "--link-bytes-per-second=11.7e6"])
+    assert limits["replies"] == min(limits.values())
+    assert limits["replies"] / 2 < predict_token_rate(limits) < limits["replies"]
 
 
 def test_gaps_of_an_interval_include_those_that_overlap_its_ends():

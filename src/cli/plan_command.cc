@@ -22,6 +22,7 @@ struct PlanOptions {
   std::optional<uint64_t> resident_cache_bytes;
   uint32_t session_count = 25;
   uint32_t token_count = 4000;
+  BoardSpeed board;
 };
 
 void PrintBytes(std::string_view label, uint64_t byte_count) {
@@ -78,8 +79,8 @@ void PrintLoad(const MemoryPlan& plan, const PlanOptions& options) {
 
 void PrintSpeed(const SpeedEstimate& speed) {
   fmt::print(
-      "Estimated limits in tokens/s, for Raspberry Pi 5 boards on gigabit links and a resident "
-      "cache\n  device compute {:.0f}, device memory {:.0f}, replies {:.0f}, requests {:.0f} by "
+      "Estimated limits in tokens/s, with a resident cache (by default for Raspberry Pi 5 on "
+      "gigabit)\n  device compute {:.0f}, device memory {:.0f}, replies {:.0f}, requests {:.0f} by "
       "unicast or {:.0f} by multicast\n",
       speed.compute_limit, speed.memory_limit, speed.reply_limit, speed.unicast_request_limit,
       speed.multicast_request_limit);
@@ -121,8 +122,8 @@ Status PrintPlan(PlanOptions options) {
   CODEDLM_ASSIGN_OR_RETURN(const MemoryPlan plan, MakeMemoryPlan(config, code, limits));
   PrintBudget(plan);
   PrintLoad(plan, options);
-  PrintSpeed(EstimateSpeed(config, code, plan, options.session_count,
-                           {.has_both_roles = layout.shared_board_count > 0}));
+  options.board.has_both_roles = layout.shared_board_count > 0;
+  PrintSpeed(EstimateSpeed(config, code, plan, options.session_count, options.board));
   return plan.CheckSessionFits(options.token_count);
 }
 
@@ -153,6 +154,13 @@ CommandRegistration::Action DefinePlan(CLI::App& command) {
   command.add_option("--sessions", options->session_count, "Simultaneous requests")
       ->check(CLI::PositiveNumber);
   command.add_option("--tokens", options->token_count, "Prompt and answer tokens of each request");
+  const auto define_rate = [&](const std::string& name, double& rate) {
+    command.add_option(name, rate, "Of a board, as `scripts/benchmark board` measures it")
+        ->check(CLI::PositiveNumber);
+  };
+  define_rate("--multiply-adds-per-second", options->board.multiply_adds_per_second);
+  define_rate("--memory-bytes-per-second", options->board.memory_bytes_per_second);
+  define_rate("--link-bytes-per-second", options->board.link_bytes_per_second);
   return [options] { return PrintPlan(*options); };
 }
 

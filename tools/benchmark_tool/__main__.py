@@ -2,6 +2,7 @@
 
 Prints one line per measure and variant, and then compares every answer with the reference.
 `scripts/benchmark emulate --help` lists the further arguments that a variant can have.
+`scripts/benchmark board` measures a real board.
 """
 
 import argparse
@@ -9,10 +10,12 @@ import shlex
 import signal
 import sys
 import tempfile
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from benchmark_tool import rooflines
+from benchmark_tool.board import measure_board
 from benchmark_tool.emulation import SLOW_CORE_COUNT, add_emulation_arguments, emulate_hardware
 from benchmark_tool.measures import MEASURES
 from benchmark_tool.station_driver import StationDriver, TrafficOptions
@@ -134,7 +137,10 @@ def run_emulation() -> int:
 
 def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops a started station.
-    subcommands = {"emulate": run_emulation}
+    subcommands: dict[str, Callable[[], int]] = {
+        "emulate": run_emulation,
+        "board": lambda: measure_board(sys.argv[2:]),
+    }
     try:
         return subcommands.get("".join(sys.argv[1:2]), run_measures)()
     except (LoadToolError, OSError) as error:

@@ -1,6 +1,6 @@
 """One end of a TCP throughput measurement: `link_probe.py send|receive RECEIVER_ADDRESS`.
 
-The receiver prints bytes per second. Each end runs in the network namespace of a node.
+The sender prints the bytes per second that arrived.
 """
 
 import socket
@@ -13,34 +13,37 @@ TIMEOUT_S = 10
 CHUNK_BYTES = 1 << 20
 
 
-def send_stream(address: str) -> None:
+def send_stream(address: str) -> float:
     deadline = time.monotonic() + TIMEOUT_S
     while True:
         try:
             connection = socket.create_connection((address, PORT), TIMEOUT_S)
             break
-        except ConnectionRefusedError:
+        except OSError as error:
             if time.monotonic() > deadline:
-                raise
+                raise OSError(f"nothing listens on {address}:{PORT}: {error}") from error
             time.sleep(0.05)
     with connection:
         chunk, end_time = bytes(CHUNK_BYTES), time.monotonic() + DURATION_S
         while time.monotonic() < end_time:
             connection.sendall(chunk)
+        connection.shutdown(socket.SHUT_WR)
+        with connection.makefile() as reply:
+            return float(reply.read())
 
 
-def receive_stream(address: str) -> float:
+def receive_stream(address: str, accept_timeout_s: float | None = TIMEOUT_S) -> None:
     with socket.create_server((address, PORT)) as server:
-        server.settimeout(TIMEOUT_S)
+        server.settimeout(accept_timeout_s)
         with server.accept()[0] as connection:
             buffer, byte_count, start_time = bytearray(CHUNK_BYTES), 0, time.monotonic()
             while received_count := connection.recv_into(buffer):
                 byte_count += received_count
-            return byte_count / (time.monotonic() - start_time)
+            connection.sendall(str(byte_count / (time.monotonic() - start_time)).encode())
 
 
 if __name__ == "__main__":
     if sys.argv[1] == "send":
-        send_stream(sys.argv[2])
+        print(send_stream(sys.argv[2]))
     else:
-        print(receive_stream(sys.argv[2]))
+        receive_stream(sys.argv[2])

@@ -11,7 +11,9 @@ from load_tool.errors import LoadToolError
 from load_tool.station import LocalStation, get_binary_path, run_command
 
 MIN_BENCHMARK_TIME_S = 1
-WEIGHT_BIT_COUNTS = (4, 8)
+MEMORY_BENCHMARK_NAME = "MemoryBandwidth/streams:4"
+# Of a 5-bit model's data and parity shards.
+WEIGHT_BIT_COUNTS = (5, 8)
 BATCH_SIZES = (8, 25)
 
 
@@ -24,6 +26,18 @@ def describe_processor() -> str:
     return f"{fields['model name']}, family {fields.get('cpu family')} model {fields.get('model')}"
 
 
+def get_kernel_benchmark_path() -> Path:
+    return get_binary_path().with_name("kernels_benchmark")
+
+
+def get_kernel_name(bit_count: int, batch_size: int) -> str:
+    return f"Multiply/13b/896x5120/bits:{bit_count}/input_bits:6/inputs:{batch_size}"
+
+
+def measure_total_rate(cores: list[int], benchmark_name: str, counter_name: str) -> float:
+    return sum(_measure_core_rates(cores, benchmark_name, counter_name))
+
+
 def measure_rooflines(station: LocalStation, core_count: int) -> str:
     """Returns the median rates of one core while `core_count` cores run the same benchmark."""
     cores = sorted(os.sched_getaffinity(0))[:core_count]
@@ -31,14 +45,13 @@ def measure_rooflines(station: LocalStation, core_count: int) -> str:
     parts = [f"{len(cores)} cores, instruction peak {_format_rate(peak_rate)} GMAC/s"]
     for bit_count in WEIGHT_BIT_COUNTS:
         rates = [
-            _measure_rate(cores, f"Multiply/13b/896x5120/bits:{bit_count}/inputs:{size}", "MAC")
-            for size in BATCH_SIZES
+            _measure_rate(cores, get_kernel_name(bit_count, size), "MAC") for size in BATCH_SIZES
         ]
         parts.append(
             f"{bit_count}-bit kernel at batch {'/'.join(map(str, BATCH_SIZES))} "
             + "/".join(_format_rate(rate, peak_rate) for rate in rates)
         )
-    memory_rate = _measure_rate(cores, "MemoryBandwidth/streams:4", "bytes")
+    memory_rate = _measure_rate(cores, MEMORY_BENCHMARK_NAME, "bytes")
     parts.append(f"DRAM {_format_rate(memory_rate)} GB/s")
     if "namespace" in station.nodes[0].entry:
         parts.append(f"link {_measure_link_rate(station) / 1e6:.0f} MB/s")
@@ -53,10 +66,14 @@ def _format_rate(rate: float | None, peak_rate: float | None = None) -> str:
 
 def _measure_rate(cores: list[int], benchmark_name: str, counter_name: str) -> float | None:
     """Returns None if the benchmark skips itself, as InstructionPeak does on AVX2."""
+    rates = _measure_core_rates(cores, benchmark_name, counter_name)
+    return statistics.median(rates) if rates else None
 
+
+def _measure_core_rates(cores: list[int], benchmark_name: str, counter_name: str) -> list[float]:
     def run_benchmark(core: int) -> float | None:
         output = run_command(
-            *("taskset", "--cpu-list", core, get_binary_path().with_name("kernels_benchmark")),
+            *("taskset", "--cpu-list", core, get_kernel_benchmark_path()),
             f"--benchmark_filter=^{benchmark_name}$",
             f"--benchmark_min_time={MIN_BENCHMARK_TIME_S}",
             "--benchmark_format=json",
@@ -67,8 +84,7 @@ def _measure_rate(cores: list[int], benchmark_name: str, counter_name: str) -> f
         return rate
 
     with ThreadPoolExecutor(len(cores)) as executor:
-        rates = [rate for rate in executor.map(run_benchmark, cores) if rate is not None]
-    return statistics.median(rates) if rates else None
+        return [rate for rate in executor.map(run_benchmark, cores) if rate is not None]
 
 
 def _measure_link_rate(station: LocalStation) -> float:
@@ -81,6 +97,5 @@ def _measure_link_rate(station: LocalStation) -> float:
         return run_command("ip", "netns", "exec", namespace, *command)
 
     with ThreadPoolExecutor(1) as executor:
-        received = executor.submit(run_probe, receiver["namespace"], "receive")
-        run_probe(sender["namespace"], "send")
-        return float(received.result())
+        executor.submit(run_probe, receiver["namespace"], "receive")
+        return float(run_probe(sender["namespace"], "send"))

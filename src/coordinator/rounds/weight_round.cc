@@ -15,6 +15,8 @@ constexpr uint32_t kTileStep = 64;
 constexpr double kDeviceBytesPerNanosecond = 10;
 constexpr double kDeviceProductsPerNanosecond = 200;
 
+}  // namespace
+
 // A product's deviation is that of a weight, times that of an input, times the root of the column
 // count. Weights span about 7 deviations, and inputs 4 on each side. A coded Gaussian value takes
 // 2.2 bits more than its deviation.
@@ -24,8 +26,6 @@ double EstimateProductBits(const ModelConfig& config, uint32_t matrix_index) {
   const double column_count = config.GetMatrixShape(matrix_index).column_count;
   return std::log2(weight_deviation * input_deviation * std::sqrt(column_count)) + 2.2;
 }
-
-}  // namespace
 
 class WeightRoundFactory::Verifier final : public RoundVerifier {
  public:

@@ -11,6 +11,9 @@
 
 namespace codedlm {
 
+// Returns the bits that one value of a matrix's plain share takes on the link.
+double EstimateProductBits(const ModelConfig& config, uint32_t matrix_index);
+
 // Describes the rounds that multiply a model's weight matrices.
 class WeightRoundFactory {
  public:
