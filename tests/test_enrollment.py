@@ -120,8 +120,9 @@ def test_serves_https_and_gives_a_device_no_other_access(deployment, tiny_model)
         ApiClient(f"https://{host}:{API_PORT}", "", device_context).fetch_json("/v1/status")
 
 
-def test_a_replacement_revokes_the_old_board(deployment):
+def test_a_replacement_revokes_the_old_board_also_from_a_backup(deployment):
     station_directory = deployment.station_directory
+    backup_directory = shutil.copytree(station_directory, station_directory.with_name("backup"))
     run_command(get_binary_path(), "replace", "--directory", station_directory, "--device", 2)
     deployment.devices[2].kill()
     deployment.wait_for_device_states(["ready", "ready", "unavailable", "ready"])
@@ -137,6 +138,18 @@ def test_a_replacement_revokes_the_old_board(deployment):
             f"coordinator {index} refuses the old board",
         )
     deployment.wait_for_device_states(["ready", "ready", "unavailable", "ready"])
+    wait_until(
+        lambda: "this node's generation is revoked" in deployment.read_log("board-d2"),
+        "the old board learns why it is refused",
+    )
+
+    shutil.copytree(backup_directory, station_directory, dirs_exist_ok=True)
+    report = run_command(
+        get_binary_path(), "replace", "--directory", station_directory, "--device", 2
+    )
+    assert "(generation 2)" in report
+    deployment.start_node("device", 2, "third-board")
+    deployment.wait_for_device_states(["ready"] * DEVICE_COUNT)
 
 
 def test_enroll_adds_a_device_and_keeps_the_requests(deployment, tiny_model):

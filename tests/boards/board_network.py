@@ -19,6 +19,7 @@ from load_tool.station import Station, get_binary_path, run_command
 
 CLONE_NEWNET = 0x40000000
 GUIDE = Path(__file__).parents[2] / "docs/deployment.md"
+SMALL_CODE = ("--devices", 4, "-k", 2, "-f", 1)
 STATION = "cooperative/stations/north"
 COORDINATOR_HOSTS = ["192.168.1.10", "192.168.1.11", "192.168.1.12"]
 
@@ -122,6 +123,15 @@ class BoardNetwork:
             *("--coordinator-option", f"model_directory={self.model}", *init_arguments),
         )
 
+    def set_up_small_station(self):
+        """Returns the devices. The only coordinator has its address from the start."""
+        self.create_station(*SMALL_CODE, coordinator_count=1)
+        self.add_board("secured", COORDINATOR_HOSTS[0]).switch_on()
+        devices = [self.add_board(f"board-{slot}").switch_on() for slot in range(4)]
+        self.run_on_station("station", "setup", "--yes")
+        self.wait_for_states()
+        return devices
+
     def connect_client(self, coordinator_id=0, ca_file="cooperative/root-ca.pem"):
         """By default, the client trusts only what a phone trusts."""
         key = (self.directory / STATION / "authority/api-key").read_text().strip()
@@ -138,12 +148,12 @@ class BoardNetwork:
 
         return wait_until(fetch_matching_list, f"exactly {serials} are pending")[0]
 
-    def wait_for_states(self, exceptions=None):
+    def wait_for_states(self, exceptions=None, client=None):
         """Waits until every node is ready, but for `exceptions`, which has states by node name."""
 
         def fetch_exceptions():
             try:
-                nodes = self.fetch_boards()["nodes"]
+                nodes = (client or self.connect_client()).fetch_json("/v1/boards")["nodes"]
             except CONNECTION_ERRORS:
                 return None
             states = {f"{node['role']}-{node['id']}": node["state"] for node in nodes}

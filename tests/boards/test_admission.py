@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from board_network import COORDINATOR_HOSTS, STATION, read_guide_commands, requires_root
+from board_network import COORDINATOR_HOSTS, SMALL_CODE, STATION, read_guide_commands, requires_root
 
 from load_tool.api_client import ApiClient, HttpStatusError
 from load_tool.errors import LoadToolError
@@ -11,17 +11,6 @@ from load_tool.processes import wait_until
 from load_tool.station import run_command
 
 pytestmark = requires_root
-SMALL_CODE = ("--devices", 4, "-k", 2, "-f", 1)
-
-
-def set_up_small_station(network):
-    """Returns the boards of the devices. The only coordinator has its address from the start."""
-    network.create_station(*SMALL_CODE, coordinator_count=1)
-    network.add_board("secured", COORDINATOR_HOSTS[0]).switch_on()
-    devices = [network.add_board(f"board-{slot}").switch_on() for slot in range(4)]
-    network.run_on_station("station", "setup", "--yes")
-    network.wait_for_states()
-    return devices
 
 
 def list_admissions(network, node_name):
@@ -83,27 +72,27 @@ def test_the_guide_gives_an_answer_in_five_commands_and_a_swap_in_one(network):
 
 
 def test_a_blank_board_and_an_excluded_board_stay_out_until_approved(network):
-    liar = set_up_small_station(network)[1]
+    liar = network.set_up_small_station()[1]
     network.cause_exclusion(liar, 1)
-    stranger = network.add_board("stranger").switch_on()
+    blank_board = network.add_board("blank").switch_on()
     liar.switch_on().wait_for_log("this board is excluded as device-1")
     liar.write_blank_image()
     liar.switch_on()
-    pending = network.wait_for_pending(liar.serial, stranger.serial)
-    assert [board["excluded_from_device"] for board in pending] == [1, None]
+    pending = network.wait_for_pending(liar.serial, blank_board.serial)
+    assert [board["excluded_from_device"] for board in pending] == [None, 1]
     assert "was excluded from slot 1" in network.run_on_station("board", "list")
 
     administrator = network.connect_client()
     user_key = administrator.fetch_json("/v1/keys", "POST", {"user": "maria"})["key"]
     for key, status in (("", 401), (user_key, 403)):
         client = ApiClient(administrator.url, key, administrator.tls_context)
-        for path in ("/v1/boards/stranger/approve", "/v1/devices/1/reinstate"):
+        for path in ("/v1/boards/blank/approve", "/v1/devices/1/reinstate"):
             with pytest.raises(HttpStatusError, match=f"HTTP {status}"):
                 client.fetch_json(path, "POST", {"reason": "test"})
     with pytest.raises(LoadToolError, match="excluded from slot 1, so its approval needs a reason"):
         network.run_on_station("board", "approve", liar.serial)
     time.sleep(3)  # Each pending board reports several times.
-    for board in (liar, stranger):
+    for board in (liar, blank_board):
         files = {path.name for path in board.directory.iterdir()}
         assert files == {"key.pem", "certificate.pem", "root-ca.pem"}
     assert network.fetch_boards()["nodes"][2]["state"] == "excluded"
@@ -111,7 +100,7 @@ def test_a_blank_board_and_an_excluded_board_stay_out_until_approved(network):
     network.run_on_station("board", "approve", liar.serial, "--reason", "new card, José checked it")
     network.wait_for_states()
     network.check_answer()
-    network.wait_for_pending(stranger.serial)
+    network.wait_for_pending(blank_board.serial)
 
     network.cause_exclusion(liar, 1)
     liar.switch_on().wait_for_log("has excluded this device")
@@ -131,13 +120,13 @@ def test_a_blank_board_and_an_excluded_board_stay_out_until_approved(network):
 
 
 def test_an_approval_names_one_board_and_refuses_bad_input(network):
-    set_up_small_station(network)
-    twins = [network.add_board("twin").switch_on() for _ in range(2)]
-    pending = network.wait_for_pending("twin", "twin")
-    [board_id] = [board["id"] for board in pending if board["address"] == twins[1].address]
-    twins[1].wait_for_log(f"pending as {board_id}")
+    network.set_up_small_station()
+    duplicates = [network.add_board("same").switch_on() for _ in range(2)]
+    pending = network.wait_for_pending("same", "same")
+    [board_id] = [board["id"] for board in pending if board["address"] == duplicates[1].address]
+    duplicates[1].wait_for_log(f"pending as {board_id}")
     for path, body, message in (
-        ("boards/twin/approve", {"device": 0}, "2 pending boards claim to be twin"),
+        ("boards/same/approve", {"device": 0}, "2 pending boards claim to be same"),
         ("boards/absent/approve", {}, "HTTP 404.*no pending board"),
         (f"boards/{board_id}/approve", {}, "no device is excluded or unavailable"),
         (f"boards/{board_id}/approve", {"device": 4}, "HTTP 400.*'device'"),
@@ -153,17 +142,17 @@ def test_an_approval_names_one_board_and_refuses_bad_input(network):
         network.run_on_station("station", "setup", "--yes")
 
     network.run_on_station("board", "approve", board_id, "--device", 3)
-    twins[1].wait_for_log("in use as device-3")
+    duplicates[1].wait_for_log("in use as device-3")
     network.wait_for_states()
-    assert not (twins[0].directory / "device").exists()
+    assert not (duplicates[0].directory / "device").exists()
 
 
 def test_setup_approves_only_the_confirmed_boards_of_this_cooperative(network):
     network.create_station("--devices", 1, "-k", 1, "-f", 0, coordinator_count=1)
     network.run_codedlm("cooperative", "init", "--directory", "other")
-    foreigner = network.add_board("foreigner")
-    foreigner.join_file = network.directory / "other/join.toml"
-    foreigner.switch_on()
+    foreign_board = network.add_board("foreign")
+    foreign_board.join_file = network.directory / "other/join.toml"
+    foreign_board.switch_on()
     with pytest.raises(LoadToolError, match="only 0 of the station's 2 boards"):
         network.run_on_station("station", "setup", "--timeout-seconds", 0)
 
@@ -174,7 +163,7 @@ def test_setup_approves_only_the_confirmed_boards_of_this_cooperative(network):
     assert not [path for board in boards for path in board.directory.rglob("*.toml")]
     network.run_on_station(*setup, input_text="Yes\r\n")
     network.wait_for_states()
-    foreigner.wait_for_log("the certificate is not trusted")
+    foreign_board.wait_for_log("the certificate is not trusted")
     network.wait_for_pending("first")
     wait_until(
         lambda: [node["serial"] for node in network.fetch_boards()["nodes"]] == ["second", "third"],

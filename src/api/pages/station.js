@@ -1,3 +1,4 @@
+import {watchBoards} from "./boards.js";
 import {ApiError, sleep} from "./client.js";
 import {createReasonItems, describeLastContact, describeMargin, showSummary} from "./health.js";
 import {createElement, getElement, signIn} from "./page.js";
@@ -73,7 +74,7 @@ function createExclusionCard(status, exclusion) {
       errorLine.textContent = `Cannot download the evidence: ${error.message}`;
     });
   const time = new Date(exclusion.created * 1000).toLocaleString();
-  const outcome = exclusion.is_replaced ? "replaced since" : "swap this board";
+  const outcome = exclusion.is_replaced ? "replaced or reinstated since" : "swap this board";
   return createElement(
     "div",
     {className: "exclusion card stack"},
@@ -165,6 +166,7 @@ getElement("key-form").onsubmit = (event) => {
 };
 
 loadKeys();
+watchBoards(client);
 for (;;) {
   try {
     showStatus(await client.fetchStatus());

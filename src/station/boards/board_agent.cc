@@ -71,8 +71,6 @@ class BoardAgent {
 
   Status StartAgent() {
     CODEDLM_RETURN_IF_ERROR(announcements_.BindPort());
-    // The other coordinators get this long to say that another board has the address now.
-    address_check_time_ = loop_.GetTime() + kAddressCheckPeriod;
     return LoadNodes();
   }
 

@@ -12,6 +12,7 @@
 
 #include "base/file.h"
 #include "net/endpoint.h"
+#include "station/boards/arp_socket.h"
 
 namespace codedlm {
 namespace {
@@ -97,12 +98,20 @@ Status AddHostAddress(const std::string& host) {
   if (!address || IsLoopbackHost(host)) return {};
   std::optional<uint32_t> interface_index;
   for (const InterfaceAddress& entry : ListInterfaceAddresses()) {
-    if (entry.address == *address) return {};
+    if (entry.address == *address) {
+      if (entry.mask != kHostMask) return {};
+      return AnnounceAddress(entry.interface_index, *address);
+    }
     if (entry.HasInNetwork(*address) && !interface_index) interface_index = entry.interface_index;
   }
-  if (interface_index) return ChangeAddress(RTM_NEWADDR, *interface_index, host);
-  return MakeError(StatusCode::kUnavailable,
-                   "cannot add the address {}: no interface is in its network", host);
+  if (!interface_index) {
+    return MakeError(StatusCode::kUnavailable,
+                     "cannot add the address {}: no interface is in its network", host);
+  }
+  CODEDLM_RETURN_IF_ERROR(
+      ProbeAddress(*interface_index, *address).AddContext("cannot add the address " + host));
+  CODEDLM_RETURN_IF_ERROR(ChangeAddress(RTM_NEWADDR, *interface_index, host));
+  return AnnounceAddress(*interface_index, *address);
 }
 
 Status RemoveHostAddress(const std::string& host) {

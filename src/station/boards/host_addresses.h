@@ -12,7 +12,8 @@ namespace codedlm {
 std::set<std::string> ListBroadcastAddresses(const std::string& host);
 
 // If `host` is an IPv4 address that this machine lacks, adds it to the interface whose network
-// contains it. That needs CAP_NET_ADMIN.
+// contains it, unless another machine answers for it. Each call also tells the network that an
+// added address is here. This needs CAP_NET_ADMIN and CAP_NET_RAW.
 Status AddHostAddress(const std::string& host);
 // Removes what AddHostAddress added, also in an earlier process.
 Status RemoveHostAddress(const std::string& host);

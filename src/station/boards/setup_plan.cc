@@ -47,6 +47,16 @@ Result<std::string> FindSerialAtAddress(const std::vector<ReportingBoard>& board
                    address);
 }
 
+Status CheckAddressConflicts(const StationSpec& spec, const SetupPlan& plan) {
+  for (size_t id = 0; id < spec.coordinators.size(); ++id) {
+    const auto holder = std::ranges::find(plan, spec.coordinators[id].host, &PlannedBoard::address);
+    if (holder == plan.end() || &*holder == &plan[id]) continue;
+    return MakeError(StatusCode::kConflict, "board {} has the address {} of coordinator {}",
+                     holder->serial, holder->address, id);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<SetupPlan> MakeSetupPlan(const StationSpec& spec, const BoardSelection& selection,
@@ -81,6 +91,7 @@ Result<SetupPlan> MakeSetupPlan(const StationSpec& spec, const BoardSelection& s
   for (const std::string& name : device_boards) {
     CODEDLM_RETURN_IF_ERROR(PlanBoard(name, pending_boards, plan));
   }
+  CODEDLM_RETURN_IF_ERROR(CheckAddressConflicts(spec, plan));
   return plan;
 }
 

@@ -1,0 +1,99 @@
+// The administrator's section of the station page: approves pending boards and reinstates excluded ones.
+
+import {ApiError, sleep} from "./client.js";
+import {createElement, getElement} from "./page.js";
+
+const REFRESH_PERIOD_MS = 2000;
+
+const resultLine = createElement("p", {role: "status"});
+
+async function postAdmission(client, path, body) {
+  try {
+    const [{node, serial}] = (await client.fetchJson(path, {method: "POST", body})).admissions;
+    const textContent = `${serial ? `Board ${serial}` : "The board"} is now ${node}.`;
+    Object.assign(resultLine, {className: "note", textContent});
+  } catch (error) {
+    Object.assign(resultLine, {className: "note error", textContent: error.message});
+  }
+}
+
+function createForm(title, buttonText, submit, ...children) {
+  const button = createElement("button", {}, buttonText);
+  const onsubmit = async (event) => {
+    event.preventDefault();
+    button.disabled = true;
+    await submit();
+    button.disabled = false;
+  };
+  const heading = createElement("h3", {}, title);
+  return createElement("form", {className: "card stack", ariaLabel: title, onsubmit}, heading, ...children, button);
+}
+
+function createReasonInput() {
+  const text = "Why is this board trusted again?";
+  return createElement("input", {placeholder: text, ariaLabel: text, required: true});
+}
+
+function createApprovalForm(client, board, devices) {
+  const options = devices.map(({id, state}) => new Option(`Replaces board ${id} (${state})`, id));
+  const properties = {ariaLabel: "Slot", required: true};
+  const slot = createElement("select", properties, new Option("Choose a slot", ""), ...options);
+  slot.value = board.default_device ?? "";
+  const reason = board.excluded_from_device === null ? null : createReasonInput();
+  const path = `/v1/boards/${board.id}/approve`;
+  const createWarning = (text) => createElement("p", {className: "note error"}, text);
+  return createForm(
+    `Serial number ${board.serial}`,
+    "Approve",
+    () => postAdmission(client, path, {device: Number(slot.value), reason: reason?.value}),
+    createElement("p", {className: "note"}, `Compare it with the label. ${board.address}, ${board.id}`),
+    board.hasDuplicateSerial && createWarning("Another pending board claims this serial number."),
+    reason && createWarning(`This board was excluded from slot ${board.excluded_from_device}.`),
+    slot,
+    reason,
+  );
+}
+
+function createReinstatementForm(client, {id, serial}) {
+  const reason = createReasonInput();
+  const submit = () => postAdmission(client, `/v1/devices/${id}/reinstate`, {reason: reason.value});
+  return createForm(`Board ${id}${serial ? `, serial number ${serial}` : ""}`, "Reinstate", submit, reason);
+}
+
+// The children of the section, by the data that they show. An unchanged form keeps its input and focus.
+let shownElements = new Map();
+
+function showBoards(client, {nodes, pending}) {
+  const elements = new Map();
+  const addElement = (data, create) => {
+    const key = JSON.stringify(data);
+    elements.set(key, shownElements.get(key) ?? create());
+  };
+  const addHeading = (text) => addElement(text, () => createElement("h2", {}, text));
+  const devices = nodes.filter(({role}) => role === "device");
+  for (const board of pending) {
+    addHeading("Pending boards");
+    board.hasDuplicateSerial = pending.filter(({serial}) => serial === board.serial).length > 1;
+    addElement([board, devices], () => createApprovalForm(client, board, devices));
+  }
+  for (const device of devices.filter(({state}) => state === "excluded")) {
+    addHeading("Excluded boards");
+    addElement(device, () => createReinstatementForm(client, device));
+  }
+  if ([...elements.keys()].join() === [...shownElements.keys()].join()) return;
+  shownElements = elements;
+  getElement("admission").replaceChildren(...elements.values(), resultLine);
+  getElement("admission").hidden = false;
+}
+
+// The section stays hidden from users other than the administrator, who get status 403.
+export async function watchBoards(client) {
+  for (;;) {
+    try {
+      showBoards(client, await client.fetchJson("/v1/boards"));
+    } catch (error) {
+      if (error instanceof ApiError && error.status === 403) return;
+    }
+    await sleep(REFRESH_PERIOD_MS);
+  }
+}

@@ -1,0 +1,170 @@
+"""The cooperative's root, as stock TLS clients and a browser see it."""
+
+import os
+import shutil
+import socket
+import ssl
+import time
+
+import pytest
+from board_network import COORDINATOR_HOSTS, SMALL_CODE, STATION, requires_root
+from playwright.sync_api import expect
+
+from load_tool.api_client import HttpStatusError
+from load_tool.errors import LoadToolError
+from load_tool.station import get_binary_path, run_command
+
+DAY_S = 24 * 3600
+
+
+def fetch_expiry_time(client):
+    address = (COORDINATOR_HOSTS[0], 8443)
+    with client.tls_context.wrap_socket(
+        socket.create_connection(address), server_hostname=address[0]
+    ) as connection:
+        return ssl.cert_time_to_seconds(connection.getpeercert()["notAfter"])
+
+
+@pytest.mark.parametrize(
+    ("options", "valid_names", "invalid_names"),
+    [
+        (
+            (),
+            ["IP:192.168.1.10", "IP:fd00::1", "DNS:north.internal"],
+            ["DNS:bank.example", "IP:203.0.113.7", "IP:2001:db8::1"],
+        ),
+        (
+            ("--permit", "farm.example"),
+            ["DNS:a.farm.example"],
+            ["DNS:afarm.example", "IP:10.0.0.1"],
+        ),
+        (
+            ("--permit", "10.1.0.0/16"),
+            ["IP:10.1.2.3"],
+            ["IP:10.2.0.1", "IP:fd00::1", "DNS:a.example"],
+        ),
+    ],
+)
+def test_the_root_is_valid_only_for_permitted_names(tmp_path, options, valid_names, invalid_names):
+    run_command(
+        *(get_binary_path(), "cooperative", "init", "--directory", tmp_path),
+        *("--name", "Cooperativa Agrícola, S.C.", *options),
+    )
+
+    def verify_certificate(name):
+        certificate = run_command(
+            *("openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-keyout", os.devnull),
+            *("-subj", "/CN=test", "-addext", f"subjectAltName={name}"),
+            *("-CA", tmp_path / "root-ca.pem", "-CAkey", tmp_path / "authority/root-ca-key.pem"),
+        )
+        run_command(
+            "openssl", "verify", "-CAfile", tmp_path / "root-ca.pem", input_text=certificate
+        )
+
+    for name in valid_names:
+        verify_certificate(name)
+    for name in invalid_names:
+        with pytest.raises(LoadToolError, match="permitted subtree violation"):
+            verify_certificate(name)
+
+
+def test_bad_input_creates_nothing(tmp_path):
+    create = (get_binary_path(), "cooperative", "init", "--directory", tmp_path / "cooperative")
+    for options, message in (
+        (("--permit", "10.0.0.0/33"), "neither a DNS domain nor a network"),
+        (("--permit", "*.farm.example"), "neither a DNS domain nor a network"),
+        (("--name", "x" * 49), "1 to 48 characters"),
+    ):
+        with pytest.raises(LoadToolError, match=message):
+            run_command(*create, *options)
+    assert not list(tmp_path.iterdir())
+    run_command(*create)
+    with pytest.raises(LoadToolError, match="already exists"):
+        run_command(*create)
+    with pytest.raises(LoadToolError, match=r"host north\.example is outside"):
+        run_command(
+            *(get_binary_path(), "init", "--directory", tmp_path / STATION),
+            *("--coordinator", "north.example"),
+        )
+    assert not (tmp_path / STATION).exists()
+
+
+@requires_root
+def test_an_existing_station_adopts_the_root_and_renews_an_expired_certificate(network):
+    network.run_codedlm(
+        *("init", "--directory", "old", "--coordinator", COORDINATOR_HOSTS[0], *SMALL_CODE),
+        *("--coordinator-option", f"model_directory={network.model}", "data_directory=data"),
+        *("--device-option", "data_directory=data"),
+    )
+    network.run_codedlm("cooperative", "init", "--directory", "cooperative")
+    station = (network.directory / "old").rename(network.directory / STATION)
+
+    def install_node(board, role, node_id):
+        shutil.copytree(station / f"{role}-{node_id}", board.directory, dirs_exist_ok=True)
+        board.start_program(get_binary_path(), role, "--config", board.directory / f"{role}.toml")
+
+    coordinator = network.add_board("manual", COORDINATOR_HOSTS[0])
+    install_node(coordinator, "coordinator", 0)
+    for slot in range(3):
+        install_node(network.add_board("manual"), "device", slot)
+    old_client = network.connect_client(ca_file=station / "authority/coordinator-ca.pem")
+    phone = network.connect_client()
+    network.wait_for_states({"device-3": "unavailable"}, old_client)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        fetch_expiry_time(phone)
+
+    run_command("faketime", "-f", "-400d", get_binary_path(), "enroll", "--directory", station)
+    install_node(coordinator, "coordinator", 0)
+    network.add_board("spare").switch_on().wait_for_log("this board is pending")
+    with pytest.raises(ssl.SSLCertVerificationError, match="expired"):
+        fetch_expiry_time(phone)
+    renew = ("cooperative", "renew", "--cooperative", "cooperative")
+    assert "valid until" in network.run_codedlm(*renew)
+    assert 390 * DAY_S < fetch_expiry_time(phone) - time.time() < 397 * DAY_S
+    with pytest.raises(HttpStatusError, match="for another key"):
+        root = (network.directory / "cooperative/root-ca.pem").read_text()
+        phone.fetch_json("/v1/https-certificate", "POST", {"https_chain": root})
+
+    network.run_on_station("board", "approve", "spare")
+    coordinator.switch_off()
+    with pytest.raises(LoadToolError, match="1 of 1 certificates were not renewed"):
+        network.run_codedlm(*renew)
+    # Both the renewal and the approval outlast the restart.
+    install_node(coordinator, "coordinator", 0)
+    network.wait_for_states()
+    network.check_answer(phone)
+    network.check_answer(old_client)
+
+
+@requires_root
+def test_a_browser_that_trusts_the_root_approves_a_board_with_one_click(network, browser):
+    devices = network.set_up_small_station()
+    database = network.directory / ".pki/nssdb"
+    database.mkdir(parents=True)
+    run_command(
+        *("certutil", "-d", f"sql:{database}", "-A", "-t", "C,,", "-n", "cooperative"),
+        *("-i", network.directory / "cooperative/root-ca.pem"),
+    )
+    launcher = network.directory / "chromium"
+    launcher.write_text(f'#!/bin/sh\nexec nsenter --net --target {os.getpid()} chromium "$@"\n')
+    launcher.chmod(0o755)
+    environment = os.environ | {"HOME": str(network.directory)}
+    with browser.browser_type.launch(executable_path=launcher, env=environment) as lan_browser:
+        page = lan_browser.new_page(viewport={"width": 360, "height": 700})
+        client = network.connect_client()
+        page.goto(f"{client.url}/station#key={client.api_key}")
+        network.cause_exclusion(devices[2], 2)
+        devices[2].switch_on()
+        expect(page.locator("#admission")).to_contain_text("Board 2, serial number board-2")
+        page.get_by_label("Why is this board trusted again?").fill("<b>overheated</b>")
+        page.get_by_role("button", name="Reinstate").click()
+        network.wait_for_states()
+
+        network.cause_exclusion(devices[2], 2)
+        spare = network.add_board("f" * 64).switch_on()
+        expect(page.locator("#admission")).to_contain_text(spare.serial)
+        assert page.evaluate("document.querySelector('main').scrollWidth <= innerWidth")
+        page.get_by_role("button", name="Approve").click()
+        expect(page.locator("#admission")).to_have_text(f"Board {spare.serial} is now device-2.")
+    network.wait_for_states()
+    network.check_answer()
