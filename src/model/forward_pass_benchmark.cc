@@ -32,7 +32,8 @@ Buffer<T> DrawValues(size_t count, int min_value, int value_count) {
   return values;
 }
 
-// Arguments: sequence count, rows per sequence, and the position of the first row.
+// Arguments: sequence count, rows per sequence, the position of the first row, and whether
+// attention checks the cache for memory damage.
 void MeasureLayer(benchmark::State& state) {
   const auto sequence_count = static_cast<size_t>(state.range(0));
   const std::vector<TokenId> tokens(static_cast<size_t>(state.range(1)), 1);
@@ -46,8 +47,15 @@ void MeasureLayer(benchmark::State& state) {
   auto scales = DrawValues<uint8_t>(total_count * layout.GetLayerScaleSize(), 100, 16);
   std::vector<KvLayerView> views(total_count);
   std::vector<KvSequenceView> sequences(sequence_count);
+  const size_t checksum_count = layout.GetKvHeadCount() * kBlockPositions;
+  std::vector<uint64_t> checksums(total_count * checksum_count);
+  std::atomic<bool> is_damaged;  // A mismatch takes as long as a match.
   for (size_t i = 0; i < total_count; ++i) {
     views[i] = layout.GetLayerView(values.data(), scales.data(), i);
+    if (state.range(3) != 0) {
+      views[i].position_checksums = &checksums[i * checksum_count];
+      views[i].is_damaged = &is_damaged;
+    }
     sequences[i / block_count] = {&views[i - i % block_count], block_count};
   }
 
@@ -72,11 +80,9 @@ void MeasureLayer(benchmark::State& state) {
 }
 
 BENCHMARK(MeasureLayer)
-    ->ArgNames({"sequences", "rows", "position"})
-    ->Args({8, 1, 0})
-    ->Args({8, 1, 1000})
-    ->Args({8, 1, 4000})
-    ->Args({1, 64, 4000});
+    ->ArgNames({"sequences", "rows", "position", "checked"})
+    ->ArgsProduct({{8}, {1}, {0, 1000, 1500, 4000}, {0, 1}})
+    ->ArgsProduct({{1}, {64}, {4000}, {0, 1}});
 
 }  // namespace
 }  // namespace codedlm
