@@ -137,6 +137,8 @@ TEST_F(EngineCacheTest, EvictsStandbyCopiesBeforeOwnBlocks) {
   ExpectReferenceAnswers();
   StartJob(1, "other", MakePrompt(2, 3 * kBlockPositions + 1), 10);
   engines_[1]->engine.SetStandby("other", 0);
+  WaitForTokens("other", 10);
+  engines_[1]->engine.StopJob("other");
   scheduler_.RunFor(seconds(5));
   StartJob(0, "repeated", jobs_["own"].tokens, 1);
   ExpectReferenceAnswers();
@@ -221,6 +223,19 @@ TEST_F(EngineCacheTest, StandbyTakesOverWithoutRecomputing) {
   scheduler_.RunFor(std::chrono::milliseconds(5));
   engines_.erase(0);
   answers_["job"].resize(18);  // The last tokens were not committed.
+  ResumeJob(1, "job");
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+}
+
+TEST_F(EngineCacheTest, StandbyKeepsAFinishedAnswerWhoseLastTokensAreNotCommitted) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 90), 20);
+  engines_[0]->engine.SetStandby("job", 1);
+  WaitForTokens("job", 20);
+  scheduler_.RunFor(seconds(4));  // The owner's store stalls, until the request moves.
+  engines_.erase(0);
+  answers_["job"].resize(17);
   ResumeJob(1, "job");
   ExpectReferenceAnswers();
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);

@@ -137,7 +137,7 @@ class Generator {
 
   // Replaces any job with the same request id. The job must be valid for the model, and have at
   // least one token left to generate. One that exceeds the memory plan waits, and delays no other.
-  // A job that ends needs no StopJob.
+  // A job that ends needs StopJob only if it has a standby, which keeps its cache state until then.
   virtual void StartJob(GenerationJob job) = 0;
   virtual void StopJob(std::string request_id) = 0;
   // Names the coordinator that would take the job over, which then receives its cache state.

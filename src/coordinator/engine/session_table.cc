@@ -45,17 +45,22 @@ void SessionTable::AddJob(GenerationJob job, const TextCodec& codec) {
 }
 
 void SessionTable::RemoveJob(const std::string& request_id) {
+  standby_sender_.SetStandby(request_id, std::nullopt);
+  RemoveSession(request_id);
+}
+
+void SessionTable::RemoveSession(const std::string& request_id) {
   const std::shared_ptr<Session> session = FindSession(request_id);
   if (session == nullptr) return;
   session->is_stopped = true;
-  standby_sender_.SetStandby(request_id, std::nullopt);
   std::erase(admitted_, session);
   std::erase(waiting_, session);
 }
 
 void SessionTable::FinishSession(const Session& session) {
   tails_.AddTail(*session.sequence);
-  RemoveJob(session.job.request_id);
+  // The standby keeps its copy until RemoveJob, because the last tokens are not committed yet.
+  RemoveSession(session.job.request_id);
 }
 
 void SessionTable::SetStandby(const std::string& request_id, std::optional<uint32_t> standby) {

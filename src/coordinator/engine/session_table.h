@@ -54,6 +54,7 @@ class SessionTable {
   void RecordPrefill(uint32_t token_count) { prefill_count_ += token_count; }
 
  private:
+  void RemoveSession(const std::string& request_id);
   std::shared_ptr<Session> FindSession(const std::string& request_id) const;
   // Returns this owner's part of a station's `capacity`, of which the peers use `peer_usage`.
   uint32_t GetOwnLimit(uint32_t capacity, uint32_t peer_usage) const;

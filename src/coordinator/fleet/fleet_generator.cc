@@ -211,8 +211,7 @@ void FleetGenerator::StopJob(std::string request_id) {
   std::erase_if(unassigned_jobs_,
                 [&](const OwnJob& own) { return own.job.request_id == request_id; });
   const auto node = jobs_.extract(request_id);
-  if (!node) return;
-  if (!node.mapped().peer_index) return engine_.StopJob(std::move(request_id));
+  if (!node || !node.mapped().peer_index) return engine_.StopJob(std::move(request_id));
   proto::FleetMessage message;
   message.set_stop_job_id(node.mapped().job_id);
   SendMessage(*node.mapped().peer_index, message);

@@ -50,7 +50,7 @@ void JobRunner::ReconcileJob(const std::string& id) {
   const auto position = jobs_.find(id);
   if (!IsOwned(entry)) {
     if (position == jobs_.end()) return;
-    if (!position->second.output.outcome) generator_.StopJob(id);
+    generator_.StopJob(id);
     jobs_.erase(position);
     return;
   }
@@ -109,8 +109,6 @@ void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
                                                                   : RequestState::kLengthReached;
     }
   });
-  // A replaced job may lag behind late tokens.
-  if (job.output.outcome) generator_.StopJob(token.request_id);
   if (job.output.outcome || job.output.answer.size() == 1) next_commit_time_ = {};
 }
 

@@ -94,6 +94,9 @@ class FakeGenerator final : public Generator {
       tokens.back().logprobs.assign(job.parameters.GetLogprobCount(), {token, -1});
       job.tokens.push_back(token);
     }
+    for (const GeneratedToken& token : tokens) {
+      if (token.finish_reason) jobs.erase(token.request_id);
+    }
     if (!tokens.empty()) listener->OnTokens(tokens);
   }
 

@@ -78,6 +78,18 @@ TEST_F(RequestLogTest, StreamsOnlyCommittedTokensWhileGenerationContinues) {
   ExpectFullAnswer(stream, spec);
 }
 
+TEST_F(RequestLogTest, JobKeepsItsStandbyUntilItsLastTokenIsCommitted) {
+  StartStation();
+  const std::string id = SubmitRequest(1, MakeSpec(50));
+  RunFor(0.3);
+  GetStore(0).holds_commits = true;
+  RunFor(1);
+  EXPECT_TRUE(GetGenerator(0).standbys.contains(id));
+  GetStore(0).holds_commits = false;
+  RunFor(3);
+  EXPECT_FALSE(GetGenerator(0).standbys.contains(id));
+}
+
 TEST_F(RequestLogTest, LaggingReplicaFindsAnAcknowledgedRequest) {
   StartStation();
   GetStore(2).holds_changes = true;
