@@ -1,8 +1,10 @@
 #include "store/etcd_process.h"
 
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <utility>
 #include <vector>
 
@@ -95,7 +97,7 @@ std::vector<std::string> EtcdProcess::BuildArguments(const EtcdLaunch& launch) c
       fmt::format("--max-txn-ops={}", kMaxTransactionOperations),
       fmt::format("--quota-backend-bytes={}", options_.database_quota_bytes),
       // The write-ahead log gives durability; the database may lag, which spares the SD card.
-      "--backend-batch-interval=1s",
+      "--backend-batch-interval=10s",
       fmt::format("--snapshot-count={}", launch.forces_new_cluster ? 1 : kSnapshotEntryCount),
       "--max-snapshots=2",
       "--max-wals=2",
@@ -116,6 +118,7 @@ std::vector<std::string> EtcdProcess::BuildArguments(const EtcdLaunch& launch) c
 
 Status EtcdProcess::StartProcess(const EtcdLaunch& launch) {
   CODEDLM_CHECK(!IsStarted());
+  is_suspended_ = false;
   CODEDLM_ASSIGN_OR_RETURN(
       pid_, codedlm::StartProcess(BuildArguments(launch), log_file_, BuildEnvironment()));
   return {};
@@ -123,6 +126,36 @@ Status EtcdProcess::StartProcess(const EtcdLaunch& launch) {
 
 void EtcdProcess::StopProcess() {
   if (IsStarted() && !std::exchange(is_stopping_, true)) kill(pid_, SIGKILL);
+}
+
+void EtcdProcess::SetSuspended(bool is_suspended) {
+  if (IsStarted() && std::exchange(is_suspended_, is_suspended) != is_suspended) {
+    kill(pid_, is_suspended ? SIGSTOP : SIGCONT);
+  }
+}
+
+std::string EtcdProcess::FindLogOperation() const {
+  const std::filesystem::path process = fmt::format("/proc/{}", pid_);
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(process / "task", error), end; thread != end;
+       thread.increment(error)) {
+    int64_t call = -1;
+    uint64_t descriptor = 0;
+    std::ifstream(thread->path() / "syscall") >> call >> std::hex >> descriptor;
+    if (call != SYS_fdatasync && call != SYS_fsync && call != SYS_write) continue;
+    const std::string name = std::to_string(descriptor);
+    if (std::filesystem::read_symlink(process / "fd" / name, error).extension() != ".wal") continue;
+    std::string state;
+    std::ifstream status(thread->path() / "status");
+    while (std::getline(status, state) && !state.starts_with("State:")) {
+    }
+    // A suspended thread still shows the call that it has returned from.
+    if (state.ends_with("(stopped)")) continue;
+    std::string file_offset;
+    std::getline(std::ifstream(process / "fdinfo" / name), file_offset);
+    return file_offset;
+  }
+  return {};
 }
 
 std::optional<std::string> EtcdProcess::PollExit() {

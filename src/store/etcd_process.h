@@ -43,6 +43,11 @@ class EtcdProcess {
   Status StartProcess(const EtcdLaunch& launch);
   // Sends SIGKILL, which etcd must survive anyway, and does not wait.
   void StopProcess();
+  // Sends SIGSTOP or SIGCONT if `is_suspended` has changed.
+  void SetSuspended(bool is_suspended);
+  // Identifies the system call on the write-ahead log that the process is blocked in. Returns an
+  // empty string if there is none.
+  std::string FindLogOperation() const;
   // Returns a description if the process has exited without StopProcess.
   std::optional<std::string> PollExit();
 
@@ -54,6 +59,7 @@ class EtcdProcess {
   std::filesystem::path log_file_;
   pid_t pid_ = 0;
   bool is_stopping_ = false;
+  bool is_suspended_ = false;
 };
 
 }  // namespace codedlm

@@ -158,6 +158,7 @@ void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
   // the log begins at a snapshot, so new members copy the database instead of replaying the log.
   if (!is_forced_ || !is_marker_checked_) forced_write_time_ = time;
   if (time - forced_write_time_ > kSnapshotDelay) return StopMember("it is now the only member");
+  UpdateElectionHold();
   ProbeMember();
   UpdateMarker();
 }
@@ -247,6 +248,16 @@ void MemberSupervisor::StopMember(std::string_view reason) {
   state_.set_is_leader(false);
   state_.set_is_learner(false);
   exchange_.PublishState();
+}
+
+void MemberSupervisor::UpdateElectionHold() {
+  const bool is_stalled = stalls_.AddSample(process_.FindLogOperation(), loop_.GetTime());
+  state_.set_log_stall_fraction(stalls_.GetStallFraction());
+  if (is_stalled != state_.is_log_stalled()) {
+    state_.set_is_log_stalled(is_stalled);
+    exchange_.PublishState();
+  }
+  process_.SetSuspended(ShouldHoldElection(exchange_.GetVoterStates(), options_.coordinator_id));
 }
 
 void MemberSupervisor::ProbeMember() {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "store/election_hold.h"
 #include "store/etcd_client.h"
 #include "store/etcd_options.h"
 #include "store/etcd_process.h"
@@ -50,6 +51,7 @@ class MemberSupervisor {
   void DiscardDataAndStart(const EtcdLaunch& launch);
   void StartMember(const EtcdLaunch& launch);
   void StopMember(std::string_view reason);
+  void UpdateElectionHold();
   void ProbeMember();
   void WriteMarker(Marker marker, CallbackGuard& guard);
 
@@ -61,6 +63,7 @@ class MemberSupervisor {
   proto::MemberState& state_;
   MemberDirectory directory_;
   EtcdProcess process_;
+  LogStallDetector stalls_;
   MemberTrust trust_;
   OwnerCheck owner_check_;
 

@@ -70,7 +70,10 @@ void JobRunner::ReconcileJob(const std::string& id) {
 void JobRunner::StartJob(const RequestEntry& entry) {
   const RequestRecord& request = *entry.record;
   const RequestSpec& spec = request.spec;
-  if (!request.answer.empty()) ++counters_.takeovers;
+  if (!request.answer.empty()) {
+    ++counters_.takeovers;
+    next_commit_time_ = std::min(next_commit_time_, loop_.GetTime() + options_.commit_interval);
+  }
   jobs_.insert_or_assign(
       request.id, Job{.spec_revision = entry.spec_revision,
                       .output = {.answer = request.answer,
@@ -138,7 +141,8 @@ void JobRunner::CommitTokens() {
     job->last_commit_number = commit_count_;
     PlanJobCommit(*job, transaction);
   }
-  next_commit_time_ = time + options_.commit_interval;
+  next_commit_time_ = std::max(time + options_.commit_interval,
+                               budget_.RecordCommit(time, std::ssize(transaction.puts)));
   committer_.CommitTransaction(std::move(transaction));
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/redundant_copies.h"
 #include "coordinator/engine/generator.h"
+#include "coordinator/log/commit_budget.h"
 #include "coordinator/log/committer.h"
 #include "coordinator/log/log_options.h"
 
@@ -55,6 +56,7 @@ class JobRunner {
   Committer committer_;
   std::map<std::string, Job> jobs_;
   uint64_t commit_count_ = 0;
+  CommitBudget budget_;
   TimePoint next_commit_time_;
   bool is_commit_scheduled_ = false;
   CallbackGuard guard_;

@@ -31,6 +31,20 @@ TEST_F(RequestLogTest, StreamsAnAnswerOnEveryReplica) {
   EXPECT_LT(store_->GetRevision(), spec.parameters.max_token_count / 4);
 }
 
+TEST_F(RequestLogTest, CommitsLessOftenOnlyUnderASustainedLoad) {
+  StartStation(1);
+  GetGenerator(0).row_time = std::chrono::milliseconds(10);
+  for (int index = 0; index < 10; ++index) OpenStream(0, SubmitRequest(0, MakeSpec(2000)));
+  const auto count_commits = [&](double seconds) {
+    const Revision first_revision = store_->GetRevision();
+    RunFor(seconds);
+    return store_->GetRevision() - first_revision;
+  };
+  EXPECT_GT(count_commits(50), 450);
+  RunFor(30);
+  EXPECT_NEAR(count_commits(50), 50, 1);
+}
+
 TEST_F(RequestLogTest, WorksWithOneCoordinator) {
   StartStation(1);
   const RequestSpec spec = MakeSpec(20);

@@ -1,0 +1,61 @@
+#include "store/election_hold.h"
+
+#include <gtest/gtest.h>
+
+namespace codedlm {
+namespace {
+
+// One character per voter: leader or follower, in upper case if stalled, or '-' if out of contact.
+// Returns '1' for each voter that is suspended.
+std::string ListHolds(std::string_view roles, float leader_fraction = 0,
+                      float follower_fraction = 0) {
+  std::vector<proto::MemberState> states(roles.size());
+  VoterStates voters(roles.size());
+  for (size_t id = 0; id < roles.size(); ++id) {
+    states[id].set_is_running(true);
+    states[id].set_is_leader(roles[id] == 'l' || roles[id] == 'L');
+    states[id].set_is_log_stalled(roles[id] == 'L' || roles[id] == 'F');
+    states[id].set_log_stall_fraction(states[id].is_leader() ? leader_fraction : follower_fraction);
+    if (roles[id] != '-') voters[id] = &states[id];
+  }
+  std::string holds;
+  for (uint32_t id = 0; id < roles.size(); ++id) {
+    holds += voters[id] != nullptr && ShouldHoldElection(voters, id) ? '1' : '0';
+  }
+  return holds;
+}
+
+TEST(ElectionHoldTest, SuspendsOnlyWhileAStallPreventsCommits) {
+  EXPECT_EQ(ListHolds("lff"), "000");
+  EXPECT_EQ(ListHolds("lFf"), "000");
+  EXPECT_EQ(ListHolds("Lff"), "011");
+  EXPECT_EQ(ListHolds("LFf"), "001");
+  EXPECT_EQ(ListHolds("lFF"), "100");
+  EXPECT_EQ(ListHolds("lF-"), "100");
+  EXPECT_EQ(ListHolds("-ff"), "000");
+  EXPECT_EQ(ListHolds("l--"), "000");
+  EXPECT_EQ(ListHolds("Llf"), "000");  // The stalled leader has been replaced.
+  EXPECT_EQ(ListHolds("L"), "0");
+}
+
+TEST(ElectionHoldTest, ReplacesALeaderOnlyIfTheOtherDisksAreBetter) {
+  EXPECT_EQ(ListHolds("Lff", 0.5, 0.05), "000");
+  EXPECT_EQ(ListHolds("Lff", 0.5, 0.25), "011");
+  EXPECT_EQ(ListHolds("Lf-", 0.5, 0.05), "010");
+}
+
+TEST(ElectionHoldTest, ReportsNeitherShortSyncsNorAHungDisk) {
+  LogStallDetector detector;
+  TimePoint time;
+  const auto add_sample = [&](const std::string& operation) {
+    return detector.AddSample(operation, time += std::chrono::milliseconds(50));
+  };
+  for (int index = 0; index < 20; ++index) EXPECT_FALSE(add_sample(""));
+  for (int index = 0; index < 20; ++index) EXPECT_FALSE(add_sample(std::to_string(index / 2)));
+  EXPECT_EQ(detector.GetStallFraction(), 0);
+  for (int index = 0; index < 600; ++index) EXPECT_EQ(add_sample("x"), index >= 3 && index < 40);
+  EXPECT_GT(detector.GetStallFraction(), 0.5);
+}
+
+}  // namespace
+}  // namespace codedlm
