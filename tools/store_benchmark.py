@@ -19,7 +19,6 @@ from pathlib import Path
 from load_tool.api_client import ApiClient
 from load_tool.checker import find_violations
 from load_tool.errors import LoadToolError
-from load_tool.processes import wait_until
 from load_tool.station import LocalStation, Node, get_binary_path, run_command, start_station
 from load_tool.traffic import Traffic, start_traffic
 

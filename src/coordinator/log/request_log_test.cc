@@ -35,9 +35,9 @@ TEST_F(RequestLogTest, CommitsLessOftenOnlyUnderASustainedLoad) {
   StartStation(1);
   GetGenerator(0).row_time = std::chrono::milliseconds(10);
   for (int index = 0; index < 10; ++index) OpenStream(0, SubmitRequest(0, MakeSpec(2000)));
-  const auto count_commits = [&](double seconds) {
+  const auto count_commits = [&](double duration_seconds) {
     const Revision first_revision = store_->GetRevision();
-    RunFor(seconds);
+    RunFor(duration_seconds);
     return store_->GetRevision() - first_revision;
   };
   EXPECT_GT(count_commits(50), 450);
