@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "base/temporary_directory.h"
 #include "model/forward_pass.h"
+#include "model/kv_checksum.h"
 #include "model/presets.h"
 
 namespace codedlm {
@@ -47,13 +48,18 @@ void MeasureLayer(benchmark::State& state) {
   auto scales = DrawValues<uint8_t>(total_count * layout.GetLayerScaleSize(), 100, 16);
   std::vector<KvLayerView> views(total_count);
   std::vector<KvSequenceView> sequences(sequence_count);
-  const size_t checksum_count = layout.GetKvHeadCount() * kBlockPositions;
-  std::vector<uint64_t> checksums(total_count * checksum_count);
-  std::atomic<bool> is_damaged;  // A mismatch takes as long as a match.
+  const size_t head_count = layout.GetKvHeadCount();
+  std::vector<uint64_t> position_checksums(head_count * kBlockPositions);
+  std::vector<KvHeadChecksums> head_checksums(total_count * head_count);
+  std::atomic<bool> is_damaged;  // A mismatch of the tiles takes as long as a match.
   for (size_t i = 0; i < total_count; ++i) {
     views[i] = layout.GetLayerView(values.data(), scales.data(), i);
     if (state.range(3) != 0) {
-      views[i].position_checksums = &checksums[i * checksum_count];
+      views[i].position_checksums = position_checksums.data();
+      for (size_t head = 0; head < head_count; ++head) {
+        head_checksums[i * head_count + head] = SumPositionChecksums(views[i], head);
+      }
+      if ((i + 1) % block_count != 0) views[i].head_checksums = &head_checksums[i * head_count];
       views[i].is_damaged = &is_damaged;
     }
     sequences[i / block_count] = {&views[i - i % block_count], block_count};
