@@ -64,5 +64,28 @@ TEST_F(EngineAdmissionTest, ReportsTheProgressOfAPrompt) {
   EXPECT_THAT(jobs, IsEmpty());
 }
 
+TEST_F(EngineAdmissionTest, StandbyThatLagsByOnePositionDoesNotWaitForPrompts) {
+  StartStation();
+  StartJob(1, "moved", MakePrompt(1, 10), 12);
+  engines_[1]->engine.SetStandby("moved", 0);
+  WaitForTokens("moved", 9);
+  scheduler_.RunFor(std::chrono::milliseconds(5));
+  network_.PartitionNodes(0, 1);
+  WaitForTokens("moved", 10);
+  engines_.erase(1);
+  for (uint32_t seed = 2; seed < 10; ++seed)
+    StartJob(0, std::to_string(seed), MakePrompt(seed, 300), 1);
+  const auto count_answered_jobs = [&] {
+    return std::ranges::count_if(answers_, [](const auto& entry) { return !entry.second.empty(); });
+  };
+  // No new prompt can overtake the others any more.
+  WaitUntil([&] { return count_answered_jobs() == 3; });
+  ResumeJob(0, "moved");
+  WaitForTokens("moved", 11);
+  EXPECT_LE(count_answered_jobs(), 4);
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 1);
+}
+
 }  // namespace
 }  // namespace codedlm
