@@ -165,7 +165,7 @@ class TlsTransport final : public StationTransport, private TlsConnection::Obser
   }
 
   std::optional<PeerIdentity> IdentifyPeer(const X509& certificate) const {
-    const std::optional<PeerIdentity> identity = ReadPeerIdentity(certificate, options_.peer_role);
+    std::optional<PeerIdentity> identity = ReadPeerIdentity(certificate, options_.peer_role);
     if (!identity || stations_.empty()) return identity;
     const OpenSslPointer<X509> copy(X509_dup(&certificate));  // X509_verify is not const.
     for (uint32_t index = 0; index < stations_.size(); ++index) {

@@ -201,6 +201,9 @@ def test_boards_with_two_roles_join_and_are_updated_without_broadcast(network):
     network.wait_for_states()
     network.check_answer()
 
+    key = network.run_codedlm("key", "create", "José García", "--cooperative", "cooperative")
+    spare = network.connect_client(2)
+    assert ApiClient(spare.url, key.strip(), spare.tls_context).fetch_json("/v1/models")["data"]
     assert "Boards updated: 0" in network.run_on_station("station", "update", *addresses)
     spec_file = network.directory / STATION / "station.toml"
     table = "[coordinator_options]\n"

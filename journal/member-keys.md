@@ -1,0 +1,56 @@
+# One key for all stations
+
+## Problem
+
+A station stored the digest of each of its users' keys. 300 members at 40 stations therefore needed 12,000 commands, and
+each member had 40 keys. Names were ASCII only. The fleet file was read at start, so a new station restarted 120
+coordinators.
+
+## What a key is
+
+| Option | Verdict |
+|---|---|
+| Random keys, whose digests are copied to all stations | A key made while a station is cut off does not work there |
+| An HMAC under a secret of all stations | Short keys, but one stolen coordinator could make keys for every station |
+| Signed keys that expire, without revocations | Boards have no reliable clock |
+| An Ed25519 signature over the name and a random number | Chosen. The key of "José García" has 126 characters |
+
+Ed25519 is deterministic, so `key export` can write a key again although no file holds it. The user is `NAME#NUMBER`, so
+a new key of one name cannot revive the old key's requests, and no member collides with a station's own user.
+
+## How revocations and stations travel
+
+| Option | Verdict |
+|---|---|
+| One signed list with a version | A directory restored from a backup signs either a version that stations ignore, or one that undoes revocations |
+| A file on each coordinator | A coordinator with an old disk would accept revoked keys |
+| Separately signed records, merged by highest serial, in the station's store | Chosen. Any two copies converge, and the operator's directory recovers from the stations |
+
+Sending the whole registry on each difference would cost about 80 KB on each of 4,680 directed links. Copies compare 64
+bucket hashes instead, and send only the buckets that differ.
+
+Trusting every certificate under the cooperative's root would have admitted a new station without a list. It could not
+remove one, and stations would still need each other's addresses. So each record pins its station's CA, and the transport
+adds and removes peers while it runs.
+
+## Measurements
+
+One run with two stations of three coordinators in network namespaces, on a heavily loaded x86-64 machine. One station
+was created by commit 3606959, then upgraded and adopted. Its active key still worked and its revoked key did not.
+
+| Step | Result |
+|---|---|
+| Import 4,990 names while one station is cut off | 16 s, of which 15 s are that station's three timeouts |
+| The registry with 4,993 records | 686 KB |
+| From the link's return until that station refuses a key revoked meanwhile | 1.4 s |
+
+## CSV files
+
+112 variants of two lists, as spreadsheets and people write them, found one misreading: a last row `Total` got a key. It
+is now skipped. The other variants gave the right names, or an error that names the cause.
+
+The encoding is not guessed. Windows-1252 and Mac Roman both decode every accented name, to different letters, and the
+name becomes part of the key. A file that is not UTF-8 is refused with the option to pass.
+
+A second import could have printed the existing key of a known name. Two people with one name, in two files, would then
+share a key, so it skips that name and says so.
