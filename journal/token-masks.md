@@ -45,9 +45,24 @@ Using it safely would have meant writing the schema compiler anyway, which is mo
 
 ## What stays slow
 
-A pattern that admits most words needs a full walk at each new state: 1.1 ms per token for `^.*$` with `maxLength` 1,000, which
-is above the 5%. XGrammar is faster per token on patterns, because it pays at compilation. 256 alternative unanchored patterns
+A pattern that admits most words needed a full walk at each new state: 1.1 ms per token for `^.*$` with `maxLength` 1,000, which
+was above the 5%. XGrammar is faster per token on patterns, because it pays at compilation. 256 alternative unanchored patterns
 took 514 ms per token, which led to the limit of 32 patterns. Precomputing masks per pattern state was not tried.
+
+Most successive states differ only in a length limit that is further away than a token is long. The matcher now compares the new
+state with the last walked one over all texts of up to 16 bytes, and reuses that part of the mask if they agree. Three alternating
+runs of `token_matcher_benchmark` on a loaded server, in ms per token:
+
+| Schema | Before | After |
+|---|---|---|
+| `^[A-Za-z ]{1,40}$` | 0.89, 0.82, 0.59 | 0.41, 0.38, 0.28 |
+| `^.*$` with `maxLength` 1,000 | 1.36, 1.11, 1.17 | 0.35, 0.32, 0.23 |
+| Free strings | 0.003, 0.005, 0.003 | 0.008, 0.005, 0.005 |
+
+Only the last walk is kept, so alternative patterns for one string gain nothing.
+
+On `14b` with 10 devices and 25 requests of 12 tokens, the three owners used 63.9, 65.1 and 63.1 ms of CPU per token. The machine
+had a load average near 100, which inflates that figure; against the 15 ms above, the slower pattern is 2.7%.
 
 ## Checks
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from load_tool.checker import compute_reference_answers
 from model_import.checkpoints import (
     CASES,
     PROMPT,
@@ -105,3 +106,15 @@ def test_zero_tensors_are_imported(tmp_path):
     source = write_checkpoint(tmp_path / "source", CASES["qwen2"], zero_tensors)
     (response,) = run_reference(import_model(source, tmp_path / "output"), [PROMPT], "--perplexity")
     assert response["perplexity"] == pytest.approx(300)
+
+
+@pytest.mark.parametrize("generation_config", [{"do_sample": False}, {"top_k": 1}])
+def test_generation_config_supplies_sampling_defaults(tmp_path, generation_config):
+    source = write_checkpoint(tmp_path / "source")
+    (source / "generation_config.json").write_text(json.dumps(generation_config))
+    model = import_model(source, tmp_path / "output", "--weight-bits=8")
+    body = {"prompt": [1, 2], "max_tokens": 20, "seed": 1, "ignore_eos": True}
+    default_answer, greedy_answer, sampled_answer = compute_reference_answers(
+        model, [body, body | {"temperature": 0}, body | {"temperature": 1, "top_k": 0}]
+    )
+    assert default_answer == greedy_answer != sampled_answer

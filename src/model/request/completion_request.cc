@@ -103,6 +103,7 @@ Status FitToContext(ParameterReader& reader, uint32_t context_length, Completion
 
 Result<Json> MergeRequestDefaults(const TextCodec& codec, std::string_view request_defaults) {
   Json defaults = codec.GetSamplingDefaults();
+  if (defaults.is_null()) defaults = Json::object();
   if (request_defaults.empty()) return defaults;
   CODEDLM_ASSIGN_OR_RETURN(const Json overrides, ParseJsonObject(request_defaults));
   for (const auto& [name, value] : overrides.items()) {
