@@ -107,6 +107,7 @@ void Engine::HandleTick() {
   spreader_.HandleTick();
   slice_server_.HandleTick();
   sessions_.HandleTick(slice_server_.GetOpenBlockCount());
+  cache_.SendPacedShares();
   cache_.EvictBlocks();
   repairer_.HandleTick();
   if (devices_.HasQuorum(devices_.GetReadySlots())) warmer_.HandleTick();
@@ -153,6 +154,7 @@ void Engine::StartPasses() {
                      .can_seal = !cache_.IsWriteBackFull()};
   if (answers_.IsIdle()) {
     answer_start_time_ = loop_.GetTime();
+    was_station_prefilling_ = sessions_.IsStationPrefilling();
     std::vector<SessionChunk> chunks = PlanBatch(std::move(answers), limits);
     if (RecordPassStart(chunks)) answers_.StartPass(std::move(chunks), false);
   }
@@ -174,25 +176,34 @@ bool Engine::RecordPassStart(std::span<const SessionChunk> chunks) {
   return true;
 }
 
+bool Engine::HasFewAnswers() const {
+  return sessions_.GetLoad().decoding_session_count() < options_.tuning.slice_answer_limit;
+}
+
 uint32_t Engine::GetPromptRowLimit(bool is_bulk) const {
   const EngineTuning& tuning = options_.tuning;
   if (answers_.IsIdle()) return tuning.max_pass_row_count;
+  if (is_bulk && HasFewAnswers()) return bulk_rows_.GetRowLimit();
   return std::min<uint32_t>(tuning.max_pass_row_count,
                             is_bulk ? KNOB("BULKROWS", tuning.max_bulk_row_count)
                                     : KNOB("ROWS", tuning.max_concurrent_prompt_row_count));
 }
 
 uint32_t Engine::GetOfferedRowCount() const {
-  const bool is_available =
-      prompts_.IsIdle() && devices_.HasQuorum(devices_.GetReadySlots()) &&
-      sessions_.GetLoad().decoding_session_count() < options_.tuning.slice_answer_limit &&
-      integrity_.DescribeImpairment().empty();
+  const bool is_available = prompts_.IsIdle() && devices_.HasQuorum(devices_.GetReadySlots()) &&
+                            HasFewAnswers() && integrity_.DescribeImpairment().empty();
   return is_available ? GetPromptRowLimit(true) : 0;
 }
 
 void Engine::EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_session) {
   const Duration time = loop_.GetTime() - answer_start_time_;
   decode_pass_time_ += (time - decode_pass_time_) / (decode_pass_time_ == Duration() ? 1 : 4);
+  if (!prompts_.IsIdle() || slice_server_.GetSession() != nullptr) {
+    bulk_rows_.RecordConcurrentPass(
+        chunks.size(), time, counters_.prefilled_tokens + slice_server_.GetComputedRowCount());
+  } else if (!was_station_prefilling_ && !sessions_.IsStationPrefilling()) {
+    bulk_rows_.RecordBaseline(chunks.size(), time);
+  }
   EndPass(std::move(chunks), failed_session);
 }
 

@@ -9,6 +9,7 @@
 #include "coordinator/engine/generator.h"
 #include "coordinator/engine/integrity_monitor.h"
 #include "coordinator/engine/pass_pipeline.h"
+#include "coordinator/engine/prompt_row_controller.h"
 #include "coordinator/engine/prompt_spreader.h"
 #include "coordinator/engine/session_table.h"
 #include "coordinator/engine/slice_server.h"
@@ -28,7 +29,8 @@ struct EngineTuning {
   // The rows of a prompt pass while this owner decodes. They bound the token gap.
   uint32_t max_concurrent_prompt_row_count = 64;
   uint32_t max_bulk_row_count = 31;
-  // An owner computes slices of its peers' prompts only while it has fewer answers than this.
+  // Only with fewer answers than this does an owner compute slices of its peers' prompts, or exceed
+  // max_bulk_row_count.
   uint32_t slice_answer_limit = 5;
   uint64_t repair_bytes_per_second = 8'000'000;
 };
@@ -79,6 +81,8 @@ class Engine final : public Generator, private DeviceObserver {
   const SliceServer& GetSliceServer() const { return slice_server_; }
 
  private:
+  static constexpr uint32_t kBulkRowStep = 16;
+
   void OnDeviceDisconnected(uint32_t slot) override;
   void OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
                        const SharedBytes& payload) override;
@@ -90,6 +94,7 @@ class Engine final : public Generator, private DeviceObserver {
   void StartPasses();
   // Returns false if there are no chunks.
   bool RecordPassStart(std::span<const SessionChunk> chunks);
+  bool HasFewAnswers() const;
   uint32_t GetPromptRowLimit(bool is_bulk) const;
   uint32_t GetOfferedRowCount() const;
   void EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_session);
@@ -118,6 +123,8 @@ class Engine final : public Generator, private DeviceObserver {
   PassPipeline answers_;
   PassPipeline prompts_;
   IntegrityMonitor integrity_{options_.model, options_.codec, *options_.damage};
+  PromptRowController bulk_rows_{options_.tuning.max_bulk_row_count,
+                                 options_.tuning.max_pass_row_count, kBulkRowStep};
   PromptSpreader spreader_;
   SliceServer slice_server_;
   SystemPromptWarmer warmer_{options_.system_prompt, options_.memory_plan, options_.codec,
@@ -125,6 +132,7 @@ class Engine final : public Generator, private DeviceObserver {
   GeneratorCounters counters_;
   uint64_t pass_count_ = 0;
   TimePoint answer_start_time_;
+  bool was_station_prefilling_ = false;  // At answer_start_time_.
   Duration decode_pass_time_{};
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;

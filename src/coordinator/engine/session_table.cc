@@ -145,6 +145,13 @@ bool SessionTable::IsStationDecoding() const {
   return GetLoad().decoding_session_count() + peers_.SumPeerLoads().decoding_session_count() > 0;
 }
 
+bool SessionTable::IsStationPrefilling() const {
+  const auto has_prompt = [](const proto::PeerLoad& load) {
+    return load.session_count() > load.decoding_session_count();
+  };
+  return has_prompt(GetLoad()) || has_prompt(peers_.SumPeerLoads());
+}
+
 std::shared_ptr<Session> SessionTable::FindSession(const std::string& request_id) const {
   const auto has_id = [&](const auto& session) { return session->job.request_id == request_id; };
   const auto admitted = std::find_if(admitted_.begin(), admitted_.end(), has_id);
