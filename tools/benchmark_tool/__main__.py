@@ -51,10 +51,16 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--tokens", type=int, default=64, help="tokens per answer")
     parser.add_argument(
-        "--prompt-scale", type=float, default=1, help="multiplies the prompt lengths of peak"
+        "--prompt-scale",
+        type=float,
+        default=1,
+        help="multiplies the prompt lengths of peak and long-prompt",
     )
     parser.add_argument(
-        "--window-s", type=float, default=45, help="limits the long prefill of interference"
+        "--window-s",
+        type=float,
+        default=45,
+        help="limits the long prefill of interference, and precedes that of long-prompt",
     )
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults and prompt lengths")
     parser.add_argument("--no-faults", action="store_true", help="no liars, stalls or reboot")
