@@ -90,8 +90,9 @@ CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes
   const auto [entry, is_new] = blocks_.try_emplace(name);
   CacheBlock& block = entry->second;
   if (is_new) {
+    const Digest storage_name = BlockMetadataLayout::ComputeStorageName(name, *metadata);
     block = {.name = name,
-             .storage_name = BlockMetadataLayout::ComputeStorageName(name, *metadata),
+             .storage_name = storage_name,
              .index = index,
              .metadata = std::move(metadata),
              .retain_tick = devices_.GetTick(),

@@ -158,12 +158,17 @@ void Engine::StartPasses() {
     std::vector<SessionChunk> chunks = PlanBatch(std::move(answers), limits);
     if (RecordPassStart(chunks)) answers_.StartPass(std::move(chunks), false);
   }
+  if (!answers_.IsIdle()) slice_server_.YieldToAnswers();
   if (!prompts_.IsIdle()) return;
   const bool is_bulk =
       KNOB("BULK", 1) > 0 && std::ranges::none_of(prompts, [](const auto& session) {
         return session->IsRecovering() || !session->yields_to_answers;
       });
   limits.max_row_count = GetPromptRowLimit(is_bulk);
+  if (slice_server_.GetSession() != nullptr) {
+    // Another owner waits for the slice. A small pass delays it little, and prevents the next one.
+    limits.max_row_count = std::min(limits.max_row_count, tuning.lanes.min_lane_row_count);
+  }
   std::vector<SessionChunk> chunks = spreader_.PlanPass(prompts, limits);
   if (RecordPassStart(chunks)) spreader_.StartPass(std::move(chunks), is_bulk);
 }
