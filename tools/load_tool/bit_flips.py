@@ -6,6 +6,7 @@ import re
 import signal
 import struct
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -62,7 +63,7 @@ def _read_shared_buffer(memory: int, address: int) -> _SharedBuffer | None:
     if len(header) < SHARED_BUFFER_HEADER.size or not LIVE_COUNTS_PATTERN.match(header):
         return None
     _, _, begin, end, capacity = SHARED_BUFFER_HEADER.unpack(header)
-    if begin % BUFFER_ALIGNMENT or not begin + MIN_BUFFER_BYTES <= end <= capacity < begin + 2**30:
+    if begin % BUFFER_ALIGNMENT or not begin + MIN_BUFFER_BYTES <= end == capacity < begin + 2**30:
         return None
     first_bytes = _read_memory(memory, begin, BUFFER_ALIGNMENT)
     return _SharedBuffer(address, begin, end, first_bytes) if first_bytes else None
@@ -75,6 +76,14 @@ def _find_shared_buffers(pid: int, memory: int) -> Iterator[_SharedBuffer]:
             is_aligned = match.start() % 16 == 8
             if is_aligned and (buffer := _read_shared_buffer(memory, addresses[match.start()])):
                 yield buffer
+
+
+def _select_main_type(memory: int, buffers: list[_SharedBuffer]) -> list[_SharedBuffer]:
+    """Drops the objects of other types whose members look like a buffer's."""
+    buffers_by_vtable = defaultdict(list)
+    for buffer in buffers:
+        buffers_by_vtable[_read_memory(memory, buffer.header_address - 8, 8)].append(buffer)
+    return max(buffers_by_vtable.values(), key=len, default=[])
 
 
 def flip_bits(process: Process, scope: str, count: int, generator: random.Random) -> int:
@@ -94,6 +103,7 @@ def _flip_bits(
     process: Process, memory: int, scope: str, count: int, generator: random.Random
 ) -> int:
     buffers = list(_find_shared_buffers(process.pid, memory)) if scope == "cache" else []
+    buffers = _select_main_type(memory, buffers)
     time.sleep(MIN_BUFFER_AGE_S if buffers else 0)
     was_paused = process.is_paused()
     process.send_signal(signal.SIGSTOP)  # So that nothing is freed before its bit is flipped.
