@@ -38,4 +38,6 @@ ApiServer::ApiServer(RequestLog& log, const CoordinatorConfig& config)
 
 ApiServer::~ApiServer() = default;
 
+bool ApiServer::HasExpiringCertificate() const { return certificate_->IsExpiring(); }
+
 }  // namespace codedlm

@@ -21,6 +21,7 @@ class ApiServer {
   ~ApiServer();
 
   uint16_t GetPort() const { return http_server_->GetPort(); }
+  bool HasExpiringCertificate() const;
 
  private:
   ApiServer(RequestLog& log, const CoordinatorConfig& config);

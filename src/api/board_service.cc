@@ -6,7 +6,7 @@
 namespace codedlm {
 
 Status BoardService::StartEnrollmentServer(AsioEventLoop& loop) {
-  if (!std::filesystem::exists(config_.directory / kHttpsChainFileName)) return {};
+  if (!config_.has_https_chain) return {};
   EnrollmentServerOptions options{.listen_address = config_.listen_address,
                                   .coordinator_directory = config_.directory,
                                   .station_host = config_.GetOwnAddress().host,
@@ -113,7 +113,10 @@ Result<proto::EnrollmentReply> BoardService::MakeReply(const ReportingBoard& boa
       const bool is_excluded = is_device && policy.status.slots[node.name.id].is_excluded;
       add_state(node.name, is_excluded ? "excluded" : "in use");
       if (policy.FindAdmission(node.name, node.generation) != nullptr) continue;
-      RecordSetup(board, node);
+      // A device's generation enters the store when it connects, and the record must not precede
+      // it.
+      if (!is_device || node.generation <= policy.GetGeneration(node.name))
+        RecordSetup(board, node);
       reply.set_is_settled(false);
     }
   }

@@ -16,7 +16,7 @@ Result<TlsContext> HttpsCertificate::CreateServerContext() {
       CreateHttpsServerContext(config_.https_certificate_file, config_.https_key_file));
   const std::filesystem::path installed_file = config_.directory / kHttpsChainFileName;
   if (config_.https_certificate_file != config_.credentials.certificate_file ||
-      !std::filesystem::exists(installed_file)) {
+      !config_.has_https_chain) {
     return context;
   }
   SSL_CTX_up_ref(context.get());
@@ -32,6 +32,12 @@ Result<TlsContext> HttpsCertificate::CreateServerContext() {
       spdlog::warn("ignoring {}: {}", renewal_file_.string(), status.GetMessage());
   }
   return context;
+}
+
+bool HttpsCertificate::IsExpiring() const {
+  using Clock = std::chrono::system_clock;
+  return expiry_unix_seconds_ &&
+         *expiry_unix_seconds_ < Clock::to_time_t(Clock::now() + std::chrono::days(30));
 }
 
 Result<OpenSslPointer<X509>> HttpsCertificate::VerifyChain(std::string_view pem_chain) const {

@@ -19,6 +19,8 @@ class HttpsCertificate {
 
   // Call at most once. The context must be used only on the loop that serves the routes.
   Result<TlsContext> CreateServerContext();
+  // Whether the cooperative's certificate has less than 30 days left.
+  bool IsExpiring() const;
   // This object must outlive the routes.
   std::vector<Route> MakeRoutes();
 

@@ -94,7 +94,8 @@ Json FormatPeerStation(const PeerStationReport& peer) {
           {"hosted_requests", peer.hosted_job_count}};
 }
 
-Json FormatExclusion(const StationStatus& status, const ExclusionRecord& exclusion) {
+Json FormatExclusion(const CoordinatorConfig& config, const StationStatus& status,
+                     const ExclusionRecord& exclusion) {
   const Accusation& accusation = exclusion.accusation;
   return {
       {"device", accusation.slot},
@@ -105,7 +106,8 @@ Json FormatExclusion(const StationStatus& status, const ExclusionRecord& exclusi
       {"coordinator", exclusion.coordinator_id},
       {"evidence_file", accusation.evidence_file_name},
       {"replace_command",
-       fmt::format("codedlm replace --directory STATION_DIRECTORY --device {}", accusation.slot)}};
+       fmt::format("codedlm {} --directory STATION_DIRECTORY --device {}",
+                   config.has_https_chain ? "board approve SERIAL" : "replace", accusation.slot)}};
 }
 
 }  // namespace
@@ -173,7 +175,7 @@ Json FormatStatus(const ApiOptions& options, const StationStatus& status) {
     body["peers"].push_back(FormatPeerStation(peer));
   }
   for (const ExclusionRecord& exclusion : status.exclusions) {
-    body["exclusions"].push_back(FormatExclusion(status, exclusion));
+    body["exclusions"].push_back(FormatExclusion(config, status, exclusion));
   }
   return body;
 }

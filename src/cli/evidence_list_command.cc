@@ -51,7 +51,7 @@ std::string FormatExclusion(const Json& exclusion) {
                                              exclusion.at("path").get<std::string>())});
   }
   rows.push_back({"  Replace:", exclusion.at("is_replaced")
-                                    ? "done"
+                                    ? "done, or the board was reinstated"
                                     : exclusion.at("replace_command").get<std::string>()});
   return fmt::format("Device {} (generation {})\n{}", device, exclusion.at("generation").dump(),
                      FormatTable(rows));

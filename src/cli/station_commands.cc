@@ -1,10 +1,12 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <future>
 #include <iostream>
 #include <memory>
 
 #include "api/client/station_client.h"
 #include "api/client/terminal_text.h"
+#include "api/maintenance/drain.h"
 #include "base/file.h"
 #include "cli/command.h"
 #include "station/boards/station_installer.h"
@@ -65,6 +67,16 @@ Result<SetupPlan> DiscoverSetupPlan(StationInstaller& installer, const BoardSele
   });
 }
 
+bool IsAnyCoordinatorRunning(StationClient client) {
+  std::vector<std::future<bool>> answers;
+  for (size_t index = 0; index < client.GetUrlCount(); ++index) {
+    answers.push_back(std::async(
+        std::launch::async, [client] { return client.StartCall({.path = "/v1/status"}).IsOk(); }));
+    client.SelectNextCoordinator();
+  }
+  return std::ranges::any_of(answers, [](std::future<bool>& answer) { return answer.get(); });
+}
+
 Status SetUpStation(const InstallerArguments& arguments) {
   const StationDirectory station(arguments.directory);
   StationInstaller installer(station, std::chrono::seconds(arguments.timeout_seconds));
@@ -74,8 +86,7 @@ Status SetUpStation(const InstallerArguments& arguments) {
   const std::filesystem::path record_file = station.GetPath() / "first-boards.toml";
   const bool is_resumed = std::filesystem::exists(plan_file);
   CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({arguments.directory}));
-  if (!is_resumed &&
-      (std::filesystem::exists(record_file) || client.FetchJson({.path = "/v1/status"}).IsOk())) {
+  if (!is_resumed && (std::filesystem::exists(record_file) || IsAnyCoordinatorRunning(client))) {
     return MakeError(StatusCode::kConflict,
                      "this station is already set up; swap boards with `codedlm board approve`");
   }
@@ -122,9 +133,14 @@ Result<std::set<std::string>> FetchReadyNodeNames(StationClient& client) {
 
 // Stops at the first board after whose restart a node that was ready is not ready again.
 Status UpdateBoardsInTurn(StationInstaller& installer, StationClient& client,
-                          const std::vector<ReportingBoard>& boards) {
+                          const std::vector<ReportingBoard>& boards, Duration timeout) {
   for (const ReportingBoard& board : boards) {
     CODEDLM_ASSIGN_OR_RETURN(const auto expected_names, FetchReadyNodeNames(client));
+    // The device comes first, because its check needs a coordinator that is not drained.
+    for (auto node = board.nodes.rbegin(); node != board.nodes.rend(); ++node) {
+      const bool is_coordinator = node->name.role == NodeRole::kCoordinator;
+      CODEDLM_RETURN_IF_ERROR(DrainNode(client, {is_coordinator, node->name.id}, timeout));
+    }
     CODEDLM_RETURN_IF_ERROR(installer.UpdateBoards({board}));
     installer.ServeBoards(std::chrono::seconds(1));  // Until the heartbeats report the restart.
     CODEDLM_RETURN_IF_ERROR(installer.WaitUntil([&]() -> Status {
@@ -154,15 +170,19 @@ Status UpdateStation(const InstallerArguments& arguments) {
     CODEDLM_ASSIGN_OR_RETURN(const auto changed_files, installer.ListChangedFiles(board));
     if (!changed_files.empty()) outdated_boards.push_back(board);
   }
-  CODEDLM_RETURN_IF_ERROR(arguments.updates_all_at_once
-                              ? installer.UpdateBoards(outdated_boards)
-                              : UpdateBoardsInTurn(installer, client, outdated_boards));
+  CODEDLM_RETURN_IF_ERROR(
+      arguments.updates_all_at_once
+          ? installer.UpdateBoards(outdated_boards)
+          : UpdateBoardsInTurn(installer, client, outdated_boards,
+                               std::chrono::seconds(arguments.timeout_seconds)));
   fmt::print("Boards updated: {}.\n", outdated_boards.size());
   if (missing_nodes.empty()) return {};
   std::string names;
   for (const NodeName& node : missing_nodes) names += " " + FormatNodeName(node);
-  return MakeError(StatusCode::kUnavailable,
-                   "these nodes are down, or were installed without the join file:{}", names);
+  return MakeError(
+      StatusCode::kUnavailable,
+      "these nodes were not updated, because they have no running board with the join file:{}",
+      names);
 }
 
 CommandRegistration::Action DefineStationUpdate(CLI::App& command) {

@@ -30,6 +30,7 @@ proto::BoardReadings EncodeBoardReadings(const BoardReadings& readings) {
   }
   message.set_has_disk_error(readings.has_disk_error);
   if (const auto value = readings.link_mbit_per_second) message.set_link_mbit_per_second(*value);
+  message.set_has_expiring_certificate(readings.has_expiring_certificate);
   return message;
 }
 
@@ -42,7 +43,8 @@ BoardReadings DecodeBoardReadings(const proto::BoardReadings& message) {
           make_optional(message.has_disk_free_bytes(), message.disk_free_bytes()),
           make_optional(message.has_disk_sync_microseconds(), message.disk_sync_microseconds()),
           message.has_disk_error(),
-          make_optional(message.has_link_mbit_per_second(), message.link_mbit_per_second())};
+          make_optional(message.has_link_mbit_per_second(), message.link_mbit_per_second()),
+          message.has_expiring_certificate()};
 }
 
 }  // namespace codedlm

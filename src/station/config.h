@@ -52,6 +52,7 @@ struct CoordinatorConfig {
   // The defaults are the files in `credentials`.
   std::filesystem::path https_certificate_file;
   std::filesystem::path https_key_file;
+  bool has_https_chain = false;  // Not a key: whether `directory` has a cooperative's certificate.
   // Whether round requests go by UDP multicast to the devices that can receive it.
   bool use_multicast = true;
   // Whether devices that cannot receive multicast relay round requests to each other.

@@ -228,6 +228,7 @@ Result<CoordinatorConfig> ParseCoordinatorConfig(const toml::table& table, const
   if (access == FileAccess::kReadCredentials) {
     CheckCertificate(reader, config.credentials.certificate_file, NodeRole::kCoordinator, config.id,
                      config.GetOwnAddress().host);
+    config.has_https_chain = fs::exists(config.directory / kHttpsChainFileName);
     ReadStationSecret(reader, secret_file, config.station_secret);
     ReadApiKey(reader, api_key_file, config.api_key);
     CODEDLM_RETURN_IF_ERROR(reader.FinishReading());

@@ -61,7 +61,8 @@ class Board:
     def start_program(self, *command):
         self.switch_off()
         with self._log_file.open("ab") as log:
-            self._process = subprocess.Popen([*self._prefix, *command], stderr=log)
+            prefix = [*self._prefix, "setpriv", "--pdeathsig", "KILL"]
+            self._process = subprocess.Popen([*prefix, *command], stderr=log)
 
     def switch_on(self):
         self.start_program(

@@ -1,14 +1,15 @@
 """Blank boards become a station, and no board gets or regains a slot without an approval."""
 
+import subprocess
 import time
 
 import pytest
-from board_network import COORDINATOR_HOSTS, SMALL_CODE, STATION, read_guide_commands, requires_root
+from board_network import COORDINATOR_HOSTS, STATION, read_guide_commands, requires_root
 
 from load_tool.api_client import ApiClient, HttpStatusError
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
-from load_tool.station import run_command
+from load_tool.station import get_binary_path, run_command
 
 pytestmark = requires_root
 
@@ -22,7 +23,6 @@ def list_admissions(network, node_name):
     ]
 
 
-@pytest.mark.skip(reason="needs `codedlm model install`")
 def test_the_guide_gives_an_answer_in_five_commands_and_a_swap_in_one(network):
     [create_cooperative] = read_guide_commands("1. Create the cooperative")
     station_commands = read_guide_commands("3. Set up a station")
@@ -172,7 +172,7 @@ def test_setup_approves_only_the_confirmed_boards_of_this_cooperative(network):
 
 
 def test_boards_with_two_roles_join_and_are_updated_without_broadcast(network):
-    network.create_station("--boards", 4, *SMALL_CODE)
+    network.create_station("--boards", 4, "--devices", 4, "-k", 1, "-f", 1)
     join_file = network.directory / "cooperative/join.toml"
     text = join_file.read_text().replace("addresses = []", f"addresses = {COORDINATOR_HOSTS}")
     join_file.write_bytes(b"\xef\xbb\xbf" + text.replace("\n", "\r\n").encode())  # As Notepad does.
@@ -212,4 +212,34 @@ def test_boards_with_two_roles_join_and_are_updated_without_broadcast(network):
     for coordinator_id in range(3):
         status = network.connect_client(coordinator_id).fetch_json("/v1/status")
         assert status["notice"] == "Frost tonight"
+    network.check_answer()
+
+
+def test_an_interrupted_setup_continues_and_an_update_adds_a_slot(network):
+    network.create_station("--devices", 1, "-k", 1, "-f", 0, coordinator_count=1)
+    address_holder = network.add_board("printer", COORDINATOR_HOSTS[0])
+    coordinator, device = (network.add_board(serial).switch_on() for serial in ("a", "b"))
+    setup = ("station", "setup", "--coordinator-boards", "a")
+    command = [get_binary_path(), *setup, "--directory", network.directory / STATION]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline().startswith(b"NODE")
+        device.switch_off()
+        process.stdin.write(b"y\n")
+        process.stdin.flush()
+        coordinator.wait_for_log(f"{COORDINATOR_HOSTS[0]}: another machine has it")
+        process.kill()
+    assert coordinator.list_addresses() == {coordinator.address}
+    run_command("ip", "link", "set", address_holder.port, "down")
+    device.switch_on()
+    network.run_on_station(*setup, "--yes")
+    network.wait_for_states()
+
+    spec_file = network.directory / STATION / "station.toml"
+    spec_file.write_text(spec_file.read_text().replace("_count = 1", "_count = 2"))
+    with pytest.raises(LoadToolError, match=r"were not updated.*: device-1\n"):
+        network.run_on_station("station", "update", "--all-at-once")
+    network.add_board("c").switch_on().wait_for_log("this board is pending")
+    network.run_on_station("board", "approve", "c", "--device", 1)
+    network.wait_for_states()
+    assert network.connect_client().fetch_json("/v1/status")["code"] == {"n": 2, "k": 2, "f": 0}
     network.check_answer()

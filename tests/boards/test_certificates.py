@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 
 from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 
 DAY_S = 24 * 3600
@@ -118,9 +119,20 @@ def test_an_existing_station_adopts_the_root_and_renews_an_expired_certificate(n
     network.add_board("spare").switch_on().wait_for_log("this board is pending")
     with pytest.raises(ssl.SSLCertVerificationError, match="expired"):
         fetch_expiry_time(phone)
+    status_command = (
+        "faketime",
+        "-f",
+        "-200d",
+        get_binary_path(),
+        "status",
+        "--directory",
+        station,
+    )
+    assert "certificate with less than 30 days left" in run_command(*status_command)
     renew = ("cooperative", "renew", "--cooperative", "cooperative")
     assert "valid until" in network.run_codedlm(*renew)
     assert 390 * DAY_S < fetch_expiry_time(phone) - time.time() < 397 * DAY_S
+    wait_until(lambda: "certificate" not in phone.fetch_text("/v1/status"), "the warning ends")
     with pytest.raises(HttpStatusError, match="for another key"):
         root = (network.directory / "cooperative/root-ca.pem").read_text()
         phone.fetch_json("/v1/https-certificate", "POST", {"https_chain": root})

@@ -60,6 +60,9 @@ void CheckBoardReadings(const BoardReadings& board, const NodeReasons& node) {
 }
 
 void CheckCoordinatorState(const CoordinatorReport& report, const NodeReasons& node) {
+  if (report.board.has_expiring_certificate) {
+    node.AddReason("certificate_expiring", "has an HTTPS certificate with less than 30 days left");
+  }
   if (report.state == CoordinatorState::kUnavailable) {
     node.AddReason("node_down", "is down or unreachable");
   } else if (report.state != CoordinatorState::kReady) {

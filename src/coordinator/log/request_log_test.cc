@@ -239,6 +239,27 @@ TEST_F(RequestLogTest, ExclusionSurvivesARestartUntilTheDeviceIsReplaced) {
   EXPECT_EQ(GetGenerator(2).slots[2], (SlotRecord{3, false}));
 }
 
+TEST_F(RequestLogTest, OnlyOneAdmissionGetsAGenerationAndItSurvivesARestart) {
+  StartStation();
+  std::multiset<StatusCode> codes;
+  const auto on_done = [&](const Status& status) { codes.insert(status.GetCode()); };
+  GetLog(0).AddAdmission({.node_id = 2, .generation = 1, .board_serial = "a"}, on_done);
+  GetLog(1).AddAdmission({.node_id = 2, .generation = 1, .board_serial = "b"}, on_done);
+  RunFor(2);
+  EXPECT_EQ(codes, (std::multiset{StatusCode::kOk, StatusCode::kConflict}));
+  GetLog(0).OnAccusation({.slot = 2, .generation = 1});
+  GetLog(2).AddAdmission({false, 2, 2, AdmissionRecord::Action::kReinstatement}, on_done);
+  RunFor(2);
+  for (uint32_t id = 0; id < 3; ++id) KillReplica(id);
+  for (uint32_t id = 0; id < 3; ++id) StartReplica(id);
+  RunFor(8);
+  EXPECT_EQ(GetLog(1).GetAdmissions().size(), 2);
+  const SlotRecord slot = GetGenerator(1).slots[2];
+  EXPECT_EQ(slot, (SlotRecord{2, false, 1}));
+  EXPECT_EQ(slot.ResolveGeneration(0), 0);
+  EXPECT_EQ(slot.ResolveGeneration(1), 2);
+}
+
 TEST_F(RequestLogTest, ApiKeysAreReplicatedAndRevocable) {
   StartStation();
   const auto add_key = [&](uint8_t byte) {

@@ -52,6 +52,13 @@ Engine::WitnessHandler MakeWitnessHandler(EventLoop& control_loop, EtcdStore& st
   };
 }
 
+// `api` is null until it has started.
+BoardReadings ReadCoordinatorBoard(const BoardMonitor& board, const ApiServer* api) {
+  BoardReadings readings = board.GetReadings();
+  readings.has_expiring_certificate = api != nullptr && api->HasExpiringCertificate();
+  return readings;
+}
+
 }  // namespace
 
 Status RunCoordinator(const CoordinatorConfig& config) {
@@ -79,7 +86,8 @@ Status RunCoordinator(const CoordinatorConfig& config) {
   RequestLogOptions log_options = MakeRequestLogOptions(config);
   log_options.damage = damage;
   const BoardMonitor board({config.data_directory, !IsLoopbackHost(config.GetOwnAddress().host)});
-  log_options.read_board = [&] { return board.GetReadings(); };
+  const ApiServer* running_api = nullptr;
+  log_options.read_board = [&] { return ReadCoordinatorBoard(board, running_api); };
   const std::unique_ptr<RequestLog> log = RequestLog::Create(
       std::move(log_options), control_loop, *store, channels.GetChannel(kLogChannel), generator);
   EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop,
@@ -114,6 +122,7 @@ Status RunCoordinator(const CoordinatorConfig& config) {
   api_options.list_fleet_members = [&] { return health.ListMembers(); };
   CODEDLM_ASSIGN_OR_RETURN(const auto api,
                            ApiServer::Start(control_loop, *log, std::move(api_options)));
+  running_api = api.get();
   spdlog::info("coordinator {} serves the API on port {}", config.id, api->GetPort());
   control_loop.StopOnTerminationSignals();
   control_loop.RunLoop();
