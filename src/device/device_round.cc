@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
 namespace {
 
 // In multiplications, on one thread.
-constexpr uint64_t kStepCost = 12'000'000;
+#define kStepCost uint64_t(KNOB("STEP", 12e6))
+#define kMinPartialFrameTime Duration(long(KNOB("HEAD", 500) * 1000))
+#define kMaxFrameTime Duration(long(KNOB("MAXFRAME", 1000) * 1000))
 
 }  // namespace
 
@@ -93,20 +96,24 @@ std::optional<Duration> DeviceRound::ComputeStep(ThreadPool* pool) {
 
 bool DeviceRound::HasFrame() const {
   const uint32_t computed_count = unsent_tiles_.size() * std::popcount(computed_tiles_);
-  return GetState() == State::kSending || computed_count >= sent_cell_count_ + GetFrameCellCount();
+  return GetState() == State::kSending ||
+         (GetLinkTime(computed_count - sent_cell_count_) >= kMinPartialFrameTime &&
+          computed_count <= GetCellCount() * KNOB("HEADMAX", 0.75));
 }
 
 DeviceRound::Reply DeviceRound::TakeFrame() {
   proto::DeviceMessage message;
   proto::RoundReply& reply = *message.mutable_reply();
   reply.set_round_id(request_.round_id());
-  const uint32_t unsent_count = GetCellCount() - sent_cell_count_;
-  // A short remainder does not get a frame of its own.
-  const uint32_t min_count =
-      2 * unsent_count < 3 * GetFrameCellCount() ? unsent_count : GetFrameCellCount();
+  const bool is_partial = GetState() == State::kComputing;
   Bytes payload;
   uint32_t cell_count = 0;
-  for (uint32_t row = 0; row < unsent_tiles_.size() && cell_count < min_count; ++row) {
+  for (uint32_t row = 0; row < unsent_tiles_.size(); ++row) {
+    const bool is_full = GetLinkTime(cell_count) >=
+                         kMaxFrameTime * (is_partial || request_.is_bulk() ? 1 : KNOB("MF2", 3));
+    const bool is_end =
+        !is_partial && cell_count > 0 && std::ranges::count(request_.frame_end_rows(), row) > 0;
+    if (is_full || is_end) break;
     const TileMask tiles = unsent_tiles_[row] & computed_tiles_;
     if (tiles == 0) continue;
     unsent_tiles_[row] &= ~tiles;
@@ -124,10 +131,6 @@ DeviceRound::Reply DeviceRound::TakeFrame() {
   }
   sent_cell_count_ += cell_count;
   return {MakeFrame(message, ShareBytes(std::move(payload))), GetLinkTime(cell_count)};
-}
-
-uint32_t DeviceRound::GetFrameCellCount() const {
-  return std::max(1U, GetCellCount() / std::max(1U, request_.reply_frame_count()));
 }
 
 Duration DeviceRound::GetLinkTime(uint32_t cell_count) const {

@@ -40,7 +40,8 @@ class DeviceRound {
   // returns their part of the reply time. Returns nullopt if a cache block is missing.
   std::optional<Duration> ComputeStep(ThreadPool* pool);
 
-  // Returns whether enough cells are computed for a frame.
+  // Returns whether enough cells are computed for a frame. Frames of incomplete rows keep the link
+  // busy while the other tiles are computed.
   bool HasFrame() const;
   struct Reply {
     Frame frame;
@@ -54,7 +55,6 @@ class DeviceRound {
               uint32_t row_count);
 
   uint32_t GetCellCount() const { return unsent_tiles_.size() * tiles_.CountTiles(); }
-  uint32_t GetFrameCellCount() const;
   Duration GetLinkTime(uint32_t cell_count) const;
 
   ShareService* service_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/knob.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
@@ -12,12 +13,12 @@ using State = DeviceRound::State;
 
 // A coordinator that leaves this much unread gets "not ready" instead of more shares.
 constexpr size_t kMaxUnsentBytes = size_t{32} << 20;
-// While other rounds wait, a bulk round starts after this delay and gets one part in
-// kBulkTimeFactor of the device's time.
-constexpr Duration kBulkDelay = std::chrono::milliseconds(2);
-constexpr int kBulkTimeFactor = 8;
+// A bulk round runs when no other does, and gets one part in kBulkTimeFactor of a device whose
+// other rounds have delayed it for kMaxBulkDelay.
+#define kMaxBulkDelay Duration(long(KNOB("MBD", 4) * 1e6))
+constexpr int kBulkTimeFactor = 3;
 // A frame leaves this long before the link is due to be idle, which covers a step and a timer.
-constexpr Duration kSendLead = std::chrono::microseconds(200);
+#define kSendLead Duration(long(KNOB("LEAD", 0) * 1000))
 
 }  // namespace
 
@@ -43,8 +44,17 @@ void RoundServer::HandleRequest(uint32_t coordinator_id, const proto::RoundReque
     return SendNotReady(coordinator_id, request.round_id());
   }
   if (entry->round.GetState() == State::kReceivingInput) return;
+  if (request.needs_receipt()) {
+    proto::DeviceMessage message;
+    message.mutable_reply()->set_round_id(request.round_id());
+    message.mutable_reply()->set_is_receipt(true);
+    transport_.SendFrame(coordinator_id, MakeFrame(message));
+  }
   entry->input_time = loop_.GetTime();
-  entry->deadline = entry->input_time + (request.is_bulk() ? kBulkDelay : Duration::zero());
+  entry->start_time =
+      entry->input_time + std::chrono::microseconds(request.reply_delay_microseconds());
+  entry->deadline =
+      entry->input_time + (entry->start_time - entry->input_time) * int(KNOB("DD", 50)) / 100;
   DropStagesBelow(coordinator_id, request.lane(), entry->round.GetRequest().stage());
   ScheduleStep();
 }
@@ -96,17 +106,24 @@ void RoundServer::ScheduleStep() {
 }
 
 void RoundServer::RunStep() {
-  const auto next = std::ranges::min_element(entries_, {}, [](const Entry& entry) {
-    return std::tuple(entry.round.GetState() != State::kComputing,
-                      entry.round.GetRequest().is_background(), entry.deadline);
+  const bool is_bulk_due = bulk_delay_ >= kMaxBulkDelay;
+  const auto next = std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
+    const proto::RoundRequest& request = entry.round.GetRequest();
+    return std::tuple(entry.round.GetState() != State::kComputing, request.is_background(),
+                      request.is_bulk() != is_bulk_due, entry.deadline);
   });
   if (next != entries_.end() && next->round.GetState() == State::kComputing) {
     ScheduleStep();
     const TimePoint start_time = loop_.GetTime();
     if (const std::optional<Duration> link_time = next->round.ComputeStep(pool_)) {
-      const int factor = next->round.GetRequest().is_bulk() ? 2 * kBulkTimeFactor : 1;
-      // Half of the link time, so that whole rows exist while the link still has much to carry.
-      next->deadline += std::max(*link_time, factor * (loop_.GetTime() - start_time)) / 2;
+      const Duration time = loop_.GetTime() - start_time;
+      const bool has_bulk_round = std::ranges::any_of(entries_, [](const Entry& entry) {
+        return entry.round.GetRequest().is_bulk() && entry.round.GetState() == State::kComputing;
+      });
+      bulk_delay_ += next->round.GetRequest().is_bulk() ? -time * (kBulkTimeFactor - 1) : time;
+      if (!has_bulk_round || bulk_delay_ < Duration::zero()) bulk_delay_ = {};
+      // A part of the link time, so that whole rows exist while the link still has much to carry.
+      next->deadline += *link_time / int(KNOB("DIV", 4));
     } else {
       SendNotReady(next->coordinator_id, next->round.GetRequest().round_id());
       entries_.erase(next);
@@ -121,8 +138,11 @@ void RoundServer::SendDueFrames() {
     for (auto entry = FindNextSender(id); entry != entries_.end(); entry = FindNextSender(id)) {
       TimePoint& idle_time = link_idle_times_[id];
       const bool is_paced = entry->round.GetRequest().reply_microseconds() > 0;
-      if (is_paced && idle_time - kSendLead > loop_.GetTime()) {
-        timer_time = std::min(timer_time, idle_time - kSendLead);
+      // A device that is behind catches up with the others, whose schedule began at start_time.
+      idle_time = std::max(idle_time, std::min(entry->start_time, loop_.GetTime()));
+      const TimePoint send_time = std::max(idle_time, entry->start_time);
+      if (is_paced && send_time - kSendLead > loop_.GetTime()) {
+        timer_time = std::min(timer_time, send_time - kSendLead);
         break;
       }
       if (transport_.GetQueuedBytes(id) > kMaxUnsentBytes) {
@@ -132,8 +152,7 @@ void RoundServer::SendDueFrames() {
       }
       DeviceRound::Reply reply = entry->round.TakeFrame();
       transport_.SendFrame(id, std::move(reply.frame));
-      // A device that is behind catches up with the others, whose schedule began with the input.
-      idle_time = std::max(idle_time, entry->input_time) + reply.link_time;
+      idle_time += reply.link_time;
       if (entry->round.GetState() == State::kDone) entries_.erase(entry);
     }
   }

@@ -35,6 +35,7 @@ class RoundServer {
     uint32_t coordinator_id = 0;
     DeviceRound round;
     TimePoint input_time;  // When its input was complete.
+    TimePoint start_time;  // When the link has room for its replies.
     TimePoint deadline;
   };
   using EntryIterator = std::list<Entry>::iterator;
@@ -55,6 +56,7 @@ class RoundServer {
   std::list<Entry> entries_;  // In order of arrival.
   // By coordinator id: when its link will have carried the frames sent so far.
   std::vector<TimePoint> link_idle_times_;
+  Duration bulk_delay_{};  // For how long other rounds have overtaken the bulk ones.
   bool is_step_scheduled_ = false;
   TimePoint send_timer_time_ = TimePoint::max();
   CallbackGuard guard_;

@@ -106,21 +106,23 @@ TEST_F(RoundServerTest, WaitsForAllInputRows) {
 
 TEST_F(RoundServerTest, SpreadsItsFramesOverTheReplyTimeLowestRowsFirst) {
   proto::RoundRequest request = MakeRequest(8);
-  request.set_reply_frame_count(4);
-  request.set_reply_microseconds(40'000);
+  for (const uint32_t row : {2, 4, 6}) request.add_frame_end_rows(row);
+  request.set_reply_microseconds(8000);
+  request.set_reply_delay_microseconds(20'000);
+  const TimePoint start_time = scheduler_.GetTime() + 22ms;
   SendRequest(request);
   scheduler_.RunFor(1s);
   const auto& replies = GetRecord().replies;
   ASSERT_EQ(replies.size(), 4);
   for (uint32_t index = 0; index < replies.size(); ++index) {
     EXPECT_EQ(replies[index].pieces.at(0).row, 2 * index);
-    EXPECT_NEAR((replies[index].arrival_time - replies[0].arrival_time) / 1us, index * 10'000, 500);
+    EXPECT_NEAR((replies[index].arrival_time - start_time) / 1us, index * 2000, 100);
   }
 }
 
 TEST_F(RoundServerTest, AnswerFramesOvertakeBulkFrames) {
-  proto::RoundRequest request = MakeRequest(8);
-  request.set_reply_frame_count(2);
+  proto::RoundRequest request = MakeRequest(2);
+  request.add_frame_end_rows(1);
   request.set_reply_microseconds(40'000);
   proto::RoundRequest bulk_request = request;
   bulk_request.set_is_bulk(true);

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "coordinator/engine/batch_planner.h"
+#include "coordinator/engine/prompt_priority.h"
 #include "coordinator/rounds/tick.h"
 
 namespace codedlm {
@@ -152,25 +152,28 @@ void Engine::StartPasses() {
   }
   BatchLimits limits{.max_row_count = tuning.max_pass_row_count,
                      .can_seal = !cache_.IsWriteBackFull()};
-  if (answers_.IsIdle()) {
-    answer_start_time_ = loop_.GetTime();
-    was_station_prefilling_ = sessions_.IsStationPrefilling();
-    std::vector<SessionChunk> chunks = PlanBatch(std::move(answers), limits);
-    if (RecordPassStart(chunks)) answers_.StartPass(std::move(chunks), false);
+  const bool do_answers_yield = UpdatePromptPriority(sessions_.GetAdmittedSessions());
+  if (prompts_.IsIdle()) {
+    BatchLimits prompt_limits = limits;
+    if (!do_answers_yield) prompt_limits.max_row_count = GetPromptRowLimit();
+    if (slice_server_.GetSession() != nullptr) {
+      // Another owner waits for the slice. A small pass delays it little, and prevents the next
+      // one.
+      prompt_limits.max_row_count =
+          std::min(prompt_limits.max_row_count, tuning.lanes.min_lane_row_count);
+    }
+    std::vector<SessionChunk> chunks = spreader_.PlanPass(prompts, prompt_limits);
+    if (RecordPassStart(chunks)) spreader_.StartPass(std::move(chunks));
   }
-  if (!answers_.IsIdle()) slice_server_.YieldToAnswers();
-  if (!prompts_.IsIdle()) return;
-  const bool is_bulk =
-      KNOB("BULK", 1) > 0 && std::ranges::none_of(prompts, [](const auto& session) {
-        return session->IsRecovering() || !session->yields_to_answers;
-      });
-  limits.max_row_count = GetPromptRowLimit(is_bulk);
-  if (slice_server_.GetSession() != nullptr) {
-    // Another owner waits for the slice. A small pass delays it little, and prevents the next one.
-    limits.max_row_count = std::min(limits.max_row_count, tuning.lanes.min_lane_row_count);
+  if (!answers_.IsIdle() || answers.empty()) return;
+  if (do_answers_yield && !prompts_.IsIdle()) {
+    if (loop_.GetTime() < yield_end_time_) return;
+    for (const auto& session : answers) ++session->yielded_pass_count;
   }
-  std::vector<SessionChunk> chunks = spreader_.PlanPass(prompts, limits);
-  if (RecordPassStart(chunks)) spreader_.StartPass(std::move(chunks), is_bulk);
+  answer_start_time_ = loop_.GetTime();
+  was_station_prefilling_ = sessions_.IsStationPrefilling();
+  std::vector<SessionChunk> chunks = PlanBatch(std::move(answers), limits);
+  if (RecordPassStart(chunks)) answers_.StartPass(std::move(chunks), false);
 }
 
 bool Engine::RecordPassStart(std::span<const SessionChunk> chunks) {
@@ -185,19 +188,17 @@ bool Engine::HasFewAnswers() const {
   return sessions_.GetLoad().decoding_session_count() < options_.tuning.slice_answer_limit;
 }
 
-uint32_t Engine::GetPromptRowLimit(bool is_bulk) const {
+uint32_t Engine::GetPromptRowLimit() const {
   const EngineTuning& tuning = options_.tuning;
-  if (answers_.IsIdle()) return tuning.max_pass_row_count;
-  if (is_bulk && HasFewAnswers()) return bulk_rows_.GetRowLimit();
-  return std::min<uint32_t>(tuning.max_pass_row_count,
-                            is_bulk ? KNOB("BULKROWS", tuning.max_bulk_row_count)
-                                    : KNOB("ROWS", tuning.max_concurrent_prompt_row_count));
+  if (sessions_.GetLoad().decoding_session_count() == 0) return tuning.max_pass_row_count;
+  if (HasFewAnswers()) return bulk_rows_.GetRowLimit();
+  return std::min(tuning.max_pass_row_count, tuning.max_bulk_row_count);
 }
 
 uint32_t Engine::GetOfferedRowCount() const {
   const bool is_available = prompts_.IsIdle() && devices_.HasQuorum(devices_.GetReadySlots()) &&
                             HasFewAnswers() && integrity_.DescribeImpairment().empty();
-  return is_available ? GetPromptRowLimit(true) : 0;
+  return is_available ? GetPromptRowLimit() : 0;
 }
 
 void Engine::EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_session) {
@@ -208,6 +209,11 @@ void Engine::EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_ses
         chunks.size(), time, counters_.prefilled_tokens + slice_server_.GetComputedRowCount());
   } else if (!was_station_prefilling_ && !sessions_.IsStationPrefilling()) {
     bulk_rows_.RecordBaseline(chunks.size(), time);
+  }
+  yield_end_time_ = answer_start_time_ + ComputeYieldingPassPeriod(decode_pass_time_);
+  if (!prompts_.IsIdle()) {
+    loop_.ScheduleTask(std::max(Duration::zero(), yield_end_time_ - loop_.GetTime()),
+                       guard_.WrapCallback([this] { StartPasses(); }));
   }
   EndPass(std::move(chunks), failed_session);
 }

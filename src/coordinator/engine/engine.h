@@ -26,8 +26,7 @@ struct EngineTuning {
   RoundTuning rounds;
 
   uint32_t max_pass_row_count = kMaxRoundRows;
-  // The rows of a prompt pass while this owner decodes. They bound the token gap.
-  uint32_t max_concurrent_prompt_row_count = 64;
+  // The rows of a prompt pass that yields to this owner's answers. They fit one lane.
   uint32_t max_bulk_row_count = 31;
   // Only with fewer answers than this does an owner compute slices of its peers' prompts, or exceed
   // max_bulk_row_count.
@@ -95,7 +94,7 @@ class Engine final : public Generator, private DeviceObserver {
   // Returns false if there are no chunks.
   bool RecordPassStart(std::span<const SessionChunk> chunks);
   bool HasFewAnswers() const;
-  uint32_t GetPromptRowLimit(bool is_bulk) const;
+  uint32_t GetPromptRowLimit() const;
   uint32_t GetOfferedRowCount() const;
   void EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_session);
   void EndPass(std::vector<SessionChunk> chunks, Session* failed_session);
@@ -133,6 +132,7 @@ class Engine final : public Generator, private DeviceObserver {
   uint64_t pass_count_ = 0;
   TimePoint answer_start_time_;
   bool was_station_prefilling_ = false;  // At answer_start_time_.
+  TimePoint yield_end_time_;  // The next answer pass starts then if prompts have priority.
   Duration decode_pass_time_{};
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;

@@ -23,8 +23,6 @@ class Lane {
                 bool ends_chunk);
   // Starts whatever the groups are ready for. Runs no callback.
   void Advance();
-  // Applies from the next round on.
-  void MarkAsBulk() { request_.set_is_bulk(true); }
   // Ends its rounds and tasks without a callback.
   void Cancel();
 

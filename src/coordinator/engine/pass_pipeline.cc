@@ -113,10 +113,6 @@ void PassPipeline::ReportSliceProgress() {
                                  groups_.front().GetState() == RowGroup::State::kAwaitingTurn);
 }
 
-void PassPipeline::MarkAsBulk() {
-  for (Lane& lane : lanes_) lane.MarkAsBulk();
-}
-
 void PassPipeline::AbandonPass() {
   if (IsIdle()) return;
   CancelLanes();

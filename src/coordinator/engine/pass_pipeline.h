@@ -42,8 +42,6 @@ class PassPipeline {
   void DropUnusedPass();
   // Starts whatever the running pass is ready for. Call it after its exchange has received a layer.
   void AdvanceLanes();
-  // Makes the rest of the running pass, if any, a bulk pass.
-  void MarkAsBulk();
   uint32_t CountOwnRows() const;
 
  private:

@@ -112,10 +112,10 @@ std::vector<PeerSlice> PromptSpreader::PlanSlices(const Session& session, uint32
   return slices;
 }
 
-void PromptSpreader::StartPass(std::vector<SessionChunk> chunks, bool is_bulk) {
+void PromptSpreader::StartPass(std::vector<SessionChunk> chunks) {
   const std::shared_ptr<Session> session = chunks.front().session;
   first_session_ = session;
-  if (chunks.front().peer_slices.empty()) return pipeline_.StartPass(std::move(chunks), is_bulk);
+  if (chunks.front().peer_slices.empty()) return pipeline_.StartPass(std::move(chunks), true);
 
   const uint32_t begin = session->sequence->GetComputedCount();
   std::vector<uint32_t> boundaries = {begin - session->sequence->GetOpenCount(), begin};
@@ -132,9 +132,9 @@ void PromptSpreader::StartPass(std::vector<SessionChunk> chunks, bool is_bulk) {
   ++pass_id_;
   pass_ = {session, chunks.front().peer_slices, exchange};
   chunks.front().exchange = exchange;
-  pipeline_.StartPass(std::move(chunks), is_bulk);
+  pipeline_.StartPass(std::move(chunks), true);
   // The pass verifies the tokens at its start and its end, so the requests must read them between.
-  for (uint32_t index = 1; index < own_index; ++index) SendRequest(index, boundaries, is_bulk);
+  for (uint32_t index = 1; index < own_index; ++index) SendRequest(index, boundaries);
   SendOpenPositions(0);
 }
 
@@ -145,8 +145,7 @@ void PromptSpreader::SendOpenPositions(uint32_t layer) {
   }
 }
 
-void PromptSpreader::SendRequest(uint32_t slice_index, const std::vector<uint32_t>& boundaries,
-                                 bool is_bulk) {
+void PromptSpreader::SendRequest(uint32_t slice_index, const std::vector<uint32_t>& boundaries) {
   Session& session = *pass_->session;
   const uint32_t peer = pass_->slices[slice_index - 1].peer;
   if (!session.peer_block_counts.contains(peer)) records_[peer].has_lacked_blocks = false;
@@ -162,7 +161,6 @@ void PromptSpreader::SendRequest(uint32_t slice_index, const std::vector<uint32_
   request.set_cache_scope(session.job.cache_scope);
   request.mutable_boundaries()->Add(boundaries.begin(), boundaries.end());
   request.set_slice_index(slice_index);
-  request.set_is_bulk(is_bulk);
   request.set_digest(std::string(ViewText(pass_->exchange->ComputeSliceDigest(slice_index))));
   peers_.SendMessage(peer, message);
 }

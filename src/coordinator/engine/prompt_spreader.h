@@ -26,7 +26,7 @@ class PromptSpreader final : private PeerObserver {
   // peers. Pass the result to StartPass, unless it is empty.
   std::vector<SessionChunk> PlanPass(const std::vector<std::shared_ptr<Session>>& sessions,
                                      BatchLimits limits) const;
-  void StartPass(std::vector<SessionChunk> chunks, bool is_bulk);
+  void StartPass(std::vector<SessionChunk> chunks);
   // Releases the peers of the last pass, if any. Call it when the pipeline is idle and that pass
   // has been committed or dropped.
   void EndPass();
@@ -57,7 +57,7 @@ class PromptSpreader final : private PeerObserver {
                                     uint32_t max_own_row_count) const;
   // Sends `peer` the next block of `session` that it lacks, with or without its resident values.
   void SendNextBlock(uint32_t peer, Session& session, bool includes_values);
-  void SendRequest(uint32_t slice_index, const std::vector<uint32_t>& boundaries, bool is_bulk);
+  void SendRequest(uint32_t slice_index, const std::vector<uint32_t>& boundaries);
   // Sends a layer of a slice to every peer of the pass but the one that computed it.
   void SendLayer(uint32_t slice_index, uint32_t layer, const SharedBytes& bytes);
   void SendOpenPositions(uint32_t layer);

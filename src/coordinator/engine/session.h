@@ -43,8 +43,9 @@ struct Session {
   // The owner's count of prefilled tokens at admission. See PlanBatch.
   uint64_t admission_prefill_count = 0;
   uint64_t last_pass_number = 0;
-  // Whether answers were being decoded at admission. The prompt must then keep their gaps short.
-  bool yields_to_answers = false;
+  // See UpdatePromptPriority.
+  bool is_in_burst = false;
+  uint32_t yielded_pass_count = 0;
   // Positive while another session, here or on a peer, waits for a block of this prompt.
   uint32_t awaited_tick_count = 0;
 

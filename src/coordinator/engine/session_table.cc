@@ -141,10 +141,6 @@ std::set<std::string> SessionTable::ListStaleStandbyRequests() const {
   return ids;
 }
 
-bool SessionTable::IsStationDecoding() const {
-  return GetLoad().decoding_session_count() + peers_.SumPeerLoads().decoding_session_count() > 0;
-}
-
 bool SessionTable::IsStationPrefilling() const {
   const auto has_prompt = [](const proto::PeerLoad& load) {
     return load.session_count() > load.decoding_session_count();
@@ -194,7 +190,6 @@ void SessionTable::AdmitSession(std::shared_ptr<Session> session) {
   const GenerationJob& job = session->job;
   session->sequence = std::make_shared<CachedSequence>(cache_, job.tokens, job.cache_scope);
   session->admission_prefill_count = prefill_count_;
-  session->yields_to_answers = IsStationDecoding();
   if (HasStartedAnswer(job)) session->furthest_position = job.tokens.size() - 1;
   standby_store_.RestoreSession(job.request_id, *session->sequence);
   admitted_.push_back(std::move(session));

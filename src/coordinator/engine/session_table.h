@@ -49,7 +49,6 @@ class SessionTable {
   proto::PeerLoad GetLoad() const;
   std::vector<JobProgress> ListPrefillingJobs() const;
   std::set<std::string> ListStaleStandbyRequests() const;
-  bool IsStationDecoding() const;
   bool IsStationPrefilling() const;
   // Advances the clock by which PlanBatch orders prefills.
   void RecordPrefill(uint32_t token_count) { prefill_count_ += token_count; }

@@ -24,7 +24,6 @@ class SliceServer final : private PeerObserver {
   // Sets the fields of `load` from which owners plan their slices.
   void DescribeOffer(proto::PeerLoad& load) const;
   void HandleTick();
-  void YieldToAnswers() { pipeline_.MarkAsBulk(); }
   // Returns null while there is no slice.
   const Session* GetSession() const { return slice_ ? slice_->session.get() : nullptr; }
   uint32_t GetOpenBlockCount() const;

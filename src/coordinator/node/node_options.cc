@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
-#include "base/knob.h"
 #include "base/random.h"
 #include "model/model_text.h"
 #include "model/request/completion_request.h"
@@ -30,9 +29,6 @@ LaneTuning ChooseLaneTuning(const ModelConfig& config) {
   constexpr uint32_t kMinLaneInputBytes = 32 << 10;
   constexpr uint32_t kMinGroupInputBytes = 8 << 10;
   LaneTuning tuning;
-  tuning.min_lane_row_count = KNOB("LANEROWS", 16);
-  tuning.group_row_count = KNOB("GROUP", 4);
-  tuning.max_lane_count = KNOB("LANES", 4);
   tuning.min_lane_row_count =
       std::max(tuning.min_lane_row_count, kMinLaneInputBytes / config.hidden_size);
   tuning.group_row_count =

@@ -147,7 +147,9 @@ void DevicePool::OnFrame(uint32_t slot, Frame frame) {
   device.message_tick = tick_;
   const bool is_excluded = device.generation == record.generation && record.is_excluded;
 
-  proto::DeviceMessage message;
+  // A reply has a submessage for each row.
+  google::protobuf::Arena arena;
+  auto& message = *google::protobuf::Arena::CreateMessage<proto::DeviceMessage>(&arena);
   if (!message.ParseFromString(frame.header) ||
       message.witness_reply().records_size() > kMaxWitnessRecordCount) {
     RecordMalformedMessage(slot);

@@ -23,6 +23,8 @@ class DeviceTimings {
   Duration GetLatency(uint32_t slot) const { return devices_[slot].latency; }
   // Returns for how long a device may be behind most others of a round, besides the round's age.
   Duration GetLagTolerance() const { return lag_tolerance_; }
+  // Returns a slowly decaying maximum of the rounds' latencies.
+  Duration GetPeakLatency() const { return peak_latency_; }
   // Returns the age at which a round asks every device.
   Duration GetRoundTimeout() const;
 

@@ -4,7 +4,7 @@
 
 namespace codedlm {
 
-void LagTracker::StartTracking(SlotMask slots, TimePoint start_time, Duration tolerance) {
+void LagTracker::StartTracking(SlotMask slots, TimePoint start_time, LagTolerance tolerance) {
   *this = {};
   tracked_slots_ = slots;
   start_time_ = start_time;
@@ -12,16 +12,19 @@ void LagTracker::StartTracking(SlotMask slots, TimePoint start_time, Duration to
 }
 
 void LagTracker::UpdateProgress(const RoundReplies& replies, TimePoint now) {
+  first_reply_time_ = std::min(first_reply_time_, now);
   tracked_slots_ &= replies.GetRequestedSlots();
   const double median = replies.FindMedianProgress(tracked_slots_);
   ForEachSlot(tracked_slots_ & ~completed_slots_, [&](uint32_t index) {
     Slot& slot = slots_[index];
     const double progress = replies.GetProgress(index);
     if (progress < slot.target_progress) return;
-    slot.target_progress = median;
+    slot.target_progress = progress > 0 ? median : std::min(median, RoundReplies::kReceiptProgress);
     // Devices drift apart as a round goes on.
-    slot.deadline =
-        progress < median ? now + tolerance_ + (now - start_time_) / 2 : TimePoint::max();
+    const Duration tolerance = progress > 0
+                                   ? tolerance_.later_replies + (now - first_reply_time_) / 2
+                                   : tolerance_.first_reply;
+    slot.deadline = progress < median ? now + tolerance : TimePoint::max();
     if (HasSlot(replies.GetPendingSlots(), index)) return;
     completed_slots_ |= MakeSlotMask(index);
     slot.latency = now - start_time_;

@@ -8,13 +8,19 @@
 
 namespace codedlm {
 
+// For how long a device may be behind the median.
+struct LagTolerance {
+  Duration first_reply{};
+  Duration later_replies{};
+};
+
 // Finds the devices of one round that stay behind the others. A device that is behind the median
 // has a deadline by which it must reach that median, so by sending a little now and then it
 // can stay behind for about two such periods only.
 class LagTracker {
  public:
   // `slots` received their requests together, at `start_time`.
-  void StartTracking(SlotMask slots, TimePoint start_time, Duration tolerance);
+  void StartTracking(SlotMask slots, TimePoint start_time, LagTolerance tolerance);
   void StopTracking(SlotMask slots) { tracked_slots_ &= ~slots; }
   // Call after each reply.
   void UpdateProgress(const RoundReplies& replies, TimePoint now);
@@ -39,7 +45,8 @@ class LagTracker {
   SlotMask tracked_slots_ = 0;
   SlotMask completed_slots_ = 0;
   TimePoint start_time_;
-  Duration tolerance_{};
+  TimePoint first_reply_time_ = TimePoint::max();
+  LagTolerance tolerance_;
 };
 
 }  // namespace codedlm

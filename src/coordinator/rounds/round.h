@@ -43,6 +43,7 @@ struct RoundAttempt {
   TimePoint input_time;                      // When the last input was sent.
   std::optional<TimePoint> median_end_time;  // When devices with half of the cells had finished.
   TimePoint timeout_time = TimePoint::max();
+  Duration reply_delay{};  // From `input_time` until the link has room for the replies.
   LagTracker lags;
   TileAssignment first_tiles{};
   SlotGenerations generations{};  // Of the requested devices.

@@ -32,17 +32,26 @@ Duration RoundDispatcher::GetReplyTime(const Round& round) const {
 }
 
 Duration RoundDispatcher::GetFramePeriod(const Round& round) const {
-  return GetReplyTime(round) / CountReplyFrames(round);
+  const Duration time = GetReplyTime(round);
+  return std::min(time / 3,
+                  std::max<Duration>(time / round.row_count, std::chrono::milliseconds(1)));
 }
 
-// Each frame costs the coordinator CPU time, and the last one's transfer overlaps nothing. The sum
-// of both is least at a square root. A bulk frame also delays the answers' frames behind it.
-uint32_t RoundDispatcher::CountReplyFrames(const Round& round) const {
-  const Seconds time = GetReplyTime(round);
-  const double count =
-      std::max(std::sqrt(time / Seconds(KNOB("FRAME", 0.2e-3))),
-               round.spec.request.is_bulk() ? time / Seconds(KNOB("BULKFRAME", 1e-3)) : 1);
-  return std::max(1L, std::lround(count));
+// Each frame costs the coordinator CPU time, and its work on the last frame overlaps no transfer.
+// So the last frame is short, and each earlier one is longer than the next.
+std::vector<uint32_t> RoundDispatcher::PlanFrameEnds(const Round& round) const {
+  const Seconds row_time = GetReplyTime(round) / round.row_count;
+  Seconds min_time(KNOB("TAIL", 280) * 1e-6);
+  std::vector<uint32_t> end_rows;
+  uint32_t end_row = round.row_count;
+  for (size_t index = round.groups.size() - 1; index > 0; --index) {
+    const uint32_t first_row = round.groups[index].rows.first_row;
+    const Seconds time = (end_row - first_row) * row_time;
+    if (time < min_time || first_row < end_row - first_row) continue;
+    end_rows.push_back(end_row = first_row);
+    min_time = time * KNOB("GROW", 1.5);
+  }
+  return end_rows;
 }
 
 void RoundDispatcher::SendInput(Round& round) {
@@ -96,9 +105,12 @@ std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) 
     const bool is_parity = code.IsParityRole(code.GetRole(slot, spec.rotation));
     demand.tile_costs[slot] = timings_.GetSlowdown(slot) * (is_parity ? spec.parity_cost : 1);
   });
-  if (tuning_.link_mbit_per_s > 0 && attempt.replies.GetRequestedSlots() == 0) {
-    demand.free_load = demand.tile_count * KNOB("FREE", 0.4) * Seconds(GetReplyTime(round)) /
-                       std::max(spec.share_time, Duration(1));
+  if (attempt.replies.GetRequestedSlots() == 0) {
+    const Seconds tile_time = Seconds(std::max(spec.share_time, Duration(1))) / demand.tile_count;
+    demand.device_cost = Seconds(KNOB("DEV", 120) * 1e-6) / tile_time;
+    if (tuning_.link_mbit_per_s > 0) {
+      demand.free_load = KNOB("FREE", 0.5) * Seconds(GetReplyTime(round)) / tile_time;
+    }
   }
   return PlanTiles(demand);
 }
@@ -127,11 +139,17 @@ void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tile
   });
   if (slots == 0) return;
   request.set_round_id(round.attempt.id);
+  request.set_needs_receipt(round.state == RoundState::kSendingInput &&
+                            round.spec.request.needs_receipt());
   request.set_first_input_row(first_row);
   request.set_input_row_count(CountInputRows(round) - first_row);
-  request.set_reply_frame_count(CountReplyFrames(round));
-  if (is_paced && tuning_.link_mbit_per_s > 0 && KNOB("PACE", 1) > 0) {
-    request.set_reply_microseconds(GetReplyTime(round) * KNOB("PACE", 1) /
+  if (is_paced && tuning_.link_mbit_per_s > 0) {
+    for (const uint32_t row : PlanFrameEnds(round)) request.add_frame_end_rows(row);
+    request.set_reply_delay_microseconds(round.state == RoundState::kSendingInput
+                                             ? round.attempt.reply_delay /
+                                                   std::chrono::microseconds(1)
+                                             : 0);
+    request.set_reply_microseconds(GetReplyTime(round) * KNOB("PACE", 1.1) /
                                    std::chrono::microseconds(1));
   }
   devices_.SendMessage(slots, message,

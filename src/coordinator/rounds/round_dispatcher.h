@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "coordinator/rounds/device_pool.h"
@@ -50,7 +51,7 @@ class RoundDispatcher {
 
  private:
   std::optional<TileAssignment> PlanRequests(const Round& round) const;
-  uint32_t CountReplyFrames(const Round& round) const;
+  std::vector<uint32_t> PlanFrameEnds(const Round& round) const;
   SlotMask RecordRequests(Round& round, const TileAssignment& tiles);
   // Sends the input from `first_row` and `first_byte` on.
   void SendRequest(const Round& round, const TileAssignment& tiles, uint32_t first_row,

@@ -79,6 +79,7 @@ void RoundReplies::RemoveSlot(uint32_t slot) {
   received_cell_counts_[slot] = 0;
   requested_slots_ &= kept_slots;
   pending_slots_ &= kept_slots;
+  receipt_slots_ &= kept_slots;
 }
 
 bool RoundReplies::HasQuorum(RowRange rows, const Code& code, SlotMask excluded_slots) const {
@@ -112,6 +113,7 @@ uint32_t RoundReplies::GetLastArrival(RowRange rows) const {
 }
 
 double RoundReplies::GetProgress(uint32_t slot) const {
+  if (received_cell_counts_[slot] == 0) return HasSlot(receipt_slots_, slot) ? kReceiptProgress : 0;
   return static_cast<double>(received_cell_counts_[slot]) /
          static_cast<double>(rows_.size() * requested_tiles_[slot].CountTiles());
 }

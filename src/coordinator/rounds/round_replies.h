@@ -15,9 +15,13 @@ namespace codedlm {
 // one tile of one input row.
 class RoundReplies {
  public:
+  // The progress of a device that has sent a receipt and no cell.
+  static constexpr double kReceiptProgress = 1e-9;
+
   RoundReplies(TileLayout layout, uint32_t row_count, uint32_t device_count);
 
   // `tiles` must not repeat a tile in the same form.
+  void AddReceipt(uint32_t slot) { receipt_slots_ |= MakeSlotMask(slot); }
   void AddRequest(uint32_t slot, TileSelection tiles);
   const TileAssignment& GetRequestedTiles() const { return requested_tiles_; }
   SlotMask GetRequestedSlots() const { return requested_slots_; }
@@ -59,6 +63,7 @@ class RoundReplies {
   std::array<uint32_t, kMaxDeviceCount> received_cell_counts_{};
   SlotMask requested_slots_ = 0;
   SlotMask pending_slots_ = 0;
+  SlotMask receipt_slots_ = 0;
   uint32_t arrival_count_ = 0;
   size_t byte_count_ = 0;
 };

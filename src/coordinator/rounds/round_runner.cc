@@ -87,8 +87,8 @@ void RoundRunner::AddInput(uint64_t round_id, ByteView encoded_input, SharedByte
     round.start_tick = devices_.GetTick();
     StartCollecting(round);
     round.input_checksum = ComputeChecksum(round.encoded_input);
-  } else if (round.encoded_input.size() - round.sent_input_bytes >=
-             KNOB("INPUT", 1) * tuning_.min_input_frame_bytes) {
+    if (on_idle_link_) on_idle_link_(round.spec.reply_bytes / 4);
+  } else if (round.encoded_input.size() - round.sent_input_bytes >= tuning_.min_input_frame_bytes) {
     dispatcher_.SendInput(round);
   }
 }
@@ -150,20 +150,43 @@ RoundAttempt RoundRunner::MakeAttempt(const RoundSpec& spec, uint32_t row_count)
           .id = ++last_round_id_};
 }
 
+// Returns for how long the link still carries the replies to rounds that `round` cannot overtake.
+Duration RoundRunner::EstimateBacklog(const Round& round) const {
+  Duration backlog{};
+  for (const auto& [id, other] : active_rounds_) {
+    const proto::RoundRequest& request = other->spec.request;
+    if ((other->state != RoundState::kCollecting && other->state != RoundState::kHedged) ||
+        request.is_background() || request.is_bulk() > round.spec.request.is_bulk()) {
+      continue;
+    }
+    backlog +=
+        duration_cast<Duration>(dispatcher_.GetReplyTime(*other) *
+                                (1 - other->attempt.replies.FindMedianProgress(~SlotMask{0})));
+  }
+  return backlog;
+}
+
 // Sends the last input.
 void RoundRunner::StartCollecting(Round& round) {
+  round.attempt.reply_delay =
+      std::max(Duration::zero(), EstimateBacklog(round) - Duration(long(KNOB("QUEUE", 2) * 1e6)));
   dispatcher_.SendInput(round);
   round.state = RoundState::kCollecting;
   RoundAttempt& attempt = round.attempt;
   const TimePoint now = loop_.GetTime();
   attempt.start_tick = devices_.GetTick();
   attempt.input_time = now;
-  attempt.timeout_time = now + timings_.GetRoundTimeout() + 2 * dispatcher_.GetReplyTime(round);
+  attempt.timeout_time =
+      now + attempt.reply_delay + timings_.GetRoundTimeout() + 2 * dispatcher_.GetReplyTime(round);
   const SlotMask slots = attempt.replies.GetRequestedSlots();
   if (!round.spec.request.is_background()) {
-    const Duration tolerance = timings_.GetLagTolerance() + dispatcher_.GetFramePeriod(round);
-    attempt.lags.StartTracking(
-        slots, now, tolerance * (round.spec.request.is_bulk() ? kBulkToleranceFactor : 1));
+    const Duration lag = timings_.GetLagTolerance();
+    const Duration period = dispatcher_.GetFramePeriod(round);
+    attempt.lags.StartTracking(slots, now,
+                               round.spec.request.needs_receipt()
+                                   ? LagTolerance{lag + Duration(long(KNOB("RT", 2) * 1e6)),
+                                                  lag + period + timings_.GetPeakLatency()}
+                                   : LagTolerance{lag + period, lag + period});
   }
   // Devices may have failed while the input was being sent.
   attempt.late_slots = slots & timings_.GetLateSlots(now);
@@ -187,6 +210,10 @@ bool RoundRunner::AddReply(Round& round, uint32_t slot, const proto::RoundReply&
                            const SharedBytes& payload) {
   RoundAttempt& attempt = round.attempt;
   if (!HasSlot(attempt.replies.GetPendingSlots() & ~attempt.failed_slots, slot)) return false;
+  if (reply.is_receipt()) {
+    attempt.replies.AddReceipt(slot);
+    return round.state != RoundState::kSendingInput;
+  }
   if (!reply.pieces().empty()) {
     if (round.state != RoundState::kSendingInput &&
         attempt.replies.AddReply(slot, reply, payload)) {
@@ -295,11 +322,19 @@ void RoundRunner::SetTimer(const Round& round) {
 void RoundRunner::HandleDeadlines() {
   const TimePoint now = loop_.GetTime();
   const TimePoint due_time = std::min(now, std::exchange(timer_time_, TimePoint::max()));
+  SlotMask overdue_slots = 0;
+  for (const auto& [id, round] : active_rounds_) {
+    if (GetDeadline(*round) <= due_time) {
+      overdue_slots |= round->attempt.lags.FindOverdueSlots(due_time);
+    }
+  }
+  ForEachSlot(overdue_slots, [&](uint32_t slot) { timings_.RecordTimeout(slot, now); });
   for (const auto& [id, round] : active_rounds_) {
     RoundAttempt& attempt = round->attempt;
-    if (GetDeadline(*round) <= due_time) {
-      const SlotMask overdue_slots = attempt.lags.FindOverdueSlots(due_time);
-      ForEachSlot(overdue_slots, [&](uint32_t slot) { timings_.RecordTimeout(slot, now); });
+    // A device that is late in one round would be late in those that it has queued behind it.
+    const bool has_overdue_slot = GetDeadline(*round) != TimePoint::max() &&
+                                  (attempt.replies.GetPendingSlots() & overdue_slots) != 0;
+    if (has_overdue_slot || GetDeadline(*round) <= due_time) {
       attempt.late_slots |= overdue_slots;
       attempt.lags.StopTracking(overdue_slots);
       if (attempt.timeout_time <= due_time) {

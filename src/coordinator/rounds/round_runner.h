@@ -40,6 +40,10 @@ class RoundRunner final : private DeviceObserver {
   void CancelLane(uint32_t lane);
   // Call before destroying anything that a verifier uses. No round ends afterwards.
   void CancelAllTasks();
+  // `handler` learns when the outgoing link has room for `byte_count` bytes before the next input.
+  void SetIdleLinkHandler(std::function<void(size_t byte_count)> handler) {
+    on_idle_link_ = std::move(handler);
+  }
   void HandleTick() { ReviewAllRounds(); }
 
   // Returns the age in ticks of the oldest foreground round, or 0.
@@ -62,6 +66,7 @@ class RoundRunner final : private DeviceObserver {
   void OnAvailabilityChanged() override { ScheduleReview(); }
 
   RoundAttempt MakeAttempt(const RoundSpec& spec, uint32_t row_count);
+  Duration EstimateBacklog(const Round& round) const;
   void StartCollecting(Round& round);
   void RepeatRound(const RoundPointer& round);
   bool AddReply(Round& round, uint32_t slot, const proto::RoundReply& reply,
@@ -97,6 +102,7 @@ class RoundRunner final : private DeviceObserver {
   // A bit flip in a decoder's matrices makes correct shares fail. Each failed attempt and each
   // accusation therefore starts an epoch, in which the threads create their decoders again.
   uint64_t scratch_epoch_ = 1;
+  std::function<void(size_t)> on_idle_link_;
   std::map<uint64_t, RoundPointer> active_rounds_;
   std::deque<RoundPointer> accepted_rounds_;  // Those that still expect replies, oldest first.
   uint64_t last_round_id_ = 0;

@@ -25,6 +25,29 @@ TileDeficit FindDeficit(const TileDemand& demand, uint32_t tile) {
           std::max(missing_shares, demand.reply_count - std::min(demand.reply_count, reply_count))};
 }
 
+// Returns how many of `slots`, which are in the order of their costs, repay their device_cost.
+size_t ChooseSlotCount(const TileDemand& demand, std::span<const uint32_t> slots) {
+  // The largest load of the first `count` slots, if tiles could be split.
+  const auto estimate_load = [&](size_t count) {
+    double speed = 0;
+    double load = demand.free_load;
+    for (size_t index = count; index-- > 0;) {
+      // The slots before `index` cannot take more than every tile.
+      speed += 1 / demand.tile_costs[slots[index]];
+      if (index >= demand.reply_count) continue;
+      load = std::max(load,
+                      static_cast<double>(demand.reply_count - index) * demand.tile_count / speed);
+    }
+    return load;
+  };
+  size_t count = std::min<size_t>(demand.reply_count, slots.size());
+  while (count < slots.size() &&
+         estimate_load(count) - estimate_load(count + 1) >= demand.device_cost) {
+    ++count;
+  }
+  return count;
+}
+
 // Divides `total_count` tiles among `slots`, which are in the order of their costs. A slot can take
 // those of `needed_tiles` that it has not been asked for.
 SlotCounts ComputeQuotas(const TileDemand& demand, std::span<const uint32_t> slots,
@@ -74,11 +97,12 @@ std::optional<TileAssignment> PlanTiles(const TileDemand& demand) {
   if (demand.candidate_slots == 0) return std::nullopt;
 
   std::array<uint32_t, kMaxDeviceCount> slot_storage{};
-  const std::span slots(slot_storage.data(), CountSlots(demand.candidate_slots));
+  std::span slots(slot_storage.data(), CountSlots(demand.candidate_slots));
   ForEachSlot(demand.candidate_slots,
               [next = slots.begin()](uint32_t slot) mutable { *next++ = slot; });
   std::ranges::sort(slots, {},
                     [&](uint32_t slot) { return std::pair(demand.tile_costs[slot], slot); });
+  slots = slots.first(ChooseSlotCount(demand, slots));
   SlotCounts quotas = ComputeQuotas(demand, slots, needed_tiles, total_count);
 
   for (uint32_t tile = 0; tile < demand.tile_count; ++tile) {

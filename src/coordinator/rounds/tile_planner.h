@@ -25,6 +25,9 @@ struct TileDemand {
   std::array<double, kMaxDeviceCount> tile_costs{};
   // A load, in the unit of `tile_costs`, that does not delay the round because the link is slower.
   double free_load = 0;
+  // By how much one more device must lower the largest load. It costs the coordinator its frames,
+  // and can stall.
+  double device_cost = 0;
 };
 
 // Returns the further requests that give every tile its replies, or nullopt if the candidates

@@ -11,6 +11,8 @@ namespace {
 
 // The decoder and the kernels work on whole multiples of this many rows.
 constexpr uint32_t kTileStep = 64;
+// Rounds of this many rows keep a device busy for as long as a short stall.
+constexpr uint32_t kMinReceiptRowCount = 16;
 // A typical device's memory rate and multiplication rate, per nanosecond.
 constexpr double kDeviceBytesPerNanosecond = 10;
 constexpr double kDeviceProductsPerNanosecond = 200;
@@ -99,6 +101,7 @@ RoundSpec WeightRoundFactory::MakeSpec(const proto::RoundRequest& request, uint3
                  .tiles = ChooseTiles(matrix_index),
                  .group_row_counts = std::move(group_row_counts),
                  .rotation = GetWeightRoundShape(code_, config, matrix_index, row_count).rotation};
+  spec.request.set_needs_receipt(row_count >= kMinReceiptRowCount || request.is_bulk());
   proto::WeightRound& work = *spec.request.mutable_weights();
   work.set_matrix_index(matrix_index);
   work.set_row_count(row_count);
