@@ -60,6 +60,10 @@ void TlsConnection::ConfigureSocket() {
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kNotSentLowWaterBytes);
+  // CUBIC takes random loss for congestion. This needs the tcp_bbr module, which the package loads.
+  constexpr std::string_view kAlgorithm = "bbr";
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(),
+             kAlgorithm.size());
   // Linux 6.15 and later accept these in place of 200 and 40 ms.
   set_option(IPPROTO_TCP, kMinRetransmissionTimeoutOption, 20'000);
   set_option(IPPROTO_TCP, kMaxAcknowledgementDelayOption, 12'000);

@@ -8,6 +8,7 @@ import os
 import subprocess
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import cycle
 from pathlib import Path
 
 from load_tool.errors import LoadToolError
@@ -17,6 +18,7 @@ from load_tool.station import LocalStation, Node, run_command
 
 EMULATOR_PATH = Path(__file__).resolve().parents[2] / "build/bin/codedlm-emulator"
 SLOW_CORE_COUNT = 4
+COMPUTE_THREAD_NAMES = ("engine", "io", "worker")
 
 
 def add_emulation_arguments(parser: argparse.ArgumentParser) -> None:
@@ -130,7 +132,19 @@ def _slow_down_coordinators(station: LocalStation, free_cores: list[int]) -> Ite
         )
         for node, cores in cores_by_node.items():
             _move_node(node, cores)
+            _pin_compute_threads(node, cores)
         yield
+
+
+def _pin_compute_threads(node: Node, cores: Sequence[int]) -> None:
+    """The scheduler sees no throttled core as idle, and would put several threads on one."""
+    name_by_thread_id = {
+        int(path.name): (path / "comm").read_text().strip()
+        for path in Path(f"/proc/{node.process.pid}/task").iterdir()
+    }
+    thread_ids = [key for key, name in name_by_thread_id.items() if name in COMPUTE_THREAD_NAMES]
+    for thread_id, core in zip(thread_ids, cycle(cores)):
+        os.sched_setaffinity(thread_id, [core])
 
 
 def _move_node(node: Node, cores: Sequence[int]) -> None:
