@@ -16,7 +16,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 // Longer than datagrams wait in the kernel, so that an announcement does not overtake them.
-constexpr Duration kMinAnnouncementDelay = milliseconds(1);
+constexpr Duration kMinAnnouncementDelay = milliseconds(4);
 constexpr Duration kMaxAnnouncementDelay = milliseconds(50);
 constexpr Duration kFirstProbeDelay = milliseconds(5);
 constexpr Duration kMaxProbeDelay = seconds(1);

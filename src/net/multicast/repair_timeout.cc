@@ -6,8 +6,8 @@ namespace codedlm {
 namespace {
 
 constexpr Duration kMinRepairTimeout = std::chrono::microseconds(50);
-// Covers a relay's longest task.
-constexpr Duration kRelayTaskTime = std::chrono::milliseconds(4);
+// Covers a relay's longest task, and a burst of requests on its link.
+constexpr Duration kRelayTaskTime = std::chrono::milliseconds(10);
 constexpr size_t kMaxRequestCount = 32;
 
 }  // namespace
@@ -27,7 +27,7 @@ void RepairTimeout::RecordRequest(uint64_t sequence, std::optional<uint64_t> mes
   RemoveOldRequests(now);
   if (requests_.size() == kMaxRequestCount) return;
   requests_.push_back({sequence, message_number, now, timeout_});
-  timeout_ = std::clamp(timeout_ - timeout_ / 8, kMinRepairTimeout, GetMaxTimeout());
+  timeout_ = std::clamp(timeout_ - timeout_ / 32, kMinRepairTimeout, GetMaxTimeout());
 }
 
 void RepairTimeout::RecordCompletion(uint64_t sequence, TimePoint now) {

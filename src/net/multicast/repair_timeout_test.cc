@@ -37,7 +37,7 @@ TEST(RepairTimeoutTest, StaysShortOnAFastNetworkHoweverLateARelayIs) {
   for (Duration lateness = 1ms; lateness < 1s; lateness += lateness / 2) {
     RepairTimeout timeout;
     CountRepairRequests(timeout, lateness, 300us);
-    EXPECT_LT(timeout.GetTimeout(), 6ms);
+    EXPECT_LT(timeout.GetTimeout(), 12ms);
   }
 }
 
