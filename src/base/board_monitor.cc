@@ -7,7 +7,6 @@
 #include <array>
 #include <condition_variable>
 #include <fstream>
-#include <vector>
 
 #include "base/file.h"
 #include "base/version.h"
@@ -26,19 +25,9 @@ std::optional<int64_t> ReadIntegerFile(const std::filesystem::path& path) {
   return std::ifstream(path) >> value ? std::optional(value) : std::nullopt;
 }
 
-std::vector<std::filesystem::path> ListSysfsEntries(const std::filesystem::path& directory) {
-  std::vector<std::filesystem::path> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    paths.push_back(entry->path());
-  }
-  return paths;
-}
-
 std::optional<int32_t> ReadHighestTemperature(const std::filesystem::path& thermal_directory) {
   std::optional<int64_t> highest;
-  for (const std::filesystem::path& zone : ListSysfsEntries(thermal_directory)) {
+  for (const std::filesystem::path& zone : ListReadableEntries(thermal_directory)) {
     highest = std::max(highest, ReadIntegerFile(zone / "temp"));
   }
   return highest;
@@ -47,7 +36,7 @@ std::optional<int32_t> ReadHighestTemperature(const std::filesystem::path& therm
 // Rounds are nearly all of a board's traffic, so the interface that has received most carries them.
 std::optional<uint32_t> ReadLinkSpeed(const std::filesystem::path& net_directory) {
   std::pair<std::optional<int64_t>, std::optional<int64_t>> busiest;  // Bytes and speed.
-  for (const std::filesystem::path& interface : ListSysfsEntries(net_directory)) {
+  for (const std::filesystem::path& interface : ListReadableEntries(net_directory)) {
     if (interface.filename() == "lo") continue;
     busiest = std::max(busiest, {ReadIntegerFile(interface / "statistics/rx_bytes"),
                                  ReadIntegerFile(interface / "speed")});

@@ -100,6 +100,15 @@ Result<Bytes> ReadFile(const fs::path& path) {
   return content;
 }
 
+std::vector<fs::path> ListReadableEntries(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
 Status CreateDirectories(const fs::path& path) {
   std::error_code error;
   fs::create_directories(path, error);

@@ -42,6 +42,9 @@ class File {
 
 Result<Bytes> ReadFile(const std::filesystem::path& path);
 
+// Returns the entries of `directory` up to the first error, which in /proc and /sys is normal.
+std::vector<std::filesystem::path> ListReadableEntries(const std::filesystem::path& directory);
+
 // Creates `path` and its missing parents.
 Status CreateDirectories(const std::filesystem::path& path);
 // The same, but only the owner has access to a new `path`.

@@ -15,10 +15,10 @@ constexpr float kMaxLeaderStallRatio = 4;
 
 }  // namespace
 
-bool LogStallDetector::AddSample(const std::string& operation, TimePoint time) {
-  if (std::exchange(operation_, operation) != operation) start_time_ = time;
+bool LogStallDetector::AddSample(const std::optional<LogPosition>& call, TimePoint time) {
+  if (std::exchange(call_, call) != call) start_time_ = time;
   const Duration age = time - start_time_;
-  const bool is_stalled = !operation.empty() && age >= kMinLogStall;
+  const bool is_stalled = call && age >= kMinLogStall;
   stall_fraction_ += ((is_stalled ? 1.0F : 0.0F) - stall_fraction_) / kAveragedSampleCount;
   return is_stalled && age < kMaxLogStall;
 }

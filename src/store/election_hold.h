@@ -1,8 +1,7 @@
 #pragma once
 
-#include <string>
-
 #include "base/event_loop.h"
+#include "store/log_inspection.h"
 #include "store/member_exchange.h"
 
 // etcd sends no heartbeat and no reply while it syncs its write-ahead log, so a stalled SD card
@@ -15,14 +14,14 @@ namespace codedlm {
 // Decides from periodic samples whether this coordinator reports a stall.
 class LogStallDetector {
  public:
-  // `operation` is as EtcdProcess::FindLogOperation returns it. Returns whether that operation has
+  // `call` is as FindBlockedLogCall returns it. Returns whether that call has
   // lasted long enough to be a stall, but not so long that an election is the better choice.
-  bool AddSample(const std::string& operation, TimePoint time);
+  bool AddSample(const std::optional<LogPosition>& call, TimePoint time);
   // Returns a moving average of the fraction of time spent in stalls.
   float GetStallFraction() const { return stall_fraction_; }
 
  private:
-  std::string operation_;
+  std::optional<LogPosition> call_;
   TimePoint start_time_;
   float stall_fraction_ = 0;
 };

@@ -47,13 +47,15 @@ TEST(ElectionHoldTest, ReplacesALeaderOnlyIfTheOtherDisksAreBetter) {
 TEST(ElectionHoldTest, ReportsNeitherShortSyncsNorAHungDisk) {
   LogStallDetector detector;
   TimePoint time;
-  const auto add_sample = [&](const std::string& operation) {
-    return detector.AddSample(operation, time += std::chrono::milliseconds(50));
+  const auto add_sample = [&](const std::optional<LogPosition>& call) {
+    return detector.AddSample(call, time += std::chrono::milliseconds(50));
   };
-  for (int index = 0; index < 20; ++index) EXPECT_FALSE(add_sample(""));
-  for (int index = 0; index < 20; ++index) EXPECT_FALSE(add_sample(std::to_string(index / 2)));
+  for (int index = 0; index < 20; ++index) EXPECT_FALSE(add_sample(std::nullopt));
+  for (uint64_t index = 0; index < 20; ++index)
+    EXPECT_FALSE(add_sample(LogPosition{"0.wal", index / 2}));
   EXPECT_EQ(detector.GetStallFraction(), 0);
-  for (int index = 0; index < 600; ++index) EXPECT_EQ(add_sample("x"), index >= 3 && index < 40);
+  for (int index = 0; index < 600; ++index)
+    EXPECT_EQ(add_sample(LogPosition{"1.wal"}), index >= 3 && index < 40);
   EXPECT_GT(detector.GetStallFraction(), 0.5);
 }
 

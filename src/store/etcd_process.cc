@@ -1,10 +1,8 @@
 #include "store/etcd_process.h"
 
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
-#include <fstream>
 #include <utility>
 #include <vector>
 
@@ -132,30 +130,6 @@ void EtcdProcess::SetSuspended(bool is_suspended) {
   if (IsStarted() && std::exchange(is_suspended_, is_suspended) != is_suspended) {
     kill(pid_, is_suspended ? SIGSTOP : SIGCONT);
   }
-}
-
-std::string EtcdProcess::FindLogOperation() const {
-  const std::filesystem::path process = fmt::format("/proc/{}", pid_);
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(process / "task", error), end; thread != end;
-       thread.increment(error)) {
-    int64_t call = -1;
-    uint64_t descriptor = 0;
-    std::ifstream(thread->path() / "syscall") >> call >> std::hex >> descriptor;
-    if (call != SYS_fdatasync && call != SYS_fsync && call != SYS_write) continue;
-    const std::string name = std::to_string(descriptor);
-    if (std::filesystem::read_symlink(process / "fd" / name, error).extension() != ".wal") continue;
-    std::string state;
-    std::ifstream status(thread->path() / "status");
-    while (std::getline(status, state) && !state.starts_with("State:")) {
-    }
-    // A suspended thread still shows the call that it has returned from.
-    if (state.ends_with("(stopped)")) continue;
-    std::string file_offset;
-    std::getline(std::ifstream(process / "fdinfo" / name), file_offset);
-    return file_offset;
-  }
-  return {};
 }
 
 std::optional<std::string> EtcdProcess::PollExit() {

@@ -38,6 +38,7 @@ class EtcdProcess {
 
   // True from StartProcess until PollExit has seen the exit.
   bool IsStarted() const { return pid_ != 0; }
+  pid_t GetProcessId() const { return pid_; }
   bool IsStopping() const { return is_stopping_; }
 
   Status StartProcess(const EtcdLaunch& launch);
@@ -45,9 +46,6 @@ class EtcdProcess {
   void StopProcess();
   // Sends SIGSTOP or SIGCONT if `is_suspended` has changed.
   void SetSuspended(bool is_suspended);
-  // Identifies the system call on the write-ahead log that the process is blocked in. Returns an
-  // empty string if there is none.
-  std::string FindLogOperation() const;
   // Returns a description if the process has exited without StopProcess.
   std::optional<std::string> PollExit();
 

@@ -159,6 +159,7 @@ void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
   if (!is_forced_ || !is_marker_checked_) forced_write_time_ = time;
   if (time - forced_write_time_ > kSnapshotDelay) return StopMember("it is now the only member");
   UpdateElectionHold();
+  InitializeLogExtent();
   ProbeMember();
   UpdateMarker();
 }
@@ -251,13 +252,22 @@ void MemberSupervisor::StopMember(std::string_view reason) {
 }
 
 void MemberSupervisor::UpdateElectionHold() {
-  const bool is_stalled = stalls_.AddSample(process_.FindLogOperation(), loop_.GetTime());
+  const bool is_stalled =
+      stalls_.AddSample(FindBlockedLogCall(process_.GetProcessId()), loop_.GetTime());
   state_.set_log_stall_fraction(stalls_.GetStallFraction());
   if (is_stalled != state_.is_log_stalled()) {
     state_.set_is_log_stalled(is_stalled);
     exchange_.PublishState();
   }
   process_.SetSuspended(ShouldHoldElection(exchange_.GetVoterStates(), options_.coordinator_id));
+}
+
+void MemberSupervisor::InitializeLogExtent() {
+  if (loop_.GetTime() < next_extent_time_) return;
+  next_extent_time_ = TimePoint::max();
+  loop_.RunInBackground(
+      [extents = extents_, pid = process_.GetProcessId()] { extents->InitializeNextExtent(pid); },
+      guard_.WrapCallback([this] { next_extent_time_ = loop_.GetTime() + seconds(1); }));
 }
 
 void MemberSupervisor::ProbeMember() {

@@ -10,6 +10,7 @@
 #include "store/etcd_client.h"
 #include "store/etcd_options.h"
 #include "store/etcd_process.h"
+#include "store/log_extents.h"
 #include "store/member_directory.h"
 #include "store/member_exchange.h"
 #include "store/member_trust.h"
@@ -52,6 +53,7 @@ class MemberSupervisor {
   void StartMember(const EtcdLaunch& launch);
   void StopMember(std::string_view reason);
   void UpdateElectionHold();
+  void InitializeLogExtent();
   void ProbeMember();
   void WriteMarker(Marker marker, CallbackGuard& guard);
 
@@ -64,6 +66,9 @@ class MemberSupervisor {
   MemberDirectory directory_;
   EtcdProcess process_;
   LogStallDetector stalls_;
+  // Used on the background thread.
+  std::shared_ptr<LogExtentInitializer> extents_ = std::make_shared<LogExtentInitializer>();
+  TimePoint next_extent_time_;
   MemberTrust trust_;
   OwnerCheck owner_check_;
 

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+// Observes through /proc what the etcd process `pid` does with its write-ahead log.
+
+namespace codedlm {
+
+struct LogPosition {
+  bool operator==(const LogPosition&) const = default;
+
+  std::filesystem::path path;
+  uint64_t offset = 0;
+};
+
+// Returns where the next entry will be written.
+std::optional<LogPosition> FindLogEnd(pid_t pid);
+
+// Returns the position of the write or sync that a thread is blocked in.
+std::optional<LogPosition> FindBlockedLogCall(pid_t pid);
+
+}  // namespace codedlm
