@@ -93,6 +93,7 @@ def measure_traffic(
         time.sleep(options.seconds)
     for stall in stalls:
         stall.result()
+    traffic.wait_for_tokens(1)  # Ends the gaps that are still open.
     duration_s = traffic.progress.get_time_s() - start_s
     written_bytes = disks[observer.id].count_written_bytes() - start_bytes
     gaps_s = sorted(
