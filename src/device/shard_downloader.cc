@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
 #include "device/file_header.h"
 #include "protocol/frames.h"
 #include "protocol/shard_transfer.h"
@@ -125,7 +126,7 @@ void ShardDownloader::ReassignStalledDownloads() {
     if ((sources_ & ~download.stalled_sources) == 0) download.stalled_sources = 0;
     download.stalled_sources |= 1U << *download.source;
     download.source.reset();
-    download.timeout = std::min(2 * download.timeout, kMaxTimeout);
+    download.timeout = IncreaseBackoff(download.timeout, kInitialTimeout, kMaxTimeout);
   }
   AssignDownloads();
 }

@@ -7,6 +7,7 @@
 #include <list>
 #include <vector>
 
+#include "base/backoff.h"
 #include "net/tcp_dialer.h"
 #include "net/tcp_listener.h"
 #include "net/tls_connection.h"
@@ -210,7 +211,7 @@ class TlsTransport final : public StationTransport, private TlsConnection::Obser
   void ScheduleRedial(uint32_t index) {
     Duration& delay = peers_[index].redial_delay;
     loop_.ScheduleTask(delay, guard_.WrapCallback([this, index] { DialPeer(index); }));
-    delay = std::min(delay * 2, kMaxRedialDelay);
+    delay = IncreaseBackoff(delay, kMinRedialDelay, kMaxRedialDelay);
   }
 
   void StartConnection(tcp::socket socket, std::optional<uint32_t> dialed_index) {

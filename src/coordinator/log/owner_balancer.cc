@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
 #include "model/kv_block.h"
 
 namespace codedlm {
@@ -17,7 +18,7 @@ constexpr Duration kMoveInterval = milliseconds(300);
 constexpr Duration kRotationInterval = seconds(10);
 // Doubles with each move of a request, so that one which slows any owner soon stays.
 constexpr Duration kMoveCooldown = seconds(10);
-constexpr uint32_t kMaxCooldownExponent = 6;
+constexpr Duration kMaxMoveCooldown = 64 * kMoveCooldown;
 // A coordinator must be ready for this long before it takes answers back, and for longer after each
 // failure that follows within kRelapseTime.
 constexpr Duration kMinReadyAge = seconds(1);
@@ -81,8 +82,7 @@ void OwnerBalancer::TrackRequests(const StationState& state, Duration elapsed) {
     decoding_count += record.owner_id && !record.answer.empty() ? 1 : 0;
     request.cooldown = std::max(request.cooldown - elapsed, Duration::zero());
     if (request.assignment.owner_id && request.assignment.owner_id != record.owner_id) {
-      request.cooldown =
-          kMoveCooldown * (1 << std::min(request.move_count++, kMaxCooldownExponent));
+      request.cooldown = ComputeBackoff(request.move_count++, kMoveCooldown, kMaxMoveCooldown);
       last_move_age_ = {};
     }
     request.assignment_age =

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+
 namespace codedlm {
 namespace {
 
@@ -33,8 +35,8 @@ void StallDetector::CheckWindow() {
   const double fraction = static_cast<double>(run_times_.size()) / (kWindow / kProbePeriod);
   if (time - start_time_ < kWindow || fraction >= kMinRunningFraction) return;
   if (time >= recovery_time_) {
-    hold_time_ = time - recovery_time_ < kStallRelapseTime ? 2 * hold_time_ : Duration::zero();
-    hold_time_ = std::clamp(hold_time_, kMinHoldTime, kMaxHoldTime);
+    if (time - recovery_time_ >= kStallRelapseTime) hold_time_ = {};
+    hold_time_ = IncreaseBackoff(hold_time_, kMinHoldTime, kMaxHoldTime);
   }
   recovery_time_ = time + hold_time_;
 }

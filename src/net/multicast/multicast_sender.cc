@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/backoff.h"
 #include "base/random.h"
 #include "net/frame_codec.h"
 #include "net/multicast/datagram_parity.h"
@@ -246,7 +247,7 @@ void MulticastSender::ScheduleProbe(Duration delay) {
     if (writer_.GetQueuedBytes() <= kMaxWriterQueueBytes) {
       SubmitDatagrams(ShareBytes(EncodeProbe(stream_id_)), {*options_.group});
     }
-    ScheduleProbe(std::min(2 * delay, kMaxProbeDelay));
+    ScheduleProbe(IncreaseBackoff(delay, /*min_delay=*/{}, kMaxProbeDelay));
   }));
 }
 
@@ -268,7 +269,7 @@ void MulticastSender::DemoteRelayOf(uint32_t peer_index, const Message& message)
 void MulticastSender::SuspendPeer(uint32_t peer_index) {
   Peer& peer = *peers_[peer_index];
   if (std::exchange(peer.udp_frame_count, 0) >= kMinUsefulFrameCount) peer.suspension_length = {};
-  peer.suspension_length = std::clamp(2 * peer.suspension_length, kMinSuspension, kMaxSuspension);
+  peer.suspension_length = IncreaseBackoff(peer.suspension_length, kMinSuspension, kMaxSuspension);
   peer.mode = Mode::kSuspended;
   spdlog::info("device {} lost {} UDP frames in a row; it gets unicast for {} ms", peer_index,
                peer.consecutive_loss_count, peer.suspension_length / milliseconds(1));

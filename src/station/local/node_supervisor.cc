@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/backoff.h"
 #include "base/child_process.h"
 #include "base/file.h"
 
@@ -65,7 +66,7 @@ std::vector<NodeSupervisor::NodeExit> NodeSupervisor::CollectExits(TimePoint now
       if (!node.is_running || node.pid != pid) continue;
       node.is_running = false;
       if (now - node.start_time >= kStableRunTime) node.restart_delay = {};
-      node.restart_delay = std::clamp(node.restart_delay * 2, kMinRestartDelay, kMaxRestartDelay);
+      node.restart_delay = IncreaseBackoff(node.restart_delay, kMinRestartDelay, kMaxRestartDelay);
       node.start_time = now + node.restart_delay;
       exits.push_back({index, fmt::format("{} {}", node.process.name, DescribeExit(wait_status))});
     }
