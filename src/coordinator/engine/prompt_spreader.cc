@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/backoff.h"
 #include "coordinator/engine/slice_planner.h"
 #include "coordinator/rounds/tick.h"
 
@@ -24,9 +25,9 @@ constexpr double kMinPeerSpeed = 0.25;
 // A pass is abandoned when the owner has waited for this long plus twice its busy time. By then it
 // could have computed two more slices itself.
 constexpr std::chrono::seconds kSliceWaitTimeout(1);
-// The delay after a failure starts here, and doubles up to 64 times that.
-constexpr uint64_t kPeerRetryTicks = ConvertToTicks(std::chrono::seconds(2));
-constexpr uint32_t kMaxPeerRetryExponent = 6;
+// The backoff after a failed slice.
+constexpr uint64_t kMinSliceRetryTicks = ConvertToTicks(std::chrono::seconds(2));
+constexpr uint64_t kMaxSliceRetryTicks = 64 * kMinSliceRetryTicks;
 
 // Until a peer reports otherwise, it is assumed to have the whole context.
 size_t CountPeerBlocks(const Session& session, uint32_t peer) {
@@ -305,8 +306,8 @@ void PromptSpreader::UpdateSpeeds() {
 void PromptSpreader::RecordFailure(uint32_t peer) {
   PeerRecord& record = records_[peer];
   record.has_lacked_blocks = false;
-  record.retry_tick = peers_.GetTick() +
-                      (kPeerRetryTicks << std::min(record.failure_count++, kMaxPeerRetryExponent));
+  record.retry_tick = peers_.GetTick() + ComputeBackoff(record.failure_count++, kMinSliceRetryTicks,
+                                                        kMaxSliceRetryTicks);
 }
 
 void PromptSpreader::DropPeer(uint32_t peer, std::string_view cause) {

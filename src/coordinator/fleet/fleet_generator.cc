@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
+#include "base/backoff.h"
 #include "coordinator/fleet/job_messages.h"
 
 namespace codedlm {
@@ -30,18 +30,6 @@ constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
 constexpr Duration kProgressTimeout = seconds(60);
 constexpr Duration kPrefillTimePerToken = std::chrono::milliseconds(500);
 
-uint32_t FindMaxTotalTokenCount(const FleetOptions& options) {
-  uint32_t token_count = 0;
-  for (uint32_t step = std::bit_floor(options.codec.GetContextLength()); step > 0; step /= 2) {
-    const uint32_t larger_count = token_count + step;
-    if (larger_count <= options.codec.GetContextLength() &&
-        options.check_memory_fit(larger_count).IsOk()) {
-      token_count = larger_count;
-    }
-  }
-  return token_count;
-}
-
 }  // namespace
 
 FleetGenerator::FleetGenerator(FleetOptions options, EventLoop& loop, Transport& peers,
@@ -51,18 +39,16 @@ FleetGenerator::FleetGenerator(FleetOptions options, EventLoop& loop, Transport&
       transport_(peers),
       engine_(engine),
       host_(options_, peers, engine),
-      max_total_token_count_(FindMaxTotalTokenCount(options_)),
       peers_(options_.peer_names.size()),
       timer_(loop, kOfferInterval, [this] { RunTick(); }) {
   transport_.SetHandler(*this);
 }
 
 void FleetGenerator::SetModel(const Digest& model_digest, TextCodec codec,
-                              std::function<Status(uint32_t token_count)> check_memory_fit) {
+                              uint64_t max_session_token_count) {
   options_.model_digest = model_digest;
   options_.codec = std::move(codec);
-  options_.check_memory_fit = std::move(check_memory_fit);
-  max_total_token_count_ = FindMaxTotalTokenCount(options_);
+  options_.max_session_token_count = max_session_token_count;
 }
 
 void FleetGenerator::ClearModel() {
@@ -158,8 +144,9 @@ void FleetGenerator::AssignJob(OwnJob own, std::optional<uint32_t> peer_index) {
   own.peer_index = peer_index;
   own.progress_time = loop_.GetTime();
   PromptHistory& prompts = peer_index ? peers_[*peer_index].prompts : engine_prompts_;
-  own.prefill_token_count = prompts.CountUncachedTokens(own.job.tokens);
-  prompts.AddPrompt(own.job.tokens);
+  PromptHashes prompt(own.job.tokens);
+  own.prefill_token_count = prompts.CountUncachedTokens(prompt);
+  prompts.AddPrompt(std::move(prompt));
   if (own.peer_index) {
     own.job_id = ++delegated_job_count_;
     SendMessage(*own.peer_index, MakeStartMessage(own.job, own.job_id, options_.model_digest));
@@ -326,7 +313,7 @@ void FleetGenerator::SendOffer(uint32_t peer_index) {
   offer.set_model_digest(std::string(ViewText(options_.model_digest)));
   offer.set_is_ready(IsEngineReady());
   offer.set_other_job_count(CountEngineJobs() - hosted_count);
-  offer.set_max_total_token_count(max_total_token_count_);
+  offer.set_max_total_token_count(options_.GetMaxTotalTokenCount());
   offer.set_job_limit(hosted_count + CountFreeHostingSlots());
   SendMessage(peer_index, message);
 }
@@ -365,7 +352,7 @@ void FleetGenerator::HandleReturnedJob(uint32_t peer_index, uint64_t job_id) {
   if (own == nullptr) return;
   Peer& peer = peers_[peer_index];
   if (loop_.GetTime() >= peer.retry_time) {
-    peer.retry_delay = std::clamp(2 * peer.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+    peer.retry_delay = IncreaseBackoff(peer.retry_delay, kMinRetryDelay, kMaxRetryDelay);
     peer.retry_time = loop_.GetTime() + peer.retry_delay;
   }
   std::vector<OwnJob> jobs = {*own};

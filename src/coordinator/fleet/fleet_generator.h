@@ -34,8 +34,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   // Call when the engine ends. The jobs of peers return to them.
   void ClearModel();
   // Call when an engine has started.
-  void SetModel(const Digest& model_digest, TextCodec codec,
-                std::function<Status(uint32_t token_count)> check_memory_fit);
+  void SetModel(const Digest& model_digest, TextCodec codec, uint64_t max_session_token_count);
 
   void StartJob(GenerationJob job) override;
   void StopJob(std::string request_id) override;
@@ -103,7 +102,6 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   Generator& engine_;
   GeneratorListener* listener_ = nullptr;
   JobHost host_;
-  uint32_t max_total_token_count_;
 
   std::map<std::string, OwnJob> jobs_;   // By request id.
   std::vector<OwnJob> unassigned_jobs_;  // New jobs, which are assigned together.

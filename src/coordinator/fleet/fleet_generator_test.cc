@@ -131,14 +131,10 @@ class FleetGeneratorTest : public ::testing::Test {
 
   Scheduler scheduler_{1};
   SimulatedNetwork network_{scheduler_, {.delay = {milliseconds(39), milliseconds(41)}}};
-  FleetOptions options_{
-      .peer_names = {"a", "b", "c", "d"},
-      .codec = GetFakeCodec(),
-      .check_memory_fit =
-          [](uint32_t token_count) {
-            return token_count <= 4000 ? Status() : Status(StatusCode::kResourceExhausted, "");
-          },
-      .min_local_job_count = 2};
+  FleetOptions options_{.peer_names = {"a", "b", "c", "d"},
+                        .codec = GetFakeCodec(),
+                        .max_session_token_count = 4000,
+                        .min_local_job_count = 2};
   std::deque<SimulatedLoop> loops_;
   std::array<std::optional<Station>, kStationCount> stations_;
   RecordingHandler script_handler_;

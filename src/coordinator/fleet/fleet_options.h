@@ -1,19 +1,23 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "base/digest.h"
 #include "base/memory_damage.h"
-#include "base/status.h"
 #include "model/text/text_codec.h"
 
 namespace codedlm {
 
 struct FleetOptions {
+  // The limit of a hosted job's prompt and answer together.
+  uint32_t GetMaxTotalTokenCount() const {
+    return std::min<uint64_t>(max_session_token_count, codec.GetContextLength());
+  }
+
   // By peer index of the transport.
   std::vector<std::string> peer_names;
   // Where the search among equally good peers starts, so that stations choose different ones.
@@ -21,8 +25,7 @@ struct FleetOptions {
 
   Digest model_digest{};
   TextCodec codec;
-  // Returns an error if a session of `token_count` tokens can never fit in memory.
-  std::function<Status(uint32_t token_count)> check_memory_fit;
+  uint64_t max_session_token_count = 0;  // The memory plan's limit.
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
 
   // While it can generate, a coordinator delegates nothing until it runs this many jobs.

@@ -23,9 +23,8 @@ std::optional<GenerationJob> JobHost::ReadJob(const proto::FleetJob& message) co
                         job.prompt_token_count >= 1 &&
                         job.prompt_token_count <= job.tokens.size() &&
                         job.tokens.size() < job.GetMaxTotalTokenCount() &&
-                        job.GetMaxTotalTokenCount() <= codec.GetContextLength() &&
-                        std::ranges::max(job.tokens) < codec.GetVocabularySize() &&
-                        options_.check_memory_fit(job.GetMaxTotalTokenCount()).IsOk();
+                        job.GetMaxTotalTokenCount() <= options_.GetMaxTotalTokenCount() &&
+                        std::ranges::max(job.tokens) < codec.GetVocabularySize();
   return is_valid ? std::optional(std::move(job)) : std::nullopt;
 }
 

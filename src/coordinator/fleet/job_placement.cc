@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
-#include <string_view>
 #include <tuple>
 #include <utility>
 
-#include "base/bytes.h"
 #include "model/kv_block.h"
 
 namespace codedlm {
@@ -17,33 +15,21 @@ constexpr size_t kMaxHistoryPromptCount = 64;
 
 using Placement = std::vector<std::optional<size_t>>;
 
-std::vector<size_t> HashBlocks(std::span<const TokenId> tokens) {
-  std::vector<size_t> hashes;
-  for (; tokens.size() >= kBlockPositions; tokens = tokens.subspan(kBlockPositions)) {
-    hashes.push_back(
-        std::hash<std::string_view>()(ViewText(ViewBytes(tokens.first(kBlockPositions)))));
-  }
-  return hashes;
-}
-
-uint32_t CountSharedTokens(const std::vector<size_t>& left, const std::vector<size_t>& right) {
-  return (std::ranges::mismatch(left, right).in1 - left.begin()) * kBlockPositions;
-}
-
 // Bin packing: each job goes where it adds the fewest tokens, within a limit per target.
 class PlacementPlanner {
  public:
   PlacementPlanner(std::span<const GenerationJob* const> jobs,
                    std::span<const PlacementTarget> targets)
       : jobs_(jobs), targets_(targets), job_order_(jobs.size()) {
-    for (const GenerationJob* job : jobs) block_hashes_.push_back(HashBlocks(job->tokens));
+    for (const GenerationJob* job : jobs) prompts_.emplace_back(job->tokens);
     for (const PlacementTarget& target : targets) {
       TargetLoad& load = initial_loads_.emplace_back(TargetLoad{target.pending_token_count});
-      for (const GenerationJob* job : jobs) {
-        load.added_counts.push_back(target.prompts->CountUncachedTokens(job->tokens) +
-                                    EstimateAnswerTokenCount(*job));
+      for (size_t job = 0; job < jobs.size(); ++job) {
+        load.added_counts.push_back(target.prompts->CountUncachedTokens(prompts_[job]) +
+                                    EstimateAnswerTokenCount(*jobs[job]));
       }
     }
+    for (size_t job = 0; job < jobs.size(); ++job) lowest_totals_.push_back(FindLowestTotal(job));
     SortJobs();
   }
 
@@ -54,7 +40,7 @@ class PlacementPlanner {
     for (const size_t job : job_order_) {
       if (!ChooseTarget(loads, job, UINT64_MAX)) continue;
       // A job that exceeds the limit anywhere must not raise the limit for the others.
-      placement[job] = ChooseTarget(loads, job, std::max(token_limit, FindLowestTotal(job)));
+      placement[job] = ChooseTarget(loads, job, std::max(token_limit, lowest_totals_[job]));
       if (!placement[job]) return std::nullopt;
       AddJob(loads[*placement[job]], job);
     }
@@ -74,11 +60,10 @@ class PlacementPlanner {
     for (size_t job = 0; job < jobs_.size(); ++job) {
       size_t group_length = jobs_[job]->tokens.size();
       for (size_t other = 0; other < jobs_.size(); ++other) {
-        if (CountSharedTokens(block_hashes_[job], block_hashes_[other]) == 0) continue;
+        if (prompts_[job].CountCommonTokens(prompts_[other]) == 0) continue;
         group_length = std::max(group_length, jobs_[other]->tokens.size());
       }
-      ranks.emplace_back(group_length, block_hashes_[job].empty() ? 0 : block_hashes_[job][0],
-                         jobs_[job]->tokens.size());
+      ranks.emplace_back(group_length, prompts_[job].GetFirstHash(), jobs_[job]->tokens.size());
     }
     std::iota(job_order_.begin(), job_order_.end(), 0);
     std::ranges::stable_sort(job_order_, std::greater(), [&](size_t job) { return ranks[job]; });
@@ -121,7 +106,7 @@ class PlacementPlanner {
     ++load.placed_job_count;
     for (size_t other = 0; other < jobs_.size(); ++other) {
       const uint32_t added_count = jobs_[other]->tokens.size() -
-                                   CountSharedTokens(block_hashes_[job], block_hashes_[other]) +
+                                   prompts_[job].CountCommonTokens(prompts_[other]) +
                                    EstimateAnswerTokenCount(*jobs_[other]);
       load.added_counts[other] = std::min(load.added_counts[other], added_count);
     }
@@ -130,8 +115,9 @@ class PlacementPlanner {
   std::span<const GenerationJob* const> jobs_;
   std::span<const PlacementTarget> targets_;
   std::vector<size_t> job_order_;
-  std::vector<std::vector<size_t>> block_hashes_;  // By job.
-  std::vector<TargetLoad> initial_loads_;          // By target.
+  std::vector<PromptHashes> prompts_;      // By job.
+  std::vector<uint64_t> lowest_totals_;    // By job.
+  std::vector<TargetLoad> initial_loads_;  // By target.
 };
 
 }  // namespace
@@ -141,18 +127,9 @@ uint32_t EstimateAnswerTokenCount(const GenerationJob& job) {
                           kExpectedAnswerTokenCount);
 }
 
-void PromptHistory::AddPrompt(std::span<const TokenId> tokens) {
-  block_hashes_.push_back(HashBlocks(tokens));
-  if (block_hashes_.size() > kMaxHistoryPromptCount) block_hashes_.pop_front();
-}
-
-uint32_t PromptHistory::CountUncachedTokens(std::span<const TokenId> tokens) const {
-  const std::vector<size_t> hashes = HashBlocks(tokens);
-  uint32_t cached_count = 0;
-  for (const std::vector<size_t>& earlier_hashes : block_hashes_) {
-    cached_count = std::max(cached_count, CountSharedTokens(hashes, earlier_hashes));
-  }
-  return tokens.size() - cached_count;
+void PromptHistory::AddPrompt(PromptHashes prompt) {
+  prompts_.push_back(std::move(prompt));
+  if (prompts_.size() > kMaxHistoryPromptCount) prompts_.erase(prompts_.begin());
 }
 
 std::vector<std::optional<size_t>> PlanPlacement(std::span<const GenerationJob* const> jobs,

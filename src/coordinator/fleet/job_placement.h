@@ -1,12 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "coordinator/engine/generator.h"
+#include "coordinator/engine/prompt_hashes.h"
 
 namespace codedlm {
 
@@ -16,11 +16,13 @@ uint32_t EstimateAnswerTokenCount(const GenerationJob& job);
 // The recent prompts of one coordinator, whose cache blocks its station probably still has.
 class PromptHistory {
  public:
-  void AddPrompt(std::span<const TokenId> tokens);
-  uint32_t CountUncachedTokens(std::span<const TokenId> tokens) const;
+  void AddPrompt(PromptHashes prompt);
+  uint32_t CountUncachedTokens(const PromptHashes& prompt) const {
+    return prompt.CountUncachedTokens(prompts_);
+  }
 
  private:
-  std::deque<std::vector<size_t>> block_hashes_;  // By prompt, then by full block.
+  std::vector<PromptHashes> prompts_;  // The oldest first.
 };
 
 struct PlacementTarget {

@@ -63,7 +63,7 @@ TEST_F(JobPlacementTest, OneLongJobDoesNotPackTheOthersOntoOneTarget) {
 TEST_F(JobPlacementTest, CachedPrefixOutweighsOnlyALoadThatIsSmaller) {
   AddTargets(2);
   AddJobs(1, 1, 1024);
-  histories_[1].AddPrompt(std::vector<TokenId>(512, 1));
+  histories_[1].AddPrompt(PromptHashes(std::vector<TokenId>(512, 1)));
   targets_[1].pending_token_count = 500;
   EXPECT_THAT(PlanJobs(), ElementsAre(1));
   targets_[1].pending_token_count = 524;

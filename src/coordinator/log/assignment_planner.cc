@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "coordinator/engine/prompt_hashes.h"
 #include "coordinator/log/owner_loads.h"
 
 namespace codedlm {
@@ -189,14 +190,17 @@ class AssignmentPlanner {
   void AddPrefillWork(const PlannedAssignment& plan) {
     const std::optional<uint32_t> owner_id = plan.assignment.owner_id;
     if (!owner_id || *owner_id >= views_.size() || !plan.GetRequest().answer.empty()) return;
-    const std::vector<TokenId>& prompt = plan.GetRequest().spec.prompt;
-    auto shared_end = prompt.begin();
+    uint32_t cached_count = 0;
     for (const PlannedAssignment& earlier : std::span(plans_).first(&plan - plans_.data())) {
       if (!earlier.assignment.owner_id) continue;
-      shared_end =
-          std::max(shared_end, std::ranges::mismatch(prompt, earlier.GetRequest().spec.prompt).in1);
+      cached_count =
+          std::max(cached_count, HashPrompt(plan).CountCommonTokens(HashPrompt(earlier)));
     }
-    prefill_counts_[*owner_id] += prompt.end() - shared_end;
+    prefill_counts_[*owner_id] += plan.GetRequest().spec.prompt.size() - cached_count;
+  }
+
+  const PromptHashes& HashPrompt(const PlannedAssignment& plan) {
+    return prompt_hashes_.try_emplace(&plan, plan.GetRequest().spec.prompt).first->second;
   }
 
   // Among owners with equal work, another row goes to the one whose answers lag least.
@@ -300,6 +304,7 @@ class AssignmentPlanner {
   std::vector<int64_t> prefill_counts_;  // By coordinator id. See AddPrefillWork.
   bool has_prefill_counts_ = false;      // Comparing the prompts is left until it is needed.
   bool has_read_request_;
+  std::map<const PlannedAssignment*, PromptHashes> prompt_hashes_;
 };
 
 }  // namespace

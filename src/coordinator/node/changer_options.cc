@@ -16,8 +16,9 @@ ModelChanger::Options MakeChangerOptions(const CoordinatorConfig& config,
         ServedModel{options->model.GetName(), options->model.GetDigest(), options->codec,
                     std::bind_front(&MemoryPlan::CheckSessionFits, options->memory_plan)});
     auto start_engine = [&engine, fleet, options, model]() -> Status {
+      const uint64_t max_token_count = options->memory_plan.GetMaxSessionTokenCount();
       CODEDLM_RETURN_IF_ERROR(engine.StartEngine(std::move(*options)));
-      if (fleet != nullptr) fleet->SetModel(model->digest, model->codec, model->check_memory_fit);
+      if (fleet != nullptr) fleet->SetModel(model->digest, model->codec, max_token_count);
       return {};
     };
     return LoadedModel{model, GetCacheCapacity(options->memory_plan), std::move(start_engine)};

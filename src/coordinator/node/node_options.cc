@@ -137,9 +137,8 @@ RequestLogOptions MakeRequestLogOptions(const CoordinatorConfig& config) {
 
 FleetOptions MakeFleetOptions(const CoordinatorConfig& config,
                               std::shared_ptr<DamageCounter> damage) {
-  // The codec and the check are placeholders until FleetGenerator::SetModel.
+  // The codec is a placeholder until FleetGenerator::SetModel.
   return {.codec = TextCodec::CreateByteLevel(/*vocabulary_size=*/512, /*context_length=*/2),
-          .check_memory_fit = [](uint32_t) { return Status(StatusCode::kUnavailable, "no model"); },
           .damage = std::move(damage),
           .min_local_job_count = config.min_local_job_count,
           .max_hosting_job_count = config.max_hosting_job_count};
