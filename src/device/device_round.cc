@@ -10,7 +10,7 @@ namespace {
 
 // In multiplications, on one thread.
 #define kStepCost uint64_t(KNOB("STEP", 12e6))
-#define kMinPartialFrameTime Duration(long(KNOB("HEAD", 500) * 1000))
+#define kMinPartialFrameTime Duration(long(KNOB("HEAD", 250) * 1000))
 #define kMaxFrameTime Duration(long(KNOB("MAXFRAME", 1000) * 1000))
 
 }  // namespace

@@ -23,14 +23,19 @@ constexpr double kSlowdownDecay = 0.003;
 
 }  // namespace
 
-SlotMask DeviceTimings::GetLateSlots(TimePoint now) const {
+SlotMask DeviceTimings::GetSilentSlots(TimePoint now) const {
   SlotMask slots = 0;
   for (uint32_t slot = 0; slot < devices_.size(); ++slot) {
-    const Device& device = devices_[slot];
-    if ((device.timeout_time && now < *device.timeout_time + kProbePeriod) ||
-        now < device.demotion_end_time) {
-      slots |= MakeSlotMask(slot);
-    }
+    const std::optional<TimePoint> timeout_time = devices_[slot].timeout_time;
+    if (timeout_time && now < *timeout_time + kProbePeriod) slots |= MakeSlotMask(slot);
+  }
+  return slots;
+}
+
+SlotMask DeviceTimings::GetDemotedSlots(TimePoint now) const {
+  SlotMask slots = 0;
+  for (uint32_t slot = 0; slot < devices_.size(); ++slot) {
+    if (now < devices_[slot].demotion_end_time) slots |= MakeSlotMask(slot);
   }
   return slots;
 }
@@ -40,7 +45,7 @@ Duration DeviceTimings::GetRoundTimeout() const {
 }
 
 void DeviceTimings::RecordTimeout(uint32_t slot, TimePoint now) {
-  if (HasSlot(GetLateSlots(now), slot)) return;
+  if (HasSlot(GetSilentSlots(now) | GetDemotedSlots(now), slot)) return;
   Device& device = devices_[slot];
   device.timeout_time = now;
   if (++device.timeout_count < 2) return;
@@ -75,7 +80,7 @@ void DeviceTimings::RecordRound(Duration latency, bool is_hedged) {
   if (is_hedged) latency = std::min(latency, 2 * peak_latency_);
   peak_latency_ = std::max({kMinTolerance, latency, peak_latency_ - peak_latency_ / 32});
   lag_tolerance_ =
-      std::max(kMinTolerance, lag_tolerance_ - lag_tolerance_ / int(KNOB("DECAY", 128)));
+      std::max(kMinTolerance, lag_tolerance_ - lag_tolerance_ / int(KNOB("DECAY", 256)));
   for (Device& device : devices_) device.slowdown += (1 - device.slowdown) * kSlowdownDecay;
 }
 

@@ -15,8 +15,10 @@ class DeviceTimings {
  public:
   explicit DeviceTimings(uint32_t device_count) : devices_(device_count) {}
 
-  // Returns the slots that have been late, and should be asked only if the others do not suffice.
-  SlotMask GetLateSlots(TimePoint now) const;
+  // Returns the slots that have sent nothing since a recent timeout.
+  SlotMask GetSilentSlots(TimePoint now) const;
+  // Returns the slots that keep being late, and should be asked only if the others do not suffice.
+  SlotMask GetDemotedSlots(TimePoint now) const;
   // Returns how many times longer than an average device the slot takes.
   double GetSlowdown(uint32_t slot) const { return devices_[slot].slowdown; }
   // Returns a moving average of the time from a request to its last reply.

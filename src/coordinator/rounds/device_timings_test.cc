@@ -12,8 +12,8 @@ constexpr TimePoint kTimeoutTime{1h};
 TEST(DeviceTimingsTest, SilentDeviceIsAvoidedAndProbedLater) {
   DeviceTimings timings(4);
   timings.RecordTimeout(2, kTimeoutTime);
-  EXPECT_EQ(timings.GetLateSlots(kTimeoutTime + 100ms), MakeSlotMask(2));
-  EXPECT_EQ(timings.GetLateSlots(kTimeoutTime + 2s), 0);
+  EXPECT_EQ(timings.GetSilentSlots(kTimeoutTime + 100ms), MakeSlotMask(2));
+  EXPECT_EQ(timings.GetSilentSlots(kTimeoutTime + 2s), 0);
 }
 
 TEST(DeviceTimingsTest, LateReplyEndsTheFirstTimeoutButNotADemotion) {
@@ -21,7 +21,8 @@ TEST(DeviceTimingsTest, LateReplyEndsTheFirstTimeoutButNotADemotion) {
   for (const SlotMask expected_slots : {SlotMask{0}, MakeSlotMask(2)}) {
     timings.RecordTimeout(2, kTimeoutTime);
     timings.RecordActivity(2, kTimeoutTime);
-    EXPECT_EQ(timings.GetLateSlots(kTimeoutTime + 10ms), expected_slots);
+    EXPECT_EQ(timings.GetSilentSlots(kTimeoutTime + 10ms), 0);
+    EXPECT_EQ(timings.GetDemotedSlots(kTimeoutTime + 10ms), expected_slots);
   }
 }
 

@@ -41,7 +41,7 @@ Duration RoundDispatcher::GetFramePeriod(const Round& round) const {
 // So the last frame is short, and each earlier one is longer than the next.
 std::vector<uint32_t> RoundDispatcher::PlanFrameEnds(const Round& round) const {
   const Seconds row_time = GetReplyTime(round) / round.row_count;
-  Seconds min_time(KNOB("TAIL", 280) * 1e-6);
+  Seconds min_time(KNOB("TAIL", 400) * 1e-6);
   std::vector<uint32_t> end_rows;
   uint32_t end_row = round.row_count;
   for (size_t index = round.groups.size() - 1; index > 0; --index) {
@@ -98,7 +98,7 @@ std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) 
       .reliable_slots = attempt.replies.GetRequestedSlots() & (working_slots | ~pending_slots) &
                         ~attempt.failed_slots & ~devices_.GetExcludedSlots(),
       .candidate_slots = devices_.SelectUncongestedSlots(working_slots & ~attempt.failed_slots &
-                                                         ~timings_.GetLateSlots(loop_.GetTime()))};
+                                                         ~timings_.GetSilentSlots(loop_.GetTime()))};
   // A sole device would set the pace by which its own lateness is judged.
   if (CountSlots(demand.candidate_slots) > 1) demand.reply_count = std::max(2U, demand.reply_count);
   ForEachSlot(demand.candidate_slots, [&](uint32_t slot) {
@@ -107,11 +107,16 @@ std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) 
   });
   if (attempt.replies.GetRequestedSlots() == 0) {
     const Seconds tile_time = Seconds(std::max(spec.share_time, Duration(1))) / demand.tile_count;
-    demand.device_cost = Seconds(KNOB("DEV", 120) * 1e-6) / tile_time;
+    demand.device_cost = Seconds(KNOB("DEV", 15) * 1e-6) * round.row_count / tile_time;
     if (tuning_.link_mbit_per_s > 0) {
       demand.free_load = KNOB("FREE", 0.5) * Seconds(GetReplyTime(round)) / tile_time;
     }
   }
+  const SlotMask demoted_slots = demand.candidate_slots & timings_.GetDemotedSlots(loop_.GetTime());
+  demand.candidate_slots &= ~demoted_slots;
+  std::optional<TileAssignment> tiles = PlanTiles(demand);
+  if (tiles || demoted_slots == 0) return tiles;
+  demand.candidate_slots |= demoted_slots;
   return PlanTiles(demand);
 }
 

@@ -184,12 +184,12 @@ void RoundRunner::StartCollecting(Round& round) {
     const Duration period = dispatcher_.GetFramePeriod(round);
     attempt.lags.StartTracking(slots, now,
                                round.spec.request.needs_receipt()
-                                   ? LagTolerance{lag + Duration(long(KNOB("RT", 2) * 1e6)),
+                                   ? LagTolerance{lag + Duration(long(KNOB("RT", 5) * 1e6)),
                                                   lag + period + timings_.GetPeakLatency()}
                                    : LagTolerance{lag + period, lag + period});
   }
   // Devices may have failed while the input was being sent.
-  attempt.late_slots = slots & timings_.GetLateSlots(now);
+  attempt.late_slots = slots & timings_.GetSilentSlots(now);
   CoverTiles(round);
   SetTimer(round);
 }
