@@ -2,16 +2,18 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
 namespace {
 
 // In multiplications, on one thread.
-#define kStepCost uint64_t(KNOB("STEP", 12e6))
-#define kMinPartialFrameTime Duration(long(KNOB("HEAD", 250) * 1000))
-#define kMaxFrameTime Duration(long(KNOB("MAXFRAME", 1000) * 1000))
+constexpr uint64_t kStepCost = 12'000'000;
+
+// Frame sizes, as the link time of all devices' frames together. Each frame costs the coordinator
+// CPU time, and a long bulk frame delays the answers' frames behind it.
+constexpr Duration kMinPartialFrameTime = std::chrono::microseconds(250);
+constexpr Duration kMaxFrameTime = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -98,7 +100,7 @@ bool DeviceRound::HasFrame() const {
   const uint32_t computed_count = unsent_tiles_.size() * std::popcount(computed_tiles_);
   return GetState() == State::kSending ||
          (GetLinkTime(computed_count - sent_cell_count_) >= kMinPartialFrameTime &&
-          computed_count <= GetCellCount() * KNOB("HEADMAX", 0.75));
+          4 * computed_count <= 3 * GetCellCount());
 }
 
 DeviceRound::Reply DeviceRound::TakeFrame() {
@@ -109,8 +111,8 @@ DeviceRound::Reply DeviceRound::TakeFrame() {
   Bytes payload;
   uint32_t cell_count = 0;
   for (uint32_t row = 0; row < unsent_tiles_.size(); ++row) {
-    const bool is_full = GetLinkTime(cell_count) >=
-                         kMaxFrameTime * (is_partial || request_.is_bulk() ? 1 : KNOB("MF2", 3));
+    const bool is_full =
+        (is_partial || request_.is_bulk()) && GetLinkTime(cell_count) >= kMaxFrameTime;
     const bool is_end =
         !is_partial && cell_count > 0 && std::ranges::count(request_.frame_end_rows(), row) > 0;
     if (is_full || is_end) break;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "base/knob.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
@@ -15,10 +14,8 @@ using State = DeviceRound::State;
 constexpr size_t kMaxUnsentBytes = size_t{32} << 20;
 // A bulk round runs when no other does, and gets one part in kBulkTimeFactor of a device whose
 // other rounds have delayed it for kMaxBulkDelay.
-#define kMaxBulkDelay Duration(long(KNOB("MBD", 4) * 1e6))
+constexpr Duration kMaxBulkDelay = std::chrono::milliseconds(4);
 constexpr int kBulkTimeFactor = 3;
-// A frame leaves this long before the link is due to be idle, which covers a step and a timer.
-#define kSendLead Duration(long(KNOB("LEAD", 0) * 1000))
 
 }  // namespace
 
@@ -44,17 +41,11 @@ void RoundServer::HandleRequest(uint32_t coordinator_id, const proto::RoundReque
     return SendNotReady(coordinator_id, request.round_id());
   }
   if (entry->round.GetState() == State::kReceivingInput) return;
-  if (request.needs_receipt()) {
-    proto::DeviceMessage message;
-    message.mutable_reply()->set_round_id(request.round_id());
-    message.mutable_reply()->set_is_receipt(true);
-    transport_.SendFrame(coordinator_id, MakeFrame(message));
-  }
+  if (request.needs_receipt()) SendReceipt(coordinator_id, request.round_id());
+  const Duration delay = std::chrono::microseconds(request.reply_delay_microseconds());
   entry->input_time = loop_.GetTime();
-  entry->start_time =
-      entry->input_time + std::chrono::microseconds(request.reply_delay_microseconds());
-  entry->deadline =
-      entry->input_time + (entry->start_time - entry->input_time) * int(KNOB("DD", 50)) / 100;
+  entry->start_time = entry->input_time + delay;
+  entry->deadline = entry->input_time + delay / 2;
   DropStagesBelow(coordinator_id, request.lane(), entry->round.GetRequest().stage());
   ScheduleStep();
 }
@@ -123,7 +114,7 @@ void RoundServer::RunStep() {
       bulk_delay_ += next->round.GetRequest().is_bulk() ? -time * (kBulkTimeFactor - 1) : time;
       if (!has_bulk_round || bulk_delay_ < Duration::zero()) bulk_delay_ = {};
       // A part of the link time, so that whole rows exist while the link still has much to carry.
-      next->deadline += *link_time / int(KNOB("DIV", 4));
+      next->deadline += *link_time / 4;
     } else {
       SendNotReady(next->coordinator_id, next->round.GetRequest().round_id());
       entries_.erase(next);
@@ -141,8 +132,8 @@ void RoundServer::SendDueFrames() {
       // A device that is behind catches up with the others, whose schedule began at start_time.
       idle_time = std::max(idle_time, std::min(entry->start_time, loop_.GetTime()));
       const TimePoint send_time = std::max(idle_time, entry->start_time);
-      if (is_paced && send_time - kSendLead > loop_.GetTime()) {
-        timer_time = std::min(timer_time, send_time - kSendLead);
+      if (is_paced && send_time > loop_.GetTime()) {
+        timer_time = std::min(timer_time, send_time);
         break;
       }
       if (transport_.GetQueuedBytes(id) > kMaxUnsentBytes) {
@@ -177,6 +168,13 @@ RoundServer::EntryIterator RoundServer::FindNextSender(uint32_t coordinator_id) 
                       entry.input_time);
   });
   return next != entries_.end() && can_send(*next) ? next : entries_.end();
+}
+
+void RoundServer::SendReceipt(uint32_t coordinator_id, uint64_t round_id) {
+  proto::DeviceMessage message;
+  message.mutable_reply()->set_round_id(round_id);
+  message.mutable_reply()->set_is_receipt(true);
+  transport_.SendFrame(coordinator_id, MakeFrame(message));
 }
 
 void RoundServer::SendNotReady(uint32_t coordinator_id, uint64_t round_id) {

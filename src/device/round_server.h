@@ -47,6 +47,7 @@ class RoundServer {
   void RunStep();
   void SendDueFrames();
   EntryIterator FindNextSender(uint32_t coordinator_id);
+  void SendReceipt(uint32_t coordinator_id, uint64_t round_id);
   void SendNotReady(uint32_t coordinator_id, uint64_t round_id);
 
   EventLoop& loop_;

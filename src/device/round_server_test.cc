@@ -120,6 +120,19 @@ TEST_F(RoundServerTest, SpreadsItsFramesOverTheReplyTimeLowestRowsFirst) {
   }
 }
 
+TEST_F(RoundServerTest, SendsAReceiptLongBeforeADelayedReply) {
+  proto::RoundRequest request = MakeRequest(1);
+  request.set_needs_receipt(true);
+  request.set_reply_microseconds(100);
+  request.set_reply_delay_microseconds(50'000);
+  SendRequest(request);
+  scheduler_.RunFor(10ms);
+  ASSERT_EQ(GetRecord().replies.size(), 1);
+  EXPECT_THAT(GetRecord().replies[0].pieces, IsEmpty());
+  scheduler_.RunFor(50ms);
+  EXPECT_EQ(GetRecord().replies.at(1).pieces.size(), 1);
+}
+
 TEST_F(RoundServerTest, AnswerFramesOvertakeBulkFrames) {
   proto::RoundRequest request = MakeRequest(2);
   request.add_frame_end_rows(1);

@@ -148,6 +148,29 @@ TEST_F(EngineRoundsTest, PromptAndAnswerAdvanceAtTheSameTime) {
   ExpectReferenceAnswers();
 }
 
+class EnginePriorityTest : public EngineRoundsTest {
+ protected:
+  // Returns how many more tokens an answer of `token_count` tokens gets during a burst of prompts.
+  size_t CountTokensDuringBurst(size_t token_count) {
+    tuning_.slice_answer_limit = 0;
+    StartStation();
+    StartJob(0, "answer", MakePrompt(1, 1), token_count + 40);
+    WaitForTokens("answer", token_count);
+    network_.SetOptions({.delay = {std::chrono::milliseconds(15), std::chrono::milliseconds(15)}});
+    WaitForTokens("answer", token_count + 6);
+    StartJob(0, "first", MakePrompt(2, 250), 1);
+    StartJob(0, "second", MakePrompt(3, 260), 1);
+    WaitForTokens("second", 1);
+    const size_t count = answers_["answer"].size() - token_count - 6;
+    ExpectReferenceAnswers();
+    return count;
+  }
+};
+
+TEST_F(EnginePriorityTest, NewAnswerYieldsToABurst) { EXPECT_LE(CountTokensDuringBurst(1), 3); }
+
+TEST_F(EnginePriorityTest, LongAnswerDoesNotYield) { EXPECT_GE(CountTokensDuringBurst(200), 12); }
+
 TEST_F(EngineRoundsTest, AwaitedPrefixOvertakesShorterPrompt) {
   StartStation();
   StartJob(0, "shared", MakePrompt(1, 600), 1);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
-
 namespace codedlm {
 namespace {
 
@@ -57,8 +55,7 @@ void DeviceTimings::RecordTimeout(uint32_t slot, TimePoint now) {
 void DeviceTimings::RecordActivity(uint32_t slot, TimePoint now) {
   const std::optional<TimePoint> timeout_time = std::exchange(devices_[slot].timeout_time, {});
   // The device was about to answer, so waiting would have been cheaper. With the decay in
-  // RecordRound, this happens in about one round in 30. The ends of real stalls must be rarer than
-  // that, or they would raise the tolerance to their own length.
+  // RecordRound, this happens in about one round in 60.
   if (timeout_time && now - *timeout_time < 2 * lag_tolerance_) {
     lag_tolerance_ = std::min(lag_tolerance_ * 5 / 4, std::max(kMinTolerance, 2 * peak_latency_));
   }
@@ -79,8 +76,7 @@ void DeviceTimings::RecordRound(Duration latency, bool is_hedged) {
   // A hedged round may have waited for a stall or a pause, so it can at most double the estimate.
   if (is_hedged) latency = std::min(latency, 2 * peak_latency_);
   peak_latency_ = std::max({kMinTolerance, latency, peak_latency_ - peak_latency_ / 32});
-  lag_tolerance_ =
-      std::max(kMinTolerance, lag_tolerance_ - lag_tolerance_ / int(KNOB("DECAY", 256)));
+  lag_tolerance_ = std::max(kMinTolerance, lag_tolerance_ - lag_tolerance_ / 256);
   for (Device& device : devices_) device.slowdown += (1 - device.slowdown) * kSlowdownDecay;
 }
 

@@ -3,15 +3,25 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/knob.h"
-
 namespace codedlm {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// Without a link limit, replies are cut into frames as on such a link.
+// Without a link limit, deadlines are set as on such a link.
 constexpr uint32_t kNominalMbitPerSecond = 1000;
+// Packet headers, and the parity shares' longer values.
+constexpr double kReplyOverheadFactor = 1.1;
+
+// journal/streamed-rounds.md has the measurements behind these values.
+constexpr Seconds kMinLastFrameTime{400e-6};
+constexpr double kFrameGrowthFactor = 1.5;
+// What one more device costs a round, for each row.
+constexpr Seconds kDeviceCostPerRow{15e-6};
+// A device that computes for this part of the reply time does not delay the round.
+constexpr double kFreeComputeFraction = 0.5;
+// A receipt can wait behind other replies, in the device's socket and in the switch.
+constexpr Duration kReceiptTolerance = std::chrono::milliseconds(5);
 
 uint32_t CountInputRows(const Round& round) {
   const RowRange last = round.groups[round.input_group_count - 1].rows;
@@ -31,17 +41,21 @@ Duration RoundDispatcher::GetReplyTime(const Round& round) const {
   return Duration(round.spec.reply_bytes * 8000 / rate);
 }
 
-Duration RoundDispatcher::GetFramePeriod(const Round& round) const {
+LagTolerance RoundDispatcher::ComputeLagTolerance(const Round& round) const {
   const Duration time = GetReplyTime(round);
-  return std::min(time / 3,
-                  std::max<Duration>(time / round.row_count, std::chrono::milliseconds(1)));
+  const Duration frame_period =
+      std::min(time / 3, std::max<Duration>(time / round.row_count, std::chrono::milliseconds(1)));
+  const Duration lag = timings_.GetLagTolerance();
+  if (!round.spec.request.needs_receipt()) return {lag + frame_period, lag + frame_period};
+  // After its receipt, a device may have to finish other long rounds first.
+  return {lag + kReceiptTolerance, lag + frame_period + timings_.GetPeakLatency()};
 }
 
 // Each frame costs the coordinator CPU time, and its work on the last frame overlaps no transfer.
 // So the last frame is short, and each earlier one is longer than the next.
 std::vector<uint32_t> RoundDispatcher::PlanFrameEnds(const Round& round) const {
   const Seconds row_time = GetReplyTime(round) / round.row_count;
-  Seconds min_time(KNOB("TAIL", 400) * 1e-6);
+  Seconds min_time = kMinLastFrameTime;
   std::vector<uint32_t> end_rows;
   uint32_t end_row = round.row_count;
   for (size_t index = round.groups.size() - 1; index > 0; --index) {
@@ -49,7 +63,7 @@ std::vector<uint32_t> RoundDispatcher::PlanFrameEnds(const Round& round) const {
     const Seconds time = (end_row - first_row) * row_time;
     if (time < min_time || first_row < end_row - first_row) continue;
     end_rows.push_back(end_row = first_row);
-    min_time = time * KNOB("GROW", 1.5);
+    min_time = time * kFrameGrowthFactor;
   }
   return end_rows;
 }
@@ -97,8 +111,8 @@ std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) 
       .requested = attempt.replies.GetRequestedTiles(),
       .reliable_slots = attempt.replies.GetRequestedSlots() & (working_slots | ~pending_slots) &
                         ~attempt.failed_slots & ~devices_.GetExcludedSlots(),
-      .candidate_slots = devices_.SelectUncongestedSlots(working_slots & ~attempt.failed_slots &
-                                                         ~timings_.GetSilentSlots(loop_.GetTime()))};
+      .candidate_slots = devices_.SelectUncongestedSlots(
+          working_slots & ~attempt.failed_slots & ~timings_.GetSilentSlots(loop_.GetTime()))};
   // A sole device would set the pace by which its own lateness is judged.
   if (CountSlots(demand.candidate_slots) > 1) demand.reply_count = std::max(2U, demand.reply_count);
   ForEachSlot(demand.candidate_slots, [&](uint32_t slot) {
@@ -107,9 +121,9 @@ std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) 
   });
   if (attempt.replies.GetRequestedSlots() == 0) {
     const Seconds tile_time = Seconds(std::max(spec.share_time, Duration(1))) / demand.tile_count;
-    demand.device_cost = Seconds(KNOB("DEV", 15) * 1e-6) * round.row_count / tile_time;
+    demand.device_cost = kDeviceCostPerRow * round.row_count / tile_time;
     if (tuning_.link_mbit_per_s > 0) {
-      demand.free_load = KNOB("FREE", 0.5) * Seconds(GetReplyTime(round)) / tile_time;
+      demand.free_load = kFreeComputeFraction * Seconds(GetReplyTime(round)) / tile_time;
     }
   }
   const SlotMask demoted_slots = demand.candidate_slots & timings_.GetDemotedSlots(loop_.GetTime());
@@ -154,7 +168,7 @@ void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tile
                                              ? round.attempt.reply_delay /
                                                    std::chrono::microseconds(1)
                                              : 0);
-    request.set_reply_microseconds(GetReplyTime(round) * KNOB("PACE", 1.1) /
+    request.set_reply_microseconds(GetReplyTime(round) * kReplyOverheadFactor /
                                    std::chrono::microseconds(1));
   }
   devices_.SendMessage(slots, message,

@@ -33,17 +33,17 @@ class RoundDispatcher {
       : loop_(loop), devices_(devices), timings_(timings), tuning_(tuning) {}
 
   SlotMask GetEligibleSlots(const Round& round) const;
-  // Returns the time between two reply frames of one device, on an idle link.
-  Duration GetFramePeriod(const Round& round) const;
+  LagTolerance ComputeLagTolerance(const Round& round) const;
+  // Returns the time that k plain shares need on the link.
   Duration GetReplyTime(const Round& round) const;
 
   // Sends the input that has not been sent in this attempt. The first call chooses the devices;
-  // there are none if too few are prompt.
+  // there are none if too few are responsive.
   void SendInput(Round& round);
 
   // The rest requires the whole input.
 
-  // Asks prompt devices for the tiles that late and failed ones leave short. Returns the slots
+  // Asks responsive devices for the tiles that late and failed ones leave short. Returns the slots
   // asked, or nullopt if they are too few.
   std::optional<SlotMask> RequestMissingTiles(Round& round);
   // Asks those of `slots` that can be asked for the share of every tile.

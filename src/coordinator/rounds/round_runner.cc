@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "coordinator/rounds/tick.h"
 #include "kernels/checksum.h"
 #include "protocol/frames.h"
@@ -13,14 +12,12 @@ namespace {
 constexpr uint64_t kAttemptTimeoutTicks = ConvertToTicks(std::chrono::seconds(10));
 // The least time between two attempts at a weight round whose replies give no accepted result.
 constexpr uint64_t kRetryDelayTicks = ConvertToTicks(std::chrono::milliseconds(200));
-// Other rounds overtake a bulk round on each device, at different times.
-constexpr int kBulkToleranceFactor = 4;
+// Replies start this long before the link is free, which covers the request's transfer.
+constexpr Duration kSwitchQueueTime = std::chrono::milliseconds(2);
 
 // The window in which late replies are still checked.
 constexpr size_t kMaxAcceptedRoundCount = 32;
 constexpr size_t kMaxAcceptedBytes = 24 << 20;
-// The tasks that check them belong to no lane's pass.
-constexpr uint32_t kLateCheckLane = kMaxLaneCount;
 
 bool HasGroup(const Round& round, RoundGroup::State state) {
   return std::ranges::count(round.groups, state, &RoundGroup::state) > 0;
@@ -55,12 +52,14 @@ RoundRunner::RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices
       tuning_(tuning),
       timings_(devices.GetCode().GetDeviceCount()),
       dispatcher_(loop, devices, timings_, tuning),
-      scratch_by_thread_(tasks.GetThreadCount()) {
+      verifications_(tasks, devices, tuning.min_worker_value_count,
+                     std::bind_front(&RoundRunner::EndVerification, this)) {
   devices_.AddObserver(*this);
 }
 
 void RoundRunner::CancelAllTasks() {
-  for (uint32_t lane = 0; lane <= kLateCheckLane; ++lane) tasks_.CancelTasks(lane);
+  for (uint32_t lane = 0; lane <= VerificationScheduler::kLateCheckLane; ++lane)
+    tasks_.CancelTasks(lane);
 }
 
 uint64_t RoundRunner::StartRound(RoundSpec spec) {
@@ -168,8 +167,7 @@ Duration RoundRunner::EstimateBacklog(const Round& round) const {
 
 // Sends the last input.
 void RoundRunner::StartCollecting(Round& round) {
-  round.attempt.reply_delay =
-      std::max(Duration::zero(), EstimateBacklog(round) - Duration(long(KNOB("QUEUE", 2) * 1e6)));
+  round.attempt.reply_delay = std::max(Duration::zero(), EstimateBacklog(round) - kSwitchQueueTime);
   dispatcher_.SendInput(round);
   round.state = RoundState::kCollecting;
   RoundAttempt& attempt = round.attempt;
@@ -180,13 +178,7 @@ void RoundRunner::StartCollecting(Round& round) {
       now + attempt.reply_delay + timings_.GetRoundTimeout() + 2 * dispatcher_.GetReplyTime(round);
   const SlotMask slots = attempt.replies.GetRequestedSlots();
   if (!round.spec.request.is_background()) {
-    const Duration lag = timings_.GetLagTolerance();
-    const Duration period = dispatcher_.GetFramePeriod(round);
-    attempt.lags.StartTracking(slots, now,
-                               round.spec.request.needs_receipt()
-                                   ? LagTolerance{lag + Duration(long(KNOB("RT", 5) * 1e6)),
-                                                  lag + period + timings_.GetPeakLatency()}
-                                   : LagTolerance{lag + period, lag + period});
+    attempt.lags.StartTracking(slots, now, dispatcher_.ComputeLagTolerance(round));
   }
   // Devices may have failed while the input was being sent.
   attempt.late_slots = slots & timings_.GetSilentSlots(now);
@@ -195,7 +187,7 @@ void RoundRunner::StartCollecting(Round& round) {
 }
 
 void RoundRunner::RepeatRound(const RoundPointer& round) {
-  ++scratch_epoch_;
+  verifications_.RenewDecoders();
   active_rounds_.erase(round->attempt.id);
   round->attempt = MakeAttempt(round->spec, round->row_count);
   active_rounds_[round->attempt.id] = round;
@@ -300,7 +292,7 @@ void RoundRunner::EndHopelessAttempt(const RoundPointer& round) {
         CountSlots(complete_slots) >= devices_.GetQuorumSize()) {
       failed_slots |= complete_slots;
     }
-    ++scratch_epoch_;
+    verifications_.RenewDecoders();
     active_rounds_.erase(attempt.id);
     round->spec.on_failed(failed_slots);
   }
@@ -372,60 +364,10 @@ void RoundRunner::StartVerifications(const RoundPointer& round) {
     const bool has_changed = replies.GetLastArrival(group.rows) != group.verified_arrival ||
                              (!is_late && excluded_slots != group.verified_exclusions);
     if (has_changed && replies.HasQuorum(group.rows, devices_.GetCode(), excluded_slots)) {
-      StartVerification(round, index);
+      verifications_.StartVerification(round, index);
     }
   }
   if (!HasGroup(*round, RoundGroup::State::kWaiting)) RecordTimings(*round);
-}
-
-void RoundRunner::StartVerification(const RoundPointer& round, size_t group_index) {
-  RoundGroup& group = round->groups[group_index];
-  const RoundSpec& spec = round->spec;
-  const bool is_late = round->state == RoundState::kAccepted;
-  group.state = RoundGroup::State::kVerifying;
-  group.verified_arrival = round->attempt.replies.GetLastArrival(group.rows);
-  group.verified_exclusions = devices_.GetExcludedSlots();
-  struct Verification {
-    GroupPieces pieces;
-    SlotGenerations generations;
-    GroupVerdict verdict;
-  };
-  const auto verification = std::make_shared<Verification>(
-      Verification{{.group_index = group_index,
-                    .first_row = static_cast<uint32_t>(group.rows.first_row),
-                    .row_count = static_cast<uint32_t>(group.rows.row_count),
-                    .input = group.input,
-                    .pieces = round->attempt.replies.ListPieces(group.rows),
-                    .excluded_slots = group.verified_exclusions,
-                    .is_accepted = is_late},
-                   round->attempt.generations});
-  for (SharePiece& piece : verification->pieces.pieces)
-    piece.is_late = is_late && piece.arrival_number > group.accepted_arrival;
-  const size_t value_count =
-      size_t{round->row_count} * devices_.GetCode().GetDataShardCount() * spec.tiles.segment_length;
-  tasks_.SubmitTask(
-      {.lane = is_late ? kLateCheckLane : spec.request.lane(),
-       .is_bulk = is_late || spec.request.is_bulk() || spec.request.is_background(),
-       .is_small = value_count < tuning_.min_worker_value_count,
-       .work =
-           [this, verification, verifier = spec.verifier,
-            epoch = scratch_epoch_](size_t thread_index) {
-             verification->verdict =
-                 verifier->VerifyGroup(verification->pieces, GetScratch(thread_index, epoch));
-           },
-       .on_done =
-           [this, round, group_index, verification] {
-             EndVerification(round, group_index, verification->verdict, verification->generations);
-           }});
-}
-
-VerifierScratch& RoundRunner::GetScratch(size_t thread_index, uint64_t epoch) {
-  ThreadScratch& thread = scratch_by_thread_[thread_index];
-  if (thread.epoch >= epoch) return *thread.scratch;
-  thread.epoch = epoch;
-  const Code& code = devices_.GetCode();
-  return thread.scratch.emplace(
-      *Code::Create(code.GetDeviceCount(), code.GetDataShardCount(), code.GetMaxLiarCount()));
 }
 
 void RoundRunner::EndVerification(const RoundPointer& round, size_t group_index,
@@ -444,7 +386,7 @@ void RoundRunner::EndVerification(const RoundPointer& round, size_t group_index,
     if (accuser_.NeedsEvidence(device) &&
         ComputeChecksum(round->encoded_input) == round->input_checksum &&
         round->spec.verify_sources()) {
-      ++scratch_epoch_;
+      verifications_.RenewDecoders();
       accuser_.AccuseDevice(wrong.make_evidence(device));
     }
   }

@@ -11,6 +11,7 @@
 #include "base/task_runner.h"
 #include "coordinator/rounds/accuser.h"
 #include "coordinator/rounds/round_dispatcher.h"
+#include "coordinator/rounds/verification_scheduler.h"
 
 namespace codedlm {
 
@@ -55,11 +56,6 @@ class RoundRunner final : private DeviceObserver {
  private:
   using RoundPointer = std::shared_ptr<Round>;
 
-  struct ThreadScratch {
-    uint64_t epoch = 0;
-    std::optional<VerifierScratch> scratch;
-  };
-
   void OnDeviceDisconnected(uint32_t slot) override;
   void OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
                        const SharedBytes& payload) override;
@@ -82,9 +78,6 @@ class RoundRunner final : private DeviceObserver {
   void RecordTimings(Round& round);
 
   void StartVerifications(const RoundPointer& round);
-  void StartVerification(const RoundPointer& round, size_t group_index);
-  // Runs on that thread.
-  VerifierScratch& GetScratch(size_t thread_index, uint64_t epoch);
   void EndVerification(const RoundPointer& round, size_t group_index, const GroupVerdict& verdict,
                        const SlotGenerations& generations);
   void AcceptRound(const RoundPointer& round);
@@ -98,10 +91,7 @@ class RoundRunner final : private DeviceObserver {
   RoundTuning tuning_;
   DeviceTimings timings_;
   RoundDispatcher dispatcher_;
-  std::vector<ThreadScratch> scratch_by_thread_;
-  // A bit flip in a decoder's matrices makes correct shares fail. Each failed attempt and each
-  // accusation therefore starts an epoch, in which the threads create their decoders again.
-  uint64_t scratch_epoch_ = 1;
+  VerificationScheduler verifications_;
   std::function<void(size_t)> on_idle_link_;
   std::map<uint64_t, RoundPointer> active_rounds_;
   std::deque<RoundPointer> accepted_rounds_;  // Those that still expect replies, oldest first.

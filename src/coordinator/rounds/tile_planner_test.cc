@@ -58,6 +58,17 @@ TEST(TilePlannerTest, UsesFewDevicesWhenTheLinkIsSlower) {
   EXPECT_EQ(std::ranges::count(assignment, TileSelection{}), kMaxDeviceCount - 9);
 }
 
+TEST(TilePlannerTest, UsesAnotherDeviceOnlyIfThatRepaysItsCost) {
+  // The ninth device lowers the largest load from 25.6 to 15.5, and the tenth to 14.4.
+  TileDemand demand = MakeDemand();
+  for (const auto& [device_cost, expected_count] : {std::pair(11.0, 8), std::pair(2.0, 9)}) {
+    demand.device_cost = device_cost;
+    const TileAssignment assignment = PlanTiles(demand).value();
+    ExpectExactCoverage(demand, assignment);
+    EXPECT_EQ(std::ranges::count(assignment, TileSelection{}), kMaxDeviceCount - expected_count);
+  }
+}
+
 TEST(TilePlannerTest, FailsWithTooFewCandidates) {
   TileDemand demand = MakeDemand();
   for (const SlotMask slots : {0x0U, 0xfeU}) {
