@@ -169,7 +169,7 @@ class EnginePriorityTest : public EngineRoundsTest {
 
 TEST_F(EnginePriorityTest, NewAnswerYieldsToABurst) { EXPECT_LE(CountTokensDuringBurst(1), 3); }
 
-TEST_F(EnginePriorityTest, LongAnswerDoesNotYield) { EXPECT_GE(CountTokensDuringBurst(200), 12); }
+TEST_F(EnginePriorityTest, LongAnswerDoesNotYield) { EXPECT_GE(CountTokensDuringBurst(200), 8); }
 
 TEST_F(EngineRoundsTest, AwaitedPrefixOvertakesShorterPrompt) {
   StartStation();

@@ -65,7 +65,7 @@ class RoundRunnerTest : public testing::Test {
     answered_counts_.clear();
     accepted_groups_.clear();
     RoundSpec spec = factory_.MakeSpec(
-        {}, kMatrixIndex, std::vector(kRowCount, 1U), [this](size_t row, RoundResult result) {
+        request_, kMatrixIndex, std::vector(kRowCount, 1U), [this](size_t row, RoundResult result) {
           EXPECT_TRUE(std::ranges::equal(result.values, GetProduct(row)));
         });
     spec.on_accepted = [this](size_t row) { accepted_groups_.push_back(row); };
@@ -154,6 +154,7 @@ class RoundRunnerTest : public testing::Test {
       [this](const Accusation& accusation) { accused_slots_.push_back(accusation.slot); }};
   RoundRunner runner_{loop_, tasks_, devices_, accuser_, model_.GetDigest(), kTuning};
 
+  proto::RoundRequest request_;
   uint64_t round_id_ = 0;
   std::map<std::pair<uint32_t, size_t>, uint32_t> answered_counts_;  // By slot and request.
   std::vector<size_t> accepted_groups_;
@@ -196,6 +197,30 @@ TEST_F(RoundRunnerTest, GivesOnlyTheTilesOfASilentDeviceToOthersAndThenAvoidsIt)
   EXPECT_EQ(accepted_groups_.size(), kRowCount);
   StartRound();
   EXPECT_FALSE(transport_.requests.contains(silent));
+}
+
+TEST_F(RoundRunnerTest, MissingReceiptIsHedgedBeforeAnyShareArrives) {
+  // A slow round raises the round timeout.
+  for (int count = 0; count < 5; ++count) {
+    StartRound();
+    scheduler_.RunFor(20ms);
+    AnswerRequests(kAllSlots);
+  }
+  request_.set_is_bulk(true);
+  StartRound();
+  const uint32_t silent = GetFirstSlot();
+  proto::DeviceMessage message;
+  message.mutable_reply()->set_round_id(round_id_);
+  message.mutable_reply()->set_is_receipt(true);
+  const uint64_t hedged_count = runner_.GetCounters().hedged_rounds;
+  ForEachSlot(kAllSlots & ~MakeSlotMask(silent), [&](uint32_t slot) {
+    transport_.handler->OnFrame(slot, MakeFrame(message, ShareBytes({})));
+  });
+  scheduler_.RunFor(10ms);
+  EXPECT_EQ(runner_.GetCounters().hedged_rounds, hedged_count + 1);
+  EXPECT_LT(CountRequestedTiles(), 6 * 14);
+  AnswerRequests(~MakeSlotMask(silent));
+  EXPECT_EQ(accepted_groups_.size(), kRowCount);
 }
 
 TEST_F(RoundRunnerTest, DeviceThatTricklesIsReplaced) {
