@@ -131,3 +131,11 @@ def test_admission_queues_what_does_not_fit_and_refuses_what_never_fits(launch_s
     assert [client.outcome for client in history.clients] == ["completed"] * 6
     spans = [(client.token_times_s[0], client.token_times_s[-1]) for client in history.clients]
     assert max(start for start, _ in spans) > min(end for _, end in spans)
+
+
+def test_shares_that_are_sent_in_parts_carry_the_sessions(launch_station, small_model):
+    station = launch_station("--resident-cache-bytes", 0, model=small_model)
+    document = {"requests": make_requests(1, prompt_tokens=130, max_tokens=40)}
+    counters = run_checked_workload(station, document).counters
+    assert counters["codedlm_cache_rounds_total"] > 0
+    assert counters["codedlm_recomputed_tokens_total"] == 0

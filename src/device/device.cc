@@ -126,6 +126,17 @@ void Device::ReleaseBlocks(uint32_t coordinator_id, const std::string& names) {
 }
 
 void Device::StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, SharedBytes share) {
+  if (block.part_offset() > 0 || block.has_more_parts()) {
+    Bytes& parts = connections_[coordinator_id].share_parts;
+    if (block.part_offset() == 0) parts.clear();
+    if (block.part_offset() != parts.size() ||
+        parts.size() + share->size() > service_->GetBlockShareSizeBound())
+      return;
+    parts.reserve(service_->GetBlockShareSizeBound());
+    AppendBytes(parts, *share);
+    if (block.has_more_parts()) return;
+    share = ShareBytes(CopyBytes(parts));
+  }
   const std::string& name = block.names();
   if (block.has_share_checksum() && block.share_checksum() != ComputeChecksum(*share)) {
     spdlog::warn("ignoring a block share from coordinator {}: its checksum does not match",

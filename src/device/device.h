@@ -39,6 +39,7 @@ class Device final : private TransportHandler {
     bool has_earlier_protocol = false;
     uint64_t ping_sequence = 0;
     bool is_excluded = false;
+    Bytes share_parts;  // Of the block share that is being received.
   };
 
   bool IsPeerAllowed(const PeerIdentity& peer) override { return peer.index < connections_.size(); }

@@ -155,6 +155,25 @@ TEST_F(DeviceTest, IgnoresABlockShareThatDiffersFromItsChecksum) {
   EXPECT_EQ(GetRecord().stored_block_names, MakeName('a'));
 }
 
+TEST_F(DeviceTest, AssemblesABlockShareFromConsecutiveParts) {
+  const Bytes share = MakeBlockShare();
+  const auto send_part = [&](size_t begin, size_t end) {
+    proto::CoordinatorMessage message;
+    message.mutable_store_block()->set_names(MakeName('a'));
+    message.mutable_store_block()->set_share_checksum(ComputeChecksum(share));
+    message.mutable_store_block()->set_part_offset(begin);
+    message.mutable_store_block()->set_has_more_parts(end < share.size());
+    SendAndWait(0, message, ByteView(share).subspan(begin, end - begin));
+  };
+  send_part(0, 100);
+  send_part(200, share.size());
+  EXPECT_THAT(GetRecord().stored_block_names, IsEmpty());
+  send_part(0, 50);
+  send_part(50, 200);
+  send_part(200, share.size());
+  EXPECT_EQ(GetRecord().stored_block_names, MakeName('a'));
+}
+
 TEST_F(DeviceTest, BlocksOutliveTheirHoldersConnection) {
   RetainBlocks(0, MakeName('a'));
   StoreBlock(0, MakeName('a'), MakeBlockShare());

@@ -11,9 +11,6 @@ namespace {
 
 constexpr uint64_t kWriteTimeoutTicks = ConvertToTicks(std::chrono::seconds(5));
 constexpr uint32_t kMaxRewriteExponent = 7;
-constexpr size_t kPacedBytesPerTick = 3'000'000;
-// Below the time for which a peer's lookup waits for a write.
-constexpr uint64_t kMaxPacingTicks = ConvertToTicks(std::chrono::milliseconds(1800));
 
 bool IsPinned(const CacheBlock& block) {
   return block.session_pin_count + block.standby_pin_count > 0;
@@ -113,11 +110,10 @@ bool BlockCache::AgreesWithKnownBlock(const Digest& name, const BlockSeal& seal)
 }
 
 CacheBlock& BlockCache::AddSealedBlock(const Digest& name, uint32_t index, Bytes values,
-                                       BlockSeal seal, bool is_paced) {
+                                       BlockSeal seal) {
   CacheBlock& block = AddBlock(name, index, ShareBytes(std::move(seal.metadata)));
   MakeResident(block, ShareBytes(std::move(values)));
-  WriteShares(block, std::move(seal.shares), devices_.GetReadySlots() & ~block.stored_slots,
-              is_paced && GetResidentBytes() <= GetResidentBudget());
+  WriteShares(block, std::move(seal.shares), devices_.GetReadySlots() & ~block.stored_slots);
   return block;
 }
 
@@ -157,16 +153,13 @@ bool BlockCache::VerifyBlock(CacheBlock& block) {
   return false;
 }
 
-SlotMask BlockCache::WriteShares(CacheBlock& block, std::vector<Bytes> shares, SlotMask slots,
-                                 bool is_paced) {
+SlotMask BlockCache::WriteShares(CacheBlock& block, std::vector<Bytes> shares, SlotMask slots) {
   slots = devices_.SelectUncongestedSlots(slots);
   if (slots == 0 || block.is_retired) return 0;
   ForEachSlot(slots, [&](uint32_t slot) {
-    if (is_paced && recent_share_bytes_ >= kPacedBytesPerTick) {
-      paced_shares_.push_back({block.storage_name, slot, std::move(shares[slot])});
-    } else {
-      SendShare(block, slot, std::move(shares[slot]));
-    }
+    writer_.QueueShare(block.storage_name, slot,
+                       GetMetadataLayout().GetShareChecksums(*block.metadata, slot).back(),
+                       std::move(shares[slot]));
   });
   const bool is_repeated = (block.written_slots & slots) != 0;
   if (is_repeated && block.rewrite_count < kMaxRewriteExponent) ++block.rewrite_count;
@@ -174,30 +167,6 @@ SlotMask BlockCache::WriteShares(CacheBlock& block, std::vector<Bytes> shares, S
   block.failed_slots &= ~slots;
   block.write_tick = devices_.GetTick();
   return slots;
-}
-
-void BlockCache::SendShare(const CacheBlock& block, uint32_t slot, Bytes share) {
-  recent_share_bytes_ += share.size();
-  proto::CoordinatorMessage message;
-  proto::BlockList& store = *message.mutable_store_block();
-  AppendBlockName(*store.mutable_names(), block.storage_name);
-  store.set_share_checksum(GetMetadataLayout().GetShareChecksums(*block.metadata, slot).back());
-  devices_.SendMessage(MakeSlotMask(slot), message, ShareBytes(std::move(share)));
-}
-
-void BlockCache::SendPacedShares() {
-  for (recent_share_bytes_ = 0; !paced_shares_.empty(); paced_shares_.pop_front()) {
-    PacedShare& share = paced_shares_.front();
-    const auto entry = blocks_by_storage_name_.find(share.storage_name);
-    if (entry == blocks_by_storage_name_.end()) continue;
-    const CacheBlock& block = *entry->second;
-    if (!HasSlot(block.written_slots, share.slot)) continue;
-    if (recent_share_bytes_ >= kPacedBytesPerTick &&
-        devices_.GetTick() < block.write_tick + kMaxPacingTicks) {
-      return;
-    }
-    SendShare(block, share.slot, std::move(share.bytes));
-  }
 }
 
 SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
@@ -263,6 +232,7 @@ void BlockCache::OnDeviceConnected(uint32_t slot) {
 }
 
 void BlockCache::OnDeviceDisconnected(uint32_t slot) {
+  writer_.DropSlot(slot);
   for (auto& [name, block] : blocks_) {
     block.stored_slots &= ~MakeSlotMask(slot);
     block.written_slots &= ~MakeSlotMask(slot);
@@ -326,6 +296,7 @@ void BlockCache::EvictBlockValues(CacheBlock& block) {
 std::map<Digest, CacheBlock>::node_type BlockCache::RemoveBlock(CacheBlock& block) {
   EvictBlockValues(block);
   if (const auto entry = ExtractEntry(blocks_by_storage_name_, block.storage_name, block)) {
+    writer_.DropBlock(entry.key());
     proto::CoordinatorMessage message;
     AppendBlockName(*message.mutable_release_blocks()->mutable_names(), entry.key());
     devices_.SendMessage(devices_.GetConnectedSlots(), message);

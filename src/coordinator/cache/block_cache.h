@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -11,6 +10,7 @@
 #include "coordinator/cache/block_namer.h"
 #include "coordinator/cache/block_sealer.h"
 #include "coordinator/cache/memory_plan.h"
+#include "coordinator/cache/share_writer.h"
 #include "coordinator/rounds/device_pool.h"
 #include "model/kv_block.h"
 
@@ -80,13 +80,8 @@ class BlockCache final : private DeviceObserver {
   // Returns whether a known block called `name`, if there is one, agrees with `seal`. If not, one
   // of them was computed wrongly, and the known one is retired.
   bool AgreesWithKnownBlock(const Digest& name, const BlockSeal& seal);
-  // Adds a computed block as resident, and sends each device its share: at once, or through
-  // SendPacedShares if `is_paced`.
-  CacheBlock& AddSealedBlock(const Digest& name, uint32_t index, Bytes values, BlockSeal seal,
-                             bool is_paced);
-  // Call on each tick. At once, the shares of a prompt's pass would fill a gigabit link for up to
-  // half a second, and stop the rounds.
-  void SendPacedShares();
+  // Adds a computed block as resident, and sends each device its share.
+  CacheBlock& AddSealedBlock(const Digest& name, uint32_t index, Bytes values, BlockSeal seal);
   void MakeResident(CacheBlock& block, SharedBytes values);
   // Makes the block called `name` resident if `values` match its metadata. Returns the block, or
   // null if it is unknown.
@@ -98,10 +93,9 @@ class BlockCache final : private DeviceObserver {
   // As VerifyMetadata, and also checks the resident copy, which it evicts if that is damaged.
   bool VerifyBlock(CacheBlock& block);
 
-  // Sends those of `shares`, which are by slot, whose devices are among `slots` and can take them
-  // now. Returns the slots that were sent one.
-  SlotMask WriteShares(CacheBlock& block, std::vector<Bytes> shares, SlotMask slots,
-                       bool is_paced = false);
+  // Queues those of `shares`, which are by slot, whose devices are among `slots` and can take them
+  // now. Returns the slots that get one.
+  SlotMask WriteShares(CacheBlock& block, std::vector<Bytes> shares, SlotMask slots);
   // Returns the ready devices that are known to lack the block, with no write in progress.
   SlotMask GetMissingSlots(const CacheBlock& block) const;
   // Returns whether a quorum of usable devices stores the block.
@@ -121,6 +115,7 @@ class BlockCache final : private DeviceObserver {
   const KvLayout& GetLayout() const { return layout_; }
   const BlockNamer& GetNamer() const { return namer_; }
   const BlockSealer& GetSealer() const { return sealer_; }
+  ShareWriter& GetShareWriter() { return writer_; }
   const CacheCodec& GetCodec() const { return sealer_.GetCodec(); }
   const BlockMetadataLayout& GetMetadataLayout() const { return sealer_.GetMetadataLayout(); }
   DamageCounter& GetDamageCounter() const { return damage_; }
@@ -129,18 +124,11 @@ class BlockCache final : private DeviceObserver {
  private:
   friend class BlockPin;
 
-  struct PacedShare {
-    Digest storage_name;
-    uint32_t slot = 0;
-    Bytes bytes;
-  };
-
   void OnDeviceConnected(uint32_t slot) override;
   void OnDeviceDisconnected(uint32_t slot) override;
   void OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
                        const SharedBytes& payload) override;
 
-  void SendShare(const CacheBlock& block, uint32_t slot, Bytes share);
   uint64_t GetResidentBudget() const;
   bool IsWidelyStored(const CacheBlock& block) const;
   void EvictValues();
@@ -155,6 +143,7 @@ class BlockCache final : private DeviceObserver {
   DamageCounter& damage_;
   BlockNamer namer_;
   BlockSealer sealer_;
+  ShareWriter writer_{devices_};
   std::map<Digest, CacheBlock> blocks_;
   std::map<Digest, CacheBlock*> resident_;
   std::map<Digest, CacheBlock*> blocks_by_storage_name_;
@@ -162,8 +151,6 @@ class BlockCache final : private DeviceObserver {
   uint32_t block_limit_;
   uint32_t open_block_count_ = 0;
   uint64_t release_count_ = 0;
-  std::deque<PacedShare> paced_shares_;
-  size_t recent_share_bytes_ = 0;  // Sent since the last tick.
 };
 
 }  // namespace codedlm

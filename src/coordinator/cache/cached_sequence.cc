@@ -147,9 +147,9 @@ void CachedSequence::CommitChunk(uint32_t row_count) {
   computed_count_ += row_count;
   CODEDLM_CHECK(blocks_.size() + seals_.size() == computed_count_ / kBlockPositions);
   for (BlockSeal& seal : std::exchange(seals_, {})) {
-    CacheBlock& block = cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
-                                              std::move(open_blocks_.front()).TakeValues(),
-                                              std::move(seal), row_count > 1);
+    CacheBlock& block =
+        cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
+                              std::move(open_blocks_.front()).TakeValues(), std::move(seal));
     open_blocks_.erase(open_blocks_.begin());
     blocks_.emplace_back(cache_, block, pin_kind_);
   }

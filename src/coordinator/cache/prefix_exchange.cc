@@ -66,7 +66,8 @@ void PrefixExchange::AnswerQuery(uint32_t peer, const proto::PrefixQuery& query)
     if (!cache_.IsStored(*block) || !peers_.CanSend(peer)) {
       // A write to a device that was excluded meanwhile is never acknowledged.
       const bool is_write_pending =
-          block->written_slots != 0 && peers_.GetTick() < block->write_tick + kReplyTimeoutTicks;
+          block->written_slots != 0 &&
+          peers_.GetTick() < block->write_tick + ShareWriter::kMaxDelayTicks + kReplyTimeoutTicks;
       is_pending = cache_.IsStored(*block) || is_write_pending;
       break;
     }

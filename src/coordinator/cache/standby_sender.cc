@@ -41,6 +41,8 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
       stream.open_count >= sequence.GetOpenCount() || !peers_.CanSend(stream.standby)) {
     return;
   }
+  // Until the devices store the last block, a takeover needs the open block that preceded it.
+  if (stream.open_count == 0 && !blocks.empty() && !cache_.IsStored(*blocks.back())) return;
   proto::CachePeerMessage message;
   proto::StandbyPositions& positions = *message.mutable_standby_positions();
   positions.set_request_id(request_id);

@@ -62,6 +62,7 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
   CODEDLM_CHECK(3 * options_.tuning.lanes.max_lane_count < kMaxLaneCount &&
                 options_.tuning.max_pass_row_count <= kMaxRoundRows);
   devices_.AddObserver(*this);
+  runner_.SetIdleLinkHandler(std::bind_front(&ShareWriter::SendBytes, &cache_.GetShareWriter()));
 }
 
 void Engine::StartJob(GenerationJob job) {
@@ -107,7 +108,10 @@ void Engine::HandleTick() {
   spreader_.HandleTick();
   slice_server_.HandleTick();
   sessions_.HandleTick(slice_server_.GetOpenBlockCount());
-  cache_.SendPacedShares();
+  if ((answers_.IsIdle() && prompts_.IsIdle()) || cache_.IsWriteBackFull()) {
+    cache_.GetShareWriter().SendAllShares();
+  }
+  cache_.GetShareWriter().SendOverdueShares();
   cache_.EvictBlocks();
   repairer_.HandleTick();
   if (devices_.HasQuorum(devices_.GetReadySlots())) warmer_.HandleTick();
