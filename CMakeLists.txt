@@ -29,6 +29,11 @@ endif()
 
 include(cmake/libraries.cmake)
 include(cmake/modules.cmake)
+# Other inlining gives other false positives, which must not stop a user's build.
+if(CODEDLM_STATIC_LIBRARIES OR
+   (CMAKE_COMPILER_IS_GNUCXX AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 13))
+  add_compile_options(-Wno-error)
+endif()
 
 if(NOT CODEDLM_MODULES)
   file(GLOB_RECURSE module_lists RELATIVE ${PROJECT_SOURCE_DIR}/src CONFIGURE_DEPENDS

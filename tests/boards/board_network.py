@@ -26,9 +26,9 @@ COORDINATOR_HOSTS = ["192.168.1.10", "192.168.1.11", "192.168.1.12"]
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
 
-def read_guide_commands(heading):
+def read_guide_commands(heading, guide=GUIDE):
     """Returns the `codedlm` commands in the code blocks of one section of the guide."""
-    section = GUIDE.read_text().split(f" {heading}\n")[1].split("\n#")[0].replace("\\\n", "")
+    section = guide.read_text().split(f" {heading}\n")[1].split("\n#")[0].replace("\\\n", "")
     lines = re.findall(r"^codedlm .*", section, re.MULTILINE)
     return [shlex.split(line, comments=True)[1:] for line in lines]
 

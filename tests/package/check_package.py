@@ -1,0 +1,155 @@
+"""The guides' commands on boards that run the built package. scripts/test-package runs this."""
+
+import re
+import shlex
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from systemd_boards import REPOSITORY, SystemdBoard, create_ssh_command
+
+from boards.board_network import (
+    COORDINATOR_HOSTS,
+    STATION,
+    open_board_network,
+    read_guide_commands,
+)
+from load_tool.processes import wait_until
+from load_tool.station import Station, get_binary_path, run_command
+from maintenance_load import run_checked_load
+
+[PACKAGE] = (REPOSITORY / "build/packages").glob("codedlm_*.deb")
+[FAULTY_DEVICE_PACKAGE] = (REPOSITORY / "build/packages").glob("codedlm-faulty-device_*.deb")
+RELEASED_PACKAGE = REPOSITORY / "build-released/released.deb"
+RELEASED_BINARY = REPOSITORY / "build-released/build/bin/codedlm"
+MAINTENANCE_GUIDE = REPOSITORY / "docs/maintenance.md"
+RELEASES = ["bookworm", "trixie", "forky", "sid"]
+
+
+@pytest.fixture
+def network(tmp_path, tiny_model, small_model):
+    (tmp_path / "new-model").symlink_to(small_model)
+    with open_board_network(tmp_path, tiny_model) as board_network:
+        yield board_network
+
+
+@pytest.fixture
+def ssh_command(tmp_path):
+    return create_ssh_command(tmp_path)
+
+
+def prepare_boards(boards, prepare_board):
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(SystemdBoard.wait_for_boot, boards))
+        list(pool.map(prepare_board, boards))
+
+
+def connect_station(network):
+    authority = network.directory / STATION / "authority"
+    urls = [f"https://{host}:8443" for host in COORDINATOR_HOSTS]
+    key = (authority / "api-key").read_text().strip()
+    return Station(urls, key, authority / "coordinator-ca.pem")
+
+
+def wait_for_ready_nodes(station):
+    def list_ready_nodes():
+        statuses = station.fetch_statuses()
+        nodes = [node for status in statuses for node in status["coordinators"] + status["devices"]]
+        return len(statuses) == 3 and all(node["state"] == "ready" for node in nodes) and nodes
+
+    return wait_until(list_ready_nodes, "every node is ready")
+
+
+def run_timed_command(network, arguments):
+    start_time = time.monotonic()
+    script = f"{shlex.join(map(str, [get_binary_path(), *arguments]))} 2>&1 | tee /dev/stderr"
+    print(run_command("env", "--chdir", network.directory, "bash", "-o", "pipefail", "-c", script))
+    print(f"'{shlex.join(map(str, arguments[:2]))}' took {time.monotonic() - start_time:.0f} s")
+
+
+def change_model_under_load(network, station):
+    [command] = read_guide_commands("Change the model", MAINTENANCE_GUIDE)
+    with run_checked_load(station.replicas, [network.model, network.directory / "new-model"]):
+        run_timed_command(network, command)
+    wait_for_ready_nodes(station)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_blank_boards_answer_and_change_their_model(network, ssh_command, release):
+    [create_cooperative] = read_guide_commands("Create the cooperative")
+    network.run_codedlm(*create_cooperative)
+
+    def write_image(board):
+        board.install_package(PACKAGE)
+        board.copy_files(network.directory / "cooperative/join.toml")
+        board.run_script(
+            "install -D -m 644 join.toml /etc/codedlm/join.toml\nsystemctl start codedlm-board"
+        )
+
+    addresses = [f"192.168.1.{100 + index}" for index in range(14)]
+    boards = [SystemdBoard(network, ssh_command, release, address) for address in addresses]
+    prepare_boards(boards, write_image)
+    serials = ",".join(board.serial for board in boards[:3])
+    for command in read_guide_commands("Set up a station"):
+        arguments = [re.sub(r"^\w{16},\w{16},\w{16}$", serials, word) for word in command]
+        network.run_codedlm(*arguments, input_text="yes\n")
+    change_model_under_load(network, connect_station(network))
+
+    boards[-1].run_script("test ! -e /usr/bin/codedlm-faulty-device")
+    boards[-1].install_package(FAULTY_DEVICE_PACKAGE)
+    boards[-1].run_script("codedlm-faulty-device --help")
+
+
+@pytest.fixture
+def released_boards(network, ssh_command):
+    """A station of version 0.1.0, installed as its guide says. The coordinators are first."""
+    directory = network.directory / STATION
+    hosts = ",".join(COORDINATOR_HOSTS)
+    run_command(RELEASED_BINARY, "init", "--directory", directory, "--coordinator", hosts)
+    names = {host: f"coordinator-{index}" for index, host in enumerate(COORDINATOR_HOSTS)}
+    names |= {f"192.168.1.{100 + index}": f"device-{index}" for index in range(14)}
+
+    def install_node(board):
+        board.install_package(RELEASED_PACKAGE)
+        if board.address in COORDINATOR_HOSTS:
+            board.copy_files(network.directory / "model")
+            board.run_script("mv model /var/lib/codedlm/ && chmod -R a+rX /var/lib/codedlm/model")
+        board.copy_files(directory / names[board.address])
+        board.run_script(f"codedlm-install-node {names[board.address]}")
+
+    boards = [SystemdBoard(network, ssh_command, "released", address) for address in names]
+    prepare_boards(boards, install_node)
+    wait_for_ready_nodes(connect_station(network))
+    return boards
+
+
+def test_undrained_upgrade_in_another_order_gives_correct_answers(network, released_boards):
+    """Running answers move from a released owner to an upgraded standby."""
+    station = connect_station(network)
+    coordinators, devices = released_boards[:3], released_boards[3:]
+    groups = [devices[:2], coordinators[2:], devices[2:], coordinators[1:2], coordinators[:1]]
+    with run_checked_load(station.replicas, [network.model], reconnects=True) as load:
+        for group in groups:
+            prepare_boards(group, lambda board: board.install_package(PACKAGE))
+            load.wait_for_answers(network.model)
+    wait_for_ready_nodes(station)
+
+
+def test_released_station_is_upgraded_under_load(network, ssh_command, released_boards):
+    station = connect_station(network)
+    [command] = read_guide_commands("Upgrade", MAINTENANCE_GUIDE)
+    command[1] = PACKAGE
+    command[command.index("--ssh") + 1] = shlex.join(ssh_command)
+    with run_checked_load(
+        station.replicas, [network.model], reconnects=True, client_count=25
+    ) as load:
+        run_timed_command(network, command)
+    versions = {node["version"] for node in wait_for_ready_nodes(station)}
+    assert versions == {run_command(get_binary_path(), "--version").strip()}
+
+    change_model_under_load(network, station)
+    for replica in station.replicas:
+        first_answer = load.answers[0]
+        stored = replica.fetch_json(f"/v1/requests/{first_answer.request_id}")
+        assert stored["token_ids"] == first_answer.token_ids
+        assert replica.fetch_json("/v1/status")["exclusions"] == []
