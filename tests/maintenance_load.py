@@ -37,6 +37,7 @@ class Answer:
     fingerprint: str = ""
     token_ids: list = field(default_factory=list)
     reconnection_count: int = 0
+    is_resumed: bool = False  # Its stream broke after the acknowledgement.
 
 
 class MaintenanceLoad:
@@ -78,6 +79,7 @@ class MaintenanceLoad:
 
     def _read_answer(self, replica, answer):
         if answer.request_id:
+            answer.is_resumed = True
             call = ("GET", f"/v1/requests/{answer.request_id}/stream", None)
             headers = {"Last-Event-ID": str(len(answer.token_ids))}
         else:

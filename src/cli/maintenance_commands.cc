@@ -20,6 +20,15 @@ actual=$(dpkg-deb --showformat '${Package} ${Version}' --show -- "$0") || exit
 [ "$actual" = "codedlm $1" ] || { echo "$0 holds $actual"; exit 1; }
 )sh";
 
+// An error has the script's exit code and output, without the quoted command before them.
+Status RunShellScript(const char* script, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), {"sh", "-c", script});
+  Status status = RunProcess(std::move(arguments));
+  const size_t command_end = status.GetMessage().find("` ");
+  if (command_end == std::string::npos) return status;
+  return {status.GetCode(), status.GetMessage().substr(command_end + 2)};
+}
+
 // As DefineClientAction, and passes the value of --timeout-seconds to `run`.
 CommandRegistration::Action DefineMaintenanceAction(
     CLI::App& command, const std::function<Status(StationClient&, Duration timeout)>& run) {
@@ -82,11 +91,11 @@ CommandRegistration::Action DefineUpgrade(CLI::App& command) {
   return DefineMaintenanceAction(command, [=](StationClient& client, Duration timeout) -> Status {
     const std::string version(GetVersion());
     CODEDLM_RETURN_IF_ERROR(
-        RunProcess({"sh", "-c", kPackageCheckScript, *package, version})
+        RunShellScript(kPackageCheckScript, {*package, version})
             .AddContext(
                 fmt::format("expected the package of this command's version, {}", version)));
     const auto install_package = [&](const std::string& address) {
-      return RunProcess({"sh", "-c", kRemoteInstallScript, *ssh_command, address, *package})
+      return RunShellScript(kRemoteInstallScript, {*ssh_command, address, *package})
           .AddContext("cannot install the package on " + address);
     };
     CODEDLM_RETURN_IF_ERROR(UpgradeStation(client, {version, install_package, timeout}));

@@ -20,6 +20,7 @@ from maintenance_load import run_checked_load
 
 [PACKAGE] = (REPOSITORY / "build/packages").glob("codedlm_*.deb")
 [FAULTY_DEVICE_PACKAGE] = (REPOSITORY / "build/packages").glob("codedlm-faulty-device_*.deb")
+VERSION = PACKAGE.name.split("_")[1]
 RELEASED_PACKAGE = REPOSITORY / "build-released/released.deb"
 RELEASED_BINARY = REPOSITORY / "build-released/build/bin/codedlm"
 MAINTENANCE_GUIDE = REPOSITORY / "docs/maintenance.md"
@@ -74,13 +75,34 @@ def change_model_under_load(network, station):
     wait_for_ready_nodes(station)
 
 
-@pytest.mark.parametrize("release", RELEASES)
-def test_blank_boards_answer_and_change_their_model(network, ssh_command, release):
+def run_upgrade(network, ssh_command):
+    [command] = read_guide_commands("Upgrade", MAINTENANCE_GUIDE)
+    command[1] = PACKAGE
+    command[command.index("--ssh") + 1] = shlex.join(ssh_command)
+    run_timed_command(network, command)
+    assert fetch_versions(network) == {VERSION}
+
+
+def fetch_versions(network):
+    return {node["version"] for node in wait_for_ready_nodes(connect_station(network))}
+
+
+def relabel_package(directory, version):
+    """Returns a copy of PACKAGE that differs only in its version, which must be equally long."""
+    run_command("dpkg-deb", "--raw-extract", PACKAGE, directory)
+    for path in directory / "DEBIAN/control", directory / "usr/bin/codedlm":
+        pattern = rb"(?<![\d.])" + re.escape(VERSION.encode()) + rb"(?=[\0\n])"
+        path.write_bytes(re.sub(pattern, version.encode(), path.read_bytes()))
+    run_command("dpkg-deb", "-Znone", "--build", directory)
+    return directory.with_suffix(".deb")
+
+
+def set_up_station(network, ssh_command, release, package):
     [create_cooperative] = read_guide_commands("Create the cooperative")
     network.run_codedlm(*create_cooperative)
 
     def write_image(board):
-        board.install_package(PACKAGE)
+        board.install_package(package)
         board.copy_files(network.directory / "cooperative/join.toml")
         board.run_script(
             "install -D -m 644 join.toml /etc/codedlm/join.toml\nsystemctl start codedlm-board"
@@ -93,6 +115,23 @@ def test_blank_boards_answer_and_change_their_model(network, ssh_command, releas
     for command in read_guide_commands("Set up a station"):
         arguments = [re.sub(r"^\w{16},\w{16},\w{16}$", serials, word) for word in command]
         network.run_codedlm(*arguments, input_text="yes\n")
+    return boards
+
+
+def test_upgrade_with_the_same_protocol_breaks_no_stream(network, ssh_command):
+    former_version = re.sub(r"\d", "0", VERSION)
+    former_package = relabel_package(network.directory / "former", former_version)
+    set_up_station(network, ssh_command, "trixie", former_package)
+    assert fetch_versions(network) == {former_version}
+    replicas = connect_station(network).replicas
+    with run_checked_load(replicas, [network.model], reconnects=True) as load:
+        run_upgrade(network, ssh_command)
+    assert not any(answer.is_resumed for answer in load.answers)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_blank_boards_answer_and_change_their_model(network, ssh_command, release):
+    boards = set_up_station(network, ssh_command, release, PACKAGE)
     change_model_under_load(network, connect_station(network))
 
     boards[-1].run_script("test ! -e /usr/bin/codedlm-faulty-device")
@@ -137,15 +176,10 @@ def test_undrained_upgrade_in_another_order_gives_correct_answers(network, relea
 
 def test_released_station_is_upgraded_under_load(network, ssh_command, released_boards):
     station = connect_station(network)
-    [command] = read_guide_commands("Upgrade", MAINTENANCE_GUIDE)
-    command[1] = PACKAGE
-    command[command.index("--ssh") + 1] = shlex.join(ssh_command)
     with run_checked_load(
         station.replicas, [network.model], reconnects=True, client_count=25
     ) as load:
-        run_timed_command(network, command)
-    versions = {node["version"] for node in wait_for_ready_nodes(station)}
-    assert versions == {run_command(get_binary_path(), "--version").strip()}
+        run_upgrade(network, ssh_command)
 
     change_model_under_load(network, station)
     for replica in station.replicas:

@@ -24,6 +24,7 @@ std::string GetNodeText(const Json& status, StatusNode node, std::string_view ke
 
 std::string JoinNodeNames(const StatusNodes& nodes) {
   std::vector<std::string> names;
+  names.reserve(nodes.size());
   for (const StatusNode node : nodes) names.push_back(node.GetName());
   return fmt::format("{}", fmt::join(names, ", "));
 }
@@ -183,7 +184,7 @@ class RollingUpgrade {
       StatusNodes pending_nodes = nodes;
       std::erase_if(pending_nodes, [this](StatusNode node) { return HasReturned(node); });
       if (pending_nodes.empty()) return std::string();
-      return fmt::format("waiting for {} with version {}", JoinNodeNames(pending_nodes),
+      return fmt::format("waiting for {} to return with version {}", JoinNodeNames(pending_nodes),
                          options_.version);
     });
   }

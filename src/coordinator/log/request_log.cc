@@ -10,6 +10,7 @@
 #include "coordinator/log/mirror.h"
 #include "coordinator/log/mutations.h"
 #include "coordinator/log/peer_monitor.h"
+#include "coordinator/log/queue_limits.h"
 #include "coordinator/log/station_status.h"
 #include "coordinator/log/subscription_set.h"
 #include "coordinator/log/write_queue.h"
@@ -272,37 +273,8 @@ class ReplicatedRequestLog final : public RequestLog {
 
   Status CheckAdmission(const std::string& user) const {
     CODEDLM_RETURN_IF_ERROR(store_.CheckFreeSpace());
-    // Requests without an owner, less those that the assigner is about to give one.
-    int64_t total_count = 0;
-    int64_t user_count = 0;
-    for (const auto& [id, pending_user] : pending_submissions_) {
-      if (mirror_.GetState().FindRequest(id) != nullptr) continue;
-      ++total_count;
-      user_count += pending_user == user ? 1 : 0;
-    }
-    int64_t free_count = 0;
-    for (const CoordinatorView& view : peers_.GetViews()) {
-      free_count += view.IsAlive() ? options_.max_jobs_per_owner : 0;
-    }
-    for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
-      if (entry->assignment.owner_id) {
-        free_count = std::max<int64_t>(free_count - 1, 0);
-        continue;
-      }
-      // The assigner refuses an unread request if another needs its room in the queue.
-      total_count += readers_.IsUnread(entry->record->id) ? 0 : 1;
-      user_count += entry->record->spec.user == user ? 1 : 0;
-    }
-    if (total_count - free_count >= options_.max_queued_requests) {
-      return MakeError(StatusCode::kResourceExhausted, "the queue is full: {} requests are waiting",
-                       options_.max_queued_requests);
-    }
-    if (user_count - free_count >= options_.max_queued_requests_per_user) {
-      return MakeError(StatusCode::kResourceExhausted,
-                       "this user has the maximum of {} waiting requests",
-                       options_.max_queued_requests_per_user);
-    }
-    return {};
+    return CheckQueueLimits(options_, mirror_.GetState(), peers_.GetViews(), readers_,
+                            pending_submissions_, user);
   }
 
   void StartSubmission(const std::string& id, const std::string& user, Mutation submission,
