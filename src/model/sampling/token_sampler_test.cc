@@ -31,7 +31,7 @@ TEST_F(TokenSamplerTest, RepairsADamagedVocabularyIndex) {
     EXPECT_FALSE(sampler.TakeRepairFlag());
     tokens.push_back(copy_index == 0 ? 'a' : 'c');
     for (const TokenTrie::Node& node :
-         codec_.GetTokenVocabulary(copy_index)->GetPlainTrie().nodes) {
+         codec_.GetTokenVocabulary(copy_index)->GetShortPlainTrie().nodes) {
       if (node.token == 'c') const_cast<TokenId&>(node.token) ^= 1;
     }
     EXPECT_EQ(SampleAfter(sampler, tokens), 'c');
