@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against the tag `baseline`, commit d5cf510. It is the first commit that
+Later versions are measured against commit d5cf510, the *baseline*. It is the first commit that
 runs the main job end to end and passes every stage of `./test`. The stages were run one by one.
 
 It sends every request by unicast, to a quorum and one spare, in whole rounds. It already has the

@@ -70,3 +70,25 @@ hashing the share. 8 shares and 2 digests take 487 us, against 231 us for 10 sha
 token and digest, where the share takes 4.4 ms of a gigabit link. The collector therefore checks
 only as many digests as the quorum needs, and the others on request. A keyed linear hash would be
 faster than SHA-256, but it needs a secret per device and was not built.
+
+## Speed of version 0.1.0
+
+`build/bin/coding_benchmark`, (14, 8), `13b` shapes, one core of an AMD EPYC (Zen 5, AVX-512) that
+other jobs were loading heavily. Figures are the median of five runs, scaled from one layer to 40.
+
+| Work on a coordinator | Time |
+|---|---|
+| Decode and check the weight rounds of one token, batch of 8: from 10 shares | 1.2 ms |
+| The same, and compare 4 late shares | 1.9 ms; 2.9 ms with AVX2 |
+| The same at a batch of 64, whose results leave the L2 cache | 4.4 ms |
+| From 8 shares and 2 digests, batch of 8 | 2.4 ms |
+| Decode and check scores and values of one token over 4,000 coded positions | 11 ms |
+| Decode, check and restore one fetched block, one block per round | 3.5 ms |
+| Encode one block for all 14 slots; sketch it | 4.2 ms; 4.6 ms |
+| Derive the weight keys | 14 s |
+| Encode the weight shards of all 14 slots | 38 s |
+
+| Work on a device | Time |
+|---|---|
+| Pack the weight shares of one token | 0.05 ms |
+| Scores and values of one token over 4,000 coded positions | 13 ms |

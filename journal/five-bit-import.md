@@ -9,7 +9,7 @@ fits int8, and give the inputs of QKV, output, gate with up, down and the head t
 a KL divergence of 0.067. Halving the divergence by finer steps costs one bit per reply value, about 7%.
 
 All figures are for SmolLM2-1.7B-Instruct. The tuning text is 3 windows of 512 tokens from Debian's project history and 3
-of chat. The reported text is in docs/model-import.md.
+of chat. The reported text is in docs/performance.md.
 
 ## Where the loss comes from
 

@@ -40,7 +40,7 @@ At 5 bits, 14 rows are bound by `VPDPBUSD`, not by DRAM.
 
 The released kernel kept sums for 4 input rows in registers and multiplied every 8-bit value as two nibbles, at 104
 GMAC/s for 4 bits and 57 for 8 (journal/kernels.md). The new one keeps the values in registers and the sums of 16 rows
-in L1. docs/kernels.md has its rates; 6-bit inputs make 8-bit parity about twice as fast as 8-bit inputs do.
+in L1. docs/performance.md has its rates; 6-bit inputs make 8-bit parity about twice as fast as 8-bit inputs do.
 
 I expected 5-bit values to gain from adding 8 words in a lane instead of 4. That needs one broadcast per product instead
 of one per two, and gave 81 GMAC/s against 91 at 8 rows and the same at 14, so it was removed. Choosing the lane length

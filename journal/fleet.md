@@ -34,7 +34,7 @@ the pause for 3 s first.
 
 The target was a p99 twice as short with three idle peers. With one machine per node, it is **met with 100-token
 answers on an earlier engine in two runs of three, and missed with the workload's 400 tokens**: 1.71, 1.58 and 1.58 times.
-docs/fleet.md has the set-up and the 400-token runs (commit 306999d). Those were not alternated, for lack of time. A fourth
+[The last section](#results-of-version-010) has the set-up and the 400-token runs (commit 306999d). Those were not alternated, for lack of time. A fourth
 station's run alone had a p99 of 1,158 s, and no counterpart.
 
 ### Placement
@@ -107,8 +107,39 @@ generated 11,490 of the 132,912 tokens that its clients received.
 
 The run was repeated at aa300cc, after placement had been rewritten. On 20 cores of one machine, the 680 processes made
 only about 100 tokens/s, and that attempt was stopped unchecked. On separate machines, the first run was correct, but a
-mistake in its driver skipped every pause and ended a station's faults at the first one. The second is in docs/fleet.md.
+mistake in its driver skipped every pause and ended a station's faults at the first one. The second is in the last section.
 
 A cluster test first killed a home coordinator while 3 of that station's 4 devices were down, and waited forever for new
 answers. The store cannot acknowledge in that state, by design (journal/store-recovery.md), so the test now kills the
 coordinator while the devices are up, and the limit is in docs/fleet.md.
+
+## Results of version 0.1.0
+
+All figures are from shared AMD EPYC virtual machines, whose speeds vary. None is a real board.
+`tools/fleet_benchmark.py` runs both kinds of experiment on one machine, without the network delay.
+
+### Forty stations under faults
+
+| Item | Value |
+|---|---|
+| Set-up | `tiny`, each station as `codedlm up` on its own 4-core machine; two groups of 20, with an 80 ms round trip and 1% loss between them |
+| Load | 20,000 requests of 8 to 32 tokens, spread by a Zipf law; at most 25 open per station |
+| Faults | In the first 70 s: 26 whole stations killed for 5 s, 15 single coordinators for 5 s, 30 times 8 devices for 5 s, 23 stations paused for 8 s; the link between the groups cut for 40 s |
+| Result | All 20,000 completed within 113 s, and all 398,320 tokens equal the reference. None was refused |
+| The busiest station | 4,708 requests, during which it was killed once and lost 8 devices once |
+
+### One station's burst of 25 requests, with three idle peers
+
+`13b` on four stations of 17 machines each, with an 80 ms round trip between stations. Links are capped at 1 Gbit/s
+and carry no multicast. Devices have 1 core, and coordinators 2 with `thread_count = 1`. The load is
+`scripts/load generate burst --no-faults --seed SEED`, with 400-token answers, and each row has another home station.
+The runs alone came first; the runs with peers had the same lengths and new prefixes. Every token equals the reference.
+
+| Seed | Completion p50 / p99 alone, s | With peers, s | Gain at p99 | First token p99 alone, and with peers, s |
+|---|---|---|---|---|
+| 148207 | 1,192 / 1,270 | 657 / 745 | 1.71 | 365, 144 |
+| 690412 | 1,175 / 1,227 | 629 / 775 | 1.58 | 251, 108 |
+| 275533 | 1,104 / 1,164 | 666 / 739 | 1.58 | 320, 169 |
+
+Peers shorten only the part of an answer's time that grows with the batch. On this network the median token gap is 2.1
+to 2.5 s alone, and still 1.4 s with about two jobs per coordinator.

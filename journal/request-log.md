@@ -76,3 +76,18 @@ gap of about 120 ms instead of 60 ms, on a model that is faster than the commit 
 | Acknowledge before the commit | `AcknowledgesOnlyAfterTheCommitAndItsProtection`, `NeverAcknowledgesWithoutAMajority` |
 | Acknowledge without `ProtectRevision` | `AcknowledgesOnlyAfterTheCommitAndItsProtection` |
 | Commit tokens without the assignment's condition | `FormerOwnersLateCommitIsRejected`, `FinishesEveryAnswerUnderDiskStallsAndCompactions` |
+
+## Measurements of version 0.1.0
+
+All figures are from a local station on the `tiny` preset, on a shared AMD EPYC virtual machine whose
+cores were oversubscribed. None is from a real board.
+
+| Measure | Result | Method |
+|---|---|---|
+| Largest token gap when the etcd leader is killed under 25 streams | 0.67, 0.78, 1.03 s | `scripts/load generate burst --preset tiny --no-faults --kill-leader-at 0.4`, seeds 1 to 3, then `scripts/load run` |
+| One member's CPU and memory in those runs | 9 to 15% of a core, 46 to 55 MB | The same |
+| Acknowledgement with three voters, p50 and p99 | 43, 78 ms | 200 sequential streaming requests, timed to the response header |
+| The same with two voters | 36, 53 ms | The same |
+| Peak memory with 10,000 retained requests | 121 MB for etcd, 65 MB for the coordinator | 12,000 requests of 513 prompt tokens; `VmHWM` |
+| Disk in that state | 139 MB | `du` |
+| From a start in that state to `/healthz` | 2.3 s; 8.1 s from an empty disk | One run each |

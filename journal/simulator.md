@@ -73,3 +73,9 @@ A reader who wrote neither change checked both. The half-round correction was ac
 refusal deadline was too loose: it summed the progress of all clients, so one request's tokens could
 hide another's late refusal. The deadline is now per request, except in scenarios where a request can
 be queued behind another. Seeds 0 to 2,039 pass with it; the 100,000 were not repeated.
+
+## The 100,000 seeds of version 0.1.0
+
+Seeds 0 to 99,999 all passed at commit 973ee7d, before the lanes and the corrected P4 check.
+They checked 9,991,368 tokens and 82,827 evidence files, in
+114 minutes of CPU time on eight 8-core AMD EPYC machines with 12,500 seeds each.

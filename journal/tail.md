@@ -85,10 +85,10 @@ first, whatever the prefix.
 
 ## The burst against the baseline
 
-The tag `baseline` and f56dddf ran alternately: prompts of 25%, answers of 100 tokens, all faults. The
+The baseline, d5cf510, and f56dddf ran alternately: prompts of 25%, answers of 100 tokens, all faults. The
 baseline's liars were excluded before its run; f56dddf had to find them during it.
 
-| Figure | `baseline` | f56dddf |
+| Figure | d5cf510 | f56dddf |
 |---|---|---|
 | Completion p50, s | 172, 166, 174 | 111, 114, 113 |
 | Completion p99, s | 186, 182, 195 | 116, 118, 121 |
@@ -131,10 +131,10 @@ The station's logs were not kept.
 
 ## The final version against the baseline
 
-The tag `baseline` and 0d2d81c ran alternately with the same command: `--tokens 48 --prompt-scale 0.15
+The baseline, d5cf510, and 0d2d81c ran alternately with the same command: `--tokens 48 --prompt-scale 0.15
 --measures burst single`, seeds 93411 to 93413, all faults. Both had excluded the liars before the burst.
 
-| Figure | `baseline` | 0d2d81c |
+| Figure | d5cf510 | 0d2d81c |
 |---|---|---|
 | Completion p50, s | 93.4, 93.8, 101.3 | 70.0, 76.8, 82.0 |
 | Completion p99, s | 105.3, 100.6, 114.1 | 77.5, 83.0, 91.6 |

@@ -89,3 +89,33 @@ been renamed.
 In the one-hour soak, coordinator 0's disk use rose by 64 MB in each third, which the growth check allows.
 The directory showed that etcd had deleted its first log file, so the use is bounded. One hour is too
 short for that check to tell this pattern from a leak of the same rate.
+
+## Measurements of version 0.1.0
+
+With an empty compiler cache, the default stages needed about an hour on 2 cores, plus the package installation.
+That is the sum of these parts, each measured once on a shared AMD EPYC virtual machine:
+
+| Part | CPU, s | On 2 cores, s |
+|---|---|---|
+| `format`, `python` and the Python packages | 51 | 54 |
+| Release build | 1,263 | 632, estimated |
+| `unit` tests | 80 | 77 |
+| `cluster` tests, half of whose time is `peak` | 2,299 | 1,544 |
+| `asan` build | 870 | 435, estimated |
+| `asan` tests | | 221 |
+| `tidy` | 884 | 442, estimated |
+| `arm64` | 365 | 183, estimated |
+
+One soak run of an hour on `tiny` (seed 1028784649, commit `eb66f38`, three shared x86-64 cores) had 434 faults:
+69 kills, 75 pauses, 75 partitions, 75 liars and 140 wiped disks. All 1,167,589 tokens equalled the
+reference, and no request was refused.
+
+| Peak in each third, MB | First | Second | Last |
+|---|---|---|---|
+| Coordinator 0, memory | 46.6 | 47.2 | 47.9 |
+| Its etcd member, memory | 112.6 | 115.3 | 116.0 |
+| Device 0, memory | 21.9 | 22.2 | 22.5 |
+| Coordinator 0, disk | 133.0 | 197.5 | 262.0 |
+
+The disk steps are etcd's 64 MB log files. The last peak includes the oldest file just before etcd deleted
+it, and the run ended with three files.

@@ -1,4 +1,4 @@
-// Single-core rooflines and kernel rates. docs/kernels.md explains the names and counters.
+// Single-core rooflines and kernel rates. docs/performance.md explains the names and counters.
 
 #include <benchmark/benchmark.h>
 #include <sys/mman.h>
