@@ -125,11 +125,13 @@ def run_benchmark(stack: ExitStack, options: argparse.Namespace) -> dict[str, fl
         for index, mount_point in enumerate(mount_points)
     ]
     station = stack.enter_context(start_station(model, directory / "station", UP_ARGUMENTS))
-    for device in station.devices:
-        station.set_device_fault(device, "throttle", {"link_mbit_per_s": options.link_mbit_per_s})
+    throttle = {"link_mbit_per_s": options.link_mbit_per_s}
     with start_traffic(station, options.clients, 8, 400, options.seed) as traffic:
-        traffic.wait_for_tokens(5)
         time.sleep(options.warm_up_seconds)
+        for device in station.devices:
+            station.set_device_fault(device, "throttle", throttle)
+        traffic.wait_for_tokens(5)
+        time.sleep(2)  # Until the tokens of the warm-up are committed.
         result = measure_traffic(station, traffic, disks, options)
     if violations := find_violations(traffic.history, model):
         raise LoadToolError(f"the run violates promises: {violations}")
@@ -139,7 +141,12 @@ def run_benchmark(stack: ExitStack, options: argparse.Namespace) -> dict[str, fl
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=120)
-    parser.add_argument("--warm-up-seconds", type=float, default=0)
+    parser.add_argument(
+        "--warm-up-seconds",
+        type=float,
+        default=0,
+        help="at full speed; 150 exhausts the commit budget",
+    )
     parser.add_argument("--clients", type=int, default=25)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
