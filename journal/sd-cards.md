@@ -24,7 +24,8 @@ Each row adds one change to the row above. A run lasts 120 s.
 One user at about 3 tokens/s cost 13.9, 9.8 and 12.1 KB a token in the first three rows, with one run each. Each of those
 tokens is a sync of its own, so the extents gain nothing there that I could measure.
 
-I guessed that the database was most of the writes. It was a sixth. The largest part was ext4's journal: etcd preallocates
+The database was only a sixth of the writes. I had overlooked the largest part,
+ext4's journal: etcd preallocates
 its log with `fallocate`, so every sync that reaches a new block converts an extent, which is a journal commit of 12 KB.
 Writing zeros ahead of etcd would race with its writes and could destroy the log. `MADV_POPULATE_WRITE` only marks pages as
 dirty, so it cannot. A trace of 100 s then showed 3.4 MB of entries, 4.8 MB from rounding 1,174 syncs up to blocks, 3.5 MB of
