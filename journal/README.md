@@ -1,0 +1,84 @@
+# The journal
+
+Each file records one design decision or investigation: the problem, the options, their measurements, and what failed. An
+entry describes the code of its time. [The manual](../docs/README.md) describes the present, and
+[performance.md](../docs/performance.md) has the current figures.
+
+## The code and its checks
+
+- [coded-computing-sources](coded-computing-sources.md): how the design relates to the literature
+- [integer-code](integer-code.md): small coefficients for any (n, k)
+- [locating-liars](locating-liars.md): finding the wrong shares
+- [decoder-speed](decoder-speed.md): the cost of decoding and checking
+- [entropy-coding](entropy-coding.md): the Rice code for inputs and shares
+- [memory-damage](memory-damage.md): bit flips in a coordinator
+
+## Models and kernels
+
+- [integer-arithmetic](integer-arithmetic.md): a forward pass without floating point
+- [kernels](kernels.md): one packed layout, and one micro-kernel for each instruction set
+- [five-bit-kernels](five-bit-kernels.md): 5-bit matrices and narrow inputs
+- [model-import](model-import.md): quantizing trained models
+- [five-bit-import](five-bit-import.md): calibration, and the trade between traffic and quality
+- [model-memory](model-memory.md): keeping embeddings and source matrices out of memory
+- [text](text.md): tokenizers and chat templates
+
+## Rounds and the network
+
+- [streamed-rounds](streamed-rounds.md): tiles, streaming, and where a layer's time goes
+- [prompt-priority](prompt-priority.md): whether prompts or answers go first in a burst
+- [transport](transport.md): the TLS transport
+- [request-fan-out](request-fan-out.md): multicast and relays
+- [provisioning](provisioning.md): giving blank devices their shards
+
+These describe the engine of version 0.1.0, which streamed rounds replaced:
+
+- [round-targets](round-targets.md): which devices get a round, and when to ask the others
+- [pass-pipeline](pass-pipeline.md): lanes, and the schedule of a burst
+- [speed](speed.md): where the time of a token went
+- [trade-offs](trade-offs.md): the number of owners, k, digests and merged rounds
+
+## The attention cache
+
+- [coded-attention](coded-attention.md): coded, resident or replicated attention
+- [cache-shares](cache-shares.md): storing and checking coded blocks
+- [cache-repair](cache-repair.md): who rebuilds a lost share
+- [cache-admission](cache-admission.md): dividing memory between three owners
+- [cache-failover](cache-failover.md): rebuilds and failover under 25 long sessions
+- [recomputed-session](recomputed-session.md): the cause of a 24 s token gap
+
+## The store and scheduling
+
+- [request-log](request-log.md): a mirror, compare-and-swap writes and one assigner
+- [store-recovery](store-recovery.md): markers and witnesses for a rolled-back coordinator
+- [overload](overload.md): 250 requests at once
+- [abandoned-work](abandoned-work.md): unread requests, and fairness between users
+- [owner-moves](owner-moves.md): moving answers between owners
+- [fleet](fleet.md): delegation to peer stations
+
+## The API and clients
+
+- [streaming](streaming.md): the form of a resumable stream
+- [request-parameters](request-parameters.md): new parameters beside older coordinators
+- [token-masks](token-masks.md): enforcing JSON schemas
+- [tool-calls](tool-calls.md): tool calls and reasoning
+- [front-ends](front-ends.md): the proxy, the chat page and Open WebUI
+
+## Operation
+
+- [fourteen-boards](fourteen-boards.md): the layout of a station on 14 boards
+- [enrollment](enrollment.md): one image and one approval
+- [member-keys](member-keys.md): one key for all stations
+- [model-change](model-change.md): changing the model of a running station
+- [packages-and-upgrades](packages-and-upgrades.md): one package, and the order of an upgrade
+
+## Development, tests and measurements
+
+- [simulator](simulator.md): the deterministic simulator
+- [test-suite](test-suite.md): fitting 2 cores, and fault tests without timing
+- [promise-check](promise-check.md): the independent check of the promises
+- [emulated-hardware](emulated-hardware.md): emulating a switch and slow cores
+- [baseline](baseline.md): the first version that ran the main job
+- [tail](tail.md): the cost of faults, a slow board, a lost leader and long prompts
+- [separate-machines](separate-machines.md): the main job on 17 machines
+- [larger-stations](larger-stations.md): stations of 24 and 32 devices
