@@ -51,6 +51,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 
 - [request-log](request-log.md): a mirror, compare-and-swap writes and one assigner
 - [store-recovery](store-recovery.md): markers and witnesses for a rolled-back coordinator
+- [sd-cards](sd-cards.md): wear and stalls of a coordinator's SD card
 - [overload](overload.md): 250 requests at once
 - [abandoned-work](abandoned-work.md): unread requests, and fairness between users
 - [owner-moves](owner-moves.md): moving answers between owners
@@ -69,6 +70,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [fourteen-boards](fourteen-boards.md): the layout of a station on 14 boards
 - [enrollment](enrollment.md): one image and one approval
 - [member-keys](member-keys.md): one key for all stations
+- [health](health.md): the health of one station and of forty
 - [model-change](model-change.md): changing the model of a running station
 - [packages-and-upgrades](packages-and-upgrades.md): one package, and the order of an upgrade
 
