@@ -35,7 +35,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 
 - [round-targets](round-targets.md): which devices get a round, and when to ask the others
 - [pass-pipeline](pass-pipeline.md): lanes, and the schedule of a burst
-| [spread-prompts](spread-prompts.md) | One prompt on all coordinators, tails and the system prompt |
+- [spread-prompts](spread-prompts.md): one prompt on all coordinators, tails and the system prompt
 - [speed](speed.md): where the time of a token went
 - [trade-offs](trade-offs.md): the number of owners, k, digests and merged rounds
 
