@@ -9,7 +9,8 @@ constexpr Duration kTcpSamplePeriod = std::chrono::milliseconds(20);
 // After a retransmission.
 constexpr uint32_t kProbedWriteCount = 500;
 constexpr int kMaxProbeCount = 4;
-constexpr Duration kMinLossProbeDelay = std::chrono::microseconds(20);
+// By then most writes are acknowledged, and need no probe. See journal/packet-loss.md.
+constexpr Duration kMinLossProbeDelay = std::chrono::microseconds(400);
 
 struct TcpStatistics {
   uint32_t unacknowledged_count = 0;
