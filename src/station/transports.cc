@@ -2,15 +2,16 @@
 
 #include "net/multicast/frame_trailer.h"
 #include "net/multicast/multicast_transport.h"
-#include "net/threaded_transport.h"
 
 namespace codedlm {
 namespace {
 
 constexpr const char* kDeviceChannel = "devices";
 
-Result<std::unique_ptr<Transport>> CreateDeviceListener(AsioEventLoop& loop,
-                                                        const CoordinatorConfig& config) {
+}  // namespace
+
+Result<std::unique_ptr<Transport>> ListenForDevices(AsioEventLoop& loop,
+                                                    const CoordinatorConfig& config) {
   TlsTransportOptions options{
       .channel_name = kDeviceChannel,
       .credentials = config.credentials,
@@ -25,17 +26,6 @@ Result<std::unique_ptr<Transport>> CreateDeviceListener(AsioEventLoop& loop,
   FanOutOptions fan_out{.uses_relays = config.use_relays};
   if (config.use_multicast) fan_out.group = DrawMulticastGroup(config.GetOwnAddress().device_port);
   return AddMulticastSender(loop, std::move(connections), fan_out);
-}
-
-}  // namespace
-
-Result<std::unique_ptr<Transport>> ListenForDevices(AsioEventLoop& loop,
-                                                    const CoordinatorConfig& config) {
-  if (config.thread_count == 1) return CreateDeviceListener(loop, config);
-  loop.SetBusyPollDuration(std::chrono::microseconds(config.busy_poll_microseconds));
-  auto io_loop = std::make_unique<AsioEventLoop>();
-  CODEDLM_ASSIGN_OR_RETURN(auto transport, CreateDeviceListener(*io_loop, config));
-  return MoveToIoThread(loop, std::move(io_loop), std::move(transport));
 }
 
 Result<std::unique_ptr<Transport>> ConnectToCoordinators(AsioEventLoop& loop,
