@@ -28,6 +28,19 @@ def wait_for_delegations(station, expected):
     wait_until(has_expected_delegations, f"the peers with delegated requests are {expected}")
 
 
+def test_peer_returns_its_hosted_requests_when_its_model_changes(stations, tiny_model, tmp_path):
+    home, peer, _ = stations
+    codedlm, other_model = get_binary_path(), tmp_path / "other-model"
+    run_command(codedlm, "model", "generate", "--preset=tiny", "--seed=2", "--output", other_model)
+    with run_checked_traffic(home, client_count=15, prompt_tokens=20, max_tokens=200) as traffic:
+        wait_for_delegations(home, [True, True])
+        run_command(codedlm, "model", "install", other_model, "--directory", peer.directory)
+        wait_for_delegations(home, [False, True])
+        traffic.wait_for_tokens()
+        run_command(codedlm, "model", "install", tiny_model, "--directory", peer.directory)
+        wait_for_delegations(home, [True, True])
+
+
 def test_busy_station_delegates_and_survives_its_peers(stations):
     home, first_peer, second_peer = stations
     with run_checked_traffic(home, client_count=15, prompt_tokens=20, max_tokens=600) as traffic:
