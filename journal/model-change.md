@@ -36,4 +36,5 @@ upload, but two coordinators could then pass a damaged byte back and forth.
 
 From `tiny` to `small` (64 MB) on 17 containers with 6 clients that never retry, on a machine whose cores were
 oversubscribed about three times: 9 s for the command, no error, and 7.5 s without a token. Of those, 5 s are the
-delay after which devices follow a new model. A 13B change was not measured.
+delay after which devices follow a new model. Five later runs under more load took 13 to 18 s, with pauses of 10 to
+12 s. A 13B change was not measured.

@@ -33,7 +33,9 @@ A device of another protocol used to appear as `rebuilding` for ever, which woul
 coordinator now reports it as unavailable, and a new device does not answer an old coordinator's pings.
 
 On `tiny`, with 17 containers, 25 clients and oversubscribed cores, the first run took 37 s. All 404 answers were
-correct, 35 clients had to reconnect, and the longest time without a token was 5.7 s.
+correct, 35 of them needed a reconnection, and the longest time without a token was 5.7 s. A second run took 46 s, with
+373 correct answers and a pause of 6.6 s. Between two versions of one protocol, on 14 boards with 6 clients, the
+upgrade took 67 s, broke no stream, and the longest time without a token was 0.8 s.
 
 ## A trap in images
 
