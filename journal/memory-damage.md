@@ -42,6 +42,8 @@ added 136 and 146 µs at the median, against 103 µs.
 - A token that flipped between its check and the task that read its embedding ended the process. A row group now copies its
   tokens, and the penalties ignore a list with a token beyond the vocabulary.
 - A flipped share checksum or token went into the evidence against a real liar, which then did not verify (2 seeds).
+- A damaged sketch was found only when its round ended. With a device that withheld its share, that took 10 s, and one
+  request in 6,000 seeds was refused. A cache round now checks its own memory after 200 ms of rejected results.
 - The load tool once took another object for a cache buffer. It now compares the objects' types.
 
 With 12 flips in the three coordinators of a station on SmolLM2-135M, all 577 tokens equalled the reference.

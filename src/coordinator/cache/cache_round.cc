@@ -78,7 +78,9 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
   auto describe_round = std::bind_front(
       DescribeCacheRound, std::cref(layout), round.operation, round.layer, records,
       spec.candidate_slots & cache.GetCodec().GetCode().GetAllSlots(), std::move(round.tokens));
-  spec.verify_sources = std::bind_front(VerifyBlockRecords, std::ref(cache), records);
+  spec.verify_sources = [&cache, &keys, records] {
+    return cache.GetSealer().VerifyKeys(keys) && VerifyBlockRecords(cache, records);
+  };
   const auto value_count = static_cast<uint32_t>(shape.GetShareValueCount());
   spec.tiles = {value_count, value_count};
   spec.rotation = shape.rotation;

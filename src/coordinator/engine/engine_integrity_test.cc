@@ -177,5 +177,15 @@ TEST_F(EngineIntegrityTest, EvidenceAgainstALiarHasNoDamagedTokenOrChecksum) {
   ExpectReferenceAnswers();
 }
 
+TEST_F(EngineIntegrityTest, DamagedSketchIsFoundWithoutWaitingForASilentDevice) {
+  resident_block_count_ = 0;
+  StartAnswer();
+  SetLie(3, LieMode::kWithholdShare);
+  DamageRange(ListMemory(0, EngineMemory::kSketches).front());
+  scheduler_.RunFor(std::chrono::seconds(1));
+  EXPECT_EQ(GetDamageCount(0, DamageKind::kBlockMetadata), 1);
+  ExpectNoWrongAnswerOrAccusation();
+}
+
 }  // namespace
 }  // namespace codedlm

@@ -283,6 +283,7 @@ void RoundRunner::EndHopelessAttempt(const RoundPointer& round) {
       RepeatRound(round);
     }
   } else if (is_timed_out || unanswered_slots == 0 ||
+             (attempt.has_rejection && age >= kRetryDelayTicks && !round->spec.verify_sources()) ||
              CountSlots(complete_slots | unanswered_slots) < devices_.GetQuorumSize()) {
     SlotMask failed_slots = attempt.failed_slots;
     // Live traffic may legitimately starve a background round.

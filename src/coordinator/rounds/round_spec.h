@@ -82,8 +82,8 @@ struct RoundSpec {
   double parity_cost = 1;
 
   std::shared_ptr<RoundVerifier> verifier;
-  // Called on the loop before an accusation. Returns whether the evidence would be made of intact
-  // memory.
+  // Called on the loop before an accusation, and while results are rejected. Returns whether the
+  // memory behind the check and the evidence is intact.
   std::function<bool()> verify_sources = [] { return true; };
   // Called on the loop, once for each group, after the verifier has consumed its result.
   std::function<void(size_t group_index)> on_accepted;
