@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/kv_checksum.h"
 #include "protocol/frames.h"
 
 namespace codedlm {
@@ -22,7 +23,8 @@ LayerAttention::LayerAttention(TaskRunner& tasks, RoundRunner& runner, BlockCach
       pass_(pass),
       callbacks_(std::move(callbacks)) {}
 
-void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundRequest& request) {
+void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundRequest& request,
+                                bool may_defer_checksums) {
   chunk_ = chunk;
   request_ = &request;
   CachedSequence& sequence = *chunk.session->sequence;
@@ -35,6 +37,10 @@ void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundReques
     } else {
       viewed_bytes_.push_back(block->values);
     }
+  }
+  if (may_defer_checksums && (remote_blocks_.empty() || !IsFetchCheaper())) {
+    unverified_views_ = views_;
+    for (KvLayerView& view : views_) view.is_damaged = nullptr;
   }
   if (remote_blocks_.empty()) return AttendLocally();
   if (!IsFetchCheaper()) return StartScoresRound();
@@ -50,7 +56,15 @@ void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundReques
   StartFetches();
 }
 
+void LayerAttention::VerifyDeferredContext() const {
+  for (size_t kv_head = 0; kv_head < config_.kv_head_count; ++kv_head) {
+    VerifyContext(cache_.GetLayout(), unverified_views_, kv_head,
+                  chunk_.first_position + chunk_.row_count);
+  }
+}
+
 void LayerAttention::ReleaseValues() {
+  unverified_views_.clear();
   viewed_bytes_.clear();
   fetched_values_ = Bytes();
 }
@@ -149,7 +163,7 @@ void LayerAttention::AttendLocally() {
 }
 
 void LayerAttention::EndLayer() {
-  ReleaseValues();
+  if (!HasUnverifiedContext()) ReleaseValues();
   callbacks_.on_done();
 }
 

@@ -27,6 +27,7 @@ void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, 
   request_ = request;
   state_ = State::kComputing;
   attended_layer_count_ = 0;
+  has_concurrent_task_ = false;
   const std::span tokens = chunk.session->sequence->GetTokens();
   needs_token_ = chunk.first_position + chunk.row_count == tokens.size();
   sealed_row_count_ = ends_chunk ? chunk.first_position + chunk.row_count -
@@ -49,6 +50,20 @@ void RowGroup::SubmitInput(uint64_t round_id, uint64_t stage) {
   state_ = State::kComputing;
   request_.set_stage(stage);
   services_.runner.AddInput(round_id, encoded_input_, std::move(input_));
+  // The longest round of a layer leaves the owner idle for longest.
+  if (!attention_.HasUnverifiedContext() ||
+      services_.model.GetConfig().GetMatrixKind(pass_.GetMatrixIndex()) != MatrixKind::kGateUp) {
+    return;
+  }
+  has_concurrent_task_ = true;
+  services_.tasks.SubmitTask(
+      {.lane = request_.lane(),
+       .work = [this](size_t /*thread_index*/) { attention_.VerifyDeferredContext(); },
+       .on_done =
+           [this] {
+             attention_.ReleaseValues();
+             EndStep();
+           }});
 }
 
 void RowGroup::ConsumeProducts(RoundResult result) {
@@ -57,6 +72,7 @@ void RowGroup::ConsumeProducts(RoundResult result) {
 }
 
 void RowGroup::EndStep() {
+  if (std::exchange(has_concurrent_task_, false)) return;
   switch (pass_.GetStage()) {
     case ForwardPass::Stage::kLinear:
       state_ = State::kInputReady;
@@ -79,7 +95,10 @@ void RowGroup::TryStartAttention() {
     return;
   }
   state_ = State::kComputing;
-  attention_.StartLayer(chunk_, request_);
+  // Later rows of the session would write to the block that a deferred task reads.
+  attention_.StartLayer(
+      chunk_, request_,
+      !request_.is_bulk() && needs_token_ && chunk_.first_position >= kBlockPositions);
 }
 
 void RowGroup::PrepareStage() {

@@ -35,6 +35,14 @@ constexpr double kLagStep = 20;
 constexpr size_t kMinOpenPositionCount = 4;
 constexpr size_t kMaxOpenPositionCount = kBlockPositions - 12;
 
+// An owner takes a waiting prompt when it has about one pass of its own left.
+constexpr int64_t kMaxTargetPromptTokenCount = 192;
+constexpr Duration kMinPromptWait = seconds(5);
+
+int64_t CountPendingTokens(const JobProgress& job) {
+  return int64_t{job.total_token_count} - job.computed_token_count;
+}
+
 bool IsWorthMoving(const RequestRecord& request, const GeneratorStatus& owner) {
   return !request.answer.empty() && !owner.delegated_request_ids.contains(request.id) &&
          request.answer.size() + kMinRemainingTokenCount <= request.spec.parameters.max_token_count;
@@ -111,19 +119,24 @@ void OwnerBalancer::MeasureOwners(std::span<const CoordinatorView> views) {
   for (uint32_t id = 0; id < owners_.size(); ++id) {
     owners_[id] = {};
     for (const JobProgress& job : views[id].report.generator.prefilling_jobs) {
-      owners_[id].prefill_token_count += int64_t{job.total_token_count} - job.computed_token_count;
+      owners_[id].prefill_token_count += CountPendingTokens(job);
     }
   }
   for (const auto& [id, request] : requests_) {
     const std::optional<uint32_t> owner_id = request.assignment.owner_id;
     if (!owner_id || *owner_id >= owners_.size()) continue;
     ++owners_[*owner_id].job_count;
+    owners_[*owner_id].has_new_request |= request.assignment_age < kMinStandbyAge;
     owners_[*owner_id].max_lag = std::max(owners_[*owner_id].max_lag, request.lag);
   }
 }
 
 int OwnerBalancer::GetLagLevel(uint32_t id) const {
   return static_cast<int>(owners_[id].max_lag / kLagStep);
+}
+
+bool OwnerBalancer::CanTakeRequests(uint32_t id, const CoordinatorView& view) const {
+  return view.IsReady() && view.is_stable && readiness_[id].age >= readiness_[id].min_age;
 }
 
 std::vector<OwnerBalancer::Imbalance> OwnerBalancer::ListImbalances(
@@ -138,9 +151,7 @@ std::vector<OwnerBalancer::Imbalance> OwnerBalancer::ListImbalances(
     if (source.job_count <= options_.min_jobs_per_owner && GetSlowdown(source_id) == 1) continue;
     for (uint32_t target_id = 0; target_id < owners_.size(); ++target_id) {
       const Owner& target = owners_[target_id];
-      if (!views[target_id].IsReady() || !views[target_id].is_stable ||
-          readiness_[target_id].age < readiness_[target_id].min_age)
-        continue;
+      if (!CanTakeRequests(target_id, views[target_id])) continue;
       // Prompts count as jobs, but only against a move, which their end would otherwise reverse.
       const double prompt_job_count =
           static_cast<double>(
@@ -168,10 +179,58 @@ std::vector<OwnerBalancer::Imbalance> OwnerBalancer::ListImbalances(
 
 std::optional<PlannedAssignment> OwnerBalancer::PlanMove(
     const StationState& state, std::span<const CoordinatorView> views) const {
-  if (imbalance_age_ < kMinImbalanceAge || last_move_age_ < kMoveInterval) return std::nullopt;
+  if (last_move_age_ < kMoveInterval) return std::nullopt;
+  if (auto move = PlanPromptMove(state, views)) return move;
+  if (imbalance_age_ < kMinImbalanceAge) return std::nullopt;
   const std::vector<PlannedAssignment> plans = ListAssignments(state);
   for (const Imbalance& imbalance : ListImbalances(views)) {
     if (auto move = PlanPairMove(imbalance, plans, views)) return move;
+  }
+  return std::nullopt;
+}
+
+OwnerLoads OwnerBalancer::MeasureLoad(uint32_t id, std::span<const PlannedAssignment> plans,
+                                      std::span<const CoordinatorView> views) const {
+  OwnerLoads loads(views, options_);
+  for (const PlannedAssignment& plan : plans) {
+    if (plan.assignment.owner_id == id) loads.AddRequest(id, plan.GetRequest());
+  }
+  return loads;
+}
+
+// Moves the longest prompt whose move shortens the largest backlog. An owner computes its shortest
+// prompt first, so that one stays.
+std::optional<PlannedAssignment> OwnerBalancer::PlanPromptMove(
+    const StationState& state, std::span<const CoordinatorView> views) const {
+  const uint32_t source_id =
+      std::ranges::max_element(owners_, {}, &Owner::prefill_token_count) - owners_.begin();
+  std::vector<JobProgress> jobs = views[source_id].report.generator.prefilling_jobs;
+  if (jobs.size() < 2 || !views[source_id].IsReady()) return std::nullopt;
+  std::ranges::stable_sort(jobs, std::greater(), CountPendingTokens);
+  jobs.pop_back();
+  const std::vector<PlannedAssignment> plans = ListAssignments(state);
+  for (uint32_t target_id = 0; target_id < owners_.size(); ++target_id) {
+    const Owner& target = owners_[target_id];
+    if (!CanTakeRequests(target_id, views[target_id]) || target.has_new_request ||
+        target.prefill_token_count > kMaxTargetPromptTokenCount) {
+      continue;
+    }
+    const int64_t max_token_count =
+        owners_[source_id].prefill_token_count - target.prefill_token_count - kBlockPositions;
+    const OwnerLoads loads = MeasureLoad(target_id, plans, views);
+    for (const JobProgress& job : jobs) {
+      const auto plan =
+          std::ranges::find(plans, job.request_id,
+                            [](const PlannedAssignment& other) { return other.GetRequest().id; });
+      if (plan == plans.end() || plan->assignment.owner_id != source_id) continue;
+      const RequestRecord& request = plan->GetRequest();
+      const TrackedRequest& tracked = requests_.at(request.id);
+      if (CountPendingTokens(job) <= max_token_count && request.answer.empty() &&
+          tracked.move_count == 0 && tracked.assignment_age >= kMinPromptWait &&
+          views[target_id].CanRun(request) && loads.HasRoom(target_id, request)) {
+        return PlannedAssignment{plan->entry, {target_id, source_id}, "its owner has more prompts"};
+      }
+    }
   }
   return std::nullopt;
 }
@@ -184,10 +243,7 @@ std::optional<PlannedAssignment> OwnerBalancer::PlanPairMove(
   const uint32_t source_id = imbalance.source_id;
   const uint32_t target_id = imbalance.target_id;
   const GeneratorStatus& source = views[source_id].report.generator;
-  OwnerLoads loads(views, options_);
-  for (const PlannedAssignment& plan : plans) {
-    if (plan.assignment.owner_id == target_id) loads.AddRequest(target_id, plan.GetRequest());
-  }
+  const OwnerLoads loads = MeasureLoad(target_id, plans, views);
   std::vector<PlannedAssignment> candidates;
   for (const PlannedAssignment& plan : plans) {
     const RequestRecord& request = plan.GetRequest();
