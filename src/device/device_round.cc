@@ -10,10 +10,11 @@ namespace {
 // In multiplications, on one thread.
 constexpr uint64_t kStepCost = 12'000'000;
 
-// Frame sizes, as the link time of all devices' frames together. Each frame costs the coordinator
-// CPU time, and a long bulk frame delays the answers' frames behind it.
-constexpr Duration kMinPartialFrameTime = std::chrono::microseconds(250);
-constexpr Duration kMaxFrameTime = std::chrono::milliseconds(1);
+// Returns a frame's size, as the link time of all devices' frames together. Each frame costs the
+// coordinator CPU time, and a long bulk frame delays the answers' frames behind it.
+Duration GetFrameTime(const proto::RoundRequest& request) {
+  return std::chrono::milliseconds(request.has_long_frames() ? 24 : 1);
+}
 
 }  // namespace
 
@@ -99,7 +100,7 @@ std::optional<Duration> DeviceRound::ComputeStep(ThreadPool* pool) {
 bool DeviceRound::HasFrame() const {
   const uint32_t computed_count = unsent_tiles_.size() * std::popcount(computed_tiles_);
   return GetState() == State::kSending ||
-         (GetLinkTime(computed_count - sent_cell_count_) >= kMinPartialFrameTime &&
+         (GetLinkTime(computed_count - sent_cell_count_) >= GetFrameTime(request_) / 4 &&
           4 * computed_count <= 3 * GetCellCount());
 }
 
@@ -112,7 +113,7 @@ DeviceRound::Reply DeviceRound::TakeFrame() {
   uint32_t cell_count = 0;
   for (uint32_t row = 0; row < unsent_tiles_.size(); ++row) {
     const bool is_full =
-        (is_partial || request_.is_bulk()) && GetLinkTime(cell_count) >= kMaxFrameTime;
+        (is_partial || request_.is_bulk()) && GetLinkTime(cell_count) >= GetFrameTime(request_);
     const bool is_end =
         !is_partial && cell_count > 0 && std::ranges::count(request_.frame_end_rows(), row) > 0;
     if (is_full || is_end) break;

@@ -9,7 +9,8 @@ namespace codedlm {
 namespace {
 
 constexpr uint64_t kReplyTimeoutTicks = ConvertToTicks(std::chrono::seconds(2));
-// How long an owner waits for a peer's next block before it computes the block itself.
+// How long an owner without other prompts waits for a peer's next block before it computes the
+// block itself.
 constexpr uint64_t kPendingTimeoutTicks = ConvertToTicks(std::chrono::seconds(30));
 
 }  // namespace
@@ -25,9 +26,10 @@ bool PrefixExchange::StartLookup(const std::shared_ptr<CachedSequence>& sequence
       {.sequence = sequence, .on_done = std::move(on_done), .progress_tick = peers_.GetTick()});
 }
 
-void PrefixExchange::HandleTick() {
+void PrefixExchange::HandleTick(bool is_owner_prefilling) {
   const uint64_t tick = peers_.GetTick();
   for (auto& [query_id, lookup] : std::exchange(lookups_, {})) {
+    if (is_owner_prefilling) lookup.progress_tick = tick;
     if (!peers_.IsResponsive(lookup.peer) || tick - lookup.query_tick >= kReplyTimeoutTicks ||
         tick - lookup.progress_tick >= kPendingTimeoutTicks) {
       ++lookup.peer;

@@ -27,7 +27,7 @@ class PrefixExchange final : private PeerObserver {
   // not be in a pass until `on_done` runs, which never happens before this returns. Returns false,
   // and starts nothing, if there is no block to ask for or no peer to ask.
   bool StartLookup(const std::shared_ptr<CachedSequence>& sequence, std::function<void()> on_done);
-  void HandleTick();
+  void HandleTick(bool is_owner_prefilling);
 
  private:
   struct Lookup {

@@ -74,7 +74,9 @@ void SessionTable::UpdateStandbys() {
 }
 
 void SessionTable::HandleTick(uint32_t other_open_block_count) {
-  prefixes_.HandleTick();
+  prefixes_.HandleTick(std::ranges::any_of(admitted_, [](const auto& session) {
+    return session->is_in_pass && !session->IsDecoding();
+  }));
   standby_store_.HandleTick();
   tails_.HandleTick();
   for (const auto& session : admitted_) {

@@ -52,6 +52,10 @@ void DeviceTimings::RecordTimeout(uint32_t slot, TimePoint now) {
   device.slowdown = std::min(kMaxSlowdown, 1.5 * device.slowdown);
 }
 
+void DeviceTimings::RecordFirstReply(Duration latency) {
+  min_reply_latency_ = std::min(latency, min_reply_latency_ + kMinTolerance / 16);
+}
+
 void DeviceTimings::RecordActivity(uint32_t slot, TimePoint now) {
   const std::optional<TimePoint> timeout_time = std::exchange(devices_[slot].timeout_time, {});
   // The device was about to answer, so waiting would have been cheaper. With the decay in

@@ -27,12 +27,17 @@ class DeviceTimings {
   Duration GetLagTolerance() const { return lag_tolerance_; }
   // Returns a slowly decaying maximum of the rounds' latencies.
   Duration GetPeakLatency() const { return peak_latency_; }
+  // Returns whether even the earliest replies take longer than streaming could save. Packets are
+  // then usually costly too.
+  bool IsNetworkSlow() const { return min_reply_latency_ > 2 * kMinTolerance; }
   // Returns the age at which a round asks every device.
   Duration GetRoundTimeout() const;
 
   // Records that a device has fallen behind in a round. It is late until it shows that it runs, or
   // for longer if that keeps happening.
   void RecordTimeout(uint32_t slot, TimePoint now);
+  // Records the time from a round's last input to its first reply.
+  void RecordFirstReply(Duration latency);
   // Records any reply.
   void RecordActivity(uint32_t slot, TimePoint now);
   // Records that a device completed its part of a round after `latency`, and half of the devices
@@ -57,6 +62,7 @@ class DeviceTimings {
 
   std::vector<Device> devices_;
   Duration lag_tolerance_ = kMinTolerance;
+  Duration min_reply_latency_{};           // A slowly rising minimum.
   Duration peak_latency_ = kMinTolerance;  // A slowly decaying maximum.
 };
 

@@ -26,6 +26,16 @@ TEST(DeviceTimingsTest, LateReplyEndsTheFirstTimeoutButNotADemotion) {
   }
 }
 
+TEST(DeviceTimingsTest, NetworkIsSlowOnlyWhileNoRoundHasAnEarlyReply) {
+  DeviceTimings timings(4);
+  for (int round = 0; round < 20; ++round) timings.RecordFirstReply(500ms);
+  EXPECT_FALSE(timings.IsNetworkSlow());
+  for (int round = 0; round < 20; ++round) timings.RecordFirstReply(3ms);
+  EXPECT_TRUE(timings.IsNetworkSlow());
+  timings.RecordFirstReply(500us);
+  EXPECT_FALSE(timings.IsNetworkSlow());
+}
+
 TEST(DeviceTimingsTest, SlowDeviceHasAHighCostButNotOneThatStalledOnce) {
   DeviceTimings timings(4);
   for (int round = 100; round > 0; --round) {

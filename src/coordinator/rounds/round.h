@@ -50,6 +50,7 @@ struct RoundAttempt {
   SlotMask late_slots = 0;
   SlotMask failed_slots = 0;    // Those that were not ready or sent something malformed.
   SlotMask reported_slots = 0;  // Those whose wrong share has been counted.
+  bool has_reply = false;
   bool has_rejection = false;
   bool is_timed = false;  // Whether DeviceTimings has its latencies.
 };

@@ -163,7 +163,10 @@ void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tile
   request.set_first_input_row(first_row);
   request.set_input_row_count(CountInputRows(round) - first_row);
   if (is_paced && tuning_.link_mbit_per_s > 0) {
-    for (const uint32_t row : PlanFrameEnds(round)) request.add_frame_end_rows(row);
+    request.set_has_long_frames(timings_.IsNetworkSlow());
+    if (!request.has_long_frames()) {
+      for (const uint32_t row : PlanFrameEnds(round)) request.add_frame_end_rows(row);
+    }
     request.set_reply_delay_microseconds(round.state == RoundState::kSendingInput
                                              ? round.attempt.reply_delay /
                                                    std::chrono::microseconds(1)

@@ -87,7 +87,8 @@ void RoundRunner::AddInput(uint64_t round_id, ByteView encoded_input, SharedByte
     StartCollecting(round);
     round.input_checksum = ComputeChecksum(round.encoded_input);
     if (on_idle_link_) on_idle_link_(round.spec.reply_bytes / 4);
-  } else if (round.encoded_input.size() - round.sent_input_bytes >= tuning_.min_input_frame_bytes) {
+  } else if (!timings_.IsNetworkSlow() &&
+             round.encoded_input.size() - round.sent_input_bytes >= tuning_.min_input_frame_bytes) {
     dispatcher_.SendInput(round);
   }
 }
@@ -128,6 +129,9 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
   if (const auto active = active_rounds_.find(reply.round_id()); active != active_rounds_.end()) {
     Round& round = *active->second;
     if (!AddReply(round, slot, reply, payload)) return;
+    if (!std::exchange(round.attempt.has_reply, true)) {
+      timings_.RecordFirstReply(loop_.GetTime() - round.attempt.input_time);
+    }
     RecordProgress(round.attempt, slot, loop_.GetTime());
     StartVerifications(active->second);
     SetTimer(round);
