@@ -46,6 +46,7 @@ added 136 and 146 µs at the median, against 103 µs.
   request in 6,000 seeds was refused. A cache round now checks its own memory after 200 ms of rejected results.
 - The load tool once took another object for a cache buffer. It now compares the objects' types.
 
+Those came from about 10,000 seeds with flips. At commit ac5bf20, 3,000 further ones and 2,000 without flips all passed.
 With 12 flips in the three coordinators of a station on SmolLM2-135M, all 577 tokens equalled the reference.
 
 ## What a review of the streaming engine found
