@@ -144,7 +144,8 @@ TEST_F(EngineRoundsTest, PromptAndAnswerAdvanceAtTheSameTime) {
   StartJob(0, "prompt", MakePrompt(3, 400), 1);
   WaitForTokens("prompt", 1);
   // In virtual time every pass takes about as long, whatever its rows.
-  EXPECT_NEAR(answers_["answer"].size(), 2 + 400 / tuning_.max_bulk_row_count, 4);
+  const uint32_t pass_count = 400 / tuning_.max_bulk_row_count;
+  EXPECT_NEAR(answers_["answer"].size(), 2 + pass_count, 4);
   ExpectReferenceAnswers();
 }
 
