@@ -29,6 +29,8 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [prompt-priority](prompt-priority.md): whether prompts or answers go first in a burst
 - [transport](transport.md): the TLS transport
 - [request-fan-out](request-fan-out.md): multicast and relays
+- [packet-loss](packet-loss.md): parity, TCP probes and the repair timeout
+- [io-thread](io-thread.md): device I/O on a thread of its own, and slow cores
 - [provisioning](provisioning.md): giving blank devices their shards
 
 These describe the engine of version 0.1.0, which streamed rounds replaced:

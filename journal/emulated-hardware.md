@@ -30,6 +30,10 @@ bucket and no timer, and it can lose single frames. It counts 24 bytes of Ethern
 omits. Its costs: a round of 500-byte messages takes 216 µs instead of 154, and a sender feels no back-pressure from its
 own link.
 
+Commit 3606959 decoded 25 requests of the 4-bit `13b` at 30, 28 and 28 tokens/s on the old links, and at 30, 30 and 27 on
+the new ones, in alternating windows of 4.5 s on Zen 3. Its devices are the limit there, so the links changed nothing
+measurable. That comparison was not made on Zen 5.
+
 ## Slow cores
 
 | Option | Outcome |
@@ -50,3 +54,4 @@ the sum of squares lies between, and was chosen before the comparison below. Rat
 | Machine | Compute, memory, reply and request limits | Predicted tokens/s | Measured |
 |---|---|---|---|
 | Zen 3, 14 cores busy | 63, 62, 95, 116 | 38 | 36 to 41, from 8 of the 40 layers and without stalls |
+| Zen 5, one core busy | 198, 209, 95, 116 | 65 | 45 to 50, with stalls, and beside builds on the other 12 cores |

@@ -26,8 +26,8 @@ class TailLossProber {
   boost::asio::ip::tcp::socket& socket_;
   std::function<void()> send_probe_;
   boost::asio::steady_timer timer_;
-  TimePoint next_sample_time_;
-  uint32_t retransmission_count_ = 0;
+  uint32_t write_count_ = 0;
+  uint32_t loss_count_ = 0;
   uint32_t remaining_write_count_ = 0;  // Of the writes that get probes.
   Duration first_probe_delay_{};
   CallbackGuard guard_;
