@@ -30,3 +30,6 @@ overrides one from an isolated coordinator, which reports a pause although the o
 
 The first browser test with 40 stations on one machine never showed all of them as `ok`. The load average was over 150, and the
 logs showed coordinators that ran less than 25% of the time, which health reports as an impairment.
+A second run, at a load average of 190 on 12 cores, did not finish in 9 minutes. The unchanged test passed in 108 s once all 32
+cores were available: `CODEDLM_FLEET_SIZE=40 pytest tests/pages/test_fleet_page.py`, with one coordinator and four devices for
+each station, on the loopback interface.
