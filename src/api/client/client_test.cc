@@ -19,8 +19,9 @@ TEST(EventStreamParserTest, ResultDoesNotDependOnHowBytesArrive) {
     for (const StreamEvent& event : *parser.ParseBytes(kStream.substr(offset))) {
       events.push_back(event);
     }
-    EXPECT_THAT(events, ElementsAre(StreamEvent{true, "", "paused"},
-                                    StreamEvent{false, "1", "a\nb"}, StreamEvent{false, "1", "c"}));
+    EXPECT_THAT(events,
+                ElementsAre(StreamEvent{true, "", "paused"}, StreamEvent{false, "1", "a\nb"},
+                            StreamEvent{false, "1", "c", "error"}));
   }
 }
 
