@@ -44,8 +44,10 @@ def create_audit(url):
     return create_exchange("audit", 60, 61, url, response_body=body)
 
 
-def create_status(time_s):
+def create_status(time_s, health):
     body = {
+        "health": health,
+        "coordinators": [{"id": 0, "state": "ready", "memory_damage": {"job": 0, "open_block": 1}}],
         "devices": [
             {"id": 0, "generation": 0, "state": "ready"},
             {"id": 1, "generation": 0, "state": "excluded"},
@@ -69,18 +71,28 @@ class Sample:
             StreamEvent(52, 4, END_OF_STREAM),
         ]
         self.audits = [create_audit(url) for url in URLS]
-        self.statuses = [create_status(30), create_status(70)]
+        self.statuses = [create_status(30, "paused"), create_status(70, "degraded")]
         self.extra_exchanges = []
         self.answer = [10, 11, 12, 13]
+        self.replayed_answers = {"key": [10, 11, 12, 13]}
         self.evidence = {"file": (1, 0)}
-        self.faults = InjectedFaults([Liar(1)], [Outage(10, 50)], [DeviceFaultInterval(0, 8, 2)])
+        self.faults = InjectedFaults(
+            [Liar(1)], [Outage(10, 50)], [DeviceFaultInterval(0, 8, 2)], damaged_coordinators=[0]
+        )
 
     def find_violations(self):
         exchanges = [self.submit, self.resume, *self.extra_exchanges, *self.audits, *self.statuses]
         record = Record(URLS, exchanges)
         answers = {"key": self.answer, "other": self.answer}
         return find_violations(
-            CheckInput(record, build_histories(record), self.faults, answers, self.evidence)
+            CheckInput(
+                record,
+                build_histories(record),
+                self.faults,
+                answers,
+                self.evidence,
+                self.replayed_answers,
+            )
         )
 
     def update_audits(self, **fields):
@@ -169,6 +181,12 @@ ALTERATIONS = [
     ("API", "expected status 409", lambda s: s.add_exchange("conflict")),
     ("API", "409 for the original body", lambda s: s.add_exchange("submit", status_code=409)),
     ("API", "could not be parsed", lambda s: s.add_exchange("get", protocol_error="bad JSON")),
+    ("API", "replays to other tokens", lambda s: s.replayed_answers["key"].pop()),
+    ("Health", "ok with node states", lambda s: s.statuses.append(create_status(71, "ok"))),
+    ("Health", "expected paused", lambda s: s.statuses.append(create_status(21, "degraded"))),
+    ("Health", "within the budget", lambda s: s.statuses.append(create_status(4, "paused"))),
+    ("Memory", "open_block damage without", lambda s: s.faults.damaged_coordinators.clear()),
+    ("Memory", "1 reported no damage", lambda s: s.faults.damaged_coordinators.append(1)),
 ]
 
 

@@ -1,5 +1,6 @@
 """One function per promise. Each is pure, and yields one message per violation."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
@@ -23,6 +24,7 @@ class CheckInput:
     faults: InjectedFaults
     reference_answers: dict[str, list[int]]  # By idempotency key.
     verified_evidence: dict[str, tuple[int, int]]  # The accused (device, generation) by file name.
+    replayed_answers: dict[str, list[int]]  # The reference's, for the stored `request` of a key.
 
 
 def check_reference_tokens(check_input: CheckInput) -> Iterator[str]:
@@ -271,6 +273,51 @@ def check_api_contract(check_input: CheckInput) -> Iterator[str]:
         for item in history.observations:
             if item.exchange.operation == "cancel" and item.outcome is None:
                 yield f"{history.key}: {item.describe_source()} left the request active"
+    for key, answer in check_input.replayed_answers.items():
+        if answer != check_input.reference_answers[key]:
+            yield f"{key}: the stored request replays to other tokens than the submitted body"
+
+
+def check_health(check_input: CheckInput) -> Iterator[str]:
+    """`health` is `ok` only if every node is ready, and is `paused` during an outage."""
+    faults = check_input.faults
+    for exchange in check_input.record.exchanges:
+        status = exchange.response_body
+        if exchange.operation != "status" or exchange.status_code != 200 or status is None:
+            continue
+        message = f"{describe_exchange(exchange)} has health {status['health']}"
+        states = {node["state"] for node in status["devices"] + status["coordinators"]}
+        if status["health"] == "ok" and states != {"ready"}:
+            yield f"{message} with node states {sorted(states)}"
+        if status["health"] == "paused":
+            if any(_overlaps_interval(exchange, item) for item in faults.device_fault_intervals):
+                yield f"{message} within the budget"
+        elif any(
+            item.start_s + item.settle_s < exchange.start_time_s <= exchange.end_time_s < item.end_s
+            for item in faults.outages
+        ):
+            yield f"{message} in an outage; expected paused"
+
+
+def count_memory_damage(record: Record) -> Counter[tuple[int, str]]:
+    """Returns the largest sampled count for each coordinator id and kind of damage."""
+    counts: Counter[tuple[int, str]] = Counter()
+    for sample in get_status_samples(record):
+        for coordinator in sample["coordinators"]:
+            damage = coordinator["memory_damage"]
+            counts |= Counter({(coordinator["id"], kind): damage[kind] for kind in damage})
+    return counts
+
+
+def check_memory_damage(check_input: CheckInput) -> Iterator[str]:
+    """Exactly the coordinators whose bits were flipped report damage to their memory."""
+    counts = count_memory_damage(check_input.record)
+    expected_ids = set(check_input.faults.damaged_coordinators)
+    for coordinator_id, kind in counts:
+        if coordinator_id not in expected_ids:
+            yield f"coordinator {coordinator_id} reported {kind} damage without a bit flip"
+    for coordinator_id in expected_ids - {coordinator_id for coordinator_id, _ in counts}:
+        yield f"coordinator {coordinator_id} reported no damage, so its bit flips prove nothing"
 
 
 CHECKS: dict[str, Callable[[CheckInput], Iterator[str]]] = {
@@ -281,6 +328,8 @@ CHECKS: dict[str, Callable[[CheckInput], Iterator[str]]] = {
     "P5": check_exclusions,
     "P6": check_device_independence,
     "API": check_api_contract,
+    "Health": check_health,
+    "Memory": check_memory_damage,
 }
 
 

@@ -38,9 +38,12 @@ class DeviceFaultInterval:
 
 @dataclass(frozen=True)
 class InjectedFaults:
+    """`damaged_coordinators` has the ids of the coordinators in whose cache bits were flipped."""
+
     liars: list[Liar] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     device_fault_intervals: list[DeviceFaultInterval] = field(default_factory=list)
+    damaged_coordinators: list[int] = field(default_factory=list)
 
 
 def read_faults(path: Path) -> InjectedFaults:
@@ -51,6 +54,7 @@ def read_faults(path: Path) -> InjectedFaults:
             [Liar(**item) for item in content.pop("liars", [])],
             [Outage(**item) for item in content.pop("outages", [])],
             [DeviceFaultInterval(**item) for item in content.pop("device_fault_intervals", [])],
+            content.pop("damaged_coordinators", []),
         )
     except TypeError as error:
         raise ValueError(f"{path}: {error}") from error

@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 
-from promise_check.record import ACTIVE_STATES, Exchange, Json, Record
+from promise_check.record import ACTIVE_STATES, Exchange, Json, Operation, Record
 
 COMPLETED = "completed"
 ERROR = "error"  # The outcome of a stream or a blocking call that ended with a request's error.
@@ -124,8 +124,14 @@ def build_histories(record: Record) -> list[RequestHistory]:
 
 
 def get_status_samples(record: Record) -> list[Json]:
+    return get_response_bodies(record, "status")
+
+
+def get_response_bodies(record: Record, operation: Operation) -> list[Json]:
     return [
         exchange.response_body
         for exchange in record.exchanges
-        if exchange.operation == "status" and exchange.status_code == 200 and exchange.response_body
+        if exchange.operation == operation
+        and exchange.status_code == 200
+        and exchange.response_body
     ]

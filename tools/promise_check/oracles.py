@@ -8,17 +8,37 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promise_check.history import RequestHistory
+from promise_check.record import Json
 
 BATCH_REQUEST_COUNT = 8
+REPLAY_STRIDE = 4
+
+
+def get_submitted_bodies(histories: list[RequestHistory]) -> dict[str, Json]:
+    """Returns the body with its seed by key, for each request that showed a token or an end."""
+    return {
+        item.key: item.get_body() | {"seed": item.get_seed()}
+        for item in histories
+        if item.observations and item.get_seed() is not None
+    }
+
+
+def get_replay_bodies(histories: list[RequestHistory]) -> dict[str, Json]:
+    """Returns the `request` member of the audit's response by key, for a sample of the requests."""
+    return {
+        item.key: final.exchange.response_body["request"]
+        for item in histories[::REPLAY_STRIDE]
+        if (final := item.get_final_observation()) and final.exchange.response_body
+    }
 
 
 def compute_reference_answers(
-    binary_path: Path, model_directory: Path, histories: list[RequestHistory]
+    binary_path: Path, model_directory: Path, bodies: dict[str, Json]
 ) -> dict[str, list[int]]:
-    """Returns the reference's token ids by key, for each request that showed a token or an end."""
+    """Returns the reference's token ids for each key of `bodies`."""
 
-    def compute_batch(batch: list[RequestHistory]) -> list[list[int]]:
-        lines = [json.dumps(item.get_body() | {"seed": item.get_seed()}) + "\n" for item in batch]
+    def compute_batch(batch: list[str]) -> list[list[int]]:
+        lines = [json.dumps(bodies[key]) + "\n" for key in batch]
         output = subprocess.check_output(
             [binary_path, "reference", "--model", model_directory, "--threads", "1"],
             input="".join(lines),
@@ -27,17 +47,14 @@ def compute_reference_answers(
         return [json.loads(line)["token_ids"] for line in output.splitlines()]
 
     # Sorting by prompt puts shared prefixes in one batch, where the reference computes them once.
-    observed = sorted(
-        (item for item in histories if item.observations and item.get_seed() is not None),
-        key=lambda item: item.get_body()["prompt"],
-    )
+    keys = sorted(bodies, key=lambda key: bodies[key]["prompt"])
     batches = [
-        observed[index : index + BATCH_REQUEST_COUNT]
-        for index in range(0, len(observed), BATCH_REQUEST_COUNT)
+        keys[index : index + BATCH_REQUEST_COUNT]
+        for index in range(0, len(keys), BATCH_REQUEST_COUNT)
     ]
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         answers = [answer for batch in executor.map(compute_batch, batches) for answer in batch]
-    return {item.key: answer for item, answer in zip(observed, answers, strict=True)}
+    return dict(zip(keys, answers, strict=True))
 
 
 def verify_evidence_files(

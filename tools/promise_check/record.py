@@ -16,7 +16,9 @@ ACTIVE_STATES = ("queued", "running", "paused")
 Json = dict[str, Any]
 # "conflict" repeats an idempotency key with another body. "audit" is the last "get" of a request on
 # one replica, after all traffic has ended.
-Operation = Literal["submit", "conflict", "resume", "get", "cancel", "audit", "status", "models"]
+Operation = Literal[
+    "submit", "conflict", "resume", "get", "cancel", "audit", "status", "list", "models"
+]
 
 
 @dataclass

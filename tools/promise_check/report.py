@@ -3,10 +3,15 @@
 from collections import Counter
 from pathlib import Path
 
-from promise_check.checks import CHECKS, CheckInput, measure_token_gaps
+from promise_check.checks import CHECKS, CheckInput, count_memory_damage, measure_token_gaps
 from promise_check.faults import InjectedFaults
-from promise_check.history import build_histories, get_status_samples
-from promise_check.oracles import compute_reference_answers, verify_evidence_files
+from promise_check.history import build_histories, get_response_bodies, get_status_samples
+from promise_check.oracles import (
+    compute_reference_answers,
+    get_replay_bodies,
+    get_submitted_bodies,
+    verify_evidence_files,
+)
 from promise_check.record import EVIDENCE_DIRECTORY_NAME, RECORD_FILE_NAME, read_record
 
 MAX_PRINTED_VIOLATION_COUNT = 10
@@ -23,8 +28,9 @@ def load_check_input(
         record,
         histories,
         faults,
-        compute_reference_answers(binary_path, model_directory, histories),
+        compute_reference_answers(binary_path, model_directory, get_submitted_bodies(histories)),
         verify_evidence_files(binary_path, model_directory, evidence_directory),
+        compute_reference_answers(binary_path, model_directory, get_replay_bodies(histories)),
     )
 
 
@@ -40,11 +46,19 @@ def format_report(check_input: CheckInput, violations: dict[str, list[str]]) -> 
     max_gap_s = max(
         (end_s - start_s for _, start_s, end_s in measure_token_gaps(record)), default=0
     )
+    unread_states = {
+        request["id"]: request["state"]
+        for body in get_response_bodies(record, "list")
+        for request in body["data"]
+        if request["is_unread"]
+    }
     lines = [
         f"requests: {len(histories)} {dict(Counter(item.get_outcome() for item in histories))}",
         f"answer tokens: {sum(len(final.token_ids) for final in finals if final)}",
         f"responses: {dict(sorted(responses.items()))}",
         f"sampled device states: {dict(states)}",
+        f"last listed states of unread requests: {dict(Counter(unread_states.values()))}",
+        f"memory damage by (coordinator, kind): {dict(count_memory_damage(record))}",
         f"verified evidence: {sorted(set(check_input.verified_evidence.values()))}",
         f"largest token gap on one connection: {max_gap_s:.2f} s",
     ]

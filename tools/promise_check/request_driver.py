@@ -9,6 +9,7 @@ from promise_check.record import ACTIVE_STATES, END_OF_STREAM, Exchange, Json, O
 from promise_check.traffic import Behavior
 
 RETRY_DELAY_S = 0.25
+UNREAD_DURATION_S = 12.0  # A request counts as unread after 10 s.
 
 
 def is_retryable(exchange: Exchange) -> bool:
@@ -54,6 +55,9 @@ class RequestDriver:
             case Behavior.CANCEL:
                 self._stream_until(self._random.randrange(max_tokens))
                 self._cancel_request()
+            case Behavior.UNREAD:
+                self._stream_until(self._random.randrange(1 + max_tokens // 4))
+                self._wait_without_reading()
         self._stream_until(max_tokens + 1)
 
     def _is_active(self) -> bool:
@@ -142,6 +146,11 @@ class RequestDriver:
             if state not in ACTIVE_STATES and not is_retryable(exchange):
                 return
             time.sleep(2 * RETRY_DELAY_S)
+
+    def _wait_without_reading(self) -> None:
+        if self._is_active():
+            time.sleep(UNREAD_DURATION_S)
+            self._client.send_request(Exchange("list", self._url), "/v1/requests")
 
     def _cancel_request(self) -> None:
         while self._is_active():

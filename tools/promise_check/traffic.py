@@ -9,6 +9,18 @@ from promise_check.record import Json
 
 PREFIX_COUNT = 4
 FOLLOW_UP_PROBABILITY = 0.25
+# A request has each of these with this probability. The penalties and the mask depend on the
+# answer so far, so a new owner must restore their state.
+OPTIONAL_PARAMETER_PROBABILITY = 0.15
+OPTIONAL_PARAMETERS: list[Json] = [
+    {"top_k": 20},
+    {"min_p": 0.05},
+    {"repetition_penalty": 1.3, "repeat_last_n": 32},
+    {"frequency_penalty": 0.5, "presence_penalty": -0.25},
+    {"logit_bias": {"100": 4, "101": -100}},
+    {"logprobs": 2},
+    {"response_format": {"type": "json_object"}, "ignore_eos": False, "stop": None},
+]
 
 
 class Behavior(Enum):
@@ -19,6 +31,7 @@ class Behavior(Enum):
     CONFLICT = "conflict"  # Repeats an acknowledged key with another body on another replica.
     POLL = "poll"  # Disconnects at the acknowledgement, and polls the request's state.
     CANCEL = "cancel"  # Cancels on another replica partway through the answer.
+    UNREAD = "unread"  # Disconnects until the request counts as unread, and then resumes it.
 
 
 BEHAVIOR_WEIGHTS = dict.fromkeys(Behavior, 1) | {Behavior.STREAM: 4, Behavior.RESUME: 2}
@@ -76,6 +89,9 @@ class RequestGenerator:
             body["seed"] = self._random.getrandbits(31)
         if self._random.random() < 0.2:
             body["stop"] = ["a ba", "i z"]  # Each spans tokens, so that text is held back.
+        for parameters in OPTIONAL_PARAMETERS:
+            if self._random.random() < OPTIONAL_PARAMETER_PROBABILITY:
+                body |= parameters
         return body
 
     def _draw_length(self, median: int) -> int:
