@@ -13,7 +13,6 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 option(CODEDLM_BUILD_TESTS "Build the unit tests and benchmarks" ON)
 set(CODEDLM_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
-set(CODEDLM_MODULES "" CACHE STRING "Directories under src/ to build; empty builds all")
 set(CODEDLM_OPTIMIZED_MODULES "" CACHE STRING
     "Directories under src/ to optimize; the others are unity builds at -O0. Empty optimizes all")
 
@@ -35,12 +34,30 @@ if(CODEDLM_STATIC_LIBRARIES OR
   add_compile_options(-Wno-error)
 endif()
 
-if(NOT CODEDLM_MODULES)
-  file(GLOB_RECURSE module_lists RELATIVE ${PROJECT_SOURCE_DIR}/src CONFIGURE_DEPENDS
-       src/*/CMakeLists.txt)
-  list(TRANSFORM module_lists REPLACE "/CMakeLists.txt$" "" OUTPUT_VARIABLE CODEDLM_MODULES)
-endif()
-foreach(module IN LISTS CODEDLM_MODULES)
+# The modules, from the lowest layer to the highest. A module can depend only on earlier ones.
+set(modules
+  base
+  kernels
+  model/grammar model/text/jinja model/text model/sampling model model/import model/request
+    model/reference_stream
+  coding
+  protocol
+  net net/http net/multicast
+  store
+  cooperative
+  station/defaults station station/boards
+  launcher
+  device
+  coordinator/generator coordinator/rounds coordinator/cache coordinator/control/state
+    coordinator/control/heartbeats coordinator/control/scheduling coordinator/control/log
+    coordinator/provisioning coordinator/engine coordinator/fleet coordinator/health
+    coordinator/models coordinator/registry coordinator/sizing
+  api/pages api api/client api/maintenance api/proxy
+  coordinator_node
+  cli
+  testing/bit_flips testing/fakes testing/faulty_device testing/device_fixtures testing/emulator
+    testing/simulator testing/tls)
+foreach(module IN LISTS modules)
   block()
     if(CODEDLM_OPTIMIZED_MODULES AND NOT module IN_LIST CODEDLM_OPTIMIZED_MODULES)
       set(CMAKE_UNITY_BUILD ON)
@@ -50,5 +67,8 @@ foreach(module IN LISTS CODEDLM_MODULES)
     add_subdirectory(src/${module})
   endblock()
 endforeach()
+if(CODEDLM_BUILD_TESTS)
+  codedlm_check_headers()
+endif()
 
 include(cmake/packaging.cmake)

@@ -36,11 +36,40 @@ function(codedlm_add_protobuf_sources target)
   target_link_libraries(${target} PUBLIC protobuf::libprotobuf-lite)
 endfunction()
 
+# codedlm_check_includes(<target> [DEPENDS <library>...] [TEST_DEPENDS <library>...])
+#
+# Keeps the layers one-way. Each module in DEPENDS must be defined already, and `target` fails to
+# build if a file of the current directory includes a header of a module that is not listed.
+function(codedlm_check_includes target)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS")
+  foreach(library IN LISTS module_DEPENDS)
+    if(library MATCHES "^codedlm_" AND NOT TARGET ${library})
+      message(FATAL_ERROR "${target} depends on ${library}, which must precede it in the list of "
+                          "modules in the top-level CMakeLists.txt")
+    endif()
+  endforeach()
+  file(GLOB files CONFIGURE_DEPENDS *.cc *.h)
+  set(script ${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake)
+  add_custom_command(
+    OUTPUT includes.stamp
+    COMMAND ${CMAKE_COMMAND} -DDIRECTORY=${CMAKE_CURRENT_SOURCE_DIR} "-DDEPENDS=${module_DEPENDS}"
+            "-DTEST_DEPENDS=${module_TEST_DEPENDS}" -P ${script}
+    COMMAND ${CMAKE_COMMAND} -E touch includes.stamp
+    DEPENDS ${files} ${script}
+    COMMENT "Checking the includes of ${target}"
+    VERBATIM)
+  add_custom_target(${target}_includes DEPENDS includes.stamp)
+  add_dependencies(${target} ${target}_includes)
+endfunction()
+
 # codedlm_add_module(<name> [DEPENDS <library>...] [TEST_DEPENDS <library>...])
 #
 # Builds the current directory's sources into the static library codedlm_<name>, all *_test.cc
 # files into the test <name>_test, and each *_benchmark.cc file into its own executable. So is each
 # *_fuzzer.cc file, if the sanitizers include Clang's fuzzer-no-link.
+#
+# <name> is the directory's name. DEPENDS lists every module whose headers the library includes,
+# except codedlm_base, which all can use. TEST_DEPENDS adds those that only test code includes.
 function(codedlm_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS")
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
@@ -52,6 +81,10 @@ function(codedlm_add_module name)
   set_target_properties(codedlm_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(codedlm_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(codedlm_${name} PUBLIC ${module_DEPENDS})
+  if(NOT name STREQUAL "base")
+    target_link_libraries(codedlm_${name} PUBLIC codedlm_base)
+  endif()
+  codedlm_check_includes(codedlm_${name} ${ARGN})
   codedlm_add_protobuf_sources(codedlm_${name})
 
   if(NOT CODEDLM_BUILD_TESTS)
@@ -82,4 +115,17 @@ function(codedlm_add_module name)
     target_link_libraries(${executable} PRIVATE codedlm_${name} ${module_TEST_DEPENDS}
                           benchmark::benchmark_main)
   endforeach()
+endfunction()
+
+# Compiles all headers together. The modules under one top-level directory have one namespace, and
+# the linker would silently merge two of their types that have the same name.
+function(codedlm_check_headers)
+  file(GLOB_RECURSE headers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src src/*.h)
+  list(TRANSFORM headers REPLACE ".+" "#include \"\\0\"\n")
+  string(CONCAT directives ${headers})
+  file(CONFIGURE OUTPUT generated/all_headers.cc CONTENT "${directives}")
+  add_library(all_headers OBJECT ${PROJECT_BINARY_DIR}/generated/all_headers.cc)
+  target_link_libraries(all_headers PRIVATE codedlm_protocol GTest::gmock)
+  target_compile_options(all_headers PRIVATE -O0)
+  add_dependencies(all_headers protobuf_sources)
 endfunction()

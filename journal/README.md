@@ -79,6 +79,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 
 ## Development, tests and measurements
 
+- [source-layout](source-layout.md): layers, namespaces and terms
 - [simulator](simulator.md): the deterministic simulator
 - [test-suite](test-suite.md): fitting 2 cores, and fault tests without timing
 - [promise-check](promise-check.md): the independent check of the promises

@@ -4,7 +4,7 @@
 fields. An older coordinator or peer would therefore have run a request without a new parameter, and
 returned a wrong answer.
 
-**One message.** `GenerationParameters` has one serialized form, whose reader refuses unknown fields. A
+**One message.** `InferenceParameters` has one serialized form, whose reader refuses unknown fields. A
 new field is written only if it is in use, so plain requests stay readable by every version.
 
 | Reader | Option | Result |

@@ -4,52 +4,54 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
-namespace codedlm {
+namespace codedlm::api {
 
-NodeName GetAdmittedNode(const AdmissionRecord& admission) {
-  return {admission.is_coordinator ? NodeRole::kCoordinator : NodeRole::kDevice, admission.node_id};
+station::NodeName GetAdmittedNode(const coordinator::AdmissionRecord& admission) {
+  return {admission.is_coordinator ? net::NodeRole::kCoordinator : net::NodeRole::kDevice,
+          admission.node_id};
 }
 
-bool AdmissionPolicy::HasNode(const NodeName& node) const {
+bool AdmissionPolicy::HasNode(const station::NodeName& node) const {
   return node.id <
-         (node.role == NodeRole::kDevice ? status.slots.size() : status.coordinators.size());
+         (node.role == net::NodeRole::kDevice ? status.slots.size() : status.coordinators.size());
 }
 
-uint32_t AdmissionPolicy::GetGeneration(const NodeName& node) const {
-  if (node.role == NodeRole::kDevice) return status.slots[node.id].generation;
+uint32_t AdmissionPolicy::GetGeneration(const station::NodeName& node) const {
+  if (node.role == net::NodeRole::kDevice) return status.slots[node.id].generation;
   uint32_t generation = 0;
-  for (const AdmissionRecord& admission : admissions) {
+  for (const coordinator::AdmissionRecord& admission : admissions) {
     if (GetAdmittedNode(admission) == node) generation = std::max(generation, admission.generation);
   }
   return generation;
 }
 
-bool AdmissionPolicy::IsReplaced(const NodeName& node, uint32_t certificate_generation) const {
-  const uint32_t generation = node.role == NodeRole::kDevice
+bool AdmissionPolicy::IsReplaced(const station::NodeName& node,
+                                 uint32_t certificate_generation) const {
+  const uint32_t generation = node.role == net::NodeRole::kDevice
                                   ? status.slots[node.id].ResolveGeneration(certificate_generation)
                                   : certificate_generation;
   return generation < GetGeneration(node);
 }
 
-const AdmissionRecord* AdmissionPolicy::FindAdmission(const NodeName& node,
-                                                      uint32_t generation) const {
-  for (const AdmissionRecord& admission : admissions) {
+const coordinator::AdmissionRecord* AdmissionPolicy::FindAdmission(const station::NodeName& node,
+                                                                   uint32_t generation) const {
+  for (const coordinator::AdmissionRecord& admission : admissions) {
     if (GetAdmittedNode(admission) == node && admission.generation == generation) return &admission;
   }
   return nullptr;
 }
 
-std::string AdmissionPolicy::GetSerial(const NodeName& node) const {
-  const AdmissionRecord* admission = FindAdmission(node, GetGeneration(node));
+std::string AdmissionPolicy::GetSerial(const station::NodeName& node) const {
+  const coordinator::AdmissionRecord* admission = FindAdmission(node, GetGeneration(node));
   return admission != nullptr ? admission->board_serial : "";
 }
 
-std::vector<AdmissionRecord> AdmissionPolicy::ListApprovals(
+std::vector<coordinator::AdmissionRecord> AdmissionPolicy::ListApprovals(
     const std::string& key_fingerprint) const {
-  std::vector<AdmissionRecord> approvals;
-  for (const AdmissionRecord& admission : admissions) {
-    const NodeName node = GetAdmittedNode(admission);
-    if (admission.action == AdmissionRecord::Action::kApproval &&
+  std::vector<coordinator::AdmissionRecord> approvals;
+  for (const coordinator::AdmissionRecord& admission : admissions) {
+    const station::NodeName node = GetAdmittedNode(admission);
+    if (admission.action == coordinator::AdmissionRecord::Action::kApproval &&
         admission.key_fingerprint == key_fingerprint && HasNode(node) &&
         !IsReplaced(node, admission.generation)) {
       approvals.push_back(admission);
@@ -60,9 +62,9 @@ std::vector<AdmissionRecord> AdmissionPolicy::ListApprovals(
 
 std::optional<uint32_t> AdmissionPolicy::FindExcludedSlot(const std::string& serial) const {
   std::optional<uint32_t> slot;
-  for (const ExclusionRecord& exclusion : status.exclusions) {
-    const AdmissionRecord* admission = FindAdmission({NodeRole::kDevice, exclusion.accusation.slot},
-                                                     exclusion.accusation.generation);
+  for (const coordinator::ExclusionRecord& exclusion : status.exclusions) {
+    const coordinator::AdmissionRecord* admission = FindAdmission(
+        {net::NodeRole::kDevice, exclusion.accusation.slot}, exclusion.accusation.generation);
     if (admission != nullptr && boost::iequals(admission->board_serial, serial)) {
       slot = admission->node_id;
     }
@@ -74,10 +76,13 @@ Result<uint32_t> AdmissionPolicy::ChooseSlot(const std::string& serial) const {
   std::vector<uint32_t> excluded_slots;
   std::vector<uint32_t> unavailable_slots;
   for (uint32_t slot = 0; slot < status.devices.size(); ++slot) {
-    const DeviceState state = status.devices[slot].state;
-    if (state != DeviceState::kExcluded && state != DeviceState::kUnavailable) continue;
-    if (GetSerial({NodeRole::kDevice, slot}) == serial) return slot;
-    (state == DeviceState::kExcluded ? excluded_slots : unavailable_slots).push_back(slot);
+    const coordinator::DeviceState state = status.devices[slot].state;
+    if (state != coordinator::DeviceState::kExcluded &&
+        state != coordinator::DeviceState::kUnavailable)
+      continue;
+    if (GetSerial({net::NodeRole::kDevice, slot}) == serial) return slot;
+    (state == coordinator::DeviceState::kExcluded ? excluded_slots : unavailable_slots)
+        .push_back(slot);
   }
   if (!excluded_slots.empty()) return excluded_slots[0];
   if (unavailable_slots.size() == 1) return unavailable_slots[0];
@@ -87,29 +92,29 @@ Result<uint32_t> AdmissionPolicy::ChooseSlot(const std::string& serial) const {
                                                            fmt::join(unavailable_slots, ", ")));
 }
 
-Result<AdmissionRecord> AdmissionPolicy::PlanReinstatement(uint32_t slot,
-                                                           const std::string& reason) const {
+Result<coordinator::AdmissionRecord> AdmissionPolicy::PlanReinstatement(
+    uint32_t slot, const std::string& reason) const {
   if (reason.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "a reinstatement needs a reason for the record");
   }
   if (!status.slots[slot].is_excluded) {
     return MakeError(StatusCode::kConflict, "device {} is not excluded", slot);
   }
-  return AdmissionRecord{.node_id = slot,
-                         .generation = status.slots[slot].generation + 1,
-                         .action = AdmissionRecord::Action::kReinstatement,
-                         .board_serial = GetSerial({NodeRole::kDevice, slot}),
-                         .reason = reason};
+  return coordinator::AdmissionRecord{
+      .node_id = slot,
+      .generation = status.slots[slot].generation + 1,
+      .action = coordinator::AdmissionRecord::Action::kReinstatement,
+      .board_serial = GetSerial({net::NodeRole::kDevice, slot}),
+      .reason = reason};
 }
 
-Result<AdmissionRecord> AdmissionPolicy::PlanApproval(const NodeName& node,
-                                                      const std::string& serial,
-                                                      const std::string& key_fingerprint,
-                                                      const std::string& reason) const {
-  const bool is_coordinator = node.role == NodeRole::kCoordinator;
+Result<coordinator::AdmissionRecord> AdmissionPolicy::PlanApproval(
+    const station::NodeName& node, const std::string& serial, const std::string& key_fingerprint,
+    const std::string& reason) const {
+  const bool is_coordinator = node.role == net::NodeRole::kCoordinator;
   if (const auto approvals = ListApprovals(key_fingerprint); !approvals.empty()) {
     return MakeError(StatusCode::kConflict, "board {} is already approved as {}", serial,
-                     FormatNodeName(GetAdmittedNode(approvals[0])));
+                     station::FormatNodeName(GetAdmittedNode(approvals[0])));
   }
   if (const std::optional<uint32_t> slot = FindExcludedSlot(serial);
       slot && (is_coordinator || reason.empty())) {
@@ -118,18 +123,19 @@ Result<AdmissionRecord> AdmissionPolicy::PlanApproval(const NodeName& node,
                      is_coordinator ? "it cannot become a coordinator"
                                     : "its approval needs a reason for the record");
   }
-  if (is_coordinator && status.coordinators[node.id].state != CoordinatorState::kUnavailable) {
+  if (is_coordinator &&
+      status.coordinators[node.id].state != coordinator::CoordinatorState::kUnavailable) {
     return MakeError(StatusCode::kConflict,
                      "coordinator {} is running; switch it off, because the new board takes its "
                      "address",
                      node.id);
   }
-  return AdmissionRecord{.is_coordinator = is_coordinator,
-                         .node_id = node.id,
-                         .generation = GetGeneration(node) + 1,
-                         .board_serial = serial,
-                         .reason = reason,
-                         .key_fingerprint = key_fingerprint};
+  return coordinator::AdmissionRecord{.is_coordinator = is_coordinator,
+                                      .node_id = node.id,
+                                      .generation = GetGeneration(node) + 1,
+                                      .board_serial = serial,
+                                      .reason = reason,
+                                      .key_fingerprint = key_fingerprint};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -6,7 +6,7 @@
 #include "api/choice_formatter.h"
 #include "api/request_summary.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 // Lets clients and proxies tell a waiting stream from a dead connection.
@@ -14,15 +14,15 @@ constexpr auto kKeepAlivePeriod = std::chrono::seconds(1);
 
 class AnswerStream {
  public:
-  AnswerStream(const ApiContext& context, SharedRequest request, size_t streamed_token_count,
-               std::shared_ptr<HttpResponder> responder)
+  AnswerStream(const ApiContext& context, coordinator::SharedRequest request,
+               size_t streamed_token_count, std::shared_ptr<net::HttpResponder> responder)
       : model_(context.options.models->FindModel(request->model_digest)),
         request_(std::move(request)),
         responder_(std::move(responder)),
         formatter_(model_->codec, *request_),
         keep_alive_timer_(context.loop, kKeepAlivePeriod, [this] { WriteKeepAlive(); }),
         subscription_(context.log.SubscribeToRequest(
-            request_->id, [this](const RequestUpdate& update) { OnUpdate(update); })) {
+            request_->id, [this](const coordinator::RequestUpdate& update) { OnUpdate(update); })) {
     formatter_.SkipTokens(*request_, streamed_token_count);
   }
 
@@ -38,7 +38,7 @@ class AnswerStream {
   }
 
  private:
-  void OnUpdate(const RequestUpdate& update) {
+  void OnUpdate(const coordinator::RequestUpdate& update) {
     if (!update.status.IsOk()) {
       // This is not an outcome, so the client must see a broken stream and resume elsewhere.
       WriteComment("disconnecting: " + update.status.GetMessage());
@@ -64,7 +64,7 @@ class AnswerStream {
       // The client resumed after the last token, and still needs a finish reason.
       WriteChunk(formatter_.GetTokenCount());
     }
-    if (DecodeResponseOptions(request_->spec.api_options).includes_stream_usage) {
+    if (model::DecodeResponseOptions(request_->spec.api_options).includes_stream_usage) {
       WriteData(FormatJson(FormatUsageChunk(*model_, *request_)));
     }
     WriteData("[DONE]");
@@ -76,7 +76,7 @@ class AnswerStream {
   }
 
   bool HasNewProgress() const {
-    return pause_reason_.empty() && progress_.phase != RequestProgress::Phase::kNone &&
+    return pause_reason_.empty() && progress_.phase != coordinator::RequestProgress::Phase::kNone &&
            progress_ != written_progress_;
   }
 
@@ -84,7 +84,7 @@ class AnswerStream {
     written_pause_reason_ = pause_reason_;
     written_progress_ = progress_;
     if (!pause_reason_.empty()) return WriteComment("paused: " + pause_reason_);
-    WriteComment(request_->state == RequestState::kQueued ? "queued" : "running");
+    WriteComment(request_->state == coordinator::RequestState::kQueued ? "queued" : "running");
     if (const Json progress = FormatProgress(progress_); !progress.is_null()) {
       WriteComment("progress " + FormatJson(progress));
     }
@@ -104,25 +104,26 @@ class AnswerStream {
     has_recent_data_ = true;
   }
 
-  SharedModel model_;
-  SharedRequest request_;
-  std::shared_ptr<HttpResponder> responder_;
+  coordinator::SharedModel model_;
+  coordinator::SharedRequest request_;
+  std::shared_ptr<net::HttpResponder> responder_;
   ChoiceFormatter formatter_;  // Has had the tokens of this and of earlier connections.
   bool has_written_token_ = false;
   bool has_recent_data_ = false;
   std::string pause_reason_;
   std::string written_pause_reason_;
-  RequestProgress progress_;
-  RequestProgress written_progress_;
+  coordinator::RequestProgress progress_;
+  coordinator::RequestProgress written_progress_;
   PeriodicTimer keep_alive_timer_;
-  Subscription subscription_;
+  coordinator::Subscription subscription_;
 };
 
-HttpResponse MakeOutcomeResponse(const ServedModel& model, const RequestUpdate& update) {
+net::HttpResponse MakeOutcomeResponse(const coordinator::ServedModel& model,
+                                      const coordinator::RequestUpdate& update) {
   if (!update.status.IsOk()) return MakeErrorResponse(update.status);
   const std::optional<ApiError> error = FindOutcomeError(*update.request);
   if (!error) return MakeJsonResponse(FormatCompletion(model, *update.request));
-  HttpResponse response = MakeErrorResponse(*error);
+  net::HttpResponse response = MakeErrorResponse(*error);
   // The refusal timeout has already passed; automatic retries would multiply the wait.
   response.headers["x-should-retry"] = "false";
   return response;
@@ -131,42 +132,44 @@ HttpResponse MakeOutcomeResponse(const ServedModel& model, const RequestUpdate& 
 // Exists while the client of a non-streaming call is connected.
 class WholeAnswerCall {
  public:
-  WholeAnswerCall(const ApiContext& context, SharedRequest request,
-                  std::shared_ptr<HttpResponder> responder)
+  WholeAnswerCall(const ApiContext& context, coordinator::SharedRequest request,
+                  std::shared_ptr<net::HttpResponder> responder)
       : log_(context.log),
         model_(context.options.models->FindModel(request->model_digest)),
         request_(std::move(request)),
         responder_(std::move(responder)),
         subscription_(log_.SubscribeToRequest(
-            request_->id, [this](const RequestUpdate& update) { OnUpdate(update); })) {}
+            request_->id, [this](const coordinator::RequestUpdate& update) { OnUpdate(update); })) {
+  }
 
   ~WholeAnswerCall() {
     if (is_answered_ || !request_->spec.is_bound_to_connection) return;
     // If this fails, the assigner cancels the request once it has been unread for long enough.
-    log_.CancelRequest(request_->id, [](const Result<SharedRequest>&) {});
+    log_.CancelRequest(request_->id, [](const Result<coordinator::SharedRequest>&) {});
   }
 
  private:
-  void OnUpdate(const RequestUpdate& update) {
+  void OnUpdate(const coordinator::RequestUpdate& update) {
     if (update.status.IsOk() && !update.request->IsFinished()) return;
     is_answered_ = true;
-    HttpResponse response = MakeOutcomeResponse(*model_, update);
+    net::HttpResponse response = MakeOutcomeResponse(*model_, update);
     response.headers["x-request-id"] = request_->id;
     responder_->SendResponse(std::move(response));
   }
 
-  RequestLog& log_;
-  SharedModel model_;
-  SharedRequest request_;
-  std::shared_ptr<HttpResponder> responder_;
+  coordinator::RequestLog& log_;
+  coordinator::SharedModel model_;
+  coordinator::SharedRequest request_;
+  std::shared_ptr<net::HttpResponder> responder_;
   bool is_answered_ = false;
-  Subscription subscription_;
+  coordinator::Subscription subscription_;
 };
 
 }  // namespace
 
-void StreamAnswer(const ApiContext& context, const SharedRequest& request,
-                  size_t streamed_token_count, const std::shared_ptr<HttpResponder>& responder) {
+void StreamAnswer(const ApiContext& context, const coordinator::SharedRequest& request,
+                  size_t streamed_token_count,
+                  const std::shared_ptr<net::HttpResponder>& responder) {
   responder->StartStream({200,
                           {{"content-type", "text/event-stream; charset=utf-8"},
                            {"x-accel-buffering", "no"},
@@ -176,10 +179,10 @@ void StreamAnswer(const ApiContext& context, const SharedRequest& request,
   responder->SetWritableCallback([stream] { stream->WriteEvents(); });
 }
 
-void SendWholeAnswer(const ApiContext& context, const SharedRequest& request,
-                     const std::shared_ptr<HttpResponder>& responder) {
+void SendWholeAnswer(const ApiContext& context, const coordinator::SharedRequest& request,
+                     const std::shared_ptr<net::HttpResponder>& responder) {
   const auto call = std::make_shared<WholeAnswerCall>(context, request, responder);
   responder->SetWritableCallback([call] {});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

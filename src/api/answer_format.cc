@@ -2,62 +2,66 @@
 
 #include "api/choice_formatter.h"
 #include "api/request_summary.h"
-#include "model/request/generation_request.h"
+#include "model/request/inference_request.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
-Json FormatUsage(const RequestRecord& record) {
+Json FormatUsage(const coordinator::RequestRecord& record) {
   return {{"prompt_tokens", record.spec.prompt.size()},
           {"completion_tokens", record.answer.size()},
           {"total_tokens", record.spec.prompt.size() + record.answer.size()},
           {"prompt_tokens_details", {{"cached_tokens", record.cached_prompt_token_count}}}};
 }
 
-Json FormatEnvelope(const ServedModel& model, const RequestRecord& record,
+Json FormatEnvelope(const coordinator::ServedModel& model, const coordinator::RequestRecord& record,
                     std::string_view object) {
   return {{"id", record.id},
           {"object", object},
           {"created", record.created_unix_seconds},
           {"model", model.name},
-          {"system_fingerprint", FormatModelFingerprint(record.model_digest)},
+          {"system_fingerprint", coordinator::FormatModelFingerprint(record.model_digest)},
           {"seed", record.spec.parameters.sampling.seed}};
 }
 
-Json FormatChunkEnvelope(const ServedModel& model, const RequestRecord& record) {
-  const bool is_chat = DecodeResponseOptions(record.spec.api_options).is_chat;
+Json FormatChunkEnvelope(const coordinator::ServedModel& model,
+                         const coordinator::RequestRecord& record) {
+  const bool is_chat = model::DecodeResponseOptions(record.spec.api_options).is_chat;
   return FormatEnvelope(model, record, is_chat ? "chat.completion.chunk" : "text_completion");
 }
 
 }  // namespace
 
-std::optional<ApiError> FindOutcomeError(const RequestRecord& record) {
-  if (record.state == RequestState::kCancelled) {
+std::optional<ApiError> FindOutcomeError(const coordinator::RequestRecord& record) {
+  if (record.state == coordinator::RequestState::kCancelled) {
     return ApiError{409, "request_cancelled",
                     fmt::format("the request was cancelled{}{}",
                                 record.outcome_reason.empty() ? "" : ": ", record.outcome_reason)};
   }
-  if (record.state == RequestState::kRefused) {
+  if (record.state == coordinator::RequestState::kRefused) {
     return ApiError{503, "request_refused", "the request was refused: " + record.outcome_reason};
   }
   return std::nullopt;
 }
 
-Json FormatChunk(const ServedModel& model, const RequestRecord& record, Json choice) {
+Json FormatChunk(const coordinator::ServedModel& model, const coordinator::RequestRecord& record,
+                 Json choice) {
   Json chunk = FormatChunkEnvelope(model, record);
   chunk["choices"].push_back(std::move(choice));
   return chunk;
 }
 
-Json FormatUsageChunk(const ServedModel& model, const RequestRecord& record) {
+Json FormatUsageChunk(const coordinator::ServedModel& model,
+                      const coordinator::RequestRecord& record) {
   Json chunk = FormatChunkEnvelope(model, record);
   chunk["choices"] = Json::array();
   chunk["usage"] = FormatUsage(record);
   return chunk;
 }
 
-Json FormatCompletion(const ServedModel& model, const RequestRecord& record) {
-  const ResponseOptions response = DecodeResponseOptions(record.spec.api_options);
+Json FormatCompletion(const coordinator::ServedModel& model,
+                      const coordinator::RequestRecord& record) {
+  const model::ResponseOptions response = model::DecodeResponseOptions(record.spec.api_options);
   Json completion =
       FormatEnvelope(model, record, response.is_chat ? "chat.completion" : "text_completion");
   Json choice = ChoiceFormatter(model.codec, record).FormatMessage(record);
@@ -70,22 +74,24 @@ Json FormatCompletion(const ServedModel& model, const RequestRecord& record) {
   return completion;
 }
 
-Json FormatRequestState(const ServedModel& model, const RequestRecord& record) {
+Json FormatRequestState(const coordinator::ServedModel& model,
+                        const coordinator::RequestRecord& record) {
   const std::optional<ApiError> error = FindOutcomeError(record);
   Json state = FormatEnvelope(model, record, "request");
   state["state"] = GetRequestStateName(record.state);
   state["owner"] = FormatOptional(record.owner_id);
   state["token_ids"] = record.answer;
   ChoiceFormatter formatter(model.codec, record);
-  const AnswerDelta delta = formatter.SkipTokens(record, record.answer.size());
+  const model::AnswerDelta delta = formatter.SkipTokens(record, record.answer.size());
   state["text"] = delta.content;
   state.update(formatter.FormatChatMembers(record, delta, /*is_streamed=*/false));
   state["finish_reason"] = formatter.FormatFinishReason(record);
   state["model_digest"] = FormatHex(record.model_digest);
-  state["request"] = FormatReplayRequest(model.codec, record.spec.prompt, record.spec.parameters);
+  state["request"] =
+      model::FormatReplayRequest(model.codec, record.spec.prompt, record.spec.parameters);
   state["error"] = error ? FormatError(*error)["error"] : Json();
   state["usage"] = FormatUsage(record);
   return state;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -4,26 +4,30 @@
 #include <string>
 
 #include "api/json_response.h"
-#include "coordinator/log/records.h"
+#include "coordinator/control/state/records.h"
 #include "coordinator/models/model_catalog.h"
 #include "model/request/completion_request.h"
 
 // The JSON forms of a request's answer. All are pure functions of the committed record, so every
 // replica produces the same bytes.
 
-namespace codedlm {
+namespace codedlm::api {
 
 // Returns the error that ended `record`, if it was cancelled or refused.
-std::optional<ApiError> FindOutcomeError(const RequestRecord& record);
+std::optional<ApiError> FindOutcomeError(const coordinator::RequestRecord& record);
 
 // Returns the stream chunk that has `choice`, from ChoiceFormatter::FormatDelta.
-Json FormatChunk(const ServedModel& model, const RequestRecord& record, Json choice);
-Json FormatUsageChunk(const ServedModel& model, const RequestRecord& record);
+Json FormatChunk(const coordinator::ServedModel& model, const coordinator::RequestRecord& record,
+                 Json choice);
+Json FormatUsageChunk(const coordinator::ServedModel& model,
+                      const coordinator::RequestRecord& record);
 
 // Returns the non-streaming response for a complete answer.
-Json FormatCompletion(const ServedModel& model, const RequestRecord& record);
+Json FormatCompletion(const coordinator::ServedModel& model,
+                      const coordinator::RequestRecord& record);
 
 // Returns the body of GET /v1/requests/{id}.
-Json FormatRequestState(const ServedModel& model, const RequestRecord& record);
+Json FormatRequestState(const coordinator::ServedModel& model,
+                        const coordinator::RequestRecord& record);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -7,12 +7,12 @@
 #include "coordinator/registry/registry_replica.h"
 #include "net/http/path_pattern.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
-std::string_view GetBearerToken(const HttpRequest& request) {
+std::string_view GetBearerToken(const net::HttpRequest& request) {
   constexpr std::string_view kScheme = "Bearer ";
-  const std::string_view value = GetHeader(request.headers, "authorization");
+  const std::string_view value = net::GetHeader(request.headers, "authorization");
   return boost::algorithm::istarts_with(value, kScheme) ? value.substr(kScheme.size()) : "";
 }
 
@@ -28,18 +28,19 @@ std::string NormalizePath(const std::string& path) {
   return is_openai_path ? fmt::format("/v1{}", rest) : path;
 }
 
-HttpResponse MakePreflightResponse(const HttpRequest& request) {
+net::HttpResponse MakePreflightResponse(const net::HttpRequest& request) {
   return {204,
           {{"access-control-allow-methods", "GET, POST, DELETE"},
            {"access-control-allow-headers",
-            std::string(GetHeader(request.headers, "access-control-request-headers"))},
+            std::string(net::GetHeader(request.headers, "access-control-request-headers"))},
            {"access-control-max-age", "600"}}};
 }
 
-HttpResponse MakeUnroutedResponse(const HttpRequest& request, const std::string& allowed_methods) {
+net::HttpResponse MakeUnroutedResponse(const net::HttpRequest& request,
+                                       const std::string& allowed_methods) {
   const std::string message = fmt::format("there is no route {} {}", request.method, request.path);
   if (allowed_methods.empty()) return MakeErrorResponse({404, "unknown_route", message});
-  HttpResponse response = MakeErrorResponse(
+  net::HttpResponse response = MakeErrorResponse(
       {405, "method_not_allowed", fmt::format("{}; use {}", message, allowed_methods)});
   response.headers["allow"] = allowed_methods;
   return response;
@@ -47,7 +48,7 @@ HttpResponse MakeUnroutedResponse(const HttpRequest& request, const std::string&
 
 }  // namespace
 
-ApiHandler::ApiHandler(EventLoop& loop, RequestLog& log, ApiOptions options)
+ApiHandler::ApiHandler(EventLoop& loop, coordinator::RequestLog& log, ApiOptions options)
     : context_{loop, log, std::move(options)},
       administrator_key_digest_(ComputeKeyDigest(context_.options.config.api_key)) {
   AddRequestRoutes(context_, routes_);
@@ -59,7 +60,7 @@ ApiHandler::ApiHandler(EventLoop& loop, RequestLog& log, ApiOptions options)
   AddPageRoutes(context_, routes_);
 }
 
-void ApiHandler::CheckHeaders(const HttpRequest& request, bool has_body,
+void ApiHandler::CheckHeaders(const net::HttpRequest& request, bool has_body,
                               const std::string& client_address, CheckCallback on_checked) {
   const std::optional<std::string> user = FindUser(request);
   const std::string client = user ? "user " + *user : "address " + client_address;
@@ -70,7 +71,7 @@ void ApiHandler::CheckHeaders(const HttpRequest& request, bool has_body,
   }
   const std::string_view key = GetBearerToken(request);
   if (user == kAdministratorUser ||
-      (!key.starts_with(kUserKeyPrefix) && !key.starts_with(kMemberKeyPrefix))) {
+      (!key.starts_with(kUserKeyPrefix) && !key.starts_with(cooperative::kMemberKeyPrefix))) {
     return on_checked(FindRefusal(request, has_body, {}));
   }
   if (const Status access = context_.log.CheckStoreAccess(); !access.IsOk()) {
@@ -83,9 +84,10 @@ void ApiHandler::CheckHeaders(const HttpRequest& request, bool has_body,
       }));
 }
 
-void ApiHandler::HandleRequest(HttpRequest request, std::shared_ptr<HttpResponder> responder) {
+void ApiHandler::HandleRequest(net::HttpRequest request,
+                               std::shared_ptr<net::HttpResponder> responder) {
   auto resolution = ResolveRequest(request);
-  if (auto* response = std::get_if<HttpResponse>(&resolution)) {
+  if (auto* response = std::get_if<net::HttpResponse>(&resolution)) {
     return responder->SendResponse(std::move(*response));
   }
   auto& dispatch = std::get<Dispatch>(resolution);
@@ -99,7 +101,7 @@ void ApiHandler::HandleRequest(HttpRequest request, std::shared_ptr<HttpResponde
 }
 
 bool ApiHandler::TryTrackResponse(const std::string& user,
-                                  const std::shared_ptr<HttpResponder>& responder) {
+                                  const std::shared_ptr<net::HttpResponder>& responder) {
   if (user.empty() || user == kAdministratorUser) return true;
   auto& responses = open_responses_[user];
   std::erase_if(responses, [](const auto& response) { return response.expired(); });
@@ -108,32 +110,32 @@ bool ApiHandler::TryTrackResponse(const std::string& user,
   return true;
 }
 
-HttpResponse ApiHandler::MakeProtocolError(unsigned status, std::string message) {
+net::HttpResponse ApiHandler::MakeProtocolError(unsigned status, std::string message) {
   return MakeErrorResponse(
       {status, status == 429 ? "overloaded" : "invalid_http_request", std::move(message)});
 }
 
-std::optional<std::string> ApiHandler::FindUser(const HttpRequest& request) const {
+std::optional<std::string> ApiHandler::FindUser(const net::HttpRequest& request) const {
   const std::string_view key = GetBearerToken(request);
   if (key.empty()) return std::nullopt;
   // The time that a comparison of digests takes reveals nothing about a key.
   const Digest digest = ComputeKeyDigest(key);
   if (digest == administrator_key_digest_) return std::string(kAdministratorUser);
-  if (key.starts_with(kMemberKeyPrefix) && context_.options.registry != nullptr) {
+  if (key.starts_with(cooperative::kMemberKeyPrefix) && context_.options.registry != nullptr) {
     return context_.options.registry->FindUser(key);
   }
-  const std::optional<ApiKeyRecord> record = context_.log.FindApiKey(digest);
+  const std::optional<coordinator::ApiKeyRecord> record = context_.log.FindApiKey(digest);
   if (!record || record->is_revoked) return std::nullopt;
   return record->user;
 }
 
-std::variant<ApiHandler::Dispatch, HttpResponse> ApiHandler::ResolveRequest(
-    const HttpRequest& request) const {
+std::variant<ApiHandler::Dispatch, net::HttpResponse> ApiHandler::ResolveRequest(
+    const net::HttpRequest& request) const {
   if (request.method == "OPTIONS") return MakePreflightResponse(request);
   const std::string path = NormalizePath(request.path);
   std::string allowed_methods;
   for (const Route& route : routes_) {
-    const auto argument = MatchPath(route.path_pattern, path);
+    const auto argument = net::MatchPath(route.path_pattern, path);
     if (!argument) continue;
     if (route.method != request.method) {
       allowed_methods += fmt::format("{}{}", allowed_methods.empty() ? "" : ", ", route.method);
@@ -156,14 +158,15 @@ std::variant<ApiHandler::Dispatch, HttpResponse> ApiHandler::ResolveRequest(
   return MakeUnroutedResponse(request, allowed_methods);
 }
 
-std::optional<HttpResponse> ApiHandler::FindRefusal(const HttpRequest& request, bool has_body,
-                                                    const Status& store_status) const {
+std::optional<net::HttpResponse> ApiHandler::FindRefusal(const net::HttpRequest& request,
+                                                         bool has_body,
+                                                         const Status& store_status) const {
   const auto resolution = ResolveRequest(request);
-  if (const auto* response = std::get_if<HttpResponse>(&resolution)) {
+  if (const auto* response = std::get_if<net::HttpResponse>(&resolution)) {
     if (response->status != 401 || store_status.IsOk()) return *response;
     return MakeErrorResponse(store_status.AddContext("cannot check the API key"));
   }
-  const std::string_view encoding = GetHeader(request.headers, "content-encoding");
+  const std::string_view encoding = net::GetHeader(request.headers, "content-encoding");
   if (has_body && !encoding.empty() && !boost::algorithm::iequals(encoding, "identity")) {
     return MakeErrorResponse({415, "invalid_http_request",
                               fmt::format("a compressed body is not supported (Content-Encoding is "
@@ -177,4 +180,4 @@ std::optional<HttpResponse> ApiHandler::FindRefusal(const HttpRequest& request, 
   return std::nullopt;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

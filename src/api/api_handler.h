@@ -11,10 +11,10 @@
 #include "api/route.h"
 #include "net/http/http_server.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // Authenticates and rate-limits requests, and dispatches them to their routes.
-class ApiHandler final : public HttpHandler {
+class ApiHandler final : public net::HttpHandler {
  public:
   // For each user, and for each address in requests that do not have a known key.
   static constexpr uint32_t kRequestsPerSecond = 1000;
@@ -23,17 +23,18 @@ class ApiHandler final : public HttpHandler {
   static constexpr size_t kMaxOpenResponsesPerUser = 512;
 
   // `loop` and `log` must outlive the handler.
-  ApiHandler(EventLoop& loop, RequestLog& log, ApiOptions options);
+  ApiHandler(EventLoop& loop, coordinator::RequestLog& log, ApiOptions options);
 
   // Call before the first request.
   void AddRoutes(const std::vector<Route>& routes) {
     routes_.insert(routes_.end(), routes.begin(), routes.end());
   }
 
-  void CheckHeaders(const HttpRequest& request, bool has_body, const std::string& client_address,
-                    CheckCallback on_checked) override;
-  void HandleRequest(HttpRequest request, std::shared_ptr<HttpResponder> responder) override;
-  HttpResponse MakeProtocolError(unsigned status, std::string message) override;
+  void CheckHeaders(const net::HttpRequest& request, bool has_body,
+                    const std::string& client_address, CheckCallback on_checked) override;
+  void HandleRequest(net::HttpRequest request,
+                     std::shared_ptr<net::HttpResponder> responder) override;
+  net::HttpResponse MakeProtocolError(unsigned status, std::string message) override;
 
  private:
   struct Dispatch {
@@ -43,22 +44,24 @@ class ApiHandler final : public HttpHandler {
   };
 
   // Returns the user of the request's API key, according to this replica's mirror.
-  std::optional<std::string> FindUser(const HttpRequest& request) const;
+  std::optional<std::string> FindUser(const net::HttpRequest& request) const;
   // Returns the route if the request may use it, and otherwise the response.
-  std::variant<Dispatch, HttpResponse> ResolveRequest(const HttpRequest& request) const;
+  std::variant<Dispatch, net::HttpResponse> ResolveRequest(const net::HttpRequest& request) const;
   // `store_status` tells whether the mirror's API keys are current.
-  std::optional<HttpResponse> FindRefusal(const HttpRequest& request, bool has_body,
-                                          const Status& store_status) const;
+  std::optional<net::HttpResponse> FindRefusal(const net::HttpRequest& request, bool has_body,
+                                               const Status& store_status) const;
 
   // Counts `responder` against its user's limit for as long as it exists, if the limit allows.
-  bool TryTrackResponse(const std::string& user, const std::shared_ptr<HttpResponder>& responder);
+  bool TryTrackResponse(const std::string& user,
+                        const std::shared_ptr<net::HttpResponder>& responder);
 
   ApiContext context_;
   Digest administrator_key_digest_;
   std::vector<Route> routes_;
   RateLimiter rate_limiter_{kRequestsPerSecond, kRequestBurstSize};
-  std::map<std::string, std::vector<std::weak_ptr<HttpResponder>>> open_responses_;  // By user.
+  std::map<std::string, std::vector<std::weak_ptr<net::HttpResponder>>>
+      open_responses_;  // By user.
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::api

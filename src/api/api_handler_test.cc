@@ -4,65 +4,72 @@
 
 #include "api/api_key.h"
 #include "api/status_history.h"
-#include "testing/simulation/simulated_loop.h"
+#include "testing/fakes/simulated_loop.h"
 
 // Covers what a real station cannot be made to do on demand. tests/api/ covers the rest.
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
-using testing::_;
-using testing::EndsWith;
-using testing::HasSubstr;
-using testing::Not;
-using testing::Return;
+using ::testing::_;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::Return;
 
-class MockRequestLog : public RequestLog {
+class MockRequestLog : public coordinator::RequestLog {
  public:
-  MOCK_METHOD(void, SubmitRequest, (RequestSpec, std::string, RequestCallback), (override));
+  MOCK_METHOD(void, SubmitRequest, (coordinator::RequestSpec, std::string, RequestCallback),
+              (override));
   MOCK_METHOD(void, GetRequest, (std::string, RequestCallback), (override));
   MOCK_METHOD(void, CancelRequest, (std::string, RequestCallback), (override));
-  MOCK_METHOD(Subscription, SubscribeToRequest, (std::string, UpdateListener), (override));
-  MOCK_METHOD(std::vector<ListedRequest>, ListRequests, (), (const, override));
-  MOCK_METHOD(RequestProgress, GetProgress, (const RequestRecord&), (const, override));
-  MOCK_METHOD(void, PutRegistryEntry, (RegistryEntry, StatusCallback), (override));
-  MOCK_METHOD(const RegistryEntries&, GetRegistryEntries, (), (const, override));
+  MOCK_METHOD(coordinator::Subscription, SubscribeToRequest, (std::string, UpdateListener),
+              (override));
+  MOCK_METHOD(std::vector<coordinator::ListedRequest>, ListRequests, (), (const, override));
+  MOCK_METHOD(coordinator::RequestProgress, GetProgress, (const coordinator::RequestRecord&),
+              (const, override));
+  MOCK_METHOD(void, PutRegistryEntry, (coordinator::RegistryEntry, StatusCallback), (override));
+  MOCK_METHOD(const coordinator::RegistryEntries&, GetRegistryEntries, (), (const, override));
   MOCK_METHOD(void, AddApiKey, (std::string, const Digest&, StatusCallback), (override));
   MOCK_METHOD(void, RevokeApiKey, (std::string, StatusCallback), (override));
-  MOCK_METHOD(std::optional<ApiKeyRecord>, FindApiKey, (const Digest&), (const, override));
-  MOCK_METHOD(std::vector<ApiKeyRecord>, ListApiKeys, (), (const, override));
-  MOCK_METHOD(void, AddAdmission, (AdmissionRecord, StatusCallback), (override));
-  MOCK_METHOD(const std::vector<AdmissionRecord>&, GetAdmissions, (), (const, override));
+  MOCK_METHOD(std::optional<coordinator::ApiKeyRecord>, FindApiKey, (const Digest&),
+              (const, override));
+  MOCK_METHOD(std::vector<coordinator::ApiKeyRecord>, ListApiKeys, (), (const, override));
+  MOCK_METHOD(void, AddAdmission, (coordinator::AdmissionRecord, StatusCallback), (override));
+  MOCK_METHOD(const std::vector<coordinator::AdmissionRecord>&, GetAdmissions, (),
+              (const, override));
   MOCK_METHOD(void, SynchronizeMirror, (StatusCallback), (override));
   MOCK_METHOD(Status, CheckStoreAccess, (), (const, override));
-  MOCK_METHOD(StationStatus, GetStationStatus, (), (const, override));
-  MOCK_METHOD(std::optional<MaintenanceRecord>, GetMaintenanceRecord, (), (const, override));
+  MOCK_METHOD(coordinator::StationStatus, GetStationStatus, (), (const, override));
+  MOCK_METHOD(std::optional<coordinator::MaintenanceRecord>, GetMaintenanceRecord, (),
+              (const, override));
   MOCK_METHOD(void, UpdateMaintenanceRecord, (RecordUpdate, StatusCallback), (override));
-  MOCK_METHOD(void, SetGeneratorModel, (const Digest&, const CacheCapacity&), (override));
+  MOCK_METHOD(void, SetGeneratorModel, (const Digest&, const coordinator::CacheCapacity&),
+              (override));
   MOCK_METHOD(void, SetCoordinatorDrained, (bool), (override));
-  MOCK_METHOD(void, OnTokens, (std::vector<GeneratedToken>), (override));
-  MOCK_METHOD(void, OnStatus, (GeneratorStatus), (override));
-  MOCK_METHOD(void, OnAccusation, (Accusation), (override));
+  MOCK_METHOD(void, OnTokens, (std::vector<coordinator::GeneratedToken>), (override));
+  MOCK_METHOD(void, OnStatus, (coordinator::GeneratorStatus), (override));
+  MOCK_METHOD(void, OnAccusation, (coordinator::Accusation), (override));
   MOCK_METHOD(void, OnReplacementConnected, (uint32_t, uint32_t), (override));
 };
 
-struct SingleModelCatalog : ModelCatalog {
-  explicit SingleModelCatalog(ServedModel served)
-      : model(std::make_shared<ServedModel>(std::move(served))) {}
+struct SingleModelCatalog : coordinator::ModelCatalog {
+  explicit SingleModelCatalog(coordinator::ServedModel served)
+      : model(std::make_shared<coordinator::ServedModel>(std::move(served))) {}
 
-  SharedModel GetCurrentModel() const override { return model; }
-  SharedModel FindModel(const Digest& digest) const override {
+  coordinator::SharedModel GetCurrentModel() const override { return model; }
+  coordinator::SharedModel FindModel(const Digest& digest) const override {
     return digest == model->digest ? model : nullptr;
   }
 
-  SharedModel model;
+  coordinator::SharedModel model;
 };
 
-struct RecordingResponder : HttpResponder {
+struct RecordingResponder : net::HttpResponder {
   enum class Ending { kNone, kFinished, kAborted };
 
-  void SendResponse(HttpResponse value) override { response = std::move(value); }
-  void StartStream(HttpResponse value) override { response = std::move(value); }
+  void SendResponse(net::HttpResponse value) override { response = std::move(value); }
+  void StartStream(net::HttpResponse value) override { response = std::move(value); }
   void WriteStream(std::string_view bytes) override { response.body += bytes; }
   void FinishStream() override { ending = Ending::kFinished; }
   void AbortStream() override { ending = Ending::kAborted; }
@@ -73,30 +80,32 @@ struct RecordingResponder : HttpResponder {
     on_writable = std::move(callback);
   }
 
-  HttpResponse response{.status = 0};
+  net::HttpResponse response{.status = 0};
   Ending ending = Ending::kNone;
   size_t capacity = std::numeric_limits<size_t>::max();
   std::function<void()> on_writable;
 };
 
-class ApiHandlerTest : public testing::Test {
+class ApiHandlerTest : public ::testing::Test {
  protected:
   ApiHandlerTest() {
     ON_CALL(log_, GetRequest).WillByDefault([this](auto, auto on_done) {
-      on_done(SharedRequest(record_));
+      on_done(coordinator::SharedRequest(record_));
     });
     ON_CALL(log_, SubscribeToRequest).WillByDefault([this](auto, auto listener) {
       listener_ = listener;
-      return Subscription();
+      return coordinator::Subscription();
     });
-    ON_CALL(log_, GetStationStatus).WillByDefault(Return(StationStatus{.coordinators = {{}}}));
+    ON_CALL(log_, GetStationStatus)
+        .WillByDefault(Return(coordinator::StationStatus{.coordinators = {{}}}));
   }
   ~ApiHandlerTest() override { client_->on_writable = nullptr; }
 
-  const HttpResponse& SendRequest(HttpRequest request, const std::string& key = "secret") {
+  const net::HttpResponse& SendRequest(net::HttpRequest request,
+                                       const std::string& key = "secret") {
     request.headers["authorization"] = "bearer " + key;
     handler_.CheckHeaders(request, !request.body.empty(), "127.0.0.1",
-                          [this, request](std::optional<HttpResponse> refusal) {
+                          [this, request](std::optional<net::HttpResponse> refusal) {
                             if (refusal) return client_->SendResponse(*refusal);
                             handler_.HandleRequest(request, client_);
                           });
@@ -108,15 +117,16 @@ class ApiHandlerTest : public testing::Test {
     return MakeError(StatusCode::kResourceExhausted, "{} tokens do not fit", token_count);
   }
 
-  Scheduler scheduler_{1};
-  SimulatedLoop loop_{scheduler_, 0};
-  testing::NiceMock<MockRequestLog> log_;
+  testing::Scheduler scheduler_{1};
+  testing::SimulatedLoop loop_{scheduler_, 0};
+  ::testing::NiceMock<MockRequestLog> log_;
   SingleModelCatalog models_{
-      {.codec = *TextCodec::Load({}, 512, 100), .check_memory_fit = CheckMemoryFit}};
+      {.codec = *model::TextCodec::Load({}, 512, 100), .check_memory_fit = CheckMemoryFit}};
   ApiHandler handler_{loop_, log_, {.config = {.api_key = "secret"}, .models = &models_}};
-  std::shared_ptr<RequestRecord> record_ =
-      std::make_shared<RequestRecord>(RequestRecord{.id = "id", .state = RequestState::kRunning});
-  RequestLog::UpdateListener listener_;
+  std::shared_ptr<coordinator::RequestRecord> record_ =
+      std::make_shared<coordinator::RequestRecord>(
+          coordinator::RequestRecord{.id = "id", .state = coordinator::RequestState::kRunning});
+  coordinator::RequestLog::UpdateListener listener_;
   std::shared_ptr<RecordingResponder> client_ = std::make_shared<RecordingResponder>();
   const Status store_error_{StatusCode::kUnavailable, "no quorum"};
 };
@@ -125,7 +135,7 @@ TEST_F(ApiHandlerTest, SlowClientGetsEveryTokenAtItsOwnPace) {
   const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;
   client_->capacity = 1;
   record_->answer = {'a', 'b', 'c'};
-  record_->state = RequestState::kLengthReached;
+  record_->state = coordinator::RequestState::kLengthReached;
   listener_({.request = record_});
   scheduler_.RunFor(std::chrono::seconds(10));
   EXPECT_THAT(stream, Not(HasSubstr("id: 2")));
@@ -153,12 +163,12 @@ TEST_F(ApiHandlerTest, PauseReasonRepeatsAsOneCommentLine) {
 }
 
 TEST_F(ApiHandlerTest, ProgressFollowsTheStateCommentWhenItChanges) {
-  using Phase = RequestProgress::Phase;
+  using Phase = coordinator::RequestProgress::Phase;
   const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;
-  record_->state = RequestState::kQueued;
+  record_->state = coordinator::RequestState::kQueued;
   listener_({.request = record_, .progress = {Phase::kQueued, 3}});
   client_->on_writable();
-  record_->state = RequestState::kRunning;
+  record_->state = coordinator::RequestState::kRunning;
   listener_({.request = record_, .progress = {Phase::kPrompt, 0, 64, 100}});
   listener_({.request = record_, .progress = {Phase::kRecomputing, 0, 0, 120}});
   EXPECT_EQ(stream, R"(: queued
@@ -173,7 +183,7 @@ TEST_F(ApiHandlerTest, ProgressFollowsTheStateCommentWhenItChanges) {
 TEST_F(ApiHandlerTest, RefusalNeverReleasesHeldText) {
   record_->spec.parameters.stop_strings = {"xy"};
   record_->answer = {'x'};
-  record_->state = RequestState::kRefused;
+  record_->state = coordinator::RequestState::kRefused;
   const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;
   listener_({.request = record_});
   EXPECT_THAT(stream, HasSubstr(R"("finish_reason":null,"index":0,"logprobs":null,"text":"")"));
@@ -183,7 +193,7 @@ TEST_F(ApiHandlerTest, RefusalNeverReleasesHeldText) {
 
 TEST_F(ApiHandlerTest, RequestThatCanNeverFitIsNotSubmitted) {
   EXPECT_CALL(log_, SubmitRequest).Times(0);
-  const HttpResponse& response =
+  const net::HttpResponse& response =
       SendRequest({"POST", "/v1/completions", {}, R"({"prompt":"abc"})"});
   scheduler_.RunFor(std::chrono::seconds(1));
   EXPECT_EQ(response.status, 400);
@@ -191,20 +201,22 @@ TEST_F(ApiHandlerTest, RequestThatCanNeverFitIsNotSubmitted) {
 }
 
 TEST_F(ApiHandlerTest, LimitThatTheClientLeftOpenShrinksToTheMemory) {
-  EXPECT_CALL(log_, SubmitRequest).WillOnce([](const RequestSpec& spec, const auto&, const auto&) {
-    EXPECT_EQ(spec.parameters.max_token_count, 2);
-  });
+  EXPECT_CALL(log_, SubmitRequest)
+      .WillOnce([](const coordinator::RequestSpec& spec, const auto&, const auto&) {
+        EXPECT_EQ(spec.parameters.max_token_count, 2);
+      });
   SendRequest({"POST", "/v1/completions", {}, R"({"prompt":"a","max_tokens":-1})"});
   scheduler_.RunFor(std::chrono::seconds(1));
 }
 
 TEST_F(ApiHandlerTest, UserKeyIsCheckedAfterTheMirrorHasCaughtUp) {
   const std::string key = GenerateUserKey();
-  RequestLog::StatusCallback on_synchronized;
-  EXPECT_CALL(log_, SynchronizeMirror(_)).WillOnce(testing::SaveArg<0>(&on_synchronized));
-  ON_CALL(log_, FindApiKey).WillByDefault(Return(ApiKeyRecord{.user = "u"}));
-  const HttpResponse& response = SendRequest({.path = "/v1/models"}, key);
-  ON_CALL(log_, FindApiKey).WillByDefault(Return(ApiKeyRecord{.user = "u", .is_revoked = true}));
+  coordinator::RequestLog::StatusCallback on_synchronized;
+  EXPECT_CALL(log_, SynchronizeMirror(_)).WillOnce(::testing::SaveArg<0>(&on_synchronized));
+  ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
+  const net::HttpResponse& response = SendRequest({.path = "/v1/models"}, key);
+  ON_CALL(log_, FindApiKey)
+      .WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u", .is_revoked = true}));
   on_synchronized({});
   EXPECT_EQ(response.status, 401);
 }
@@ -217,7 +229,7 @@ TEST_F(ApiHandlerTest, UnknownKeyIsNotCalledInvalidWhileTheStoreIsUnreachable) {
 }
 
 TEST_F(ApiHandlerTest, OneUserCannotOccupyEveryConnection) {
-  ON_CALL(log_, FindApiKey).WillByDefault(Return(ApiKeyRecord{.user = "u"}));
+  ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
   std::vector<std::shared_ptr<RecordingResponder>> open_responders;
   while (open_responders.size() < ApiHandler::kMaxOpenResponsesPerUser) {
     ASSERT_EQ(SendRequest({.path = "/v1/models"}, "key").status, 200);
@@ -248,16 +260,16 @@ TEST(RateLimiterTest, LimitsEachClientSeparatelyAndRefills) {
 TEST(StatusHistoryTest, RateIgnoresOutagesAndRestarts) {
   StatusHistory history;
   for (const int token_count : {100, 110, -1, 500, 4}) {
-    CoordinatorReport report;
-    if (token_count >= 0) report.state = CoordinatorState::kReady;
+    coordinator::CoordinatorReport report;
+    if (token_count >= 0) report.state = coordinator::CoordinatorState::kReady;
     report.generator.counters.generated_tokens = std::max(token_count, 0);
     history.AddSample({.coordinators = {report}});
   }
   const Json body = history.FormatSamples();
   std::vector<double> rates;
   for (const Json& sample : body["samples"]) rates.push_back(sample["generated_per_second"]);
-  EXPECT_THAT(rates, testing::ElementsAre(0, 5, 0, 0, 2));
+  EXPECT_THAT(rates, ::testing::ElementsAre(0, 5, 0, 0, 2));
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::api

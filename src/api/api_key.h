@@ -8,7 +8,7 @@
 #include "base/digest.h"
 #include "base/random.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 inline constexpr std::string_view kUserKeyPrefix = "cdlm-user-";
 inline constexpr size_t kMaxUserNameSize = 64;
@@ -36,4 +36,4 @@ inline bool IsValidUserName(std::string_view name) {
          });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -10,25 +10,27 @@
 #include "model/model_config.h"
 #include "station/config.h"
 
-namespace codedlm {
-
+namespace codedlm::coordinator {
 class ModelChanger;
 class RegistryReplica;
+}  // namespace codedlm::coordinator
+
+namespace codedlm::api {
 
 struct ApiOptions {
-  CoordinatorConfig config;
-  RegistryReplica* registry = nullptr;  // Null outside a cooperative.
+  station::CoordinatorConfig config;
+  coordinator::RegistryReplica* registry = nullptr;  // Null outside a cooperative.
   // Both outlive the server.
-  const ModelCatalog* models = nullptr;
-  ModelChanger* model_changer = nullptr;
+  const coordinator::ModelCatalog* models = nullptr;
+  coordinator::ModelChanger* model_changer = nullptr;
   // Holds the files that this coordinator's accusations name.
   std::filesystem::path evidence_directory;
   // Returns an error, with the numbers, if the station's memory cannot hold such a model.
-  std::function<Status(const ModelConfig&)> check_model_fit;
+  std::function<Status(const model::ModelConfig&)> check_model_fit;
   // As EtcdStore::AcceptLoss.
   std::function<Result<std::string>()> accept_store_loss;
   // As HealthExchange::ListMembers.
-  std::function<std::vector<FleetMember>()> list_fleet_members;
+  std::function<std::vector<coordinator::FleetMember>()> list_fleet_members;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::api

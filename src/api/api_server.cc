@@ -5,12 +5,13 @@
 #include "api/https_certificate.h"
 #include "net/asio_event_loop.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
-Result<std::unique_ptr<ApiServer>> ApiServer::Start(AsioEventLoop& loop, RequestLog& log,
+Result<std::unique_ptr<ApiServer>> ApiServer::Start(net::AsioEventLoop& loop,
+                                                    coordinator::RequestLog& log,
                                                     ApiOptions options) {
-  const CoordinatorConfig& config = options.config;
-  HttpServerOptions http_options{
+  const station::CoordinatorConfig& config = options.config;
+  net::HttpServerOptions http_options{
       .endpoint = {config.listen_address, config.GetOwnAddress().api_port},
       // A page fails over to the other coordinators, which are other origins. Allowing any origin
       // is safe because browsers never attach an API key by themselves.
@@ -27,12 +28,13 @@ Result<std::unique_ptr<ApiServer>> ApiServer::Start(AsioEventLoop& loop, Request
   server->handler_ = std::make_unique<ApiHandler>(loop, log, std::move(options));
   server->handler_->AddRoutes(server->certificate_->MakeRoutes());
   server->handler_->AddRoutes(MakeBoardRoutes(*server->boards_, log));
-  CODEDLM_ASSIGN_OR_RETURN(server->http_server_,
-                           HttpServer::Start(loop, std::move(http_options), *server->handler_));
+  CODEDLM_ASSIGN_OR_RETURN(
+      server->http_server_,
+      net::HttpServer::Start(loop, std::move(http_options), *server->handler_));
   return server;
 }
 
-ApiServer::ApiServer(RequestLog& log, const CoordinatorConfig& config)
+ApiServer::ApiServer(coordinator::RequestLog& log, const station::CoordinatorConfig& config)
     : certificate_(std::make_unique<HttpsCertificate>(config)),
       boards_(std::make_unique<BoardService>(log, config)) {}
 
@@ -40,4 +42,4 @@ ApiServer::~ApiServer() = default;
 
 bool ApiServer::HasExpiringCertificate() const { return certificate_->IsExpiring(); }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

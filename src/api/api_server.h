@@ -3,10 +3,10 @@
 #include <memory>
 
 #include "api/api_options.h"
-#include "coordinator/log/request_log.h"
+#include "coordinator/control/log/request_log.h"
 #include "net/http/http_server.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 class ApiHandler;
 class BoardService;
@@ -16,20 +16,20 @@ class HttpsCertificate;
 class ApiServer {
  public:
   // Listens on the API port of `options.config`. `loop` and `log` must outlive the server.
-  static Result<std::unique_ptr<ApiServer>> Start(AsioEventLoop& loop, RequestLog& log,
-                                                  ApiOptions options);
+  static Result<std::unique_ptr<ApiServer>> Start(net::AsioEventLoop& loop,
+                                                  coordinator::RequestLog& log, ApiOptions options);
   ~ApiServer();
 
   uint16_t GetPort() const { return http_server_->GetPort(); }
   bool HasExpiringCertificate() const;
 
  private:
-  ApiServer(RequestLog& log, const CoordinatorConfig& config);
+  ApiServer(coordinator::RequestLog& log, const station::CoordinatorConfig& config);
 
   std::unique_ptr<HttpsCertificate> certificate_;
   std::unique_ptr<BoardService> boards_;
   std::unique_ptr<ApiHandler> handler_;
-  std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<net::HttpServer> http_server_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -3,32 +3,32 @@
 #include "api/board_service.h"
 #include "api/json_response.h"
 #include "api/status_format.h"
-#include "model/text/request_parameters.h"
+#include "model/request/parameter_reader.h"
 #include "station/certificates.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
-using Admissions = std::vector<AdmissionRecord>;
+using Admissions = std::vector<coordinator::AdmissionRecord>;
 
 constexpr size_t kMaxAdmissionReasonBytes = 500;
 constexpr size_t kMaxAdmissionPemBytes = 4096;
 
-Json FormatAdmission(const AdmissionRecord& admission) {
+Json FormatAdmission(const coordinator::AdmissionRecord& admission) {
   constexpr std::array kActionNames = {"setup", "approval", "reinstatement"};
-  return {{"node", FormatNodeName(GetAdmittedNode(admission))},
+  return {{"node", station::FormatNodeName(GetAdmittedNode(admission))},
           {"generation", admission.generation},
           {"action", kActionNames.at(static_cast<size_t>(admission.action))},
           {"serial", FormatOptionalText(admission.board_serial)},
           {"reason", FormatOptionalText(admission.reason)}};
 }
 
-Json FormatPendingBoard(const AdmissionPolicy& policy, const ReportingBoard& board) {
+Json FormatPendingBoard(const AdmissionPolicy& policy, const station::ReportingBoard& board) {
   const Result<uint32_t> slot = policy.ChooseSlot(board.serial);
   return {{"id", board.GetId()},
           {"serial", board.serial},
           {"address", board.address},
-          {"certificate", FormatCertificate(*board.certificate)},
+          {"certificate", station::FormatCertificate(*board.certificate)},
           {"default_device", slot.IsOk() ? Json(*slot) : Json()},
           {"excluded_from_device", FormatOptional(policy.FindExcludedSlot(board.serial))}};
 }
@@ -38,28 +38,29 @@ Json FormatBoards(const BoardService& service) {
   Json body = {{"accepts_boards", service.AcceptsBoards()},
                {"pending", Json::array()},
                {"admissions", Json::array()}};
-  const auto add_node = [&](const NodeName& node, std::string_view state) {
-    body["nodes"].push_back({{"role", GetRoleName(node.role)},
+  const auto add_node = [&](const station::NodeName& node, std::string_view state) {
+    body["nodes"].push_back({{"role", net::GetRoleName(node.role)},
                              {"id", node.id},
                              {"state", state},
                              {"generation", policy.GetGeneration(node)},
                              {"serial", FormatOptionalText(policy.GetSerial(node))}});
   };
-  for (uint32_t id = 0; const CoordinatorReport& report : policy.status.coordinators) {
-    add_node({NodeRole::kCoordinator, id++},
+  for (uint32_t id = 0; const coordinator::CoordinatorReport& report : policy.status.coordinators) {
+    add_node({net::NodeRole::kCoordinator, id++},
              kCoordinatorStateNames.at(static_cast<size_t>(report.state)));
   }
-  for (uint32_t id = 0; const DeviceReport& report : policy.status.devices) {
-    add_node({NodeRole::kDevice, id++}, kDeviceStateNames.at(static_cast<size_t>(report.state)));
+  for (uint32_t id = 0; const coordinator::DeviceReport& report : policy.status.devices) {
+    add_node({net::NodeRole::kDevice, id++},
+             kDeviceStateNames.at(static_cast<size_t>(report.state)));
   }
-  for (const ReportingBoard& board : service.ListPendingBoards()) {
+  for (const station::ReportingBoard& board : service.ListPendingBoards()) {
     if (!policy.ListApprovals(board.key_fingerprint).empty()) continue;
     body["pending"].push_back(FormatPendingBoard(policy, board));
   }
-  std::ranges::sort(policy.admissions, {}, [](const AdmissionRecord& admission) {
+  std::ranges::sort(policy.admissions, {}, [](const coordinator::AdmissionRecord& admission) {
     return std::tuple(!admission.is_coordinator, admission.node_id, admission.generation);
   });
-  for (const AdmissionRecord& admission : policy.admissions) {
+  for (const coordinator::AdmissionRecord& admission : policy.admissions) {
     body["admissions"].emplace_back(FormatAdmission(admission))["created"] =
         admission.created_unix_seconds;
   }
@@ -94,12 +95,12 @@ Result<Admissions> PlanRequestedApproval(const BoardService& service, const Rout
                            ParseAdmissionBody(call.request.body, {"device", "coordinator", "reason",
                                                                   "certificate", "https_chain"}));
   ApprovalRequest request{call.path_argument};
-  const StationStatus status = service.GetPolicy().status;
-  for (const auto& [role, count] : {std::pair(NodeRole::kDevice, status.slots.size()),
-                                    {NodeRole::kCoordinator, status.coordinators.size()}}) {
-    CODEDLM_ASSIGN_OR_RETURN(
-        const std::optional<int64_t> id,
-        ParameterReader(body).ReadInteger(GetRoleName(role), 0, static_cast<int64_t>(count) - 1));
+  const coordinator::StationStatus status = service.GetPolicy().status;
+  for (const auto& [role, count] : {std::pair(net::NodeRole::kDevice, status.slots.size()),
+                                    {net::NodeRole::kCoordinator, status.coordinators.size()}}) {
+    CODEDLM_ASSIGN_OR_RETURN(const std::optional<int64_t> id,
+                             model::ParameterReader(body).ReadInteger(
+                                 net::GetRoleName(role), 0, static_cast<int64_t>(count) - 1));
     if (id && request.node) return MakeParameterError("coordinator", "excludes 'device'");
     if (id) request.node = {role, static_cast<uint32_t>(*id)};
   }
@@ -125,8 +126,8 @@ Result<Admissions> PlanRequestedReinstatement(const BoardService& service, const
 }
 
 // Commits the records from `index` onwards, and then responds with all of them.
-void CommitAdmissions(RequestLog& log, const Admissions& admissions, size_t index,
-                      const std::shared_ptr<HttpResponder>& responder) {
+void CommitAdmissions(coordinator::RequestLog& log, const Admissions& admissions, size_t index,
+                      const std::shared_ptr<net::HttpResponder>& responder) {
   if (index < admissions.size()) {
     return log.AddAdmission(admissions[index], [=, &log](const Status& status) {
       if (!status.IsOk()) return responder->SendResponse(MakeErrorResponse(status));
@@ -140,7 +141,7 @@ void CommitAdmissions(RequestLog& log, const Admissions& admissions, size_t inde
 
 }  // namespace
 
-std::vector<Route> MakeBoardRoutes(const BoardService& service, RequestLog& log) {
+std::vector<Route> MakeBoardRoutes(const BoardService& service, coordinator::RequestLog& log) {
   const auto make_route = [&log](std::string_view method, std::string_view pattern, auto handle) {
     return Route{method, pattern, Access::kAdministrator, [&log, handle](const RouteCall& call) {
                    log.SynchronizeMirror([call, handle](const Status& status) {
@@ -165,4 +166,4 @@ std::vector<Route> MakeBoardRoutes(const BoardService& service, RequestLog& log)
       make_route("POST", "/v1/devices/*/reinstate", make_committer(PlanRequestedReinstatement))};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -3,43 +3,44 @@
 #include "station/config_parser.h"
 #include "station/cooperative_certificates.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
-Status BoardService::StartEnrollmentServer(AsioEventLoop& loop) {
+Status BoardService::StartEnrollmentServer(net::AsioEventLoop& loop) {
   if (!config_.has_https_chain) return {};
-  EnrollmentServerOptions options{.listen_address = config_.listen_address,
-                                  .coordinator_directory = config_.directory,
-                                  .station_host = config_.GetOwnAddress().host,
-                                  .make_reply = std::bind_front(&BoardService::MakeReply, this)};
-  CODEDLM_ASSIGN_OR_RETURN(server_, EnrollmentServer::Start(loop, std::move(options)));
+  station::EnrollmentServerOptions options{
+      .listen_address = config_.listen_address,
+      .coordinator_directory = config_.directory,
+      .station_host = config_.GetOwnAddress().host,
+      .make_reply = std::bind_front(&BoardService::MakeReply, this)};
+  CODEDLM_ASSIGN_OR_RETURN(server_, station::EnrollmentServer::Start(loop, std::move(options)));
   return {};
 }
 
-std::vector<ReportingBoard> BoardService::ListPendingBoards() const {
-  return server_ ? server_->ListBlankBoards() : std::vector<ReportingBoard>();
+std::vector<station::ReportingBoard> BoardService::ListPendingBoards() const {
+  return server_ ? server_->ListBlankBoards() : std::vector<station::ReportingBoard>();
 }
 
-Result<std::vector<AdmissionRecord>> BoardService::PlanApproval(
+Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
     const ApprovalRequest& request) const {
   if (!AcceptsBoards()) {
     return MakeError(StatusCode::kConflict,
                      "this station is in no cooperative, so swap boards with `codedlm replace`");
   }
   const AdmissionPolicy policy = GetPolicy();
-  CODEDLM_ASSIGN_OR_RETURN(const ReportingBoard board,
-                           FindBoard(ListPendingBoards(), request.board_name));
+  CODEDLM_ASSIGN_OR_RETURN(const station::ReportingBoard board,
+                           station::FindBoard(ListPendingBoards(), request.board_name));
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t id,
                            request.node ? request.node->id : policy.ChooseSlot(board.serial));
-  std::vector<AdmissionRecord> admissions;
-  if (request.node && request.node->role == NodeRole::kCoordinator) {
+  std::vector<coordinator::AdmissionRecord> admissions;
+  if (request.node && request.node->role == net::NodeRole::kCoordinator) {
     CODEDLM_ASSIGN_OR_RETURN(
         admissions.emplace_back(),
         policy.PlanApproval(*request.node, board.serial, board.key_fingerprint, request.reason));
     admissions[0].certificate = request.certificates.certificate;
     admissions[0].https_chain = request.certificates.https_chain;
     CODEDLM_RETURN_IF_ERROR(CheckCoordinatorCertificates(admissions[0]));
-    CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec,
-                             StationDirectory(config_.directory).ReadSpec());
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec,
+                             station::StationDirectory(config_.directory).ReadSpec());
     if (id >= spec.shared_board_count) return admissions;
   }
   CODEDLM_ASSIGN_OR_RETURN(admissions.emplace_back(),
@@ -47,63 +48,68 @@ Result<std::vector<AdmissionRecord>> BoardService::PlanApproval(
   return admissions;
 }
 
-Result<AdmissionRecord> BoardService::PlanDeviceApproval(const AdmissionPolicy& policy,
-                                                         const ReportingBoard& board, uint32_t slot,
-                                                         const std::string& reason) const {
+Result<coordinator::AdmissionRecord> BoardService::PlanDeviceApproval(
+    const AdmissionPolicy& policy, const station::ReportingBoard& board, uint32_t slot,
+    const std::string& reason) const {
+  CODEDLM_ASSIGN_OR_RETURN(coordinator::AdmissionRecord admission,
+                           policy.PlanApproval({net::NodeRole::kDevice, slot}, board.serial,
+                                               board.key_fingerprint, reason));
   CODEDLM_ASSIGN_OR_RETURN(
-      AdmissionRecord admission,
-      policy.PlanApproval({NodeRole::kDevice, slot}, board.serial, board.key_fingerprint, reason));
-  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey authority,
-                           ReadCertifiedKey(config_.credentials.device_ca_file,
-                                            config_.directory / kDeviceCaKeyFileName));
-  admission.certificate = FormatCertificate(
-      *CertifyNodeKey(authority, *X509_get0_pubkey(board.certificate.get()), NodeRole::kDevice,
-                      {slot, admission.generation}, "", board.serial));
+      const station::CertifiedKey authority,
+      station::ReadCertifiedKey(config_.credentials.device_ca_file,
+                                config_.directory / station::kDeviceCaKeyFileName));
+  admission.certificate = station::FormatCertificate(*station::CertifyNodeKey(
+      authority, *X509_get0_pubkey(board.certificate.get()), net::NodeRole::kDevice,
+      {slot, admission.generation}, "", board.serial));
   return admission;
 }
 
-Status BoardService::CheckCoordinatorCertificates(const AdmissionRecord& admission) const {
+Status BoardService::CheckCoordinatorCertificates(
+    const coordinator::AdmissionRecord& admission) const {
   CODEDLM_ASSIGN_OR_RETURN(const auto authority,
-                           ReadCertificate(config_.credentials.coordinator_ca_file));
-  CODEDLM_ASSIGN_OR_RETURN(const CertificateChain chain, ParseCertificates(admission.certificate));
+                           station::ReadCertificate(config_.credentials.coordinator_ca_file));
+  CODEDLM_ASSIGN_OR_RETURN(const station::CertificateChain chain,
+                           station::ParseCertificates(admission.certificate));
   const std::string expected_name =
-      FormatCommonName(NodeRole::kCoordinator, {admission.node_id, admission.generation});
-  if (!IsSignedBy(*chain[0], *authority) ||
-      GetSubjectAttribute(*chain[0], NID_commonName) != expected_name ||
-      GetKeyFingerprint(*chain[0]) != admission.key_fingerprint) {
+      net::FormatCommonName(net::NodeRole::kCoordinator, {admission.node_id, admission.generation});
+  if (!station::IsSignedBy(*chain[0], *authority) ||
+      station::GetSubjectAttribute(*chain[0], NID_commonName) != expected_name ||
+      station::GetKeyFingerprint(*chain[0]) != admission.key_fingerprint) {
     return MakeError(StatusCode::kInvalidArgument,
                      "expected a certificate of this station that names the board's key {}",
                      expected_name);
   }
-  return VerifyHttpsChain(admission.https_chain, *chain[0], *authority).GetStatus();
+  return station::VerifyHttpsChain(admission.https_chain, *chain[0], *authority).GetStatus();
 }
 
 // The operator's computer has admitted the first boards, before the store existed.
-void BoardService::RecordSetup(const ReportingBoard& board, const ReportedNode& node) {
-  const std::string name = FormatNodeName(node.name);
+void BoardService::RecordSetup(const station::ReportingBoard& board,
+                               const station::ReportedNode& node) {
+  const std::string name = station::FormatNodeName(node.name);
   if (!nodes_being_recorded_.insert(name).second) return;
   // After an error, the board's next report repeats this.
   log_.AddAdmission(
-      {.is_coordinator = node.name.role == NodeRole::kCoordinator,
+      {.is_coordinator = node.name.role == net::NodeRole::kCoordinator,
        .node_id = node.name.id,
        .generation = node.generation,
-       .action = AdmissionRecord::Action::kSetup,
+       .action = coordinator::AdmissionRecord::Action::kSetup,
        .board_serial = node.approved_serial,
        .key_fingerprint = board.key_fingerprint},
       guard_.WrapCallback([this, name](const Status&) { nodes_being_recorded_.erase(name); }));
 }
 
-Result<proto::EnrollmentReply> BoardService::MakeReply(const ReportingBoard& board) {
+Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingBoard& board) {
   CODEDLM_RETURN_IF_ERROR(log_.CheckStoreAccess());
   const AdmissionPolicy policy = GetPolicy();
   proto::EnrollmentReply reply;
   reply.set_is_settled(!board.nodes.empty());
   std::string states;
-  const auto add_state = [&](const NodeName& node, std::string_view state) {
-    states += fmt::format("{}{} as {}", states.empty() ? "" : " and ", state, FormatNodeName(node));
+  const auto add_state = [&](const station::NodeName& node, std::string_view state) {
+    states += fmt::format("{}{} as {}", states.empty() ? "" : " and ", state,
+                          station::FormatNodeName(node));
   };
-  for (const ReportedNode& node : board.nodes) {
-    const bool is_device = node.name.role == NodeRole::kDevice;
+  for (const station::ReportedNode& node : board.nodes) {
+    const bool is_device = node.name.role == net::NodeRole::kDevice;
     if (!policy.HasNode(node.name)) {
       add_state(node.name, "not configured");
     } else if (policy.IsReplaced(node.name, node.generation)) {
@@ -120,17 +126,17 @@ Result<proto::EnrollmentReply> BoardService::MakeReply(const ReportingBoard& boa
       reply.set_is_settled(false);
     }
   }
-  for (const AdmissionRecord& approval : policy.ListApprovals(board.key_fingerprint)) {
-    const NodeName node = GetAdmittedNode(approval);
-    if (std::ranges::count(board.nodes, node, &ReportedNode::name) > 0) continue;
+  for (const coordinator::AdmissionRecord& approval : policy.ListApprovals(board.key_fingerprint)) {
+    const station::NodeName node = GetAdmittedNode(approval);
+    if (std::ranges::count(board.nodes, node, &station::ReportedNode::name) > 0) continue;
     add_state(node, "approved");
-    CODEDLM_ASSIGN_OR_RETURN(
-        *reply.add_nodes_to_install(),
-        MakeNodeFiles(config_.directory, node, {approval.certificate, approval.https_chain}));
+    CODEDLM_ASSIGN_OR_RETURN(*reply.add_nodes_to_install(),
+                             station::MakeNodeFiles(config_.directory, node,
+                                                    {approval.certificate, approval.https_chain}));
   }
   if (states.empty()) states = "pending as " + board.GetId();
   reply.set_message("this board is " + states);
   return reply;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

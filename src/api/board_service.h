@@ -10,46 +10,49 @@
 #include "api/route.h"
 #include "station/boards/enrollment_server.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct ApprovalRequest {
-  std::string board_name;        // A serial number or an id.
-  std::optional<NodeName> node;  // The default is AdmissionPolicy::ChooseSlot.
+  std::string board_name;                 // A serial number or an id.
+  std::optional<station::NodeName> node;  // The default is AdmissionPolicy::ChooseSlot.
   std::string reason;
-  NodeCertificates certificates;  // For a coordinator, whose CA key only the operator has.
+  station::NodeCertificates certificates;  // For a coordinator, whose CA key only the operator has.
 };
 
 // A coordinator's part in admitting boards. It runs an enrollment server if the station belongs to
 // a cooperative. Use it on the loop of `log`.
 class BoardService {
  public:
-  BoardService(RequestLog& log, const CoordinatorConfig& config) : log_(log), config_(config) {}
+  BoardService(coordinator::RequestLog& log, const station::CoordinatorConfig& config)
+      : log_(log), config_(config) {}
 
-  Status StartEnrollmentServer(AsioEventLoop& loop);
+  Status StartEnrollmentServer(net::AsioEventLoop& loop);
 
   bool AcceptsBoards() const { return server_ != nullptr; }
   // The remaining methods read the mirror, which the caller synchronizes.
   AdmissionPolicy GetPolicy() const { return {log_.GetStationStatus(), log_.GetAdmissions()}; }
-  std::vector<ReportingBoard> ListPendingBoards() const;
+  std::vector<station::ReportingBoard> ListPendingBoards() const;
   // Returns two records for a board that runs a coordinator and a device.
-  Result<std::vector<AdmissionRecord>> PlanApproval(const ApprovalRequest& request) const;
+  Result<std::vector<coordinator::AdmissionRecord>> PlanApproval(
+      const ApprovalRequest& request) const;
 
  private:
-  Result<AdmissionRecord> PlanDeviceApproval(const AdmissionPolicy& policy,
-                                             const ReportingBoard& board, uint32_t slot,
-                                             const std::string& reason) const;
-  Status CheckCoordinatorCertificates(const AdmissionRecord& admission) const;
-  Result<proto::EnrollmentReply> MakeReply(const ReportingBoard& board);
-  void RecordSetup(const ReportingBoard& board, const ReportedNode& node);
+  Result<coordinator::AdmissionRecord> PlanDeviceApproval(const AdmissionPolicy& policy,
+                                                          const station::ReportingBoard& board,
+                                                          uint32_t slot,
+                                                          const std::string& reason) const;
+  Status CheckCoordinatorCertificates(const coordinator::AdmissionRecord& admission) const;
+  Result<proto::EnrollmentReply> MakeReply(const station::ReportingBoard& board);
+  void RecordSetup(const station::ReportingBoard& board, const station::ReportedNode& node);
 
-  RequestLog& log_;
-  const CoordinatorConfig config_;
-  std::unique_ptr<EnrollmentServer> server_;
+  coordinator::RequestLog& log_;
+  const station::CoordinatorConfig config_;
+  std::unique_ptr<station::EnrollmentServer> server_;
   std::set<std::string> nodes_being_recorded_;
   CallbackGuard guard_;
 };
 
 // `service` and `log` must outlive the routes.
-std::vector<Route> MakeBoardRoutes(const BoardService& service, RequestLog& log);
+std::vector<Route> MakeBoardRoutes(const BoardService& service, coordinator::RequestLog& log);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -4,19 +4,20 @@
 
 #include <algorithm>
 
-#include "model/text/utf8.h"
+#include "base/utf8.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 constexpr size_t kCallIdBytes = 12;
 
-bool IsComplete(const RequestRecord& record) {
-  return record.state == RequestState::kStopped || record.state == RequestState::kLengthReached;
+bool IsComplete(const coordinator::RequestRecord& record) {
+  return record.state == coordinator::RequestState::kStopped ||
+         record.state == coordinator::RequestState::kLengthReached;
 }
 
-double ConvertLogprob(const TokenLogprob& entry) {
-  return static_cast<double>(entry.logprob) / SamplingParameters::kOne;
+double ConvertLogprob(const model::TokenLogprob& entry) {
+  return static_cast<double>(entry.logprob) / model::SamplingParameters::kOne;
 }
 
 // A part of a character is written as OpenAI does, so that different tokens have different names.
@@ -25,7 +26,7 @@ std::string FormatTokenName(std::string_view bytes) {
   return fmt::format("bytes:\\x{:02x}", fmt::join(ViewBytes(bytes), "\\x"));
 }
 
-Json FormatChatLogprob(const TextCodec& codec, const TokenLogprob& entry) {
+Json FormatChatLogprob(const model::TextCodec& codec, const model::TokenLogprob& entry) {
   const std::string_view bytes = codec.GetTokenSpelling(entry.token);
   Json result;
   result["token"] = FormatTokenName(bytes);
@@ -36,41 +37,44 @@ Json FormatChatLogprob(const TextCodec& codec, const TokenLogprob& entry) {
 
 }  // namespace
 
-ChoiceFormatter::ChoiceFormatter(const TextCodec& codec, const RequestRecord& record)
+ChoiceFormatter::ChoiceFormatter(const model::TextCodec& codec,
+                                 const coordinator::RequestRecord& record)
     : codec_(codec),
-      response_(DecodeResponseOptions(record.spec.api_options)),
+      response_(model::DecodeResponseOptions(record.spec.api_options)),
       parser_(codec, record.spec.parameters, response_) {}
 
-void ChoiceFormatter::ParseNextToken(const RequestRecord& record, AnswerDelta& delta) {
+void ChoiceFormatter::ParseNextToken(const coordinator::RequestRecord& record,
+                                     model::AnswerDelta& delta) {
   const TokenId token = record.answer[token_count_++];
   parser_.ParseToken(token, token_count_ == record.answer.size() && IsComplete(record), delta);
   character_count_ += std::ranges::count_if(codec_.GetTokenBytes(token),
                                             [](char byte) { return !IsContinuationByte(byte); });
 }
 
-AnswerDelta ChoiceFormatter::SkipTokens(const RequestRecord& record, size_t end_index) {
-  AnswerDelta delta;
+model::AnswerDelta ChoiceFormatter::SkipTokens(const coordinator::RequestRecord& record,
+                                               size_t end_index) {
+  model::AnswerDelta delta;
   while (token_count_ < end_index) ParseNextToken(record, delta);
   return delta;
 }
 
-Json ChoiceFormatter::FormatFinishReason(const RequestRecord& record) const {
+Json ChoiceFormatter::FormatFinishReason(const coordinator::RequestRecord& record) const {
   if (token_count_ < record.answer.size() || !IsComplete(record)) return nullptr;
-  if (record.state == RequestState::kLengthReached) return "length";
+  if (record.state == coordinator::RequestState::kLengthReached) return "length";
   return parser_.GetToolCallCount() > 0 ? "tool_calls" : "stop";
 }
 
-Json ChoiceFormatter::FormatChatMembers(const RequestRecord& record, const AnswerDelta& delta,
-                                        bool is_streamed) const {
+Json ChoiceFormatter::FormatChatMembers(const coordinator::RequestRecord& record,
+                                        const model::AnswerDelta& delta, bool is_streamed) const {
   Json members = Json::object();
   if (!delta.reasoning.empty()) members["reasoning_content"] = delta.reasoning;
   size_t index = parser_.GetToolCallCount() - delta.tool_calls.size();
-  for (const ToolCall& call : delta.tool_calls) {
+  for (const model::ToolCall& call : delta.tool_calls) {
     const Digest digest = Hasher().AddText(record.id).AddInteger(index).FinishDigest();
-    Json entry = {
-        {"id", "call_" + FormatHex(std::span(digest).first(kCallIdBytes))},
-        {"type", "function"},
-        {"function", {{"name", call.name}, {"arguments", FormatSpacedJson(call.arguments)}}}};
+    Json entry = {{"id", "call_" + FormatHex(std::span(digest).first(kCallIdBytes))},
+                  {"type", "function"},
+                  {"function",
+                   {{"name", call.name}, {"arguments", model::FormatSpacedJson(call.arguments)}}}};
     if (is_streamed) entry["index"] = index;
     members["tool_calls"].push_back(std::move(entry));
     ++index;
@@ -78,19 +82,20 @@ Json ChoiceFormatter::FormatChatMembers(const RequestRecord& record, const Answe
   return members;
 }
 
-void ChoiceFormatter::AppendLogprobs(const RequestRecord& record, Json& logprobs) const {
+void ChoiceFormatter::AppendLogprobs(const coordinator::RequestRecord& record,
+                                     Json& logprobs) const {
   const size_t count = record.spec.parameters.GetLogprobCount();
   const std::span entries = std::span(record.logprobs).subspan(token_count_ * count, count);
   if (response_.is_chat) {
     Json entry = FormatChatLogprob(codec_, entries.front());
     Json& top = entry["top_logprobs"] = Json::array();
-    for (const TokenLogprob& other : entries.subspan(1))
+    for (const model::TokenLogprob& other : entries.subspan(1))
       top.push_back(FormatChatLogprob(codec_, other));
     logprobs["content"].push_back(std::move(entry));
     return;
   }
   Json top;
-  for (const TokenLogprob& entry : entries) {
+  for (const model::TokenLogprob& entry : entries) {
     top.emplace(FormatTokenName(codec_.GetTokenSpelling(entry.token)), ConvertLogprob(entry));
   }
   logprobs["tokens"].push_back(FormatTokenName(codec_.GetTokenSpelling(entries.front().token)));
@@ -99,11 +104,11 @@ void ChoiceFormatter::AppendLogprobs(const RequestRecord& record, Json& logprobs
   logprobs["text_offset"].push_back(character_count_);
 }
 
-Json ChoiceFormatter::FormatChoice(const RequestRecord& record, size_t end_index,
+Json ChoiceFormatter::FormatChoice(const coordinator::RequestRecord& record, size_t end_index,
                                    bool is_streamed) {
   const size_t first_index = token_count_;
   Json choice = {{"index", 0}, {"logprobs", nullptr}};
-  AnswerDelta delta;
+  model::AnswerDelta delta;
   while (token_count_ < end_index) {
     if (record.spec.parameters.top_logprob_count) AppendLogprobs(record, choice["logprobs"]);
     ParseNextToken(record, delta);
@@ -124,4 +129,4 @@ Json ChoiceFormatter::FormatChoice(const RequestRecord& record, size_t end_index
   return choice;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

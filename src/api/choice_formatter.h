@@ -1,9 +1,9 @@
 #pragma once
 
-#include "coordinator/log/records.h"
+#include "coordinator/control/state/records.h"
 #include "model/request/answer_parser.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // Turns the tokens of one request, in order, into OpenAI's "choice" objects. Every call takes the
 // latest record of that request. Its output depends on the record alone, so every replica produces
@@ -11,38 +11,38 @@ namespace codedlm {
 class ChoiceFormatter {
  public:
   // `codec` must outlive this object.
-  ChoiceFormatter(const TextCodec& codec, const RequestRecord& record);
+  ChoiceFormatter(const model::TextCodec& codec, const coordinator::RequestRecord& record);
 
   // Of the tokens that have been formatted or skipped.
   size_t GetTokenCount() const { return token_count_; }
   // Advances to `end_index`, and returns what those tokens release.
-  AnswerDelta SkipTokens(const RequestRecord& record, size_t end_index);
+  model::AnswerDelta SkipTokens(const coordinator::RequestRecord& record, size_t end_index);
   // Returns a chunk's choice for the tokens up to `end_index`.
-  Json FormatDelta(const RequestRecord& record, size_t end_index) {
+  Json FormatDelta(const coordinator::RequestRecord& record, size_t end_index) {
     return FormatChoice(record, end_index, /*is_streamed=*/true);
   }
   // Returns the choice of a whole answer.
-  Json FormatMessage(const RequestRecord& record) {
+  Json FormatMessage(const coordinator::RequestRecord& record) {
     return FormatChoice(record, record.answer.size(), /*is_streamed=*/false);
   }
   // Null until the last token of a complete answer has been formatted or skipped.
-  Json FormatFinishReason(const RequestRecord& record) const;
+  Json FormatFinishReason(const coordinator::RequestRecord& record) const;
   // Returns the members "reasoning_content" and "tool_calls", each only if `delta` has any.
   // `delta` is the latest one.
-  Json FormatChatMembers(const RequestRecord& record, const AnswerDelta& delta,
+  Json FormatChatMembers(const coordinator::RequestRecord& record, const model::AnswerDelta& delta,
                          bool is_streamed) const;
 
  private:
-  Json FormatChoice(const RequestRecord& record, size_t end_index, bool is_streamed);
-  void ParseNextToken(const RequestRecord& record, AnswerDelta& delta);
+  Json FormatChoice(const coordinator::RequestRecord& record, size_t end_index, bool is_streamed);
+  void ParseNextToken(const coordinator::RequestRecord& record, model::AnswerDelta& delta);
   // Adds the entry of the next token.
-  void AppendLogprobs(const RequestRecord& record, Json& logprobs) const;
+  void AppendLogprobs(const coordinator::RequestRecord& record, Json& logprobs) const;
 
-  const TextCodec& codec_;
-  ResponseOptions response_;
-  AnswerParser parser_;
+  const model::TextCodec& codec_;
+  model::ResponseOptions response_;
+  model::AnswerParser parser_;
   size_t token_count_ = 0;
   size_t character_count_ = 0;  // Of the tokens' texts, for "text_offset".
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::api

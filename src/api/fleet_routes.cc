@@ -3,16 +3,17 @@
 #include "api/status_format.h"
 #include "net/http/http_client.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
-Json FormatFleetMember(const FleetMember& member) {
+Json FormatFleetMember(const coordinator::FleetMember& member) {
   const proto::HealthSummary& summary = member.summary;
-  const Result<ServerUrl> url = ParseServerUrl(summary.url());  // The fleet page links to it.
+  const Result<net::ServerUrl> url =
+      net::ParseServerUrl(summary.url());  // The fleet page links to it.
   Json body = {
       {"name", member.name},
       {"is_local", member.is_local},
-      {"url", url.IsOk() ? Json(FormatServerUrl(*url)) : Json()},
+      {"url", url.IsOk() ? Json(net::FormatServerUrl(*url)) : Json()},
       {"last_contact_seconds", FormatInUnit(member.silence_time, std::chrono::seconds(1))}};
   if (!member.is_reachable) {
     body["health"] = "unreachable";
@@ -20,7 +21,7 @@ Json FormatFleetMember(const FleetMember& member) {
         FormatHealthReasons({{"unreachable", "", "the station or the link to it is down"}});
     return body;
   }
-  body.update(FormatHealth(ReadStationHealth(summary)));
+  body.update(FormatHealth(coordinator::ReadStationHealth(summary)));
   body["devices"] = {{"ready", summary.ready_device_count()}, {"total", summary.device_count()}};
   body["requests"] = {{"running", summary.running_request_count()},
                       {"queued", summary.queued_request_count()}};
@@ -34,11 +35,12 @@ Json FormatFleetMember(const FleetMember& member) {
 void AddFleetRoutes(const ApiContext& context, std::vector<Route>& routes) {
   routes.push_back({"GET", "/v1/fleet", Access::kUser, [&](const RouteCall& call) {
                       Json stations = Json::array();
-                      for (const FleetMember& member : context.options.list_fleet_members()) {
+                      for (const coordinator::FleetMember& member :
+                           context.options.list_fleet_members()) {
                         stations.push_back(FormatFleetMember(member));
                       }
                       call.responder->SendResponse(MakeJsonResponse({{"stations", stations}}));
                     }});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

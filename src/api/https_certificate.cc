@@ -4,17 +4,17 @@
 
 #include "api/json_response.h"
 #include "base/file.h"
-#include "model/text/request_parameters.h"
+#include "base/parameter_error.h"
 #include "station/config_parser.h"
 #include "station/cooperative_certificates.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
-Result<TlsContext> HttpsCertificate::CreateServerContext() {
+Result<net::TlsContext> HttpsCertificate::CreateServerContext() {
   CODEDLM_ASSIGN_OR_RETURN(
-      TlsContext context,
-      CreateHttpsServerContext(config_.https_certificate_file, config_.https_key_file));
-  const std::filesystem::path installed_file = config_.directory / kHttpsChainFileName;
+      net::TlsContext context,
+      net::CreateHttpsServerContext(config_.https_certificate_file, config_.https_key_file));
+  const std::filesystem::path installed_file = config_.directory / station::kHttpsChainFileName;
   if (config_.https_certificate_file != config_.credentials.certificate_file ||
       !config_.has_https_chain) {
     return context;
@@ -40,12 +40,15 @@ bool HttpsCertificate::IsExpiring() const {
          *expiry_unix_seconds_ < Clock::to_time_t(Clock::now() + std::chrono::days(30));
 }
 
-Result<OpenSslPointer<X509>> HttpsCertificate::VerifyChain(std::string_view pem_chain) const {
-  const TlsCredentials& credentials = config_.credentials;
-  CODEDLM_ASSIGN_OR_RETURN(const auto certificate, ReadCertificate(credentials.certificate_file));
-  CODEDLM_ASSIGN_OR_RETURN(const auto authority, ReadCertificate(credentials.coordinator_ca_file));
-  CODEDLM_ASSIGN_OR_RETURN(auto server, VerifyHttpsChain(pem_chain, *certificate, *authority));
-  if (ListsHost(*server, config_.GetOwnAddress().host)) return server;
+Result<net::OpenSslPointer<X509>> HttpsCertificate::VerifyChain(std::string_view pem_chain) const {
+  const net::TlsCredentials& credentials = config_.credentials;
+  CODEDLM_ASSIGN_OR_RETURN(const auto certificate,
+                           station::ReadCertificate(credentials.certificate_file));
+  CODEDLM_ASSIGN_OR_RETURN(const auto authority,
+                           station::ReadCertificate(credentials.coordinator_ca_file));
+  CODEDLM_ASSIGN_OR_RETURN(auto server,
+                           station::VerifyHttpsChain(pem_chain, *certificate, *authority));
+  if (station::ListsHost(*server, config_.GetOwnAddress().host)) return server;
   return MakeError(StatusCode::kInvalidArgument, "the HTTPS certificate does not list the host {}",
                    config_.GetOwnAddress().host);
 }
@@ -55,16 +58,17 @@ Status HttpsCertificate::UseChainFile(const std::filesystem::path& path) {
   CODEDLM_ASSIGN_OR_RETURN(const auto server, VerifyChain(ViewText(chain)));
   if (SSL_CTX_use_certificate_chain_file(context_.get(), path.c_str()) != 1) {
     return MakeError(StatusCode::kInvalidArgument, "cannot load certificate {}: {}", path.string(),
-                     TakeOpenSslError());
+                     net::TakeOpenSslError());
   }
-  expiry_unix_seconds_ = GetExpiryUnixSeconds(*server);
+  expiry_unix_seconds_ = station::GetExpiryUnixSeconds(*server);
   return {};
 }
 
 Result<Json> HttpsCertificate::DescribeCertificate() const {
-  CODEDLM_ASSIGN_OR_RETURN(const auto node, ReadCertificate(config_.credentials.certificate_file));
+  CODEDLM_ASSIGN_OR_RETURN(const auto node,
+                           station::ReadCertificate(config_.credentials.certificate_file));
   return Json{{"expires", FormatOptional(expiry_unix_seconds_)},
-              {"node_certificate", FormatCertificate(*node)}};
+              {"node_certificate", station::FormatCertificate(*node)}};
 }
 
 Result<Json> HttpsCertificate::RenewCertificate(const std::string& request_body) {
@@ -93,4 +97,4 @@ std::vector<Route> HttpsCertificate::MakeRoutes() {
           {"POST", "/v1/https-certificate", Access::kAdministrator, handle}};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

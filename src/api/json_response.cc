@@ -1,8 +1,8 @@
 #include "api/json_response.h"
 
-#include "model/text/request_parameters.h"
+#include "base/parameter_error.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 std::string_view GetErrorType(unsigned http_status) {
@@ -42,12 +42,12 @@ Json FormatError(const ApiError& error) {
             {"code", error.code}}}};
 }
 
-HttpResponse MakeJsonResponse(const Json& body, unsigned status) {
+net::HttpResponse MakeJsonResponse(const Json& body, unsigned status) {
   return {status, {{"content-type", "application/json"}}, FormatJson(body) + '\n'};
 }
 
-HttpResponse MakeErrorResponse(const ApiError& error) {
-  HttpResponse response = MakeJsonResponse(FormatError(error), error.http_status);
+net::HttpResponse MakeErrorResponse(const ApiError& error) {
+  net::HttpResponse response = MakeJsonResponse(FormatError(error), error.http_status);
   if (error.http_status == 401) response.headers["www-authenticate"] = "Bearer";
   // OpenAI's clients retry a 409 unless told not to.
   if (error.http_status == 409) response.headers["x-should-retry"] = "false";
@@ -55,8 +55,8 @@ HttpResponse MakeErrorResponse(const ApiError& error) {
   return response;
 }
 
-HttpResponse MakeErrorResponse(const Status& error) {
+net::HttpResponse MakeErrorResponse(const Status& error) {
   return MakeErrorResponse(ConvertToApiError(error));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

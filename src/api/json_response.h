@@ -3,11 +3,11 @@
 #include <optional>
 #include <string>
 
+#include "base/json.h"
 #include "base/status.h"
-#include "model/text/json_input.h"
 #include "net/http/http_message.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct ApiError {
   unsigned http_status = 500;
@@ -22,9 +22,9 @@ ApiError ConvertToApiError(const Status& error);
 // Returns OpenAI's error object: {"error": {"message", "type", "param", "code"}}.
 Json FormatError(const ApiError& error);
 
-HttpResponse MakeJsonResponse(const Json& body, unsigned status = 200);
-HttpResponse MakeErrorResponse(const ApiError& error);
-HttpResponse MakeErrorResponse(const Status& error);
+net::HttpResponse MakeJsonResponse(const Json& body, unsigned status = 200);
+net::HttpResponse MakeErrorResponse(const ApiError& error);
+net::HttpResponse MakeErrorResponse(const Status& error);
 
 template <typename T>
 Json FormatOptional(const std::optional<T>& value) {
@@ -41,4 +41,4 @@ inline Json FormatOptionalText(const std::string& text) {
   return text.empty() ? Json() : Json(text);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

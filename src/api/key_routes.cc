@@ -2,10 +2,10 @@
 #include "api/json_response.h"
 #include "api/route.h"
 #include "base/base64.h"
+#include "base/parameter_error.h"
 #include "coordinator/registry/registry_replica.h"
-#include "model/text/request_parameters.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 Result<std::string> ParseUserName(const Json& value) {
@@ -27,7 +27,7 @@ Result<std::string> ParseKeyRequest(std::string_view text) {
   return ParseUserName(GetMember(body, "user"));
 }
 
-void CreateKey(RequestLog& log, const RouteCall& call) {
+void CreateKey(coordinator::RequestLog& log, const RouteCall& call) {
   const Result<std::string> user = ParseKeyRequest(call.request.body);
   if (!user.IsOk()) return call.responder->SendResponse(MakeErrorResponse(user.GetStatus()));
   const std::string key = GenerateUserKey();
@@ -39,7 +39,7 @@ void CreateKey(RequestLog& log, const RouteCall& call) {
                 });
 }
 
-void RevokeKey(RequestLog& log, const RouteCall& call) {
+void RevokeKey(coordinator::RequestLog& log, const RouteCall& call) {
   const Result<std::string> user = ParseUserName(call.path_argument);
   if (!user.IsOk()) return call.responder->SendResponse(MakeErrorResponse(user.GetStatus()));
   log.RevokeApiKey(*user, [responder = call.responder, user = *user](const Status& status) {
@@ -48,11 +48,11 @@ void RevokeKey(RequestLog& log, const RouteCall& call) {
   });
 }
 
-void ListKeys(RequestLog& log, const RouteCall& call) {
+void ListKeys(coordinator::RequestLog& log, const RouteCall& call) {
   log.SynchronizeMirror([&log, responder = call.responder](const Status& status) {
     if (!status.IsOk()) return responder->SendResponse(MakeErrorResponse(status));
     Json keys = Json::array();
-    for (const ApiKeyRecord& key : log.ListApiKeys()) {
+    for (const coordinator::ApiKeyRecord& key : log.ListApiKeys()) {
       keys.push_back({{"user", key.user},
                       {"created", key.created_unix_seconds},
                       {"is_revoked", key.is_revoked}});
@@ -61,18 +61,20 @@ void ListKeys(RequestLog& log, const RouteCall& call) {
   });
 }
 
-Result<RegistryUpdate> ParseRegistryRequest(std::string_view text) {
+Result<cooperative::RegistryUpdate> ParseRegistryRequest(std::string_view text) {
   CODEDLM_ASSIGN_OR_RETURN(const Json body, ParseJsonObject(text));
   const Json& message = GetMember(body, "message");
   const auto bytes = message.is_string() ? DecodeBase64(message.get<std::string>()) : std::nullopt;
   if (!bytes) return MakeParameterError("message", "a registry message in base64", message);
-  return DecodeRegistryUpdate(*bytes);
+  return cooperative::DecodeRegistryUpdate(*bytes);
 }
 
-void ExchangeRegistry(RegistryReplica* registry, const RouteCall& call) {
-  const auto send_reply = [responder = call.responder](const Result<RegistryUpdate>& reply) {
+void ExchangeRegistry(coordinator::RegistryReplica* registry, const RouteCall& call) {
+  const auto send_reply = [responder =
+                               call.responder](const Result<cooperative::RegistryUpdate>& reply) {
     responder->SendResponse(
-        reply.IsOk() ? MakeJsonResponse({{"message", EncodeBase64(EncodeRegistryUpdate(*reply))}})
+        reply.IsOk() ? MakeJsonResponse(
+                           {{"message", EncodeBase64(cooperative::EncodeRegistryUpdate(*reply))}})
                      : MakeErrorResponse(reply.GetStatus()));
   };
   if (registry == nullptr) {
@@ -80,7 +82,7 @@ void ExchangeRegistry(RegistryReplica* registry, const RouteCall& call) {
                                 "this coordinator belongs to no cooperative; run codedlm enroll, "
                                 "and install its directory again"));
   }
-  const Result<RegistryUpdate> request = ParseRegistryRequest(call.request.body);
+  const Result<cooperative::RegistryUpdate> request = ParseRegistryRequest(call.request.body);
   if (!request.IsOk()) return send_reply(request);
   registry->ExchangeRecords(*request, send_reply);
 }
@@ -88,7 +90,7 @@ void ExchangeRegistry(RegistryReplica* registry, const RouteCall& call) {
 }  // namespace
 
 void AddKeyRoutes(ApiContext& context, std::vector<Route>& routes) {
-  RequestLog& log = context.log;
+  coordinator::RequestLog& log = context.log;
   routes.push_back(
       {"POST", "/v1/registry", Access::kAdministrator,
        [&context](const RouteCall& call) { ExchangeRegistry(context.options.registry, call); }});
@@ -100,4 +102,4 @@ void AddKeyRoutes(ApiContext& context, std::vector<Route>& routes) {
                     [&log](const RouteCall& call) { RevokeKey(log, call); }});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

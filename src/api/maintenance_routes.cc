@@ -3,17 +3,17 @@
 #include "api/json_response.h"
 #include "api/route.h"
 #include "api/status_format.h"
+#include "base/parameter_error.h"
 #include "coordinator/models/model_changer.h"
-#include "model/text/request_parameters.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 // By proto::ModelProgress::State.
 constexpr std::array kModelStateNames = {"starting", "copying", "checking", "ready", "failed"};
 
 Json FormatModelDigest(const Digest& digest) {
-  return digest == kNoModel ? Json() : Json(FormatHex(digest));
+  return digest == coordinator::kNoModel ? Json() : Json(FormatHex(digest));
 }
 
 Json FormatModelProgress(const proto::ModelProgress& progress) {
@@ -27,12 +27,12 @@ Json FormatModelProgress(const proto::ModelProgress& progress) {
 }
 
 Json FormatMaintenance(const ApiContext& context) {
-  const StationStatus status = context.log.GetStationStatus();
-  const MaintenanceRecord& record = status.maintenance;
+  const coordinator::StationStatus status = context.log.GetStationStatus();
+  const coordinator::MaintenanceRecord& record = status.maintenance;
   const auto progress = context.options.model_changer->ListProgress(status);
   Json coordinators = Json::array();
   for (size_t id = 0; id < progress.size(); ++id) {
-    const CoordinatorReport& report = status.coordinators[id];
+    const coordinator::CoordinatorReport& report = status.coordinators[id];
     coordinators.push_back({{"id", id},
                             {"state", kCoordinatorStateNames.at(static_cast<size_t>(report.state))},
                             {"model_digest", FormatModelDigest(report.model_digest)},
@@ -40,7 +40,7 @@ Json FormatMaintenance(const ApiContext& context) {
   }
   uint32_t former_request_count = 0;
   for (const auto& [digest, count] : status.active_request_counts) {
-    if (record.model_digest != kNoModel && digest != record.model_digest)
+    if (record.model_digest != coordinator::kNoModel && digest != record.model_digest)
       former_request_count += count;
   }
   return {{"coordinator_id", status.coordinator_id},
@@ -58,7 +58,8 @@ Json FormatMaintenance(const ApiContext& context) {
 }
 
 // Every route of this file answers with the state after its change.
-RequestLog::StatusCallback MakeMaintenanceReply(const ApiContext& context, const RouteCall& call) {
+coordinator::RequestLog::StatusCallback MakeMaintenanceReply(const ApiContext& context,
+                                                             const RouteCall& call) {
   return [&context, responder = call.responder](const Status& status) {
     responder->SendResponse(status.IsOk() ? MakeJsonResponse(FormatMaintenance(context))
                                           : MakeErrorResponse(status));
@@ -67,12 +68,12 @@ RequestLog::StatusCallback MakeMaintenanceReply(const ApiContext& context, const
 
 Result<Digest> ParseModelDigest(const std::string& text) {
   const std::optional<Digest> digest = ParseHexDigest(text);
-  if (digest && digest != kNoModel) return *digest;
+  if (digest && digest != coordinator::kNoModel) return *digest;
   return MakeParameterError("digest", "a model digest of 64 hexadecimal digits", text);
 }
 
-Result<uint64_t> ParseByteCount(const HttpRequest& request, std::string_view header_name) {
-  const std::string_view text = GetHeader(request.headers, header_name);
+Result<uint64_t> ParseByteCount(const net::HttpRequest& request, std::string_view header_name) {
+  const std::string_view text = net::GetHeader(request.headers, header_name);
   uint64_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error == std::errc() && end == text.end()) return value;
@@ -81,7 +82,7 @@ Result<uint64_t> ParseByteCount(const HttpRequest& request, std::string_view hea
 
 Status StartInstallation(const ApiContext& context, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(const Digest digest, ParseModelDigest(call.path_argument));
-  const Result<ModelConfig> config = ParseModelConfig(call.request.body);
+  const Result<model::ModelConfig> config = model::ParseModelConfig(call.request.body);
   if (const Status status =
           config.IsOk() ? context.options.check_model_fit(*config) : config.GetStatus();
       !status.IsOk()) {
@@ -92,17 +93,18 @@ Status StartInstallation(const ApiContext& context, const RouteCall& call) {
   return {};
 }
 
-Status ReceiveModelChunk(const ApiContext& context, const RouteCall& call) {
+Status ReceiveModelFragment(const ApiContext& context, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(const Digest digest, ParseModelDigest(call.path_argument));
   CODEDLM_ASSIGN_OR_RETURN(const uint64_t offset, ParseByteCount(call.request, "upload-offset"));
   CODEDLM_ASSIGN_OR_RETURN(const uint64_t length, ParseByteCount(call.request, "upload-length"));
-  proto::ModelChunk chunk;
-  chunk.set_model_digest(std::string(ViewText(digest)));
-  chunk.set_offset(offset);
-  chunk.set_total_bytes(length);
+  proto::ModelFragment fragment;
+  fragment.set_model_digest(std::string(ViewText(digest)));
+  fragment.set_offset(offset);
+  fragment.set_total_bytes(length);
   const std::string& body = call.request.body;
-  context.options.model_changer->GetPreparer().AppendChunk(
-      chunk, ShareBytes(Bytes(body.begin(), body.end())), MakeMaintenanceReply(context, call));
+  context.options.model_changer->GetPreparer().AppendFragment(
+      fragment, MakeSharedBytes(Bytes(body.begin(), body.end())),
+      MakeMaintenanceReply(context, call));
   return {};
 }
 
@@ -110,7 +112,7 @@ Status SetDrain(const ApiContext& context, const RouteCall& call) {
   const bool is_drained = call.request.method == "POST";
   if (call.path_argument == "station") {
     context.log.UpdateMaintenanceRecord(
-        [is_drained](MaintenanceRecord& record) { record.is_drained = is_drained; },
+        [is_drained](coordinator::MaintenanceRecord& record) { record.is_drained = is_drained; },
         MakeMaintenanceReply(context, call));
     return {};
   }
@@ -140,9 +142,9 @@ void AddMaintenanceRoutes(ApiContext& context, std::vector<Route>& routes) {
   };
   add_route("GET", "/v1/maintenance", SendMaintenanceState);
   add_route("POST", "/v1/maintenance/models/*", StartInstallation);
-  add_route("POST", "/v1/maintenance/models/*/chunks", ReceiveModelChunk);
+  add_route("POST", "/v1/maintenance/models/*/chunks", ReceiveModelFragment);
   add_route("POST", "/v1/maintenance/drains/*", SetDrain);
   add_route("DELETE", "/v1/maintenance/drains/*", SetDrain);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -3,7 +3,7 @@
 
 #include "api/status_format.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 // Writes version 0.0.4 of the Prometheus text format.
@@ -51,8 +51,8 @@ class MetricSet {
   std::map<std::string, std::string> families_;  // The lines of each metric name.
 };
 
-void AddGeneratorMetrics(MetricSet& metrics, const GeneratorStatus& status) {
-  const GeneratorCounters& counters = status.counters;
+void AddGeneratorMetrics(MetricSet& metrics, const coordinator::GeneratorStatus& status) {
+  const coordinator::GeneratorCounters& counters = status.counters;
   metrics.AddCounter("generated_tokens", "Answer tokens computed.", counters.generated_tokens);
   metrics.AddCounter("prefilled_tokens", "Prompt tokens computed.", counters.prefilled_tokens);
   metrics.AddCounter("cached_tokens", "Tokens taken from the cache.", counters.cached_tokens);
@@ -83,8 +83,8 @@ void AddGeneratorMetrics(MetricSet& metrics, const GeneratorStatus& status) {
   metrics.AddGauge("resident_cache_bytes", "Bytes of resident cache.", status.resident_cache_bytes);
 }
 
-void AddRequestMetrics(MetricSet& metrics, const StationStatus& status) {
-  const LogCounters& counters = status.counters;
+void AddRequestMetrics(MetricSet& metrics, const coordinator::StationStatus& status) {
+  const coordinator::LogCounters& counters = status.counters;
   metrics.AddCounter("accepted_requests", "Requests acknowledged.", counters.accepted_requests);
   metrics.AddCounter("rejected_requests", "Requests rejected for a full queue or disk.",
                      counters.rejected_requests);
@@ -126,7 +126,8 @@ void AddBoardMetrics(MetricSet& metrics, const std::string& node, const BoardRea
                    {{"node", node}, {"version", board.version}});
 }
 
-void AddDeviceMetrics(MetricSet& metrics, const DeviceReport& device, const std::string& id) {
+void AddDeviceMetrics(MetricSet& metrics, const coordinator::DeviceReport& device,
+                      const std::string& id) {
   for (size_t state = 0; state < kDeviceStateNames.size(); ++state) {
     metrics.AddGauge("device_state", "1 for the device's current state.",
                      state == static_cast<size_t>(device.state),
@@ -150,13 +151,13 @@ void AddDeviceMetrics(MetricSet& metrics, const DeviceReport& device, const std:
   AddBoardMetrics(metrics, "device-" + id, device.board, device.silence_time);
 }
 
-void AddHealthMetrics(MetricSet& metrics, const StationHealth& health) {
-  for (size_t level = 0; level < kHealthLevelNames.size(); ++level) {
+void AddHealthMetrics(MetricSet& metrics, const coordinator::StationHealth& health) {
+  for (size_t level = 0; level < coordinator::kHealthLevelNames.size(); ++level) {
     metrics.AddGauge("station_health", "1 for the station's current health.",
                      level == static_cast<size_t>(health.level),
-                     {{"health", std::string(kHealthLevelNames[level])}});
+                     {{"health", std::string(coordinator::kHealthLevelNames[level])}});
   }
-  for (const HealthReason& reason : health.reasons) {
+  for (const coordinator::HealthReason& reason : health.reasons) {
     metrics.AddGauge("station_health_reason", "1 for each reason why the health is not ok.", 1,
                      {{"code", reason.code}, {"node", reason.node}});
   }
@@ -168,8 +169,9 @@ void AddHealthMetrics(MetricSet& metrics, const StationHealth& health) {
 
 }  // namespace
 
-std::string FormatMetrics(const StationStatus& status, const StationHealth& health, bool is_ready) {
-  const CoordinatorReport& coordinator = status.coordinators.at(status.coordinator_id);
+std::string FormatMetrics(const coordinator::StationStatus& status,
+                          const coordinator::StationHealth& health, bool is_ready) {
+  const coordinator::CoordinatorReport& coordinator = status.coordinators.at(status.coordinator_id);
   MetricSet metrics;
   metrics.AddGauge("ready", "1 while /healthz returns 200.", is_ready);
   metrics.AddGauge("leader", "1 on the store's leader.", coordinator.is_leader);
@@ -177,7 +179,7 @@ std::string FormatMetrics(const StationStatus& status, const StationHealth& heal
   AddRequestMetrics(metrics, status);
   AddHealthMetrics(metrics, health);
   for (size_t id = 0; id < status.coordinators.size(); ++id) {
-    const CoordinatorReport& report = status.coordinators[id];
+    const coordinator::CoordinatorReport& report = status.coordinators[id];
     AddBoardMetrics(metrics, fmt::format("coordinator-{}", id), report.board, report.silence_time);
   }
   for (size_t slot = 0; slot < status.devices.size(); ++slot) {
@@ -186,4 +188,4 @@ std::string FormatMetrics(const StationStatus& status, const StationHealth& heal
   return metrics.FormatText();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -1,7 +1,7 @@
 #include "api/json_response.h"
 #include "api/route.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes) {
   routes.push_back(
@@ -12,4 +12,4 @@ void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes) {
        }});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -1,11 +1,11 @@
 #include "api/pages/page_assets.h"
 #include "api/route.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 // No inline or outside code can run. Connections may go to the other coordinators.
-std::string FormatSecurityPolicy(const CoordinatorConfig& config) {
+std::string FormatSecurityPolicy(const station::CoordinatorConfig& config) {
   return fmt::format(
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self' "
       "{}; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
@@ -27,4 +27,4 @@ void AddPageRoutes(const ApiContext& context, std::vector<Route>& routes) {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::api {
 
 bool RateLimiter::TryAcquire(const std::string& client, TimePoint now) {
   if (refill_times_.size() >= kMaxClientCount && !refill_times_.contains(client)) {
@@ -18,4 +18,4 @@ bool RateLimiter::TryAcquire(const std::string& client, TimePoint now) {
   return true;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

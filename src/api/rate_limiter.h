@@ -6,7 +6,7 @@
 
 #include "base/event_loop.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // A token bucket for each client.
 class RateLimiter {
@@ -26,4 +26,4 @@ class RateLimiter {
   std::map<std::string, TimePoint> refill_times_;  // When each bucket is full again.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::api

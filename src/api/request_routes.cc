@@ -6,10 +6,10 @@
 #include "api/answer_format.h"
 #include "api/request_summary.h"
 #include "api/route.h"
+#include "base/parameter_error.h"
 #include "base/random.h"
-#include "model/text/request_parameters.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 constexpr size_t kMaxIdempotencyKeySize = 255;
@@ -23,30 +23,31 @@ uint64_t DrawSeed() {
 }
 
 struct ParsedRequest {
-  RequestSpec spec;
+  coordinator::RequestSpec spec;
   bool has_flexible_limit = false;
 };
 
-Result<ParsedRequest> ParseRequest(const RouteCall& call, const TextCodec& codec,
-                                   const RequestParserOptions& options) {
+Result<ParsedRequest> ParseRequest(const RouteCall& call, const model::TextCodec& codec,
+                                   const model::RequestParserOptions& options) {
   const std::string& body = call.request.body;
-  CODEDLM_ASSIGN_OR_RETURN(CompletionRequest request, ParseCompletionRequest(body, codec, options));
+  CODEDLM_ASSIGN_OR_RETURN(model::CompletionRequest request,
+                           model::ParseCompletionRequest(body, codec, options));
   // Whitespace and the order of members do not make a body different.
   const std::string canonical_body = FormatJson(*ParseJsonObject(body));
-  RequestSpec spec{
+  coordinator::RequestSpec spec{
       .user = call.user,
       .body_digest = ComputeDigest(ViewBytes(canonical_body)),
       .prompt = std::move(request.prompt_tokens),
       .parameters = std::move(request.parameters),
-      .api_options = EncodeResponseOptions(request.response),
+      .api_options = model::EncodeResponseOptions(request.response),
       // The client of such a call learns the request's id only with the answer.
       .is_bound_to_connection = !request.response.is_streamed &&
-                                GetHeader(call.request.headers, "idempotency-key").empty()};
+                                net::GetHeader(call.request.headers, "idempotency-key").empty()};
   return ParsedRequest{std::move(spec), request.has_flexible_limit};
 }
 
 // A flexible limit shrinks until the session fits the station's memory.
-Status FitToMemory(const ServedModel& model, ParsedRequest& request) {
+Status FitToMemory(const coordinator::ServedModel& model, ParsedRequest& request) {
   const size_t prompt_size = request.spec.prompt.size();
   uint32_t& limit = request.spec.parameters.max_token_count;
   const auto check_fit = [&](uint32_t count) {
@@ -64,14 +65,14 @@ Status FitToMemory(const ServedModel& model, ParsedRequest& request) {
 }
 
 // A request that is too long for the model or the station is not worth retrying, unlike a 429.
-HttpResponse MakeValidationResponse(const Status& error) {
+net::HttpResponse MakeValidationResponse(const Status& error) {
   if (error.GetCode() != StatusCode::kResourceExhausted) return MakeErrorResponse(error);
   return MakeErrorResponse(
       {400, "context_length_exceeded", error.GetMessage(), GetParameterName(error)});
 }
 
-Result<size_t> ParseLastEventId(const HttpRequest& request, size_t token_count) {
-  const std::string_view text = GetHeader(request.headers, "last-event-id");
+Result<size_t> ParseLastEventId(const net::HttpRequest& request, size_t token_count) {
+  const std::string_view text = net::GetHeader(request.headers, "last-event-id");
   size_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (text.empty() || (error == std::errc() && end == text.end() && value <= token_count)) {
@@ -82,19 +83,21 @@ Result<size_t> ParseLastEventId(const HttpRequest& request, size_t token_count) 
                             text);
 }
 
-bool IsVisible(const RequestRecord& request, const std::string& user) {
+bool IsVisible(const coordinator::RequestRecord& request, const std::string& user) {
   return user == request.spec.user || user == kAdministratorUser;
 }
 
 // Token ids have a meaning only in their own model's tokenizer.
-std::optional<ApiError> FindModelError(const ApiContext& context, const RequestRecord& request) {
+std::optional<ApiError> FindModelError(const ApiContext& context,
+                                       const coordinator::RequestRecord& request) {
   if (context.options.models->FindModel(request.model_digest)) return std::nullopt;
   const std::string message =
       fmt::format("request {} belongs to model {}, which this coordinator does not have",
-                  request.id, FormatModelFingerprint(request.model_digest));
-  const std::vector<CoordinatorReport> reports = context.log.GetStationStatus().coordinators;
-  const auto report =
-      std::ranges::find(reports, request.model_digest, &CoordinatorReport::model_digest);
+                  request.id, coordinator::FormatModelFingerprint(request.model_digest));
+  const std::vector<coordinator::CoordinatorReport> reports =
+      context.log.GetStationStatus().coordinators;
+  const auto report = std::ranges::find(reports, request.model_digest,
+                                        &coordinator::CoordinatorReport::model_digest);
   if (report == reports.end()) {
     return ApiError{410, "model_changed", message + "; no reachable coordinator can decode it"};
   }
@@ -108,11 +111,11 @@ class RequestRoutes {
   explicit RequestRoutes(ApiContext& context) : context_(context) {}
 
   // Tokenizing a large body takes long enough to delay heartbeats, so it runs in the background.
-  void CreateCompletion(RouteCall call, RequestKind kind) {
+  void CreateCompletion(RouteCall call, model::RequestKind kind) {
     if (const Status status = CheckSubmission(call.request); !status.IsOk()) {
       return call.responder->SendResponse(MakeErrorResponse(status));
     }
-    const SharedModel model = context_.options.models->GetCurrentModel();
+    const coordinator::SharedModel model = context_.options.models->GetCurrentModel();
     if (!model) return SendModelError(call, "the coordinator has no model yet");
     struct ParseJob {
       RouteCall call;
@@ -135,8 +138,8 @@ class RequestRoutes {
   void ListRequests(const RouteCall& call) {
     context_.log.SynchronizeMirror(guard_.WrapCallback([this, call](const Status& status) {
       if (!status.IsOk()) return call.responder->SendResponse(MakeErrorResponse(status));
-      std::vector<ListedRequest> requests = context_.log.ListRequests();
-      std::erase_if(requests, [&](const ListedRequest& listed) {
+      std::vector<coordinator::ListedRequest> requests = context_.log.ListRequests();
+      std::erase_if(requests, [&](const coordinator::ListedRequest& listed) {
         return !IsVisible(*listed.request, call.user);
       });
       call.responder->SendResponse(MakeJsonResponse(FormatRequestList(requests)));
@@ -144,17 +147,21 @@ class RequestRoutes {
   }
 
   void DescribeRequest(const RouteCall& call) {
-    FindRequest(call, [this, call](const SharedRequest& request) { SendState(call, *request); });
+    FindRequest(call, [this, call](const coordinator::SharedRequest& request) {
+      SendState(call, *request);
+    });
   }
 
   void ResumeStream(const RouteCall& call) {
-    FindRequest(call, [this, call](const SharedRequest& request) { StartStream(call, request); });
+    FindRequest(call, [this, call](const coordinator::SharedRequest& request) {
+      StartStream(call, request);
+    });
   }
 
   void CancelRequest(const RouteCall& call) {
-    FindRequest(call, [this, call](const SharedRequest& request) {
+    FindRequest(call, [this, call](const coordinator::SharedRequest& request) {
       context_.log.CancelRequest(
-          request->id, HandleErrors(call, [this, call](const SharedRequest& finished) {
+          request->id, HandleErrors(call, [this, call](const coordinator::SharedRequest& finished) {
             if (context_.options.models->FindModel(finished->model_digest))
               return SendState(call, *finished);
             call.responder->SendResponse(MakeJsonResponse(FormatRequestSummary({finished})));
@@ -163,10 +170,10 @@ class RequestRoutes {
   }
 
  private:
-  using SuccessCallback = std::function<void(const SharedRequest&)>;
+  using SuccessCallback = std::function<void(const coordinator::SharedRequest&)>;
 
-  Status CheckSubmission(const HttpRequest& request) const {
-    if (GetHeader(request.headers, "idempotency-key").size() > kMaxIdempotencyKeySize) {
+  Status CheckSubmission(const net::HttpRequest& request) const {
+    if (net::GetHeader(request.headers, "idempotency-key").size() > kMaxIdempotencyKeySize) {
       return MakeParameterError("Idempotency-Key",
                                 fmt::format("exceeds {} bytes", kMaxIdempotencyKeySize));
     }
@@ -181,17 +188,17 @@ class RequestRoutes {
     call.responder->SendResponse(MakeErrorResponse(Status(StatusCode::kUnavailable, message)));
   }
 
-  bool IsModelChanging(const ServedModel& model) const {
-    const MaintenanceRecord record =
-        context_.log.GetMaintenanceRecord().value_or(MaintenanceRecord());
-    return record.next_model_digest != kNoModel ||
-           (record.model_digest != kNoModel && record.model_digest != model.digest);
+  bool IsModelChanging(const coordinator::ServedModel& model) const {
+    const coordinator::MaintenanceRecord record =
+        context_.log.GetMaintenanceRecord().value_or(coordinator::MaintenanceRecord());
+    return record.next_model_digest != coordinator::kNoModel ||
+           (record.model_digest != coordinator::kNoModel && record.model_digest != model.digest);
   }
 
   // The model has changed between the tokenization of a request and its commit.
-  void RepeatCompletion(const RouteCall& call, RequestKind kind, const Digest& former_digest,
+  void RepeatCompletion(const RouteCall& call, model::RequestKind kind, const Digest& former_digest,
                         const Status& error) {
-    const SharedModel model = context_.options.models->GetCurrentModel();
+    const coordinator::SharedModel model = context_.options.models->GetCurrentModel();
     if (call.request.body.empty() || !model || model->digest == former_digest) {
       return SendModelError(call, error.GetMessage());
     }
@@ -199,47 +206,48 @@ class RequestRoutes {
   }
 
   // `call` has its body only during a model change.
-  void SubmitRequest(RouteCall call, RequestKind kind, const ServedModel& model,
+  void SubmitRequest(RouteCall call, model::RequestKind kind, const coordinator::ServedModel& model,
                      Result<ParsedRequest> parsed) {
     const Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
     if (!status.IsOk()) return call.responder->SendResponse(MakeValidationResponse(status));
     parsed->spec.prompt_model_digest = model.digest;
     unparsed_bytes_ += call.request.body.size();
     context_.log.SubmitRequest(
-        std::move(parsed->spec), std::string(GetHeader(call.request.headers, "idempotency-key")),
-        guard_.WrapCallback(
-            [this, call, kind, digest = model.digest](const Result<SharedRequest>& request) {
-              unparsed_bytes_ -= call.request.body.size();
-              if (request.IsOk()) return DeliverAnswer(call, *request);
-              if (request.GetStatus().GetCode() == StatusCode::kNotFound) {
-                return RepeatCompletion(call, kind, digest, request.GetStatus());
-              }
-              call.responder->SendResponse(MakeErrorResponse(request.GetStatus()));
-            }));
+        std::move(parsed->spec),
+        std::string(net::GetHeader(call.request.headers, "idempotency-key")),
+        guard_.WrapCallback([this, call, kind, digest = model.digest](
+                                const Result<coordinator::SharedRequest>& request) {
+          unparsed_bytes_ -= call.request.body.size();
+          if (request.IsOk()) return DeliverAnswer(call, *request);
+          if (request.GetStatus().GetCode() == StatusCode::kNotFound) {
+            return RepeatCompletion(call, kind, digest, request.GetStatus());
+          }
+          call.responder->SendResponse(MakeErrorResponse(request.GetStatus()));
+        }));
   }
 
-  void DeliverAnswer(const RouteCall& call, const SharedRequest& request) {
-    if (DecodeResponseOptions(request->spec.api_options).is_streamed) {
+  void DeliverAnswer(const RouteCall& call, const coordinator::SharedRequest& request) {
+    if (model::DecodeResponseOptions(request->spec.api_options).is_streamed) {
       return StartStream(call, request);
     }
     if (!RejectOtherModel(call, *request)) SendWholeAnswer(context_, request, call.responder);
   }
 
   // Returns whether it has answered `call` with an error.
-  bool RejectOtherModel(const RouteCall& call, const RequestRecord& request) const {
+  bool RejectOtherModel(const RouteCall& call, const coordinator::RequestRecord& request) const {
     const std::optional<ApiError> error = FindModelError(context_, request);
     if (error) call.responder->SendResponse(MakeErrorResponse(*error));
     return error.has_value();
   }
 
-  void StartStream(const RouteCall& call, const SharedRequest& request) {
+  void StartStream(const RouteCall& call, const coordinator::SharedRequest& request) {
     if (RejectOtherModel(call, *request)) return;
     const Result<size_t> offset = ParseLastEventId(call.request, request->answer.size());
     if (!offset.IsOk()) return call.responder->SendResponse(MakeErrorResponse(offset.GetStatus()));
     StreamAnswer(context_, request, *offset, call.responder);
   }
 
-  void SendState(const RouteCall& call, const RequestRecord& record) const {
+  void SendState(const RouteCall& call, const coordinator::RequestRecord& record) const {
     if (RejectOtherModel(call, record)) return;
     Json state =
         FormatRequestState(*context_.options.models->FindModel(record.model_digest), record);
@@ -253,19 +261,21 @@ class RequestRoutes {
         MakeError(StatusCode::kNotFound,
                   "there is no request {}; finished requests are kept for a limited time",
                   AbbreviateJson(call.path_argument));
-    context_.log.GetRequest(call.path_argument, [user = call.user, not_found,
-                                                 on_done = HandleErrors(call, std::move(on_found))](
-                                                    const Result<SharedRequest>& request) {
-      const bool is_hidden = request.IsOk()
-                                 ? !IsVisible(**request, user)
-                                 : request.GetStatus().GetCode() == StatusCode::kNotFound;
-      on_done(is_hidden ? not_found : request);
-    });
+    context_.log.GetRequest(
+        call.path_argument,
+        [user = call.user, not_found, on_done = HandleErrors(call, std::move(on_found))](
+            const Result<coordinator::SharedRequest>& request) {
+          const bool is_hidden = request.IsOk()
+                                     ? !IsVisible(**request, user)
+                                     : request.GetStatus().GetCode() == StatusCode::kNotFound;
+          on_done(is_hidden ? not_found : request);
+        });
   }
 
-  RequestLog::RequestCallback HandleErrors(const RouteCall& call, SuccessCallback on_success) {
+  coordinator::RequestLog::RequestCallback HandleErrors(const RouteCall& call,
+                                                        SuccessCallback on_success) {
     return guard_.WrapCallback([responder = call.responder, on_success = std::move(on_success)](
-                                   const Result<SharedRequest>& request) {
+                                   const Result<coordinator::SharedRequest>& request) {
       if (request.IsOk()) return on_success(*request);
       responder->SendResponse(MakeErrorResponse(request.GetStatus()));
     });
@@ -281,10 +291,10 @@ class RequestRoutes {
 void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes) {
   const auto requests = std::make_shared<RequestRoutes>(context);
   routes.push_back({"POST", "/v1/completions", Access::kUser, [requests](RouteCall call) {
-                      requests->CreateCompletion(std::move(call), RequestKind::kCompletion);
+                      requests->CreateCompletion(std::move(call), model::RequestKind::kCompletion);
                     }});
   routes.push_back({"POST", "/v1/chat/completions", Access::kUser, [requests](RouteCall call) {
-                      requests->CreateCompletion(std::move(call), RequestKind::kChat);
+                      requests->CreateCompletion(std::move(call), model::RequestKind::kChat);
                     }});
   routes.push_back({"GET", "/v1/requests", Access::kUser,
                     [requests](const RouteCall& call) { requests->ListRequests(call); }});
@@ -296,4 +306,4 @@ void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes) {
                     [requests](const RouteCall& call) { requests->CancelRequest(call); }});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -2,30 +2,30 @@
 
 #include "api/json_response.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 constexpr size_t kMaxListedFinishedCount = 1000;
 
 }  // namespace
 
-std::string_view GetRequestStateName(RequestState state) {
+std::string_view GetRequestStateName(coordinator::RequestState state) {
   switch (state) {
-    case RequestState::kQueued:
+    case coordinator::RequestState::kQueued:
       return "queued";
-    case RequestState::kRunning:
+    case coordinator::RequestState::kRunning:
       return "running";
-    case RequestState::kCancelled:
+    case coordinator::RequestState::kCancelled:
       return "cancelled";
-    case RequestState::kRefused:
+    case coordinator::RequestState::kRefused:
       return "refused";
     default:
       return "completed";
   }
 }
 
-Json FormatProgress(const RequestProgress& progress) {
-  using Phase = RequestProgress::Phase;
+Json FormatProgress(const coordinator::RequestProgress& progress) {
+  using Phase = coordinator::RequestProgress::Phase;
   if (progress.phase == Phase::kNone) return nullptr;
   if (progress.phase == Phase::kQueued) {
     return {{"phase", "queued"}, {"queue_position", progress.queue_position}};
@@ -35,13 +35,13 @@ Json FormatProgress(const RequestProgress& progress) {
           {"total_tokens", progress.total_token_count}};
 }
 
-Json FormatRequestSummary(const ListedRequest& listed) {
-  const RequestRecord& request = *listed.request;
+Json FormatRequestSummary(const coordinator::ListedRequest& listed) {
+  const coordinator::RequestRecord& request = *listed.request;
   return {{"id", request.id},
           {"object", "request"},
           {"user", request.spec.user},
           {"created", request.created_unix_seconds},
-          {"system_fingerprint", FormatModelFingerprint(request.model_digest)},
+          {"system_fingerprint", coordinator::FormatModelFingerprint(request.model_digest)},
           {"state", GetRequestStateName(request.state)},
           {"reason", FormatOptionalText(request.outcome_reason)},
           {"owner", FormatOptional(request.owner_id)},
@@ -51,10 +51,10 @@ Json FormatRequestSummary(const ListedRequest& listed) {
           {"completion_tokens", request.answer.size()}};
 }
 
-Json FormatRequestList(std::span<const ListedRequest> requests) {
+Json FormatRequestList(std::span<const coordinator::ListedRequest> requests) {
   Json data = Json::array();
   size_t finished_count = 0;
-  for (const ListedRequest& listed : requests) {
+  for (const coordinator::ListedRequest& listed : requests) {
     if (listed.request->IsFinished() && ++finished_count > kMaxListedFinishedCount) break;
     data.push_back(FormatRequestSummary(listed));
   }
@@ -62,4 +62,4 @@ Json FormatRequestList(std::span<const ListedRequest> requests) {
       {"object", "list"}, {"has_more", data.size() < requests.size()}, {"data", std::move(data)}};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

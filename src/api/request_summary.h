@@ -3,21 +3,21 @@
 #include <span>
 #include <string_view>
 
-#include "coordinator/log/request_log.h"
-#include "model/text/json_input.h"
+#include "base/json.h"
+#include "coordinator/control/log/request_log.h"
 
 // The JSON forms of a request that need no tokenizer, and so suit a request of any model.
 
-namespace codedlm {
+namespace codedlm::api {
 
-std::string_view GetRequestStateName(RequestState state);
+std::string_view GetRequestStateName(coordinator::RequestState state);
 
 // Returns null for Phase::kNone.
-Json FormatProgress(const RequestProgress& progress);
+Json FormatProgress(const coordinator::RequestProgress& progress);
 
-Json FormatRequestSummary(const ListedRequest& listed);
+Json FormatRequestSummary(const coordinator::ListedRequest& listed);
 
 // Returns the body of GET /v1/requests, from `requests` in the order of RequestLog::ListRequests.
-Json FormatRequestList(std::span<const ListedRequest> requests);
+Json FormatRequestList(std::span<const coordinator::ListedRequest> requests);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "api/api_options.h"
-#include "coordinator/log/request_log.h"
+#include "coordinator/control/log/request_log.h"
 #include "net/http/http_server.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // The user of the key in the coordinators' configuration.
 inline constexpr std::string_view kAdministratorUser = "admin";
@@ -18,15 +18,15 @@ inline constexpr std::string_view kAdministratorUser = "admin";
 // What all routes of one server use.
 struct ApiContext {
   EventLoop& loop;
-  RequestLog& log;
+  coordinator::RequestLog& log;
   ApiOptions options;
 };
 
 struct RouteCall {
-  HttpRequest request;
+  net::HttpRequest request;
   std::string path_argument;  // What the pattern's wildcard matched; any bytes.
   std::string user;           // Empty for a public route.
-  std::shared_ptr<HttpResponder> responder;
+  std::shared_ptr<net::HttpResponder> responder;
 };
 
 enum class Access { kPublic, kUser, kAdministrator };
@@ -47,4 +47,4 @@ void AddFleetRoutes(const ApiContext& context, std::vector<Route>& routes);
 void AddMaintenanceRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddPageRoutes(const ApiContext& context, std::vector<Route>& routes);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

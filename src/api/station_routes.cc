@@ -7,33 +7,35 @@
 #include "base/file.h"
 #include "model/request/completion_request.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
-Status CheckReadiness(const RequestLog& log, const StationStatus& status) {
+Status CheckReadiness(const coordinator::RequestLog& log,
+                      const coordinator::StationStatus& status) {
   CODEDLM_RETURN_IF_ERROR(log.CheckStoreAccess());
-  if (const CoordinatorReport& own = status.coordinators.at(status.coordinator_id);
-      own.state == CoordinatorState::kOtherModel) {
+  if (const coordinator::CoordinatorReport& own = status.coordinators.at(status.coordinator_id);
+      own.state == coordinator::CoordinatorState::kOtherModel) {
     return {StatusCode::kUnavailable, own.reason};
   }
-  if (status.is_coordinator_drained) return {StatusCode::kUnavailable, kDrainedReason};
+  if (status.is_coordinator_drained) return {StatusCode::kUnavailable, coordinator::kDrainedReason};
   if (status.pause_reason.empty()) return {};
   return {StatusCode::kUnavailable, status.pause_reason};
 }
 
-HttpResponse ReportHealth(const RequestLog& log) {
+net::HttpResponse ReportHealth(const coordinator::RequestLog& log) {
   const Status readiness = CheckReadiness(log, log.GetStationStatus());
   return readiness.IsOk() ? MakeJsonResponse({{"status", "ready"}}) : MakeErrorResponse(readiness);
 }
 
-HttpResponse ReportMetrics(const CoordinatorConfig& config, const RequestLog& log) {
-  const StationStatus status = log.GetStationStatus();
+net::HttpResponse ReportMetrics(const station::CoordinatorConfig& config,
+                                const coordinator::RequestLog& log) {
+  const coordinator::StationStatus status = log.GetStationStatus();
   return {200,
           {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
           FormatMetrics(status, AssessHealth(config, status), CheckReadiness(log, status).IsOk())};
 }
 
-Json FormatModel(const CoordinatorConfig& config, const ServedModel& model) {
+Json FormatModel(const station::CoordinatorConfig& config, const coordinator::ServedModel& model) {
   return {{"id", model.name},
           {"object", "model"},
           {"created", 0},
@@ -42,18 +44,18 @@ Json FormatModel(const CoordinatorConfig& config, const ServedModel& model) {
           {"vocabulary_size", model.codec.GetVocabularySize()},
           {"context_length", model.codec.GetContextLength()},
           // The coordinator has checked the defaults when it loaded the model.
-          {"request_defaults", *MergeRequestDefaults(model.codec, config.request_defaults)},
+          {"request_defaults", *model::MergeRequestDefaults(model.codec, config.request_defaults)},
           {"supports_chat", model.codec.GetChatSupport().IsOk()}};
 }
 
-HttpResponse ListModels(const ApiOptions& options) {
-  const SharedModel model = options.models->GetCurrentModel();
+net::HttpResponse ListModels(const ApiOptions& options) {
+  const coordinator::SharedModel model = options.models->GetCurrentModel();
   const Json models = model ? Json::array({FormatModel(options.config, *model)}) : Json::array();
   return MakeJsonResponse({{"object", "list"}, {"data", models}});
 }
 
-HttpResponse DescribeModel(const ApiOptions& options, const std::string& name) {
-  const SharedModel model = options.models->GetCurrentModel();
+net::HttpResponse DescribeModel(const ApiOptions& options, const std::string& name) {
+  const coordinator::SharedModel model = options.models->GetCurrentModel();
   if (model && name == model->name) return MakeJsonResponse(FormatModel(options.config, *model));
   return MakeErrorResponse({404, "model_not_found",
                             fmt::format("there is no model {}; this station serves \"{}\"",
@@ -63,10 +65,11 @@ HttpResponse DescribeModel(const ApiOptions& options, const std::string& name) {
 
 // Only a name from a committed exclusion becomes a path.
 Result<std::filesystem::path> FindEvidenceFile(const ApiContext& context, const std::string& name) {
-  const StationStatus status = context.log.GetStationStatus();
-  const auto exclusion = std::find_if(
-      status.exclusions.begin(), status.exclusions.end(),
-      [&](const ExclusionRecord& record) { return record.accusation.evidence_file_name == name; });
+  const coordinator::StationStatus status = context.log.GetStationStatus();
+  const auto exclusion = std::find_if(status.exclusions.begin(), status.exclusions.end(),
+                                      [&](const coordinator::ExclusionRecord& record) {
+                                        return record.accusation.evidence_file_name == name;
+                                      });
   if (exclusion == status.exclusions.end()) {
     return MakeError(StatusCode::kNotFound, "no exclusion has the evidence file {}",
                      AbbreviateJson(name));
@@ -82,13 +85,13 @@ Result<std::filesystem::path> FindEvidenceFile(const ApiContext& context, const 
 void SendEvidenceFile(const ApiContext& context, const RouteCall& call) {
   const auto path = FindEvidenceFile(context, call.path_argument);
   if (!path.IsOk()) return call.responder->SendResponse(MakeErrorResponse(path.GetStatus()));
-  const auto response = std::make_shared<HttpResponse>();
+  const auto response = std::make_shared<net::HttpResponse>();
   context.loop.RunInBackground(
       [response, path = *path] {
         const Result<Bytes> bytes = ReadFile(path);
-        *response = bytes.IsOk() ? HttpResponse{200,
-                                                {{"content-type", "application/octet-stream"}},
-                                                std::string(ViewText(*bytes))}
+        *response = bytes.IsOk() ? net::HttpResponse{200,
+                                                     {{"content-type", "application/octet-stream"}},
+                                                     std::string(ViewText(*bytes))}
                                  : MakeErrorResponse(bytes.GetStatus());
       },
       [response, responder = call.responder] { responder->SendResponse(std::move(*response)); });
@@ -128,4 +131,4 @@ void AddStationRoutes(ApiContext& context, std::vector<Route>& routes) {
                     [&](const RouteCall& call) { SendEvidenceFile(context, call); }});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

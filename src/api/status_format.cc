@@ -3,7 +3,7 @@
 #include "api/json_response.h"
 #include "net/http/http_client.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 using Milliseconds = std::chrono::duration<double, std::milli>;
@@ -21,15 +21,15 @@ Json FormatBoard(const BoardReadings& board, const std::string& address,
 }
 
 // A replica that has not yet loaded the store knows no slot records.
-uint32_t GetGeneration(const StationStatus& status, size_t slot) {
+uint32_t GetGeneration(const coordinator::StationStatus& status, size_t slot) {
   return slot < status.slots.size() ? status.slots[slot].generation : 0;
 }
 
-Json FormatDevice(const StationStatus& status, size_t slot) {
-  const DeviceReport& device = status.devices[slot];
+Json FormatDevice(const coordinator::StationStatus& status, size_t slot) {
+  const coordinator::DeviceReport& device = status.devices[slot];
   const auto latency = std::chrono::round<std::chrono::microseconds>(device.round_latency);
-  const bool is_in_use =
-      device.state == DeviceState::kReady || device.state == DeviceState::kRebuilding;
+  const bool is_in_use = device.state == coordinator::DeviceState::kReady ||
+                         device.state == coordinator::DeviceState::kRebuilding;
   Json body = {
       {"id", slot},
       {"state", kDeviceStateNames.at(static_cast<size_t>(device.state))},
@@ -52,17 +52,18 @@ Json FormatDamageCounts(const DamageCounts& counts) {
   return body;
 }
 
-Json ListReadyDevices(const GeneratorStatus& generator) {
+Json ListReadyDevices(const coordinator::GeneratorStatus& generator) {
   Json slots = Json::array();
   for (size_t slot = 0; slot < generator.devices.size(); ++slot) {
-    if (generator.devices[slot].state == DeviceState::kReady) slots.push_back(slot);
+    if (generator.devices[slot].state == coordinator::DeviceState::kReady) slots.push_back(slot);
   }
   return slots;
 }
 
-Json FormatCoordinator(const CoordinatorConfig& config, const StationStatus& status, uint32_t id) {
-  const CoordinatorReport& coordinator = status.coordinators[id];
-  const GeneratorStatus& generator = coordinator.generator;
+Json FormatCoordinator(const station::CoordinatorConfig& config,
+                       const coordinator::StationStatus& status, uint32_t id) {
+  const coordinator::CoordinatorReport& coordinator = status.coordinators[id];
+  const coordinator::GeneratorStatus& generator = coordinator.generator;
   Json body = {{"id", id},
                {"state", kCoordinatorStateNames.at(static_cast<size_t>(coordinator.state))},
                {"is_leader", coordinator.is_leader},
@@ -82,11 +83,11 @@ Json FormatCoordinator(const CoordinatorConfig& config, const StationStatus& sta
   return body;
 }
 
-Json FormatModelIdentity(const SharedModel& model) {
+Json FormatModelIdentity(const coordinator::SharedModel& model) {
   return {{"name", model ? model->name : ""}, {"digest", model ? FormatHex(model->digest) : ""}};
 }
 
-Json FormatPeerStation(const PeerStationReport& peer) {
+Json FormatPeerStation(const coordinator::PeerStationReport& peer) {
   constexpr std::array kStateNames = {"unreachable", "other_model", "paused", "busy", "ready"};
   return {{"name", peer.name},
           {"state", kStateNames.at(static_cast<size_t>(peer.state))},
@@ -94,9 +95,10 @@ Json FormatPeerStation(const PeerStationReport& peer) {
           {"hosted_requests", peer.hosted_job_count}};
 }
 
-Json FormatExclusion(const CoordinatorConfig& config, const StationStatus& status,
-                     const ExclusionRecord& exclusion) {
-  const Accusation& accusation = exclusion.accusation;
+Json FormatExclusion(const station::CoordinatorConfig& config,
+                     const coordinator::StationStatus& status,
+                     const coordinator::ExclusionRecord& exclusion) {
+  const coordinator::Accusation& accusation = exclusion.accusation;
   return {
       {"device", accusation.slot},
       {"generation", accusation.generation},
@@ -112,25 +114,28 @@ Json FormatExclusion(const CoordinatorConfig& config, const StationStatus& statu
 
 }  // namespace
 
-std::string GetCoordinatorUrl(const CoordinatorConfig& config, uint32_t coordinator_id) {
-  const CoordinatorAddress& address = config.coordinators.at(coordinator_id);
-  return FormatServerUrl({config.use_https, {address.host, address.api_port}});
+std::string GetCoordinatorUrl(const station::CoordinatorConfig& config, uint32_t coordinator_id) {
+  const station::CoordinatorAddress& address = config.coordinators.at(coordinator_id);
+  return net::FormatServerUrl({config.use_https, {address.host, address.api_port}});
 }
 
-StationHealth AssessHealth(const CoordinatorConfig& config, const StationStatus& status) {
-  return AssessHealth(
-      status, *Code::Create(config.device_count, config.data_shard_count, config.max_faulty_count));
+coordinator::StationHealth AssessHealth(const station::CoordinatorConfig& config,
+                                        const coordinator::StationStatus& status) {
+  return AssessHealth(status, *coding::Code::Create(config.device_count, config.data_shard_count,
+                                                    config.max_faulty_count));
 }
 
-proto::HealthSummary SummarizeStation(const CoordinatorConfig& config,
-                                      const std::string& model_name, const StationStatus& status) {
-  proto::HealthSummary summary = MakeHealthSummary(status, AssessHealth(config, status));
+proto::HealthSummary SummarizeStation(const station::CoordinatorConfig& config,
+                                      const std::string& model_name,
+                                      const coordinator::StationStatus& status) {
+  proto::HealthSummary summary =
+      coordinator::MakeHealthSummary(status, AssessHealth(config, status));
   summary.set_model_name(model_name);
   summary.set_url(GetCoordinatorUrl(config, config.id));
   return summary;
 }
 
-Json FormatHealthReasons(const std::vector<HealthReason>& reasons) {
+Json FormatHealthReasons(const std::vector<coordinator::HealthReason>& reasons) {
   Json body = Json::array();
   for (const auto& [code, node, message] : reasons) {
     body.push_back({{"code", code}, {"node", FormatOptionalText(node)}, {"message", message}});
@@ -138,15 +143,15 @@ Json FormatHealthReasons(const std::vector<HealthReason>& reasons) {
   return body;
 }
 
-Json FormatHealth(const StationHealth& health) {
+Json FormatHealth(const coordinator::StationHealth& health) {
   return {
-      {"health", kHealthLevelNames.at(static_cast<size_t>(health.level))},
+      {"health", coordinator::kHealthLevelNames.at(static_cast<size_t>(health.level))},
       {"health_reasons", FormatHealthReasons(health.reasons)},
       {"margin", {{"devices", health.device_margin}, {"coordinators", health.coordinator_margin}}}};
 }
 
-Json FormatStatus(const ApiOptions& options, const StationStatus& status) {
-  const CoordinatorConfig& config = options.config;
+Json FormatStatus(const ApiOptions& options, const coordinator::StationStatus& status) {
+  const station::CoordinatorConfig& config = options.config;
   Json body = {{"coordinator_id", status.coordinator_id},
                {"pause_reason", FormatOptionalText(status.pause_reason)},
                {"model", FormatModelIdentity(options.models->GetCurrentModel())},
@@ -171,13 +176,13 @@ Json FormatStatus(const ApiOptions& options, const StationStatus& status) {
   for (uint32_t id = 0; id < status.coordinators.size(); ++id) {
     body["coordinators"].push_back(FormatCoordinator(config, status, id));
   }
-  for (const PeerStationReport& peer : status.peer_stations) {
+  for (const coordinator::PeerStationReport& peer : status.peer_stations) {
     body["peers"].push_back(FormatPeerStation(peer));
   }
-  for (const ExclusionRecord& exclusion : status.exclusions) {
+  for (const coordinator::ExclusionRecord& exclusion : status.exclusions) {
     body["exclusions"].push_back(FormatExclusion(config, status, exclusion));
   }
   return body;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

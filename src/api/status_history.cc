@@ -1,6 +1,6 @@
 #include "api/status_history.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 // A counter restarts from zero with its process.
@@ -10,14 +10,15 @@ uint64_t ComputeIncrease(uint64_t previous, uint64_t current) {
 
 }  // namespace
 
-void StatusHistory::AddSample(const StationStatus& status) {
+void StatusHistory::AddSample(const coordinator::StationStatus& status) {
   Sample sample{status.queued_request_count, status.running_request_count};
   last_counters_.resize(status.coordinators.size());
   for (size_t id = 0; id < status.coordinators.size(); ++id) {
-    const CoordinatorReport& coordinator = status.coordinators[id];
+    const coordinator::CoordinatorReport& coordinator = status.coordinators[id];
     const auto previous = std::exchange(last_counters_[id], std::nullopt);
-    if (coordinator.state == CoordinatorState::kUnavailable) continue;
-    const GeneratorCounters& current = last_counters_[id].emplace(coordinator.generator.counters);
+    if (coordinator.state == coordinator::CoordinatorState::kUnavailable) continue;
+    const coordinator::GeneratorCounters& current =
+        last_counters_[id].emplace(coordinator.generator.counters);
     if (!previous) continue;
     sample.generated_token_count +=
         ComputeIncrease(previous->generated_tokens, current.generated_tokens);
@@ -40,4 +41,4 @@ Json StatusHistory::FormatSamples() const {
   return {{"period_seconds", period_seconds}, {"samples", samples}};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

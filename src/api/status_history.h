@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "base/event_loop.h"
-#include "coordinator/log/records.h"
-#include "model/text/json_input.h"
+#include "base/json.h"
+#include "coordinator/control/state/records.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // The station's recent queue length and throughput, as one coordinator saw them.
 class StatusHistory {
@@ -16,7 +16,7 @@ class StatusHistory {
   static constexpr size_t kMaxSampleCount = 300;
 
   // Call once per kSamplePeriod.
-  void AddSample(const StationStatus& status);
+  void AddSample(const coordinator::StationStatus& status);
   // Returns the body of GET /v1/status/history.
   Json FormatSamples() const;
 
@@ -30,7 +30,7 @@ class StatusHistory {
 
   std::deque<Sample> samples_;
   // By coordinator id; nullopt if it was unavailable at the last sample.
-  std::vector<std::optional<GeneratorCounters>> last_counters_;
+  std::vector<std::optional<coordinator::GeneratorCounters>> last_counters_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -10,7 +10,7 @@
 namespace codedlm {
 namespace {
 
-class BoardMonitorTest : public testing::Test {
+class BoardMonitorTest : public ::testing::Test {
  protected:
   void WriteSysfsFile(const std::string& name, const std::string& text) const {
     const std::filesystem::path path = directory_.GetPath() / name;

@@ -76,7 +76,7 @@ inline Bytes CopyBytes(ByteView source) {
   return copy;
 }
 
-inline SharedBytes ShareBytes(Bytes bytes) {
+inline SharedBytes MakeSharedBytes(Bytes bytes) {
   return std::make_shared<const Bytes>(std::move(bytes));
 }
 

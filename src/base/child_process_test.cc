@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 TEST(ChildProcessTest, AnErrorHasTheCommandItsExitCodeAndItsOutput) {
   EXPECT_TRUE(RunProcess({"true"}).IsOk());
   EXPECT_THAT(RunProcess({"sh", "-c", "echo $((6 * 7)) >&2; exit 3"}).GetMessage(),
-              testing::HasSubstr("exited with code 3: 42"));
+              ::testing::HasSubstr("exited with code 3: 42"));
   EXPECT_EQ(RunProcess({"codedlm-absent-program"}).GetCode(), StatusCode::kNotFound);
 }
 

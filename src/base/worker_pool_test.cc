@@ -8,7 +8,7 @@
 namespace codedlm {
 namespace {
 
-using testing::ElementsAre;
+using ::testing::ElementsAre;
 
 // Runs posted tasks when the test asks for it.
 class ManualLoop final : public EventLoop {

@@ -4,10 +4,10 @@ find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(codedlm ${sources})
 set_target_properties(codedlm PROPERTIES UNITY_BUILD ON)  # Compiles the header-only CLI11 once.
-target_link_libraries(codedlm PRIVATE CLI11::CLI11)
-foreach(module IN LISTS CODEDLM_MODULES)
-  cmake_path(GET module FILENAME name)
-  if(NOT module MATCHES "^(cli|testing)")
-    target_link_libraries(codedlm PRIVATE codedlm_${name})
-  endif()
-endforeach()
+set(libraries
+  codedlm_api codedlm_boards codedlm_client codedlm_coding codedlm_cooperative
+  codedlm_coordinator_node codedlm_device codedlm_import codedlm_launcher codedlm_maintenance
+  codedlm_model codedlm_proxy codedlm_reference_stream codedlm_request codedlm_sizing
+  codedlm_station codedlm_text)
+target_link_libraries(codedlm PRIVATE ${libraries} CLI11::CLI11)
+codedlm_check_includes(codedlm DEPENDS ${libraries})

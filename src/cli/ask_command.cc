@@ -8,10 +8,10 @@
 
 #include "api/client/answer_printer.h"
 #include "api/client/answer_reader.h"
+#include "base/utf8.h"
 #include "cli/client_command.h"
-#include "model/text/utf8.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 constexpr std::string_view kContentCaution =
@@ -74,20 +74,20 @@ Json MakeRequestBody(const AskOptions& options, const std::string& prompt) {
   return body;
 }
 
-Status AskStation(StationClient& client, const AskOptions& options) {
+Status AskStation(api::StationClient& client, const AskOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string prompt, ReadPrompt(options.words));
   CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
   std::signal(SIGINT, HandleInterrupt);
   std::ostream discarded_output(nullptr);
-  AnswerPrinter printer(
+  api::AnswerPrinter printer(
       {options.prints_json ? discarded_output : std::cout, isatty(STDOUT_FILENO) != 0},
       {std::cerr, isatty(STDERR_FILENO) != 0});
-  const AnswerListener listener{
-      .on_chunk = std::bind_front(&AnswerPrinter::PrintChunk, &printer),
-      .on_comment = std::bind_front(&AnswerPrinter::PrintComment, &printer),
-      .on_notice = std::bind_front(&AnswerPrinter::PrintNotice, &printer),
+  const api::AnswerListener listener{
+      .on_chunk = std::bind_front(&api::AnswerPrinter::PrintChunk, &printer),
+      .on_comment = std::bind_front(&api::AnswerPrinter::PrintComment, &printer),
+      .on_notice = std::bind_front(&api::AnswerPrinter::PrintNotice, &printer),
       .is_interrupted = [] { return is_interrupted != 0 || !std::cout; }};
-  const Result<std::string> id = ReadAnswer(
+  const Result<std::string> id = api::ReadAnswer(
       client, options.is_raw ? "/v1/completions" : "/v1/chat/completions",
       MakeRequestBody(options, prompt), listener, std::chrono::seconds(options.retry_seconds));
   printer.FinishLine();
@@ -127,10 +127,10 @@ CommandRegistration::Action DefineAsk(CLI::App& command) {
                   "How long to retry while no coordinator serves the request")
       ->capture_default_str();
   return DefineClientAction(
-      command, [options](StationClient& client) { return AskStation(client, *options); });
+      command, [options](api::StationClient& client) { return AskStation(client, *options); });
 }
 
 const CommandRegistration kAskCommand("ask", "Stream an answer from a station", DefineAsk);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

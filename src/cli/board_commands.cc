@@ -7,7 +7,7 @@
 #include "station/boards/enrollment_protocol.h"
 #include "station/certificates.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 struct ApprovalArguments {
@@ -18,7 +18,7 @@ struct ApprovalArguments {
 };
 
 CommandRegistration::Action DefineBoardRun(CLI::App& command) {
-  const auto options = std::make_shared<BoardAgentOptions>();
+  const auto options = std::make_shared<station::BoardAgentOptions>();
   command.add_option("--join-file", options->join_file, "The cooperative's join.toml")
       ->capture_default_str();
   command
@@ -26,96 +26,103 @@ CommandRegistration::Action DefineBoardRun(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--serial", options->serial, "Replaces the hardware's serial number")
       ->check([](const std::string& serial) {
-        return IsValidSerial(serial) ? "" : fmt::format("expected {}", kSerialRule);
+        return station::IsValidSerial(serial) ? ""
+                                              : fmt::format("expected {}", station::kSerialRule);
       });
-  return [options] { return RunBoardAgent(*options); };
+  return [options] { return station::RunBoardAgent(*options); };
 }
 
-Status PrintBoards(StationClient& client) {
+Status PrintBoards(api::StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json boards, client.FetchJson({.path = "/v1/boards"}));
   std::vector<std::vector<std::string>> rows = {{"NODE", "SERIAL", "GENERATION", "STATE"}};
   for (const Json& node : boards.at("nodes")) {
-    rows.push_back({GetText(node, "role") + "-" + node.at("id").dump(), GetText(node, "serial"),
-                    node.at("generation").dump(), node.at("state")});
+    rows.push_back({api::GetText(node, "role") + "-" + node.at("id").dump(),
+                    api::GetText(node, "serial"), node.at("generation").dump(), node.at("state")});
   }
-  fmt::print("{}\n", FormatTable(rows));
+  fmt::print("{}\n", api::FormatTable(rows));
   rows = {{"PENDING", "ADDRESS", "ID", "NOTE"}};
   for (const Json& board : boards.at("pending")) {
     const Json& slot = board.at("excluded_from_device");
     rows.push_back({board.at("serial"), board.at("address"), board.at("id"),
                     slot.is_null() ? "" : "was excluded from slot " + slot.dump()});
   }
-  fmt::print("{}", rows.size() > 1 ? FormatTable(rows) : "No board is pending.\n");
+  fmt::print("{}", rows.size() > 1 ? api::FormatTable(rows) : "No board is pending.\n");
   return {};
 }
 
-Status PrintAdmissionHistory(StationClient& client) {
+Status PrintAdmissionHistory(api::StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json boards, client.FetchJson({.path = "/v1/boards"}));
   std::vector<std::vector<std::string>> rows = {
       {"NODE", "GENERATION", "ACTION", "SERIAL", "TIME", "REASON"}};
   for (const Json& record : boards.at("admissions")) {
     const Json& reason = record.at("reason");
     rows.push_back({record.at("node"), record.at("generation").dump(), record.at("action"),
-                    GetText(record, "serial"), FormatUnixTime(record.at("created")),
-                    reason.is_null() ? "" : ReplaceControlCharacters(FormatJson(reason))});
+                    api::GetText(record, "serial"), api::FormatUnixTime(record.at("created")),
+                    reason.is_null() ? "" : api::ReplaceControlCharacters(FormatJson(reason))});
   }
-  fmt::print("{}", FormatTable(rows));
+  fmt::print("{}", api::FormatTable(rows));
   return {};
 }
 
-Status PostAdmission(StationClient& client, const std::string& path, const Json& body) {
+Status PostAdmission(api::StationClient& client, const std::string& path, const Json& body) {
   CODEDLM_ASSIGN_OR_RETURN(const Json reply,
                            client.FetchJson({"POST", path, {}, FormatJson(body)}));
   for (const Json& record : reply.at("admissions")) {
-    fmt::print("The board is now {}, generation {}.\n", GetText(record, "node"),
+    fmt::print("The board is now {}, generation {}.\n", api::GetText(record, "node"),
                record.at("generation").dump());
   }
   return {};
 }
 
-Result<NodeCertificates> CertifyPendingCoordinator(StationClient& client,
-                                                   const std::filesystem::path& directory,
-                                                   const ApprovalArguments& arguments) {
+Result<station::NodeCertificates> CertifyPendingCoordinator(api::StationClient& client,
+                                                            const std::filesystem::path& directory,
+                                                            const ApprovalArguments& arguments) {
   CODEDLM_ASSIGN_OR_RETURN(const Json boards, client.FetchJson({.path = "/v1/boards"}));
-  std::vector<ReportingBoard> pending_boards;
+  std::vector<station::ReportingBoard> pending_boards;
   for (const Json& entry : boards.at("pending")) {
-    CODEDLM_ASSIGN_OR_RETURN(auto chain, ParseCertificates(GetText(entry, "certificate")));
-    const std::string fingerprint = GetKeyFingerprint(*chain[0]);
+    CODEDLM_ASSIGN_OR_RETURN(auto chain,
+                             station::ParseCertificates(api::GetText(entry, "certificate")));
+    const std::string fingerprint = station::GetKeyFingerprint(*chain[0]);
     pending_boards.push_back(
         {entry.at("serial"), entry.at("address"), std::move(chain[0]), fingerprint});
   }
-  CODEDLM_ASSIGN_OR_RETURN(const auto board, FindBoard(pending_boards, arguments.board_name));
-  const NodeName name{NodeRole::kCoordinator, *arguments.coordinator_id};
+  CODEDLM_ASSIGN_OR_RETURN(const auto board,
+                           station::FindBoard(pending_boards, arguments.board_name));
+  const station::NodeName name{net::NodeRole::kCoordinator, *arguments.coordinator_id};
   uint32_t generation = 0;
   for (const Json& node : boards.at("nodes")) {
     if (node.at("role") == "coordinator" && node.at("id") == name.id) {
       generation = node.at("generation");
     }
   }
-  return CertifyBoard(StationDirectory(directory), name, generation + 1, *board.certificate,
-                      board.serial);
+  return station::CertifyBoard(station::StationDirectory(directory), name, generation + 1,
+                               *board.certificate, board.serial);
 }
 
 CommandRegistration::Action DefineBoardApprove(CLI::App& command) {
   const auto arguments = std::make_shared<ApprovalArguments>();
-  auto action = DefineClientAction(command, [arguments, &command](StationClient& client) -> Status {
-    Json body = {{"reason", arguments->reason}};
-    if (arguments->device_id) body["device"] = *arguments->device_id;
-    if (arguments->coordinator_id) {
-      const auto directory = command.get_option("--directory")->as<std::string>();
-      CODEDLM_ASSIGN_OR_RETURN(const NodeCertificates certificates,
-                               CertifyPendingCoordinator(client, directory, *arguments));
-      body["coordinator"] = *arguments->coordinator_id;
-      body["certificate"] = certificates.certificate;
-      body["https_chain"] = certificates.https_chain;
-    }
-    return PostAdmission(client, fmt::format("/v1/boards/{}/approve", arguments->board_name), body);
-  });
+  auto action =
+      DefineClientAction(command, [arguments, &command](api::StationClient& client) -> Status {
+        Json body = {{"reason", arguments->reason}};
+        if (arguments->device_id) body["device"] = *arguments->device_id;
+        if (arguments->coordinator_id) {
+          const auto directory = command.get_option("--directory")->as<std::string>();
+          CODEDLM_ASSIGN_OR_RETURN(const station::NodeCertificates certificates,
+                                   CertifyPendingCoordinator(client, directory, *arguments));
+          body["coordinator"] = *arguments->coordinator_id;
+          body["certificate"] = certificates.certificate;
+          body["https_chain"] = certificates.https_chain;
+        }
+        return PostAdmission(client, fmt::format("/v1/boards/{}/approve", arguments->board_name),
+                             body);
+      });
   command.add_option("board", arguments->board_name, "The pending board's serial number or id")
       ->required()
       ->check([](std::string name) {
         std::erase(name, '_');
-        return IsValidSerial(name) ? "" : fmt::format("expected an id, or {}", kSerialRule);
+        return station::IsValidSerial(name)
+                   ? ""
+                   : fmt::format("expected an id, or {}", station::kSerialRule);
       });
   command.add_option(
       "--device", arguments->device_id,
@@ -133,7 +140,7 @@ CommandRegistration::Action DefineBoardReinstate(CLI::App& command) {
   const auto reason = std::make_shared<std::string>();
   command.add_option("--device", *slot, "The excluded device's id")->required();
   command.add_option("--reason", *reason, "Why the board is trusted again")->required();
-  return DefineClientAction(command, [slot, reason](StationClient& client) {
+  return DefineClientAction(command, [slot, reason](api::StationClient& client) {
     return PostAdmission(client, fmt::format("/v1/devices/{}/reinstate", *slot),
                          {{"reason", *reason}});
   });
@@ -157,4 +164,4 @@ const CommandRegistration kBoardReinstate("board reinstate", "End a device's exc
                                           DefineBoardReinstate);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

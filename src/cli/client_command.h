@@ -6,12 +6,12 @@
 #include "api/client/station_client.h"
 #include "cli/command.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 
 // Adds the options that locate a station to `command`, and returns the action that calls `run`.
-inline CommandRegistration::Action DefineClientAction(CLI::App& command,
-                                                      std::function<Status(StationClient&)> run) {
-  const auto location = std::make_shared<StationLocation>();
+inline CommandRegistration::Action DefineClientAction(
+    CLI::App& command, std::function<Status(api::StationClient&)> run) {
+  const auto location = std::make_shared<api::StationLocation>();
   command
       .add_option("--directory", location->directory,
                   "Directory of 'codedlm up' or 'codedlm init', which gives the URLs and the key")
@@ -26,9 +26,9 @@ inline CommandRegistration::Action DefineClientAction(CLI::App& command,
   command.add_option("--ca-file", location->ca_file, "The station's coordinator-ca.pem, for HTTPS")
       ->envname("CODEDLM_CA_FILE");
   return [location, run = std::move(run)]() -> Status {
-    CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create(*location));
+    CODEDLM_ASSIGN_OR_RETURN(api::StationClient client, api::StationClient::Create(*location));
     return run(client);
   };
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::cli

@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 
 // Defines a command at namespace scope. `define` declares the command's options and returns its
 // action; an action's error is printed and gives exit code 1. `path` is one or two words, such as
@@ -22,4 +22,4 @@ class CommandRegistration {
 // Sets the exit code of an action that returns no error; the default is 0.
 void SetExitCode(int exit_code);
 
-}  // namespace codedlm
+}  // namespace codedlm::cli

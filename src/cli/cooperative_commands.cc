@@ -8,12 +8,12 @@
 #include "cli/command.h"
 #include "station/cooperative_directory.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 CommandRegistration::Action DefineCooperativeInit(CLI::App& command) {
   const auto path = std::make_shared<std::filesystem::path>();
-  const auto options = std::make_shared<CooperativeOptions>();
+  const auto options = std::make_shared<station::CooperativeOptions>();
   command.add_option("--directory,--cooperative", *path, "Directory to create")->required();
   command.add_option("--name", options->name, "The name that phones show for the root certificate")
       ->capture_default_str();
@@ -23,7 +23,8 @@ CommandRegistration::Action DefineCooperativeInit(CLI::App& command) {
       ->delimiter(',')
       ->capture_default_str();
   return [path, options]() -> Status {
-    CODEDLM_ASSIGN_OR_RETURN(const auto directory, CooperativeDirectory::Create(*path, *options));
+    CODEDLM_ASSIGN_OR_RETURN(const auto directory,
+                             station::CooperativeDirectory::Create(*path, *options));
     fmt::print(
         "Phones trust {}, which is valid only for {}.\n"
         "Copy {} to /etc/codedlm/join.toml in the boards' image.\n"
@@ -37,29 +38,31 @@ CommandRegistration::Action DefineCooperativeInit(CLI::App& command) {
 }
 
 // Returns what the operator is told.
-Result<std::string> RenewHttpsCertificate(const StationDirectory& station, uint32_t id) {
+Result<std::string> RenewHttpsCertificate(const station::StationDirectory& station, uint32_t id) {
   CODEDLM_ASSIGN_OR_RETURN(
-      const CoordinatorConfig config,
-      LoadCoordinatorConfig(station.GetConfigFile({NodeRole::kCoordinator, id})));
+      const station::CoordinatorConfig config,
+      station::LoadCoordinatorConfig(station.GetConfigFile({net::NodeRole::kCoordinator, id})));
   if (!config.use_https || config.https_certificate_file != config.credentials.certificate_file) {
     return std::string("does not use the cooperative's root");
   }
-  const CoordinatorAddress& address = config.GetOwnAddress();
-  const std::string url = FormatServerUrl({true, {address.host, address.api_port}});
-  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath(), {url}}));
+  const station::CoordinatorAddress& address = config.GetOwnAddress();
+  const std::string url = net::FormatServerUrl({true, {address.host, address.api_port}});
+  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
+                           api::StationClient::Create({station.GetPath(), {url}}));
   // This context trusts only the station's own CA, and accepts an expired certificate.
   CODEDLM_ASSIGN_OR_RETURN(
-      TlsContext context,
-      CreateMutualTlsContext(config.credentials, config.credentials.coordinator_ca_file));
+      net::TlsContext context,
+      net::CreateMutualTlsContext(config.credentials, config.credentials.coordinator_ca_file));
   client.SetTlsContext(std::move(context));
 
   constexpr const char* kPath = "/v1/https-certificate";
   CODEDLM_ASSIGN_OR_RETURN(const Json present, client.FetchJson({.path = kPath}));
   CODEDLM_ASSIGN_OR_RETURN(const auto node,
-                           ParseCertificates(GetText(present, "node_certificate")));
-  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey authority,
-                           station.ReadAuthority(NodeRole::kCoordinator));
-  if (!IsSignedBy(*node[0], *authority.certificate) || !ListsHost(*node[0], address.host)) {
+                           station::ParseCertificates(api::GetText(present, "node_certificate")));
+  CODEDLM_ASSIGN_OR_RETURN(const station::CertifiedKey authority,
+                           station.ReadAuthority(net::NodeRole::kCoordinator));
+  if (!station::IsSignedBy(*node[0], *authority.certificate) ||
+      !station::ListsHost(*node[0], address.host)) {
     return MakeError(StatusCode::kPermissionDenied, "{} is not coordinator {}", url, id);
   }
   CODEDLM_ASSIGN_OR_RETURN(const std::string chain,
@@ -67,15 +70,15 @@ Result<std::string> RenewHttpsCertificate(const StationDirectory& station, uint3
   CODEDLM_ASSIGN_OR_RETURN(
       const Json renewed,
       client.FetchJson({"POST", kPath, {}, FormatJson({{"https_chain", chain}})}));
-  return "valid until " + FormatUnixTime(renewed.at("expires"));
+  return "valid until " + api::FormatUnixTime(renewed.at("expires"));
 }
 
 Status RenewHttpsCertificates(const std::filesystem::path& path) {
-  CODEDLM_ASSIGN_OR_RETURN(const auto cooperative, CooperativeDirectory::Open(path));
+  CODEDLM_ASSIGN_OR_RETURN(const auto cooperative, station::CooperativeDirectory::Open(path));
   std::vector<std::vector<std::string>> rows = {{"STATION", "COORDINATOR", "CERTIFICATE"}};
   std::vector<std::future<Result<std::string>>> renewals;
   for (const auto& [name, station] : cooperative.ListStations()) {
-    CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, station.ReadSpec());
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadSpec());
     for (uint32_t id = 0; id < spec.coordinators.size(); ++id) {
       rows.push_back({name, std::to_string(id)});
       renewals.push_back(std::async(std::launch::async, RenewHttpsCertificate, station, id));
@@ -89,7 +92,7 @@ Status RenewHttpsCertificates(const std::filesystem::path& path) {
     rows[index + 1].push_back(text);
     failure_count += result.IsOk() ? 0 : 1;
   }
-  fmt::print("{}", FormatTable(rows));
+  fmt::print("{}", api::FormatTable(rows));
   if (failure_count == 0) return {};
   return MakeError(StatusCode::kUnavailable, "{} of {} certificates were not renewed",
                    failure_count, renewals.size());
@@ -111,4 +114,4 @@ const CommandRegistration kCooperativeInit("cooperative init",
                                            DefineCooperativeInit);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

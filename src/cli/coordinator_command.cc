@@ -1,7 +1,7 @@
 #include "cli/command.h"
-#include "coordinator/node/coordinator_process.h"
+#include "coordinator_node/coordinator_process.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 CommandRegistration::Action DefineCoordinator(CLI::App& command) {
@@ -10,8 +10,9 @@ CommandRegistration::Action DefineCoordinator(CLI::App& command) {
       ->type_name("FILE")
       ->required();
   return [config_path]() -> Status {
-    CODEDLM_ASSIGN_OR_RETURN(const CoordinatorConfig config, LoadCoordinatorConfig(*config_path));
-    return RunCoordinator(config);
+    CODEDLM_ASSIGN_OR_RETURN(const station::CoordinatorConfig config,
+                             station::LoadCoordinatorConfig(*config_path));
+    return coordinator_node::RunCoordinator(config);
   };
 }
 
@@ -19,4 +20,4 @@ const CommandRegistration kCoordinatorCommand("coordinator", "Run one coordinato
                                               DefineCoordinator);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

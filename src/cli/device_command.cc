@@ -5,21 +5,22 @@
 #include "device/device_process.h"
 #include "station/transports.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 CommandRegistration::Action DefineDeviceCommand(CLI::App& command) {
   const auto config_file = std::make_shared<std::filesystem::path>();
   command.add_option("--config", *config_file, "The device's configuration file")->required();
   return [config_file]() -> Status {
-    CODEDLM_ASSIGN_OR_RETURN(const DeviceConfig config, LoadDeviceConfig(*config_file));
-    AsioEventLoop loop;
-    CODEDLM_ASSIGN_OR_RETURN(const auto transport, ConnectToCoordinators(loop, config));
-    return RunDevice(config, loop, *transport);
+    CODEDLM_ASSIGN_OR_RETURN(const station::DeviceConfig config,
+                             station::LoadDeviceConfig(*config_file));
+    net::AsioEventLoop loop;
+    CODEDLM_ASSIGN_OR_RETURN(const auto transport, station::ConnectToCoordinators(loop, config));
+    return device::RunDevice(config, loop, *transport);
   };
 }
 
 const CommandRegistration kDeviceCommand("device", "Run one device", DefineDeviceCommand);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

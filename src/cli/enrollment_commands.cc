@@ -4,12 +4,12 @@
 #include "cli/layout_options.h"
 #include "station/enrollment.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 struct NodeSelection {
   std::filesystem::path directory;
-  std::optional<NodeName> node;
+  std::optional<station::NodeName> node;
 };
 
 Status PrintReport(const Result<std::string>& report) {
@@ -21,13 +21,13 @@ std::shared_ptr<NodeSelection> DefineNodeSelection(CLI::App& command, bool is_no
   auto selection = std::make_shared<NodeSelection>();
   command.add_option("--directory", selection->directory, "The station's directory")->required();
   CLI::Option_group* group = command.add_option_group("node");
-  for (const NodeRole role : {NodeRole::kDevice, NodeRole::kCoordinator}) {
+  for (const net::NodeRole role : {net::NodeRole::kDevice, net::NodeRole::kCoordinator}) {
     group->add_option_function<uint32_t>(
-        fmt::format("--{}", GetRoleName(role)),
+        fmt::format("--{}", net::GetRoleName(role)),
         [selection, role](uint32_t id) {
           selection->node = {role, id};
         },
-        fmt::format("The id of a {}", GetRoleName(role)));
+        fmt::format("The id of a {}", net::GetRoleName(role)));
   }
   group->require_option(is_node_required ? 1 : 0, 1);
   return selection;
@@ -37,8 +37,8 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
   struct Arguments {
     std::filesystem::path directory;
     std::vector<std::string> hosts;
-    LayoutRequest layout;
-    InitOptions options;
+    station::LayoutRequest layout;
+    station::InitOptions options;
   };
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("--directory", arguments->directory, "Directory to create")->required();
@@ -58,24 +58,26 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
                   "Set a key in every device's configuration")
       ->type_name("KEY=VALUE");
   return [arguments]() -> Status {
-    BoardLayout& layout = arguments->options.spec;
-    CODEDLM_ASSIGN_OR_RETURN(layout, ChooseBoardLayout(arguments->layout, arguments->hosts.size()));
+    station::BoardLayout& layout = arguments->options.spec;
+    CODEDLM_ASSIGN_OR_RETURN(
+        layout, station::ChooseBoardLayout(arguments->layout, arguments->hosts.size()));
     for (const std::string& host : arguments->hosts) {
       arguments->options.spec.coordinators.push_back({.host = host});
     }
-    return PrintReport(
-        InitializeStation(StationDirectory(arguments->directory), arguments->options));
+    return PrintReport(station::InitializeStation(station::StationDirectory(arguments->directory),
+                                                  arguments->options));
   };
 }
 
 CommandRegistration::Action DefineEnroll(CLI::App& command) {
   return [selection = DefineNodeSelection(command, /*is_node_required=*/false)] {
-    return PrintReport(EnrollNodes(StationDirectory(selection->directory), selection->node));
+    return PrintReport(
+        station::EnrollNodes(station::StationDirectory(selection->directory), selection->node));
   };
 }
 
 Result<uint32_t> FetchSlotGeneration(const std::filesystem::path& directory, uint32_t slot) {
-  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({directory}));
+  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client, api::StationClient::Create({directory}));
   // In every version, this route waits until the coordinator's mirror of the store is current.
   CODEDLM_RETURN_IF_ERROR(client.FetchJson({.path = "/v1/keys"}).GetStatus());
   CODEDLM_ASSIGN_OR_RETURN(const Json status, client.FetchJson({.path = "/v1/status"}));
@@ -84,12 +86,12 @@ Result<uint32_t> FetchSlotGeneration(const std::filesystem::path& directory, uin
 }
 
 Status ReplaceSelectedNode(const NodeSelection& selection) {
-  const NodeName& node = *selection.node;
+  const station::NodeName& node = *selection.node;
   const Result<uint32_t> stored_generation =
-      node.role == NodeRole::kDevice ? FetchSlotGeneration(selection.directory, node.id) : 0;
+      node.role == net::NodeRole::kDevice ? FetchSlotGeneration(selection.directory, node.id) : 0;
   CODEDLM_RETURN_IF_ERROR(
-      PrintReport(EnrollReplacement(StationDirectory(selection.directory), node,
-                                    stored_generation.IsOk() ? *stored_generation : 0)));
+      PrintReport(station::EnrollReplacement(station::StationDirectory(selection.directory), node,
+                                             stored_generation.IsOk() ? *stored_generation : 0)));
   if (!stored_generation.IsOk()) {
     fmt::print(
         stderr,
@@ -115,4 +117,4 @@ const CommandRegistration kReplace("replace", "Issue new credentials for a swapp
                                    DefineReplace);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

@@ -3,7 +3,7 @@
 #include "cli/client_command.h"
 #include "coding/evidence.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 struct EvidenceListOptions {
@@ -11,23 +11,23 @@ struct EvidenceListOptions {
   bool prints_json = false;
 };
 
-Result<std::string> FetchEvidence(const StationClient& client, const ServerUrl& url,
+Result<std::string> FetchEvidence(const api::StationClient& client, const net::ServerUrl& url,
                                   const std::string& name) {
   CODEDLM_ASSIGN_OR_RETURN(const auto call,
                            client.StartCall(url, {.path = "/v1/evidence/" + name}));
-  return call->ReadBody(kMaxEvidenceFileBytes);
+  return call->ReadBody(coding::kMaxEvidenceFileBytes);
 }
 
 // Returns the path of the downloaded file. Every coordinator has it, unless it is still copying.
-Result<std::filesystem::path> DownloadEvidence(const StationClient& client, const Json& status,
+Result<std::filesystem::path> DownloadEvidence(const api::StationClient& client, const Json& status,
                                                const Json& exclusion,
                                                const std::filesystem::path& directory) {
   const std::string name = exclusion.at("evidence_file");
   Result<std::string> download = FetchEvidence(client, client.GetCurrentUrl(), name);
   for (const Json& coordinator : status.at("coordinators")) {
     if (download.IsOk() || coordinator.at("id") == status.at("coordinator_id")) continue;
-    CODEDLM_ASSIGN_OR_RETURN(ServerUrl url,
-                             ParseServerUrl(coordinator.at("url").get<std::string>()));
+    CODEDLM_ASSIGN_OR_RETURN(net::ServerUrl url,
+                             net::ParseServerUrl(coordinator.at("url").get<std::string>()));
     url.is_https |= client.GetCurrentUrl().is_https;  // HTTPS is never downgraded.
     if (auto copy = FetchEvidence(client, url, name); copy.IsOk()) download = std::move(copy);
   }
@@ -41,7 +41,7 @@ Result<std::filesystem::path> DownloadEvidence(const StationClient& client, cons
 std::string FormatExclusion(const Json& exclusion) {
   const std::string device = exclusion.at("device").dump();
   std::vector<std::vector<std::string>> rows = {
-      {"  Excluded:", FormatUnixTime(exclusion.at("created"))},
+      {"  Excluded:", api::FormatUnixTime(exclusion.at("created"))},
       {"  Reason:", exclusion.at("summary")},
       {"  Evidence:",
        fmt::format("{}, from coordinator {}", exclusion.at("evidence_file").get<std::string>(),
@@ -54,11 +54,11 @@ std::string FormatExclusion(const Json& exclusion) {
                                     ? "done, or the board was reinstated"
                                     : exclusion.at("replace_command").get<std::string>()});
   return fmt::format("Device {} (generation {})\n{}", device, exclusion.at("generation").dump(),
-                     FormatTable(rows));
+                     api::FormatTable(rows));
 }
 
 // A download that fails does not prevent the others or the listing.
-Status ListEvidence(StationClient& client, const EvidenceListOptions& options) {
+Status ListEvidence(api::StationClient& client, const EvidenceListOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const Json status, client.FetchJson({.path = "/v1/status"}));
   Json exclusions = status.at("exclusions");
   Status download_status;
@@ -87,7 +87,7 @@ CommandRegistration::Action DefineEvidenceList(CLI::App& command) {
                      "Save the evidence files in this directory; needs the administrator's key");
   command.add_flag("--json", options->prints_json, "Print a JSON array");
   return DefineClientAction(
-      command, [options](StationClient& client) { return ListEvidence(client, *options); });
+      command, [options](api::StationClient& client) { return ListEvidence(client, *options); });
 }
 
 const CommandRegistration kEvidenceListCommand("evidence list",
@@ -95,4 +95,4 @@ const CommandRegistration kEvidenceListCommand("evidence list",
                                                DefineEvidenceList);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

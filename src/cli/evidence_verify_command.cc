@@ -5,7 +5,7 @@
 #include "coding/evidence.h"
 #include "model/model.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 struct EvidenceVerifyOptions {
@@ -14,9 +14,10 @@ struct EvidenceVerifyOptions {
 };
 
 Status VerifyEvidenceFile(const EvidenceVerifyOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const Evidence evidence, ReadEvidenceFile(options.evidence_file));
-  CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(options.model_directory));
-  const Result<EvidenceVerdict> verdict = VerifyEvidence(evidence, model);
+  CODEDLM_ASSIGN_OR_RETURN(const coding::Evidence evidence,
+                           coding::ReadEvidenceFile(options.evidence_file));
+  CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(options.model_directory));
+  const Result<coding::EvidenceVerdict> verdict = coding::VerifyEvidence(evidence, model);
   if (!verdict.IsOk()) {
     return verdict.GetStatus().AddContext(
         fmt::format("{} is not verified", options.evidence_file.string()));
@@ -25,10 +26,10 @@ Status VerifyEvidenceFile(const EvidenceVerifyOptions& options) {
       "verified: {}\n"
       "The shares of {} other devices decode to the result recomputed from the model.\n"
       "The accused share differs in {} of {} values; value {} is {} instead of {}.\n",
-      SummarizeEvidence(evidence), verdict->witness_count, verdict->wrong_value_count,
+      coding::SummarizeEvidence(evidence), verdict->witness_count, verdict->wrong_value_count,
       verdict->value_count, verdict->first_wrong_index, verdict->received_value,
       verdict->expected_value);
-  if (const auto* round = std::get_if<CacheRoundDescription>(&evidence.round)) {
+  if (const auto* round = std::get_if<coding::CacheRoundDescription>(&evidence.round)) {
     fmt::print("{}\n",
                round->given_checksums.empty()
                    ? "The file does not say whether the device was given correct cache shares."
@@ -50,4 +51,4 @@ const CommandRegistration kEvidenceVerifyCommand(
     DefineEvidenceVerify);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

@@ -5,13 +5,13 @@
 #include "cli/registry_command.h"
 #include "cooperative/member_list.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 // Returns the action of a command that works on one station, or with --cooperative on all.
 CommandRegistration::Action DefineKeyAction(
-    CLI::App& command, std::function<Status(StationClient&)> run_at_station,
-    std::function<Status(CooperativeRegistry&)> run_in_cooperative) {
+    CLI::App& command, std::function<Status(api::StationClient&)> run_at_station,
+    std::function<Status(station::CooperativeRegistry&)> run_in_cooperative) {
   auto station_action = DefineClientAction(command, std::move(run_at_station));
   auto cooperative_action = DefineRegistryAction(command, std::move(run_in_cooperative));
   const CLI::Option* cooperative =
@@ -20,13 +20,13 @@ CommandRegistration::Action DefineKeyAction(
 }
 
 Status CheckStationUserName(const std::string& user) {
-  if (IsValidUserName(user)) return {};
+  if (api::IsValidUserName(user)) return {};
   return MakeError(StatusCode::kInvalidArgument,
                    "user {}: expected {}; keys made with --cooperative take any name",
-                   AbbreviateJson(user), kUserNameRule);
+                   AbbreviateJson(user), api::kUserNameRule);
 }
 
-Status CreateKey(StationClient& client, const std::string& user) {
+Status CreateKey(api::StationClient& client, const std::string& user) {
   CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
   const std::string body = FormatJson({{"user", user}});
   CODEDLM_ASSIGN_OR_RETURN(const Json key, client.FetchJson({"POST", "/v1/keys", {}, body}));
@@ -38,11 +38,13 @@ CommandRegistration::Action DefineKeyCreate(CLI::App& command) {
   const auto user = std::make_shared<std::string>();
   command.add_option("user", *user, "The user's name")->required();
   return DefineKeyAction(
-      command, [user](StationClient& client) { return CreateKey(client, *user); },
-      [user](CooperativeRegistry& cooperative) { return CreateMemberKey(cooperative, *user); });
+      command, [user](api::StationClient& client) { return CreateKey(client, *user); },
+      [user](station::CooperativeRegistry& cooperative) {
+        return api::CreateMemberKey(cooperative, *user);
+      });
 }
 
-Status RevokeKeys(StationClient& client, const std::vector<std::string>& users) {
+Status RevokeKeys(api::StationClient& client, const std::vector<std::string>& users) {
   for (const std::string& user : users) {
     CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
     CODEDLM_RETURN_IF_ERROR(client.FetchJson({"DELETE", "/v1/keys/" + user}).GetStatus());
@@ -55,23 +57,25 @@ CommandRegistration::Action DefineKeyRevoke(CLI::App& command) {
   command.add_option("user", *users, "The name of each user, in quotes if it has spaces")
       ->required();
   return DefineKeyAction(
-      command, [users](StationClient& client) { return RevokeKeys(client, *users); },
-      [users](CooperativeRegistry& cooperative) { return RevokeMemberKeys(cooperative, *users); });
+      command, [users](api::StationClient& client) { return RevokeKeys(client, *users); },
+      [users](station::CooperativeRegistry& cooperative) {
+        return api::RevokeMemberKeys(cooperative, *users);
+      });
 }
 
-Status ListKeys(StationClient& client) {
+Status ListKeys(api::StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json keys, client.FetchJson({.path = "/v1/keys"}));
   std::vector<std::vector<std::string>> rows = {{"USER", "STATE", "CREATED"}};
   for (const Json& key : keys.at("data")) {
     rows.push_back({key.at("user"), key.at("is_revoked") ? "revoked" : "active",
-                    FormatUnixTime(key.at("created"))});
+                    api::FormatUnixTime(key.at("created"))});
   }
-  fmt::print("{}", FormatTable(rows));
+  fmt::print("{}", api::FormatTable(rows));
   return {};
 }
 
 CommandRegistration::Action DefineKeyList(CLI::App& command) {
-  return DefineKeyAction(command, ListKeys, ListMemberKeys);
+  return DefineKeyAction(command, ListKeys, api::ListMemberKeys);
 }
 
 std::shared_ptr<std::string> AddKeyOutputOption(CLI::App& command) {
@@ -85,7 +89,7 @@ std::shared_ptr<std::string> AddKeyOutputOption(CLI::App& command) {
 
 CommandRegistration::Action DefineKeyImport(CLI::App& command) {
   const auto input_file = std::make_shared<std::string>();
-  const auto options = std::make_shared<MemberListOptions>();
+  const auto options = std::make_shared<cooperative::MemberListOptions>();
   command.add_option("file", *input_file, "A CSV file with a header row")->required();
   command
       .add_option("--column", options->name_columns,
@@ -95,16 +99,16 @@ CommandRegistration::Action DefineKeyImport(CLI::App& command) {
   command.add_option("--encoding", options->encoding, "The file's encoding, such as windows-1252")
       ->capture_default_str();
   const auto output_file = AddKeyOutputOption(command);
-  return DefineRegistryAction(command, [=](CooperativeRegistry& cooperative) -> Status {
-    CODEDLM_ASSIGN_OR_RETURN(const auto names, ReadMemberList(*input_file, *options));
-    return ImportMemberKeys(cooperative, names, *output_file);
+  return DefineRegistryAction(command, [=](station::CooperativeRegistry& cooperative) -> Status {
+    CODEDLM_ASSIGN_OR_RETURN(const auto names, cooperative::ReadMemberList(*input_file, *options));
+    return api::ImportMemberKeys(cooperative, names, *output_file);
   });
 }
 
 CommandRegistration::Action DefineKeyExport(CLI::App& command) {
   const auto output_file = AddKeyOutputOption(command);
-  return DefineRegistryAction(command, [=](CooperativeRegistry& cooperative) {
-    return ExportMemberKeys(cooperative, *output_file);
+  return DefineRegistryAction(command, [=](station::CooperativeRegistry& cooperative) {
+    return api::ExportMemberKeys(cooperative, *output_file);
   });
 }
 
@@ -122,4 +126,4 @@ const CommandRegistration kKeyListCommand("key list", "List the users that have 
                                           DefineKeyList);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

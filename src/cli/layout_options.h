@@ -5,11 +5,12 @@
 #include "cli/command.h"
 #include "station/board_layout.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 
 // Adds the options that fill `request` to `command`, and returns them.
-inline std::vector<CLI::Option*> DefineBoardOptions(CLI::App& command, LayoutRequest& request) {
-  const BoardLayout defaults;
+inline std::vector<CLI::Option*> DefineBoardOptions(CLI::App& command,
+                                                    station::LayoutRequest& request) {
+  const station::BoardLayout defaults;
   return {
       command.add_option("--boards", request.board_count,
                          "Number of boards in all, such as 14; chooses the devices, k and the "
@@ -17,8 +18,8 @@ inline std::vector<CLI::Option*> DefineBoardOptions(CLI::App& command, LayoutReq
       command
           .add_option("--board-memory-bytes", request.board_memory_bytes,
                       fmt::format("Memory for the nodes of one board (default {} with --boards)",
-                                  kDefaultBoardMemoryBytes))
-          ->check(CLI::Range(kMinBoardMemoryBytes, kMaxBoardMemoryBytes)),
+                                  station::kDefaultBoardMemoryBytes))
+          ->check(CLI::Range(station::kMinBoardMemoryBytes, station::kMaxBoardMemoryBytes)),
       command.add_option("--devices", request.device_count,
                          fmt::format("Number of devices, n (default {}, or from --boards)",
                                      defaults.device_count)),
@@ -30,4 +31,4 @@ inline std::vector<CLI::Option*> DefineBoardOptions(CLI::App& command, LayoutReq
           fmt::format("Lying devices to tolerate (default {})", defaults.max_faulty_count))};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::cli

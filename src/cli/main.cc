@@ -4,7 +4,7 @@
 #include "base/version.h"
 #include "cli/command.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 int action_exit_code = 0;
@@ -57,8 +57,9 @@ CommandRegistration::CommandRegistration(std::string_view path, std::string_view
   GetCommands().emplace(path, Command{description, define});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::cli
 
 int main(int argument_count, char** arguments) {
-  return codedlm::RunProgram([=] { return codedlm::RunCommandLine(argument_count, arguments); });
+  return codedlm::RunProgram(
+      [=] { return codedlm::cli::RunCommandLine(argument_count, arguments); });
 }

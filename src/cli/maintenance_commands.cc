@@ -5,7 +5,7 @@
 #include "base/version.h"
 #include "cli/client_command.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 // Arguments: the ssh command, the board's address and the package file.
@@ -31,11 +31,11 @@ Status RunShellScript(const char* script, std::vector<std::string> arguments) {
 
 // As DefineClientAction, and passes the value of --timeout-seconds to `run`.
 CommandRegistration::Action DefineMaintenanceAction(
-    CLI::App& command, const std::function<Status(StationClient&, Duration timeout)>& run) {
+    CLI::App& command, const std::function<Status(api::StationClient&, Duration timeout)>& run) {
   const auto seconds = std::make_shared<uint32_t>(1200);
   command.add_option("--timeout-seconds", *seconds, "Fail after this long without progress")
       ->capture_default_str();
-  return DefineClientAction(command, [seconds, run](StationClient& client) {
+  return DefineClientAction(command, [seconds, run](api::StationClient& client) {
     return run(client, std::chrono::seconds(*seconds));
   });
 }
@@ -45,9 +45,9 @@ CommandRegistration::Action DefineModelInstall(CLI::App& command) {
   command.add_option("MODEL_DIR", *directory, "From 'model import' or 'model generate'")
       ->required();
   return DefineMaintenanceAction(
-      command, [directory](StationClient& client, Duration timeout) -> Status {
+      command, [directory](api::StationClient& client, Duration timeout) -> Status {
         CODEDLM_ASSIGN_OR_RETURN(const std::string report,
-                                 InstallModel(client, *directory, timeout));
+                                 api::InstallModel(client, *directory, timeout));
         fmt::print("{}\n", report);
         return {};
       });
@@ -62,21 +62,22 @@ CommandRegistration::Action DefineDrain(CLI::App& command) {
   const CLI::Option* station =
       scope.add_flag("--station")
           ->description("Finish the running answers, and let new requests wait");
-  return DefineMaintenanceAction(command, [=](StationClient& client, Duration timeout) -> Status {
-    if (station->count() > 0) {
-      CODEDLM_RETURN_IF_ERROR(DrainStation(client, timeout));
-      fmt::print("No answer runs. Requests wait until 'codedlm resume', or for 30 minutes.\n");
-      return {};
-    }
-    const StatusNode node{coordinator->count() > 0, *id};
-    CODEDLM_RETURN_IF_ERROR(DrainNode(client, node, timeout));
-    fmt::print("It is safe to restart {}.\n", node.GetName());
-    return {};
-  });
+  return DefineMaintenanceAction(
+      command, [=](api::StationClient& client, Duration timeout) -> Status {
+        if (station->count() > 0) {
+          CODEDLM_RETURN_IF_ERROR(api::DrainStation(client, timeout));
+          fmt::print("No answer runs. Requests wait until 'codedlm resume', or for 30 minutes.\n");
+          return {};
+        }
+        const api::StatusNode node{coordinator->count() > 0, *id};
+        CODEDLM_RETURN_IF_ERROR(api::DrainNode(client, node, timeout));
+        fmt::print("It is safe to restart {}.\n", node.GetName());
+        return {};
+      });
 }
 
 CommandRegistration::Action DefineResume(CLI::App& command) {
-  return DefineClientAction(command, ResumeStation);
+  return DefineClientAction(command, api::ResumeStation);
 }
 
 CommandRegistration::Action DefineUpgrade(CLI::App& command) {
@@ -88,20 +89,21 @@ CommandRegistration::Action DefineUpgrade(CLI::App& command) {
   command
       .add_option("--ssh", *ssh_command, "The command that logs in to a board, such as 'ssh -l pi'")
       ->capture_default_str();
-  return DefineMaintenanceAction(command, [=](StationClient& client, Duration timeout) -> Status {
-    const std::string version(GetVersion());
-    CODEDLM_RETURN_IF_ERROR(
-        RunShellScript(kPackageCheckScript, {*package, version})
-            .AddContext(
-                fmt::format("expected the package of this command's version, {}", version)));
-    const auto install_package = [&](const std::string& address) {
-      return RunShellScript(kRemoteInstallScript, {*ssh_command, address, *package})
-          .AddContext("cannot install the package on " + address);
-    };
-    CODEDLM_RETURN_IF_ERROR(UpgradeStation(client, {version, install_package, timeout}));
-    fmt::print("Every node that is not excluded has version {}.\n", version);
-    return {};
-  });
+  return DefineMaintenanceAction(
+      command, [=](api::StationClient& client, Duration timeout) -> Status {
+        const std::string version(GetVersion());
+        CODEDLM_RETURN_IF_ERROR(
+            RunShellScript(kPackageCheckScript, {*package, version})
+                .AddContext(
+                    fmt::format("expected the package of this command's version, {}", version)));
+        const auto install_package = [&](const std::string& address) {
+          return RunShellScript(kRemoteInstallScript, {*ssh_command, address, *package})
+              .AddContext("cannot install the package on " + address);
+        };
+        CODEDLM_RETURN_IF_ERROR(api::UpgradeStation(client, {version, install_package, timeout}));
+        fmt::print("Every node that is not excluded has version {}.\n", version);
+        return {};
+      });
 }
 
 const CommandRegistration kModelInstallCommand(
@@ -113,4 +115,4 @@ const CommandRegistration kUpgradeCommand(
     "upgrade", "Install a package on all boards of a running station, over SSH", DefineUpgrade);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

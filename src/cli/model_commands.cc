@@ -6,12 +6,12 @@
 #include "model/model.h"
 #include "model/presets.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 Status PrintModelSummary(const std::filesystem::path& directory) {
-  CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(directory));
-  const ModelConfig& config = model.GetConfig();
+  CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(directory));
+  const model::ModelConfig& config = model.GetConfig();
   fmt::print("wrote {} to {}: {}-bit weights, context of {} tokens, digest {}\n", model.GetName(),
              directory.string(), config.weight_bits, config.context_length,
              FormatHex(model.GetDigest()));
@@ -26,11 +26,11 @@ struct GenerateOptions {
 };
 
 Status RunGenerate(const GenerateOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const ModelConfig config,
-                           GetPresetConfig(options.preset, options.weight_bits));
+  CODEDLM_ASSIGN_OR_RETURN(const model::ModelConfig config,
+                           model::GetPresetConfig(options.preset, options.weight_bits));
   ThreadPool pool;
   CODEDLM_RETURN_IF_ERROR(
-      GenerateModel(options.preset, config, options.seed, options.output_directory, pool));
+      model::GenerateModel(options.preset, config, options.seed, options.output_directory, pool));
   return PrintModelSummary(options.output_directory);
 }
 
@@ -47,7 +47,7 @@ CommandRegistration::Action DefineGenerate(CLI::App& command) {
   return [options] { return RunGenerate(*options); };
 }
 
-void PrintLoss(const QuantizationLoss& loss) {
+void PrintLoss(const model::QuantizationLoss& loss) {
   constexpr double kMaxExpectedDivergence = 0.1;
   if (loss.GetDivergence() > kMaxExpectedDivergence) {
     fmt::print(stderr, "warning: the KL divergence is above {} nats; --weight-bits 8 loses less\n",
@@ -60,16 +60,17 @@ void PrintLoss(const QuantizationLoss& loss) {
       100 * loss.GetTopTokenAgreement());
 }
 
-Status RunImport(const ImportOptions& options) {
+Status RunImport(const model::ImportOptions& options) {
   ThreadPool pool;
-  CODEDLM_ASSIGN_OR_RETURN(const std::optional<QuantizationLoss> loss, ImportModel(options, pool));
+  CODEDLM_ASSIGN_OR_RETURN(const std::optional<model::QuantizationLoss> loss,
+                           model::ImportModel(options, pool));
   CODEDLM_RETURN_IF_ERROR(PrintModelSummary(options.output_directory));
   if (loss) PrintLoss(*loss);
   return {};
 }
 
 CommandRegistration::Action DefineImport(CLI::App& command) {
-  auto options = std::make_shared<ImportOptions>();
+  auto options = std::make_shared<model::ImportOptions>();
   options->on_message = [](const std::string& message) { fmt::print(stderr, "{}\n", message); };
   command.add_option("source", options->source_directory, "Hugging Face safetensors directory")
       ->required();
@@ -89,4 +90,4 @@ const CommandRegistration kImportCommand("model import", "Convert a Hugging Face
                                          DefineImport);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

@@ -1,12 +1,12 @@
 #include <iostream>
 
+#include "base/json.h"
 #include "cli/command.h"
 #include "model/model.h"
 #include "model/request/completion_request.h"
 #include "model/text/answer_decoder.h"
-#include "model/text/json_input.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 struct TokenizeOptions {
@@ -18,19 +18,19 @@ struct TokenizeOptions {
 constexpr uint32_t kUnlimitedContextLength = std::numeric_limits<uint32_t>::max();
 constexpr uint32_t kMaxSourceVocabularySize = 1 << 20;
 
-Result<TextCodec> LoadCodec(const TokenizeOptions& options) {
+Result<model::TextCodec> LoadCodec(const TokenizeOptions& options) {
   if (!options.source_directory.empty()) {
-    CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, ImportTextBundle(options.source_directory));
-    return TextCodec::Load(bundle, kMaxSourceVocabularySize, kUnlimitedContextLength);
+    CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, model::ImportTextBundle(options.source_directory));
+    return model::TextCodec::Load(bundle, kMaxSourceVocabularySize, kUnlimitedContextLength);
   }
-  CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(options.model_directory));
+  CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(options.model_directory));
   CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, model.ReadTextBundle());
-  return TextCodec::Load(bundle, model.GetConfig().vocabulary_size, kUnlimitedContextLength);
+  return model::TextCodec::Load(bundle, model.GetConfig().vocabulary_size, kUnlimitedContextLength);
 }
 
-Json DescribePrompt(const TextCodec& codec, const CompletionRequest& request) {
+Json DescribePrompt(const model::TextCodec& codec, const model::CompletionRequest& request) {
   const std::vector<TokenId>& tokens = request.prompt_tokens;
-  AnswerDecoder decoder(codec, {}, false);
+  model::AnswerDecoder decoder(codec, {}, false);
   std::string text;
   for (size_t index = 0; index < tokens.size(); ++index) {
     text += decoder.DecodeToken(tokens[index], index + 1 == tokens.size());
@@ -40,13 +40,13 @@ Json DescribePrompt(const TextCodec& codec, const CompletionRequest& request) {
 }
 
 Status TokenizeRequests(const TokenizeOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const TextCodec codec, LoadCodec(options));
+  CODEDLM_ASSIGN_OR_RETURN(const model::TextCodec codec, LoadCodec(options));
   Status first_error;
   size_t line_number = 0;
   for (std::string line; std::getline(std::cin, line);) {
     ++line_number;
     if (line.empty() || line == "\r") continue;
-    const Result<CompletionRequest> request = ParseCompletionRequest(line, codec);
+    const Result<model::CompletionRequest> request = model::ParseCompletionRequest(line, codec);
     const Status& status = request.GetStatus();
     const Json output = status.IsOk() ? DescribePrompt(codec, *request)
                                       : Json{{"error", {{"message", status.GetMessage()}}}};
@@ -71,4 +71,4 @@ const CommandRegistration kModelTokenizeCommand(
     DefineTokenize);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

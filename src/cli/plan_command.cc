@@ -1,13 +1,13 @@
 #include <algorithm>
 
 #include "cli/layout_options.h"
-#include "coordinator/cache/speed_estimate.h"
+#include "coordinator/sizing/speed_estimate.h"
 #include "model/kv_block.h"
 #include "model/model.h"
 #include "model/presets.h"
 #include "station/config.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 struct PlanOptions {
@@ -15,21 +15,21 @@ struct PlanOptions {
   std::string preset;
   uint32_t weight_bits = 4;
   std::string config_path;
-  LayoutRequest layout;
-  uint32_t coordinator_count = kDefaultCoordinatorCount;
+  station::LayoutRequest layout;
+  uint32_t coordinator_count = station::kDefaultCoordinatorCount;
   std::optional<uint64_t> coordinator_bytes;
   std::optional<uint64_t> device_bytes;
   std::optional<uint64_t> resident_cache_bytes;
   uint32_t session_count = 25;
   uint32_t token_count = 4000;
-  BoardSpeed board;
+  coordinator::BoardSpeed board;
 };
 
 void PrintBytes(std::string_view label, uint64_t byte_count) {
   fmt::print("  {:<44}{:>10.1f} MB\n", label, static_cast<double>(byte_count) / 1e6);
 }
 
-void PrintLayout(const BoardLayout& layout, const MemoryLimits& limits) {
+void PrintLayout(const station::BoardLayout& layout, const coordinator::MemoryLimits& limits) {
   const uint32_t parity_count = layout.device_count - layout.data_shard_count;
   const uint32_t f = layout.max_faulty_count;
   fmt::print("{} coordinators and {} devices, with k = {} and f = {}\n", limits.coordinator_count,
@@ -43,7 +43,7 @@ void PrintLayout(const BoardLayout& layout, const MemoryLimits& limits) {
   PrintBytes("memory of a device", limits.device_bytes);
 }
 
-void PrintBudget(const MemoryPlan& plan) {
+void PrintBudget(const coordinator::MemoryPlan& plan) {
   fmt::print("Each device\n");
   PrintBytes("weight shards", plan.shard_bytes);
   PrintBytes("memory for cache shares", plan.device_cache_bytes);
@@ -53,11 +53,13 @@ void PrintBudget(const MemoryPlan& plan) {
   fmt::print(
       "Admission\n  up to {} sessions and {} blocks of {} tokens; one request has at most {} "
       "tokens\n",
-      plan.session_capacity, plan.block_capacity, kBlockPositions, plan.GetMaxSessionTokenCount());
+      plan.session_capacity, plan.block_capacity, model::kBlockPositions,
+      plan.GetMaxSessionTokenCount());
 }
 
-void PrintLoad(const MemoryPlan& plan, const PlanOptions& options) {
-  const uint64_t session_blocks = std::max(1U, CountReservedBlocks(options.token_count));
+void PrintLoad(const coordinator::MemoryPlan& plan, const PlanOptions& options) {
+  const uint64_t session_blocks =
+      std::max(1U, coordinator::CountReservedBlocks(options.token_count));
   const uint64_t owner_sessions =
       std::min<uint64_t>({DivideRoundingUp(options.session_count, plan.coordinator_count),
                           plan.session_capacity / plan.coordinator_count,
@@ -77,7 +79,7 @@ void PrintLoad(const MemoryPlan& plan, const PlanOptions& options) {
              plan.GetResidentBudget(copy_count * owner_blocks, copy_count * owner_sessions));
 }
 
-void PrintSpeed(const SpeedEstimate& speed) {
+void PrintSpeed(const coordinator::SpeedEstimate& speed) {
   fmt::print(
       "Estimated limits in tokens/s, with a resident cache (by default for Raspberry Pi 5 on "
       "gigabit)\n  device compute {:.0f}, device memory {:.0f}, replies {:.0f}, requests {:.0f} by "
@@ -86,15 +88,15 @@ void PrintSpeed(const SpeedEstimate& speed) {
       speed.multicast_request_limit);
 }
 
-Result<ModelConfig> LoadModelConfig(const PlanOptions& options) {
-  if (!options.preset.empty()) return GetPresetConfig(options.preset, options.weight_bits);
-  CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(options.model_directory));
+Result<model::ModelConfig> LoadModelConfig(const PlanOptions& options) {
+  if (!options.preset.empty()) return model::GetPresetConfig(options.preset, options.weight_bits);
+  CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(options.model_directory));
   return model.GetConfig();
 }
 
 Status ReadCoordinatorOptions(PlanOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const CoordinatorConfig config,
-                           LoadCoordinatorConfig(options.config_path));
+  CODEDLM_ASSIGN_OR_RETURN(const station::CoordinatorConfig config,
+                           station::LoadCoordinatorConfig(options.config_path));
   options.model_directory = config.model_directory;
   options.layout = {.device_count = config.device_count,
                     .data_shard_count = config.data_shard_count,
@@ -108,22 +110,23 @@ Status ReadCoordinatorOptions(PlanOptions& options) {
 
 Status PrintPlan(PlanOptions options) {
   if (!options.config_path.empty()) CODEDLM_RETURN_IF_ERROR(ReadCoordinatorOptions(options));
-  CODEDLM_ASSIGN_OR_RETURN(const ModelConfig config, LoadModelConfig(options));
-  CODEDLM_ASSIGN_OR_RETURN(const BoardLayout layout,
-                           ChooseBoardLayout(options.layout, options.coordinator_count));
+  CODEDLM_ASSIGN_OR_RETURN(const model::ModelConfig config, LoadModelConfig(options));
+  CODEDLM_ASSIGN_OR_RETURN(const station::BoardLayout layout,
+                           station::ChooseBoardLayout(options.layout, options.coordinator_count));
   CODEDLM_ASSIGN_OR_RETURN(
-      const Code code,
-      Code::Create(layout.device_count, layout.data_shard_count, layout.max_faulty_count));
-  const MemorySplit split = layout.SplitMemory();
-  const MemoryLimits limits{
+      const coding::Code code,
+      coding::Code::Create(layout.device_count, layout.data_shard_count, layout.max_faulty_count));
+  const station::MemorySplit split = layout.SplitMemory();
+  const coordinator::MemoryLimits limits{
       options.coordinator_count, options.coordinator_bytes.value_or(split.coordinator_bytes),
       options.device_bytes.value_or(split.device_bytes), options.resident_cache_bytes};
   PrintLayout(layout, limits);
-  CODEDLM_ASSIGN_OR_RETURN(const MemoryPlan plan, MakeMemoryPlan(config, code, limits));
+  CODEDLM_ASSIGN_OR_RETURN(const coordinator::MemoryPlan plan,
+                           coordinator::MakeMemoryPlan(config, code, limits));
   PrintBudget(plan);
   PrintLoad(plan, options);
   options.board.has_both_roles = layout.shared_board_count > 0;
-  PrintSpeed(EstimateSpeed(config, code, plan, options.session_count, options.board));
+  PrintSpeed(coordinator::EstimateSpeed(config, code, plan, options.session_count, options.board));
   return plan.CheckSessionFits(options.token_count);
 }
 
@@ -145,7 +148,7 @@ CommandRegistration::Action DefinePlan(CLI::App& command) {
   command.option_defaults()->always_capture_default();
   for (CLI::Option* option :
        {command.add_option("--coordinators", options->coordinator_count)
-            ->check(CLI::Range(1U, kMaxCoordinatorCount)),
+            ->check(CLI::Range(1U, station::kMaxCoordinatorCount)),
         command.add_option("--memory-bytes", options->coordinator_bytes, "For each coordinator"),
         command.add_option("--device-memory-bytes", options->device_bytes, "For each device"),
         command.add_option("--resident-cache-bytes", options->resident_cache_bytes)}) {
@@ -168,4 +171,4 @@ const CommandRegistration kPlanCommand("plan", "Print a station's memory budget 
                                        DefinePlan);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

@@ -3,32 +3,33 @@
 #include "api/proxy/proxy_server.h"
 #include "cli/client_command.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 struct ProxyArguments {
-  Endpoint endpoint{"127.0.0.1", 8400};
+  net::Endpoint endpoint{"127.0.0.1", 8400};
   bool allows_plain_http = false;
   uint32_t retry_seconds = 60;
 };
 
-Status StartProxy(StationClient& client, const ProxyArguments& arguments) {
+Status StartProxy(api::StationClient& client, const ProxyArguments& arguments) {
   const std::string& address = arguments.endpoint.host;
-  if (!IsIpAddress(address)) {
+  if (!net::IsIpAddress(address)) {
     return MakeError(StatusCode::kInvalidArgument, "--listen-address '{}' is not an IP address",
                      address);
   }
-  if (!IsLoopbackHost(address) && !arguments.allows_plain_http) {
+  if (!net::IsLoopbackHost(address) && !arguments.allows_plain_http) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the proxy serves plain HTTP, so keys and prompts sent to {} would not be "
                      "encrypted; add --allow-plain-http if that network is private",
                      address);
   }
-  return RunProxy(client, {.endpoint = arguments.endpoint,
-                           .retry_timeout = std::chrono::seconds(arguments.retry_seconds),
-                           .on_listening = [](const std::string& url) {
-                             std::cout << "The proxy's base URL is " << url << "/v1" << std::endl;
-                           }});
+  return api::RunProxy(client, {.endpoint = arguments.endpoint,
+                                .retry_timeout = std::chrono::seconds(arguments.retry_seconds),
+                                .on_listening = [](const std::string& url) {
+                                  std::cout << "The proxy's base URL is " << url << "/v1"
+                                            << std::endl;
+                                }});
 }
 
 CommandRegistration::Action DefineProxy(CLI::App& command) {
@@ -45,11 +46,11 @@ CommandRegistration::Action DefineProxy(CLI::App& command) {
                   "How long to retry while no coordinator serves a request")
       ->capture_default_str();
   return DefineClientAction(
-      command, [arguments](StationClient& client) { return StartProxy(client, *arguments); });
+      command, [arguments](api::StationClient& client) { return StartProxy(client, *arguments); });
 }
 
 const CommandRegistration kProxyCommand(
     "proxy", "Serve a station at one local address that hides coordinator failures", DefineProxy);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

@@ -5,13 +5,13 @@
 #include "cli/command.h"
 #include "model/reference_stream/reference_stream.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 struct ReferenceOptions {
   std::string model_directory;
   size_t thread_count = GetAvailableCpuCount();
-  ReferenceStreamOptions stream;
+  model::ReferenceStreamOptions stream;
 };
 
 uint64_t GetPhysicalMemoryBytes() {
@@ -19,9 +19,9 @@ uint64_t GetPhysicalMemoryBytes() {
 }
 
 Status RunReference(const ReferenceOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(options.model_directory));
+  CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(options.model_directory));
   ThreadPool pool(options.thread_count);
-  return RunReferenceStream(model, options.stream, pool, STDIN_FILENO, stdout);
+  return model::RunReferenceStream(model, options.stream, pool, STDIN_FILENO, stdout);
 }
 
 CommandRegistration::Action DefineReference(CLI::App& command) {
@@ -44,4 +44,4 @@ const CommandRegistration kReferenceCommand(
     DefineReference);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

@@ -6,21 +6,21 @@
 #include "cli/command.h"
 #include "station/cooperative_registry.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 
 // Adds the required option --cooperative to `command`, and returns the action that calls `run`.
 inline CommandRegistration::Action DefineRegistryAction(
-    CLI::App& command, std::function<Status(CooperativeRegistry&)> run) {
+    CLI::App& command, std::function<Status(station::CooperativeRegistry&)> run) {
   const auto path = std::make_shared<std::filesystem::path>();
   command.add_option("--cooperative", *path, "The cooperative's directory, for all its stations")
       ->type_name("DIR")
       ->envname("CODEDLM_COOPERATIVE")
       ->required();
   return [path, run = std::move(run)]() -> Status {
-    CODEDLM_ASSIGN_OR_RETURN(const auto directory, CooperativeDirectory::Open(*path));
-    CODEDLM_ASSIGN_OR_RETURN(auto cooperative, CooperativeRegistry::Open(directory));
+    CODEDLM_ASSIGN_OR_RETURN(const auto directory, station::CooperativeDirectory::Open(*path));
+    CODEDLM_ASSIGN_OR_RETURN(auto cooperative, station::CooperativeRegistry::Open(directory));
     return run(cooperative);
   };
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::cli

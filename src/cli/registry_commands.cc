@@ -1,18 +1,18 @@
 #include "api/client/member_commands.h"
 #include "cli/registry_command.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 CommandRegistration::Action DefineCooperativeSync(CLI::App& command) {
-  return DefineRegistryAction(command, SynchronizeCooperative);
+  return DefineRegistryAction(command, api::SynchronizeCooperative);
 }
 
 CommandRegistration::Action DefineCooperativeRemove(CLI::App& command) {
   const auto name = std::make_shared<std::string>();
   command.add_option("station", *name, "The station's name")->required();
-  return DefineRegistryAction(command, [name](CooperativeRegistry& cooperative) {
-    return RemoveMemberStation(cooperative, *name);
+  return DefineRegistryAction(command, [name](station::CooperativeRegistry& cooperative) {
+    return api::RemoveMemberStation(cooperative, *name);
   });
 }
 
@@ -24,4 +24,4 @@ const CommandRegistration kCooperativeRemove("cooperative remove",
                                              DefineCooperativeRemove);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

@@ -1,7 +1,7 @@
 #include "api/client/terminal_text.h"
 #include "cli/client_command.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 bool IsActive(const Json& request) {
@@ -13,7 +13,7 @@ struct ListOptions {
   bool prints_json = false;
 };
 
-Status ListRequests(StationClient& client, const ListOptions& options) {
+Status ListRequests(api::StationClient& client, const ListOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const Json list, client.FetchJson({.path = "/v1/requests"}));
   Json requests = Json::array();
   std::vector<std::vector<std::string>> rows = {
@@ -25,9 +25,9 @@ Status ListRequests(StationClient& client, const ListOptions& options) {
         {request.at("id"), request.at("user"),
          request.at("state").get<std::string>() + (request.at("is_unread") ? ", unread" : ""),
          request.at("prompt_tokens").dump(), request.at("completion_tokens").dump(),
-         FormatUnixTime(request.at("created"))});
+         api::FormatUnixTime(request.at("created"))});
   }
-  fmt::print("{}", options.prints_json ? FormatJson(requests) + '\n' : FormatTable(rows));
+  fmt::print("{}", options.prints_json ? FormatJson(requests) + '\n' : api::FormatTable(rows));
   return {};
 }
 
@@ -36,7 +36,7 @@ CommandRegistration::Action DefineRequestList(CLI::App& command) {
   command.add_flag("--all", options->includes_finished, "Include the latest finished requests");
   command.add_flag("--json", options->prints_json, "Print a JSON array");
   return DefineClientAction(
-      command, [options](StationClient& client) { return ListRequests(client, *options); });
+      command, [options](api::StationClient& client) { return ListRequests(client, *options); });
 }
 
 struct CancelOptions {
@@ -44,7 +44,7 @@ struct CancelOptions {
   std::string user;
 };
 
-Status CancelRequests(StationClient& client, CancelOptions options) {
+Status CancelRequests(api::StationClient& client, CancelOptions options) {
   if (!options.user.empty()) {
     CODEDLM_ASSIGN_OR_RETURN(const Json list, client.FetchJson({.path = "/v1/requests"}));
     for (const Json& request : list.at("data")) {
@@ -72,7 +72,7 @@ CommandRegistration::Action DefineRequestCancel(CLI::App& command) {
   });
   selection.add_option("--user", options->user, "Every active request of this user");
   return DefineClientAction(
-      command, [options](StationClient& client) { return CancelRequests(client, *options); });
+      command, [options](api::StationClient& client) { return CancelRequests(client, *options); });
 }
 
 const CommandRegistration kRequestListCommand("request list",
@@ -82,4 +82,4 @@ const CommandRegistration kRequestCancelCommand("request cancel", "Cancel reques
                                                 DefineRequestCancel);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

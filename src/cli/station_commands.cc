@@ -11,14 +11,14 @@
 #include "cli/command.h"
 #include "station/boards/station_installer.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 struct InstallerArguments {
   std::filesystem::path directory;
   std::vector<std::string> board_addresses;
   uint32_t timeout_seconds = 300;
-  BoardSelection selection;
+  station::BoardSelection selection;
   bool is_confirmed = false;
   bool updates_all_at_once = false;
 };
@@ -33,7 +33,7 @@ std::shared_ptr<InstallerArguments> DefineInstallerOptions(CLI::App& command) {
                   "The boards that this computer's broadcasts do not reach")
       ->delimiter(',')
       ->check([](const std::string& address) {
-        const bool is_ipv4 = IsIpAddress(address) && address.find(':') == std::string::npos;
+        const bool is_ipv4 = net::IsIpAddress(address) && address.find(':') == std::string::npos;
         return is_ipv4 ? "" : "expected an IPv4 address, got " + address;
       });
   command.add_option("--timeout-seconds", arguments->timeout_seconds, "For each wait for boards")
@@ -41,15 +41,16 @@ std::shared_ptr<InstallerArguments> DefineInstallerOptions(CLI::App& command) {
   return arguments;
 }
 
-Status ConfirmSetupPlan(const StationSpec& spec, const SetupPlan& plan, bool is_confirmed) {
+Status ConfirmSetupPlan(const station::StationSpec& spec, const station::SetupPlan& plan,
+                        bool is_confirmed) {
   std::vector<std::vector<std::string>> rows = {{"NODE", "SERIAL", "ADDRESS"}};
-  const std::vector<NodeName> boards = spec.ListBoards();
-  for (const NodeName& node : spec.ListNodes()) {
-    const PlannedBoard& board =
+  const std::vector<station::NodeName> boards = spec.ListBoards();
+  for (const station::NodeName& node : spec.ListNodes()) {
+    const station::PlannedBoard& board =
         plan[std::ranges::find(boards, spec.GetBoard(node)) - boards.begin()];
-    rows.push_back({FormatNodeName(node), board.serial, board.address});
+    rows.push_back({station::FormatNodeName(node), board.serial, board.address});
   }
-  std::cout << FormatTable(rows) << std::flush;
+  std::cout << api::FormatTable(rows) << std::flush;
   if (is_confirmed) return {};
   std::cout << "Coordinators get the station's secrets. Do these serial numbers match the labels "
                "of your boards? [y/N] ";
@@ -60,14 +61,15 @@ Status ConfirmSetupPlan(const StationSpec& spec, const SetupPlan& plan, bool is_
   return MakeError(StatusCode::kPermissionDenied, "no board was approved");
 }
 
-Result<SetupPlan> DiscoverSetupPlan(StationInstaller& installer, const BoardSelection& selection) {
+Result<station::SetupPlan> DiscoverSetupPlan(station::StationInstaller& installer,
+                                             const station::BoardSelection& selection) {
   fmt::print(stderr, "Waiting for {} blank boards.\n", installer.GetSpec().ListBoards().size());
-  return installer.WaitForSetupPlan(selection, [](const ReportingBoard& board) {
+  return installer.WaitForSetupPlan(selection, [](const station::ReportingBoard& board) {
     fmt::print(stderr, "Found {} at {} ({}).\n", board.serial, board.address, board.GetId());
   });
 }
 
-bool IsAnyCoordinatorRunning(StationClient client) {
+bool IsAnyCoordinatorRunning(api::StationClient client) {
   std::vector<std::future<bool>> answers;
   for (size_t index = 0; index < client.GetUrlCount(); ++index) {
     answers.push_back(std::async(
@@ -78,23 +80,24 @@ bool IsAnyCoordinatorRunning(StationClient client) {
 }
 
 Status SetUpStation(const InstallerArguments& arguments) {
-  const StationDirectory station(arguments.directory);
-  StationInstaller installer(station, std::chrono::seconds(arguments.timeout_seconds));
+  const station::StationDirectory station(arguments.directory);
+  station::StationInstaller installer(station, std::chrono::seconds(arguments.timeout_seconds));
   CODEDLM_RETURN_IF_ERROR(installer.StartServer(arguments.board_addresses));
   // An interrupted set-up continues with the same boards.
   const std::filesystem::path plan_file = station.GetPath() / "unfinished-setup.toml";
   const std::filesystem::path record_file = station.GetPath() / "first-boards.toml";
   const bool is_resumed = std::filesystem::exists(plan_file);
-  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({arguments.directory}));
+  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
+                           api::StationClient::Create({arguments.directory}));
   if (!is_resumed && (std::filesystem::exists(record_file) || IsAnyCoordinatorRunning(client))) {
     return MakeError(StatusCode::kConflict,
                      "this station is already set up; swap boards with `codedlm board approve`");
   }
-  CODEDLM_ASSIGN_OR_RETURN(const SetupPlan plan,
-                           is_resumed ? ReadSetupPlan(installer.GetSpec(), plan_file)
+  CODEDLM_ASSIGN_OR_RETURN(const station::SetupPlan plan,
+                           is_resumed ? station::ReadSetupPlan(installer.GetSpec(), plan_file)
                                       : DiscoverSetupPlan(installer, arguments.selection));
   CODEDLM_RETURN_IF_ERROR(ConfirmSetupPlan(installer.GetSpec(), plan, arguments.is_confirmed));
-  CODEDLM_RETURN_IF_ERROR(WriteSetupPlan(plan, plan_file));
+  CODEDLM_RETURN_IF_ERROR(station::WriteSetupPlan(plan, plan_file));
   CODEDLM_RETURN_IF_ERROR(installer.InstallPlan(plan));
   CODEDLM_RETURN_IF_ERROR(RenameDurably(plan_file, record_file));
   const auto check_store = [&] { return client.FetchJson({.path = "/v1/boards"}).GetStatus(); };
@@ -121,25 +124,25 @@ CommandRegistration::Action DefineStationSetup(CLI::App& command) {
   return [arguments] { return SetUpStation(*arguments); };
 }
 
-Result<std::set<std::string>> FetchReadyNodeNames(StationClient& client) {
+Result<std::set<std::string>> FetchReadyNodeNames(api::StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json boards, client.FetchJson({.path = "/v1/boards"}));
   std::set<std::string> names;
   for (const Json& node : boards.at("nodes")) {
     if (node.at("state") == "ready")
-      names.insert(GetText(node, "role") + "-" + node.at("id").dump());
+      names.insert(api::GetText(node, "role") + "-" + node.at("id").dump());
   }
   return names;
 }
 
 // Stops at the first board after whose restart a node that was ready is not ready again.
-Status UpdateBoardsInTurn(StationInstaller& installer, StationClient& client,
-                          const std::vector<ReportingBoard>& boards, Duration timeout) {
-  for (const ReportingBoard& board : boards) {
+Status UpdateBoardsInTurn(station::StationInstaller& installer, api::StationClient& client,
+                          const std::vector<station::ReportingBoard>& boards, Duration timeout) {
+  for (const station::ReportingBoard& board : boards) {
     CODEDLM_ASSIGN_OR_RETURN(const auto expected_names, FetchReadyNodeNames(client));
     // The device comes first, because its check needs a coordinator that is not drained.
     for (auto node = board.nodes.rbegin(); node != board.nodes.rend(); ++node) {
-      const bool is_coordinator = node->name.role == NodeRole::kCoordinator;
-      CODEDLM_RETURN_IF_ERROR(DrainNode(client, {is_coordinator, node->name.id}, timeout));
+      const bool is_coordinator = node->name.role == net::NodeRole::kCoordinator;
+      CODEDLM_RETURN_IF_ERROR(api::DrainNode(client, {is_coordinator, node->name.id}, timeout));
     }
     CODEDLM_RETURN_IF_ERROR(installer.UpdateBoards({board}));
     installer.ServeBoards(std::chrono::seconds(1));  // Until the heartbeats report the restart.
@@ -154,19 +157,20 @@ Status UpdateBoardsInTurn(StationInstaller& installer, StationClient& client,
       }
       return {};
     }));
-    fmt::print(stderr, "Updated {}.\n", FormatNodeName(board.nodes[0].name));
+    fmt::print(stderr, "Updated {}.\n", station::FormatNodeName(board.nodes[0].name));
   }
   return {};
 }
 
 Status UpdateStation(const InstallerArguments& arguments) {
-  StationInstaller installer(StationDirectory(arguments.directory),
-                             std::chrono::seconds(arguments.timeout_seconds));
+  station::StationInstaller installer(station::StationDirectory(arguments.directory),
+                                      std::chrono::seconds(arguments.timeout_seconds));
   CODEDLM_RETURN_IF_ERROR(installer.StartServer(arguments.board_addresses));
-  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({arguments.directory}));
-  std::vector<NodeName> missing_nodes;
-  std::vector<ReportingBoard> outdated_boards;
-  for (const ReportingBoard& board : installer.FindMemberBoards(missing_nodes)) {
+  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
+                           api::StationClient::Create({arguments.directory}));
+  std::vector<station::NodeName> missing_nodes;
+  std::vector<station::ReportingBoard> outdated_boards;
+  for (const station::ReportingBoard& board : installer.FindMemberBoards(missing_nodes)) {
     CODEDLM_ASSIGN_OR_RETURN(const auto changed_files, installer.ListChangedFiles(board));
     if (!changed_files.empty()) outdated_boards.push_back(board);
   }
@@ -178,7 +182,7 @@ Status UpdateStation(const InstallerArguments& arguments) {
   fmt::print("Boards updated: {}.\n", outdated_boards.size());
   if (missing_nodes.empty()) return {};
   std::string names;
-  for (const NodeName& node : missing_nodes) names += " " + FormatNodeName(node);
+  for (const station::NodeName& node : missing_nodes) names += " " + station::FormatNodeName(node);
   return MakeError(
       StatusCode::kUnavailable,
       "these nodes were not updated, because they have no running board with the join file:{}",
@@ -200,4 +204,4 @@ const CommandRegistration kStationUpdate(
     DefineStationUpdate);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

@@ -1,18 +1,18 @@
 #include "api/client/status_text.h"
 #include "cli/client_command.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 constexpr int kPausedExitCode = 3;
 
 bool IsStationPaused(const Json& status) {
-  return GetText(status, "health") == "paused" || !status.at("pause_reason").is_null();
+  return api::GetText(status, "health") == "paused" || !status.at("pause_reason").is_null();
 }
 
 // A coordinator that is cut off from the others reports a pause, although they may serve.
-Result<Json> FetchStationStatus(StationClient& client) {
-  const HttpRequest request{.path = "/v1/status"};
+Result<Json> FetchStationStatus(api::StationClient& client) {
+  const net::HttpRequest request{.path = "/v1/status"};
   CODEDLM_ASSIGN_OR_RETURN(Json status, client.FetchJson(request));
   const Json& own_report = status.at("coordinators").at(status.at("coordinator_id").get<size_t>());
   if (!IsStationPaused(status) || own_report.at("state") != "recovering") return status;
@@ -22,16 +22,16 @@ Result<Json> FetchStationStatus(StationClient& client) {
   return status;
 }
 
-Status PrintStatus(StationClient& client, bool prints_json) {
+Status PrintStatus(api::StationClient& client, bool prints_json) {
   CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchStationStatus(client));
-  fmt::print("{}", prints_json ? FormatJson(status) + "\n" : FormatStatusText(status));
+  fmt::print("{}", prints_json ? FormatJson(status) + "\n" : api::FormatStatusText(status));
   if (IsStationPaused(status)) SetExitCode(kPausedExitCode);
   return {};
 }
 
-Status PrintFleetStatus(StationClient& client, bool prints_json) {
+Status PrintFleetStatus(api::StationClient& client, bool prints_json) {
   CODEDLM_ASSIGN_OR_RETURN(const Json fleet, client.FetchJson({.path = "/v1/fleet"}));
-  fmt::print("{}", prints_json ? FormatJson(fleet) + "\n" : FormatFleetText(fleet));
+  fmt::print("{}", prints_json ? FormatJson(fleet) + "\n" : api::FormatFleetText(fleet));
   for (const Json& station : fleet.at("stations")) {
     const Json& health = station.at("health");
     if (health == "paused" || health == "unreachable") SetExitCode(kPausedExitCode);
@@ -43,8 +43,9 @@ template <auto PrintReport>
 CommandRegistration::Action DefineStatus(CLI::App& command) {
   const auto prints_json = std::make_shared<bool>();
   command.add_flag("--json", *prints_json, "Print the body of the API's response");
-  return DefineClientAction(
-      command, [prints_json](StationClient& client) { return PrintReport(client, *prints_json); });
+  return DefineClientAction(command, [prints_json](api::StationClient& client) {
+    return PrintReport(client, *prints_json);
+  });
 }
 
 const CommandRegistration kStatusCommand(
@@ -56,4 +57,4 @@ const CommandRegistration kFleetStatusCommand(
     DefineStatus<PrintFleetStatus>);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

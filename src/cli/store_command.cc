@@ -2,13 +2,13 @@
 
 #include "cli/client_command.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
 // The other two voters copy the store one after the other.
 constexpr auto kStoreRecoveryTimeout = std::chrono::minutes(5);
 
-Status WaitForStore(StationClient& client) {
+Status WaitForStore(api::StationClient& client) {
   const auto deadline = std::chrono::steady_clock::now() + kStoreRecoveryTimeout;
   while (true) {
     const Result<Json> status = client.FetchJson({.path = "/v1/status"});
@@ -29,7 +29,7 @@ Status WaitForStore(StationClient& client) {
   }
 }
 
-Status AcceptStoreLoss(StationClient& client) {
+Status AcceptStoreLoss(api::StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json reply, client.FetchJson({"POST", "/v1/store/accept-loss"}));
   fmt::print("Accepted: {}.\n", reply.at("accepted_loss").get<std::string>());
   std::fflush(stdout);
@@ -49,4 +49,4 @@ const CommandRegistration kStoreAcceptLossCommand(
     DefineStoreAcceptLoss);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

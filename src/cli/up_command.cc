@@ -1,13 +1,13 @@
 #include <memory>
 
 #include "cli/layout_options.h"
+#include "launcher/local_station.h"
 #include "station/config.h"
-#include "station/local/local_station.h"
 
-namespace codedlm {
+namespace codedlm::cli {
 namespace {
 
-void DefineLayoutOptions(CLI::App& command, LocalStationOptions& options) {
+void DefineLayoutOptions(CLI::App& command, launcher::LocalStationOptions& options) {
   command.add_option("--model", options.model_directory, "Model directory")->required();
   command
       .add_option("--directory", options.directory,
@@ -16,14 +16,14 @@ void DefineLayoutOptions(CLI::App& command, LocalStationOptions& options) {
   DefineBoardOptions(command, options.layout);
   command
       .add_option("--coordinators", options.coordinator_count, "Number of coordinators (default 3)")
-      ->check(CLI::Range(uint32_t{1}, kMaxCoordinatorCount));
+      ->check(CLI::Range(uint32_t{1}, station::kMaxCoordinatorCount));
   command
       .add_option("--api-port", options.api_port,
                   "API port of coordinator 0; the others follow it (default: free ports)")
-      ->check(CLI::Range(uint32_t{1}, 65536 - kMaxCoordinatorCount));
+      ->check(CLI::Range(uint32_t{1}, 65536 - station::kMaxCoordinatorCount));
 }
 
-void DefineNodeOptions(CLI::App& command, LocalStationOptions& options) {
+void DefineNodeOptions(CLI::App& command, launcher::LocalStationOptions& options) {
   command
       .add_option_function<std::string>(
           "--resident-cache-bytes",
@@ -51,7 +51,7 @@ void DefineNodeOptions(CLI::App& command, LocalStationOptions& options) {
                    "Run the devices as codedlm-faulty-device");
 }
 
-void DefineBenchmarkOptions(CLI::App& command, LocalStationOptions& options) {
+void DefineBenchmarkOptions(CLI::App& command, launcher::LocalStationOptions& options) {
   command
       .add_option_function<std::string>(
           "--pin-cores", [&options](const std::string& list) { options.core_list = list; },
@@ -67,18 +67,18 @@ void DefineBenchmarkOptions(CLI::App& command, LocalStationOptions& options) {
 }
 
 CommandRegistration::Action DefineUp(CLI::App& command) {
-  const auto options = std::make_shared<LocalStationOptions>();
+  const auto options = std::make_shared<launcher::LocalStationOptions>();
   DefineLayoutOptions(command, *options);
   DefineNodeOptions(command, *options);
   DefineBenchmarkOptions(command, *options);
   return [options] {
     options->executable = std::filesystem::read_symlink("/proc/self/exe");
     options->uses_namespaces |= options->link_mbit_per_s.has_value();
-    return RunLocalStation(*options);
+    return launcher::RunLocalStation(*options);
   };
 }
 
 const CommandRegistration kUp("up", "Run a whole station on this machine", DefineUp);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cli

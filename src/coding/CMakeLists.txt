@@ -1,4 +1,4 @@
-codedlm_add_module(coding DEPENDS codedlm_base codedlm_kernels codedlm_model)
+codedlm_add_module(coding DEPENDS codedlm_kernels codedlm_model)
 
 # A development tool that finds the matrices in parity_matrix.cc.
 add_executable(parity_search EXCLUDE_FROM_ALL parity_search/main.cc)

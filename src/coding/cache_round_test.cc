@@ -4,18 +4,18 @@
 #include "kernels/instruction_set_fixture.h"
 #include "model/kv_block.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
-using CacheRoundTest = InstructionSetTest;
+using CacheRoundTest = kernels::InstructionSetTest;
 CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(CacheRoundTest);
 
 constexpr uint32_t kRowCount = 2;
 constexpr uint32_t kLayer = 1;
 constexpr std::array<uint32_t, 3> kBlockIndexes = {0, 2, 127};
 
-ModelConfig MakeCacheConfig(uint32_t head_size) {
-  ModelConfig config = *GetPresetConfig("tiny");
+model::ModelConfig MakeCacheConfig(uint32_t head_size) {
+  model::ModelConfig config = *model::GetPresetConfig("tiny");
   config.layer_count = 2;
   config.head_count = 6;
   config.head_size = head_size;
@@ -31,7 +31,7 @@ struct PlainCacheRound {
 // Random blocks with their shares and sketches, and plain rounds over layer kLayer of them.
 class CodedBlocks {
  public:
-  CodedBlocks(const Code& code, const ModelConfig& config)
+  CodedBlocks(const Code& code, const model::ModelConfig& config)
       : config_(config), layout_(config), codec_(code, config), keys_(code, config, kTestSecret) {
     for (const uint32_t block_index : kBlockIndexes) {
       blocks_.push_back(DrawIntegers<int8_t>(random_, layout_.GetBlockValueSize(), 8));
@@ -75,7 +75,7 @@ class CodedBlocks {
     const size_t stride = round.result.size() / GetShape(round.operation).vector_count;
     std::vector<int8_t> key(config_.head_size);
     ForEachPosition([&](size_t query, size_t vector, size_t position, const int8_t* key_tile) {
-      LoadKey(key_tile, position, key);
+      kernels::LoadKey(key_tile, position, key);
       round.result[vector * stride + position] =
           std::inner_product(key.begin(), key.end(), &queries[query * key.size()], 0);
     });
@@ -84,10 +84,10 @@ class CodedBlocks {
 
   // The first head's weights sum to almost 2^23, and each later head's are 8 times smaller.
   PlainCacheRound MakeValueRound() {
-    const size_t position_count = blocks_.size() * kBlockPositions;
+    const size_t position_count = blocks_.size() * model::kBlockPositions;
     std::vector<uint16_t> weights(kRowCount * config_.head_count * position_count);
     for (size_t i = 0; i < weights.size(); ++i) {
-      const uint16_t weight = i % position_count < 2 * kBlockPositions
+      const uint16_t weight = i % position_count < 2 * model::kBlockPositions
                                   ? static_cast<uint16_t>(random_.DrawBelow(1 << 15))
                                   : UINT16_MAX;
       weights[i] = weight >> (i / position_count % config_.head_count * 3);
@@ -96,9 +96,10 @@ class CodedBlocks {
     const size_t stride = round.result.size() / GetShape(round.operation).vector_count;
     std::vector<int8_t> value(config_.head_size);
     ForEachPosition([&](size_t query, size_t vector, size_t position, const int8_t* key_tile) {
-      LoadValue(key_tile + layout_.GetValueTileOffset(0), position, value);
+      kernels::LoadValue(key_tile + layout_.GetValueTileOffset(0), position, value);
       for (size_t i = 0; i < value.size(); ++i) {
-        round.result[query * stride + i] += weights[vector * kBlockPositions + position] * value[i];
+        round.result[query * stride + i] +=
+            weights[vector * model::kBlockPositions + position] * value[i];
       }
     });
     return round;
@@ -136,7 +137,7 @@ class CodedBlocks {
       for (size_t block = 0; block < blocks_.size(); ++block) {
         const int8_t* key_tile =
             &ViewElements<int8_t>(GetLayer(block))[layout_.GetKeyTileOffset(kv_head)];
-        for (size_t position = 0; position < kBlockPositions; ++position) {
+        for (size_t position = 0; position < model::kBlockPositions; ++position) {
           visit(query, query * blocks_.size() + block, position, key_tile);
         }
       }
@@ -144,8 +145,8 @@ class CodedBlocks {
   }
 
   SplitMix64 random_{1};
-  ModelConfig config_;
-  KvLayout layout_;
+  model::ModelConfig config_;
+  model::KvLayout layout_;
   CacheCodec codec_;
   CacheKeys keys_;
   std::vector<std::vector<int8_t>> blocks_;
@@ -243,4 +244,4 @@ TEST(BlockShareTest, RejectsTruncationAndDamagedStructure) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

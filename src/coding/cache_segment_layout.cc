@@ -8,18 +8,18 @@
 #include "kernels/attention.h"
 #include "model/kv_block.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 // [position][channel]
-using PlainTile = std::array<int8_t, GetTileSize(kMaxHeadSize)>;
+using PlainTile = std::array<int8_t, kernels::GetTileSize(kernels::kMaxHeadSize)>;
 
 // These two call `visit(index in the plain tile, index in the segments, count)` for each run that
 // is contiguous in both.
 
 template <typename Visitor>
 void ForEachKeyRun(const CacheSegmentLayout& layout, size_t kv_head, Visitor visit) {
-  const size_t tile_size = GetTileSize(layout.config.head_size);
+  const size_t tile_size = kernels::GetTileSize(layout.config.head_size);
   const size_t run_length = layout.key_positions * layout.config.head_size;
   size_t segment_index = kv_head * run_length;
   for (size_t begin = 0; begin < tile_size; begin += run_length) {
@@ -32,10 +32,10 @@ template <typename Visitor>
 void ForEachValueRun(const CacheSegmentLayout& layout, size_t kv_head, Visitor visit) {
   const size_t head_size = layout.config.head_size;
   const size_t channel_count = layout.value_channels;
-  size_t segment_index = layout.key_part_length + kv_head * kBlockPositions * channel_count;
+  size_t segment_index = layout.key_part_length + kv_head * model::kBlockPositions * channel_count;
   for (size_t channel = 0; channel < head_size; channel += channel_count) {
     const size_t count = std::min(channel_count, head_size - channel);
-    for (size_t position = 0; position < kBlockPositions; ++position) {
+    for (size_t position = 0; position < model::kBlockPositions; ++position) {
       visit(position * head_size + channel, segment_index + position * channel_count, count);
     }
     segment_index += layout.GetSegmentLength();
@@ -44,51 +44,51 @@ void ForEachValueRun(const CacheSegmentLayout& layout, size_t kv_head, Visitor v
 
 }  // namespace
 
-CacheSegmentLayout::CacheSegmentLayout(const Code& code, const ModelConfig& model_config)
+CacheSegmentLayout::CacheSegmentLayout(const Code& code, const model::ModelConfig& model_config)
     : config(model_config),
       segment_count(code.GetDataShardCount()),
-      key_positions(code.GetSegmentLength(kBlockPositions)),
+      key_positions(code.GetSegmentLength(model::kBlockPositions)),
       value_channels(code.GetSegmentLength(config.head_size)),
       key_part_length(RoundUp(key_positions * config.GetKeySize(), kGroupValueCount)),
-      value_part_length(
-          RoundUp(value_channels * kBlockPositions * config.kv_head_count, kGroupValueCount)) {}
+      value_part_length(RoundUp(value_channels * model::kBlockPositions * config.kv_head_count,
+                                kGroupValueCount)) {}
 
 void CacheSegmentLayout::SplitLayer(ByteView layer_values, std::span<int8_t> segments) const {
-  const KvLayout kv_layout(config);
+  const model::KvLayout kv_layout(config);
   CODEDLM_CHECK(layer_values.size() == kv_layout.GetLayerValueSize());
   CODEDLM_CHECK(segments.size() == segment_count * GetSegmentLength());
   if (segments.size() != layer_values.size()) std::ranges::fill(segments, 0);
   const int8_t* tiles = ViewElements<int8_t>(layer_values).data();
   alignas(64) PlainTile storage;
-  const std::span tile(storage.data(), GetTileSize(config.head_size));
+  const std::span tile(storage.data(), kernels::GetTileSize(config.head_size));
   const auto copy_run = [tile, segments](size_t tile_index, size_t segment_index, size_t count) {
     CopyShortRun(&tile[tile_index], count, &segments[segment_index]);
   };
   for (size_t kv_head = 0; kv_head < config.kv_head_count; ++kv_head) {
-    UnpackKeyTile(tiles + kv_layout.GetKeyTileOffset(kv_head), tile);
+    kernels::UnpackKeyTile(tiles + kv_layout.GetKeyTileOffset(kv_head), tile);
     ForEachKeyRun(*this, kv_head, copy_run);
-    UnpackValueTile(tiles + kv_layout.GetValueTileOffset(kv_head), tile);
-    RunVectorized([&] { ForEachValueRun(*this, kv_head, copy_run); });
+    kernels::UnpackValueTile(tiles + kv_layout.GetValueTileOffset(kv_head), tile);
+    kernels::RunVectorized([&] { ForEachValueRun(*this, kv_head, copy_run); });
   }
 }
 
 void CacheSegmentLayout::JoinLayer(std::span<const int8_t> segments,
                                    std::span<uint8_t> layer_values) const {
-  const KvLayout kv_layout(config);
+  const model::KvLayout kv_layout(config);
   CODEDLM_CHECK(layer_values.size() == kv_layout.GetLayerValueSize());
   CODEDLM_CHECK(segments.size() == segment_count * GetSegmentLength());
   auto* tiles = reinterpret_cast<int8_t*>(layer_values.data());
   alignas(64) PlainTile storage;
-  const std::span tile(storage.data(), GetTileSize(config.head_size));
+  const std::span tile(storage.data(), kernels::GetTileSize(config.head_size));
   const auto copy_run = [tile, segments](size_t tile_index, size_t segment_index, size_t count) {
     CopyShortRun(&segments[segment_index], count, &tile[tile_index]);
   };
   for (size_t kv_head = 0; kv_head < config.kv_head_count; ++kv_head) {
     ForEachKeyRun(*this, kv_head, copy_run);
-    PackKeyTile(tile, tiles + kv_layout.GetKeyTileOffset(kv_head));
-    RunVectorized([&] { ForEachValueRun(*this, kv_head, copy_run); });
-    PackValueTile(tile, tiles + kv_layout.GetValueTileOffset(kv_head));
+    kernels::PackKeyTile(tile, tiles + kv_layout.GetKeyTileOffset(kv_head));
+    kernels::RunVectorized([&] { ForEachValueRun(*this, kv_head, copy_run); });
+    kernels::PackValueTile(tile, tiles + kv_layout.GetValueTileOffset(kv_head));
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -8,7 +8,7 @@
 #include "coding/code.h"
 #include "model/model_config.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // How one layer of a cache block is cut into k segments. Segment j is a key part, then a value
 // part, each padded with zeros to whole packed groups:
@@ -18,7 +18,7 @@ namespace codedlm {
 //
 // Positions and channels past the end are zero. A coded segment has the same layout.
 struct CacheSegmentLayout {
-  CacheSegmentLayout(const Code& code, const ModelConfig& model_config);
+  CacheSegmentLayout(const Code& code, const model::ModelConfig& model_config);
 
   size_t GetSegmentLength() const { return key_part_length + value_part_length; }
 
@@ -26,7 +26,7 @@ struct CacheSegmentLayout {
   void SplitLayer(ByteView layer_values, std::span<int8_t> segments) const;
   void JoinLayer(std::span<const int8_t> segments, std::span<uint8_t> layer_values) const;
 
-  ModelConfig config;
+  model::ModelConfig config;
   size_t segment_count;
   size_t key_positions;
   size_t value_channels;
@@ -34,4 +34,4 @@ struct CacheSegmentLayout {
   size_t value_part_length;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -13,7 +13,7 @@
 // A block share is a header, a table of uint32 offsets, and the packed *parts*: for each layer, the
 // coded key part and the coded value part. The table has the start of each part, then the size.
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 constexpr uint32_t kPartsPerLayer = 2;
@@ -28,7 +28,7 @@ struct BlockShareHeader {
   uint32_t head_size;
 };
 
-BlockShareHeader MakeHeader(const Code& code, const ModelConfig& config, uint32_t slot) {
+BlockShareHeader MakeHeader(const Code& code, const model::ModelConfig& config, uint32_t slot) {
   return {kCodeVersion,       code.GetDeviceCount(), code.GetDataShardCount(), slot,
           config.layer_count, config.kv_head_count,  config.head_size};
 }
@@ -110,7 +110,7 @@ class GroupEncoder {
 
 }  // namespace
 
-CacheCodec::CacheCodec(const Code& code, const ModelConfig& config)
+CacheCodec::CacheCodec(const Code& code, const model::ModelConfig& config)
     : code_(code), layout_(code, config) {
   for (uint32_t slot = 0; slot < code.GetDeviceCount(); ++slot) {
     size_t size = GetHeaderSize();
@@ -189,7 +189,8 @@ Status CacheCodec::ValidateBlockShare(ByteView block_share, uint32_t slot) const
 }
 
 uint64_t CacheCodec::ComputeLayerChecksum(ByteView block_share, uint32_t layer) {
-  return ComputeChecksum(ListParts({&block_share, 1}, kPartsPerLayer * layer, kPartsPerLayer)[0]);
+  return kernels::ComputeChecksum(
+      ListParts({&block_share, 1}, kPartsPerLayer * layer, kPartsPerLayer)[0]);
 }
 
 RoundShape CacheCodec::GetRoundShape(CacheOperation operation, uint32_t layer, uint32_t row_count,
@@ -214,7 +215,7 @@ size_t CacheCodec::GetInputSize(CacheOperation operation, uint32_t row_count,
     case CacheOperation::kScores:
       return query_count * layout_.config.head_size;
     case CacheOperation::kValues:
-      return query_count * block_count * kBlockPositions * sizeof(uint16_t);
+      return query_count * block_count * model::kBlockPositions * sizeof(uint16_t);
     case CacheOperation::kFetch:
       break;
   }
@@ -256,4 +257,4 @@ size_t CacheCodec::GetHeaderSize() const {
   return GetTableEntryOffset(kPartsPerLayer * layout_.config.layer_count + 1);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -13,7 +13,7 @@
 // Erasure coding of full cache blocks: keys across positions, values across channels. A slot's
 // *block share* holds its coded piece of every layer of one block. cache_sketch.h has the checks.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // The rounds over one layer of a list of blocks. S is the round's segment length.
 enum class CacheOperation : uint8_t {
@@ -31,7 +31,7 @@ enum class CacheOperation : uint8_t {
 // The layout of block shares for one code and model. Immutable, thread-safe, and cheap to copy.
 class CacheCodec {
  public:
-  CacheCodec(const Code& code, const ModelConfig& config);
+  CacheCodec(const Code& code, const model::ModelConfig& config);
 
   const Code& GetCode() const { return code_; }
 
@@ -76,4 +76,4 @@ class CacheCodec {
   size_t block_share_size_bound_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

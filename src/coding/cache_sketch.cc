@@ -15,17 +15,18 @@
 //   [KV head][64]         Each value row, projected.
 //   [k]                   Each whole segment, projected, for fetches.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 struct CacheKeys::State {
-  State(const Code& code, const ModelConfig& config, const StationSecret& secret)
+  State(const Code& code, const model::ModelConfig& config, const StationSecret& secret)
       : layout(code, config),
         segment_factors(
             DeriveSecretElements(secret, "cache segment factors", layout.segment_count)),
         row_factor(DeriveSecretElements(secret, "cache row factor", 1)[0]),
-        key_projection(DeriveSecretElements(
-            secret, "cache key projection",
-            DivideRoundingUp(config.context_length, kBlockPositions) * layout.key_positions)),
+        key_projection(
+            DeriveSecretElements(secret, "cache key projection",
+                                 DivideRoundingUp(config.context_length, model::kBlockPositions) *
+                                     layout.key_positions)),
         value_projection(
             DeriveSecretElements(secret, "cache value projection", layout.value_channels)),
         fetch_projection(
@@ -83,7 +84,7 @@ namespace {
 struct SketchLayout {
   explicit SketchLayout(const CacheSegmentLayout& layout)
       : value_offset(layout.config.GetKeySize()),
-        fetch_offset(value_offset + layout.config.kv_head_count * kBlockPositions),
+        fetch_offset(value_offset + layout.config.kv_head_count * model::kBlockPositions),
         layer_length(fetch_offset + layout.segment_count) {}
 
   size_t value_offset;
@@ -148,7 +149,7 @@ class AttentionCheck : public ResultCheck {
   // Calls `visit(query)` for each query that uses `kv_head`.
   template <typename Visitor>
   void ForEachQuery(size_t kv_head, Visitor visit) const {
-    const ModelConfig& config = round_.keys.layout.config;
+    const model::ModelConfig& config = round_.keys.layout.config;
     const size_t group_size = config.GetHeadsPerKvHead();
     for (size_t first = kv_head * group_size; first < round_.query_count;
          first += config.head_count) {
@@ -185,7 +186,7 @@ class ScoreCheck final : public AttentionCheck {
 
   std::vector<FieldElement> ComputeExpectedSums() const override {
     const SketchedRound& round = GetRound();
-    const ModelConfig& config = round.keys.layout.config;
+    const model::ModelConfig& config = round.keys.layout.config;
     const size_t head_size = config.head_size;
     std::vector<FieldElement> combined_keys(config.GetKeySize());
     for (const SketchedBlock& block : round.blocks) {
@@ -222,13 +223,14 @@ class ValueCheck final : public AttentionCheck {
     const size_t value_offset = SketchLayout(round.keys.layout).value_offset;
     const std::span<const uint16_t> weights = ViewElements<uint16_t>(round.input);
     std::vector<FieldElement> sums(round.query_count);
-    std::vector<FieldElement> projected_values(round.blocks.size() * kBlockPositions);
+    std::vector<FieldElement> projected_values(round.blocks.size() * model::kBlockPositions);
     WideFieldVector values;
     for (size_t kv_head = 0; kv_head < round.keys.layout.config.kv_head_count; ++kv_head) {
       auto output = projected_values.begin();
       for (const SketchedBlock& block : round.blocks) {
-        const size_t offset = value_offset + kv_head * kBlockPositions;
-        output = std::ranges::copy(round.GetSketch(block, offset, kBlockPositions), output).out;
+        const size_t offset = value_offset + kv_head * model::kBlockPositions;
+        output =
+            std::ranges::copy(round.GetSketch(block, offset, model::kBlockPositions), output).out;
       }
       values.Assign(projected_values);
       ForEachQuery(kv_head, [&](size_t query) {
@@ -290,19 +292,20 @@ class FetchCheck final : public ResultCheck {
 // Writes the key and value elements of one layer's sketch.
 void SketchTiles(const CacheKeys::State& keys, ByteView layer_values, uint32_t block_index,
                  std::span<FieldElement> sketch) {
-  const ModelConfig& config = keys.layout.config;
+  const model::ModelConfig& config = keys.layout.config;
   const size_t head_size = config.head_size;
-  const KvLayout kv_layout(config);
+  const model::KvLayout kv_layout(config);
   const int8_t* tiles = ViewElements<int8_t>(layer_values).data();
-  const auto factors = std::span(keys.position_factors.at(block_index)).first(kBlockPositions);
+  const auto factors =
+      std::span(keys.position_factors.at(block_index)).first(model::kBlockPositions);
   FieldElement* projected_value = &sketch[SketchLayout(keys.layout).value_offset];
-  Buffer<int8_t> tile(GetTileSize(head_size));
+  Buffer<int8_t> tile(kernels::GetTileSize(head_size));
   RowCombiner combiner(head_size);
   for (size_t kv_head = 0; kv_head < config.kv_head_count; ++kv_head) {
-    UnpackKeyTile(tiles + kv_layout.GetKeyTileOffset(kv_head), tile);
+    kernels::UnpackKeyTile(tiles + kv_layout.GetKeyTileOffset(kv_head), tile);
     combiner.AddRows(factors, tile);
     combiner.TakeSums(sketch.subspan(kv_head * head_size, head_size));
-    UnpackValueTile(tiles + kv_layout.GetValueTileOffset(kv_head), tile);
+    kernels::UnpackValueTile(tiles + kv_layout.GetValueTileOffset(kv_head), tile);
     for (size_t begin = 0; begin < tile.size(); begin += head_size) {
       *projected_value++ = keys.narrow_channel_factors.ComputeDotProduct({&tile[begin], head_size});
     }
@@ -315,10 +318,11 @@ size_t ComputeSketchSize(const CacheSegmentLayout& layout) {
 
 }  // namespace
 
-CacheKeys::CacheKeys(const Code& code, const ModelConfig& config, const StationSecret& secret)
+CacheKeys::CacheKeys(const Code& code, const model::ModelConfig& config,
+                     const StationSecret& secret)
     : state_(std::make_shared<const State>(code, config, secret)) {}
 
-size_t CacheKeys::GetSketchSize(const Code& code, const ModelConfig& config) {
+size_t CacheKeys::GetSketchSize(const Code& code, const model::ModelConfig& config) {
   return ComputeSketchSize(CacheSegmentLayout(code, config));
 }
 
@@ -348,7 +352,7 @@ std::vector<ByteView> CacheKeys::ListMemory() const { return state_->ListMemory(
 
 uint64_t CacheKeys::ComputeMemoryChecksum() const {
   uint64_t checksum = 0;
-  for (const ByteView range : ListMemory()) checksum = ComputeChecksum(range, checksum);
+  for (const ByteView range : ListMemory()) checksum = kernels::ComputeChecksum(range, checksum);
   return checksum;
 }
 
@@ -369,7 +373,7 @@ std::unique_ptr<ResultCheck> CacheKeys::MakeCheck(CacheOperation operation, uint
       return std::make_unique<ScoreCheck>(std::move(round));
     case CacheOperation::kValues:
       CODEDLM_CHECK(ViewElements<uint16_t>(input).size() ==
-                    round.query_count * round.blocks.size() * kBlockPositions);
+                    round.query_count * round.blocks.size() * model::kBlockPositions);
       return std::make_unique<ValueCheck>(std::move(round));
     case CacheOperation::kFetch:
       break;
@@ -377,4 +381,4 @@ std::unique_ptr<ResultCheck> CacheKeys::MakeCheck(CacheOperation operation, uint
   return std::make_unique<FetchCheck>(std::move(round));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

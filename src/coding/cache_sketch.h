@@ -11,7 +11,7 @@
 #include "coding/result_check.h"
 #include "model/model_config.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // One block of a cache round.
 struct SketchedBlock {
@@ -22,10 +22,10 @@ struct SketchedBlock {
 // The secret checks of cache rounds. Immutable, thread-safe, and cheap to copy.
 class CacheKeys {
  public:
-  CacheKeys(const Code& code, const ModelConfig& config, const StationSecret& secret);
+  CacheKeys(const Code& code, const model::ModelConfig& config, const StationSecret& secret);
 
   // Returns the size of every block's sketch.
-  static size_t GetSketchSize(const Code& code, const ModelConfig& config);
+  static size_t GetSketchSize(const Code& code, const model::ModelConfig& config);
 
   // Returns the sketch of all layers of a full block: plain bytes, the same on every coordinator,
   // that must never reach a device. `layer_values` is as for CacheCodec::EncodeBlockShare.
@@ -48,4 +48,4 @@ class CacheKeys {
   std::shared_ptr<const State> state_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -6,7 +6,7 @@
 #include "base/digest.h"
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 struct FileHeader {
@@ -63,4 +63,4 @@ Result<Bytes> ReadChecksummedFile(const std::filesystem::path& path,
   return content;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

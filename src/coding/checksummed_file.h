@@ -10,7 +10,7 @@
 // Files of the form: an 8-byte signature, a 64-bit version, the content, and the SHA-256 of all
 // that precedes it. Only their owner can read them.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 struct ChecksummedFileFormat {
   std::string_view signature;    // 8 characters.
@@ -28,4 +28,4 @@ Status WriteChecksummedFile(const std::filesystem::path& path, const Checksummed
 Result<Bytes> ReadChecksummedFile(const std::filesystem::path& path,
                                   const ChecksummedFileFormat& format, size_t max_content_size);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -5,10 +5,10 @@
 
 #include "coding/parity_matrix.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 Result<Code> Code::Create(uint32_t device_count, uint32_t data_shard_count,
-                          uint32_t max_liar_count) {
+                          uint32_t max_faulty_count) {
   if (device_count < 1 || device_count > kMaxDeviceCount) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the device count n is {}, outside the range 1 to {}", device_count,
@@ -18,16 +18,16 @@ Result<Code> Code::Create(uint32_t device_count, uint32_t data_shard_count,
     return MakeError(StatusCode::kInvalidArgument,
                      "the data shard count k is 0; it must be at least 1");
   }
-  const uint64_t required_count = data_shard_count + uint64_t{2} * max_liar_count;
+  const uint64_t required_count = data_shard_count + uint64_t{2} * max_faulty_count;
   if (required_count > device_count) {
     return MakeError(StatusCode::kInvalidArgument,
                      "k = {} data shards and f = {} liars need k + 2f = {} devices, but n is {}",
-                     data_shard_count, max_liar_count, required_count, device_count);
+                     data_shard_count, max_faulty_count, required_count, device_count);
   }
   Code code;
   code.device_count_ = device_count;
   code.data_shard_count_ = data_shard_count;
-  code.max_liar_count_ = max_liar_count;
+  code.max_faulty_count_ = max_faulty_count;
   for (uint32_t role = 0; role < data_shard_count; ++role) code.generator_[role][role] = 1;
   const ParityMatrix parity = MakeParityMatrix(device_count - data_shard_count, data_shard_count);
   for (uint32_t role = data_shard_count; role < device_count; ++role) {
@@ -39,7 +39,7 @@ Result<Code> Code::Create(uint32_t device_count, uint32_t data_shard_count,
 
 uint32_t Code::GetQuorumSize(SlotMask excluded_slots) const {
   const uint32_t excluded_count = CountSlots(excluded_slots & GetAllSlots());
-  return data_shard_count_ + max_liar_count_ - std::min(max_liar_count_, excluded_count);
+  return data_shard_count_ + max_faulty_count_ - std::min(max_faulty_count_, excluded_count);
 }
 
 uint32_t Code::GetRowNorm(uint32_t role) const {
@@ -54,4 +54,4 @@ uint32_t Code::GetLargestRowNorm() const {
   return norm;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 inline constexpr uint32_t kMaxDeviceCount = 32;
 
@@ -52,11 +52,11 @@ class Code {
  public:
   // Requires 1 <= k and k + 2f <= n <= kMaxDeviceCount. A device, which does not know f, passes 0.
   static Result<Code> Create(uint32_t device_count, uint32_t data_shard_count,
-                             uint32_t max_liar_count);
+                             uint32_t max_faulty_count);
 
   uint32_t GetDeviceCount() const { return device_count_; }         // n
   uint32_t GetDataShardCount() const { return data_shard_count_; }  // k
-  uint32_t GetMaxLiarCount() const { return max_liar_count_; }      // f
+  uint32_t GetMaxFaultyCount() const { return max_faulty_count_; }  // f
   SlotMask GetAllSlots() const { return ~SlotMask{0} >> (kMaxDeviceCount - device_count_); }
 
   // Returns how many correct shares from slots outside `excluded_slots` a result needs:
@@ -100,8 +100,8 @@ class Code {
 
   uint32_t device_count_ = 0;
   uint32_t data_shard_count_ = 0;
-  uint32_t max_liar_count_ = 0;
+  uint32_t max_faulty_count_ = 0;
   std::array<std::array<int8_t, kMaxDeviceCount>, kMaxDeviceCount> generator_{};
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -8,10 +8,10 @@
 #include "coding/minors.h"
 #include "coding/test_support.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
 ParityMatrix ListParityRows(const Code& code) {
   ParityMatrix matrix;
@@ -124,4 +124,4 @@ TEST(CodeTest, GeneratorsMatchTheCodeVersion) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

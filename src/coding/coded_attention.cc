@@ -10,7 +10,7 @@
 
 // All lanes are unsigned, so that they may wrap around where they hold padding.
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 constexpr size_t kMaxLaneCount = 16;
@@ -113,7 +113,7 @@ void AddNarrowValueSums(const int32_t* values, size_t channel_count, const uint3
   constexpr size_t kLanes = kBytes / sizeof(uint32_t);
   for (size_t channel = 0; channel < channel_count; channel += kLanes) {
     V partial_sums[kUnrollCount] = {};
-    for (size_t position = 0; position < kBlockPositions; position += kUnrollCount) {
+    for (size_t position = 0; position < model::kBlockPositions; position += kUnrollCount) {
       for (size_t i = 0; i < kUnrollCount; ++i) {
         partial_sums[i] += LoadUnaligned<V>(values + (position + i) * channel_count + channel) *
                            weights[position + i];
@@ -130,15 +130,15 @@ void AddNarrowValueSums(const int32_t* values, size_t channel_count, const uint3
 template <size_t kBytes>
 void AddValueSums(const int32_t* values, size_t channel_count, uint32_t value_width,
                   const uint16_t* weights, int64_t* sums) {
-  alignas(64) std::array<uint32_t, kBlockPositions> wide_weights;
+  alignas(64) std::array<uint32_t, model::kBlockPositions> wide_weights;
   uint32_t weight_sum = 0;
-  for (size_t i = 0; i < kBlockPositions; ++i) weight_sum += wide_weights[i] = weights[i];
+  for (size_t i = 0; i < model::kBlockPositions; ++i) weight_sum += wide_weights[i] = weights[i];
   if (std::bit_width(weight_sum) + value_width <= 32) {
     AddNarrowValueSums<kBytes>(values, channel_count, wide_weights.data(), sums);
     return;
   }
   // Only a block that holds much of a head's attention gets here.
-  for (size_t position = 0; position < kBlockPositions; ++position) {
+  for (size_t position = 0; position < model::kBlockPositions; ++position) {
     const int64_t weight = weights[position];
     const int32_t* row = values + position * channel_count;
     for (size_t channel = 0; channel < channel_count; ++channel) {
@@ -182,7 +182,7 @@ Buffer<int64_t> ComputeCodedValueSums(const CacheSegmentLayout& layout,
                                       std::span<const uint16_t> weights) {
   const size_t group_size = layout.config.GetHeadsPerKvHead();
   const size_t channel_count = layout.value_channels;
-  const size_t stride = value_parts.size() * kBlockPositions;
+  const size_t stride = value_parts.size() * model::kBlockPositions;
   const size_t query_count = weights.size() / stride;
   Buffer<int64_t> sums(query_count * channel_count, 0);
   PartReader reader(value_parts, layout.value_part_length, kMaxLaneCount);
@@ -191,10 +191,11 @@ Buffer<int64_t> ComputeCodedValueSums(const CacheSegmentLayout& layout,
     RunWithVectorWidth([&]<size_t kBytes>(VectorWidth<kBytes>) {
       for (size_t first_query = 0; first_query < query_count; first_query += group_size) {
         const size_t kv_head = first_query % layout.config.head_count / group_size;
-        const int32_t* values = reader.GetValues() + kv_head * kBlockPositions * channel_count;
+        const int32_t* values =
+            reader.GetValues() + kv_head * model::kBlockPositions * channel_count;
         for (size_t query = first_query; query < first_query + group_size; ++query) {
           AddValueSums<kBytes>(values, channel_count, width,
-                               &weights[query * stride + block * kBlockPositions],
+                               &weights[query * stride + block * model::kBlockPositions],
                                &sums[query * channel_count]);
         }
       }
@@ -203,4 +204,4 @@ Buffer<int64_t> ComputeCodedValueSums(const CacheSegmentLayout& layout,
   return sums;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

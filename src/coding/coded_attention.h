@@ -8,7 +8,7 @@
 
 // The two linear maps of attention over coded segments, which are stored as packed integers.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // `key_parts` has one validated key part for each block, and `queries` is [row][head][head_size].
 // Returns [row][head][block][key_positions].
@@ -22,4 +22,4 @@ Buffer<int64_t> ComputeCodedValueSums(const CacheSegmentLayout& layout,
                                       std::span<const ByteView> value_parts,
                                       std::span<const uint16_t> weights);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

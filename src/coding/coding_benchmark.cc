@@ -18,7 +18,7 @@
 #include "model/kv_block.h"
 #include "model/presets.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 constexpr StationSecret kSecret = {1};
@@ -87,22 +87,22 @@ void CollectRounds(benchmark::State& state, std::span<const Round> rounds, Repli
 struct WeightLayer {
   explicit WeightLayer(std::string_view preset)
       : model(CreateModel(preset)), keys(*WeightKeys::Derive(GetCode(), model, kSecret)) {
-    for (uint32_t index = 0; index < ModelConfig::kMatricesPerLayer; ++index) {
+    for (uint32_t index = 0; index < model::ModelConfig::kMatricesPerLayer; ++index) {
       for (uint32_t slot = 0; slot < GetCode().GetDeviceCount(); ++slot) {
         shards[index].push_back(*EncodeWeightShard(GetCode(), model, index, slot));
       }
     }
   }
 
-  static Model CreateModel(std::string_view preset) {
-    ModelConfig config = *GetPresetConfig(preset);
+  static model::Model CreateModel(std::string_view preset) {
+    model::ModelConfig config = *model::GetPresetConfig(preset);
     config.layer_count = 1;
     config.vocabulary_size = 512;
     // The model keeps its file open after the directory is removed.
     const TemporaryDirectory directory;
     ThreadPool pool(1);
-    CODEDLM_CHECK(GenerateModel(preset, config, 1, directory.GetPath(), pool).IsOk());
-    return *Model::Open(directory.GetPath());
+    CODEDLM_CHECK(model::GenerateModel(preset, config, 1, directory.GetPath(), pool).IsOk());
+    return *model::Model::Open(directory.GetPath());
   }
 
   std::vector<Round> MakeRounds(uint32_t row_count) const {
@@ -117,15 +117,15 @@ struct WeightLayer {
       round.check = keys.MakeCheck(index, input);
       for (const Bytes& shard : shards[index]) {
         round.shares.push_back(
-            ShareBytes(ComputeWeightShare(*WeightShardView::Parse(shard), input)));
+            MakeSharedBytes(ComputeWeightShare(*WeightShardView::Parse(shard), input)));
       }
     }
     return rounds;
   }
 
-  Model model;
+  model::Model model;
   WeightKeys keys;
-  std::array<std::vector<Bytes>, ModelConfig::kMatricesPerLayer> shards;
+  std::array<std::vector<Bytes>, model::ModelConfig::kMatricesPerLayer> shards;
 };
 
 const WeightLayer& GetWeightLayer(std::string_view preset) {
@@ -169,16 +169,16 @@ void PackWeightShares(benchmark::State& state) {
 BENCHMARK(PackWeightShares)->Arg(8);
 
 void DeriveWeightKeys(benchmark::State& state) {
-  const Model& model = GetWeightLayer("13b").model;
+  const model::Model& model = GetWeightLayer("13b").model;
   while (state.KeepRunning()) CODEDLM_CHECK(WeightKeys::Derive(GetCode(), model, kSecret).IsOk());
 }
 BENCHMARK(DeriveWeightKeys)->Unit(benchmark::kMillisecond);
 
 void EncodeWeightShardsForAllSlots(benchmark::State& state) {
-  const Model& model = GetWeightLayer("13b").model;
+  const model::Model& model = GetWeightLayer("13b").model;
   while (state.KeepRunning()) {
-    for (uint32_t index = 0; index < ModelConfig::kMatricesPerLayer; ++index) {
-      const MatrixReader matrix = *model.OpenMatrix(index);
+    for (uint32_t index = 0; index < model::ModelConfig::kMatricesPerLayer; ++index) {
+      const kernels::MatrixReader matrix = *model.OpenMatrix(index);
       ForEachSlot(GetCode().GetAllSlots(), [&](uint32_t slot) {
         benchmark::DoNotOptimize(
             IsWeightShardIntact(*EncodeWeightShard(GetCode(), model, index, matrix, slot)));
@@ -232,21 +232,21 @@ struct Session {
   Session() {
     SplitMix64 random(1);
     for (uint32_t index = 0; index < kContextBlockCount; ++index) {
-      last_block = DrawActivations(random, KvLayout(config).GetBlockValueSize());
+      last_block = DrawActivations(random, model::KvLayout(config).GetBlockValueSize());
       sketches.push_back(keys.ComputeBlockSketch(ListLayers(), index));
       shares.push_back(codec.EncodeBlockShares(ListLayers(), GetCode().GetAllSlots()));
     }
   }
 
-  static ModelConfig MakeConfig() {
-    ModelConfig preset = *GetPresetConfig("13b");
+  static model::ModelConfig MakeConfig() {
+    model::ModelConfig preset = *model::GetPresetConfig("13b");
     preset.layer_count = kLayerCount;
     return preset;
   }
 
   std::vector<ByteView> ListLayers() const {
     std::vector<ByteView> layers(kLayerCount);
-    const size_t size = KvLayout(config).GetLayerValueSize();
+    const size_t size = model::KvLayout(config).GetLayerValueSize();
     for (size_t i = 0; i < kLayerCount; ++i)
       layers[i] = ViewBytes(last_block).subspan(i * size, size);
     return layers;
@@ -270,7 +270,7 @@ struct Session {
     }
     ForEachSlot(GetCode().GetAllSlots(), [&](uint32_t slot) {
       round.shares.push_back(
-          ShareBytes(ComputeShare(operation, 0, block_count, slot, round.input)));
+          MakeSharedBytes(ComputeShare(operation, 0, block_count, slot, round.input)));
     });
     std::vector<SketchedBlock> blocks(block_count);
     for (uint32_t i = 0; i < block_count; ++i) blocks[i] = {i, sketches[i]};
@@ -278,7 +278,7 @@ struct Session {
     return round;
   }
 
-  ModelConfig config = MakeConfig();
+  model::ModelConfig config = MakeConfig();
   CacheCodec codec{GetCode(), config};
   CacheKeys keys{GetCode(), config, kSecret};
   Buffer<int8_t> last_block;
@@ -313,7 +313,7 @@ BENCHMARK_CAPTURE(ComputeCacheShare, fetch, CacheOperation::kFetch);
 
 void RestoreLayerOfOneBlock(benchmark::State& state) {
   const Session& session = GetSession();
-  Bytes values(KvLayout(session.config).GetLayerValueSize());
+  Bytes values(model::KvLayout(session.config).GetLayerValueSize());
   const Buffer<int32_t> result(values.size(), 1);
   while (state.KeepRunning()) session.codec.RestoreLayer(result, 0, values);
 }
@@ -343,4 +343,4 @@ void SketchBlockOfSevenLayers(benchmark::State& state) {
 BENCHMARK(SketchBlockOfSevenLayers);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

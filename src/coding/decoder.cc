@@ -13,7 +13,7 @@
 // encoding is shown to equal the basis's shares: by the MDS property no other integers have that
 // encoding. Otherwise the stripe is decoded again in 64-bit lanes.
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 // Bounds the cache of decoding matrices to about 3 MB. All 3,003 of the (14, 8) code fit.
@@ -77,7 +77,7 @@ class StripeRows {
 
 template <typename Left, typename Right>
 bool AreValuesEqual(const Left* left, const Right* right, size_t count) {
-  return RunVectorized([=] {
+  return kernels::RunVectorized([=] {
     std::common_type_t<Left, Right> difference = 0;
     for (size_t i = 0; i < count; ++i) difference |= left[i] ^ right[i];
     return difference == 0;
@@ -92,7 +92,7 @@ struct Recovery {
 
 template <typename T>
 void ShiftValues(T* values, size_t count, uint32_t shift, Recovery& recovery) {
-  RunVectorized([=, &recovery] {
+  kernels::RunVectorized([=, &recovery] {
     std::make_unsigned_t<T> bits = 0;
     for (size_t i = 0; i < count; ++i) {
       bits |= values[i];
@@ -204,7 +204,7 @@ class Decoder::Implementation {
 
   // Makes widths_ valid for `roles`.
   void ReadWidths(RoleMask roles) {
-    RunVectorized([&, count = stripe_count_] {
+    kernels::RunVectorized([&, count = stripe_count_] {
       ForEachSlot(roles, [&](uint32_t role) {
         widths_[role] = values_[role] == nullptr
                             ? *groups_[role]
@@ -244,8 +244,8 @@ class Decoder::Implementation {
   // `segments` that is contiguous in the result.
   template <typename Visitor>
   void ForEachRun(RoleMask segments, Visitor visit) {
-    RunVectorized([&, length = size_t{shape_.segment_length}, stripe_count = stripe_count_,
-                   stride = stride_] {
+    kernels::RunVectorized([&, length = size_t{shape_.segment_length}, stripe_count = stripe_count_,
+                            stride = stride_] {
       size_t offset = stripe_begin_ % length;
       size_t vector_begin = stripe_begin_ / length * segment_count_ * stride;
       for (size_t begin = 0; begin < stripe_count; vector_begin += stride * segment_count_) {
@@ -367,7 +367,7 @@ class Decoder::Implementation {
 
   template <typename T>
   uint32_t ComputeSegmentWidth(StripeRows<T>& rows, RoleMask segments) const {
-    return RunVectorized([&, count = padded_count_] {
+    return kernels::RunVectorized([&, count = padded_count_] {
       uint32_t width = 0;
       ForEachSlot(segments, [&](uint32_t segment) {
         width = std::max(width, ComputeWidth(rows.GetRow(segment), count));
@@ -431,4 +431,4 @@ Bytes Decoder::EncodeShare(const RoundShape& shape, std::span<const int32_t> res
   return implementation_->EncodeShare(shape, result, role, segment_stride);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

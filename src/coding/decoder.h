@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "coding/code.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // A share as packed integers that have passed ValidatePackedIntegers for the round, or else as its
 // values.
@@ -49,4 +49,4 @@ class Decoder {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -4,10 +4,10 @@
 #include "coding/test_support.h"
 #include "kernels/instruction_set_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
-using DecoderTest = InstructionSetTest;
+using DecoderTest = kernels::InstructionSetTest;
 CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(DecoderTest);
 
 // A random result and its shares.
@@ -27,14 +27,14 @@ struct EncodedRound {
     return views;
   }
 
-  testing::AssertionResult CheckDecoding(Decoder& decoder, RoleMask roles,
-                                         RoleMask wrong_roles = 0) const {
+  ::testing::AssertionResult CheckDecoding(Decoder& decoder, RoleMask roles,
+                                           RoleMask wrong_roles = 0) const {
     std::vector<int32_t> decoded(result.size());
     const RoleMask consistent_roles = decoder.DecodeResult(shape, ListShares(), roles, decoded);
     if (consistent_roles == (roles & ~wrong_roles) && decoded == result) {
-      return testing::AssertionSuccess();
+      return ::testing::AssertionSuccess();
     }
-    return testing::AssertionFailure()
+    return ::testing::AssertionFailure()
            << fmt::format("roles {:#b} gave consistent roles {:#b}", roles, consistent_roles);
   }
 
@@ -171,4 +171,4 @@ TEST_P(DecoderTest, ComparesValuesAndNotBytes) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

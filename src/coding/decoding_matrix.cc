@@ -5,7 +5,7 @@
 #include <numeric>
 #include <span>
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 using Residue = uint64_t;
@@ -116,4 +116,4 @@ DecodingMatrix ComputeDecodingMatrix(const Code& code, RoleMask basis) {
   return LinearSystem(code, basis).Solve();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -5,7 +5,7 @@
 
 #include "coding/code.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // No basis of any code has a larger shift, so 64-bit lanes always hold an int32 result.
 // CodeTest.DISABLED_EveryCodeIsDecodable checks all 8.6 billion bases.
@@ -25,4 +25,4 @@ struct DecodingMatrix {
 // `basis` has exactly k roles.
 DecodingMatrix ComputeDecodingMatrix(const Code& code, RoleMask basis);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

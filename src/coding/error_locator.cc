@@ -5,7 +5,7 @@
 
 #include "base/random.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 // A complete search of this many steps takes a few milliseconds.
@@ -51,7 +51,7 @@ class Search {
     });
   }
 
-  RoleMask FindCorrectRoles(size_t required_count, size_t max_liar_count) {
+  RoleMask FindCorrectRoles(size_t required_count, size_t max_faulty_count) {
     for (size_t row = 0; row < trusted_count_; ++row) {
       if (!EliminateUnknown(unknown_count_ - row, row)) return 0;
     }
@@ -59,7 +59,7 @@ class Search {
     const size_t unknown_count = unknown_count_ - trusted_count_;
     // Few wrong shares are the common case, and the cheapest one.
     for (size_t wrong_count = 0; required_count + wrong_count <= share_count; ++wrong_count) {
-      if (wrong_count > max_liar_count &&
+      if (wrong_count > max_faulty_count &&
           EstimateSearchSteps(unknown_count, wrong_count) > kMaxCheapSearchSteps) {
         return SearchRandomOrders(unknown_count, required_count);
       }
@@ -147,7 +147,7 @@ RoleMask LocateCorrectRoles(const Code& code, RoleMask roles,
   CODEDLM_CHECK(!equations.empty() && equations.size() <= code.GetDataShardCount());
   CODEDLM_CHECK(required_count >= code.GetDataShardCount());
   return Search(code, roles, fingerprints, equations)
-      .FindCorrectRoles(required_count, code.GetMaxLiarCount());
+      .FindCorrectRoles(required_count, code.GetMaxFaultyCount());
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -8,7 +8,7 @@
 #include "coding/field.h"
 #include "coding/result_check.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // Finds the correct shares from their fingerprints, which are indexed by role.
 //
@@ -21,4 +21,4 @@ RoleMask LocateCorrectRoles(const Code& code, RoleMask roles,
                             std::span<const FingerprintEquation> equations,
                             uint32_t required_count);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

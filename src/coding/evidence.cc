@@ -8,7 +8,7 @@
 #include "coding/packed_integers.h"
 #include "model/kv_block.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 constexpr ChecksummedFileFormat kEvidenceFileFormat = {"CDLMEVID", "an evidence file", 2, 1};
@@ -31,7 +31,7 @@ proto::EvidenceContent ConvertToMessage(const Evidence& evidence) {
   message.set_model_digest(std::string(ViewText(evidence.model_digest)));
   message.set_device_count(evidence.device_count);
   message.set_data_shard_count(evidence.data_shard_count);
-  message.set_max_liar_count(evidence.max_liar_count);
+  message.set_max_faulty_count(evidence.max_faulty_count);
   message.set_accused_slot(evidence.accused_slot);
   message.set_accused_generation(evidence.accused_generation);
   if (const auto* round = std::get_if<CacheRoundDescription>(&evidence.round)) {
@@ -96,7 +96,7 @@ Result<Evidence> ParseEvidence(ByteView content) {
   Evidence evidence{.model_digest = *model_digest,
                     .device_count = message.device_count(),
                     .data_shard_count = message.data_shard_count(),
-                    .max_liar_count = message.max_liar_count(),
+                    .max_faulty_count = message.max_faulty_count(),
                     .accused_slot = message.accused_slot(),
                     .accused_generation = message.accused_generation(),
                     .input = CopyBytes(ViewBytes(message.input()))};
@@ -122,7 +122,8 @@ Evidence MakeEvidence(const ShareCollector& collector, const Digest& model_diges
   const size_t row = FindFirstWrongIndex(collector, accused.slot) / row_length;
   if (is_fetch) cache_round->block_indexes = {cache_round->block_indexes.at(row)};
   if (cache_round != nullptr) {
-    const size_t token_count = (std::ranges::max(cache_round->block_indexes) + 1) * kBlockPositions;
+    const size_t token_count =
+        (std::ranges::max(cache_round->block_indexes) + 1) * model::kBlockPositions;
     CODEDLM_CHECK(token_count <= cache_round->tokens.size());
     cache_round->tokens.resize(token_count);
     std::erase_if(cache_round->given_checksums,
@@ -136,7 +137,7 @@ Evidence MakeEvidence(const ShareCollector& collector, const Digest& model_diges
   Evidence evidence{.model_digest = model_digest,
                     .device_count = code.GetDeviceCount(),
                     .data_shard_count = code.GetDataShardCount(),
-                    .max_liar_count = code.GetMaxLiarCount(),
+                    .max_faulty_count = code.GetMaxFaultyCount(),
                     .accused_slot = accused.slot,
                     .accused_generation = accused.generation,
                     .round = std::move(round),
@@ -153,7 +154,7 @@ Evidence MakeTileEvidence(const Code& code, const Digest& model_digest, uint32_t
   return {.model_digest = model_digest,
           .device_count = code.GetDeviceCount(),
           .data_shard_count = code.GetDataShardCount(),
-          .max_liar_count = code.GetMaxLiarCount(),
+          .max_faulty_count = code.GetMaxFaultyCount(),
           .accused_slot = tile.slot,
           .round = WeightRoundDescription{matrix_index, ShardPart::kTile,
                                           static_cast<uint32_t>(tile.rows.first_row),
@@ -194,4 +195,4 @@ Result<Evidence> ReadEvidenceFile(const std::filesystem::path& path) {
   return evidence;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -10,15 +10,15 @@
 #include "base/bytes.h"
 #include "base/digest.h"
 #include "base/status.h"
+#include "base/token_id.h"
 #include "coding/cache_share.h"
 #include "coding/share_collector.h"
 #include "coding/tile_collector.h"
 #include "model/model.h"
-#include "model/sampling_parameters.h"
 
 // The proof that a device sent a wrong share. docs/evidence.md specifies the file.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 inline constexpr size_t kMaxEvidenceFileBytes = size_t{64} << 20;
 
@@ -56,7 +56,7 @@ struct Evidence {
   Digest model_digest{};
   uint32_t device_count = 0;
   uint32_t data_shard_count = 0;
-  uint32_t max_liar_count = 0;
+  uint32_t max_faulty_count = 0;
   uint32_t accused_slot = 0;
   uint32_t accused_generation = 0;
   RoundDescription round;
@@ -101,11 +101,11 @@ struct EvidenceVerdict {
 
 // Checks, with a newly created code and without the weights, that the other shares decode to one
 // result and that the accused share differs from it. `evidence` comes from MakeEvidence.
-Status ConfirmEvidence(const Evidence& evidence, const ModelConfig& config);
+Status ConfirmEvidence(const Evidence& evidence, const model::ModelConfig& config);
 
 // Decodes the other shares and recomputes the round from `model`. Succeeds only if both give the
 // same result and the accused share differs from it. For a cache round this runs the reference over
 // the tokens. Needs no secret.
-Result<EvidenceVerdict> VerifyEvidence(const Evidence& evidence, const Model& model);
+Result<EvidenceVerdict> VerifyEvidence(const Evidence& evidence, const model::Model& model);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -11,32 +11,33 @@
 #include "kernels/matrix_multiply.h"
 #include "model/forward_pass.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
 constexpr AccusedDevice kLiar = {.slot = 3, .generation = 7};
 constexpr uint32_t kEvidenceRowCount = 3;
 
 // Returns the `values` bytes of each block of `tokens`, from one pass over all of them.
-std::vector<Buffer<int8_t>> ComputeBlocks(const Model& model, std::span<const TokenId> tokens) {
-  const KvLayout layout(model.GetConfig());
-  const size_t block_count = DivideRoundingUp(tokens.size(), kBlockPositions);
+std::vector<Buffer<int8_t>> ComputeBlocks(const model::Model& model,
+                                          std::span<const TokenId> tokens) {
+  const model::KvLayout layout(model.GetConfig());
+  const size_t block_count = DivideRoundingUp(tokens.size(), model::kBlockPositions);
   std::vector values(block_count, Buffer<int8_t>(layout.GetBlockValueSize(), 0));
   std::vector scales(block_count, Bytes(layout.GetBlockScaleSize(), 0));
   ThreadPool pool(1);
-  ForwardPass pass(model, pool);
-  const Chunk chunk{tokens};
-  for (pass.Start({&chunk, 1}); pass.GetStage() != ForwardPass::Stage::kDone;) {
-    if (pass.GetStage() == ForwardPass::Stage::kLinear) {
-      const PackedMatrixView matrix = *model.MapMatrix(pass.GetMatrixIndex());
+  model::ForwardPass pass(model, pool);
+  const model::Chunk chunk{tokens};
+  for (pass.Start({&chunk, 1}); pass.GetStage() != model::ForwardPass::Stage::kDone;) {
+    if (pass.GetStage() == model::ForwardPass::Stage::kLinear) {
+      const kernels::PackedMatrixView matrix = *model.MapMatrix(pass.GetMatrixIndex());
       Buffer<int32_t> product(pass.GetLinearRowCount() * matrix.GetRowCount());
-      MultiplyMatrix(matrix, pass.GetLinearInput(), product, matrix.GetRowCount());
+      kernels::MultiplyMatrix(matrix, pass.GetLinearInput(), product, matrix.GetRowCount());
       pass.CompleteLinear(product, matrix.GetRowCount());
       continue;
     }
-    std::vector<KvLayerView> views;
+    std::vector<model::KvLayerView> views;
     for (size_t i = 0; i < block_count; ++i) {
       views.push_back(layout.GetLayerView(values[i].data(), scales[i].data(), pass.GetLayer()));
     }
@@ -47,14 +48,14 @@ std::vector<Buffer<int8_t>> ComputeBlocks(const Model& model, std::span<const To
   return values;
 }
 
-class EvidenceTest : public testing::Test {
+class EvidenceTest : public ::testing::Test {
  protected:
-  const Model& GetModel() const { return temporary_.GetModel(); }
+  const model::Model& GetModel() const { return temporary_.GetModel(); }
   std::filesystem::path GetPath() const { return temporary_.GetDirectory() / "evidence"; }
 
   // `rows` are those that `round` names.
   Evidence MakeWeightEvidence(WeightRoundDescription round = {6},
-                              std::optional<RowRange> rows = {}) {
+                              std::optional<kernels::RowRange> rows = {}) {
     // Accepts any result, since the keys check whole shares only.
     struct EmptyCheck final : ResultCheck {
       bool IsResultCorrect(std::span<const int32_t> /*result*/) const override { return true; }
@@ -83,7 +84,7 @@ class EvidenceTest : public testing::Test {
     std::vector<Bytes> sketches;
     for (const uint32_t index : round.block_indexes) {
       std::vector<ByteView> layers;
-      const size_t size = KvLayout(GetConfig()).GetLayerValueSize();
+      const size_t size = model::KvLayout(GetConfig()).GetLayerValueSize();
       for (size_t offset = 0; offset < blocks[index].size(); offset += size) {
         layers.push_back(ViewBytes(blocks[index]).subspan(offset, size));
       }
@@ -124,7 +125,7 @@ class EvidenceTest : public testing::Test {
   }
 
  private:
-  const ModelConfig& GetConfig() const { return GetModel().GetConfig(); }
+  const model::ModelConfig& GetConfig() const { return GetModel().GetConfig(); }
 
   // The liar adds 1 to its last value.
   Evidence RunRound(const RoundShape& shape, const ResultCheck& check, RoundDescription round,
@@ -138,7 +139,7 @@ class EvidenceTest : public testing::Test {
       if (slot == kLiar.slot) CODEDLM_CHECK(collector.TryAccept(0, check));
       const Bytes share = AlterShare(compute_share(slot), shape, shape.GetShareValueCount() - 1,
                                      slot == kLiar.slot ? 1 : 0);
-      CODEDLM_CHECK(collector.AddShare(slot, ShareBytes(share)).IsOk());
+      CODEDLM_CHECK(collector.AddShare(slot, MakeSharedBytes(share)).IsOk());
     }
     EXPECT_EQ(collector.FindWrongSlots(), MakeSlotMask(kLiar.slot));
     return MakeEvidence(collector, GetModel().GetDigest(), std::move(round), kEvidenceRowCount,
@@ -147,7 +148,7 @@ class EvidenceTest : public testing::Test {
 
   SplitMix64 random_{1};
   Code code_ = *Code::Create(14, 8, 2);
-  GeneratedModel temporary_{*GetPresetConfig("tiny")};
+  model::GeneratedModel temporary_{*model::GetPresetConfig("tiny")};
 };
 
 TEST_F(EvidenceTest, VerifiesAWeightRoundFromOneRow) {
@@ -159,9 +160,10 @@ TEST_F(EvidenceTest, VerifiesAWeightRoundFromOneRow) {
 }
 
 TEST_F(EvidenceTest, VerifiesTilesAndHalves) {
-  ExpectVerdictFromFile(MakeWeightEvidence({6, ShardPart::kTile, 32, 16}, RowRange{32, 16}));
-  ExpectVerdictFromFile(MakeWeightEvidence({6, ShardPart::kFirstHalf}, RowRange{0, 48}));
-  ExpectVerdictFromFile(MakeWeightEvidence({6, ShardPart::kSecondHalf}, RowRange{48, 48}));
+  ExpectVerdictFromFile(
+      MakeWeightEvidence({6, ShardPart::kTile, 32, 16}, kernels::RowRange{32, 16}));
+  ExpectVerdictFromFile(MakeWeightEvidence({6, ShardPart::kFirstHalf}, kernels::RowRange{0, 48}));
+  ExpectVerdictFromFile(MakeWeightEvidence({6, ShardPart::kSecondHalf}, kernels::RowRange{48, 48}));
 }
 
 TEST_F(EvidenceTest, VerifiesEachCacheOperationFromTheTokens) {
@@ -204,7 +206,7 @@ TEST_F(EvidenceTest, DoesNotConvictADeviceThatWasGivenAWrongShare) {
 }
 
 TEST_F(EvidenceTest, ConfirmsOnlyAShareThatDiffersFromTheOthers) {
-  const ModelConfig& config = GetModel().GetConfig();
+  const model::ModelConfig& config = GetModel().GetConfig();
   for (Evidence evidence : {MakeWeightEvidence(), MakeCacheEvidence(CacheOperation::kFetch)}) {
     EXPECT_TRUE(ConfirmEvidence(evidence, config).IsOk());
     // A damaged result or generator matrix would make a correct share look wrong.
@@ -281,4 +283,4 @@ TEST_F(EvidenceTest, NamesWhatIsWrongWithAFile) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -9,7 +9,7 @@
 #include "model/forward_pass.h"
 #include "model/kv_block.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 template <typename... Args>
@@ -30,14 +30,15 @@ Status CheckInputSize(const Evidence& evidence, size_t expected_size) {
                           expected_size);
 }
 
-Result<RowRange> FindShardRows(const WeightRoundDescription& round, size_t segment_length) {
-  const size_t middle =
-      std::min(segment_length, (segment_length / kPanelRows + 1) / 2 * kPanelRows);
-  RowRange rows{round.first_row, round.row_count};
+Result<kernels::RowRange> FindShardRows(const WeightRoundDescription& round,
+                                        size_t segment_length) {
+  const size_t middle = std::min(
+      segment_length, (segment_length / kernels::kPanelRows + 1) / 2 * kernels::kPanelRows);
+  kernels::RowRange rows{round.first_row, round.row_count};
   if (round.part == ShardPart::kWhole) rows = {0, segment_length};
   if (round.part == ShardPart::kFirstHalf) rows = {0, middle};
   if (round.part == ShardPart::kSecondHalf) rows = {middle, segment_length - middle};
-  if (rows.row_count == 0 || rows.first_row % kPanelRows != 0 ||
+  if (rows.row_count == 0 || rows.first_row % kernels::kPanelRows != 0 ||
       rows.first_row + rows.row_count > segment_length) {
     return MakeInvalidError("{} rows from row {} are not a part of shards of {} rows",
                             rows.row_count, rows.first_row, segment_length);
@@ -45,22 +46,23 @@ Result<RowRange> FindShardRows(const WeightRoundDescription& round, size_t segme
   return rows;
 }
 
-Result<RecomputedRound> RecomputeRound(const Code& code, const Model& model,
+Result<RecomputedRound> RecomputeRound(const Code& code, const model::Model& model,
                                        const Evidence& evidence,
                                        const WeightRoundDescription& round) {
-  const ModelConfig& config = model.GetConfig();
+  const model::ModelConfig& config = model.GetConfig();
   if (round.matrix_index >= config.GetMatrixCount()) {
     return MakeInvalidError("matrix_index is {}, but the model has {} matrices", round.matrix_index,
                             config.GetMatrixCount());
   }
   CODEDLM_RETURN_IF_ERROR(
       CheckInputSize(evidence, config.GetMatrixShape(round.matrix_index).column_count));
-  CODEDLM_ASSIGN_OR_RETURN(const PackedMatrixView matrix, model.MapMatrix(round.matrix_index));
+  CODEDLM_ASSIGN_OR_RETURN(const kernels::PackedMatrixView matrix,
+                           model.MapMatrix(round.matrix_index));
   const std::span<const int8_t> input = ViewElements<int8_t>(evidence.input);
   const size_t segment_length = code.GetSegmentLength(matrix.GetRowCount());
-  CODEDLM_ASSIGN_OR_RETURN(const RowRange rows, FindShardRows(round, segment_length));
+  CODEDLM_ASSIGN_OR_RETURN(const kernels::RowRange rows, FindShardRows(round, segment_length));
   Buffer<int32_t> product(code.GetDataShardCount() * segment_length, 0);
-  MultiplyMatrix(matrix, input, product, product.size());
+  kernels::MultiplyMatrix(matrix, input, product, product.size());
   RecomputedRound recomputed{GetWeightRoundShape(code, config, round.matrix_index, 1)};
   recomputed.shape.segment_length = rows.row_count;
   for (size_t begin = rows.first_row; begin < product.size(); begin += segment_length) {
@@ -76,21 +78,21 @@ Result<RecomputedRound> RecomputeRound(const Code& code, const Model& model,
 class RecomputedCache {
  public:
   // `tokens` fills whole blocks. The later layers stay zero.
-  static Result<RecomputedCache> Compute(const Model& model, std::span<const TokenId> tokens,
+  static Result<RecomputedCache> Compute(const model::Model& model, std::span<const TokenId> tokens,
                                          uint32_t last_layer) {
-    RecomputedCache cache(model.GetConfig(), tokens.size() / kBlockPositions);
-    std::vector<PackedMatrixView> matrices;
-    for (uint32_t index = 0; index <= last_layer * ModelConfig::kMatricesPerLayer; ++index) {
-      CODEDLM_ASSIGN_OR_RETURN(const PackedMatrixView matrix, model.MapMatrix(index));
+    RecomputedCache cache(model.GetConfig(), tokens.size() / model::kBlockPositions);
+    std::vector<kernels::PackedMatrixView> matrices;
+    for (uint32_t index = 0; index <= last_layer * model::ModelConfig::kMatricesPerLayer; ++index) {
+      CODEDLM_ASSIGN_OR_RETURN(const kernels::PackedMatrixView matrix, model.MapMatrix(index));
       matrices.push_back(matrix);
     }
     ThreadPool pool;
-    ForwardPass pass(model, pool);
+    model::ForwardPass pass(model, pool);
     const uint64_t epoch = model.GetDamageEpoch();
-    for (uint32_t position = 0; position < tokens.size(); position += kBlockPositions) {
-      const Chunk chunk{tokens.subspan(position, kBlockPositions), position};
+    for (uint32_t position = 0; position < tokens.size(); position += model::kBlockPositions) {
+      const model::Chunk chunk{tokens.subspan(position, model::kBlockPositions), position};
       pass.Start({&chunk, 1});
-      cache.RunPass(pass, matrices, position / kBlockPositions, pool);
+      cache.RunPass(pass, matrices, position / model::kBlockPositions, pool);
     }
     CODEDLM_RETURN_IF_ERROR(model.VerifyParameters(epoch));
     return cache;
@@ -108,43 +110,44 @@ class RecomputedCache {
   }
 
  private:
-  RecomputedCache(const ModelConfig& config, size_t block_count)
+  RecomputedCache(const model::ModelConfig& config, size_t block_count)
       : layout_(config),
         values_(block_count, Buffer<int8_t>(layout_.GetBlockValueSize(), 0)),
         scales_(block_count, Bytes(layout_.GetBlockScaleSize(), 0)) {}
 
   // Stops after the attention that follows the last of `matrices`.
-  void RunPass(ForwardPass& pass, std::span<const PackedMatrixView> matrices, size_t block_index,
-               ThreadPool& pool) {
+  void RunPass(model::ForwardPass& pass, std::span<const kernels::PackedMatrixView> matrices,
+               size_t block_index, ThreadPool& pool) {
     Buffer<int32_t> product;
-    for (const PackedMatrixView& matrix : matrices) {
+    for (const kernels::PackedMatrixView& matrix : matrices) {
       product.resize(pass.GetLinearRowCount() * matrix.GetRowCount());
-      MultiplyMatrix(matrix, pass.GetLinearInput(), product, matrix.GetRowCount(), &pool);
+      kernels::MultiplyMatrix(matrix, pass.GetLinearInput(), product, matrix.GetRowCount(), &pool);
       pass.CompleteLinear(product, matrix.GetRowCount());
-      if (pass.GetStage() != ForwardPass::Stage::kAttention) continue;
-      std::vector<KvLayerView> views;
+      if (pass.GetStage() != model::ForwardPass::Stage::kAttention) continue;
+      std::vector<model::KvLayerView> views;
       for (size_t block = 0; block <= block_index; ++block) {
         views.push_back(
             layout_.GetLayerView(values_[block].data(), scales_[block].data(), pass.GetLayer()));
       }
-      const KvSequenceView sequence = views;
+      const model::KvSequenceView sequence = views;
       pass.AttendResident({&sequence, 1});
       pass.CompleteAttention();
     }
   }
 
-  KvLayout layout_;
+  model::KvLayout layout_;
   std::vector<Buffer<int8_t>> values_;
   std::vector<Bytes> scales_;
 };
 
-Status ValidateCacheRound(const ModelConfig& config, const CacheRoundDescription& round) {
+Status ValidateCacheRound(const model::ModelConfig& config, const CacheRoundDescription& round) {
   if (round.layer >= config.layer_count) {
     return MakeInvalidError("layer is {}, but the model has {} layers", round.layer,
                             config.layer_count);
   }
-  const size_t block_count = round.tokens.size() / kBlockPositions;
-  if (round.tokens.size() > config.context_length || round.tokens.size() % kBlockPositions != 0) {
+  const size_t block_count = round.tokens.size() / model::kBlockPositions;
+  if (round.tokens.size() > config.context_length ||
+      round.tokens.size() % model::kBlockPositions != 0) {
     return MakeInvalidError("{} tokens are not whole blocks within the context length {}",
                             round.tokens.size(), config.context_length);
   }
@@ -170,8 +173,8 @@ void AddBlockResult(const CacheSegmentLayout& layout, const CacheRoundDescriptio
     std::ranges::copy(segments, &result[list_index * segments.size()]);
     return;
   }
-  const ModelConfig& config = layout.config;
-  const KvLayout kv_layout(config);
+  const model::ModelConfig& config = layout.config;
+  const model::KvLayout kv_layout(config);
   const size_t head_size = config.head_size;
   const int8_t* tiles = ViewElements<int8_t>(layer_values).data();
   for (size_t head = 0; head < config.head_count; ++head) {
@@ -180,16 +183,17 @@ void AddBlockResult(const CacheSegmentLayout& layout, const CacheRoundDescriptio
     if (round.operation == CacheOperation::kScores) {
       const int8_t* tile = tiles + kv_layout.GetKeyTileOffset(kv_head);
       const size_t stride = layout.segment_count * layout.key_positions;
-      ComputeAttentionScores(
+      kernels::ComputeAttentionScores(
           {&tile, 1}, head_size, ViewElements<int8_t>(input).subspan(head * head_size, head_size),
-          result.subspan(vector_index * stride, kBlockPositions), kBlockPositions);
+          result.subspan(vector_index * stride, model::kBlockPositions), model::kBlockPositions);
     } else {
       const int8_t* tile = tiles + kv_layout.GetValueTileOffset(kv_head);
       const size_t stride = layout.segment_count * layout.value_channels;
-      AccumulateValueSums(
+      kernels::AccumulateValueSums(
           {&tile, 1}, head_size,
-          ViewElements<uint16_t>(input).subspan(vector_index * kBlockPositions, kBlockPositions),
-          kBlockPositions, result.subspan(head * stride, head_size));
+          ViewElements<uint16_t>(input).subspan(vector_index * model::kBlockPositions,
+                                                model::kBlockPositions),
+          model::kBlockPositions, result.subspan(head * stride, head_size));
     }
   }
 }
@@ -212,7 +216,7 @@ Status CheckGivenShares(const Evidence& evidence, const CacheRoundDescription& r
   return {};
 }
 
-Result<RecomputedRound> RecomputeRound(const Code& code, const Model& model,
+Result<RecomputedRound> RecomputeRound(const Code& code, const model::Model& model,
                                        const Evidence& evidence,
                                        const CacheRoundDescription& round) {
   CODEDLM_RETURN_IF_ERROR(ValidateCacheRound(model.GetConfig(), round));
@@ -296,10 +300,10 @@ Result<EvidenceVerdict> CompareAccusedShare(const Evidence& evidence,
 
 }  // namespace
 
-Status ConfirmEvidence(const Evidence& evidence, const ModelConfig& config) {
+Status ConfirmEvidence(const Evidence& evidence, const model::ModelConfig& config) {
   CODEDLM_ASSIGN_OR_RETURN(
       const Code code,
-      Code::Create(evidence.device_count, evidence.data_shard_count, evidence.max_liar_count));
+      Code::Create(evidence.device_count, evidence.data_shard_count, evidence.max_faulty_count));
   CODEDLM_RETURN_IF_ERROR(ValidateSlots(code, evidence));
   RecomputedRound round;
   if (const auto* cache = std::get_if<CacheRoundDescription>(&evidence.round)) {
@@ -309,7 +313,7 @@ Status ConfirmEvidence(const Evidence& evidence, const ModelConfig& config) {
   } else {
     const auto& weights = std::get<WeightRoundDescription>(evidence.round);
     round.shape = GetWeightRoundShape(code, config, weights.matrix_index, 1);
-    CODEDLM_ASSIGN_OR_RETURN(const RowRange rows,
+    CODEDLM_ASSIGN_OR_RETURN(const kernels::RowRange rows,
                              FindShardRows(weights, round.shape.segment_length));
     round.shape.segment_length = rows.row_count;
   }
@@ -319,14 +323,14 @@ Status ConfirmEvidence(const Evidence& evidence, const ModelConfig& config) {
   return CompareAccusedShare(evidence, round).GetStatus();
 }
 
-Result<EvidenceVerdict> VerifyEvidence(const Evidence& evidence, const Model& model) {
+Result<EvidenceVerdict> VerifyEvidence(const Evidence& evidence, const model::Model& model) {
   if (evidence.model_digest != model.GetDigest()) {
     return MakeInvalidError("the evidence is for the model with digest {}, not {}",
                             FormatHex(evidence.model_digest), FormatHex(model.GetDigest()));
   }
   CODEDLM_ASSIGN_OR_RETURN(
       const Code code,
-      Code::Create(evidence.device_count, evidence.data_shard_count, evidence.max_liar_count));
+      Code::Create(evidence.device_count, evidence.data_shard_count, evidence.max_faulty_count));
   CODEDLM_RETURN_IF_ERROR(ValidateSlots(code, evidence));
   const auto recompute = [&](const auto& description) {
     return RecomputeRound(code, model, evidence, description);
@@ -340,4 +344,4 @@ Result<EvidenceVerdict> VerifyEvidence(const Evidence& evidence, const Model& mo
   return CompareAccusedShare(evidence, round);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // An integer modulo the prime 2^61 - 1, in which all secret checks are computed.
 class FieldElement {
@@ -54,4 +54,4 @@ class FieldElement {
   uint64_t value_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -9,7 +9,7 @@
 #include <immintrin.h>
 #endif
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 constexpr int kNarrowLimbBits = 16;
@@ -40,7 +40,7 @@ template <int kBits, size_t kLimbCount, typename Limb>
 void SplitElements(std::span<const FieldElement> elements, Buffer<Limb>& limbs) {
   limbs.clear();
   limbs.resize(kLimbCount * elements.size());
-  RunVectorized([elements, output = limbs.data()] {
+  kernels::RunVectorized([elements, output = limbs.data()] {
     for (size_t limb = 0; limb < kLimbCount; ++limb) {
       for (size_t i = 0; i < elements.size(); ++i) {
         output[limb * elements.size() + i] = static_cast<Limb>(GetLimb<kBits>(elements[i], limb));
@@ -64,7 +64,7 @@ std::array<Sum, kLimbCount> MultiplyLimbs(const Limb* limbs, size_t stride, cons
 }
 
 template <size_t kBytes, typename T>
-std::array<int64_t, kWideLimbCount> MultiplyWideChunk(VectorWidth<kBytes> /*width*/,
+std::array<int64_t, kWideLimbCount> MultiplyWideLimbs(VectorWidth<kBytes> /*width*/,
                                                       const int32_t* limbs, size_t stride,
                                                       const T* values, size_t count) {
   return MultiplyLimbs<int64_t, kWideLimbCount>(limbs, stride, values, count);
@@ -88,7 +88,7 @@ std::array<int64_t, kWideLimbCount> MultiplyWideChunk(VectorWidth<kBytes> /*widt
 
 template <size_t kBytes, typename T>
 requires(kBytes >
-         16) std::array<int64_t, kWideLimbCount> MultiplyWideChunk(VectorWidth<kBytes> /*width*/,
+         16) std::array<int64_t, kWideLimbCount> MultiplyWideLimbs(VectorWidth<kBytes> /*width*/,
                                                                    const int32_t* limbs,
                                                                    size_t stride, const T* values,
                                                                    size_t count) {
@@ -122,12 +122,13 @@ template <typename T>
 FieldElement MultiplyWideLimbs(const int32_t* limbs, size_t size, std::span<const T> values) {
   CODEDLM_CHECK(values.size() <= size);
   // Each product is at most 2^20 * 2^31.
-  static constexpr size_t kChunkSize = 2048;
+  static constexpr size_t kMaxTermCount = 2048;
   return RunWithVectorWidth([=](auto width) {
     FieldElement sum;
-    for (size_t begin = 0; begin < values.size(); begin += kChunkSize) {
-      sum += JoinLimbs<kWideLimbBits>(MultiplyWideChunk(
-          width, limbs + begin, size, &values[begin], std::min(kChunkSize, values.size() - begin)));
+    for (size_t begin = 0; begin < values.size(); begin += kMaxTermCount) {
+      sum += JoinLimbs<kWideLimbBits>(
+          MultiplyWideLimbs(width, limbs + begin, size, &values[begin],
+                            std::min(kMaxTermCount, values.size() - begin)));
     }
     return sum;
   });
@@ -185,7 +186,7 @@ FieldElement ComputeDotProduct(std::span<const FieldElement> elements,
 
 void AddElements(std::span<const FieldElement> addends, std::span<FieldElement> sums) {
   CODEDLM_CHECK(addends.size() == sums.size());
-  RunVectorized([=] {
+  kernels::RunVectorized([=] {
     for (size_t i = 0; i < sums.size(); ++i) sums[i] += addends[i];
   });
 }
@@ -198,13 +199,13 @@ void NarrowFieldVector::Assign(std::span<const FieldElement> elements) {
 FieldElement NarrowFieldVector::ComputeDotProduct(std::span<const int8_t> values) const {
   CODEDLM_CHECK(values.size() <= size_);
   // Each product is at most 2^15 * 2^7, so 511 of them sum in int32.
-  static constexpr size_t kChunkSize = 448;
-  return RunVectorized([values, limbs = limbs_.data(), size = size_] {
+  static constexpr size_t kMaxTermCount = 448;
+  return kernels::RunVectorized([values, limbs = limbs_.data(), size = size_] {
     std::array<int64_t, kLimbCount> sums{};
-    for (size_t begin = 0; begin < values.size(); begin += kChunkSize) {
-      const auto chunk_sums = MultiplyLimbs<int32_t, kLimbCount>(
-          limbs + begin, size, &values[begin], std::min(kChunkSize, values.size() - begin));
-      for (size_t limb = 0; limb < kLimbCount; ++limb) sums[limb] += chunk_sums[limb];
+    for (size_t begin = 0; begin < values.size(); begin += kMaxTermCount) {
+      const auto partial_sums = MultiplyLimbs<int32_t, kLimbCount>(
+          limbs + begin, size, &values[begin], std::min(kMaxTermCount, values.size() - begin));
+      for (size_t limb = 0; limb < kLimbCount; ++limb) sums[limb] += partial_sums[limb];
     }
     return JoinLimbs<kNarrowLimbBits>(sums);
   });
@@ -229,15 +230,16 @@ RowCombiner::RowCombiner(size_t column_count)
 void RowCombiner::AddRows(std::span<const FieldElement> coefficients,
                           std::span<const int8_t> rows) {
   CODEDLM_CHECK(rows.size() == coefficients.size() * column_count_);
-  RunVectorized([coefficients, rows, column_count = column_count_, sums = limb_sums_.data()] {
-    size_t row = 0;
-    for (; row + 8 <= coefficients.size(); row += 8) {
-      AddRowGroup<8>(&coefficients[row], &rows[row * column_count], column_count, sums);
-    }
-    for (; row < coefficients.size(); ++row) {
-      AddRowGroup<1>(&coefficients[row], &rows[row * column_count], column_count, sums);
-    }
-  });
+  kernels::RunVectorized(
+      [coefficients, rows, column_count = column_count_, sums = limb_sums_.data()] {
+        size_t row = 0;
+        for (; row + 8 <= coefficients.size(); row += 8) {
+          AddRowGroup<8>(&coefficients[row], &rows[row * column_count], column_count, sums);
+        }
+        for (; row < coefficients.size(); ++row) {
+          AddRowGroup<1>(&coefficients[row], &rows[row * column_count], column_count, sums);
+        }
+      });
 }
 
 void RowCombiner::TakeSums(std::span<FieldElement> sums) {
@@ -251,4 +253,4 @@ void RowCombiner::TakeSums(std::span<FieldElement> sums) {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

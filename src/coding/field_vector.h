@@ -12,7 +12,7 @@
 
 // Vectors of field elements, split into limbs so that products with small integers vectorize.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // Returns `count` uniformly distributed elements. Different labels give independent elements, and a
 // smaller count gives a prefix.
@@ -87,4 +87,4 @@ class RowCombiner {
   Buffer<int64_t> limb_sums_;  // [limb][column]
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

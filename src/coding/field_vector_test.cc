@@ -3,10 +3,10 @@
 #include "coding/test_support.h"
 #include "kernels/instruction_set_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
-using FieldVectorTest = InstructionSetTest;
+using FieldVectorTest = kernels::InstructionSetTest;
 CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(FieldVectorTest);
 
 constexpr __int128_t kModulus = FieldElement::kModulus;
@@ -105,4 +105,4 @@ TEST_P(FieldVectorTest, RowCombinerIsExactAtExtremeValues) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

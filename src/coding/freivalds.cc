@@ -13,12 +13,12 @@
 // input, sum_j c_j (p . y_j) == (sum_j c_j p^T W_j) . x. Keeping each p^T W_j as well lets a single
 // share be checked.
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 constexpr ChecksummedFileFormat kKeyFileFormat = {"CDLMKEYS", "a weight key file", 3};
 
-size_t CountColumns(const ModelConfig& config) {
+size_t CountColumns(const model::ModelConfig& config) {
   size_t count = 0;
   for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
     count += config.GetMatrixShape(index).column_count;
@@ -27,16 +27,17 @@ size_t CountColumns(const ModelConfig& config) {
 }
 
 // Returns the sum of the rows of a segment, each multiplied by its projection element.
-Result<std::vector<FieldElement>> ProjectRows(const MatrixReader& matrix, size_t segment_length,
-                                              size_t segment,
+Result<std::vector<FieldElement>> ProjectRows(const kernels::MatrixReader& matrix,
+                                              size_t segment_length, size_t segment,
                                               std::span<const FieldElement> projection) {
   const size_t column_count = matrix.GetColumnCount();
   const size_t first_row = segment * segment_length;
   const size_t end = std::min(first_row + segment_length, matrix.GetRowCount());
   RowCombiner combiner(column_count);
-  Buffer<int8_t> values(kPanelRows * column_count);
+  Buffer<int8_t> values(kernels::kPanelRows * column_count);
   const size_t begin = std::min(first_row, end);
-  const auto add_rows = [&](const PackedMatrixView& panel, size_t panel_row, size_t count) {
+  const auto add_rows = [&](const kernels::PackedMatrixView& panel, size_t panel_row,
+                            size_t count) {
     const std::span rows(values.data(), count * column_count);
     panel.UnpackRows(panel_row, count, rows);
     combiner.AddRows(projection.first(count), rows);
@@ -63,7 +64,7 @@ struct WeightKeys::State {
     NarrowFieldVector combined_key;
   };
 
-  State(const Code& code, const Model& model, const StationSecret& secret)
+  State(const Code& code, const model::Model& model, const StationSecret& secret)
       : segment_count(code.GetDataShardCount()),
         segment_factors(DeriveSecretElements(secret, "weight segment factors", segment_count)),
         row_factor(DeriveSecretElements(secret, "weight row factor", 1)[0]),
@@ -75,7 +76,7 @@ struct WeightKeys::State {
                      .FinishDigest()) {
     size_t longest_segment = 0;
     for (uint32_t index = 0; index < model.GetConfig().GetMatrixCount(); ++index) {
-      const MatrixShape shape = model.GetConfig().GetMatrixShape(index);
+      const model::MatrixShape shape = model.GetConfig().GetMatrixShape(index);
       matrices.push_back({shape.column_count, code.GetSegmentLength(shape.row_count), key_count});
       key_count += segment_count * shape.column_count;
       longest_segment = std::max(longest_segment, matrices.back().segment_length);
@@ -91,7 +92,7 @@ struct WeightKeys::State {
         .subspan(matrix.offset + segment * matrix.column_count, matrix.column_count);
   }
 
-  Status AppendMatrixKeys(const MatrixReader& matrix, size_t segment_length) {
+  Status AppendMatrixKeys(const kernels::MatrixReader& matrix, size_t segment_length) {
     for (size_t segment = 0; segment < segment_count; ++segment) {
       CODEDLM_ASSIGN_OR_RETURN(const std::vector<FieldElement> key,
                                ProjectRows(matrix, segment_length, segment, projection));
@@ -231,20 +232,21 @@ void WeightKeys::ReplaceKeys(const WeightKeys& keys) const {
   holder_->state.swap(state);
 }
 
-Result<WeightKeys> WeightKeys::Derive(const Code& code, const Model& model,
+Result<WeightKeys> WeightKeys::Derive(const Code& code, const model::Model& model,
                                       const StationSecret& secret) {
   auto state = std::make_shared<State>(code, model, secret);
   state->content.reserve(state->GetContentSize());
   AppendBytes(state->content, state->identity);
   for (uint32_t index = 0; index < state->matrices.size(); ++index) {
-    CODEDLM_ASSIGN_OR_RETURN(const MatrixReader matrix, model.OpenMatrix(index));
+    CODEDLM_ASSIGN_OR_RETURN(const kernels::MatrixReader matrix, model.OpenMatrix(index));
     CODEDLM_RETURN_IF_ERROR(state->AppendMatrixKeys(matrix, state->matrices[index].segment_length));
   }
   return WeightKeys(std::move(state));
 }
 
 Result<WeightKeys> WeightKeys::LoadFromFile(const std::filesystem::path& path, const Code& code,
-                                            const Model& model, const StationSecret& secret) {
+                                            const model::Model& model,
+                                            const StationSecret& secret) {
   auto state = std::make_shared<State>(code, model, secret);
   CODEDLM_ASSIGN_OR_RETURN(state->content,
                            ReadChecksummedFile(path, kKeyFileFormat, state->GetContentSize()));
@@ -261,7 +263,7 @@ Status WeightKeys::SaveToFile(const std::filesystem::path& path) const {
   return WriteChecksummedFile(path, kKeyFileFormat, GetState()->content);
 }
 
-uint64_t WeightKeys::ComputeMemoryBytes(const Code& code, const ModelConfig& config) {
+uint64_t WeightKeys::ComputeMemoryBytes(const Code& code, const model::ModelConfig& config) {
   return CountColumns(config) * (code.GetDataShardCount() + 1) * sizeof(FieldElement);
 }
 
@@ -270,4 +272,4 @@ std::unique_ptr<ResultCheck> WeightKeys::MakeCheck(uint32_t matrix_index,
   return std::make_unique<Check>(*this, matrix_index, input);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -12,25 +12,25 @@
 #include "model/model.h"
 #include "model/model_config.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // The secret Freivalds keys of all weight matrices of one model. Thread-safe. Copies are cheap and
 // share their memory. Keys must never leave the coordinators.
 class WeightKeys {
  public:
   // Reads every matrix once, with its digest checked, on the calling thread.
-  static Result<WeightKeys> Derive(const Code& code, const Model& model,
+  static Result<WeightKeys> Derive(const Code& code, const model::Model& model,
                                    const StationSecret& secret);
 
   // Loads what SaveToFile wrote. A missing file is kNotFound; a damaged one, or one for another
   // model, code or secret, is kCorruption. In both cases the caller derives the keys again.
   static Result<WeightKeys> LoadFromFile(const std::filesystem::path& path, const Code& code,
-                                         const Model& model, const StationSecret& secret);
+                                         const model::Model& model, const StationSecret& secret);
   // Replaces `path` atomically with a file that only its owner can read.
   Status SaveToFile(const std::filesystem::path& path) const;
 
   // Returns the memory that the keys of such a model occupy.
-  static uint64_t ComputeMemoryBytes(const Code& code, const ModelConfig& config);
+  static uint64_t ComputeMemoryBytes(const Code& code, const model::ModelConfig& config);
 
   // Returns whether the memory is as it was when the keys were made. Reads all of it. A damaged key
   // makes correct results fail their check.
@@ -57,4 +57,4 @@ class WeightKeys {
   std::shared_ptr<Holder> holder_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

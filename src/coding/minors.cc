@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 // Visits the row subsets depth first. Laplace expansion along the newest row gives the minors of a
@@ -70,4 +70,4 @@ std::vector<Submatrix> FindMinorsDivisibleByPowerOfTwo(const ParityMatrix& matri
   return minors;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

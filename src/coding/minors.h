@@ -7,7 +7,7 @@
 
 // Exhaustive checks of a parity matrix, in about 7 ns for each of its C(n, k) square submatrices.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // Bit masks of equally many rows and columns.
 struct Submatrix {
@@ -24,4 +24,4 @@ inline bool AreAllMinorsNonZero(const ParityMatrix& matrix) {
   return FindMinorsDivisibleByPowerOfTwo(matrix, 64).empty();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

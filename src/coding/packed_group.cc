@@ -5,7 +5,7 @@
 
 #include "coding/simd.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 using GroupWords = std::array<int32_t, kGroupValueCount>;
@@ -125,7 +125,7 @@ void UnpackWords(const uint8_t* plane, size_t depth, uint32_t width, int32_t* va
 
 void AppendGroup(std::span<const int32_t> values, Bytes& output) {
   const size_t count = values.size();
-  const uint32_t width = RunVectorized([=] { return ComputeWidth(values.data(), count); });
+  const uint32_t width = kernels::RunVectorized([=] { return ComputeWidth(values.data(), count); });
   const size_t depth = DivideRoundingUp(count, kGroupLaneCount);
   uint8_t* plane = AllocateGroup(count, width, output);
   if (count % kGroupLaneCount == 0) {
@@ -141,7 +141,7 @@ void AppendGroup(std::span<const int64_t> values, Bytes& output) {
   const size_t count = values.size();
   alignas(64) GroupWords low_words = {};
   alignas(64) GroupWords high_words = {};
-  const uint32_t width = RunVectorized([&, values, count] {
+  const uint32_t width = kernels::RunVectorized([&, values, count] {
     for (size_t i = 0; i < count; ++i) {
       low_words[i] = static_cast<int32_t>(values[i]);
       high_words[i] = static_cast<int32_t>(values[i] >> 32);
@@ -165,12 +165,12 @@ void UnpackGroup(const uint8_t* group, size_t value_count, int64_t* values) {
   alignas(64) GroupWords low_words;
   UnpackWords(group + 1, depth, std::min(width, 32U), low_words.data());
   if (width <= 32) {
-    RunVectorized(
+    kernels::RunVectorized(
         [&, value_count, values] { std::copy_n(low_words.begin(), value_count, values); });
   } else {
     alignas(64) GroupWords high_words;
     UnpackWords(group + 1 + depth * kGroupRowBytes, depth, width - 32, high_words.data());
-    RunVectorized([&, value_count, values] {
+    kernels::RunVectorized([&, value_count, values] {
       for (size_t i = 0; i < value_count; ++i) {
         values[i] = int64_t{high_words[i]} << 32 | static_cast<uint32_t>(low_words[i]);
       }
@@ -179,4 +179,4 @@ void UnpackGroup(const uint8_t* group, size_t value_count, int64_t* values) {
   std::fill_n(values + value_count, -value_count % kCombineStep, 0);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

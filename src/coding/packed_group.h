@@ -12,7 +12,7 @@
 // Value i belongs to lane i mod 16, and each lane is a little-endian bit stream. Values wider than
 // 32 bits have their low 32 bits in one such plane and the rest in a second.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 inline constexpr size_t kGroupLaneCount = 16;
 inline constexpr size_t kGroupRowBytes = kGroupLaneCount * sizeof(uint32_t);
@@ -54,4 +54,4 @@ void UnpackGroups(const uint8_t* groups, size_t value_count, T* values) {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -4,7 +4,7 @@
 
 #include "coding/packed_group.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 template <typename T>
@@ -72,4 +72,4 @@ Result<Buffer<int64_t>> UnpackIntegers(ByteView bytes, size_t value_count) {
   return values;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -12,7 +12,7 @@
 // depend only on the values, and the reader supplies the value count. Packings of whole groups
 // concatenate to the packing of the concatenated values.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 inline constexpr size_t kGroupValueCount = 512;
 
@@ -33,4 +33,4 @@ Result<uint32_t> ValidatePackedIntegers(ByteView bytes, size_t value_count);
 // Validates the untrusted `bytes` and returns their values.
 Result<Buffer<int64_t>> UnpackIntegers(ByteView bytes, size_t value_count);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -5,10 +5,10 @@
 #include "coding/test_support.h"
 #include "kernels/instruction_set_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
-using PackedIntegersTest = InstructionSetTest;
+using PackedIntegersTest = kernels::InstructionSetTest;
 CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(PackedIntegersTest);
 
 // The format of docs/coding.md, bit by bit.
@@ -78,8 +78,8 @@ TEST_P(PackedIntegersTest, RejectsWidthAbove64) {
   Bytes packed(1 + 3 * 64, 0);
   packed[0] = 65;
   EXPECT_THAT(UnpackIntegers(packed, 16).GetStatus().GetMessage(),
-              testing::HasSubstr("width of 65 bits"));
+              ::testing::HasSubstr("width of 65 bits"));
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 // Matrices for (n, k) = (14, 8), (14, 9), (14, 10), (24, 16) and (32, 20), found by the searches of
@@ -135,4 +135,4 @@ uint32_t SumSquares(const ParityMatrix& matrix) {
   return sum;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

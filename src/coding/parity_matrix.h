@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // [row][column]
 using ParityMatrix = std::vector<std::vector<int8_t>>;
@@ -15,4 +15,4 @@ ParityMatrix MakeParityMatrix(uint32_t row_count, uint32_t column_count);
 // The measure of a matrix's size: the variance of coded values is proportional to it.
 uint32_t SumSquares(const ParityMatrix& matrix);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -9,7 +9,7 @@
 #include "coding/code.h"
 #include "coding/field.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // 32 random bytes that all coordinators of a station share and that no device may learn.
 using StationSecret = Digest;
@@ -38,4 +38,4 @@ class ResultCheck {
   virtual std::vector<FingerprintEquation> ComputeEquations() const = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -12,7 +12,7 @@
 // on the instruction set. It ends on a byte boundary, and the reader supplies the value count, so
 // encodings can be concatenated. All functions are thread-safe.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // Appends the encoding of `values` to `output`.
 void AppendRiceCode(std::span<const int8_t> values, Bytes& output);
@@ -35,4 +35,4 @@ Result<DecodedRiceCode> DecodeRiceCode(ByteView bytes, std::span<int8_t> values)
 Result<DecodedRiceCode> DecodeRiceCode(ByteView bytes, std::span<int32_t> values);
 Result<DecodedRiceCode> DecodeRiceCode(ByteView bytes, std::span<int64_t> values);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -8,7 +8,7 @@
 
 #include "coding/rice_code.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 // Enough values that the branch predictor cannot learn the vectors.
@@ -79,4 +79,4 @@ BENCHMARK(EncodeRice<int64_t>)->Args({640, 13})->Args({640, 38});
 BENCHMARK(DecodeRice<int64_t>)->Args({640, 13})->Args({640, 38});
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

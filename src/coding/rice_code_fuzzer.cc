@@ -6,7 +6,7 @@
 #include "coding/rice_code.h"
 #include "kernels/instruction_set.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 template <typename T>
@@ -34,17 +34,18 @@ void CheckBytes(ByteView bytes, size_t value_count) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < 2) return 0;
   const size_t value_count = data[0] + data[1] % 9 * 256;
   const codedlm::ByteView bytes(data + 2, size - 2);
-  for (const codedlm::InstructionSet instruction_set : codedlm::GetSupportedInstructionSets()) {
-    codedlm::SelectInstructionSet(instruction_set);
-    codedlm::CheckBytes<int8_t>(bytes, value_count);
-    codedlm::CheckBytes<int32_t>(bytes, value_count);
-    codedlm::CheckBytes<int64_t>(bytes, value_count);
+  for (const codedlm::kernels::InstructionSet instruction_set :
+       codedlm::kernels::GetSupportedInstructionSets()) {
+    codedlm::kernels::SelectInstructionSet(instruction_set);
+    codedlm::coding::CheckBytes<int8_t>(bytes, value_count);
+    codedlm::coding::CheckBytes<int32_t>(bytes, value_count);
+    codedlm::coding::CheckBytes<int64_t>(bytes, value_count);
   }
   return 0;
 }

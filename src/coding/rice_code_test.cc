@@ -9,10 +9,10 @@
 #include "coding/packed_group.h"
 #include "kernels/instruction_set_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
-using RiceCodeTest = InstructionSetTest;
+using RiceCodeTest = kernels::InstructionSetTest;
 CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(RiceCodeTest);
 
 // The format of docs/coding.md, bit by bit.
@@ -155,4 +155,4 @@ TEST_P(RiceCodeTest, BoundsTheValuesOfArbitraryBytes) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -7,7 +7,7 @@
 #include "coding/rice_group.h"
 #include "coding/simd.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 struct SetBitTable {
@@ -189,4 +189,4 @@ Result<DecodedRiceCode> DecodeRiceCode(ByteView bytes, std::span<int64_t> values
   return DecodeRiceGroups(bytes, values);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

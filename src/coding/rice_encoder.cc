@@ -6,7 +6,7 @@
 #include "coding/rice_group.h"
 #include "coding/simd.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 // The most bits that QuotientWriter::AppendBits takes.
@@ -206,4 +206,4 @@ size_t ComputeRiceSizeBound(size_t value_count, uint32_t width) {
          kRiceSlackBytes;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

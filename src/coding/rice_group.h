@@ -15,7 +15,7 @@
 //   remainders    the other shift % 8 low bits of each value, as a little-endian bit stream
 //   quotients     for each value, as many 0 bits as its quotient and then a 1 bit
 
-namespace codedlm {
+namespace codedlm::coding {
 
 inline constexpr size_t kRiceGroupValueCount = 1024;
 // The loops process whole blocks of this many values.
@@ -47,4 +47,4 @@ void DispatchPlaneCount(size_t plane_count, const Function& function) {
   function(std::integral_constant<size_t, kLimit - 1>());
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -7,7 +7,7 @@
 #include "coding/error_locator.h"
 #include "coding/packed_integers.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 ShareDigest ComputeShareDigest(ByteView share) {
   ShareDigest digest;
@@ -169,4 +169,4 @@ SlotMask ShareCollector::GetSlots(RoleMask roles) const {
   return GetCode().GetSlots(roles, shape_.rotation);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -12,7 +12,7 @@
 #include "coding/field.h"
 #include "coding/result_check.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // The first half of the SHA-256 of a packed share. A device can send it in place of the share.
 using ShareDigest = std::array<uint8_t, 16>;
@@ -115,4 +115,4 @@ class ShareCollector {
   bool is_accepted_ = false;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -3,7 +3,7 @@
 #include "coding/field_vector.h"
 #include "coding/test_support.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 constexpr RoundShape kShape = {3, 10, 5};
@@ -85,7 +85,7 @@ TEST(LiarLocationTest, SearchesLargeCodesWithOneEquation) {
   ExpectCorrection(*Code::Create(32, 14, 9), false, 9);
 }
 
-class ShareCollectorTest : public testing::Test {
+class ShareCollectorTest : public ::testing::Test {
  protected:
   ShareCollectorTest() { collector_.StartRound(kShape); }
 
@@ -93,13 +93,13 @@ class ShareCollectorTest : public testing::Test {
 
   void AddShares(SlotMask slots) {
     ForEachSlot(slots, [&](uint32_t slot) {
-      ASSERT_TRUE(collector_.AddShare(slot, ShareBytes(MakeShare(slot))).IsOk());
+      ASSERT_TRUE(collector_.AddShare(slot, MakeSharedBytes(MakeShare(slot))).IsOk());
     });
   }
 
   void AddWrongShare(uint32_t slot, int64_t difference = 1) {
     const Bytes share = AlterShare(MakeShare(slot), kShape, 29, difference);
-    ASSERT_TRUE(collector_.AddShare(slot, ShareBytes(share)).IsOk());
+    ASSERT_TRUE(collector_.AddShare(slot, MakeSharedBytes(share)).IsOk());
   }
 
   void AddDigests(SlotMask slots) {
@@ -179,9 +179,9 @@ TEST_F(ShareCollectorTest, ComparesLateShares) {
 TEST_F(ShareCollectorTest, MalformedAndRepeatedSharesAreErrorsButNotLies) {
   Bytes truncated = MakeShare(13);
   truncated.pop_back();
-  EXPECT_EQ(collector_.AddShare(13, ShareBytes(truncated)).GetCode(), StatusCode::kCorruption);
+  EXPECT_EQ(collector_.AddShare(13, MakeSharedBytes(truncated)).GetCode(), StatusCode::kCorruption);
   AddShares(0b11'1111'1111);
-  EXPECT_EQ(collector_.AddShare(0, ShareBytes(MakeShare(1))).GetCode(), StatusCode::kConflict);
+  EXPECT_EQ(collector_.AddShare(0, MakeSharedBytes(MakeShare(1))).GetCode(), StatusCode::kConflict);
   ASSERT_TRUE(TryAccept());
   EXPECT_EQ(collector_.FindWrongSlots(), 0);
 }
@@ -247,4 +247,4 @@ TEST_F(ShareCollectorTest, FetchedShareReplacesAWrongOne) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -5,7 +5,7 @@
 #include "coding/packed_integers.h"
 #include "coding/rice_code.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 size_t CountDigestBytes(TileMask tiles) { return std::popcount(tiles) * sizeof(ShareDigest); }
@@ -14,7 +14,7 @@ template <typename T>
 void AppendTiles(const TileLayout& layout, std::span<const T> share, TileSelection tiles,
                  Bytes& output) {
   const auto get_tile = [&](uint32_t tile) {
-    const RowRange rows = layout.GetRange(tile);
+    const kernels::RowRange rows = layout.GetRange(tile);
     return share.subspan(rows.first_row, rows.row_count);
   };
   ForEachSlot(tiles.digests, [&](uint32_t tile) {
@@ -90,4 +90,4 @@ bool DecodeInputRows(ByteView bytes, size_t column_count, std::span<int8_t> inpu
   return bytes.empty();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -9,7 +9,7 @@
 
 // The form in which the inputs and shares of weight rounds travel. docs/coding.md has the bytes.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // What one device has sent for one input row and some tiles: a ShareDigest for each of
 // `tiles.digests`, and then the values of all `tiles.shares` as one entropy-coded vector.
@@ -45,4 +45,4 @@ Bytes EncodeInputRows(std::span<const int8_t> input, size_t column_count);
 // Returns whether `bytes` are exactly the rows of `input`, which it writes.
 bool DecodeInputRows(ByteView bytes, size_t column_count, std::span<int8_t> input);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -12,7 +12,7 @@
 
 // Portable vector loops of this module, written with the compiler's vector types.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // The register size of one instruction set.
 template <size_t kBytes>
@@ -41,13 +41,13 @@ void StoreUnaligned(T value, void* destination) {
 template <typename Function>
 auto RunWithVectorWidth(Function function) {
 #if defined(__x86_64__)
-  const InstructionSet instruction_set = GetInstructionSet();
+  const kernels::InstructionSet instruction_set = kernels::GetInstructionSet();
   // Copying `function` inside the callee keeps its captures in registers.
-  if (instruction_set == InstructionSet::kAvx512Vnni) {
-    return internal::RunWithAvx512([&] { return Function(function)(VectorWidth<64>()); });
+  if (instruction_set == kernels::InstructionSet::kAvx512Vnni) {
+    return kernels::internal::RunWithAvx512([&] { return Function(function)(VectorWidth<64>()); });
   }
-  if (instruction_set == InstructionSet::kAvx2) {
-    return internal::RunWithAvx2([&] { return Function(function)(VectorWidth<32>()); });
+  if (instruction_set == kernels::InstructionSet::kAvx2) {
+    return kernels::internal::RunWithAvx2([&] { return Function(function)(VectorWidth<32>()); });
   }
 #endif
   return function(VectorWidth<16>());
@@ -56,8 +56,8 @@ auto RunWithVectorWidth(Function function) {
 // Copies `count` values without a library call, which would dominate for a few values.
 template <typename T>
 void CopyShortRun(const T* source, size_t count, T* destination) {
-  constexpr size_t kChunk = 64 / sizeof(T);
-  if (count >= 4 * kChunk) {
+  constexpr size_t kValuesPerLine = 64 / sizeof(T);
+  if (count >= 4 * kValuesPerLine) {
     std::memcpy(destination, source, count * sizeof(T));
     return;
   }
@@ -69,15 +69,15 @@ void CopyShortRun(const T* source, size_t count, T* destination) {
     return true;
   };
   [&]<size_t... kShifts>(std::index_sequence<kShifts...>) {
-    (copy_ends.template operator()<((2 * kChunk) >> kShifts)>() || ...);
+    (copy_ends.template operator()<((2 * kValuesPerLine) >> kShifts)>() || ...);
   }
-  (std::make_index_sequence<std::bit_width(2 * kChunk)>());
+  (std::make_index_sequence<std::bit_width(2 * kValuesPerLine)>());
 }
 
 // Widens or truncates each value.
 template <typename Source, typename Destination>
 void ConvertValues(const Source* source, size_t count, Destination* destination) {
-  RunVectorized([=] {
+  kernels::RunVectorized([=] {
     for (size_t i = 0; i < count; ++i) destination[i] = static_cast<Destination>(source[i]);
   });
 }
@@ -107,4 +107,4 @@ void CombineLinearly(std::span<const T> coefficients, const T* const* inputs, si
   });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

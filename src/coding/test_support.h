@@ -15,7 +15,7 @@
 
 // Slow, obvious forms of this module's operations, for its tests.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 inline constexpr StationSecret kTestSecret = {1, 2, 3};
 
@@ -95,7 +95,7 @@ inline void ExpectLiarsToBeOutvoted(SplitMix64& random, const Code& code, const 
     } else {
       ++correct_count;
     }
-    ASSERT_TRUE(collector.AddShare(slot, ShareBytes(share)).IsOk());
+    ASSERT_TRUE(collector.AddShare(slot, MakeSharedBytes(share)).IsOk());
     ASSERT_EQ(collector.TryAccept(0, check), correct_count >= code.GetQuorumSize(0));
   }
   if (!collector.IsAccepted()) return;
@@ -103,4 +103,4 @@ inline void ExpectLiarsToBeOutvoted(SplitMix64& random, const Code& code, const 
   EXPECT_EQ(collector.FindWrongSlots(), liars);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -5,12 +5,12 @@
 #include "coding/error_locator.h"
 #include "coding/packed_integers.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
-RowVerdict TileCollector::CollectRow(const TileLayout& layout, uint32_t rotation,
-                                     std::span<const SharePiece* const> pieces,
-                                     SlotMask excluded_slots, const ResultCheck& check,
-                                     std::span<int32_t> result) {
+RowVerdict TileCollector::CollectInputRow(const TileLayout& layout, uint32_t rotation,
+                                          std::span<const SharePiece* const> pieces,
+                                          SlotMask excluded_slots, const ResultCheck& check,
+                                          std::span<int32_t> result) {
   const Code& code = decoder_->GetCode();
   CODEDLM_CHECK(result.size() == size_t{code.GetDataShardCount()} * layout.segment_length);
   layout_ = layout;
@@ -27,8 +27,8 @@ RowVerdict TileCollector::CollectRow(const TileLayout& layout, uint32_t rotation
     verdict.malformed_slots |= MakeSlotMask(piece->slot);
   }
   // Nearly all rows have no wrong share, so the first attempt assumes that.
-  if (!DecodeRow(std::nullopt, check, result) &&
-      !DecodeRow(LocateCorrectShares(check), check, result)) {
+  if (!DecodeInputRow(std::nullopt, check, result) &&
+      !DecodeInputRow(LocateCorrectShares(check), check, result)) {
     return verdict;
   }
   for (uint32_t tile = 0; tile < layout.GetTileCount(); ++tile) {
@@ -79,8 +79,8 @@ RoundShape TileCollector::GetShape(uint32_t tile) const {
 
 // Decodes each tile from shares of `basis_roles`, or else from those that are not late, and returns
 // whether the result passes `check`.
-bool TileCollector::DecodeRow(std::optional<RoleMask> basis_roles, const ResultCheck& check,
-                              std::span<int32_t> result) {
+bool TileCollector::DecodeInputRow(std::optional<RoleMask> basis_roles, const ResultCheck& check,
+                                   std::span<int32_t> result) {
   for (uint32_t index = 0; index < layout_.GetTileCount(); ++index) {
     Tile& tile = tiles_[index];
     const RoleMask roles = tile.share_roles & basis_roles.value_or(~tile.late_roles);
@@ -115,7 +115,7 @@ bool TileCollector::CompareTile(uint32_t index, uint32_t quorum_size,
                                 std::span<const int32_t> result, RowVerdict& verdict) {
   const Code& code = decoder_->GetCode();
   Tile& tile = tiles_[index];
-  const RowRange rows = layout_.GetRange(index);
+  const kernels::RowRange rows = layout_.GetRange(index);
   const RoundShape shape = GetShape(index);
   result = result.subspan(rows.first_row);
   if (const RoleMask others = tile.share_roles & ~tile.correct_roles; others != 0) {
@@ -150,4 +150,4 @@ Buffer<int64_t> TileCollector::CopyShare(uint32_t tile, uint32_t role) const {
   return {share.values, share.values + length};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

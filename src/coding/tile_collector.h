@@ -11,12 +11,12 @@
 #include "coding/result_check.h"
 #include "coding/share_piece.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // A tile of one input row for which a share differs from the accepted result.
 struct WrongTile {
   uint32_t slot = 0;
-  RowRange rows;  // Of the shard.
+  kernels::RowRange rows;  // Of the shard.
   // Packed shares by slot: the wrong one, and k or more that equal the result.
   std::map<uint32_t, Bytes> shares;
 };
@@ -41,9 +41,9 @@ class TileCollector {
   // Wrong shares are told from correct ones only among the slots that have sent every tile, so
   // after a rejection the caller asks all devices for all tiles. No two of `pieces` may have the
   // same slot, tile and form.
-  RowVerdict CollectRow(const TileLayout& layout, uint32_t rotation,
-                        std::span<const SharePiece* const> pieces, SlotMask excluded_slots,
-                        const ResultCheck& check, std::span<int32_t> result);
+  RowVerdict CollectInputRow(const TileLayout& layout, uint32_t rotation,
+                             std::span<const SharePiece* const> pieces, SlotMask excluded_slots,
+                             const ResultCheck& check, std::span<int32_t> result);
 
  private:
   struct Tile {
@@ -57,11 +57,11 @@ class TileCollector {
 
   bool LoadPiece(const SharePiece& piece);
   RoundShape GetShape(uint32_t tile) const;
-  bool DecodeRow(std::optional<RoleMask> basis_roles, const ResultCheck& check,
-                 std::span<int32_t> result);
+  bool DecodeInputRow(std::optional<RoleMask> basis_roles, const ResultCheck& check,
+                      std::span<int32_t> result);
   RoleMask LocateCorrectShares(const ResultCheck& check);
   // Returns whether the tile has a quorum, and adds its wrong shares and digests to `verdict`.
-  bool CompareTile(uint32_t tile, uint32_t quorum_size, std::span<const int32_t> result,
+  bool CompareTile(uint32_t index, uint32_t quorum_size, std::span<const int32_t> result,
                    RowVerdict& verdict);
   Buffer<int64_t> CopyShare(uint32_t tile, uint32_t role) const;
 
@@ -74,4 +74,4 @@ class TileCollector {
   std::vector<Bytes> wide_shares_;  // Packed tiles of the pieces whose values exceed int32.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

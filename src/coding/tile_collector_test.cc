@@ -8,29 +8,30 @@
 #include "coding/weight_shard.h"
 #include "model/presets.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
-using testing::IsEmpty;
+using ::testing::IsEmpty;
 
 // One input row of the gate and up matrix of `tiny`, in six tiles of 16 rows.
-class TileCollectorTest : public testing::Test {
+class TileCollectorTest : public ::testing::Test {
  protected:
   static constexpr uint32_t kMatrixIndex = 2;
   static constexpr TileMask kAllTiles = 0b111111;
 
   TileCollectorTest() {
-    MultiplyMatrix(model_.ReadMatrix(kMatrixIndex)->view, input_, product_, product_.size());
+    kernels::MultiplyMatrix(model_.ReadMatrix(kMatrixIndex)->view, input_, product_,
+                            product_.size());
   }
 
   // `error` is added to the last value of tile `wrong_tile`.
   void AddPiece(uint32_t slot, TileSelection tiles, int64_t error = 0, uint32_t wrong_tile = 0) {
     ShareValues share =
         EncodeNaively(code_, shape_, product_, code_.GetRole(slot, shape_.rotation));
-    share[wrong_tile * kPanelRows + kPanelRows - 1] += error;
+    share[wrong_tile * kernels::kPanelRows + kernels::kPanelRows - 1] += error;
     Bytes bytes;
     AppendPiece(layout_, share, tiles, bytes);
-    const SharedBytes payload = ShareBytes(std::move(bytes));
+    const SharedBytes payload = MakeSharedBytes(std::move(bytes));
     pieces_.push_back({slot, 0, tiles, *payload, payload});
   }
 
@@ -45,13 +46,14 @@ class TileCollectorTest : public testing::Test {
     }
   }
 
-  RowVerdict CollectRow(SlotMask excluded_slots = 0) {
+  RowVerdict CollectInputRow(SlotMask excluded_slots = 0) {
     std::vector<const SharePiece*> pieces;
     pieces.reserve(pieces_.size());
     for (const SharePiece& piece : pieces_) pieces.push_back(&piece);
     std::vector<int32_t> result(product_.size());
-    RowVerdict verdict = collector_.CollectRow(layout_, shape_.rotation, pieces, excluded_slots,
-                                               *keys_.MakeCheck(kMatrixIndex, input_), result);
+    RowVerdict verdict =
+        collector_.CollectInputRow(layout_, shape_.rotation, pieces, excluded_slots,
+                                   *keys_.MakeCheck(kMatrixIndex, input_), result);
     if (verdict.is_accepted) {
       EXPECT_EQ(result, product_);
     }
@@ -60,11 +62,11 @@ class TileCollectorTest : public testing::Test {
 
   SplitMix64 random_{1};
   const Code code_ = *Code::Create(14, 8, 2);
-  const GeneratedModel generated_model_{*GetPresetConfig("tiny")};
-  const Model& model_ = generated_model_.GetModel();
+  const model::GeneratedModel generated_model_{*model::GetPresetConfig("tiny")};
+  const model::Model& model_ = generated_model_.GetModel();
   const WeightKeys keys_ = *WeightKeys::Derive(code_, model_, kTestSecret);
   const RoundShape shape_ = GetWeightRoundShape(code_, model_.GetConfig(), kMatrixIndex, 1);
-  const TileLayout layout_{shape_.segment_length, kPanelRows};
+  const TileLayout layout_{shape_.segment_length, kernels::kPanelRows};
   const std::vector<int8_t> input_ =
       DrawIntegers<int8_t>(random_, model_.GetConfig().hidden_size, 8);
   std::vector<int32_t> product_ = std::vector<int32_t>(8 * shape_.segment_length);
@@ -75,7 +77,7 @@ class TileCollectorTest : public testing::Test {
 
 TEST_F(TileCollectorTest, DecodesEachTileFromOtherDevices) {
   AddRotatingPieces(10);
-  const RowVerdict verdict = CollectRow();
+  const RowVerdict verdict = CollectInputRow();
   EXPECT_TRUE(verdict.is_accepted);
   EXPECT_THAT(verdict.wrong_tiles, IsEmpty());
 }
@@ -83,20 +85,20 @@ TEST_F(TileCollectorTest, DecodesEachTileFromOtherDevices) {
 TEST_F(TileCollectorTest, NeedsAQuorumInEveryTile) {
   for (uint32_t slot = 0; slot < 9; ++slot) AddPiece(slot, {kAllTiles});
   AddPiece(9, {kAllTiles & ~0b1000});
-  EXPECT_FALSE(CollectRow().is_accepted);
-  EXPECT_TRUE(CollectRow(MakeSlotMask(13)).is_accepted);
+  EXPECT_FALSE(CollectInputRow().is_accepted);
+  EXPECT_TRUE(CollectInputRow(MakeSlotMask(13)).is_accepted);
   // An excluded slot lowers the quorum, but does not count toward it.
-  EXPECT_FALSE(CollectRow(MakeSlotMask(0)).is_accepted);
+  EXPECT_FALSE(CollectInputRow(MakeSlotMask(0)).is_accepted);
   AddPiece(10, {.digests = 0b1000});
-  EXPECT_TRUE(CollectRow().is_accepted);
+  EXPECT_TRUE(CollectInputRow().is_accepted);
 }
 
 TEST_F(TileCollectorTest, WrongDigestCountsForNothingAndIsNoEvidence) {
   for (uint32_t slot = 0; slot < 9; ++slot) AddPiece(slot, {kAllTiles});
   AddPiece(9, {.digests = kAllTiles}, 1, 4);
-  EXPECT_FALSE(CollectRow().is_accepted);
+  EXPECT_FALSE(CollectInputRow().is_accepted);
   AddPiece(10, {.digests = kAllTiles});
-  const RowVerdict verdict = CollectRow();
+  const RowVerdict verdict = CollectInputRow();
   EXPECT_TRUE(verdict.is_accepted);
   EXPECT_EQ(verdict.wrong_digest_slots, MakeSlotMask(9));
   EXPECT_THAT(verdict.wrong_tiles, IsEmpty());
@@ -105,9 +107,9 @@ TEST_F(TileCollectorTest, WrongDigestCountsForNothingAndIsNoEvidence) {
 TEST_F(TileCollectorTest, SecretCheckRejectsAConsistentWrongTile) {
   const SlotMask excluded_slots = 0b11 << 12;
   for (uint32_t slot = 0; slot < 8; ++slot) AddPiece(slot, {kAllTiles}, slot == 5 ? 1 << 20 : 0, 2);
-  EXPECT_FALSE(CollectRow(excluded_slots).is_accepted);
+  EXPECT_FALSE(CollectInputRow(excluded_slots).is_accepted);
   AddPiece(8, {kAllTiles});
-  EXPECT_EQ(CollectRow(excluded_slots).wrong_tiles.at(0).slot, 5);
+  EXPECT_EQ(CollectInputRow(excluded_slots).wrong_tiles.at(0).slot, 5);
 }
 
 TEST_F(TileCollectorTest, LiarThatSendsOneTileIsConvictedByIt) {
@@ -116,7 +118,7 @@ TEST_F(TileCollectorTest, LiarThatSendsOneTileIsConvictedByIt) {
       pieces_.clear();
       AddPiece(liar, {0b100}, error, 2);
       for (uint32_t i = 1; i <= 10; ++i) AddPiece((liar + i) % 14, {kAllTiles});
-      RowVerdict verdict = CollectRow();
+      RowVerdict verdict = CollectInputRow();
       ASSERT_EQ(verdict.wrong_tiles.size(), 1);
       const Evidence evidence = MakeTileEvidence(code_, model_.GetDigest(), kMatrixIndex,
                                                  ViewBytes(input_), verdict.wrong_tiles[0]);
@@ -131,11 +133,11 @@ TEST_F(TileCollectorTest, MalformedPieceIsIgnored) {
   for (uint32_t slot = 0; slot < 12; ++slot) AddPiece(slot, {kAllTiles});
   pieces_[2].bytes = pieces_[2].bytes.first(pieces_[2].bytes.size() - 1);
   pieces_[3].tiles = {0b1, 0b111110};
-  const RowVerdict verdict = CollectRow();
+  const RowVerdict verdict = CollectInputRow();
   EXPECT_TRUE(verdict.is_accepted);
   EXPECT_EQ(verdict.malformed_slots, 0b1100);
   EXPECT_THAT(verdict.wrong_tiles, IsEmpty());
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "kernels/matrix_multiply.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 inline constexpr uint32_t kMaxTileCount = 16;
 
@@ -23,11 +23,11 @@ struct TileLayout {
   // Whether a device can compute such tiles.
   bool IsValid() const {
     return tile_length > 0 && tile_length <= segment_length && GetTileCount() <= kMaxTileCount &&
-           (tile_length == segment_length || tile_length % kPanelRows == 0);
+           (tile_length == segment_length || tile_length % kernels::kPanelRows == 0);
   }
   uint32_t GetTileCount() const { return DivideRoundingUp(segment_length, tile_length); }
   TileMask GetAllTiles() const { return (TileMask{1} << GetTileCount()) - 1; }
-  RowRange GetRange(uint32_t tile) const {
+  kernels::RowRange GetRange(uint32_t tile) const {
     const uint32_t first_row = tile * tile_length;
     return {first_row, std::min(tile_length, segment_length - first_row)};
   }
@@ -48,4 +48,4 @@ struct TileSelection {
   bool operator==(const TileSelection&) const = default;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

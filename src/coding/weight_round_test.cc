@@ -9,13 +9,13 @@
 #include "kernels/matrix_source_fixture.h"
 #include "model/default_precision.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
-ModelConfig MakeWeightConfig(uint32_t weight_bits) {
-  ModelConfig config = *GetPresetConfig("tiny");
+model::ModelConfig MakeWeightConfig(uint32_t weight_bits) {
+  model::ModelConfig config = *model::GetPresetConfig("tiny");
   config.layer_count = 1;
   config.feed_forward_size = 102;
   config.vocabulary_size = 259;
@@ -25,12 +25,13 @@ ModelConfig MakeWeightConfig(uint32_t weight_bits) {
 
 // One random round and its plain result.
 struct WeightRound {
-  WeightRound(SplitMix64& random, const Code& code, const Model& model, uint32_t matrix_index)
+  WeightRound(SplitMix64& random, const Code& code, const model::Model& model,
+              uint32_t matrix_index)
       : shape(GetWeightRoundShape(code, model.GetConfig(), matrix_index, 3)),
         result(shape.GetShareValueCount() * code.GetDataShardCount()) {
-    const OwnedMatrix matrix = *model.ReadMatrix(matrix_index);
+    const model::OwnedMatrix matrix = *model.ReadMatrix(matrix_index);
     input = DrawIntegers<int8_t>(random, shape.vector_count * matrix.view.GetColumnCount(), 8);
-    MultiplyMatrix(matrix.view, input, result, result.size() / shape.vector_count);
+    kernels::MultiplyMatrix(matrix.view, input, result, result.size() / shape.vector_count);
   }
 
   RoundShape shape;
@@ -39,17 +40,17 @@ struct WeightRound {
 };
 
 // The parameters are n, k, f and the weight bits.
-class WeightRoundTest : public testing::TestWithParam<std::array<uint32_t, 4>> {};
+class WeightRoundTest : public ::testing::TestWithParam<std::array<uint32_t, 4>> {};
 INSTANTIATE_TEST_SUITE_P(, WeightRoundTest,
-                         testing::Values(std::array{14U, 8U, 2U, 4U}, std::array{14U, 9U, 2U, 8U},
-                                         std::array{3U, 1U, 1U, 4U}, std::array{32U, 20U, 4U, 8U},
-                                         std::array{32U, 28U, 2U, 8U}));
+                         ::testing::Values(std::array{14U, 8U, 2U, 4U}, std::array{14U, 9U, 2U, 8U},
+                                           std::array{3U, 1U, 1U, 4U}, std::array{32U, 20U, 4U, 8U},
+                                           std::array{32U, 28U, 2U, 8U}));
 
 TEST_P(WeightRoundTest, SharesEncodeThePlainProductAndLiarsAreLocated) {
   const auto [n, k, f, weight_bits] = GetParam();
   const Code code = *Code::Create(n, k, f);
-  const GeneratedModel temporary(MakeWeightConfig(weight_bits));
-  const Model& model = temporary.GetModel();
+  const model::GeneratedModel temporary(MakeWeightConfig(weight_bits));
+  const model::Model& model = temporary.GetModel();
   const WeightKeys keys = *WeightKeys::Derive(code, model, kTestSecret);
   SplitMix64 random(1);
   for (uint32_t index = 0; index < model.GetConfig().GetMatrixCount(); ++index) {
@@ -79,9 +80,12 @@ TEST(WeightShardTest, ParityShareMayExceedInt32) {
     weights.insert(weights.end(), kColumnCount, coefficient > 0 ? -128 : 127);
     result.push_back(weights.back() * -128 * int32_t{kColumnCount});
   }
-  const Bytes matrix = PackMatrix<int8_t>(8, kColumnCount, std::span<const int8_t>(weights));
-  const MatrixReader reader = *MatrixReader::Open(MakeMemoryMatrixSource(matrix));
-  const Bytes shard = EncodeWeightShard(code, GeneratedModel().GetModel(), 0, reader, 8)->bytes;
+  const Bytes matrix =
+      kernels::PackMatrix<int8_t>(8, kColumnCount, std::span<const int8_t>(weights));
+  const kernels::MatrixReader reader =
+      *kernels::MatrixReader::Open(kernels::MakeMemoryMatrixSource(matrix));
+  const Bytes shard =
+      EncodeWeightShard(code, model::GeneratedModel().GetModel(), 0, reader, 8)->bytes;
   const Bytes share =
       ComputeWeightShare(*WeightShardView::Parse(shard), std::vector<int8_t>(kColumnCount, -128));
   EXPECT_GT((*UnpackIntegers(share, 1))[0], INT32_MAX);
@@ -90,14 +94,14 @@ TEST(WeightShardTest, ParityShareMayExceedInt32) {
 
 TEST(WeightShardTest, CheckDetectsDamageToAnyValue) {
   const Code code = *Code::Create(14, 8, 2);
-  const GeneratedModel temporary(*GetPresetConfig("tiny"));
-  const Model& model = temporary.GetModel();
+  const model::GeneratedModel temporary(*model::GetPresetConfig("tiny"));
+  const model::Model& model = temporary.GetModel();
   // Matrix 1 has no padding. Its values follow two headers of 64 bytes.
   for (const uint32_t slot : {0, 4, 9}) {
     EncodedWeightShard shard = *EncodeWeightShard(code, model, 1, *model.OpenMatrix(1), slot);
     ASSERT_TRUE(IsWeightShardIntact(shard));
     const int value_bits = WeightShardView::Parse(shard.bytes)->GetMatrix().GetValueBits();
-    for (size_t offset = 128; offset < 64 + ComputePackedMatrixSize(16, 128, value_bits);
+    for (size_t offset = 128; offset < 64 + kernels::ComputePackedMatrixSize(16, 128, value_bits);
          ++offset) {
       shard.bytes[offset] ^= 1 << offset % 8;
       EXPECT_FALSE(IsWeightShardIntact(shard)) << "offset " << offset;
@@ -108,9 +112,9 @@ TEST(WeightShardTest, CheckDetectsDamageToAnyValue) {
 
 TEST(WeightShardTest, FiveBitModelHasFiveBitDataAndEightBitParity) {
   const Code code = *Code::Create(14, 8, 2);
-  ModelConfig config = *GetPresetConfig("tiny");
-  SetDefaultPrecision(5, config);
-  const GeneratedModel temporary(config);
+  model::ModelConfig config = *model::GetPresetConfig("tiny");
+  model::SetDefaultPrecision(5, config);
+  const model::GeneratedModel temporary(config);
   EXPECT_EQ(temporary.GetModel().MapMatrix(0)->GetValueBits(), 5);
   for (uint32_t slot = 0; slot < 14; ++slot) {
     // Matrix 0 is not rotated.
@@ -122,9 +126,9 @@ TEST(WeightShardTest, FiveBitModelHasFiveBitDataAndEightBitParity) {
 TEST(WeightShardTest, EstimateIsCloseToTheEncodedSize) {
   const Code code = *Code::Create(14, 8, 2);
   for (const uint32_t weight_bits : {4, 5, 8}) {
-    ModelConfig config = *GetPresetConfig("tiny");
-    SetDefaultPrecision(weight_bits, config);
-    const GeneratedModel temporary(config);
+    model::ModelConfig config = *model::GetPresetConfig("tiny");
+    model::SetDefaultPrecision(weight_bits, config);
+    const model::GeneratedModel temporary(config);
     double size = 0;
     for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
       size += (*EncodeWeightShard(code, temporary.GetModel(), index, 5)).size();
@@ -134,7 +138,7 @@ TEST(WeightShardTest, EstimateIsCloseToTheEncodedSize) {
 }
 
 TEST(WeightShardTest, RejectsDamagedFormat) {
-  const GeneratedModel temporary(MakeWeightConfig(4));
+  const model::GeneratedModel temporary(MakeWeightConfig(4));
   Bytes shard = *EncodeWeightShard(*Code::Create(14, 8, 2), temporary.GetModel(), 0, 0);
   for (const size_t size : {size_t{0}, size_t{63}, size_t{64}, shard.size() - 64}) {
     EXPECT_FALSE(WeightShardView::Parse(ByteView(shard).first(size)).IsOk()) << size;
@@ -145,7 +149,7 @@ TEST(WeightShardTest, RejectsDamagedFormat) {
 
 TEST(FreivaldsTest, RejectsEveryAlteredValueAndCancellingAlterations) {
   const Code code = *Code::Create(14, 8, 2);
-  const GeneratedModel temporary(MakeWeightConfig(4));
+  const model::GeneratedModel temporary(MakeWeightConfig(4));
   SplitMix64 random(2);
   // The LM head's last segment is padded.
   const WeightRound round(random, code, temporary.GetModel(), 4);
@@ -167,8 +171,8 @@ TEST(FreivaldsTest, RejectsEveryAlteredValueAndCancellingAlterations) {
 
 TEST(FreivaldsTest, LoadsOnlyItsOwnUndamagedKeyFile) {
   const Code code = *Code::Create(14, 8, 2);
-  const GeneratedModel temporary(MakeWeightConfig(4));
-  const Model& model = temporary.GetModel();
+  const model::GeneratedModel temporary(MakeWeightConfig(4));
+  const model::Model& model = temporary.GetModel();
   const auto path = temporary.GetDirectory() / "keys";
   const auto load = [&] { return WeightKeys::LoadFromFile(path, code, model, kTestSecret); };
   EXPECT_EQ(load().GetStatus().GetCode(), StatusCode::kNotFound);
@@ -182,7 +186,7 @@ TEST(FreivaldsTest, LoadsOnlyItsOwnUndamagedKeyFile) {
   ExpectLiarsToBeOutvoted(random, code, round.shape, round.result, *keys.MakeCheck(3, round.input),
                           3);
 
-  const GeneratedModel other(MakeWeightConfig(4), 2);
+  const model::GeneratedModel other(MakeWeightConfig(4), 2);
   for (const Result<WeightKeys>& result :
        {WeightKeys::LoadFromFile(path, code, other.GetModel(), kTestSecret),
         WeightKeys::LoadFromFile(path, *Code::Create(14, 9, 2), model, kTestSecret),
@@ -197,9 +201,9 @@ TEST(FreivaldsTest, LoadsOnlyItsOwnUndamagedKeyFile) {
 
 TEST(FreivaldsTest, DamagedModelGivesNeitherKeysNorShards) {
   const Code code = *Code::Create(14, 8, 2);
-  const GeneratedModel temporary(MakeWeightConfig(4));
-  const Model& model = temporary.GetModel();
-  const OwnedMatrix matrix = *model.ReadMatrix(2);
+  const model::GeneratedModel temporary(MakeWeightConfig(4));
+  const model::Model& model = temporary.GetModel();
+  const model::OwnedMatrix matrix = *model.ReadMatrix(2);
   for (const auto& entry : std::filesystem::directory_iterator(temporary.GetDirectory())) {
     Bytes bytes = *ReadFile(entry.path());
     const auto match =
@@ -209,11 +213,11 @@ TEST(FreivaldsTest, DamagedModelGivesNeitherKeysNorShards) {
     ASSERT_TRUE(WriteFileAtomically(entry.path(), {bytes}).IsOk());
     break;
   }
-  const Model damaged = *Model::Open(temporary.GetDirectory());
+  const model::Model damaged = *model::Model::Open(temporary.GetDirectory());
   EXPECT_EQ(WeightKeys::Derive(code, damaged, kTestSecret).GetStatus().GetCode(),
             StatusCode::kCorruption);
   EXPECT_EQ(EncodeWeightShard(code, damaged, 2, 0).GetStatus().GetCode(), StatusCode::kCorruption);
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding

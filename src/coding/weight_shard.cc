@@ -10,7 +10,7 @@
 #include "kernels/matrix_multiply.h"
 #include "model/default_precision.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 using internal::GetMatrixRotation;
@@ -20,15 +20,15 @@ using internal::ShardHeader;
 
 // Returns the standard deviation of the values of a role's shard. With one scale per row, the range
 // of 4-bit and 8-bit weights ends at about 3 standard deviations.
-double EstimateShardDeviation(const Code& code, const ModelConfig& config, uint32_t matrix_index,
-                              uint32_t role) {
+double EstimateShardDeviation(const Code& code, const model::ModelConfig& config,
+                              uint32_t matrix_index, uint32_t role) {
   double variance_ratio = 0;
   for (const int coefficient : code.GetGeneratorRow(role)) {
     variance_ratio += coefficient * coefficient;
   }
-  return std::sqrt(variance_ratio) * (config.weight_bits == 5
-                                          ? GetWeightDeviation(config.GetWeightBits(matrix_index))
-                                          : config.GetMaxWeightMagnitude() / 3.0);
+  return std::sqrt(variance_ratio) *
+         (config.weight_bits == 5 ? model::GetWeightDeviation(config.GetWeightBits(matrix_index))
+                                  : config.GetMaxWeightMagnitude() / 3.0);
 }
 
 // Returns the value bits that PackMatrix chooses for normally distributed values.
@@ -36,22 +36,22 @@ int EstimateValueBits(double deviation, int min_value_bits) {
   for (const int bits : {min_value_bits, 8, 12}) {
     const double overflow_fraction =
         std::erfc(std::ldexp(1, bits - 1) / deviation / std::numbers::sqrt2);
-    if (overflow_fraction * GetValuesPerOverflow(min_value_bits) <= 1) return bits;
+    if (overflow_fraction * kernels::GetValuesPerOverflow(min_value_bits) <= 1) return bits;
   }
   return 16;
 }
 
 }  // namespace
 
-RoundShape GetWeightRoundShape(const Code& code, const ModelConfig& config, uint32_t matrix_index,
-                               uint32_t row_count) {
+RoundShape GetWeightRoundShape(const Code& code, const model::ModelConfig& config,
+                               uint32_t matrix_index, uint32_t row_count) {
   return {row_count, code.GetSegmentLength(config.GetMatrixShape(matrix_index).row_count),
           GetMatrixRotation(code, matrix_index)};
 }
 
-uint64_t EstimateRoleShardBytes(const Code& code, const ModelConfig& config, uint32_t matrix_index,
-                                uint32_t role) {
-  const MatrixShape shape = config.GetMatrixShape(matrix_index);
+uint64_t EstimateRoleShardBytes(const Code& code, const model::ModelConfig& config,
+                                uint32_t matrix_index, uint32_t role) {
+  const model::MatrixShape shape = config.GetMatrixShape(matrix_index);
   const size_t row_count = code.GetSegmentLength(shape.row_count);
   const bool is_five_bit = config.weight_bits == 5;
   const int value_bits =
@@ -61,11 +61,12 @@ uint64_t EstimateRoleShardBytes(const Code& code, const ModelConfig& config, uin
           : static_cast<int>(config.weight_bits);
   // Imported 5-bit weights have longer tails than a normal distribution.
   const size_t overflow_count = is_five_bit ? row_count * shape.column_count / 1024 : 0;
-  return sizeof(ShardHeader) +
-         ComputePackedMatrixSize(row_count, shape.column_count, value_bits, overflow_count);
+  return sizeof(ShardHeader) + kernels::ComputePackedMatrixSize(row_count, shape.column_count,
+                                                                value_bits, overflow_count);
 }
 
-uint64_t EstimateWeightShardBytes(const Code& code, const ModelConfig& config, uint32_t slot) {
+uint64_t EstimateWeightShardBytes(const Code& code, const model::ModelConfig& config,
+                                  uint32_t slot) {
   uint64_t size = 0;
   for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
     size += EstimateRoleShardBytes(code, config, index,
@@ -74,15 +75,15 @@ uint64_t EstimateWeightShardBytes(const Code& code, const ModelConfig& config, u
   return size;
 }
 
-uint64_t ComputeWeightShardSizeBound(const Code& code, const ModelConfig& config,
+uint64_t ComputeWeightShardSizeBound(const Code& code, const model::ModelConfig& config,
                                      uint32_t matrix_index) {
-  const MatrixShape shape = config.GetMatrixShape(matrix_index);
+  const model::MatrixShape shape = config.GetMatrixShape(matrix_index);
   const size_t row_count = code.GetSegmentLength(shape.row_count);
   // With fewer than 16 value bits, the overflow list is smaller than the bits that it saves.
   const bool fits_16_bits = code.GetLargestRowNorm() * config.GetMaxWeightMagnitude() <= INT16_MAX;
   return sizeof(ShardHeader) +
-         ComputePackedMatrixSize(row_count, shape.column_count, 16,
-                                 fits_16_bits ? 0 : row_count * shape.column_count);
+         kernels::ComputePackedMatrixSize(row_count, shape.column_count, 16,
+                                          fits_16_bits ? 0 : row_count * shape.column_count);
 }
 
 Result<WeightShardView> WeightShardView::Parse(ByteView bytes) {
@@ -97,18 +98,18 @@ Result<WeightShardView> WeightShardView::Parse(ByteView bytes) {
                      "weight shard has format version {} and code version {}; expected {} and {}",
                      header.format_version, header.code_version, kShardFormatVersion, kCodeVersion);
   }
-  CODEDLM_ASSIGN_OR_RETURN(const PackedMatrixView matrix,
-                           PackedMatrixView::Parse(bytes.subspan(sizeof(header))));
+  CODEDLM_ASSIGN_OR_RETURN(const kernels::PackedMatrixView matrix,
+                           kernels::PackedMatrixView::Parse(bytes.subspan(sizeof(header))));
   return WeightShardView(header.identity, matrix);
 }
 
 Bytes ComputeWeightShare(const WeightShardView& shard, std::span<const int8_t> input,
-                         std::optional<RowRange> rows) {
-  const PackedMatrixView& matrix = shard.GetMatrix();
-  const RowRange range = rows.value_or(RowRange{0, matrix.GetRowCount()});
+                         std::optional<kernels::RowRange> rows) {
+  const kernels::PackedMatrixView& matrix = shard.GetMatrix();
+  const kernels::RowRange range = rows.value_or(kernels::RowRange{0, matrix.GetRowCount()});
   Buffer<int64_t> products(input.size() / matrix.GetColumnCount() * range.row_count);
-  MultiplyMatrixRows(matrix, range, input, std::span(products), range.row_count);
+  kernels::MultiplyMatrixRows(matrix, range, input, std::span(products), range.row_count);
   return PackIntegers(products);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

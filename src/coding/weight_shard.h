@@ -18,7 +18,7 @@
 // A weight matrix is cut by rows into k segments, padded with zero rows. A slot's shard is the
 // combination of the segments that its role selects. Everything here is thread-safe.
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // What a shard was encoded from, and for whom.
 struct ShardIdentity {
@@ -33,18 +33,19 @@ struct ShardIdentity {
 
 // Returns the shape of the round that multiplies a matrix by `row_count` input rows. The result's
 // rows are the plain product's, padded with zeros to k * segment_length values.
-RoundShape GetWeightRoundShape(const Code& code, const ModelConfig& config, uint32_t matrix_index,
-                               uint32_t row_count);
+RoundShape GetWeightRoundShape(const Code& code, const model::ModelConfig& config,
+                               uint32_t matrix_index, uint32_t row_count);
 
 // Returns the expected size of a matrix's shard for `role`, for memory plans. The exact size
 // depends on the weights.
-uint64_t EstimateRoleShardBytes(const Code& code, const ModelConfig& config, uint32_t matrix_index,
-                                uint32_t role);
+uint64_t EstimateRoleShardBytes(const Code& code, const model::ModelConfig& config,
+                                uint32_t matrix_index, uint32_t role);
 // As above, for all shards of `slot`.
-uint64_t EstimateWeightShardBytes(const Code& code, const ModelConfig& config, uint32_t slot);
+uint64_t EstimateWeightShardBytes(const Code& code, const model::ModelConfig& config,
+                                  uint32_t slot);
 
 // Returns a size that no shard of the matrix exceeds.
-uint64_t ComputeWeightShardSizeBound(const Code& code, const ModelConfig& config,
+uint64_t ComputeWeightShardSizeBound(const Code& code, const model::ModelConfig& config,
                                      uint32_t matrix_index);
 
 // A validated view of a shard's bytes, which must outlive it. Cheap to copy.
@@ -57,19 +58,19 @@ class WeightShardView {
 
   const ShardIdentity& GetIdentity() const { return identity_; }
   // Returns the coded matrix: segment_length rows.
-  const PackedMatrixView& GetMatrix() const { return matrix_; }
+  const kernels::PackedMatrixView& GetMatrix() const { return matrix_; }
 
  private:
-  WeightShardView(const ShardIdentity& identity, const PackedMatrixView& matrix)
+  WeightShardView(const ShardIdentity& identity, const kernels::PackedMatrixView& matrix)
       : identity_(identity), matrix_(matrix) {}
 
   ShardIdentity identity_;
-  PackedMatrixView matrix_;
+  kernels::PackedMatrixView matrix_;
 };
 
 // Returns the packed share for `input`, which must be whole rows of the matrix's column count. It
 // covers the whole shard, or `rows` of it, which start at a multiple of kPanelRows.
 Bytes ComputeWeightShare(const WeightShardView& shard, std::span<const int8_t> input,
-                         std::optional<RowRange> rows = std::nullopt);
+                         std::optional<kernels::RowRange> rows = std::nullopt);
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -10,18 +10,18 @@
 #include "kernels/instruction_set.h"
 #include "kernels/matrix_multiply.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 // A change of one value changes every probe's product. Any other change escapes each probe with a
 // probability of at most about 2^-7.
 constexpr size_t kProbeCount = 4;
 
-MatrixInput MakeProbes(size_t column_count) {
+kernels::MatrixInput MakeProbes(size_t column_count) {
   std::vector<int8_t> values(kProbeCount * column_count);
   SplitMix64 random(column_count);
   for (int8_t& value : values) value = static_cast<int8_t>(random.DrawBits() | 1);
-  MatrixInput probes;
+  kernels::MatrixInput probes;
   probes.Assign(values, column_count);
   return probes;
 }
@@ -31,18 +31,19 @@ MatrixInput MakeProbes(size_t column_count) {
 template <typename T>
 class SegmentCombiner {
  public:
-  SegmentCombiner(const MatrixReader& matrix, std::span<const int8_t> coefficients,
+  SegmentCombiner(const kernels::MatrixReader& matrix, std::span<const int8_t> coefficients,
                   size_t segment_length)
       : matrix_(matrix),
         coefficients_(coefficients),
         segment_length_(segment_length),
         probes_(MakeProbes(matrix.GetColumnCount())),
-        values_(kPanelRows * matrix.GetColumnCount()),
+        values_(kernels::kPanelRows * matrix.GetColumnCount()),
         probe_products_(kProbeCount * segment_length) {}
 
-  Result<EncodedWeightShard> PackCombination(const PackingOptions& options) {
-    Bytes bytes = PackMatrix<T>(segment_length_, matrix_.GetColumnCount(),
-                                std::bind_front(&SegmentCombiner::CombineRows, this), options);
+  Result<EncodedWeightShard> PackCombination(const kernels::PackingOptions& options) {
+    Bytes bytes =
+        kernels::PackMatrix<T>(segment_length_, matrix_.GetColumnCount(),
+                               std::bind_front(&SegmentCombiner::CombineRows, this), options);
     CODEDLM_RETURN_IF_ERROR(status_);
     return EncodedWeightShard{.bytes = std::move(bytes),
                               .probe_products = std::move(probe_products_)};
@@ -60,7 +61,7 @@ class SegmentCombiner {
       size_t done_count = 0;
       status_ = matrix_.VisitRows(
           source_row, std::min(row_count, matrix_.GetRowCount() - source_row),
-          [&](const PackedMatrixView& panel, size_t panel_row, size_t count) {
+          [&](const kernels::PackedMatrixView& panel, size_t panel_row, size_t count) {
             AddValues(panel, {panel_row, count}, coefficients_[segment],
                       &sums[done_count * panel.GetColumnCount()]);
             AddProducts(panel, {panel_row, count}, coefficients_[segment], first_row + done_count);
@@ -69,48 +70,50 @@ class SegmentCombiner {
     }
   }
 
-  void AddValues(const PackedMatrixView& panel, RowRange rows, T coefficient, T* sums) {
+  void AddValues(const kernels::PackedMatrixView& panel, kernels::RowRange rows, T coefficient,
+                 T* sums) {
     const std::span values(values_.data(), rows.row_count * panel.GetColumnCount());
     panel.UnpackRows(rows.first_row, rows.row_count, values);
-    RunVectorized([=] {
+    kernels::RunVectorized([=] {
       for (size_t i = 0; i < values.size(); ++i) sums[i] += coefficient * values[i];
     });
   }
 
-  void AddProducts(const PackedMatrixView& panel, RowRange rows, int64_t coefficient,
-                   size_t shard_row) {
-    std::array<int64_t, kProbeCount * kPanelRows> products;
-    MultiplyMatrixRows(panel, {0, panel.GetRowCount()}, probes_, products, kPanelRows);
+  void AddProducts(const kernels::PackedMatrixView& panel, kernels::RowRange rows,
+                   int64_t coefficient, size_t shard_row) {
+    std::array<int64_t, kProbeCount * kernels::kPanelRows> products;
+    kernels::MultiplyMatrixRows(panel, {0, panel.GetRowCount()}, probes_, products,
+                                kernels::kPanelRows);
     for (size_t probe = 0; probe < kProbeCount; ++probe) {
       for (size_t i = 0; i < rows.row_count; ++i) {
         probe_products_[probe * segment_length_ + shard_row + i] +=
-            coefficient * products[probe * kPanelRows + rows.first_row + i];
+            coefficient * products[probe * kernels::kPanelRows + rows.first_row + i];
       }
     }
   }
 
-  const MatrixReader& matrix_;
+  const kernels::MatrixReader& matrix_;
   std::span<const int8_t> coefficients_;
   size_t segment_length_;
-  MatrixInput probes_;
+  kernels::MatrixInput probes_;
   Buffer<int8_t> values_;
   std::vector<int64_t> probe_products_;  // [probe][shard row]
   Status status_;
 };
 
 template <typename T>
-Result<EncodedWeightShard> PackSegmentCombination(const MatrixReader& matrix,
+Result<EncodedWeightShard> PackSegmentCombination(const kernels::MatrixReader& matrix,
                                                   std::span<const int8_t> coefficients,
                                                   size_t segment_length,
-                                                  const PackingOptions& options) {
+                                                  const kernels::PackingOptions& options) {
   return SegmentCombiner<T>(matrix, coefficients, segment_length).PackCombination(options);
 }
 
 }  // namespace
 
-Result<EncodedWeightShard> EncodeWeightShard(const Code& code, const Model& model,
-                                             uint32_t matrix_index, const MatrixReader& matrix,
-                                             uint32_t slot) {
+Result<EncodedWeightShard> EncodeWeightShard(const Code& code, const model::Model& model,
+                                             uint32_t matrix_index,
+                                             const kernels::MatrixReader& matrix, uint32_t slot) {
   CODEDLM_CHECK(slot < code.GetDeviceCount());
   const uint32_t role = code.GetRole(slot, internal::GetMatrixRotation(code, matrix_index));
   const auto pack = code.GetRowNorm(role) * 128 <= INT16_MAX ? PackSegmentCombination<int16_t>
@@ -130,17 +133,17 @@ Result<EncodedWeightShard> EncodeWeightShard(const Code& code, const Model& mode
 bool IsWeightShardIntact(const EncodedWeightShard& shard) {
   const Result<WeightShardView> view = WeightShardView::Parse(shard.bytes);
   if (!view.IsOk()) return false;
-  const PackedMatrixView& matrix = view->GetMatrix();
+  const kernels::PackedMatrixView& matrix = view->GetMatrix();
   const size_t row_count = matrix.GetRowCount();
   std::vector<int64_t> products(kProbeCount * row_count);
-  MultiplyMatrixRows(matrix, {0, row_count}, MakeProbes(matrix.GetColumnCount()), products,
-                     row_count);
+  kernels::MultiplyMatrixRows(matrix, {0, row_count}, MakeProbes(matrix.GetColumnCount()), products,
+                              row_count);
   return products == shard.probe_products;
 }
 
-Result<Bytes> EncodeWeightShard(const Code& code, const Model& model, uint32_t matrix_index,
+Result<Bytes> EncodeWeightShard(const Code& code, const model::Model& model, uint32_t matrix_index,
                                 uint32_t slot) {
-  CODEDLM_ASSIGN_OR_RETURN(const MatrixReader matrix, model.OpenMatrix(matrix_index));
+  CODEDLM_ASSIGN_OR_RETURN(const kernels::MatrixReader matrix, model.OpenMatrix(matrix_index));
   CODEDLM_ASSIGN_OR_RETURN(EncodedWeightShard shard,
                            EncodeWeightShard(code, model, matrix_index, matrix, slot));
   if (IsWeightShardIntact(shard)) return std::move(shard.bytes);
@@ -148,4 +151,4 @@ Result<Bytes> EncodeWeightShard(const Code& code, const Model& model, uint32_t m
                    matrix_index);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -10,7 +10,7 @@
 
 // What the encoder and the reader of weight shards share. Internal to this module.
 
-namespace codedlm::internal {
+namespace codedlm::coding::internal {
 
 inline constexpr std::array<char, 8> kShardSignature = {'C', 'D', 'L', 'M', 'S', 'H', 'R', 'D'};
 inline constexpr uint32_t kShardFormatVersion = 1;
@@ -26,9 +26,9 @@ static_assert(sizeof(ShardHeader) == 64 && std::has_unique_object_representation
 
 // The matrices of one kind have one size, so each kind rotates by itself.
 inline uint32_t GetMatrixRotation(const Code& code, uint32_t matrix_index) {
-  const uint32_t layer = matrix_index / ModelConfig::kMatricesPerLayer;
-  const uint32_t kind = matrix_index % ModelConfig::kMatricesPerLayer;
+  const uint32_t layer = matrix_index / model::ModelConfig::kMatricesPerLayer;
+  const uint32_t kind = matrix_index % model::ModelConfig::kMatricesPerLayer;
   return (code.GetRotation(layer + kind) + kind) % code.GetDeviceCount();
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::coding::internal

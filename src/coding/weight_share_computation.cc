@@ -2,10 +2,10 @@
 
 #include "kernels/matrix_multiply.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
-WeightShareComputation::WeightShareComputation(const PackedMatrixView& shard, TileLayout layout,
-                                               uint32_t row_count)
+WeightShareComputation::WeightShareComputation(const kernels::PackedMatrixView& shard,
+                                               TileLayout layout, uint32_t row_count)
     : shard_(&shard),
       layout_(layout),
       row_count_(row_count),
@@ -31,13 +31,13 @@ void WeightShareComputation::ComputeTiles(TileMask tiles, ThreadPool* pool) {
   // Each thread gets about two ranges, of whole pairs of panels, which the kernels multiply
   // together.
   const bool is_parallel = pool != nullptr && pool->GetThreadCount() > 1;
-  const size_t step =
-      is_parallel
-          ? RoundUp(layout_.CountValues(tiles) / pool->GetThreadCount() / 2 + 1, 2 * kPanelRows)
-          : layout_.tile_length;
-  std::vector<RowRange> ranges;
+  const size_t step = is_parallel
+                          ? RoundUp(layout_.CountValues(tiles) / pool->GetThreadCount() / 2 + 1,
+                                    2 * kernels::kPanelRows)
+                          : layout_.tile_length;
+  std::vector<kernels::RowRange> ranges;
   ForEachSlot(tiles, [&](uint32_t tile) {
-    const RowRange rows = layout_.GetRange(tile);
+    const kernels::RowRange rows = layout_.GetRange(tile);
     for (size_t offset = 0; offset < rows.row_count; offset += step) {
       ranges.push_back({rows.first_row + offset, std::min(step, rows.row_count - offset)});
     }
@@ -45,9 +45,9 @@ void WeightShareComputation::ComputeTiles(TileMask tiles, ThreadPool* pool) {
   const auto multiply_range = [&](size_t index, size_t /*thread_index*/) {
     std::visit(
         [&](auto& share) {
-          MultiplyMatrixRows(*shard_, ranges[index], packed_input_,
-                             std::span(share).subspan(ranges[index].first_row),
-                             layout_.segment_length);
+          kernels::MultiplyMatrixRows(*shard_, ranges[index], packed_input_,
+                                      std::span(share).subspan(ranges[index].first_row),
+                                      layout_.segment_length);
         },
         share_);
   };
@@ -59,10 +59,10 @@ void WeightShareComputation::AppendPiece(uint32_t row, TileSelection tiles, Byte
   const size_t length = layout_.segment_length;
   std::visit(
       [&](const auto& share) {
-        codedlm::AppendPiece(layout_, std::span(share).subspan(row * length, length), tiles,
-                             output);
+        codedlm::coding::AppendPiece(layout_, std::span(share).subspan(row * length, length), tiles,
+                                     output);
       },
       share_);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

@@ -8,13 +8,14 @@
 #include "kernels/matrix_multiply.h"
 #include "kernels/packed_matrix.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 
 // A device's share of one weight round: collects the input rows, and then multiplies tile by tile.
 class WeightShareComputation {
  public:
   // `shard` must outlive this object, and `layout` must be valid for it.
-  WeightShareComputation(const PackedMatrixView& shard, TileLayout layout, uint32_t row_count);
+  WeightShareComputation(const kernels::PackedMatrixView& shard, TileLayout layout,
+                         uint32_t row_count);
 
   // Appends `row_count` rows from EncodeInputRows. Returns false if they are malformed or too many.
   bool AddInputRows(ByteView bytes, uint32_t row_count);
@@ -27,13 +28,13 @@ class WeightShareComputation {
   void AppendPiece(uint32_t row, TileSelection tiles, Bytes& output) const;
 
  private:
-  const PackedMatrixView* shard_;
+  const kernels::PackedMatrixView* shard_;
   TileLayout layout_;
   uint32_t row_count_;
   uint32_t input_row_count_ = 0;
   Buffer<int8_t> input_;                                  // [row][column]
-  MatrixInput packed_input_;                              // Once all rows are there.
+  kernels::MatrixInput packed_input_;                     // Once all rows are there.
   std::variant<Buffer<int32_t>, Buffer<int64_t>> share_;  // [row][segment_length]
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coding

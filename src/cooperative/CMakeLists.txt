@@ -1,1 +1,1 @@
-codedlm_add_module(cooperative DEPENDS codedlm_base codedlm_net codedlm_text PkgConfig::utf8proc)
+codedlm_add_module(cooperative DEPENDS codedlm_net PkgConfig::utf8proc)

@@ -8,12 +8,12 @@
 
 #include "base/base64.h"
 #include "base/digest.h"
+#include "base/json.h"
 #include "base/random.h"
+#include "base/utf8.h"
 #include "cooperative/signature.h"
-#include "model/text/json_input.h"
-#include "model/text/utf8.h"
 
-namespace codedlm {
+namespace codedlm::cooperative {
 namespace {
 
 constexpr std::string_view kMemberKeyPurpose = "member key 1";
@@ -126,4 +126,4 @@ std::optional<std::string> VerifyMemberKey(EVP_PKEY& public_key, std::string_vie
   return user ? std::optional<std::string>(*user) : std::nullopt;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

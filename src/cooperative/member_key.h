@@ -11,7 +11,7 @@
 // A member key is an API key that the cooperative has signed, so any station can check it alone.
 // Its user is "NAME#ID", with a random ID for each key. A station's own users never contain '#'.
 
-namespace codedlm {
+namespace codedlm::cooperative {
 
 inline constexpr std::string_view kMemberKeyPrefix = "cdlm-coop1-";
 inline constexpr size_t kMaxMemberNameBytes = 128;
@@ -34,4 +34,4 @@ std::string IssueMemberKey(EVP_PKEY& signing_key, std::string_view user);
 // Returns the user of `key`, if the cooperative has issued it. It may have been revoked.
 std::optional<std::string> VerifyMemberKey(EVP_PKEY& public_key, std::string_view key);
 
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

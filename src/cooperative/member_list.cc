@@ -11,10 +11,10 @@
 #include <span>
 
 #include "base/file.h"
+#include "base/utf8.h"
 #include "cooperative/member_key.h"
-#include "model/text/utf8.h"
 
-namespace codedlm {
+namespace codedlm::cooperative {
 namespace {
 
 using namespace std::string_view_literals;
@@ -230,4 +230,4 @@ Result<std::vector<std::string>> ReadMemberList(const std::filesystem::path& pat
   return names;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::cooperative {
 
 inline constexpr size_t kMaxMemberListBytes = 4 << 20;
 
@@ -23,4 +23,4 @@ Result<std::vector<std::string>> ParseMemberList(std::string bytes,
 Result<std::vector<std::string>> ReadMemberList(const std::filesystem::path& path,
                                                 const MemberListOptions& options);
 
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

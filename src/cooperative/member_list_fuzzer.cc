@@ -5,8 +5,10 @@
 #include "cooperative/member_list.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  const auto names = codedlm::ParseMemberList(std::string(codedlm::ViewText({data, size})), {});
+  const auto names =
+      codedlm::cooperative::ParseMemberList(std::string(codedlm::ViewText({data, size})), {});
   if (!names.IsOk()) return 0;
-  for (const std::string& name : *names) CODEDLM_CHECK(*codedlm::ParseMemberName(name) == name);
+  for (const std::string& name : *names)
+    CODEDLM_CHECK(*codedlm::cooperative::ParseMemberName(name) == name);
   return 0;
 }

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace codedlm {
+namespace codedlm::cooperative {
 namespace {
 
 using namespace std::string_literals;
@@ -62,4 +62,4 @@ TEST(MemberListTest, ErrorsNameTheLineAndTheCause) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

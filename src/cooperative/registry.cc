@@ -9,7 +9,7 @@
 #include "cooperative/registry.pb.h"
 #include "cooperative/signature.h"
 
-namespace codedlm {
+namespace codedlm::cooperative {
 namespace {
 
 constexpr std::string_view kRecordPurpose = "registry record 1";
@@ -27,7 +27,7 @@ std::string EncodeRecord(const RegistryRecord& record) {
   value.set_is_revoked(record.is_revoked);
   value.set_created_unix_seconds(record.created_unix_seconds);
   value.set_coordinator_ca(record.coordinator_ca);
-  for (const Endpoint& endpoint : record.coordinators) {
+  for (const net::Endpoint& endpoint : record.coordinators) {
     proto::RegistryRecordValue::Address& address = *value.add_coordinators();
     address.set_host(endpoint.host);
     address.set_port(endpoint.port);
@@ -167,4 +167,4 @@ Result<RegistryUpdate> DecodeRegistryUpdate(const std::string& bytes) {
                         {message.signed_records().begin(), message.signed_records().end()}};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

@@ -14,7 +14,7 @@
 #include "base/status.h"
 #include "net/endpoint.h"
 
-namespace codedlm {
+namespace codedlm::cooperative {
 
 inline constexpr std::string_view kKeyRecordPrefix = "key/";          // Before a user.
 inline constexpr std::string_view kStationRecordPrefix = "station/";  // Before a station's name.
@@ -31,7 +31,7 @@ struct RegistryRecord {
   int64_t created_unix_seconds = 0;
   // For a station: its CA as PEM, and where its coordinators accept other stations, by id.
   std::string coordinator_ca;
-  std::vector<Endpoint> coordinators;
+  std::vector<net::Endpoint> coordinators;
 
   std::string signed_bytes;  // All of the above, with the cooperative's signature.
   size_t bucket_index = 0;   // Follows from `name`.
@@ -81,4 +81,4 @@ struct RegistryUpdate {
 std::string EncodeRegistryUpdate(const RegistryUpdate& update);
 Result<RegistryUpdate> DecodeRegistryUpdate(const std::string& bytes);
 
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

@@ -7,7 +7,7 @@
 #include "cooperative/member_key.h"
 #include "cooperative/signature.h"
 
-namespace codedlm {
+namespace codedlm::cooperative {
 namespace {
 
 class RegistryTest : public ::testing::Test {
@@ -88,4 +88,4 @@ TEST_F(RegistryTest, AFileIsReadWholeOrRefused) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::cooperative {
 namespace {
 
 constexpr size_t kSignatureBytes = 64;
@@ -48,4 +48,4 @@ std::optional<std::string_view> VerifyMessage(EVP_PKEY& public_key, std::string_
   return is_valid ? std::optional(message) : std::nullopt;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-namespace codedlm {
+namespace codedlm::cooperative {
 
 // Returns the Ed25519 signature of `message`, followed by `message`. The signature is valid only
 // for the same `purpose`, so that a public record is never a user's key.
@@ -16,4 +16,4 @@ std::string SignMessage(EVP_PKEY& private_key, std::string_view purpose, std::st
 std::optional<std::string_view> VerifyMessage(EVP_PKEY& public_key, std::string_view purpose,
                                               std::string_view signed_message);
 
-}  // namespace codedlm
+}  // namespace codedlm::cooperative

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::device {
 
 void BlockStore::SetBudget(uint64_t budget_bytes) {
   budget_bytes_ = budget_bytes;
@@ -86,4 +86,4 @@ void BlockStore::EvictToBudget() {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -8,7 +8,7 @@
 #include "base/digest.h"
 #include "protocol/device_memory.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // A device's cache shares by block name, within a byte budget. A holder is a coordinator id below
 // 32. A block that has a holder is never evicted to make room for another.
@@ -43,7 +43,7 @@ class BlockStore {
   using EntryMap = std::unordered_map<Digest, Entry, DigestHash>;
 
   static uint64_t GetChargedBytes(const SharedBytes& share) {
-    return share ? share->capacity() + kDeviceBlockOverheadBytes : 0;
+    return share ? share->capacity() + protocol::kDeviceBlockOverheadBytes : 0;
   }
   void RemoveHolder(EntryMap::iterator position, uint32_t holder);
   void EvictToBudget();
@@ -55,4 +55,4 @@ class BlockStore {
   uint64_t held_bytes_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -2,18 +2,18 @@
 
 #include <gtest/gtest.h>
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 constexpr size_t kShareBytes = 1000;
-constexpr size_t kChargedBytes = kShareBytes + kDeviceBlockOverheadBytes;
+constexpr size_t kChargedBytes = kShareBytes + protocol::kDeviceBlockOverheadBytes;
 
-class BlockStoreTest : public testing::Test {
+class BlockStoreTest : public ::testing::Test {
  protected:
   BlockStoreTest() { store_.SetBudget(2 * kChargedBytes); }
 
   bool StoreBlock(uint8_t name) {
-    return store_.StoreBlock({name}, ShareBytes(Bytes(kShareBytes)));
+    return store_.StoreBlock({name}, MakeSharedBytes(Bytes(kShareBytes)));
   }
   bool HasBlock(uint8_t name) const { return store_.FindShare({name}) != nullptr; }
 
@@ -75,4 +75,4 @@ TEST_F(BlockStoreTest, LimitsHeldNames) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -10,7 +10,7 @@
 #include "protocol/board_codec.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 Device::Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
                const ShareService::Options& options, BoardReader read_board)
@@ -72,10 +72,10 @@ void Device::HandleHello(uint32_t coordinator_id, const proto::StationHello& hel
     transport_.CloseConnection(coordinator_id);
     return;
   }
-  connection.has_earlier_protocol = hello.protocol_version() < kProtocolVersion;
+  connection.has_earlier_protocol = hello.protocol_version() < protocol::kProtocolVersion;
   Result<ServiceSpec> spec = ParseStationHello(hello, options_.slot);
   const uint64_t shard_bytes =
-      spec.IsOk() ? EstimateWeightShardBytes(spec->code, spec->config, options_.slot) : 0;
+      spec.IsOk() ? coding::EstimateWeightShardBytes(spec->code, spec->config, options_.slot) : 0;
   if (!spec.IsOk()) {
     spdlog::error("cannot serve coordinator {}: {}", coordinator_id, spec.GetStatus().GetMessage());
   } else if (shard_bytes > options_.memory_bytes) {
@@ -96,9 +96,9 @@ void Device::HandleHello(uint32_t coordinator_id, const proto::StationHello& hel
 
 void Device::HandleDataMessage(uint32_t coordinator_id, const proto::CoordinatorMessage& message,
                                SharedBytes payload) {
-  if (message.has_shard_chunk()) {
-    service_->GetShards().GetDownloader().HandleChunk(coordinator_id, message.shard_chunk(),
-                                                      *payload);
+  if (message.has_shard_fragment()) {
+    service_->GetShards().GetDownloader().HandleFragment(coordinator_id, message.shard_fragment(),
+                                                         *payload);
   } else if (message.has_retain_blocks()) {
     RetainBlocks(coordinator_id, message.retain_blocks().names());
   } else if (message.has_release_blocks()) {
@@ -111,16 +111,16 @@ void Device::HandleDataMessage(uint32_t coordinator_id, const proto::Coordinator
 void Device::RetainBlocks(uint32_t coordinator_id, const std::string& names) {
   BlockStore& blocks = service_->GetBlocks();
   std::string stored_names;
-  for (const Digest& name : SplitBlockNames(names).value_or(std::vector<Digest>())) {
+  for (const Digest& name : protocol::SplitBlockNames(names).value_or(std::vector<Digest>())) {
     if (blocks.RetainBlock(name, coordinator_id) && blocks.FindShare(name) != nullptr) {
-      AppendBlockName(stored_names, name);
+      protocol::AppendBlockName(stored_names, name);
     }
   }
   if (!stored_names.empty()) SendStoredBlocks(coordinator_id, std::move(stored_names));
 }
 
 void Device::ReleaseBlocks(uint32_t coordinator_id, const std::string& names) {
-  for (const Digest& name : SplitBlockNames(names).value_or(std::vector<Digest>())) {
+  for (const Digest& name : protocol::SplitBlockNames(names).value_or(std::vector<Digest>())) {
     service_->GetBlocks().ReleaseBlock(name, coordinator_id);
   }
 }
@@ -135,18 +135,18 @@ void Device::StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, 
     parts.reserve(service_->GetBlockShareSizeBound());
     AppendBytes(parts, *share);
     if (block.has_more_parts()) return;
-    share = ShareBytes(CopyBytes(parts));
+    share = MakeSharedBytes(CopyBytes(parts));
   }
   const std::string& name = block.names();
-  if (block.has_share_checksum() && block.share_checksum() != ComputeChecksum(*share)) {
+  if (block.has_share_checksum() && block.share_checksum() != kernels::ComputeChecksum(*share)) {
     spdlog::warn("ignoring a block share from coordinator {}: its checksum does not match",
                  coordinator_id);
     return;
   }
   const std::optional<Digest> digest = ReadDigest(name);
   if (!digest || !service_->StoreBlock(*digest, std::move(share))) return;
-  ForEachSlot(service_->GetBlocks().GetHolders(*digest) | 1U << coordinator_id,
-              [&](uint32_t holder) { SendStoredBlocks(holder, name); });
+  coding::ForEachSlot(service_->GetBlocks().GetHolders(*digest) | 1U << coordinator_id,
+                      [&](uint32_t holder) { SendStoredBlocks(holder, name); });
 }
 
 void Device::StartService(const ServiceSpec& spec) {
@@ -198,21 +198,21 @@ void Device::SendStatus(uint32_t coordinator_id) {
   if (connections_[coordinator_id].has_earlier_protocol) return;
   proto::DeviceMessage message;
   proto::DeviceStatus& status = *message.mutable_status();
-  status.set_protocol_version(kProtocolVersion);
+  status.set_protocol_version(protocol::kProtocolVersion);
   status.set_ping_sequence(connections_[coordinator_id].ping_sequence);
   if (connections_[coordinator_id].is_served) {
     status.set_has_all_shards(service_->GetShards().HasAllShards());
     status.set_loaded_shard_count(service_->GetShards().GetLoadedCount());
     status.set_cache_bytes(service_->GetBlocks().GetUsedBytes());
   }
-  if (read_board_) *status.mutable_board() = EncodeBoardReadings(read_board_());
-  transport_.SendFrame(coordinator_id, MakeFrame(message));
+  if (read_board_) *status.mutable_board() = protocol::EncodeBoardReadings(read_board_());
+  transport_.SendFrame(coordinator_id, protocol::MakeFrame(message));
 }
 
 void Device::SendStoredBlocks(uint32_t coordinator_id, std::string names) {
   proto::DeviceMessage message;
   message.mutable_stored_blocks()->set_names(std::move(names));
-  transport_.SendFrame(coordinator_id, MakeFrame(message));
+  transport_.SendFrame(coordinator_id, protocol::MakeFrame(message));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

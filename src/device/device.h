@@ -14,7 +14,7 @@
 #include "device/share_service.h"
 #include "device/witness.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // The device's side of protocol/device.proto. It serves one model and code at a time: that of the
 // first hello, and later whichever most connected coordinators name. Coordinators that name
@@ -76,4 +76,4 @@ class Device final : private TransportHandler {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -7,23 +7,25 @@
 #include "device/device.h"
 #include "protocol/device_memory.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
-Status RunDevice(const DeviceConfig& config, AsioEventLoop& loop, Transport& transport) {
-  if (config.memory_bytes <= kDeviceOverheadBytes) {
+Status RunDevice(const station::DeviceConfig& config, net::AsioEventLoop& loop,
+                 Transport& transport) {
+  if (config.memory_bytes <= protocol::kDeviceOverheadBytes) {
     return MakeError(StatusCode::kInvalidArgument,
                      "memory_bytes is {}, but a device needs {} before any shard",
-                     config.memory_bytes, kDeviceOverheadBytes);
+                     config.memory_bytes, protocol::kDeviceOverheadBytes);
   }
   CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
-  const HeapTrimmer trimmer(loop, config.memory_bytes - kDeviceOverheadBytes / 4);
+  const HeapTrimmer trimmer(loop, config.memory_bytes - protocol::kDeviceOverheadBytes / 4);
   ThreadPool pool(config.thread_count);
   DiskDeviceStorage storage(config.data_directory);
-  const BoardMonitor board({config.data_directory, !IsLoopbackHost(config.coordinators[0].host)});
+  const BoardMonitor board(
+      {config.data_directory, !net::IsLoopbackHost(config.coordinators[0].host)});
   Device device(loop, transport, storage,
                 {.slot = config.id,
                  .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
-                 .memory_bytes = config.memory_bytes - kDeviceOverheadBytes,
+                 .memory_bytes = config.memory_bytes - protocol::kDeviceOverheadBytes,
                  .pool = &pool},
                 [&] { return board.GetReadings(); });
   loop.StopOnTerminationSignals();
@@ -32,4 +34,4 @@ Status RunDevice(const DeviceConfig& config, AsioEventLoop& loop, Transport& tra
   return {};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

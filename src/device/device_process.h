@@ -5,9 +5,10 @@
 #include "net/asio_event_loop.h"
 #include "station/config.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // Serves as the configured device over `transport` until SIGINT or SIGTERM.
-Status RunDevice(const DeviceConfig& config, AsioEventLoop& loop, Transport& transport);
+Status RunDevice(const station::DeviceConfig& config, net::AsioEventLoop& loop,
+                 Transport& transport);
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -4,7 +4,7 @@
 
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 // In multiplications, on one thread.
@@ -18,15 +18,16 @@ Duration GetFrameTime(const proto::RoundRequest& request) {
 
 }  // namespace
 
-TileSelection GetRequestedTiles(const proto::RoundRequest& request, uint32_t slot) {
+coding::TileSelection GetRequestedTiles(const proto::RoundRequest& request, uint32_t slot) {
   const auto get_mask = [index = static_cast<int>(slot)](const auto& masks) {
     return index < masks.size() ? masks[index] : 0;
   };
-  const TileMask shares = get_mask(request.share_tiles());
+  const coding::TileMask shares = get_mask(request.share_tiles());
   return {shares, get_mask(request.digest_tiles()) & ~shares};
 }
 
-void AddReplyPiece(proto::RoundReply& reply, uint32_t row, TileSelection tiles, size_t byte_count) {
+void AddReplyPiece(proto::RoundReply& reply, uint32_t row, coding::TileSelection tiles,
+                   size_t byte_count) {
   proto::RoundReply::Piece& piece = *reply.add_pieces();
   piece.set_row(row);
   piece.set_share_tiles(tiles.shares);
@@ -36,27 +37,27 @@ void AddReplyPiece(proto::RoundReply& reply, uint32_t row, TileSelection tiles, 
 
 std::optional<DeviceRound> DeviceRound::Create(ShareService& service,
                                                const proto::RoundRequest& request, uint32_t slot) {
-  const TileSelection tiles = GetRequestedTiles(request, slot);
-  if (request.lane() >= kMaxLaneCount) return std::nullopt;
+  const coding::TileSelection tiles = GetRequestedTiles(request, slot);
+  if (request.lane() >= protocol::kMaxLaneCount) return std::nullopt;
   if (request.has_cache() && tiles.GetTiles() == 1) return DeviceRound(service, request, tiles, 1);
 
   const proto::WeightRound& work = request.weights();
-  const WeightShardView* shard = service.GetShards().FindShard(work.matrix_index());
-  if (shard == nullptr || !IsValidRowCount(work.row_count())) return std::nullopt;
-  const PackedMatrixView& matrix = shard->GetMatrix();
-  const TileLayout layout{static_cast<uint32_t>(matrix.GetRowCount()), work.tile_length()};
+  const coding::WeightShardView* shard = service.GetShards().FindShard(work.matrix_index());
+  if (shard == nullptr || !protocol::IsValidRowCount(work.row_count())) return std::nullopt;
+  const kernels::PackedMatrixView& matrix = shard->GetMatrix();
+  const coding::TileLayout layout{static_cast<uint32_t>(matrix.GetRowCount()), work.tile_length()};
   if (!layout.IsValid() || (tiles.GetTiles() & ~layout.GetAllTiles()) != 0) return std::nullopt;
   DeviceRound round(service, request, tiles, work.row_count());
   round.weights_.emplace(matrix, layout, work.row_count());
   round.tile_cost_ = uint64_t{layout.tile_length} * matrix.GetColumnCount() *
-                     std::max<uint64_t>(work.row_count(), kMemoryBoundInputCount);
+                     std::max<uint64_t>(work.row_count(), kernels::kMemoryBoundInputCount);
   round.memory_bytes_ =
       work.row_count() * (2 * matrix.GetColumnCount() + sizeof(int32_t) * matrix.GetRowCount());
   return round;
 }
 
 DeviceRound::DeviceRound(ShareService& service, const proto::RoundRequest& request,
-                         TileSelection tiles, uint32_t row_count)
+                         coding::TileSelection tiles, uint32_t row_count)
     : service_(&service),
       request_(request),
       tiles_(tiles),
@@ -86,10 +87,10 @@ std::optional<Duration> DeviceRound::ComputeStep(ThreadPool* pool) {
     return GetLinkTime(1);
   }
   const uint64_t max_cost = kStepCost * (pool == nullptr ? 1 : pool->GetThreadCount());
-  TileMask step_tiles = 0;
-  ForEachSlot(tiles_.GetTiles() & ~computed_tiles_, [&](uint32_t tile) {
+  coding::TileMask step_tiles = 0;
+  coding::ForEachSlot(tiles_.GetTiles() & ~computed_tiles_, [&](uint32_t tile) {
     if (step_tiles == 0 || (std::popcount(step_tiles) + 1) * tile_cost_ <= max_cost) {
-      step_tiles |= MakeSlotMask(tile);
+      step_tiles |= coding::MakeSlotMask(tile);
     }
   });
   weights_->ComputeTiles(step_tiles, pool);
@@ -117,23 +118,24 @@ DeviceRound::Reply DeviceRound::TakeFrame() {
     const bool is_end =
         !is_partial && cell_count > 0 && std::ranges::count(request_.frame_end_rows(), row) > 0;
     if (is_full || is_end) break;
-    const TileMask tiles = unsent_tiles_[row] & computed_tiles_;
+    const coding::TileMask tiles = unsent_tiles_[row] & computed_tiles_;
     if (tiles == 0) continue;
     unsent_tiles_[row] &= ~tiles;
     cell_count += std::popcount(tiles);
-    const TileSelection selection{tiles_.shares & tiles, tiles_.digests & tiles};
+    const coding::TileSelection selection{tiles_.shares & tiles, tiles_.digests & tiles};
     const size_t offset = payload.size();
     if (weights_) {
       weights_->AppendPiece(row, selection, payload);
     } else if (selection.digests != 0) {
-      AppendBytes(payload, ComputeShareDigest(*cache_share_));
+      AppendBytes(payload, coding::ComputeShareDigest(*cache_share_));
     } else {
       AppendBytes(payload, *cache_share_);
     }
     AddReplyPiece(reply, row, selection, payload.size() - offset);
   }
   sent_cell_count_ += cell_count;
-  return {MakeFrame(message, ShareBytes(std::move(payload))), GetLinkTime(cell_count)};
+  return {protocol::MakeFrame(message, MakeSharedBytes(std::move(payload))),
+          GetLinkTime(cell_count)};
 }
 
 Duration DeviceRound::GetLinkTime(uint32_t cell_count) const {
@@ -141,4 +143,4 @@ Duration DeviceRound::GetLinkTime(uint32_t cell_count) const {
          GetCellCount();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -10,13 +10,14 @@
 #include "device/share_service.h"
 #include "protocol/device.pb.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // Returns what `request` asks of `slot`.
-TileSelection GetRequestedTiles(const proto::RoundRequest& request, uint32_t slot);
+coding::TileSelection GetRequestedTiles(const proto::RoundRequest& request, uint32_t slot);
 
 // Describes the next `byte_count` bytes of the payload of `reply`.
-void AddReplyPiece(proto::RoundReply& reply, uint32_t row, TileSelection tiles, size_t byte_count);
+void AddReplyPiece(proto::RoundReply& reply, uint32_t row, coding::TileSelection tiles,
+                   size_t byte_count);
 
 // One request on a device, from its first input row to its last reply frame. A *cell* is one tile
 // of one input row.
@@ -51,24 +52,24 @@ class DeviceRound {
   Reply TakeFrame();
 
  private:
-  DeviceRound(ShareService& service, const proto::RoundRequest& request, TileSelection tiles,
-              uint32_t row_count);
+  DeviceRound(ShareService& service, const proto::RoundRequest& request,
+              coding::TileSelection tiles, uint32_t row_count);
 
   uint32_t GetCellCount() const { return unsent_tiles_.size() * tiles_.CountTiles(); }
   Duration GetLinkTime(uint32_t cell_count) const;
 
   ShareService* service_;
   proto::RoundRequest request_;
-  TileSelection tiles_;
-  TileMask computed_tiles_ = 0;
-  std::vector<TileMask> unsent_tiles_;  // By row.
+  coding::TileSelection tiles_;
+  coding::TileMask computed_tiles_ = 0;
+  std::vector<coding::TileMask> unsent_tiles_;  // By row.
   uint32_t sent_cell_count_ = 0;
   size_t memory_bytes_ = 0;
 
-  std::optional<WeightShareComputation> weights_;
+  std::optional<coding::WeightShareComputation> weights_;
   uint64_t tile_cost_ = 0;
   SharedBytes cache_input_;
   SharedBytes cache_share_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -5,7 +5,7 @@
 
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 Result<ShardBuffer> DiskDeviceStorage::ReadShardFile(uint32_t matrix_index, uint64_t max_bytes) {
   CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForReading(GetShardPath(matrix_index)));
@@ -50,4 +50,4 @@ std::filesystem::path DiskDeviceStorage::GetShardPath(uint32_t matrix_index) con
   return GetShardDirectory() / fmt::format("{}.shard", matrix_index);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "device/shard_buffer.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // A device's files. Calls block, and come from one thread at a time. A missing file is kNotFound.
 class DeviceStorage {
@@ -47,4 +47,4 @@ class DiskDeviceStorage final : public DeviceStorage {
   std::filesystem::path data_directory_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

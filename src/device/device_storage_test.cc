@@ -6,7 +6,7 @@
 
 #include "base/temporary_directory.h"
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 constexpr std::string_view kContent = "content";
@@ -38,4 +38,4 @@ TEST(DiskDeviceStorageTest, RemovesOnlyExcessShardFiles) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -7,15 +7,15 @@
 #include "protocol/frames.h"
 #include "testing/device_fixtures/device_test_fixture.h"
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::ElementsAre;
-using testing::IsEmpty;
-using testing::UnorderedElementsAre;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
 
-class DeviceTest : public DeviceTestFixture {
+class DeviceTest : public testing::DeviceTestFixture {
  protected:
   DeviceTest() {
     StartCoordinators(2);
@@ -25,9 +25,10 @@ class DeviceTest : public DeviceTestFixture {
   static std::string MakeName(char byte) { return std::string(sizeof(Digest), byte); }
 
   Bytes MakeBlockShare(uint32_t slot = kSlot) const {
-    const Bytes layer = MakeRandomBytes(KvLayout(kMicroModelConfig).GetLayerValueSize(), 1);
-    return codec_.EncodeBlockShare(std::vector<ByteView>(kMicroModelConfig.layer_count, layer),
-                                   slot);
+    const Bytes layer =
+        testing::MakeRandomBytes(model::KvLayout(model::kMicroModelConfig).GetLayerValueSize(), 1);
+    return codec_.EncodeBlockShare(
+        std::vector<ByteView>(model::kMicroModelConfig.layer_count, layer), slot);
   }
 
   void SendAndWait(uint32_t id, const proto::CoordinatorMessage& message, ByteView payload = {}) {
@@ -71,19 +72,19 @@ class DeviceTest : public DeviceTestFixture {
     return request;
   }
 
-  const CacheCodec codec_{code_, kMicroModelConfig};
+  const coding::CacheCodec codec_{code_, model::kMicroModelConfig};
 };
 
 TEST_F(DeviceTest, InvalidRoundsAreNotReady) {
   const std::string name = MakeName('a');
   StoreBlock(0, name, MakeBlockShare());
-  proto::RoundRequest bad_lane = MakeWeightRound(0, 1);
-  bad_lane.set_lane(kMaxLaneCount);
-  proto::RoundRequest bad_tile_length = MakeWeightRound(0, 1);
+  proto::RoundRequest bad_lane = testing::MakeWeightRound(0, 1);
+  bad_lane.set_lane(protocol::kMaxLaneCount);
+  proto::RoundRequest bad_tile_length = testing::MakeWeightRound(0, 1);
   bad_tile_length.mutable_weights()->set_tile_length(3);
-  proto::RoundRequest missing_tile = MakeWeightRound(0, 1);
-  missing_tile.mutable_share_tiles()->Resize(kMaxDeviceCount, 2);
-  proto::RoundRequest too_many_rows = MakeWeightRound(0, 1);
+  proto::RoundRequest missing_tile = testing::MakeWeightRound(0, 1);
+  missing_tile.mutable_share_tiles()->Resize(coding::kMaxDeviceCount, 2);
+  proto::RoundRequest too_many_rows = testing::MakeWeightRound(0, 1);
   too_many_rows.set_input_row_count(2);
   const std::vector<std::pair<proto::RoundRequest, size_t>> rounds = {
       {{}, 0},
@@ -91,10 +92,11 @@ TEST_F(DeviceTest, InvalidRoundsAreNotReady) {
       {missing_tile, 32},
       {too_many_rows, 64},
       {bad_lane, 32},
-      {MakeWeightRound(9, 1), 32},
-      {MakeWeightRound(0, 0), 0},
-      {MakeWeightRound(0, 1), 33},
-      {MakeWeightRound(0, kMaxRoundRows + 1), (kMaxRoundRows + 1) * 32},
+      {testing::MakeWeightRound(9, 1), 32},
+      {testing::MakeWeightRound(0, 0), 0},
+      {testing::MakeWeightRound(0, 1), 33},
+      {testing::MakeWeightRound(0, protocol::kMaxRoundInputRows + 1),
+       (protocol::kMaxRoundInputRows + 1) * 32},
       {MakeCacheRound(proto::CacheRound::SCORES, 2, 1, name), 32},
       {MakeCacheRound(proto::CacheRound::SCORES, 0, 1, name), 31},
       {MakeCacheRound(proto::CacheRound::SCORES, 0, 0, name), 0},
@@ -103,7 +105,8 @@ TEST_F(DeviceTest, InvalidRoundsAreNotReady) {
       {MakeCacheRound(proto::CacheRound::SCORES, 0, 1, name + MakeName('b')), 32},
       {MakeCacheRound(static_cast<proto::CacheRound::Operation>(9), 0, 1, name), 32}};
   for (size_t index = 0; index < rounds.size(); ++index) {
-    EXPECT_EQ(RunRound(rounds[index].first, MakeRandomBytes(rounds[index].second, 1)), std::nullopt)
+    EXPECT_EQ(RunRound(rounds[index].first, testing::MakeRandomBytes(rounds[index].second, 1)),
+              std::nullopt)
         << "round " << index;
   }
   ExpectCorrectShares(model_, code_);
@@ -114,8 +117,8 @@ TEST_F(DeviceTest, ServesCacheRoundsOverBlockOfAnotherCoordinator) {
   StoreBlock(1, MakeName('a'), share);
   for (const auto operation :
        {proto::CacheRound::SCORES, proto::CacheRound::VALUES, proto::CacheRound::FETCH}) {
-    const CacheOperation converted = *ConvertCacheOperation(operation);
-    const Bytes input = MakeRandomBytes(codec_.GetInputSize(converted, 3, 1), 2);
+    const coding::CacheOperation converted = *ConvertCacheOperation(operation);
+    const Bytes input = testing::MakeRandomBytes(codec_.GetInputSize(converted, 3, 1), 2);
     EXPECT_EQ(RunRound(MakeCacheRound(operation, 1, 3, MakeName('a')), input),
               codec_.ComputeCacheShare(converted, 1, 3, std::vector<ByteView>{share}, input));
   }
@@ -146,7 +149,7 @@ TEST_F(DeviceTest, IgnoresABlockShareThatDiffersFromItsChecksum) {
   Bytes share = MakeBlockShare();
   proto::CoordinatorMessage message;
   message.mutable_store_block()->set_names(MakeName('a'));
-  message.mutable_store_block()->set_share_checksum(ComputeChecksum(share));
+  message.mutable_store_block()->set_share_checksum(kernels::ComputeChecksum(share));
   share.back() ^= 1;
   SendAndWait(0, message, share);
   EXPECT_THAT(GetRecord().stored_block_names, IsEmpty());
@@ -160,7 +163,7 @@ TEST_F(DeviceTest, AssemblesABlockShareFromConsecutiveParts) {
   const auto send_part = [&](size_t begin, size_t end) {
     proto::CoordinatorMessage message;
     message.mutable_store_block()->set_names(MakeName('a'));
-    message.mutable_store_block()->set_share_checksum(ComputeChecksum(share));
+    message.mutable_store_block()->set_share_checksum(kernels::ComputeChecksum(share));
     message.mutable_store_block()->set_part_offset(begin);
     message.mutable_store_block()->set_has_more_parts(end < share.size());
     SendAndWait(0, message, ByteView(share).subspan(begin, end - begin));
@@ -190,25 +193,25 @@ TEST_F(DeviceTest, BlocksOutliveTheirHoldersConnection) {
 }
 
 TEST_F(DeviceTest, WitnessRecordsSurviveRestart) {
-  EXPECT_THAT(AskWitness(0, "old"), testing::Optional(ElementsAre("old")));
+  EXPECT_THAT(AskWitness(0, "old"), ::testing::Optional(ElementsAre("old")));
   AskWitness(0, "new");
   AskWitness(1, "other");
   EXPECT_EQ(AskWitness(1, std::string(Witness::kMaxRecordBytes + 1, 'x')), std::nullopt);
   RestartDevice();
   scheduler_.RunFor(1s);
-  EXPECT_THAT(AskWitness(1, ""), testing::Optional(UnorderedElementsAre("new", "other")));
+  EXPECT_THAT(AskWitness(1, ""), ::testing::Optional(UnorderedElementsAre("new", "other")));
 
   device_.GetStorage().witness_file->back() ^= 1;
   RestartDevice();
   scheduler_.RunFor(1s);
-  EXPECT_THAT(AskWitness(1, ""), testing::Optional(IsEmpty()));
+  EXPECT_THAT(AskWitness(1, ""), ::testing::Optional(IsEmpty()));
 }
 
 TEST_F(DeviceTest, WitnessDoesNotConfirmUnsavedRecord) {
   AskWitness(0, "saved");
   device_.GetStorage().is_full = true;
   EXPECT_EQ(AskWitness(0, "unsaved"), std::nullopt);
-  EXPECT_THAT(AskWitness(0, ""), testing::Optional(ElementsAre("saved")));
+  EXPECT_THAT(AskWitness(0, ""), ::testing::Optional(ElementsAre("saved")));
 }
 
 TEST_F(DeviceTest, WitnessDoesNotAnswerRequestOfEarlierConnection) {
@@ -220,4 +223,4 @@ TEST_F(DeviceTest, WitnessDoesNotAnswerRequestOfEarlierConnection) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::device

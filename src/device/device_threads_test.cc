@@ -1,11 +1,11 @@
 #include "testing/device_fixtures/device_test_fixture.h"
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 // The shards of this shape are large enough for the kernels to divide a round among the threads.
-constexpr ModelConfig MakeWideModelConfig() {
-  ModelConfig config = kMicroModelConfig;
+constexpr model::ModelConfig MakeWideModelConfig() {
+  model::ModelConfig config = model::kMicroModelConfig;
   config.layer_count = 1;
   config.hidden_size = 1024;
   config.head_count = 64;
@@ -13,18 +13,18 @@ constexpr ModelConfig MakeWideModelConfig() {
   return config;
 }
 
-class DeviceThreadsTest : public DeviceTestFixture {
+class DeviceThreadsTest : public testing::DeviceTestFixture {
  protected:
-  DeviceThreadsTest() : DeviceTestFixture(MakeWideModelConfig()) { StartCoordinators(1); }
+  DeviceThreadsTest() : testing::DeviceTestFixture(MakeWideModelConfig()) { StartCoordinators(1); }
 };
 
 TEST_F(DeviceThreadsTest, SharesOfFourThreadsEqualThoseOfOne) {
   ASSERT_TRUE(WaitForShards(0, std::chrono::seconds(60)));
   for (uint32_t index = 0; index < model_.GetConfig().GetMatrixCount(); ++index) {
     for (const uint32_t row_count : {1, 25, 128}) {
-      const Bytes input =
-          MakeRandomBytes(row_count * model_.GetConfig().GetMatrixShape(index).column_count, index);
-      EXPECT_EQ(RunRound(MakeWeightRound(index, row_count), input),
+      const Bytes input = testing::MakeRandomBytes(
+          row_count * model_.GetConfig().GetMatrixShape(index).column_count, index);
+      EXPECT_EQ(RunRound(testing::MakeWeightRound(index, row_count), input),
                 ComputeExpectedShare(model_, code_, index, input))
           << "matrix " << index << ", " << row_count << " rows";
     }
@@ -32,4 +32,4 @@ TEST_F(DeviceThreadsTest, SharesOfFourThreadsEqualThoseOfOne) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -3,7 +3,7 @@
 #include <array>
 #include <cstring>
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 struct FileHeader {
@@ -39,4 +39,4 @@ Result<ByteView> CheckFileBody(ByteView file) {
   return body;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -9,7 +9,7 @@
 
 // Each file of a device is a header and then a body. docs/device.md specifies the bytes.
 
-namespace codedlm {
+namespace codedlm::device {
 
 inline constexpr size_t kFileHeaderBytes = 64;
 
@@ -19,4 +19,4 @@ void WriteFileHeader(const Digest& body_digest, std::span<uint8_t> file);
 // Returns the body of `file`, or kCorruption if its format version or its digest is wrong.
 Result<ByteView> CheckFileBody(ByteView file);
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -5,7 +5,7 @@
 
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 using State = DeviceRound::State;
@@ -174,13 +174,13 @@ void RoundServer::SendReceipt(uint32_t coordinator_id, uint64_t round_id) {
   proto::DeviceMessage message;
   message.mutable_reply()->set_round_id(round_id);
   message.mutable_reply()->set_is_receipt(true);
-  transport_.SendFrame(coordinator_id, MakeFrame(message));
+  transport_.SendFrame(coordinator_id, protocol::MakeFrame(message));
 }
 
 void RoundServer::SendNotReady(uint32_t coordinator_id, uint64_t round_id) {
   proto::DeviceMessage message;
   message.mutable_reply()->set_round_id(round_id);
-  transport_.SendFrame(coordinator_id, MakeFrame(message));
+  transport_.SendFrame(coordinator_id, protocol::MakeFrame(message));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -7,7 +7,7 @@
 #include "base/event_loop.h"
 #include "device/device_round.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // Serves the rounds of all coordinators in short steps, and reads the network between them.
 //
@@ -63,4 +63,4 @@ class RoundServer {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

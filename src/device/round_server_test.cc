@@ -6,36 +6,37 @@
 #include "protocol/frames.h"
 #include "testing/device_fixtures/device_test_fixture.h"
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::ElementsAre;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
 // The shard of matrix 2 has four tiles of 16 rows.
-constexpr ModelConfig MakeTiledModelConfig() {
-  ModelConfig config = kMicroModelConfig;
+constexpr model::ModelConfig MakeTiledModelConfig() {
+  model::ModelConfig config = model::kMicroModelConfig;
   config.feed_forward_size = 256;
   return config;
 }
 
-class RoundServerTest : public DeviceTestFixture {
+class RoundServerTest : public testing::DeviceTestFixture {
  protected:
   static constexpr uint32_t kMatrixIndex = 2;
-  static constexpr uint32_t kColumnCount = kMicroModelConfig.hidden_size;
+  static constexpr uint32_t kColumnCount = model::kMicroModelConfig.hidden_size;
 
-  RoundServerTest() : DeviceTestFixture(MakeTiledModelConfig()) {
+  RoundServerTest() : testing::DeviceTestFixture(MakeTiledModelConfig()) {
     StartCoordinators(2);
     scheduler_.RunFor(1s);
     network_.SetOptions({.delay = {1ms, 1ms}});
   }
 
-  static proto::RoundRequest MakeRequest(uint32_t row_count, TileSelection tiles = {0b1111}) {
-    proto::RoundRequest request = MakeWeightRound(kMatrixIndex, row_count);
-    request.mutable_weights()->set_tile_length(kPanelRows);
-    request.mutable_share_tiles()->Resize(kMaxDeviceCount, tiles.shares);
-    request.mutable_digest_tiles()->Resize(kMaxDeviceCount, tiles.digests);
+  static proto::RoundRequest MakeRequest(uint32_t row_count,
+                                         coding::TileSelection tiles = {0b1111}) {
+    proto::RoundRequest request = testing::MakeWeightRound(kMatrixIndex, row_count);
+    request.mutable_weights()->set_tile_length(kernels::kPanelRows);
+    request.mutable_share_tiles()->Resize(coding::kMaxDeviceCount, tiles.shares);
+    request.mutable_digest_tiles()->Resize(coding::kMaxDeviceCount, tiles.digests);
     return request;
   }
 
@@ -61,14 +62,14 @@ class RoundServerTest : public DeviceTestFixture {
   }
 
   Bytes ComputeTile(uint32_t row, uint32_t tile) const {
-    return ComputeWeightShare(
-        *WeightShardView::Parse(shard_),
+    return coding::ComputeWeightShare(
+        *coding::WeightShardView::Parse(shard_),
         ViewElements<int8_t>(input_).subspan(row * kColumnCount, kColumnCount),
-        RowRange{tile * kPanelRows, kPanelRows});
+        kernels::RowRange{tile * kernels::kPanelRows, kernels::kPanelRows});
   }
 
-  const Bytes input_ = MakeRandomBytes(kMaxRoundRows * kColumnCount, 1);
-  const Bytes shard_ = *EncodeWeightShard(code_, model_, kMatrixIndex, kSlot);
+  const Bytes input_ = testing::MakeRandomBytes(protocol::kMaxRoundInputRows * kColumnCount, 1);
+  const Bytes shard_ = *coding::EncodeWeightShard(code_, model_, kMatrixIndex, kSlot);
 };
 
 TEST_F(RoundServerTest, SendsTheSharesAndDigestsOfItsTilesOnly) {
@@ -76,16 +77,18 @@ TEST_F(RoundServerTest, SendsTheSharesAndDigestsOfItsTilesOnly) {
   SendRequest(MakeRequest(2, {}));
   scheduler_.RunFor(1s);
   ASSERT_EQ(GetRecord().replies.size(), 1);
-  const std::vector<PieceValues>& pieces = GetRecord().replies[0].pieces;
+  const std::vector<testing::PieceValues>& pieces = GetRecord().replies[0].pieces;
   ASSERT_EQ(pieces.size(), 2);
-  for (const PieceValues& piece : pieces) {
-    EXPECT_EQ(piece.tiles, (TileSelection{0b1001, 0b0100}));
+  for (const testing::PieceValues& piece : pieces) {
+    EXPECT_EQ(piece.tiles, (coding::TileSelection{0b1001, 0b0100}));
     for (const uint32_t tile : {0, 3}) {
-      EXPECT_EQ(PackIntegers(std::span(piece.values).subspan(tile * kPanelRows, kPanelRows)),
-                ComputeTile(piece.row, tile));
+      EXPECT_EQ(
+          coding::PackIntegers(
+              std::span(piece.values).subspan(tile * kernels::kPanelRows, kernels::kPanelRows)),
+          ComputeTile(piece.row, tile));
     }
-    EXPECT_EQ(ReadPieceDigest(piece.bytes, piece.tiles, 2),
-              ComputeShareDigest(ComputeTile(piece.row, 2)));
+    EXPECT_EQ(coding::ReadPieceDigest(piece.bytes, piece.tiles, 2),
+              coding::ComputeShareDigest(ComputeTile(piece.row, 2)));
   }
 }
 
@@ -196,10 +199,10 @@ TEST_F(RoundServerTest, RefusesRoundsPastItsLimit) {
 }
 
 TEST_F(RoundServerTest, RefusesRoundsPastTheMemoryLimitOfOneCoordinator) {
-  proto::RoundRequest request = MakeRequest(kMaxRoundRows);
+  proto::RoundRequest request = MakeRequest(protocol::kMaxRoundInputRows);
   request.set_input_row_count(1);
   constexpr size_t kRoundBytes =
-      kMaxRoundRows * (2 * kColumnCount + 4 * kPanelRows * sizeof(int32_t));
+      protocol::kMaxRoundInputRows * (2 * kColumnCount + 4 * kernels::kPanelRows * sizeof(int32_t));
   constexpr size_t kRoundCount = RoundServer::kMaxMemoryBytes / kRoundBytes + 2;
   static_assert(kRoundCount < RoundServer::kMaxRoundCount);
   EXPECT_THAT(ListReplies([&] {
@@ -211,4 +214,4 @@ TEST_F(RoundServerTest, RefusesRoundsPastTheMemoryLimitOfOneCoordinator) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -4,12 +4,12 @@
 
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 Result<ServiceSpec> ParseStationHello(const proto::StationHello& hello, uint32_t slot) {
-  if (hello.protocol_version() != kProtocolVersion) {
+  if (hello.protocol_version() != protocol::kProtocolVersion) {
     return MakeError(StatusCode::kInvalidArgument, "protocol_version is {}, but this device has {}",
-                     hello.protocol_version(), kProtocolVersion);
+                     hello.protocol_version(), protocol::kProtocolVersion);
   }
   const std::optional<Digest> model_digest = ReadDigest(hello.model_digest());
   if (!model_digest) {
@@ -20,10 +20,11 @@ Result<ServiceSpec> ParseStationHello(const proto::StationHello& hello, uint32_t
     return MakeError(StatusCode::kInvalidArgument, "device_count is {}, but this device's id is {}",
                      hello.device_count(), slot);
   }
-  CODEDLM_ASSIGN_OR_RETURN(const ModelConfig config, ParseModelConfig(hello.model_config()));
-  CODEDLM_ASSIGN_OR_RETURN(const Code code,
-                           Code::Create(hello.device_count(), hello.data_shard_count(), 0));
+  CODEDLM_ASSIGN_OR_RETURN(const model::ModelConfig config,
+                           model::ParseModelConfig(hello.model_config()));
+  CODEDLM_ASSIGN_OR_RETURN(const coding::Code code,
+                           coding::Code::Create(hello.device_count(), hello.data_shard_count(), 0));
   return ServiceSpec{*model_digest, config, code};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -8,13 +8,13 @@
 #include "model/model_config.h"
 #include "protocol/device.pb.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // The model and the code that a coordinator names in its hello.
 struct ServiceSpec {
   Digest model_digest;
-  ModelConfig config;
-  Code code;
+  model::ModelConfig config;
+  coding::Code code;
 
   bool operator==(const ServiceSpec& other) const {
     return model_digest == other.model_digest && config == other.config &&
@@ -26,4 +26,4 @@ struct ServiceSpec {
 // Fails unless `hello` is valid, has this build's protocol version, and has room for `slot`.
 Result<ServiceSpec> ParseStationHello(const proto::StationHello& hello, uint32_t slot);
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-namespace codedlm {
+namespace codedlm::device {
 
 ShardBuffer::ShardBuffer(size_t size) : size_(size) {
   constexpr size_t kHugePageBytes = size_t{2} << 20;
@@ -13,4 +13,4 @@ ShardBuffer::ShardBuffer(size_t size) : size_(size) {
   if (huge_bytes > 0) madvise(data_.get(), huge_bytes, MADV_HUGEPAGE);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -5,7 +5,7 @@
 #include <new>
 #include <span>
 
-namespace codedlm {
+namespace codedlm::device {
 
 // Uninitialized anonymous memory, 64-byte aligned, and in huge pages if it is large enough. Shards
 // are never mapped from their files: a page that changed on disk after its digest check would make
@@ -27,4 +27,4 @@ class ShardBuffer {
   size_t size_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

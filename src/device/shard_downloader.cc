@@ -10,7 +10,7 @@
 #include "protocol/frames.h"
 #include "protocol/shard_transfer.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 ShardDownloader::ShardDownloader(EventLoop& loop, Transport& transport, Listener& listener,
                                  uint32_t coordinator_count)
@@ -33,33 +33,34 @@ void ShardDownloader::QueueDownloads(const std::vector<uint32_t>& matrix_indexes
   AssignDownloads();
 }
 
-void ShardDownloader::HandleChunk(uint32_t coordinator_id, const proto::ShardChunk& chunk,
-                                  ByteView bytes) {
-  const uint32_t matrix_index = chunk.matrix_index();
+void ShardDownloader::HandleFragment(uint32_t coordinator_id, const proto::ShardFragment& fragment,
+                                     ByteView bytes) {
+  const uint32_t matrix_index = fragment.matrix_index();
   const auto position = downloads_.find(matrix_index);
-  const std::optional<Digest> shard_digest = ReadDigest(chunk.shard_digest());
+  const std::optional<Digest> shard_digest = ReadDigest(fragment.shard_digest());
   if (position == downloads_.end() || !shard_digest) return;
   Download& download = position->second;
-  if (download.source != coordinator_id || chunk.offset() != download.received_bytes ||
-      chunk.offset() >= chunk.shard_bytes() ||
-      bytes.size() != std::min(kShardChunkBytes, chunk.shard_bytes() - chunk.offset())) {
+  if (download.source != coordinator_id || fragment.offset() != download.received_bytes ||
+      fragment.offset() >= fragment.shard_bytes() ||
+      bytes.size() !=
+          std::min(protocol::kShardFragmentBytes, fragment.shard_bytes() - fragment.offset())) {
     return;
   }
 
   if (download.received_bytes == 0) {
-    if (chunk.shard_bytes() > listener_.GetMaxShardBytes(matrix_index)) return;
-    download.file = ShardBuffer(kFileHeaderBytes + chunk.shard_bytes());
+    if (fragment.shard_bytes() > listener_.GetMaxShardBytes(matrix_index)) return;
+    download.file = ShardBuffer(kFileHeaderBytes + fragment.shard_bytes());
     download.shard_digest = *shard_digest;
-    download.shard_bytes = chunk.shard_bytes();
+    download.shard_bytes = fragment.shard_bytes();
   } else if (*shard_digest != download.shard_digest ||
-             chunk.shard_bytes() != download.shard_bytes) {
+             fragment.shard_bytes() != download.shard_bytes) {
     spdlog::warn("coordinators disagree on shard {}; restarting its download", matrix_index);
     download = {};
     AssignDownloads();
     return;
   }
   std::copy(bytes.begin(), bytes.end(),
-            download.file.GetBytes().data() + kFileHeaderBytes + chunk.offset());
+            download.file.GetBytes().data() + kFileHeaderBytes + fragment.offset());
   download.received_bytes += bytes.size();
   if (download.received_bytes < download.shard_bytes) {
     SendRequests(matrix_index, download);
@@ -94,7 +95,7 @@ bool ShardDownloader::AssignDownload(uint32_t source) {
       best_index = matrix_index;
     }
   }
-  if (!best_index || active_count >= kMaxShardDownloads) return false;
+  if (!best_index || active_count >= protocol::kMaxShardDownloads) return false;
   Download& download = downloads_[*best_index];
   download.source = source;
   download.requested_bytes = download.received_bytes;
@@ -104,17 +105,18 @@ bool ShardDownloader::AssignDownload(uint32_t source) {
 
 void ShardDownloader::SendRequests(uint32_t matrix_index, Download& download) {
   download.progress_time = loop_.GetTime();
-  // The shard's size is unknown before its first chunk.
-  const uint64_t end =
-      download.received_bytes == 0
-          ? kShardChunkBytes
-          : std::min(download.shard_bytes,
-                     download.received_bytes + kShardChunkWindow * kShardChunkBytes);
-  for (; download.requested_bytes < end; download.requested_bytes += kShardChunkBytes) {
+  // The shard's size is unknown before its first fragment.
+  const uint64_t end = download.received_bytes == 0
+                           ? protocol::kShardFragmentBytes
+                           : std::min(download.shard_bytes,
+                                      download.received_bytes + protocol::kShardFragmentWindow *
+                                                                    protocol::kShardFragmentBytes);
+  for (; download.requested_bytes < end;
+       download.requested_bytes += protocol::kShardFragmentBytes) {
     proto::DeviceMessage message;
     message.mutable_shard_request()->set_matrix_index(matrix_index);
     message.mutable_shard_request()->set_offset(download.requested_bytes);
-    transport_.SendFrame(*download.source, MakeFrame(message));
+    transport_.SendFrame(*download.source, protocol::MakeFrame(message));
   }
 }
 
@@ -131,4 +133,4 @@ void ShardDownloader::ReassignStalledDownloads() {
   AssignDownloads();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -11,13 +11,13 @@
 #include "device/shard_buffer.h"
 #include "protocol/device.pb.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // Downloads shards from several coordinators at once. A download that loses its coordinator, or
 // stalls, continues from the same offset on another one. It checks no digests.
 class ShardDownloader {
  public:
-  // A download moves to another coordinator after this long without a chunk. The timeout doubles
+  // A download moves to another coordinator after this long without a fragment. The timeout doubles
   // each time, so that slow coordinators finish too.
   static constexpr Duration kInitialTimeout = std::chrono::seconds(4);
   static constexpr Duration kMaxTimeout = std::chrono::seconds(32);
@@ -37,7 +37,8 @@ class ShardDownloader {
   // `sources` has one bit for each coordinator that may be asked.
   void SetSources(uint32_t sources);
   void QueueDownloads(const std::vector<uint32_t>& matrix_indexes);
-  void HandleChunk(uint32_t coordinator_id, const proto::ShardChunk& chunk, ByteView bytes);
+  void HandleFragment(uint32_t coordinator_id, const proto::ShardFragment& fragment,
+                      ByteView bytes);
 
  private:
   struct Download {
@@ -45,7 +46,7 @@ class ShardDownloader {
     uint32_t stalled_sources = 0;  // Avoided while there is another source.
     Duration timeout = kInitialTimeout;
     TimePoint progress_time;
-    ShardBuffer file;  // Empty until the first chunk.
+    ShardBuffer file;  // Empty until the first fragment.
     Digest shard_digest{};
     uint64_t shard_bytes = 0;
     uint64_t received_bytes = 0;
@@ -67,4 +68,4 @@ class ShardDownloader {
   PeriodicTimer stall_timer_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -7,7 +7,7 @@
 
 #include "device/file_header.h"
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 // The wait before another download of a shard that failed its checks.
@@ -30,14 +30,16 @@ ShardStore::ShardStore(EventLoop& loop, Transport& transport, DeviceStorage& sto
       guard_.WrapCallback([this] { LoadStoredShards(0); }));
 }
 
-const WeightShardView* ShardStore::FindShard(uint32_t matrix_index) const {
+const coding::WeightShardView* ShardStore::FindShard(uint32_t matrix_index) const {
   const bool is_loaded = matrix_index < shards_.size() && shards_[matrix_index];
   return is_loaded ? &shards_[matrix_index]->view : nullptr;
 }
 
-Result<ShardStore::Shard> ShardStore::CheckShard(ShardBuffer file, const ShardIdentity& expected) {
+Result<ShardStore::Shard> ShardStore::CheckShard(ShardBuffer file,
+                                                 const coding::ShardIdentity& expected) {
   CODEDLM_ASSIGN_OR_RETURN(const ByteView body, CheckFileBody(file.GetBytes()));
-  CODEDLM_ASSIGN_OR_RETURN(const WeightShardView view, WeightShardView::Parse(body));
+  CODEDLM_ASSIGN_OR_RETURN(const coding::WeightShardView view,
+                           coding::WeightShardView::Parse(body));
   if (view.GetIdentity() != expected) {
     return MakeError(StatusCode::kConflict, "it is for another model, code, matrix or slot");
   }
@@ -45,7 +47,7 @@ Result<ShardStore::Shard> ShardStore::CheckShard(ShardBuffer file, const ShardId
 }
 
 uint64_t ShardStore::GetMaxShardBytes(uint32_t matrix_index) const {
-  return ComputeWeightShardSizeBound(spec_.code, spec_.config, matrix_index);
+  return coding::ComputeWeightShardSizeBound(spec_.code, spec_.config, matrix_index);
 }
 
 void ShardStore::OnShardDownloaded(uint32_t matrix_index, ShardBuffer file,
@@ -70,7 +72,7 @@ void ShardStore::OnShardDownloaded(uint32_t matrix_index, ShardBuffer file,
   });
 }
 
-ShardIdentity ShardStore::MakeIdentity(uint32_t matrix_index) const {
+coding::ShardIdentity ShardStore::MakeIdentity(uint32_t matrix_index) const {
   return {spec_.model_digest, matrix_index, spec_.code.GetDeviceCount(),
           spec_.code.GetDataShardCount(), slot_};
 }
@@ -118,4 +120,4 @@ void ShardStore::AddShardInBackground(uint32_t matrix_index, ShardSource source,
       }));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

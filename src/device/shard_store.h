@@ -11,7 +11,7 @@
 #include "device/service_spec.h"
 #include "device/shard_downloader.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // One slot's shards of one model and code. It loads them from storage, and downloads and persists
 // those that are missing, damaged or for something else. A shard is visible only once its digest
@@ -25,7 +25,7 @@ class ShardStore final : private ShardDownloader::Listener {
   ShardDownloader& GetDownloader() { return downloader_; }
 
   // Returns null unless the shard is loaded.
-  const WeightShardView* FindShard(uint32_t matrix_index) const;
+  const coding::WeightShardView* FindShard(uint32_t matrix_index) const;
   uint32_t GetLoadedCount() const { return loaded_count_; }
   uint64_t GetLoadedBytes() const { return loaded_bytes_; }
   bool HasAllShards() const { return loaded_count_ == shards_.size(); }
@@ -33,18 +33,18 @@ class ShardStore final : private ShardDownloader::Listener {
  private:
   struct Shard {
     ShardBuffer file;
-    WeightShardView view;
+    coding::WeightShardView view;
   };
   // Runs on the background thread.
   using ShardSource = std::function<Result<Shard>()>;
 
-  static Result<Shard> CheckShard(ShardBuffer file, const ShardIdentity& expected);
+  static Result<Shard> CheckShard(ShardBuffer file, const coding::ShardIdentity& expected);
 
   uint64_t GetMaxShardBytes(uint32_t matrix_index) const override;
   void OnShardDownloaded(uint32_t matrix_index, ShardBuffer file,
                          const Digest& shard_digest) override;
 
-  ShardIdentity MakeIdentity(uint32_t matrix_index) const;
+  coding::ShardIdentity MakeIdentity(uint32_t matrix_index) const;
   // Loads the shards from `matrix_index` on, one background task at a time.
   void LoadStoredShards(uint32_t matrix_index);
   void AddShardInBackground(uint32_t matrix_index, ShardSource source,
@@ -62,4 +62,4 @@ class ShardStore final : private ShardDownloader::Listener {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

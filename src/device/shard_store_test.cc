@@ -6,16 +6,16 @@
 #include "protocol/shard_transfer.h"
 #include "testing/device_fixtures/device_test_fixture.h"
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::ElementsAre;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
-class ShardStoreTest : public DeviceTestFixture {
+class ShardStoreTest : public testing::DeviceTestFixture {
  protected:
-  using DeviceTestFixture::DeviceTestFixture;
+  using testing::DeviceTestFixture::DeviceTestFixture;
 
   std::set<uint32_t> TakeRequestedMatrices(uint32_t id = 0) {
     std::set<uint32_t> indexes;
@@ -53,7 +53,7 @@ TEST_F(ShardStoreTest, RestartDownloadsOnlyUnusableShards) {
   files[3] = files[7];  // Intact, and of the right shape.
   files[4][8] = 2;      // The format version.
   files[5].resize(10'000'000, 0);
-  const Bytes other_slot_shard = *EncodeWeightShard(code_, model_, 6, kSlot + 1);
+  const Bytes other_slot_shard = *coding::EncodeWeightShard(code_, model_, 6, kSlot + 1);
   files[6].resize(kFileHeaderBytes);
   AppendBytes(files[6], other_slot_shard);
   WriteFileHeader(ComputeDigest(other_slot_shard), files[6]);
@@ -71,50 +71,52 @@ TEST_F(ShardStoreTest, FullDiskServesFromMemory) {
 }
 
 TEST_F(ShardStoreTest, MinorityModelIsNotServed) {
-  const GeneratedModel other(kMicroModelConfig, 2);
+  const model::GeneratedModel other(model::kMicroModelConfig, 2);
   StartCoordinators(1);
   scheduler_.RunFor(1ms);
   StartCoordinator(1, other.GetModel(), code_);
   scheduler_.RunFor(1min);
   EXPECT_FALSE(GetRecord(1).status.has_all_shards());
   EXPECT_THAT(TakeRequestedMatrices(1), IsEmpty());
-  EXPECT_EQ(RunRound(MakeWeightRound(0, 1), MakeRandomBytes(32, 1), 1), std::nullopt);
+  EXPECT_EQ(RunRound(testing::MakeWeightRound(0, 1), testing::MakeRandomBytes(32, 1), 1),
+            std::nullopt);
   ExpectCorrectShares(model_, code_);
 }
 
 TEST_F(ShardStoreTest, FollowsMajorityToAnotherModel) {
   StartCoordinators(3);
   ASSERT_TRUE(WaitForShards());
-  ModelConfig config = kMicroModelConfig;
+  model::ModelConfig config = model::kMicroModelConfig;
   config.layer_count = 1;
-  const GeneratedModel other(config);
+  const model::GeneratedModel other(config);
   for (const uint32_t id : {1, 2}) StartCoordinator(id, other.GetModel(), code_);
   EXPECT_FALSE(WaitForShards(1, Device::kStationChangeDelay - 1s));
   ASSERT_TRUE(WaitForShards(1, 3s));
   ExpectCorrectShares(other.GetModel(), code_, 1);
   EXPECT_FALSE(GetRecord(0).status.has_all_shards());
-  EXPECT_EQ(RunRound(MakeWeightRound(0, 1), MakeRandomBytes(32, 1), 0), std::nullopt);
+  EXPECT_EQ(RunRound(testing::MakeWeightRound(0, 1), testing::MakeRandomBytes(32, 1), 0),
+            std::nullopt);
   EXPECT_EQ(device_.GetStorage().shard_files.size(), config.GetMatrixCount());
 }
 
 TEST_F(ShardStoreTest, ReprovisionsForAnotherCode) {
   StartCoordinators(1);
   ASSERT_TRUE(WaitForShards());
-  const Code other_code = *Code::Create(12, 8, 2);
+  const coding::Code other_code = *coding::Code::Create(12, 8, 2);
   StartCoordinator(0, model_, other_code);
   ASSERT_TRUE(WaitForShards(0, 10s));
   ExpectCorrectShares(model_, other_code);
 }
 
 TEST_F(ShardStoreTest, CodeWithoutThisSlotIsNotServed) {
-  StartCoordinator(0, model_, *Code::Create(kSlot, 4, 1));
+  StartCoordinator(0, model_, *coding::Code::Create(kSlot, 4, 1));
   EXPECT_FALSE(WaitForShards(0, 1min));
   EXPECT_THAT(TakeRequestedMatrices(), IsEmpty());
 }
 
 class SmallMemoryTest : public ShardStoreTest {
  protected:
-  SmallMemoryTest() : ShardStoreTest(kMicroModelConfig, 1000) {}
+  SmallMemoryTest() : ShardStoreTest(model::kMicroModelConfig, 1000) {}
 };
 
 TEST_F(SmallMemoryTest, ModelThatDoesNotFitIsNotDownloaded) {
@@ -123,13 +125,13 @@ TEST_F(SmallMemoryTest, ModelThatDoesNotFitIsNotDownloaded) {
   EXPECT_THAT(TakeRequestedMatrices(), IsEmpty());
 }
 
-// The last matrix, which coordinator 2 is preferred for, has a shard of several chunk windows.
+// The last matrix, which coordinator 2 is preferred for, has a shard of several fragment windows.
 class LargeShardTest : public ShardStoreTest {
  protected:
   static constexpr uint32_t kLargeMatrix = 8;
 
-  static ModelConfig MakeConfig() {
-    ModelConfig config = kMicroModelConfig;
+  static model::ModelConfig MakeConfig() {
+    model::ModelConfig config = model::kMicroModelConfig;
     config.weight_bits = 8;
     config.vocabulary_size = 1 << 18;
     return config;
@@ -162,8 +164,8 @@ class LargeShardTest : public ShardStoreTest {
     ASSERT_TRUE(WaitForShards(id, timeout));
     std::vector<uint64_t> offsets = GetRequestedOffsets(id);
     if (offsets.empty()) offsets = GetRequestedOffsets((failed_id + 2) % 3);
-    ASSERT_THAT(offsets, testing::Not(IsEmpty()));
-    EXPECT_GE(offsets.front(), kShardChunkBytes);
+    ASSERT_THAT(offsets, ::testing::Not(IsEmpty()));
+    EXPECT_GE(offsets.front(), protocol::kShardFragmentBytes);
     ExpectCorrectShares(model_, code_, id);
   }
 };
@@ -181,4 +183,4 @@ TEST_F(LargeShardTest, DownloadResumesAfterCoordinatorStalls) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -7,16 +7,17 @@
 
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
-std::optional<CacheOperation> ConvertCacheOperation(proto::CacheRound::Operation operation) {
+std::optional<coding::CacheOperation> ConvertCacheOperation(
+    proto::CacheRound::Operation operation) {
   switch (operation) {
     case proto::CacheRound::SCORES:
-      return CacheOperation::kScores;
+      return coding::CacheOperation::kScores;
     case proto::CacheRound::VALUES:
-      return CacheOperation::kValues;
+      return coding::CacheOperation::kValues;
     case proto::CacheRound::FETCH:
-      return CacheOperation::kFetch;
+      return coding::CacheOperation::kFetch;
     default:
       return std::nullopt;
   }
@@ -28,7 +29,8 @@ ShareService::ShareService(EventLoop& loop, Transport& transport, DeviceStorage&
     : spec_(spec),
       options_(options),
       codec_(spec.code, spec.config),
-      estimated_shard_bytes_(EstimateWeightShardBytes(spec.code, spec.config, options.slot)),
+      estimated_shard_bytes_(
+          coding::EstimateWeightShardBytes(spec.code, spec.config, options.slot)),
       shards_(loop, transport, storage, spec, options.slot, options.coordinator_count,
               [this, on_shards_complete = std::move(on_shards_complete)] {
                 UpdateBlockBudget();
@@ -47,10 +49,11 @@ bool ShareService::StoreBlock(const Digest& name, SharedBytes share) {
 }
 
 SharedBytes ShareService::ComputeCacheShare(const proto::CacheRound& round, ByteView input) {
-  const std::optional<CacheOperation> operation = ConvertCacheOperation(round.operation());
-  const std::optional<std::vector<Digest>> names = SplitBlockNames(round.block_names());
+  const std::optional<coding::CacheOperation> operation = ConvertCacheOperation(round.operation());
+  const std::optional<std::vector<Digest>> names = protocol::SplitBlockNames(round.block_names());
   if (!operation || !names || names->empty() || round.layer() >= spec_.config.layer_count ||
-      (*operation != CacheOperation::kFetch && !IsValidRowCount(round.row_count())) ||
+      (*operation != coding::CacheOperation::kFetch &&
+       !protocol::IsValidRowCount(round.row_count())) ||
       input.size() != codec_.GetInputSize(*operation, round.row_count(), names->size())) {
     return nullptr;
   }
@@ -60,8 +63,8 @@ SharedBytes ShareService::ComputeCacheShare(const proto::CacheRound& round, Byte
     if (share == nullptr) return nullptr;
     round_block_shares_.emplace_back(*share);
   }
-  return ShareBytes(codec_.ComputeCacheShare(*operation, round.layer(), round.row_count(),
-                                             round_block_shares_, input));
+  return MakeSharedBytes(codec_.ComputeCacheShare(*operation, round.layer(), round.row_count(),
+                                                  round_block_shares_, input));
 }
 
 void ShareService::UpdateBlockBudget() {
@@ -71,4 +74,4 @@ void ShareService::UpdateBlockBudget() {
   blocks_.SetBudget(options_.memory_bytes - std::min(options_.memory_bytes, shard_bytes));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -13,10 +13,10 @@
 #include "device/shard_store.h"
 #include "protocol/device.pb.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // Returns nullopt for an operation that this build does not know.
-std::optional<CacheOperation> ConvertCacheOperation(proto::CacheRound::Operation operation);
+std::optional<coding::CacheOperation> ConvertCacheOperation(proto::CacheRound::Operation operation);
 
 // Everything that a device holds for one model and code, and the shares that it computes from it.
 // Replacing this object is the only way to change either, so their data never mix.
@@ -50,11 +50,11 @@ class ShareService {
 
   const ServiceSpec spec_;
   const Options options_;
-  const CacheCodec codec_;
+  const coding::CacheCodec codec_;
   const uint64_t estimated_shard_bytes_;
   ShardStore shards_;
   BlockStore blocks_;
   std::vector<ByteView> round_block_shares_;  // Reused by every round.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

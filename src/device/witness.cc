@@ -9,7 +9,7 @@
 #include "device/file_header.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::device {
 namespace {
 
 using Records = std::map<uint32_t, std::string>;
@@ -110,8 +110,8 @@ void Witness::SendReplies(bool is_synced) {
   for (const auto& [coordinator_id, request] : std::exchange(started_requests_, {})) {
     if (!is_synced && !request.record().empty()) continue;
     reply.set_request_id(request.request_id());
-    transport_.SendFrame(coordinator_id, MakeFrame(message));
+    transport_.SendFrame(coordinator_id, protocol::MakeFrame(message));
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::device

@@ -9,7 +9,7 @@
 #include "device/device_storage.h"
 #include "protocol/device.pb.h"
 
-namespace codedlm {
+namespace codedlm::device {
 
 // Answers WitnessRequests: keeps one record for each coordinator on disk, and replies with synced
 // records only. `storage` must outlive the loop's background work.
@@ -40,4 +40,4 @@ class Witness {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::device

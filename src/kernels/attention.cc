@@ -13,7 +13,7 @@
 // A key tile is the 8-bit panels of the matrix [position][channel], and a value tile is those of
 // its transpose, so both products run on the micro-kernels of the weights.
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 using internal::GetPanelOffset;
@@ -28,7 +28,7 @@ static_assert(kHeadSizeMultiple % kPanelRows == 0 && kHeadSizeMultiple % kStepCo
 
 constexpr size_t kValuePanelSize = GetPanelSize(kTilePositions, 8);
 // The sums stay in registers over this many value tiles, while as many more are prefetched.
-constexpr size_t kValueChunkTiles = 2;
+constexpr size_t kValueTilesPerSum = 2;
 // Bounds the scratch memory for weights, so that it stays in the cache.
 constexpr size_t kMaxBatchQueries = 32;
 
@@ -97,8 +97,8 @@ void MultiplyValueTiles(std::span<const int8_t* const> tiles, size_t head_size,
                         const PackedInput& input, int32_t* products) {
   constexpr size_t kTileSteps = kTilePositions / kStepColumns;
   const size_t panel_count = head_size / kPanelRows;
-  for (size_t tile = 0; tile < tiles.size(); tile += kValueChunkTiles) {
-    const size_t tile_count = std::min(kValueChunkTiles, tiles.size() - tile);
+  for (size_t tile = 0; tile < tiles.size(); tile += kValueTilesPerSum) {
+    const size_t tile_count = std::min(kValueTilesPerSum, tiles.size() - tile);
     const size_t next_tile = std::min(tile + tile_count, tiles.size() - tile_count);
     for (size_t panel = 0; panel < panel_count; panel += input.GetMaxPanelCount()) {
       input.MultiplyPanels({.plane_bits = 8,
@@ -341,7 +341,7 @@ void AccumulateValueSums(std::span<const int8_t* const> value_tiles, size_t head
     return;
   }
 #endif
-  PrefetchFirstTiles(value_tiles, kValueChunkTiles, head_size);
+  PrefetchFirstTiles(value_tiles, kValueTilesPerSum, head_size);
   thread_local PackedInput input;
   thread_local Buffer<int32_t> products;
   for (size_t query = 0; query < query_count; query += kMaxBatchQueries) {
@@ -354,4 +354,4 @@ void AccumulateValueSums(std::span<const int8_t* const> value_tiles, size_t head
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -10,7 +10,7 @@
 // values have different layouts. All-zero bytes are a tile of zeros. Tiles need no alignment, but
 // a multiple of 64 is fastest. All functions are single-threaded and thread-safe.
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 inline constexpr size_t kTilePositions = 64;
 inline constexpr size_t kHeadSizeMultiple = 16;
@@ -63,4 +63,4 @@ void AccumulateValueSums(std::span<const int8_t* const> value_tiles, size_t head
                          std::span<const uint16_t> weights, size_t weight_stride,
                          std::span<int32_t> sums);
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

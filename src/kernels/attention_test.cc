@@ -4,7 +4,7 @@
 
 #include "kernels/instruction_set_fixture.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 // The same rows, shaped [position][head_size], as key tiles and as value tiles.
@@ -133,4 +133,4 @@ TEST_P(AttentionTest, IsExactAtExtremeValues) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::kernels

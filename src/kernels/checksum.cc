@@ -10,7 +10,7 @@
 #include <immintrin.h>
 #endif
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 // The weights of one segment stay in the L1 cache.
@@ -106,4 +106,4 @@ uint64_t SumWeightedWords(const void* words, const uint32_t* weights, size_t wor
 }
 
 }  // namespace internal
-}  // namespace codedlm
+}  // namespace codedlm::kernels

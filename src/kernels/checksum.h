@@ -8,7 +8,7 @@
 // Checksums against accidental memory damage, at about the speed of a cache read. They are the same
 // on every machine, and give no protection against an adversary.
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 // Detects every change of one aligned 32-bit word or of `seed`, and misses any other change with a
 // probability of about 2^-32. Pass one checksum as the `seed` of the next to cover several ranges.
@@ -25,4 +25,4 @@ const uint32_t* GetChecksumWeights();
 uint64_t SumWeightedWords(const void* words, const uint32_t* weights, size_t word_count);
 
 }  // namespace internal
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -3,7 +3,7 @@
 #include "kernels/attention.h"
 #include "kernels/instruction_set_fixture.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 class ChecksumTest : public InstructionSetTest {};
@@ -53,4 +53,4 @@ TEST_P(ChecksumTest, TileChecksumsAreTheSumsOverTheirFirstPositions) {
 CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(ChecksumTest);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::kernels

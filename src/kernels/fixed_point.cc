@@ -9,7 +9,7 @@
 #include "kernels/fixed_point_inline.h"
 #include "kernels/instruction_set.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 constexpr int kMantissaBits = 15;
@@ -284,4 +284,4 @@ uint8_t QuantizeHead(std::span<const int32_t> values, int exponent, std::span<in
   });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -11,7 +11,7 @@
 // equal sizes, at most 65,536 for a sum or a rotation, and do not overlap. All functions are
 // thread-safe.
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 inline constexpr int kNarrowFractionBits = 16;
 inline constexpr int kWideFractionBits = 32;
@@ -87,4 +87,4 @@ uint8_t QuantizeHead(std::span<const int32_t> values, int exponent, std::span<in
 
 inline constexpr int kStepCodeExponentBias = 19;
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -6,7 +6,7 @@
 
 // Helpers shared by the fixed_point*.cc files only.
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 // ComputeExp2 returns 0 from this argument on.
 inline constexpr uint32_t kExp2Cutoff = 31U << 16;
@@ -28,4 +28,4 @@ inline int64_t ShiftRounding(int64_t value, int shift) {
   return (value + ((int64_t{1} << shift) >> 1)) >> shift;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

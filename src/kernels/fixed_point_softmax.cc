@@ -5,7 +5,7 @@
 #include "kernels/fixed_point_inline.h"
 #include "kernels/instruction_set.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 constexpr int kScoreFractionBits = 10;
@@ -142,4 +142,4 @@ uint64_t SumWeightsAtLeast(std::span<const uint32_t> weights, uint32_t threshold
   });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -8,7 +8,7 @@
 
 // The softmax of attention and of the sampler (docs/arithmetic.md). All functions are thread-safe.
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 inline constexpr uint32_t kMaxAttentionWeightSum = 1U << 23;
 
@@ -37,4 +37,4 @@ void ComputeSamplingWeights(std::span<const int32_t> logits, uint32_t temperatur
 // Returns the sum of the weights that are at least `threshold`.
 uint64_t SumWeightsAtLeast(std::span<const uint32_t> weights, uint32_t threshold);
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

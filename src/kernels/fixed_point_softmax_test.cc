@@ -7,7 +7,7 @@
 
 #include "kernels/instruction_set_fixture.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 // The steps 2^-2, 2^-8 and 2^-3: with the first two, a score of 1,024 is a base-2 logit of 1.
@@ -123,4 +123,4 @@ TEST_P(FixedPointSoftmaxTest, SamplingWeightsMatchFloatingPoint) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -7,11 +7,11 @@
 
 #include "kernels/instruction_set_fixture.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
-using testing::Each;
-using testing::ElementsAre;
+using ::testing::Each;
+using ::testing::ElementsAre;
 
 constexpr int32_t kNarrowLimit = 1 << 30;
 constexpr int64_t kWideLimit = int64_t{1} << 60;
@@ -177,4 +177,4 @@ TEST_P(FixedPointTest, HeadStepCodesCoverTheRangeOfNarrowValues) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::kernels

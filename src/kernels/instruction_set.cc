@@ -14,7 +14,7 @@
 #include <sys/auxv.h>
 #endif
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 InstructionSet ChooseInitialInstructionSet() {
@@ -73,4 +73,4 @@ void SelectInstructionSet(InstructionSet instruction_set) {
   GetSelection() = instruction_set;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -5,7 +5,7 @@
 
 // Run-time choice of SIMD instructions. Every choice gives the same results.
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 enum class InstructionSet { kScalar, kAvx2, kAvx512Vnni, kNeon, kNeonDotProduct };
 
@@ -56,4 +56,4 @@ auto RunVectorized(Function function) {
   return function();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -9,10 +9,10 @@
 #include "base/random.h"
 #include "kernels/instruction_set.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 // Runs each TEST_P once for every instruction set of this CPU.
-class InstructionSetTest : public testing::TestWithParam<InstructionSet> {
+class InstructionSetTest : public ::testing::TestWithParam<InstructionSet> {
  protected:
   void SetUp() override { SelectInstructionSet(GetParam()); }
   void TearDown() override { SelectInstructionSet(initial_instruction_set_); }
@@ -36,14 +36,15 @@ class InstructionSetTest : public testing::TestWithParam<InstructionSet> {
 };
 
 inline std::string FormatInstructionSetTestName(
-    const testing::TestParamInfo<InstructionSet>& info) {
+    const ::testing::TestParamInfo<InstructionSet>& info) {
   std::string name(GetInstructionSetName(info.param));
   std::ranges::replace(name, '-', '_');
   return name;
 }
 
-#define CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(suite)                               \
-  INSTANTIATE_TEST_SUITE_P(, suite, testing::ValuesIn(GetSupportedInstructionSets()), \
-                           FormatInstructionSetTestName)
+#define CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(suite)                                            \
+  INSTANTIATE_TEST_SUITE_P(, suite,                                                                \
+                           ::testing::ValuesIn(::codedlm::kernels::GetSupportedInstructionSets()), \
+                           ::codedlm::kernels::FormatInstructionSetTestName)
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

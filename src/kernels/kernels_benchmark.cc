@@ -13,7 +13,7 @@
 #include "kernels/instruction_set.h"
 #include "kernels/matrix_multiply.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 // Far more than any last-level cache.
@@ -237,4 +237,4 @@ void RegisterMultiply(std::string_view preset, size_t row_count, size_t column_c
 }();
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::kernels

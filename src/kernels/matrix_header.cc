@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 
 bool IsSupportedMatrixShape(size_t row_count, size_t column_count) {
   return row_count >= 1 && row_count <= kMaxMatrixRows && column_count >= 1 &&
@@ -37,4 +37,4 @@ Result<MatrixHeader> ParseMatrixHeader(ByteView prefix, size_t matrix_size) {
   return header;
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

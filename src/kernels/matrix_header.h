@@ -10,7 +10,7 @@
 
 // The first bytes of a packed matrix. Internal to this module.
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 
 inline constexpr std::array<int, 5> kValueBitChoices = {4, 5, 8, 12, 16};
 
@@ -38,4 +38,4 @@ Status MakePackedMatrixError(fmt::format_string<Args...> format, Args&&... args)
       .AddContext("packed matrix");
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

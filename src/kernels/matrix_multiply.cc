@@ -7,7 +7,7 @@
 #include "kernels/packed_input.h"
 #include "kernels/panel_layout.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 struct internal::MatrixInputState {
   PackedInput packed_input;
@@ -22,7 +22,7 @@ using internal::PlaneLayout;
 using internal::PrefetchBytes;
 
 // Every input group rereads this much of a panel while the next piece is prefetched.
-constexpr size_t kChunkSize = 16384;
+constexpr size_t kCacheBlockingBytes = 16384;
 // With one input group nothing is reread, and a panel is prefetched this many bytes ahead.
 constexpr size_t kPrefetchDistance = 4096;
 // Smaller products take less time than handing them to another thread.
@@ -104,15 +104,16 @@ class Multiplication {
     const size_t step_size = internal::GetPanelSize(kStepColumns, plane.bits);
     const size_t step_count = layout_.padded_column_count / kStepColumns;
     const bool is_reread = packed_input_.GetGroupCount() > 1;
-    const size_t distance_steps = RoundUp(
-        DivideRoundingUp(step_count, DivideRoundingUp(plane.panel_size,
-                                                      is_reread ? kChunkSize : kPrefetchDistance)),
-        internal::GetBlockColumns(plane.bits) / kStepColumns);
-    const size_t chunk_steps = is_reread ? distance_steps : step_count;
+    const size_t distance_steps =
+        RoundUp(DivideRoundingUp(step_count,
+                                 DivideRoundingUp(plane.panel_size, is_reread ? kCacheBlockingBytes
+                                                                              : kPrefetchDistance)),
+                internal::GetBlockColumns(plane.bits) / kStepColumns);
+    const size_t blocking_steps = is_reread ? distance_steps : step_count;
     // The steps from this one prefetch the start of the next strip.
     const size_t last_step = step_count - distance_steps;
     for (size_t step = 0, end_step = 0; step < step_count; step = end_step) {
-      end_step = step < last_step ? std::min(step + chunk_steps, last_step) : step_count;
+      end_step = step < last_step ? std::min(step + blocking_steps, last_step) : step_count;
       const size_t next_offset =
           step < last_step ? (step + distance_steps) * step_size : panel_count * plane.panel_size;
       packed_input_.MultiplyPanels({.plane_bits = plane.bits,
@@ -236,4 +237,4 @@ void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
   MultiplyMatrixInto(matrix, rows, input, output, output_stride, pool);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -8,7 +8,7 @@
 #include "base/thread_pool.h"
 #include "kernels/packed_matrix.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 // Reading a value from memory takes about as long as multiplying it by this many input rows.
 inline constexpr size_t kMemoryBoundInputCount = 8;
@@ -72,4 +72,4 @@ void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const Mat
 void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
                         std::span<int64_t> output, size_t output_stride);
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

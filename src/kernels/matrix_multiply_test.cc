@@ -4,7 +4,7 @@
 
 #include "kernels/instruction_set_fixture.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 struct ValueRange {
@@ -168,4 +168,4 @@ TEST_P(MatrixMultiplyTest, GivesTheSameResultOnSeveralThreads) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::kernels

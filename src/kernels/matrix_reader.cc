@@ -6,7 +6,7 @@
 #include "kernels/checksum.h"
 #include "kernels/matrix_header.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 Result<MatrixReader> MatrixReader::Open(MatrixSource source) {
   MatrixReader reader(std::move(source));
@@ -105,4 +105,4 @@ Status MatrixReader::MakeSourceError(std::string_view problem) const {
   return MakeError(StatusCode::kCorruption, "{} {}", source_.name, problem);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

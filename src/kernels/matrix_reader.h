@@ -12,7 +12,7 @@
 #include "base/status.h"
 #include "kernels/packed_matrix.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 // Where a packed matrix is stored.
 struct MatrixSource {
@@ -62,4 +62,4 @@ class MatrixReader {
   std::vector<uint64_t> panel_checksums_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

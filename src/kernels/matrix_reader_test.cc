@@ -5,10 +5,10 @@
 #include "base/random.h"
 #include "kernels/matrix_source_fixture.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
-class MatrixReaderTest : public testing::Test {
+class MatrixReaderTest : public ::testing::Test {
  protected:
   static constexpr size_t kRowCount = 70;
   static constexpr size_t kColumnCount = 100;
@@ -51,7 +51,7 @@ TEST_F(MatrixReaderTest, OpenDetectsDamageToAnyByte) {
   for (uint8_t& byte : bytes_) {
     byte ^= 0x10;
     EXPECT_THAT(MatrixReader::Open(source).GetStatus().GetMessage(),
-                testing::StartsWith("test matrix "));
+                ::testing::StartsWith("test matrix "));
     byte ^= 0x10;
   }
 }
@@ -72,4 +72,4 @@ TEST_F(MatrixReaderTest, DetectsMemoryDamageDuringAVisit) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::kernels

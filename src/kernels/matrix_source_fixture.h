@@ -4,7 +4,7 @@
 
 #include "kernels/matrix_reader.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 // Returns a source that reads `bytes`, which must outlive it, and has their present digest.
 inline MatrixSource MakeMemoryMatrixSource(const Bytes& bytes) {
@@ -15,4 +15,4 @@ inline MatrixSource MakeMemoryMatrixSource(const Bytes& bytes) {
           }};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -12,7 +12,7 @@
 // The only operation that is written once per instruction set: the product of a few panels and a
 // few input rows, accumulated in registers. Internal to this module.
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 
 // Some columns of consecutive panels. The columns may be scattered over segments of equal width:
 // panel p of segment s starts at segments[s] + offset + p * panel_stride.
@@ -179,4 +179,4 @@ const MicroKernelSet& GetNeonMicroKernels();
 const MicroKernelSet& GetNeonDotProductMicroKernels();
 #endif
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

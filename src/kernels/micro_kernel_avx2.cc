@@ -7,7 +7,7 @@
 #include "kernels/instruction_set.h"
 #include "kernels/micro_kernel.h"
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 namespace {
 
 // Unlike __m256i, this type has no attribute that a template argument would drop.
@@ -120,6 +120,6 @@ const MicroKernelSet& GetAvx2MicroKernels() {
   return kKernels;
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal
 
 #endif

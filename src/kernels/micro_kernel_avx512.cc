@@ -5,7 +5,7 @@
 #include "kernels/instruction_set.h"
 #include "kernels/micro_kernel.h"
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 namespace {
 
 // Unlike __m512i, this type has no attribute that a template argument would drop.
@@ -111,6 +111,6 @@ const MicroKernelSet& GetAvx512MicroKernels() {
   return kKernels;
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal
 
 #endif

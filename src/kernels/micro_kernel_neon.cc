@@ -4,7 +4,7 @@
 
 #include "kernels/micro_kernel.h"
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 namespace {
 
 // A vector holds a quarter of a line: one word of each of 4 rows.
@@ -49,7 +49,7 @@ void StoreSums(const MicroKernelArguments& arguments, size_t input, size_t quart
 
 // ARMv8.0 (Cortex-A72). The products of a block share a 16-bit lane if they cannot overflow it.
 // Otherwise each is widened at once.
-template <int kBits, bool kSharesLanes, size_t kPanelCount, size_t kInputCount>
+template <int kBits, bool kHasCommonLanes, size_t kPanelCount, size_t kInputCount>
 struct NeonKernel {
   static_assert(kPanelCount == 1);
   using Cursor = BlockCursor<kBits, kPanelCount, kInputCount>;
@@ -70,14 +70,14 @@ struct NeonKernel {
         const int8x16_t broadcast =
             vreinterpretq_s8_s32(vdupq_n_s32(cursor.LoadInputWord(input, word)));
         auto& [top, bottom] = products[input];
-        if (!kSharesLanes || word == 0) {
+        if (!kHasCommonLanes || word == 0) {
           top = vmull_s8(vget_low_s8(values), vget_low_s8(broadcast));
           bottom = vmull_high_s8(values, broadcast);
         } else {
           top = vmlal_s8(top, vget_low_s8(values), vget_low_s8(broadcast));
           bottom = vmlal_high_s8(bottom, values, broadcast);
         }
-        if (!kSharesLanes || word == Cursor::kWordCount - 1) {
+        if (!kHasCommonLanes || word == Cursor::kWordCount - 1) {
           sums[input][0] = vpadalq_s16(sums[input][0], top);
           sums[input][1] = vpadalq_s16(sums[input][1], bottom);
         }
@@ -195,6 +195,6 @@ const MicroKernelSet& GetNeonDotProductMicroKernels() {
   return kKernels;
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal
 
 #endif

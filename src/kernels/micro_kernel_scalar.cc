@@ -1,6 +1,6 @@
 #include "kernels/micro_kernel.h"
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 namespace {
 
 template <int kBits, size_t kPanelCount, size_t kInputCount>
@@ -59,4 +59,4 @@ const MicroKernelSet& GetScalarMicroKernels() {
   return kKernels;
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

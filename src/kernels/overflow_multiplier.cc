@@ -5,7 +5,7 @@
 
 #include "kernels/instruction_set.h"
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 namespace {
 
 // One vector holds a column of this many input rows.
@@ -112,4 +112,4 @@ void OverflowMultiplier::TransposeInput() const {
   }
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

@@ -10,7 +10,7 @@
 #include "kernels/packed_input.h"
 #include "kernels/packed_matrix.h"
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 
 // Multiplies overflow entries by the rows of a PackedInput. Internal to this module. AddProducts is
 // thread-safe.
@@ -39,4 +39,4 @@ class OverflowMultiplier {
   mutable Buffer<int8_t> columns_;  // Shaped [input row / 16][padded column][input row % 16].
 };
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

@@ -4,7 +4,7 @@
 
 #include "kernels/instruction_set.h"
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 namespace {
 
 const MicroKernelSet& GetMicroKernels() {
@@ -93,4 +93,4 @@ void PackedInput::MultiplyPanels(const Product& product, int32_t* output,
   }
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

@@ -14,7 +14,7 @@
 #include <arm_neon.h>
 #endif
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 
 using StepVector [[gnu::vector_size(kStepColumns)]] = int8_t;
 
@@ -104,4 +104,4 @@ void PackedInput::GenerateRow(size_t row, const auto& make_step) {
   sums_[row] = static_cast<int32_t>(sums[0] + sums[1]);
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

@@ -12,7 +12,7 @@
 #include "kernels/matrix_header.h"
 #include "kernels/panel_layout.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
 using internal::kHighPlaneScale;
@@ -288,4 +288,4 @@ template Bytes PackMatrix(size_t, size_t, std::span<const int8_t>, const Packing
 template Bytes PackMatrix(size_t, size_t, std::span<const int16_t>, const PackingOptions&);
 template Bytes PackMatrix(size_t, size_t, std::span<const int32_t>, const PackingOptions&);
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -14,7 +14,7 @@
 // An exact integer matrix in the byte layout that the kernels of every instruction set read in
 // place. docs/kernels.md specifies the bytes.
 
-namespace codedlm {
+namespace codedlm::kernels {
 
 // Rows are stored in panels of this many. Row ranges that start at a multiple unpack fastest.
 inline constexpr size_t kPanelRows = 16;
@@ -110,4 +110,4 @@ Bytes PackMatrix(size_t row_count, size_t column_count, std::span<const T> value
 size_t ComputePackedMatrixSize(size_t row_count, size_t column_count, int value_bits,
                                size_t overflow_count = 0);
 
-}  // namespace codedlm
+}  // namespace codedlm::kernels

@@ -8,10 +8,10 @@
 #include "kernels/instruction_set_fixture.h"
 #include "kernels/matrix_multiply.h"
 
-namespace codedlm {
+namespace codedlm::kernels {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
 class PackedMatrixTest : public InstructionSetTest {};
 CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(PackedMatrixTest);
@@ -86,7 +86,7 @@ TEST_P(PackedMatrixTest, WritesTheDocumentedFiveBitBytes) {
   const Bytes bytes = PackMatrix<int8_t>(1, 32, values, {.min_value_bits = 5});
   ASSERT_EQ(bytes.size(), 64 + 5 * 64);
   EXPECT_THAT((std::array{bytes[64], bytes[128], bytes[192], bytes[256], bytes[320]}),
-              testing::ElementsAre(0xa1, 0xc2, 0x43, 0x64, 0xdf));
+              ::testing::ElementsAre(0xa1, 0xc2, 0x43, 0x64, 0xdf));
 }
 
 TEST_P(PackedMatrixTest, FiveBitModelsWidenOnlyWhenMoreThanOneValueIn256Overflows) {
@@ -172,4 +172,4 @@ TEST(PackedMatrixParseTest, AcceptedBytesMultiplyAsTheyUnpack) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::kernels

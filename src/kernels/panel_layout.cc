@@ -3,7 +3,7 @@
 #include <bit>
 #include <cstring>
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 namespace {
 
 // Generic vectors compile to SSE2 or NEON.
@@ -149,4 +149,4 @@ void UnpackPanel(const uint8_t* panel, size_t padded_column_count, int plane_bit
   }
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

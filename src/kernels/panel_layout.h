@@ -17,7 +17,7 @@
 // Arrays of vectors stay in registers only if every loop over them is fully unrolled.
 #define CODEDLM_UNROLL _Pragma("GCC unroll 32")
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 
 inline constexpr size_t kWordSize = 4;
 inline constexpr size_t kLineSize = kPanelRows * kWordSize;
@@ -104,4 +104,4 @@ struct MatrixLayout {
   int32_t max_value;
 };
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

@@ -10,7 +10,7 @@
 #include "kernels/instruction_set.h"
 #include "kernels/panel_layout.h"
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 namespace {
 
 // Unlike __m256i, this type has no attribute that a template argument would drop.
@@ -96,6 +96,6 @@ void AccumulateValueSumsWithAvx2(std::span<const int8_t* const> tiles, size_t he
   }
 }
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal
 
 #endif

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-namespace codedlm::internal {
+namespace codedlm::kernels::internal {
 
 // AccumulateValueSums for AVX2, whose 16-bit multiplication takes half the instructions of the
 // micro-kernel's byte products. `sums` is shaped [query_count][head_size]. Defined only on x86-64.
@@ -12,4 +12,4 @@ void AccumulateValueSumsWithAvx2(std::span<const int8_t* const> tiles, size_t he
                                  const uint16_t* weights, size_t weight_stride, size_t query_count,
                                  int32_t* sums);
 
-}  // namespace codedlm::internal
+}  // namespace codedlm::kernels::internal

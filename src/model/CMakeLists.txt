@@ -1,2 +1,1 @@
-find_package(nlohmann_json REQUIRED)
-codedlm_add_module(model DEPENDS codedlm_base codedlm_kernels codedlm_request nlohmann_json::nlohmann_json)
+codedlm_add_module(model DEPENDS codedlm_kernels codedlm_sampling codedlm_text)

@@ -7,7 +7,7 @@
 #include "kernels/fixed_point_softmax.h"
 #include "model/kv_checksum.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Enough queries to amortize reading the tiles, and few enough that their scores stay in the L2
@@ -17,18 +17,19 @@ constexpr size_t kQueriesPerTask = 20;
 // Applies the optional RMSNorm, RoPE and the rotation to a query or key, and quantizes it.
 uint8_t QuantizeRotatedHead(std::span<int32_t> head, const ScaledVector& norm, uint32_t epsilon,
                             std::span<const int32_t> rope_factors, std::span<int8_t> output) {
-  alignas(64) std::array<int64_t, kMaxHeadSize> wide_storage;
-  alignas(64) std::array<int32_t, kMaxHeadSize> narrow_storage;
+  alignas(64) std::array<int64_t, kernels::kMaxHeadSize> wide_storage;
+  alignas(64) std::array<int32_t, kernels::kMaxHeadSize> narrow_storage;
   const std::span wide(wide_storage.data(), head.size());
   const std::span narrow(narrow_storage.data(), head.size());
   if (!norm.mantissas.empty()) {
-    RescaleToWide(head, {1, -kNarrowFractionBits}, wide);
-    const Scale scale = NormalizeRms(wide, epsilon, narrow);
-    RescaleToNarrow(narrow, norm.mantissas, scale.MultiplyByPowerOfTwo(norm.exponent), head);
+    kernels::RescaleToWide(head, {1, -kernels::kNarrowFractionBits}, wide);
+    const kernels::Scale scale = kernels::NormalizeRms(wide, epsilon, narrow);
+    kernels::RescaleToNarrow(narrow, norm.mantissas, scale.MultiplyByPowerOfTwo(norm.exponent),
+                             head);
   }
-  ApplyRope(head, rope_factors, wide);
-  const int shift = RotateVector(wide, head, narrow);
-  return QuantizeHead(head, shift - kWideFractionBits, output);
+  kernels::ApplyRope(head, rope_factors, wide);
+  const int shift = kernels::RotateVector(wide, head, narrow);
+  return kernels::QuantizeHead(head, shift - kernels::kWideFractionBits, output);
 }
 
 size_t CountBlocks(size_t position_count) {
@@ -52,8 +53,8 @@ void AttentionBatch::SetPositions(std::span<const uint32_t> positions) {
   value_sums_.resize(row_count * config_.GetQuerySize());
   sum_scales_.resize(row_count * config_.head_count);
   for (size_t row = 0; row < row_count; ++row) {
-    ComputeRopeFactors(parameters_.rope_frequencies, positions[row],
-                       {&rope_factors_[row * head_size], head_size});
+    kernels::ComputeRopeFactors(parameters_.rope_frequencies, positions[row],
+                                {&rope_factors_[row * head_size], head_size});
   }
 }
 
@@ -75,8 +76,9 @@ void AttentionBatch::QuantizeHeads(size_t row, const LayerParameters& layer,
     cache_steps_[index] =
         QuantizeRotatedHead(keys.subspan(kv_head * head_size, head_size), layer.key_norm,
                             config_.norm_epsilon, factors, entry.first(head_size));
-    cache_steps_[index + 1] = QuantizeHead(values.subspan(kv_head * head_size, head_size),
-                                           -kNarrowFractionBits, entry.last(head_size));
+    cache_steps_[index + 1] =
+        kernels::QuantizeHead(values.subspan(kv_head * head_size, head_size),
+                              -kernels::kNarrowFractionBits, entry.last(head_size));
   }
 }
 
@@ -95,10 +97,10 @@ void AttentionBatch::StoreKeysAndValues(const AttentionRequest& request) const {
     for (size_t kv_head = 0; kv_head < config_.kv_head_count; ++kv_head) {
       const size_t index = 2 * ((request.first_row + row_offset) * config_.kv_head_count + kv_head);
       const std::span entry(&cache_entries_[index * head_size], 2 * head_size);
-      StoreKey(entry.first(head_size), block_position,
-               block.values + layout_.GetKeyTileOffset(kv_head));
-      StoreValue(entry.last(head_size), block_position,
-                 block.values + layout_.GetValueTileOffset(kv_head));
+      kernels::StoreKey(entry.first(head_size), block_position,
+                        block.values + layout_.GetKeyTileOffset(kv_head));
+      kernels::StoreValue(entry.last(head_size), block_position,
+                          block.values + layout_.GetValueTileOffset(kv_head));
       block.scales[KvLayout::GetKeyScaleOffset(kv_head) + block_position] = cache_steps_[index];
       block.scales[KvLayout::GetValueScaleOffset(kv_head) + block_position] =
           cache_steps_[index + 1];
@@ -189,8 +191,8 @@ void AttentionBatch::RunTask(const Task& task, Scratch& scratch) {
     std::copy_n(&queries_[(first_head_index + get_head_index(query)) * head_size], head_size,
                 &scratch.queries[query * head_size]);
   }
-  ComputeAttentionScores(scratch.key_tiles, head_size, scratch.queries,
-                         std::span(scratch.scores).subspan(remote_count), stride);
+  kernels::ComputeAttentionScores(scratch.key_tiles, head_size, scratch.queries,
+                                  std::span(scratch.scores).subspan(remote_count), stride);
 
   for (size_t query = 0; query < query_count; ++query) {
     const size_t head_index = get_head_index(query);
@@ -198,7 +200,7 @@ void AttentionBatch::RunTask(const Task& task, Scratch& scratch) {
     const std::span weights(&scratch.weights[query * stride], stride);
     std::copy_n(request.remote_scores.data() + head_index * remote_count, remote_count,
                 scores.data());
-    sum_scales_[first_head_index + head_index] = ComputeAttentionWeights(
+    sum_scales_[first_head_index + head_index] = kernels::ComputeAttentionWeights(
         {.scores = scores,
          .key_steps = scratch.key_steps,
          .value_steps = scratch.value_steps,
@@ -209,8 +211,9 @@ void AttentionBatch::RunTask(const Task& task, Scratch& scratch) {
                 request.remote_weights.data() + head_index * remote_count);
   }
 
-  AccumulateValueSums(scratch.value_tiles, head_size,
-                      std::span(scratch.weights).subspan(remote_count), stride, scratch.sums);
+  kernels::AccumulateValueSums(scratch.value_tiles, head_size,
+                               std::span(scratch.weights).subspan(remote_count), stride,
+                               scratch.sums);
   VerifyContext(layout_, request.blocks, task.kv_head,
                 request.first_position + task.row_offset + task.row_count);
   for (size_t query = 0; query < query_count; ++query) {
@@ -228,9 +231,9 @@ void AttentionBatch::ComputeOutput(size_t row, std::span<int64_t> output) const 
   const size_t head_size = config_.head_size;
   for (size_t head = 0; head < config_.head_count; ++head) {
     const size_t index = row * config_.head_count + head;
-    RescaleToWide({&value_sums_[index * head_size], head_size}, sum_scales_[index],
-                  output.subspan(head * head_size, head_size));
+    kernels::RescaleToWide({&value_sums_[index * head_size], head_size}, sum_scales_[index],
+                           output.subspan(head * head_size, head_size));
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

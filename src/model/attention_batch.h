@@ -12,7 +12,7 @@
 #include "model/model_config.h"
 #include "model/model_parameters.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // One chunk's rows and context, with the contracts of ForwardPass::Attend.
 struct AttentionRequest {
@@ -75,14 +75,14 @@ class AttentionBatch {
   ThreadPool& pool_;
   KvLayout layout_;
 
-  Buffer<int32_t> rope_factors_;   // [row][head_size]
-  Buffer<int8_t> queries_;         // [row][head][head_size]
-  Bytes query_steps_;              // [row][head]
-  Buffer<int8_t> cache_entries_;   // [row][KV head][key, value][head_size]
-  Bytes cache_steps_;              // [row][KV head][key, value]
-  Buffer<int32_t> value_sums_;     // [row][head][head_size]
-  std::vector<Scale> sum_scales_;  // [row][head]
+  Buffer<int32_t> rope_factors_;            // [row][head_size]
+  Buffer<int8_t> queries_;                  // [row][head][head_size]
+  Bytes query_steps_;                       // [row][head]
+  Buffer<int8_t> cache_entries_;            // [row][KV head][key, value][head_size]
+  Bytes cache_steps_;                       // [row][KV head][key, value]
+  Buffer<int32_t> value_sums_;              // [row][head][head_size]
+  std::vector<kernels::Scale> sum_scales_;  // [row][head]
   std::vector<Task> tasks_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -2,7 +2,7 @@
 
 #include <array>
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr double kFiveBitDeviation = 4.3;
@@ -27,4 +27,4 @@ void SetDefaultPrecision(uint32_t weight_bits, ModelConfig& config) {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

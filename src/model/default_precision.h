@@ -7,7 +7,7 @@
 // The precision that the importer starts from and that the presets imitate. The measurements behind
 // it are in journal/five-bit-import.md.
 
-namespace codedlm {
+namespace codedlm::model {
 
 // The typical ratio of the largest magnitude in a rotated vector to its root mean square.
 inline constexpr double kPeakToDeviationRatio = 3.8;
@@ -19,4 +19,4 @@ double GetWeightDeviation(uint32_t matrix_weight_bits);
 // Sets weight_bits, and for 5 bits the matrix_precisions. The dimensions are already set.
 void SetDefaultPrecision(uint32_t weight_bits, ModelConfig& config);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -5,7 +5,7 @@
 #include "kernels/checksum.h"
 #include "model/model_sections.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Calls visit_rows(first token, bytes of whole rows) over a table that starts at `offset`, until
 // one call fails.
@@ -33,7 +33,8 @@ Result<EmbeddingTable> EmbeddingTable::Open(const ModelFileReader& file) {
   Hasher hasher;
   const auto index_rows = [&](TokenId token, ByteView rows) {
     for (size_t offset = 0; offset < rows.size(); offset += table.row_size_) {
-      const uint64_t checksum = ComputeChecksum(rows.subspan(offset, table.row_size_), token++);
+      const uint64_t checksum =
+          kernels::ComputeChecksum(rows.subspan(offset, table.row_size_), token++);
       table.checksums_.push_back({checksum, checksum});
     }
     // After the checksums, so that they never cover damage that the digest misses.
@@ -94,7 +95,7 @@ bool EmbeddingTable::IsCopyIntact(const File& copy) const {
 }
 
 bool EmbeddingTable::IsRowIntact(TokenId token, ByteView row) const {
-  return std::ranges::count(checksums_[token], ComputeChecksum(row, token)) > 0;
+  return std::ranges::count(checksums_[token], kernels::ComputeChecksum(row, token)) > 0;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

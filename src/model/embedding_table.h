@@ -9,10 +9,10 @@
 
 #include "base/file.h"
 #include "base/status.h"
+#include "base/token_id.h"
 #include "model/model_file.h"
-#include "model/sampling_parameters.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Reads embeddings from disk one row at a time. It holds only their checksums, which it computes
 // while it checks the section's digest. ReadRow is thread-safe.
@@ -50,4 +50,4 @@ class EmbeddingTable {
   std::optional<File> copy_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

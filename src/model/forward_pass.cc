@@ -7,10 +7,10 @@
 #include "kernels/fixed_point.h"
 #include "model/attention_batch.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
-constexpr Scale kWideUnit = {1 << 14, -14 - kWideFractionBits};
+constexpr kernels::Scale kWideUnit = {1 << 14, -14 - kernels::kWideFractionBits};
 
 }  // namespace
 
@@ -74,7 +74,7 @@ class ForwardPass::Graph {
   }
 
   void BeginLinear(uint32_t matrix_index);
-  void QuantizeInput(size_t input_row, Scale unit, Scratch& scratch);
+  void QuantizeInput(size_t input_row, kernels::Scale unit, Scratch& scratch);
   void QuantizeResidual(size_t input_row, Scratch& scratch);
   void CompleteRow(uint32_t matrix_index, size_t input_row, std::span<const int32_t> result,
                    Scratch& scratch);
@@ -91,10 +91,10 @@ class ForwardPass::Graph {
   size_t column_count_ = 0;
   std::vector<ChunkRows> chunks_;
   std::vector<size_t> active_rows_;
-  Buffer<int64_t> residual_;         // [row][hidden_size], wide.
-  Buffer<int8_t> input_;             // [input row][column_count_]
-  std::vector<Scale> input_scales_;  // [input row]
-  Buffer<int32_t> logits_;           // [logit row][vocabulary_size], narrow.
+  Buffer<int64_t> residual_;                  // [row][hidden_size], wide.
+  Buffer<int8_t> input_;                      // [input row][column_count_]
+  std::vector<kernels::Scale> input_scales_;  // [input row]
+  Buffer<int32_t> logits_;                    // [logit row][vocabulary_size], narrow.
 };
 
 void ForwardPass::Graph::Start(std::span<const Chunk> chunks) {
@@ -128,8 +128,8 @@ void ForwardPass::Graph::Start(std::span<const Chunk> chunks) {
     model_.ReadEmbedding(tokens[row], embedding);
     const ScaledVector& scales = parameters_.embedding_scales;
     std::copy(embedding.begin(), embedding.end(), scratch.narrow.data());
-    RescaleToWide({scratch.narrow.data(), embedding.size()},
-                  {scales.mantissas[tokens[row]], scales.exponent}, GetResidual(row));
+    kernels::RescaleToWide({scratch.narrow.data(), embedding.size()},
+                           {scales.mantissas[tokens[row]], scales.exponent}, GetResidual(row));
     QuantizeResidual(row, scratch);
   });
 }
@@ -141,13 +141,14 @@ void ForwardPass::Graph::BeginLinear(uint32_t matrix_index) {
 }
 
 // Makes the current matrix's input from scratch.wide, whose values are in multiples of `unit`.
-void ForwardPass::Graph::QuantizeInput(size_t input_row, Scale unit, Scratch& scratch) {
+void ForwardPass::Graph::QuantizeInput(size_t input_row, kernels::Scale unit, Scratch& scratch) {
   const std::span rotated(scratch.narrow.data(), column_count_);
-  const int shift = RotateVector({scratch.wide.data(), column_count_}, rotated,
-                                 {scratch.narrow.data() + column_count_, column_count_});
-  const Scale step = QuantizeActivations(rotated, config_.GetInputLimit(matrix_index_),
-                                         {&input_[input_row * column_count_], column_count_});
-  input_scales_[input_row] = MultiplyScales(step, unit).MultiplyByPowerOfTwo(shift);
+  const int shift = kernels::RotateVector({scratch.wide.data(), column_count_}, rotated,
+                                          {scratch.narrow.data() + column_count_, column_count_});
+  const kernels::Scale step =
+      kernels::QuantizeActivations(rotated, config_.GetInputLimit(matrix_index_),
+                                   {&input_[input_row * column_count_], column_count_});
+  input_scales_[input_row] = kernels::MultiplyScales(step, unit).MultiplyByPowerOfTwo(shift);
 }
 
 // Makes the current matrix's input from the normalized residual.
@@ -157,8 +158,9 @@ void ForwardPass::Graph::QuantizeResidual(size_t input_row, Scratch& scratch) {
   if (kind == MatrixKind::kQueryKeyValue) norm = &parameters_.layers[GetLayer()].attention_norm;
   if (kind == MatrixKind::kGateUp) norm = &parameters_.layers[GetLayer()].feed_forward_norm;
   const std::span normalized(scratch.narrow.data(), column_count_);
-  const Scale scale = NormalizeRms(GetResidual(input_row), config_.norm_epsilon, normalized);
-  MultiplyElements(normalized, norm->mantissas, {scratch.wide.data(), column_count_});
+  const kernels::Scale scale =
+      kernels::NormalizeRms(GetResidual(input_row), config_.norm_epsilon, normalized);
+  kernels::MultiplyElements(normalized, norm->mantissas, {scratch.wide.data(), column_count_});
   QuantizeInput(input_row, scale.MultiplyByPowerOfTwo(norm->exponent), scratch);
 }
 
@@ -166,32 +168,32 @@ void ForwardPass::Graph::QuantizeResidual(size_t input_row, Scratch& scratch) {
 void ForwardPass::Graph::CompleteRow(uint32_t matrix_index, size_t input_row,
                                      std::span<const int32_t> result, Scratch& scratch) {
   const ScaledVector& row_scales = parameters_.row_scales[matrix_index];
-  const Scale scale = input_scales_[input_row].MultiplyByPowerOfTwo(row_scales.exponent);
+  const kernels::Scale scale = input_scales_[input_row].MultiplyByPowerOfTwo(row_scales.exponent);
   switch (config_.GetMatrixKind(matrix_index)) {
     case MatrixKind::kQueryKeyValue: {
       const LayerParameters& layer = parameters_.layers[GetLayer()];
       const std::span qkv(scratch.narrow.data(), result.size());
-      RescaleToNarrow(result, row_scales.mantissas, scale, qkv);
-      if (config_.has_qkv_bias) AddBias(layer.qkv_bias, qkv);
+      kernels::RescaleToNarrow(result, row_scales.mantissas, scale, qkv);
+      if (config_.has_qkv_bias) kernels::AddBias(layer.qkv_bias, qkv);
       attention_.QuantizeHeads(input_row, layer, qkv);
       break;
     }
     case MatrixKind::kGateUp: {
       const std::span gate_up(scratch.narrow.data(), result.size());
-      RescaleToNarrow(result, row_scales.mantissas, scale, gate_up);
-      ApplyGatedUnit(gate_up.first(column_count_), gate_up.last(column_count_),
-                     {scratch.wide.data(), column_count_});
+      kernels::RescaleToNarrow(result, row_scales.mantissas, scale, gate_up);
+      kernels::ApplyGatedUnit(gate_up.first(column_count_), gate_up.last(column_count_),
+                              {scratch.wide.data(), column_count_});
       QuantizeInput(input_row, kWideUnit, scratch);
       break;
     }
     case MatrixKind::kAttentionOutput:
     case MatrixKind::kDown:
-      AddRescaledToWide(result, row_scales.mantissas, scale, GetResidual(input_row));
+      kernels::AddRescaledToWide(result, row_scales.mantissas, scale, GetResidual(input_row));
       QuantizeResidual(input_row, scratch);
       break;
     case MatrixKind::kLanguageModelHead:
-      RescaleToNarrow(result, row_scales.mantissas, scale,
-                      {&logits_[input_row * result.size()], result.size()});
+      kernels::RescaleToNarrow(result, row_scales.mantissas, scale,
+                               {&logits_[input_row * result.size()], result.size()});
       break;
   }
 }
@@ -310,4 +312,4 @@ std::span<const int32_t> ForwardPass::GetLogits(size_t chunk_index) const {
           chunk.logit_row_count * vocabulary_size};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

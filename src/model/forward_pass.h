@@ -6,11 +6,11 @@
 #include <span>
 
 #include "base/thread_pool.h"
+#include "base/token_id.h"
 #include "model/kv_block.h"
 #include "model/model.h"
-#include "model/sampling_parameters.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Bounds the magnitude of every element of W x, K q and V^T p, over any set of positions.
 inline constexpr int32_t kMaxLinearResult = 1 << 30;
@@ -94,4 +94,4 @@ class ForwardPass {
   std::unique_ptr<Graph> graph_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -9,7 +9,7 @@
 #include "model/kv_checksum.h"
 #include "model/presets.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 const Model& GetModel() {
@@ -91,4 +91,4 @@ BENCHMARK(MeasureLayer)
     ->ArgsProduct({{1}, {64}, {4000}, {0, 1}});
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

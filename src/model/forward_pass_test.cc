@@ -9,7 +9,7 @@
 #include "model/model_fixture.h"
 #include "model/sampling/sampler.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 using Logits = std::vector<int32_t>;
@@ -68,10 +68,10 @@ class Driver {
   }
 
   void RunLinear() {
-    const PackedMatrixView& matrix = matrices_[pass_.GetMatrixIndex()];
+    const kernels::PackedMatrixView& matrix = matrices_[pass_.GetMatrixIndex()];
     const size_t stride = matrix.GetRowCount() + 3;
     std::vector<int32_t> result(pass_.GetLinearRowCount() * stride);
-    MultiplyMatrix(matrix, pass_.GetLinearInput(), result, stride);
+    kernels::MultiplyMatrix(matrix, pass_.GetLinearInput(), result, stride);
     if (edit_result_) edit_result_(pass_.GetMatrixIndex(), result);
     pass_.CompleteLinear(result, stride);
   }
@@ -89,8 +89,8 @@ class Driver {
       for (const size_t block : remote_blocks_) {
         const int8_t* tiles = cache.GetView(block, pass_.GetLayer()).values;
         for (size_t position = 0; position < kBlockPositions; ++position, ++entry) {
-          LoadKey(tiles + cache.layout.GetKeyTileOffset(kv_head), position, key);
-          LoadValue(tiles + cache.layout.GetValueTileOffset(kv_head), position, value);
+          kernels::LoadKey(tiles + cache.layout.GetKeyTileOffset(kv_head), position, key);
+          kernels::LoadValue(tiles + cache.layout.GetValueTileOffset(kv_head), position, value);
           for (size_t i = 0; i < key.size(); ++i) {
             visit(entry, query * key.size() + i, key[i], value[i]);
           }
@@ -123,7 +123,7 @@ class Driver {
 
   Model model_;
   ForwardPass pass_;
-  std::vector<PackedMatrixView> matrices_;
+  std::vector<kernels::PackedMatrixView> matrices_;
   std::vector<size_t> remote_blocks_;
   ResultEditor edit_result_;
 };
@@ -178,13 +178,13 @@ TEST_F(ForwardPassTest, RemoteBlocksHaveNoEffect) {
 }
 
 TEST_F(ForwardPassTest, InstructionSetAndThreadCountHaveNoEffect) {
-  const InstructionSet initial_instruction_set = GetInstructionSet();
+  const kernels::InstructionSet initial_instruction_set = kernels::GetInstructionSet();
   ThreadPool pool(1);
-  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
-    SelectInstructionSet(instruction_set);
+  for (const kernels::InstructionSet instruction_set : kernels::GetSupportedInstructionSets()) {
+    kernels::SelectInstructionSet(instruction_set);
     EXPECT_EQ(Driver(model_, pool).ComputeLogits(tokens_, 0, cache_), expected_);
   }
-  SelectInstructionSet(initial_instruction_set);
+  kernels::SelectInstructionSet(initial_instruction_set);
 }
 
 TEST_F(ForwardPassTest, AbandonedPassHasNoEffect) {
@@ -246,4 +246,4 @@ TEST_F(UncorrectedLieTest, ChangesTheAnswerOfTheTinyPreset) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -8,7 +8,7 @@
 #include "model/model.h"
 #include "model/presets.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // The smallest shape that still has grouped-query attention, several layers, and matrices whose
 // row counts most codes must pad.
@@ -45,4 +45,4 @@ class GeneratedModel {
   Model model_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -1,6 +1,6 @@
 #include "model/kv_block.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // The serialized form is [layer][KV head][position][key, value, key scale, value scale].
 
@@ -15,8 +15,9 @@ Bytes KvLayout::SerializePositions(const int8_t* block_values, const uint8_t* bl
     for (size_t kv_head = 0; kv_head < kv_head_count_; ++kv_head) {
       for (size_t position = begin; position < end; ++position, record += 2 * (head_size_ + 1)) {
         auto* key = reinterpret_cast<int8_t*>(record);
-        LoadKey(values + GetKeyTileOffset(kv_head), position, {key, head_size_});
-        LoadValue(values + GetValueTileOffset(kv_head), position, {key + head_size_, head_size_});
+        kernels::LoadKey(values + GetKeyTileOffset(kv_head), position, {key, head_size_});
+        kernels::LoadValue(values + GetValueTileOffset(kv_head), position,
+                           {key + head_size_, head_size_});
         record[2 * head_size_] = scales[GetKeyScaleOffset(kv_head) + position];
         record[2 * head_size_ + 1] = scales[GetValueScaleOffset(kv_head) + position];
       }
@@ -36,8 +37,9 @@ void KvLayout::DeserializePositions(ByteView bytes, size_t begin, size_t end, in
     for (size_t kv_head = 0; kv_head < kv_head_count_; ++kv_head) {
       for (size_t position = begin; position < end; ++position, record += 2 * (head_size_ + 1)) {
         const auto* key = reinterpret_cast<const int8_t*>(record);
-        StoreKey({key, head_size_}, position, values + GetKeyTileOffset(kv_head));
-        StoreValue({key + head_size_, head_size_}, position, values + GetValueTileOffset(kv_head));
+        kernels::StoreKey({key, head_size_}, position, values + GetKeyTileOffset(kv_head));
+        kernels::StoreValue({key + head_size_, head_size_}, position,
+                            values + GetValueTileOffset(kv_head));
         scales[GetKeyScaleOffset(kv_head) + position] = record[2 * head_size_];
         scales[GetValueScaleOffset(kv_head) + position] = record[2 * head_size_ + 1];
       }
@@ -45,4 +47,4 @@ void KvLayout::DeserializePositions(ByteView bytes, size_t begin, size_t end, in
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -15,9 +15,9 @@
 // are a function of the model and the token prefix only. The bytes of positions that were never
 // stored do not affect any result.
 
-namespace codedlm {
+namespace codedlm::model {
 
-inline constexpr uint32_t kBlockPositions = kTilePositions;
+inline constexpr uint32_t kBlockPositions = kernels::kTilePositions;
 
 // The checksums of one KV head of one layer of a full block. See kv_checksum.h.
 struct KvHeadChecksums {
@@ -51,10 +51,12 @@ class KvLayout {
   size_t GetHeadSize() const { return head_size_; }
 
   // A layer's values are [KV head][key tile, value tile].
-  size_t GetLayerValueSize() const { return 2 * kv_head_count_ * GetTileSize(head_size_); }
-  size_t GetKeyTileOffset(size_t kv_head) const { return 2 * kv_head * GetTileSize(head_size_); }
+  size_t GetLayerValueSize() const { return 2 * kv_head_count_ * kernels::GetTileSize(head_size_); }
+  size_t GetKeyTileOffset(size_t kv_head) const {
+    return 2 * kv_head * kernels::GetTileSize(head_size_);
+  }
   size_t GetValueTileOffset(size_t kv_head) const {
-    return GetKeyTileOffset(kv_head) + GetTileSize(head_size_);
+    return GetKeyTileOffset(kv_head) + kernels::GetTileSize(head_size_);
   }
 
   // A layer's scales are [KV head][key, value][position], one byte each.
@@ -98,4 +100,4 @@ class KvLayout {
   size_t head_size_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

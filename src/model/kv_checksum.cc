@@ -6,7 +6,7 @@
 
 #include "kernels/checksum.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Added for each position, so that one that was never stored fails the check.
@@ -15,7 +15,8 @@ constexpr size_t kScaleWordCount = 2 * kBlockPositions / sizeof(uint32_t);
 
 // The weights of a head's scales, as words, come after those of the tiles.
 const uint32_t* GetScaleWeights() {
-  return internal::GetChecksumWeights() + internal::kChecksumWeightCount - kScaleWordCount;
+  return kernels::internal::GetChecksumWeights() + kernels::internal::kChecksumWeightCount -
+         kScaleWordCount;
 }
 
 // `index` is into the [key, value][position] scales of one head.
@@ -33,15 +34,15 @@ uint64_t ComputeScaleChecksum(const KvLayerView& block, size_t kv_head, size_t p
     scales = stored_scales.data();
   }
   return position_count * kStoredPositionTerm +
-         internal::SumWeightedWords(scales, GetScaleWeights(), kScaleWordCount);
+         kernels::internal::SumWeightedWords(scales, GetScaleWeights(), kScaleWordCount);
 }
 
 uint64_t ComputeTileChecksum(const KvLayout& layout, const KvLayerView& block, size_t kv_head,
                              size_t position_count) {
-  return ComputeKeyTileChecksum(block.values + layout.GetKeyTileOffset(kv_head),
-                                layout.GetHeadSize(), position_count) +
-         ComputeValueTileChecksum(block.values + layout.GetValueTileOffset(kv_head),
-                                  layout.GetHeadSize(), position_count);
+  return kernels::ComputeKeyTileChecksum(block.values + layout.GetKeyTileOffset(kv_head),
+                                         layout.GetHeadSize(), position_count) +
+         kernels::ComputeValueTileChecksum(block.values + layout.GetValueTileOffset(kv_head),
+                                           layout.GetHeadSize(), position_count);
 }
 
 uint64_t SumFirstChecksums(const KvLayerView& block, size_t kv_head, size_t position_count) {
@@ -66,8 +67,8 @@ bool IsHeadIntact(const KvLayout& layout, const KvLayerView& block, size_t kv_he
 
 uint64_t ComputePositionChecksum(std::span<const int8_t> key, std::span<const int8_t> value,
                                  uint8_t key_scale, uint8_t value_scale, size_t position) {
-  return kStoredPositionTerm + ComputeKeyChecksum(key, position) +
-         ComputeValueChecksum(value, position) + WeighScale(key_scale, position) +
+  return kStoredPositionTerm + kernels::ComputeKeyChecksum(key, position) +
+         kernels::ComputeValueChecksum(value, position) + WeighScale(key_scale, position) +
          WeighScale(value_scale, kBlockPositions + position);
 }
 
@@ -93,4 +94,4 @@ void VerifyContext(const KvLayout& layout, std::span<const KvLayerView> blocks, 
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -10,7 +10,7 @@
 // and scales as they are stored, and a block's is the sum of its positions'. No expected checksum
 // is derived from stored bytes, so none can include earlier damage. All functions are thread-safe.
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Returns the checksum of one KV head's entry at `position`, below kBlockPositions.
 uint64_t ComputePositionChecksum(std::span<const int8_t> key, std::span<const int8_t> value,
@@ -29,4 +29,4 @@ bool IsLayerIntact(const KvLayout& layout, const KvLayerView& block, size_t posi
 void VerifyContext(const KvLayout& layout, std::span<const KvLayerView> blocks, size_t kv_head,
                    size_t position_count);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

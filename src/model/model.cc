@@ -11,7 +11,7 @@
 #include "model/model_file.h"
 #include "model/model_sections.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 Status MakeMatrixError(const ModelFileReader& file, uint32_t matrix_index) {
@@ -31,16 +31,16 @@ bool IsExpectedMatrix(const ModelConfig& config, uint32_t matrix_index, const au
              int64_t{128} * config.GetMaxWeightMagnitude() * shape.column_count;
 }
 
-Result<PackedMatrixView> ParseMatrix(const ModelFileReader& file, uint32_t matrix_index,
-                                     ByteView bytes) {
-  Result<PackedMatrixView> view = PackedMatrixView::Parse(bytes);
+Result<kernels::PackedMatrixView> ParseMatrix(const ModelFileReader& file, uint32_t matrix_index,
+                                              ByteView bytes) {
+  Result<kernels::PackedMatrixView> view = kernels::PackedMatrixView::Parse(bytes);
   if (view.IsOk() && IsExpectedMatrix(file.GetIndex().config, matrix_index, *view)) return view;
   return MakeMatrixError(file, matrix_index);
 }
 
 uint64_t ComputeRangeChecksum(std::span<const std::span<std::byte>> ranges) {
   uint64_t checksum = 0;
-  for (const auto range : ranges) checksum = ComputeChecksum(ViewBytes(range), checksum);
+  for (const auto range : ranges) checksum = kernels::ComputeChecksum(ViewBytes(range), checksum);
   return checksum;
 }
 
@@ -148,14 +148,14 @@ uint64_t Model::ComputeMemoryBytes(const ModelConfig& config) {
 
 Result<Bytes> Model::ReadTextBundle() const { return state_->file.ReadSection(kTextBundleSection); }
 
-Result<MatrixReader> Model::OpenMatrix(uint32_t matrix_index) const {
+Result<kernels::MatrixReader> Model::OpenMatrix(uint32_t matrix_index) const {
   const ModelFileReader& file = state_->file;
   const std::string name = GetMatrixSectionName(matrix_index);
   CODEDLM_ASSIGN_OR_RETURN(const SectionRecord section, file.FindSection(name));
   const auto read_bytes = [state = state_, section](uint64_t offset, std::span<uint8_t> output) {
     return state->file.GetFile().ReadBytes(section.offset + offset, output);
   };
-  Result<MatrixReader> matrix = MatrixReader::Open(
+  Result<kernels::MatrixReader> matrix = kernels::MatrixReader::Open(
       {file.DescribeDamagedSection(name), section.size, section.digest, read_bytes});
   if (!matrix.IsOk() || IsExpectedMatrix(GetConfig(), matrix_index, *matrix)) return matrix;
   return MakeMatrixError(file, matrix_index);
@@ -164,24 +164,25 @@ Result<MatrixReader> Model::OpenMatrix(uint32_t matrix_index) const {
 Result<OwnedMatrix> Model::ReadMatrix(uint32_t matrix_index) const {
   CODEDLM_ASSIGN_OR_RETURN(Bytes section,
                            state_->file.ReadSection(GetMatrixSectionName(matrix_index)));
-  SharedBytes bytes = ShareBytes(std::move(section));
-  CODEDLM_ASSIGN_OR_RETURN(const PackedMatrixView view,
+  SharedBytes bytes = MakeSharedBytes(std::move(section));
+  CODEDLM_ASSIGN_OR_RETURN(const kernels::PackedMatrixView view,
                            ParseMatrix(state_->file, matrix_index, *bytes));
   return OwnedMatrix{std::move(bytes), view};
 }
 
-Result<PackedMatrixView> Model::MapMatrix(uint32_t matrix_index) const {
+Result<kernels::PackedMatrixView> Model::MapMatrix(uint32_t matrix_index) const {
   CODEDLM_ASSIGN_OR_RETURN(const ByteView bytes,
                            state_->file.MapSection(GetMatrixSectionName(matrix_index)));
   return ParseMatrix(state_->file, matrix_index, bytes);
 }
 
-Result<std::vector<PackedMatrixView>> Model::MapMatrices(ThreadPool& pool) const {
-  std::vector<std::optional<Result<PackedMatrixView>>> results(GetConfig().GetMatrixCount());
+Result<std::vector<kernels::PackedMatrixView>> Model::MapMatrices(ThreadPool& pool) const {
+  std::vector<std::optional<Result<kernels::PackedMatrixView>>> results(
+      GetConfig().GetMatrixCount());
   pool.ParallelFor(results.size(), [&](size_t index, size_t /*thread_index*/) {
     results[index] = MapMatrix(static_cast<uint32_t>(index));
   });
-  std::vector<PackedMatrixView> matrices;
+  std::vector<kernels::PackedMatrixView> matrices;
   for (const auto& result : results) {
     CODEDLM_RETURN_IF_ERROR(result->GetStatus());
     matrices.push_back(**result);
@@ -189,4 +190,4 @@ Result<std::vector<PackedMatrixView>> Model::MapMatrices(ThreadPool& pool) const
   return matrices;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

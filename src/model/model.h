@@ -11,18 +11,18 @@
 #include "base/memory_damage.h"
 #include "base/status.h"
 #include "base/thread_pool.h"
+#include "base/token_id.h"
 #include "kernels/matrix_reader.h"
 #include "kernels/packed_matrix.h"
 #include "model/model_config.h"
 #include "model/model_parameters.h"
-#include "model/sampling_parameters.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // A packed matrix and the bytes that it views. Cheap to copy.
 struct OwnedMatrix {
   SharedBytes bytes;
-  PackedMatrixView view;
+  kernels::PackedMatrixView view;
 };
 
 // An opened model directory (docs/model-format.md). Thread-safe; copies are cheap
@@ -59,13 +59,13 @@ class Model {
   Result<Bytes> ReadTextBundle() const;
 
   // Checks a weight matrix's digest and shape, to read it one panel at a time.
-  Result<MatrixReader> OpenMatrix(uint32_t matrix_index) const;
+  Result<kernels::MatrixReader> OpenMatrix(uint32_t matrix_index) const;
   // Reads a weight matrix into memory that the result owns, and checks its digest and its shape.
   Result<OwnedMatrix> ReadMatrix(uint32_t matrix_index) const;
   // As ReadMatrix, but in place from the file's mapping, whose pages then stay resident. The view
   // is valid while any copy of this model exists. Each call checks the digest again.
-  Result<PackedMatrixView> MapMatrix(uint32_t matrix_index) const;
-  Result<std::vector<PackedMatrixView>> MapMatrices(ThreadPool& pool) const;
+  Result<kernels::PackedMatrixView> MapMatrix(uint32_t matrix_index) const;
+  Result<std::vector<kernels::PackedMatrixView>> MapMatrices(ThreadPool& pool) const;
 
  private:
   struct State;
@@ -74,4 +74,4 @@ class Model {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -7,7 +7,7 @@
 #include "kernels/attention.h"
 #include "kernels/packed_matrix.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr size_t kMaxSerializedSize = 16384;
@@ -22,11 +22,12 @@ struct IntegerField {
 
 constexpr std::array<IntegerField, 10> kIntegerFields = {{
     {"layer_count", &ModelConfig::layer_count, 1, 256, 1},
-    {"hidden_size", &ModelConfig::hidden_size, 2, kMaxMatrixColumns, 2},
+    {"hidden_size", &ModelConfig::hidden_size, 2, kernels::kMaxMatrixColumns, 2},
     {"head_count", &ModelConfig::head_count, 1, 256, 1},
     {"kv_head_count", &ModelConfig::kv_head_count, 1, 256, 1},
-    {"head_size", &ModelConfig::head_size, kHeadSizeMultiple, kMaxHeadSize, kHeadSizeMultiple},
-    {"feed_forward_size", &ModelConfig::feed_forward_size, 2, kMaxMatrixColumns, 2},
+    {"head_size", &ModelConfig::head_size, kernels::kHeadSizeMultiple, kernels::kMaxHeadSize,
+     kernels::kHeadSizeMultiple},
+    {"feed_forward_size", &ModelConfig::feed_forward_size, 2, kernels::kMaxMatrixColumns, 2},
     {"vocabulary_size", &ModelConfig::vocabulary_size, 2, 1U << 20, 1},
     {"context_length", &ModelConfig::context_length, 2, ModelConfig::kMaxContextLength, 1},
     {"weight_bits", &ModelConfig::weight_bits, 4, 8, 1},
@@ -194,4 +195,4 @@ Result<ModelConfig> ParseModelConfig(std::string_view text) {
   return config;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

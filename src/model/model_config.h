@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // The weight matrices of a layer in the order of use, then the one after the last layer.
 enum class MatrixKind { kQueryKeyValue, kAttentionOutput, kGateUp, kDown, kLanguageModelHead };
@@ -91,4 +91,4 @@ Status ValidateModelConfig(const ModelConfig& config);
 std::string SerializeModelConfig(const ModelConfig& config);
 Result<ModelConfig> ParseModelConfig(std::string_view text);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -7,7 +7,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'C', 'O', 'D', 'E', 'D', 'L', 'M', 'M'};
@@ -234,4 +234,4 @@ Status ModelFileWriter::Commit() {
   return {};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

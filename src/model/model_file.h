@@ -14,7 +14,7 @@
 
 // The container of docs/model-format.md: named sections, each with a digest, and an index.
 
-namespace codedlm {
+namespace codedlm::model {
 
 inline constexpr std::string_view kModelFileName = "model.bin";
 
@@ -89,4 +89,4 @@ class ModelFileWriter {
   bool is_committed_ = false;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -8,10 +8,10 @@
 #include "base/random.h"
 #include "model/generated_model.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Generates models in a temporary directory, for this module's tests.
-class ModelFixture : public testing::Test {
+class ModelFixture : public ::testing::Test {
  protected:
   // Has every optional feature, and widths that are not powers of two.
   static constexpr ModelConfig kIrregularConfig = {.layer_count = 2,
@@ -47,4 +47,4 @@ class ModelFixture : public testing::Test {
   SplitMix64 random_{1};
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

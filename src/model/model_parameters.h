@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Element i is the real number mantissas[i] * 2^exponent.
 struct ScaledVector {
@@ -30,4 +30,4 @@ struct ModelParameters {
   std::vector<ScaledVector> row_scales;  // [matrix][row]
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

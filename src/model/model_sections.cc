@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <cstring>
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr int32_t kMaxExponentMagnitude = 256;
@@ -116,4 +116,4 @@ std::vector<std::span<std::byte>> ListParameterMemory(const ModelConfig& config,
   return ranges;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

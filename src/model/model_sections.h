@@ -12,7 +12,7 @@
 
 // The names and encodings of a model file's sections (docs/model-format.md).
 
-namespace codedlm {
+namespace codedlm::model {
 
 inline constexpr std::string_view kEmbeddingSection = "embeddings";
 inline constexpr std::string_view kTextBundleSection = "text_bundle";
@@ -29,4 +29,4 @@ Result<ModelParameters> ReadModelParameters(const ModelFileReader& reader);
 std::vector<std::span<std::byte>> ListParameterMemory(const ModelConfig& config,
                                                       ModelParameters& parameters);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

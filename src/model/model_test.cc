@@ -6,10 +6,10 @@
 #include "model/model_fixture.h"
 #include "model/model_sections.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
 class ModelTest : public ModelFixture {
  protected:
@@ -215,4 +215,4 @@ TEST_F(ModelTest, InvalidConfigurationNamesTheField) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

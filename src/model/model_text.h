@@ -3,7 +3,7 @@
 #include "model/model.h"
 #include "model/text/text_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Parses the model's tokenizer. This is slow, whereas copies of the result are cheap.
 inline Result<TextCodec> LoadTextCodec(const Model& model) {
@@ -12,4 +12,4 @@ inline Result<TextCodec> LoadTextCodec(const Model& model) {
                          model.GetConfig().context_length);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

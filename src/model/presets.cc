@@ -16,7 +16,7 @@
 // Floating point appears here only in products, quotients and square roots, which IEEE 754 defines
 // exactly, so every machine generates the same bytes.
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Root mean square of each output for an input of root mean square 1. Attention is sharp and each
@@ -64,14 +64,14 @@ ScaledVector DrawScaledVector(const std::vector<TargetRun>& runs, SplitMix64& ra
 }
 
 double GetQueryGain(const ModelConfig& config) {
-  const double rotation_gain = 1 << GetRotationPassCount(config.head_size);
+  const double rotation_gain = 1 << kernels::GetRotationPassCount(config.head_size);
   return kScoreGain / (rotation_gain * std::sqrt(config.head_size));
 }
 
 std::vector<TargetRun> GetRowScaleTargets(const ModelConfig& config, uint32_t matrix_index) {
   const MatrixShape shape = config.GetMatrixShape(matrix_index);
   const double rotated_norm =
-      std::sqrt(shape.column_count << GetRotationPassCount(shape.column_count));
+      std::sqrt(shape.column_count << kernels::GetRotationPassCount(shape.column_count));
   const double unit =
       1 / (GetMatrixDistribution(config, matrix_index).GetDeviation() * rotated_norm);
   switch (config.GetMatrixKind(matrix_index)) {
@@ -152,12 +152,12 @@ Status WriteEmbeddings(const ModelConfig& config, uint64_t seed, ModelFileWriter
 
 Bytes GenerateMatrix(MatrixShape shape, int min_value_bits, const WeightDistribution& distribution,
                      uint64_t seed) {
-  return PackMatrix<int8_t>(shape.row_count, shape.column_count,
-                            [&](size_t first_row, size_t /*row_count*/, std::span<int8_t> values) {
-                              FillRandomRows(seed, distribution, first_row, shape.column_count,
-                                             values);
-                            },
-                            {.min_value_bits = min_value_bits});
+  return kernels::PackMatrix<int8_t>(
+      shape.row_count, shape.column_count,
+      [&](size_t first_row, size_t /*row_count*/, std::span<int8_t> values) {
+        FillRandomRows(seed, distribution, first_row, shape.column_count, values);
+      },
+      {.min_value_bits = min_value_bits});
 }
 
 Status WriteMatrices(const ModelConfig& config, uint64_t seed, ThreadPool& pool,
@@ -230,4 +230,4 @@ Status GenerateModel(std::string_view name, const ModelConfig& config, uint64_t 
   return writer->Commit();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

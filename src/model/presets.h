@@ -8,7 +8,7 @@
 #include "base/thread_pool.h"
 #include "model/model_config.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // `name` is "tiny", "small", "13b" or "14b", and `weight_bits` is 4, 5 or 8.
 Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits = 4);
@@ -19,4 +19,4 @@ Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits 
 Status GenerateModel(std::string_view name, const ModelConfig& config, uint64_t seed,
                      const std::filesystem::path& directory, ThreadPool& pool);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -8,10 +8,10 @@
 #include "model/model_fixture.h"
 #include "model/reference_generator.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
-using testing::ElementsAre;
+using ::testing::ElementsAre;
 
 class PresetTest : public ModelFixture {};
 
@@ -43,7 +43,7 @@ TEST_F(PresetTest, WeightsHaveTheDeviationOfAnImport) {
 }
 
 TEST_F(PresetTest, UnknownPresetIsNamed) {
-  EXPECT_THAT(GetPresetConfig("7b").GetStatus().GetMessage(), testing::HasSubstr("'7b'"));
+  EXPECT_THAT(GetPresetConfig("7b").GetStatus().GetMessage(), ::testing::HasSubstr("'7b'"));
 }
 
 TEST_F(PresetTest, LargestPresetHasAbout13BillionWeights) {
@@ -56,8 +56,8 @@ TEST_F(PresetTest, LargestPresetHasAbout13BillionWeights) {
   EXPECT_NEAR(weight_count, 13e9, 0.3e9);
 }
 
-class PresetAnswerTest : public ModelFixture, public testing::WithParamInterface<const char*> {};
-INSTANTIATE_TEST_SUITE_P(, PresetAnswerTest, testing::Values("tiny", "small"));
+class PresetAnswerTest : public ModelFixture, public ::testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(, PresetAnswerTest, ::testing::Values("tiny", "small"));
 
 TEST_P(PresetAnswerTest, DependsOnTheSeedAndTheFirstTokenAndDoesNotLoop) {
   const Model model = CreateModel(*GetPresetConfig(GetParam()));
@@ -72,4 +72,4 @@ TEST_P(PresetAnswerTest, DependsOnTheSeedAndTheFirstTokenAndDoesNotLoop) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

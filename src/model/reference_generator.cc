@@ -10,7 +10,7 @@
 #include "model/forward_pass.h"
 #include "model/model_text.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr size_t kMaxRowsPerStep = 512;
@@ -84,7 +84,7 @@ size_t CountReservedBlocks(const ReferenceJob& job) {
 
 class ReferenceGenerator::Scheduler {
  public:
-  Scheduler(const Model& model, TextCodec codec, std::vector<PackedMatrixView> matrices,
+  Scheduler(const Model& model, TextCodec codec, std::vector<kernels::PackedMatrixView> matrices,
             ThreadPool& pool, uint64_t cache_bytes)
       : model_(model),
         codec_(std::move(codec)),
@@ -184,9 +184,10 @@ class ReferenceGenerator::Scheduler {
   }
 
   void RunLinearStage() {
-    const PackedMatrixView& matrix = matrices_[pass_.GetMatrixIndex()];
+    const kernels::PackedMatrixView& matrix = matrices_[pass_.GetMatrixIndex()];
     products_.resize(pass_.GetLinearRowCount() * matrix.GetRowCount());
-    MultiplyMatrix(matrix, pass_.GetLinearInput(), products_, matrix.GetRowCount(), &pool_);
+    kernels::MultiplyMatrix(matrix, pass_.GetLinearInput(), products_, matrix.GetRowCount(),
+                            &pool_);
     pass_.CompleteLinear(products_, matrix.GetRowCount());
   }
 
@@ -234,7 +235,7 @@ class ReferenceGenerator::Scheduler {
   Model model_;
   TextCodec codec_;
   KvLayout layout_;
-  std::vector<PackedMatrixView> matrices_;
+  std::vector<kernels::PackedMatrixView> matrices_;
   ThreadPool& pool_;
   ForwardPass pass_;
   size_t block_capacity_;
@@ -250,7 +251,8 @@ class ReferenceGenerator::Scheduler {
 Result<ReferenceGenerator> ReferenceGenerator::Create(const Model& model, ThreadPool& pool,
                                                       uint64_t cache_bytes) {
   CODEDLM_ASSIGN_OR_RETURN(TextCodec codec, LoadTextCodec(model));
-  CODEDLM_ASSIGN_OR_RETURN(std::vector<PackedMatrixView> matrices, model.MapMatrices(pool));
+  CODEDLM_ASSIGN_OR_RETURN(std::vector<kernels::PackedMatrixView> matrices,
+                           model.MapMatrices(pool));
   return ReferenceGenerator(
       std::make_unique<Scheduler>(model, std::move(codec), std::move(matrices), pool, cache_bytes));
 }
@@ -282,4 +284,4 @@ std::vector<TokenId> ReferenceGenerator::GenerateTokens(std::span<const TokenId>
   return tokens;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -12,11 +12,11 @@
 #include "model/model.h"
 #include "model/sampling/token_sampler.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 struct ReferenceJob {
-  std::vector<TokenId> prompt;      // Not empty, and each token below vocabulary_size.
-  GenerationParameters parameters;  // prompt.size() + max_token_count <= context_length.
+  std::vector<TokenId> prompt;     // Not empty, and each token below vocabulary_size.
+  InferenceParameters parameters;  // prompt.size() + max_token_count <= context_length.
   // Optional. Receives, in order, the logits that follow the token at each position of the prompt
   // and of the answer except its last.
   std::function<void(uint32_t position, std::span<const int32_t> logits)> on_logits;
@@ -61,4 +61,4 @@ class ReferenceGenerator {
   std::unique_ptr<Scheduler> scheduler_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

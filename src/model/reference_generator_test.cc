@@ -4,7 +4,7 @@
 
 #include "model/model_fixture.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 using Tokens = std::vector<TokenId>;
@@ -85,4 +85,4 @@ TEST_F(ReferenceGeneratorTest, ReportsLogitsForEveryPositionAndStopsEarly) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

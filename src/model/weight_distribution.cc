@@ -8,7 +8,7 @@
 #include "base/random.h"
 #include "kernels/instruction_set.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr int kMaxMagnitude = 127;
@@ -24,7 +24,7 @@ uint64_t ComputeDensity(double x) {
 
 Buffer<uint64_t> DrawWords(uint64_t seed, size_t byte_count) {
   Buffer<uint64_t> storage(DivideRoundingUp(byte_count, sizeof(uint64_t)));
-  RunVectorized([=, words = std::span(storage)] {
+  kernels::RunVectorized([=, words = std::span(storage)] {
     for (size_t i = 0; i < words.size(); ++i) words[i] = SplitMix64::ComputeOutput(seed, i);
   });
   return storage;
@@ -69,7 +69,7 @@ void WeightDistribution::DrawWeights(uint64_t seed, std::span<int8_t> weights) c
   }
   std::memcpy(weights.data(), DrawWords(seed, weights.size()).data(), weights.size());
   if (kind_ == Kind::kUniform) return;
-  RunVectorized([=] {
+  kernels::RunVectorized([=] {
     for (int8_t& weight : weights) {
       const auto bits = static_cast<uint8_t>(weight);
       const auto pair_sums = static_cast<uint8_t>((bits & 0x33) + ((bits >> 2) & 0x33));
@@ -78,4 +78,4 @@ void WeightDistribution::DrawWeights(uint64_t seed, std::span<int8_t> weights) c
   });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

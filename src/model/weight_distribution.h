@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-namespace codedlm {
+namespace codedlm::model {
 
 // A distribution of int8 weights for generated models. A seed gives the same weights on every
 // machine. Thread-safe.
@@ -32,4 +32,4 @@ class WeightDistribution {
   std::vector<int8_t> quantiles_;  // For kNormal: the weight of each 16-bit random number.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -9,7 +9,7 @@
 #include <list>
 #include <thread>
 
-namespace codedlm {
+namespace codedlm::net {
 
 namespace asio = boost::asio;
 
@@ -117,4 +117,4 @@ void AsioEventLoop::RunInBackground(Task work, Task on_done) {
              });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -6,7 +6,7 @@
 
 #include "base/event_loop.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // The production EventLoop: one Asio io_context, run by one thread, and one background thread.
 class AsioEventLoop final : public EventLoop {
@@ -45,4 +45,4 @@ class AsioEventLoop final : public EventLoop {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -7,11 +7,11 @@
 #include <csignal>
 #include <thread>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 using std::chrono::milliseconds;
-using testing::ElementsAre;
+using ::testing::ElementsAre;
 
 TEST(AsioEventLoopTest, RunsPostedTasksInOrderAndTimersByDeadline) {
   AsioEventLoop loop;
@@ -79,4 +79,4 @@ TEST(AsioEventLoopTest, HandlesEachSignalAndRunsAgainAfterAStop) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net

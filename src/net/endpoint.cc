@@ -6,7 +6,7 @@
 #include <boost/asio/ip/address.hpp>
 #include <optional>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 constexpr size_t kMaxDnsNameLength = 253;
@@ -53,4 +53,4 @@ bool IsLoopbackHost(std::string_view host) {
   return address ? address->is_loopback() : host == "localhost";
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-namespace codedlm {
+namespace codedlm::net {
 
 struct Endpoint {
   std::string host;  // A DNS name, or an IPv4 or IPv6 address without brackets.
@@ -21,4 +21,4 @@ bool IsValidHost(std::string_view host);
 // Whether `host` is "localhost" or a loopback address.
 bool IsLoopbackHost(std::string_view host);
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 TEST(EndpointTest, AcceptsNamesAndAddresses) {
@@ -33,4 +33,4 @@ TEST(EndpointTest, BracketsIpv6Addresses) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -1,6 +1,6 @@
 #include "net/frame_codec.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 ByteView EncodeFramePart(const Frame& frame, size_t offset, std::span<uint8_t> scratch) {
   const ByteView payload = ViewPayload(frame);
@@ -47,7 +47,8 @@ Result<std::optional<Frame>> FrameDecoder::CommitBytes(size_t byte_count) {
   }
   if (offset_ < sizeof(prefix_) + header_.size() + payload_.size()) return std::optional<Frame>();
   offset_ = 0;
-  return std::optional(Frame{std::exchange(header_, {}), ShareBytes(std::exchange(payload_, {}))});
+  return std::optional(
+      Frame{std::exchange(header_, {}), MakeSharedBytes(std::exchange(payload_, {}))});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

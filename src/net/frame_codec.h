@@ -6,7 +6,7 @@
 #include "base/status.h"
 #include "base/transport.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // Precedes each frame's header and payload in the byte stream.
 struct FramePrefix {
@@ -49,4 +49,4 @@ class FrameDecoder {
   Bytes payload_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -4,7 +4,7 @@
 
 #include "net/frame_codec.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 void CheckEncoding(const Frame& frame, ByteView expected) {
@@ -35,9 +35,9 @@ void DecodeStream(ByteView stream) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  codedlm::DecodeStream({data, size});
+  codedlm::net::DecodeStream({data, size});
   return 0;
 }

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-namespace codedlm {
+namespace codedlm::net {
 
 struct OpenSslDeleter {
   void operator()(BIO* bio) const { BIO_free(bio); }
@@ -20,4 +20,4 @@ struct OpenSslDeleter {
 template <typename T>
 using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter>;
 
-}  // namespace codedlm
+}  // namespace codedlm::net

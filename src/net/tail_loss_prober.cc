@@ -2,7 +2,7 @@
 
 #include <array>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 // Two losses within the first number of writes give probes to the second number of writes.
@@ -59,4 +59,4 @@ void TailLossProber::ScheduleProbe(Duration delay, int probe_index) {
   }));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -6,7 +6,7 @@
 
 #include "base/event_loop.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // TCP retransmits a segment within one round trip if a later segment is acknowledged, and otherwise
 // waits for a timer of 8 to 200 ms. While a connection loses segments, this follows each burst of
@@ -33,4 +33,4 @@ class TailLossProber {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

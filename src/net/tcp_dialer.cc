@@ -3,7 +3,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 namespace asio = boost::asio;
@@ -65,4 +65,4 @@ void DialTcp(AsioEventLoop& loop, const Endpoint& endpoint, Duration timeout,
       });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

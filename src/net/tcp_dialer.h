@@ -7,11 +7,11 @@
 #include "net/asio_event_loop.h"
 #include "net/endpoint.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // Resolves `endpoint` and connects to the first of its addresses that answers. Calls `callback`
 // once, from the loop, at the latest `timeout` after the name is resolved.
 void DialTcp(AsioEventLoop& loop, const Endpoint& endpoint, Duration timeout,
              std::function<void(Result<boost::asio::ip::tcp::socket>)> callback);
 
-}  // namespace codedlm
+}  // namespace codedlm::net

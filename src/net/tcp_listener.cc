@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 namespace asio = boost::asio;
@@ -73,4 +73,4 @@ void TcpListener::HandleSocket(tcp::socket socket) {
   callback_(std::move(socket));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -9,7 +9,7 @@
 #include "net/asio_event_loop.h"
 #include "net/endpoint.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 struct AcceptLimits {
   // Connections past this rate from one address are closed at once.
@@ -48,4 +48,4 @@ class TcpListener {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -7,7 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <system_error>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 namespace asio = boost::asio;
@@ -232,4 +232,4 @@ void TlsConnection::FlushWhenWritable() {
   });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

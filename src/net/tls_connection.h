@@ -11,7 +11,7 @@
 #include "net/tls_session.h"
 #include "net/transport_limits.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // Frames over one TLS session on one connected socket. Create it with std::make_shared.
 class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
@@ -87,4 +87,4 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::optional<TailLossProber> prober_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -8,7 +8,7 @@
 #include <chrono>
 #include <system_error>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 namespace fs = std::filesystem;
@@ -146,4 +146,4 @@ std::optional<PeerIdentity> ReadPeerIdentity(const X509& certificate, NodeRole r
   return is_valid ? std::optional(identity) : std::nullopt;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -8,7 +8,7 @@
 #include "base/transport.h"
 #include "net/openssl_pointer.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // A node's PEM files. A coordinator's certificate also serves as its etcd server, peer and client
 // certificate, with `coordinator_ca_file` as the only trusted CA.
@@ -54,4 +54,4 @@ std::string FormatCommonName(NodeRole role, const PeerIdentity& identity);
 // Returns nullopt unless the common name of `certificate` is FormatCommonName(role, ...).
 std::optional<PeerIdentity> ReadPeerIdentity(const X509& certificate, NodeRole role);
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -2,7 +2,7 @@
 
 #include <openssl/err.h>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 // RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key. OpenSSL does not enforce it.
@@ -138,4 +138,4 @@ Status TlsSession::MakeSessionError() const {
   return MakeError(StatusCode::kUnavailable, "TLS error: {}", reason);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

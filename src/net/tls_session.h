@@ -6,7 +6,7 @@
 #include "base/status.h"
 #include "net/tls_context.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 enum class TlsSide { kClient, kServer };
 
@@ -57,4 +57,4 @@ class TlsSession {
   uint32_t short_record_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

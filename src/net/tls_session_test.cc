@@ -4,11 +4,11 @@
 
 #include "testing/tls/test_network.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 // A server TlsSession, and a plain OpenSSL client that can send what TlsSession never does.
-class TlsSessionTest : public testing::Test {
+class TlsSessionTest : public ::testing::Test {
  protected:
   TlsSessionTest() {
     SSL_set_bio(client.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -49,7 +49,7 @@ class TlsSessionTest : public testing::Test {
     return server.DecryptBytes(plaintext);
   }
 
-  TestNetwork network;
+  testing::TestNetwork network;
   TlsContext client_context = CreateContext(NodeRole::kDevice);
   TlsContext server_context = CreateContext(NodeRole::kCoordinator);
   OpenSslPointer<SSL> client{SSL_new(client_context.get())};
@@ -67,13 +67,13 @@ TEST_F(TlsSessionTest, AuthenticatesThePeerWithAClockAt1970) {
 
 TEST_F(TlsSessionTest, RefusesAClientWithoutACertificate) {
   SSL_certs_clear(client.get());
-  EXPECT_THAT(RunHandshake().GetMessage(), testing::HasSubstr("did not return a certificate"));
+  EXPECT_THAT(RunHandshake().GetMessage(), ::testing::HasSubstr("did not return a certificate"));
 }
 
 TEST_F(TlsSessionTest, RefusesTls12) {
   SSL_set_min_proto_version(client.get(), TLS1_2_VERSION);
   SSL_set_max_proto_version(client.get(), TLS1_2_VERSION);
-  EXPECT_THAT(RunHandshake().GetMessage(), testing::HasSubstr("unsupported protocol"));
+  EXPECT_THAT(RunHandshake().GetMessage(), ::testing::HasSubstr("unsupported protocol"));
 }
 
 TEST_F(TlsSessionTest, RefusesAnAlteredRecord) {
@@ -91,8 +91,8 @@ TEST_F(TlsSessionTest, AcceptsOneKeyUpdateAndRefusesAFlood) {
   EXPECT_EQ(server.TakeShortRecordCount(), 1);
   EXPECT_EQ(*SendByte(/*updates_key=*/true), 1);
   EXPECT_THAT(SendByte(/*updates_key=*/true).GetStatus().GetMessage(),
-              testing::HasSubstr("too many key updates"));
+              ::testing::HasSubstr("too many key updates"));
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -12,7 +12,7 @@
 #include "net/tcp_listener.h"
 #include "net/tls_connection.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 using boost::asio::ip::tcp;
@@ -359,4 +359,4 @@ Result<std::unique_ptr<StationTransport>> CreateStationTransport(AsioEventLoop& 
   return OpenTlsTransport(loop, std::move(options), /*trusts_own_station=*/false);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -11,7 +11,7 @@
 #include "net/tls_context.h"
 #include "net/transport_limits.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // station/transports.h fills these in from a node's configuration.
 struct TlsTransportOptions {
@@ -59,4 +59,4 @@ class StationTransport : public SocketTransport {
 Result<std::unique_ptr<StationTransport>> CreateStationTransport(AsioEventLoop& loop,
                                                                  TlsTransportOptions options);
 
-}  // namespace codedlm
+}  // namespace codedlm::net

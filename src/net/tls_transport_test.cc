@@ -6,17 +6,17 @@
 #include <boost/asio/write.hpp>
 #include <list>
 
-#include "testing/simulation/recording_handler.h"
+#include "testing/fakes/recording_handler.h"
 #include "testing/tls/test_network.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 using boost::asio::ip::tcp;
 using std::chrono::milliseconds;
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
-struct Node : RecordingHandler {
+struct Node : testing::RecordingHandler {
   Node(AsioEventLoop& loop, TlsTransportOptions options)
       : transport(*CreateTlsTransport(loop, std::move(options))) {
     transport->SetHandler(*this);
@@ -31,10 +31,10 @@ struct Node : RecordingHandler {
   int admission_count = 0;
 };
 
-class TlsTransportTest : public testing::Test {
+class TlsTransportTest : public ::testing::Test {
  protected:
   bool WaitForConnection(const Node& first, const Node& second) {
-    return RunLoopUntil(
+    return testing::RunLoopUntil(
         loop, [&] { return !first.connected_peers.empty() && !second.connected_peers.empty(); });
   }
 
@@ -42,7 +42,7 @@ class TlsTransportTest : public testing::Test {
   void ExpectRefusal(TlsTransportOptions options) {
     const Node coordinator(loop, network.MakeCoordinatorOptions());
     const Node intruder(loop, std::move(options));
-    RunLoopFor(loop, milliseconds(100));
+    testing::RunLoopFor(loop, milliseconds(100));
     const Node device(loop, network.MakeDeviceOptions({13, 0}));
     ASSERT_TRUE(WaitForConnection(coordinator, device));
     EXPECT_EQ(coordinator.admission_count, 1);
@@ -65,7 +65,7 @@ class TlsTransportTest : public testing::Test {
     return error != boost::asio::error::would_block;
   }
 
-  TestNetwork network;
+  testing::TestNetwork network;
   AsioEventLoop loop;
 };
 
@@ -76,8 +76,8 @@ TEST_F(TlsTransportTest, DeliversNoPadding) {
   const Node device(loop, network.MakeDeviceOptions({1, 0}));
   ASSERT_TRUE(WaitForConnection(coordinator, device));
   device.transport->SendFrame(0, {"padding", nullptr});
-  device.transport->SendFrame(0, {"padding", MakeRandomPayload(1, 1)});
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return !coordinator.frames.empty(); }));
+  device.transport->SendFrame(0, {"padding", testing::MakeRandomPayload(1, 1)});
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return !coordinator.frames.empty(); }));
   EXPECT_EQ(coordinator.frames[0].payload->size(), 1);
 }
 
@@ -90,14 +90,14 @@ TEST_F(TlsTransportTest, DeliversFramesOfEverySizeInOrderBothWays) {
   std::vector<Frame> sent;
   for (const size_t header_size : {0, 1, 16376, 40000}) {
     for (const size_t payload_size : {0, 1, 16375, 16376, 16384, 131072, 3000001}) {
-      sent.push_back({std::string(ViewText(*MakeRandomPayload(header_size, payload_size))),
-                      MakeRandomPayload(payload_size, header_size)});
+      sent.push_back({std::string(ViewText(*testing::MakeRandomPayload(header_size, payload_size))),
+                      testing::MakeRandomPayload(payload_size, header_size)});
       coordinator.transport->SendFrame(3, sent.back());
       device.transport->SendFrame(0, sent.back());
     }
   }
   for (const Node* node : {&coordinator, &device}) {
-    ASSERT_TRUE(RunLoopUntil(loop, [&] { return node->frames.size() == sent.size(); }));
+    ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return node->frames.size() == sent.size(); }));
     for (size_t index = 0; index < sent.size(); ++index) {
       EXPECT_TRUE(node->frames[index].header == sent[index].header) << index;
       EXPECT_TRUE(*node->frames[index].payload == *sent[index].payload) << index;
@@ -113,7 +113,7 @@ TEST_F(TlsTransportTest, DropsFramesForUnconnectedPeersAndDeliversNullPayloadsAs
   const Node device(loop, network.MakeDeviceOptions({0, 0}));
   ASSERT_TRUE(WaitForConnection(coordinator, device));
   coordinator.transport->SendFrame(0, {"late", nullptr});
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return !device.frames.empty(); }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return !device.frames.empty(); }));
   EXPECT_EQ(device.frames[0].header, "late");
   EXPECT_TRUE(device.frames[0].payload->empty());
 }
@@ -123,11 +123,12 @@ TEST_F(TlsTransportTest, ReconnectsByNameAfterTheListenerRestarts) {
   options.dial_endpoints[0].host = "localhost";
   const Node device(loop, options);
   for (int start_count = 1; start_count <= 2; ++start_count) {
-    RunLoopFor(loop, milliseconds(20));
+    testing::RunLoopFor(loop, milliseconds(20));
     std::optional<Node> coordinator(std::in_place, loop, network.MakeCoordinatorOptions());
     ASSERT_TRUE(WaitForConnection(*coordinator, device));
     coordinator.reset();
-    ASSERT_TRUE(RunLoopUntil(loop, [&] { return device.disconnect_count == start_count; }));
+    ASSERT_TRUE(
+        testing::RunLoopUntil(loop, [&] { return device.disconnect_count == start_count; }));
   }
 }
 
@@ -137,7 +138,7 @@ TEST_F(TlsTransportTest, ReportsCloseConnectionFromTheLoopAndReconnects) {
   ASSERT_TRUE(WaitForConnection(coordinator, device));
   coordinator.transport->CloseConnection(0);
   EXPECT_EQ(coordinator.disconnect_count, 0);
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return device.disconnect_count == 1; }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return device.disconnect_count == 1; }));
   ASSERT_TRUE(WaitForConnection(coordinator, device));
   EXPECT_EQ(coordinator.disconnect_count, 1);
 }
@@ -148,7 +149,7 @@ TEST_F(TlsTransportTest, AHigherGenerationDisplacesALowerOneAndNotTheReverse) {
   ASSERT_TRUE(WaitForConnection(coordinator, old_device));
   const Node new_device(loop, network.MakeDeviceOptions({5, 1}));
   ASSERT_TRUE(WaitForConnection(coordinator, new_device));
-  RunLoopFor(loop, milliseconds(200));
+  testing::RunLoopFor(loop, milliseconds(200));
   EXPECT_EQ(coordinator.connected_peers.at(5).generation, 1);
   EXPECT_EQ(coordinator.disconnect_count, 1);
   EXPECT_EQ(new_device.disconnect_count, 0);
@@ -158,13 +159,13 @@ TEST_F(TlsTransportTest, ARevokedDeviceNeverSeesAConnection) {
   Node coordinator(loop, network.MakeCoordinatorOptions());
   coordinator.min_generation = 1;
   const Node device(loop, network.MakeDeviceOptions({5, 0}));
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return coordinator.admission_count >= 2; }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return coordinator.admission_count >= 2; }));
   EXPECT_EQ(device.admission_count, 0);
   EXPECT_TRUE(coordinator.connected_peers.empty());
 }
 
 TEST_F(TlsTransportTest, RefusesADeviceOfAnotherStation) {
-  TestNetwork other_network;
+  testing::TestNetwork other_network;
   TlsTransportOptions options = network.MakeDeviceOptions({0, 0});
   const TlsCredentials foreign = other_network.IssueCredentials(NodeRole::kDevice, {});
   options.credentials.certificate_file = foreign.certificate_file;
@@ -173,7 +174,7 @@ TEST_F(TlsTransportTest, RefusesADeviceOfAnotherStation) {
 }
 
 TEST_F(TlsTransportTest, RefusesASlotOutsideTheStation) {
-  ExpectRefusal(network.MakeDeviceOptions({TestNetwork::kDeviceCount, 0}));
+  ExpectRefusal(network.MakeDeviceOptions({testing::TestNetwork::kDeviceCount, 0}));
 }
 
 TEST_F(TlsTransportTest, RefusesAnotherChannel) {
@@ -195,7 +196,7 @@ TEST_F(TlsTransportTest, TheCoordinatorMeshRefusesADeviceCertificate) {
   const Node listener(loop, listener_options);
   TlsTransportOptions options = network.MakeDeviceOptions({1, 0});
   const Node device(loop, options);
-  RunLoopFor(loop, milliseconds(100));
+  testing::RunLoopFor(loop, milliseconds(100));
   options.credentials = network.IssueCredentials(NodeRole::kCoordinator, {2, 0});
   const Node coordinator(loop, options);
   ASSERT_TRUE(WaitForConnection(listener, coordinator));
@@ -209,9 +210,9 @@ TEST_F(TlsTransportTest, ClosesTheConnectionOnAnOversizedFrame) {
   const Node coordinator(loop, options);
   const Node device(loop, network.MakeDeviceOptions({0, 0}));
   ASSERT_TRUE(WaitForConnection(coordinator, device));
-  device.transport->SendFrame(0, {"", MakeRandomPayload(1000, 1)});
-  device.transport->SendFrame(0, {"", MakeRandomPayload(1001, 1)});
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return coordinator.disconnect_count == 1; }));
+  device.transport->SendFrame(0, {"", testing::MakeRandomPayload(1000, 1)});
+  device.transport->SendFrame(0, {"", testing::MakeRandomPayload(1001, 1)});
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return coordinator.disconnect_count == 1; }));
   EXPECT_EQ(coordinator.frames.size(), 1);
 }
 
@@ -222,18 +223,18 @@ TEST_F(TlsTransportTest, APeerThatDoesNotReadFillsOnlyItsOwnQueueAndIsClosedAtTh
   AsioEventLoop stalled_loop;
   const Node stalled_device(stalled_loop, network.MakeDeviceOptions({0, 0}));
   const Node device(loop, network.MakeDeviceOptions({1, 0}));
-  ASSERT_TRUE(RunLoopUntil(loop, [&] {
-    RunLoopFor(stalled_loop, milliseconds(1));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] {
+    testing::RunLoopFor(stalled_loop, milliseconds(1));
     return coordinator.connected_peers.size() == 2;
   }));
 
-  const Frame frame{"", MakeRandomPayload(16 << 20, 1)};
+  const Frame frame{"", testing::MakeRandomPayload(16 << 20, 1)};
   coordinator.transport->SendFrame(0, frame);
   coordinator.transport->SendFrame(1, frame);
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return device.frames.size() == 1; }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return device.frames.size() == 1; }));
   EXPECT_GT(coordinator.transport->GetQueuedBytes(0), 8 << 20);
   coordinator.transport->SendFrame(0, frame);
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return coordinator.disconnect_count == 1; }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return coordinator.disconnect_count == 1; }));
   EXPECT_TRUE(coordinator.connected_peers.contains(1));
 }
 
@@ -245,7 +246,7 @@ TEST_F(TlsTransportTest, DelaysFramesPastTheRateLimitAndLosesNone) {
   ASSERT_TRUE(WaitForConnection(coordinator, device));
   const TimePoint start = loop.GetTime();
   for (int index = 0; index < 50; ++index) device.transport->SendFrame(0, {"ping", nullptr});
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return coordinator.frames.size() == 50; }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return coordinator.frames.size() == 50; }));
   EXPECT_GE(loop.GetTime() - start, milliseconds(300));
 }
 
@@ -259,7 +260,8 @@ TEST_F(TlsTransportTest, ClosesSilentAndNonTlsClientsButNotEstablishedOnes) {
   tcp::socket silent_socket = ConnectPlainSocket();
   tcp::socket http_socket = ConnectPlainSocket();
   boost::asio::write(http_socket, boost::asio::buffer("GET / HTTP/1.1\r\n\r\n"));
-  EXPECT_TRUE(RunLoopUntil(loop, [&] { return IsClosed(silent_socket) && IsClosed(http_socket); }));
+  EXPECT_TRUE(testing::RunLoopUntil(
+      loop, [&] { return IsClosed(silent_socket) && IsClosed(http_socket); }));
   EXPECT_EQ(coordinator.disconnect_count, initial_disconnect_count);
 }
 
@@ -269,9 +271,9 @@ TEST_F(TlsTransportTest, BoundsUnauthenticatedConnectionsAndStillAdmitsADevice) 
   const Node coordinator(loop, options);
   std::list<tcp::socket> sockets;
   // The per-address rate closes some at once; the pending limit then closes the first.
-  ASSERT_TRUE(RunLoopUntil(loop, [&] {
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] {
     sockets.push_back(ConnectPlainSocket());
-    RunLoopFor(loop, milliseconds(5));
+    testing::RunLoopFor(loop, milliseconds(5));
     return IsClosed(sockets.front());
   }));
   sockets.remove_if(IsClosed);
@@ -291,4 +293,4 @@ TEST_F(TlsTransportTest, NamesAnOccupiedPortAndAMissingFile) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net

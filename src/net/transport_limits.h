@@ -6,7 +6,7 @@
 
 #include "base/event_loop.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // Limits of each connection of a transport.
 struct TransportLimits {
@@ -26,4 +26,4 @@ struct TransportLimits {
   std::optional<std::string> padding_header;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 class TransportMultiplexer::Channel final : public Transport {
  public:
@@ -65,4 +65,4 @@ void TransportMultiplexer::OnDisconnected(uint32_t peer_index) {
   for (const auto& channel : channels_) channel->GetHandler().OnDisconnected(peer_index);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -6,7 +6,7 @@
 
 #include "base/transport.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // Lets several protocols share one transport. The first byte of a frame's header is its channel.
 // The channels share each connection and its send queue.
@@ -29,4 +29,4 @@ class TransportMultiplexer final : private TransportHandler {
   std::vector<std::unique_ptr<Channel>> channels_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

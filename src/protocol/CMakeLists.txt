@@ -1,1 +1,1 @@
-codedlm_add_module(protocol DEPENDS codedlm_base)
+codedlm_add_module(protocol)

@@ -4,7 +4,7 @@
 #include <cctype>
 #include <string_view>
 
-namespace codedlm {
+namespace codedlm::protocol {
 namespace {
 
 constexpr size_t kMaxVersionLength = 32;
@@ -47,4 +47,4 @@ BoardReadings DecodeBoardReadings(const proto::BoardReadings& message) {
           message.has_expiring_certificate()};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::protocol

@@ -3,7 +3,7 @@
 #include "base/board_readings.h"
 #include "protocol/board.pb.h"
 
-namespace codedlm {
+namespace codedlm::protocol {
 
 proto::BoardReadings EncodeBoardReadings(const BoardReadings& readings);
 
@@ -11,4 +11,4 @@ proto::BoardReadings EncodeBoardReadings(const BoardReadings& readings);
 // "invalid".
 BoardReadings DecodeBoardReadings(const proto::BoardReadings& message);
 
-}  // namespace codedlm
+}  // namespace codedlm::protocol

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace codedlm {
+namespace codedlm::protocol {
 namespace {
 
 TEST(BoardCodecTest, KeepsValuesAndTheirAbsence) {
@@ -20,4 +20,4 @@ TEST(BoardCodecTest, ReplacesAVersionThatIsOtherText) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::protocol

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-namespace codedlm {
+namespace codedlm::protocol {
 
 // How a device accounts for its memory; a coordinator's memory plan predicts the same.
 
@@ -11,4 +11,4 @@ inline constexpr uint64_t kDeviceOverheadBytes = 200'000'000;
 // Charged for each block in addition to its share.
 inline constexpr uint64_t kDeviceBlockOverheadBytes = 256;
 
-}  // namespace codedlm
+}  // namespace codedlm::protocol

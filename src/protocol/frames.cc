@@ -1,6 +1,6 @@
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::protocol {
 
 std::optional<std::vector<Digest>> SplitBlockNames(std::string_view names) {
   if (names.size() % sizeof(Digest) != 0 || names.size() > kMaxBlockListNames * sizeof(Digest)) {
@@ -13,4 +13,4 @@ std::optional<std::vector<Digest>> SplitBlockNames(std::string_view names) {
   return digests;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::protocol

@@ -10,18 +10,18 @@
 #include "base/digest.h"
 #include "base/transport.h"
 
-namespace codedlm {
+namespace codedlm::protocol {
 
 inline constexpr uint32_t kProtocolVersion = 2;
 
 // Limits of one round. A device refuses a request past them.
-inline constexpr uint32_t kMaxRoundRows = 128;
+inline constexpr uint32_t kMaxRoundInputRows = 128;
 inline constexpr uint32_t kMaxLaneCount = 16;
 // The most names in one BlockList or CacheRound.
 inline constexpr size_t kMaxBlockListNames = 1024;
 
 constexpr bool IsValidRowCount(uint32_t row_count) {
-  return row_count > 0 && row_count <= kMaxRoundRows;
+  return row_count > 0 && row_count <= kMaxRoundInputRows;
 }
 
 template <typename Message>
@@ -34,4 +34,4 @@ std::optional<std::vector<Digest>> SplitBlockNames(std::string_view names);
 
 inline void AppendBlockName(std::string& names, const Digest& name) { names += ViewText(name); }
 
-}  // namespace codedlm
+}  // namespace codedlm::protocol

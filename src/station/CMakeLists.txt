@@ -1,4 +1,4 @@
-find_package(nlohmann_json REQUIRED)
 codedlm_add_module(station
-  DEPENDS codedlm_coding codedlm_cooperative codedlm_multicast nlohmann_json::nlohmann_json codedlm::toml
+  DEPENDS codedlm_coding codedlm_cooperative codedlm_defaults codedlm_multicast codedlm_net
+          codedlm_protocol codedlm::toml
   TEST_DEPENDS codedlm_tls)

@@ -4,7 +4,7 @@
 
 #include "coding/code.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 // Left for the page cache of a coordinator's embeddings and etcd files. A device reads no file.
@@ -61,9 +61,9 @@ Result<BoardLayout> ChooseBoardLayout(const LayoutRequest& request, uint32_t coo
     CODEDLM_RETURN_IF_ERROR(AssignBoards(request, *request.board_count, coordinator_count, layout));
   }
   CODEDLM_RETURN_IF_ERROR(
-      Code::Create(layout.device_count, layout.data_shard_count, layout.max_faulty_count)
+      coding::Code::Create(layout.device_count, layout.data_shard_count, layout.max_faulty_count)
           .GetStatus());
   return layout;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -5,7 +5,7 @@
 
 #include "station/config.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // What the nodes of a board of 4 GiB may use. The other 0.47 GB are for the operating system.
 inline constexpr uint64_t kDefaultBoardMemoryBytes = 3'820'000'000;
@@ -47,4 +47,4 @@ struct LayoutRequest {
 // than k + 2f, unless the request says otherwise.
 Result<BoardLayout> ChooseBoardLayout(const LayoutRequest& request, uint32_t coordinator_count);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -11,7 +11,7 @@
 #include "base/random.h"
 #include "net/endpoint.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 namespace fs = std::filesystem;
@@ -25,7 +25,7 @@ void AddSubjectAttribute(X509& certificate, int id, const std::string& value) {
 void AddExtension(X509& subject, X509& issuer, int id, const std::string& value) {
   X509V3_CTX context{};
   X509V3_set_ctx(&context, &issuer, &subject, nullptr, nullptr, 0);
-  const OpenSslPointer<X509_EXTENSION> extension(
+  const net::OpenSslPointer<X509_EXTENSION> extension(
       X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
   CODEDLM_CHECK(extension != nullptr && X509_add_ext(&subject, extension.get(), -1) == 1);
 }
@@ -39,7 +39,7 @@ std::string FormatAlternativeNames(const std::string& host) {
 // Returns the text that `encode` gives to a BIO.
 template <typename Encoder>
 std::string FormatPem(Encoder encode) {
-  const OpenSslPointer<BIO> bio(BIO_new(BIO_s_mem()));
+  const net::OpenSslPointer<BIO> bio(BIO_new(BIO_s_mem()));
   CODEDLM_CHECK(bio != nullptr && encode(bio.get()) == 1);
   char* text = nullptr;
   const auto size = static_cast<size_t>(BIO_get_mem_data(bio.get(), &text));
@@ -47,26 +47,26 @@ std::string FormatPem(Encoder encode) {
 }
 
 template <typename T>
-Result<OpenSslPointer<T>> ReadPemFile(const fs::path& path, std::string_view kind,
-                                      T* (*decode)(BIO*, T**, pem_password_cb*, void*)) {
-  const OpenSslPointer<BIO> bio(BIO_new_file(path.c_str(), "r"));
-  OpenSslPointer<T> value(bio ? decode(bio.get(), nullptr, nullptr, nullptr) : nullptr);
+Result<net::OpenSslPointer<T>> ReadPemFile(const fs::path& path, std::string_view kind,
+                                           T* (*decode)(BIO*, T**, pem_password_cb*, void*)) {
+  const net::OpenSslPointer<BIO> bio(BIO_new_file(path.c_str(), "r"));
+  net::OpenSslPointer<T> value(bio ? decode(bio.get(), nullptr, nullptr, nullptr) : nullptr);
   if (value) return value;
   return MakeError(StatusCode::kInvalidArgument, "cannot read {} {}: {}", kind, path.string(),
-                   TakeOpenSslError());
+                   net::TakeOpenSslError());
 }
 
 }  // namespace
 
-OpenSslPointer<EVP_PKEY> GenerateKey() {
-  OpenSslPointer<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+net::OpenSslPointer<EVP_PKEY> GenerateKey() {
+  net::OpenSslPointer<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   CODEDLM_CHECK(key != nullptr);
   return key;
 }
 
-OpenSslPointer<X509> CreateCertificate(const CertificateProfile& profile, EVP_PKEY& key,
-                                       const CertifiedKey* issuer) {
-  OpenSslPointer<X509> result(X509_new());
+net::OpenSslPointer<X509> CreateCertificate(const CertificateProfile& profile, EVP_PKEY& key,
+                                            const CertifiedKey* issuer) {
+  net::OpenSslPointer<X509> result(X509_new());
   X509* certificate = result.get();
   uint64_t serial_number = 0;
   FillSecureRandom(std::span(reinterpret_cast<uint8_t*>(&serial_number), sizeof(serial_number)));
@@ -92,12 +92,12 @@ OpenSslPointer<X509> CreateCertificate(const CertificateProfile& profile, EVP_PK
   return result;
 }
 
-CertifiedKey CreateAuthority(NodeRole role) {
+CertifiedKey CreateAuthority(net::NodeRole role) {
   // A distinct name lets one trust store hold the CAs of several stations.
   std::array<uint8_t, 8> suffix{};
   FillSecureRandom(suffix);
   const CertificateProfile profile{
-      .common_name = fmt::format("codedlm {} CA {}", GetRoleName(role), FormatHex(suffix)),
+      .common_name = fmt::format("codedlm {} CA {}", net::GetRoleName(role), FormatHex(suffix)),
       .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                      {NID_key_usage, "critical,keyCertSign"}}};
   CertifiedKey authority{.key = GenerateKey()};
@@ -105,14 +105,14 @@ CertifiedKey CreateAuthority(NodeRole role) {
   return authority;
 }
 
-OpenSslPointer<X509> CertifyNodeKey(const CertifiedKey& authority, EVP_PKEY& key, NodeRole role,
-                                    const PeerIdentity& identity, const std::string& host,
-                                    const std::string& board_serial) {
-  CertificateProfile profile{.common_name = FormatCommonName(role, identity),
+net::OpenSslPointer<X509> CertifyNodeKey(const CertifiedKey& authority, EVP_PKEY& key,
+                                         net::NodeRole role, const PeerIdentity& identity,
+                                         const std::string& host, const std::string& board_serial) {
+  CertificateProfile profile{.common_name = net::FormatCommonName(role, identity),
                              .board_serial = board_serial,
                              .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                             {NID_key_usage, "critical,digitalSignature"}}};
-  if (role == NodeRole::kDevice) {
+  if (role == net::NodeRole::kDevice) {
     profile.extensions.emplace_back(NID_ext_key_usage, "clientAuth");
   } else {
     profile.extensions.emplace_back(NID_ext_key_usage, "serverAuth,clientAuth");
@@ -121,7 +121,7 @@ OpenSslPointer<X509> CertifyNodeKey(const CertifiedKey& authority, EVP_PKEY& key
   return CreateCertificate(profile, key, &authority);
 }
 
-CertifiedKey IssueCertificate(const CertifiedKey& authority, NodeRole role,
+CertifiedKey IssueCertificate(const CertifiedKey& authority, net::NodeRole role,
                               const PeerIdentity& identity, const std::string& host) {
   CertifiedKey node{.key = GenerateKey()};
   node.certificate = CertifyNodeKey(authority, *node.key, role, identity, host, "");
@@ -129,14 +129,15 @@ CertifiedKey IssueCertificate(const CertifiedKey& authority, NodeRole role,
 }
 
 std::string FormatAlternativeName(const std::string& host) {
-  CODEDLM_CHECK(IsValidHost(host));
-  return (IsIpAddress(host) ? "IP:" : "DNS:") + host;
+  CODEDLM_CHECK(net::IsValidHost(host));
+  return (net::IsIpAddress(host) ? "IP:" : "DNS:") + host;
 }
 
 bool ListsHost(X509& certificate, const std::string& host) {
-  return 1 == (IsIpAddress(host) ? X509_check_ip_asc(&certificate, host.c_str(), 0)
-                                 : X509_check_host(&certificate, host.data(), host.size(),
-                                                   X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr));
+  return 1 == (net::IsIpAddress(host)
+                   ? X509_check_ip_asc(&certificate, host.c_str(), 0)
+                   : X509_check_host(&certificate, host.data(), host.size(),
+                                     X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr));
 }
 
 std::string GetSubjectAttribute(const X509& certificate, int id) {
@@ -163,7 +164,7 @@ bool IsSignedBy(X509& certificate, const X509& authority) {
 }
 
 Result<CertificateChain> ParseCertificates(std::string_view pem_text) {
-  const OpenSslPointer<BIO> bio(
+  const net::OpenSslPointer<BIO> bio(
       BIO_new_mem_buf(pem_text.data(), static_cast<int>(pem_text.size())));
   CertificateChain chain;
   // Without this callback, an encrypted block would prompt for a password.
@@ -171,20 +172,20 @@ Result<CertificateChain> ParseCertificates(std::string_view pem_text) {
   while (X509* certificate = PEM_read_bio_X509(bio.get(), nullptr, refuse_password, nullptr)) {
     chain.emplace_back(certificate);
   }
-  const std::string reason = TakeOpenSslError();
+  const std::string reason = net::TakeOpenSslError();
   if (!chain.empty()) return chain;
   return MakeError(StatusCode::kInvalidArgument, "expected a PEM certificate: {}", reason);
 }
 
-Result<OpenSslPointer<X509>> ReadCertificate(const fs::path& path) {
+Result<net::OpenSslPointer<X509>> ReadCertificate(const fs::path& path) {
   return ReadPemFile(path, "certificate", PEM_read_bio_X509);
 }
 
-Result<OpenSslPointer<EVP_PKEY>> ReadPrivateKey(const fs::path& path) {
+Result<net::OpenSslPointer<EVP_PKEY>> ReadPrivateKey(const fs::path& path) {
   return ReadPemFile(path, "private key", PEM_read_bio_PrivateKey);
 }
 
-Result<OpenSslPointer<EVP_PKEY>> ReadPublicKey(const fs::path& path) {
+Result<net::OpenSslPointer<EVP_PKEY>> ReadPublicKey(const fs::path& path) {
   return ReadPemFile(path, "public key", PEM_read_bio_PUBKEY);
 }
 
@@ -194,7 +195,7 @@ Result<CertifiedKey> ReadCertifiedKey(const fs::path& certificate_file, const fs
   CODEDLM_ASSIGN_OR_RETURN(result.key, ReadPrivateKey(key_file));
   if (X509_check_private_key(result.certificate.get(), result.key.get()) != 1) {
     return MakeError(StatusCode::kInvalidArgument, "{} is not the key of {}: {}", key_file.string(),
-                     certificate_file.string(), TakeOpenSslError());
+                     certificate_file.string(), net::TakeOpenSslError());
   }
   return result;
 }
@@ -225,4 +226,4 @@ Status WriteCertifiedKey(const CertifiedKey& certified_key, const fs::path& cert
   return WriteCertificate(*certified_key.certificate, certificate_file);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

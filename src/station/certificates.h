@@ -9,15 +9,15 @@
 #include "base/status.h"
 #include "net/tls_context.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // A P-256 key and its certificate.
 struct CertifiedKey {
-  OpenSslPointer<X509> certificate;
-  OpenSslPointer<EVP_PKEY> key;
+  net::OpenSslPointer<X509> certificate;
+  net::OpenSslPointer<EVP_PKEY> key;
 };
 
-OpenSslPointer<EVP_PKEY> GenerateKey();
+net::OpenSslPointer<EVP_PKEY> GenerateKey();
 
 struct CertificateProfile {
   std::string common_name;   // At most 64 characters, as is `board_serial`.
@@ -31,20 +31,20 @@ struct CertificateProfile {
 };
 
 // Certifies the public part of `key`. Without an `issuer`, the certificate is self-signed.
-OpenSslPointer<X509> CreateCertificate(const CertificateProfile& profile, EVP_PKEY& key,
-                                       const CertifiedKey* issuer);
+net::OpenSslPointer<X509> CreateCertificate(const CertificateProfile& profile, EVP_PKEY& key,
+                                            const CertifiedKey* issuer);
 
 // Returns a new self-signed CA for the nodes of one role.
-CertifiedKey CreateAuthority(NodeRole role);
+CertifiedKey CreateAuthority(net::NodeRole role);
 
 // Certifies `key` for a node. A device's certificate is a TLS client certificate and ignores
 // `host`. A coordinator's is also a server certificate for `host`, which must satisfy IsValidHost,
 // and for the loopback names.
-OpenSslPointer<X509> CertifyNodeKey(const CertifiedKey& authority, EVP_PKEY& key, NodeRole role,
-                                    const PeerIdentity& identity, const std::string& host,
-                                    const std::string& board_serial);
+net::OpenSslPointer<X509> CertifyNodeKey(const CertifiedKey& authority, EVP_PKEY& key,
+                                         net::NodeRole role, const PeerIdentity& identity,
+                                         const std::string& host, const std::string& board_serial);
 // The same, for a new key.
-CertifiedKey IssueCertificate(const CertifiedKey& authority, NodeRole role,
+CertifiedKey IssueCertificate(const CertifiedKey& authority, net::NodeRole role,
                               const PeerIdentity& identity, const std::string& host);
 
 // Returns "IP:`host`" or "DNS:`host`".
@@ -57,13 +57,13 @@ int64_t GetExpiryUnixSeconds(const X509& certificate);
 std::string GetKeyFingerprint(const X509& certificate);
 bool IsSignedBy(X509& certificate, const X509& authority);
 
-using CertificateChain = std::vector<OpenSslPointer<X509>>;  // The subject, then its issuers.
+using CertificateChain = std::vector<net::OpenSslPointer<X509>>;  // The subject, then its issuers.
 
 // Returns the one or more certificates in `pem_text`.
 Result<CertificateChain> ParseCertificates(std::string_view pem_text);
-Result<OpenSslPointer<X509>> ReadCertificate(const std::filesystem::path& path);
-Result<OpenSslPointer<EVP_PKEY>> ReadPrivateKey(const std::filesystem::path& path);
-Result<OpenSslPointer<EVP_PKEY>> ReadPublicKey(const std::filesystem::path& path);
+Result<net::OpenSslPointer<X509>> ReadCertificate(const std::filesystem::path& path);
+Result<net::OpenSslPointer<EVP_PKEY>> ReadPrivateKey(const std::filesystem::path& path);
+Result<net::OpenSslPointer<EVP_PKEY>> ReadPublicKey(const std::filesystem::path& path);
 // Fails unless the key belongs to the certificate.
 Result<CertifiedKey> ReadCertifiedKey(const std::filesystem::path& certificate_file,
                                       const std::filesystem::path& key_file);
@@ -77,4 +77,4 @@ Status WriteCertifiedKey(const CertifiedKey& certified_key,
                          const std::filesystem::path& certificate_file,
                          const std::filesystem::path& key_file);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -2,7 +2,7 @@
 
 #include "station/config_parser.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 Result<CoordinatorConfig> LoadCoordinatorConfig(const std::filesystem::path& path) {
   CODEDLM_ASSIGN_OR_RETURN(const toml::table table, ReadTomlFile(path));
@@ -14,4 +14,4 @@ Result<DeviceConfig> LoadDeviceConfig(const std::filesystem::path& path) {
   return ParseDeviceConfig(table, path, FileAccess::kReadCredentials);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -11,8 +11,9 @@
 #include "base/status.h"
 #include "net/endpoint.h"
 #include "net/tls_context.h"
+#include "station/defaults/config_defaults.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // Node configuration. docs/configuration.md describes the files. Each member has the name of its
 // TOML key, with "_seconds" appended for a duration. Loaded paths are absolute.
@@ -44,7 +45,7 @@ struct CoordinatorConfig {
   std::filesystem::path model_directory;
   std::filesystem::path data_directory;  // May not exist yet. Holds no credentials.
 
-  TlsCredentials credentials;
+  net::TlsCredentials credentials;
   Digest station_secret{};  // From station_secret_file; the same on every coordinator.
   std::string api_key;      // From api_key_file: the initial, administrative key.
   // The default is false if listen_address is a loopback address, and true otherwise.
@@ -76,10 +77,10 @@ struct CoordinatorConfig {
   uint32_t busy_poll_microseconds = 0;
   uint64_t device_memory_bytes = kDefaultMemoryBytes;
   std::optional<uint64_t> resident_cache_bytes;  // The default follows from memory_bytes.
-  uint64_t repair_bytes_per_second = 8'000'000;
+  uint64_t repair_bytes_per_second = kDefaultRepairBytesPerSecond;
 
-  uint32_t min_jobs_per_owner = 1;
-  uint32_t max_jobs_per_owner = 32;
+  uint32_t min_jobs_per_owner = kDefaultMinJobsPerOwner;
+  uint32_t max_jobs_per_owner = kDefaultMaxJobsPerOwner;
   uint32_t max_queued_requests = 1000;
   std::chrono::seconds refusal_timeout{120};
   std::chrono::seconds request_retention{24 * 3600};
@@ -90,17 +91,17 @@ struct CoordinatorConfig {
   std::filesystem::path registry_file;
   // Peer stations (docs/fleet.md), in addition to those of the cooperative.
   std::filesystem::path fleet_file;
-  uint32_t min_local_job_count = 1;
-  uint32_t max_hosting_job_count = 16;
+  uint32_t min_local_job_count = kDefaultMinLocalJobCount;
+  uint32_t max_hosting_job_count = kDefaultMaxHostingJobCount;
 
   const CoordinatorAddress& GetOwnAddress() const { return coordinators[id]; }
 };
 
 struct DeviceConfig {
-  uint32_t id = 0;                       // The slot, which the certificate must name.
-  std::vector<Endpoint> coordinators;    // By id: each host and device_port.
-  std::filesystem::path data_directory;  // May not exist yet. Holds no credentials.
-  TlsCredentials credentials;
+  uint32_t id = 0;                          // The slot, which the certificate must name.
+  std::vector<net::Endpoint> coordinators;  // By id: each host and device_port.
+  std::filesystem::path data_directory;     // May not exist yet. Holds no credentials.
+  net::TlsCredentials credentials;
   uint32_t thread_count = 1;  // The default is the number of CPUs that the process may run on.
   uint64_t memory_bytes = kDefaultMemoryBytes;
   uint32_t busy_poll_microseconds = 0;  // As in CoordinatorConfig.
@@ -110,4 +111,4 @@ struct DeviceConfig {
 Result<CoordinatorConfig> LoadCoordinatorConfig(const std::filesystem::path& path);
 Result<DeviceConfig> LoadDeviceConfig(const std::filesystem::path& path);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

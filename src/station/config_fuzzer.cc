@@ -3,11 +3,12 @@
 #include "station/config_parser.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using codedlm::FileAccess;
-  const auto table = codedlm::ParseToml(codedlm::ViewText({data, size}), "/node.toml");
+  using codedlm::station::FileAccess;
+  const auto table = codedlm::station::ParseToml(codedlm::ViewText({data, size}), "/node.toml");
   if (!table.IsOk()) return 0;
   const auto coordinator = ParseCoordinatorConfig(*table, "/node.toml", FileAccess::kNone);
-  CODEDLM_CHECK(!coordinator.IsOk() || codedlm::IsValidHost(coordinator->GetOwnAddress().host));
+  CODEDLM_CHECK(!coordinator.IsOk() ||
+                codedlm::net::IsValidHost(coordinator->GetOwnAddress().host));
   const auto device = ParseDeviceConfig(*table, "/node.toml", FileAccess::kNone);
   CODEDLM_CHECK(!device.IsOk() || !device->coordinators.empty());
   return 0;

@@ -8,7 +8,7 @@
 #include "protocol/frames.h"
 #include "station/certificates.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 namespace fs = std::filesystem;
@@ -37,7 +37,7 @@ fs::path ReadPathWithDefault(TomlReader& reader, std::string_view key, const fs:
 template <typename Config>
 void ReadNodeKeys(TomlReader& reader, const fs::path& path, Config& config) {
   reader.ReadPath("data_directory", config.data_directory, Presence::kRequired);
-  TlsCredentials& credentials = config.credentials;
+  net::TlsCredentials& credentials = config.credentials;
   credentials.certificate_file =
       ReadPathWithDefault(reader, "certificate_file", path, kCertificateFileName);
   credentials.key_file = ReadPathWithDefault(reader, "key_file", path, kKeyFileName);
@@ -50,13 +50,13 @@ void ReadNodeKeys(TomlReader& reader, const fs::path& path, Config& config) {
 }
 
 // Checks that the certificate names this node and, for a coordinator, its host.
-void CheckCertificate(TomlReader& reader, const fs::path& certificate_file, NodeRole role,
+void CheckCertificate(TomlReader& reader, const fs::path& certificate_file, net::NodeRole role,
                       uint32_t id, const std::string& host) {
   const auto certificate = ReadCertificate(certificate_file);
   if (!certificate.IsOk()) {
     return reader.RejectValue("certificate_file", certificate.GetStatus().GetMessage());
   }
-  const std::optional<PeerIdentity> identity = ReadPeerIdentity(**certificate, role);
+  const std::optional<PeerIdentity> identity = net::ReadPeerIdentity(**certificate, role);
   if (!identity || identity->index != id) {
     reader.RejectValue(
         "id", fmt::format("{} is the certificate of another node", certificate_file.string()));
@@ -68,10 +68,10 @@ void CheckCertificate(TomlReader& reader, const fs::path& certificate_file, Node
 
 void ReadListenerKeys(TomlReader& reader, CoordinatorConfig& config) {
   reader.ReadString("listen_address", config.listen_address);
-  if (!IsIpAddress(config.listen_address)) {
+  if (!net::IsIpAddress(config.listen_address)) {
     reader.RejectValue("listen_address", "expected an IP address");
   }
-  config.use_https = !IsLoopbackHost(config.listen_address);
+  config.use_https = !net::IsLoopbackHost(config.listen_address);
   reader.ReadBoolean("use_multicast", config.use_multicast);
   reader.ReadBoolean("use_relays", config.use_relays);
   reader.ReadBoolean("use_https", config.use_https);
@@ -139,7 +139,7 @@ void ReadApiKey(TomlReader& reader, const fs::path& file, std::string& api_key) 
 
 void ReadHost(TomlReader& reader, std::string& host) {
   reader.ReadString("host", host, Presence::kRequired);
-  if (!IsValidHost(host)) {
+  if (!net::IsValidHost(host)) {
     reader.RejectValue("host", kHostRule);
   }
 }
@@ -155,13 +155,13 @@ std::vector<CoordinatorAddress> ReadCoordinatorAddresses(TomlReader& reader) {
     CoordinatorAddress& address = addresses.emplace_back();
     ReadHost(element, address.host);
     element.ReadString("fleet_host", address.fleet_host);
-    if (!address.fleet_host.empty() && !IsValidHost(address.fleet_host)) {
+    if (!address.fleet_host.empty() && !net::IsValidHost(address.fleet_host)) {
       element.RejectValue("fleet_host", kHostRule);
     }
     element.ReadInteger("fleet_port", address.fleet_port, 1, kMaxPort);
     for (const PortKey& key : kPortKeys) {
       element.ReadInteger(key.name, address.*key.member, 1, kMaxPort);
-      const std::string endpoint = FormatEndpoint({address.host, address.*key.member});
+      const std::string endpoint = net::FormatEndpoint({address.host, address.*key.member});
       if (!endpoints.insert(endpoint).second) {
         element.RejectValue(key.name, fmt::format("{} is used twice", endpoint));
       }
@@ -172,10 +172,11 @@ std::vector<CoordinatorAddress> ReadCoordinatorAddresses(TomlReader& reader) {
 
 void ReadCodeParameters(TomlReader& reader, uint32_t& device_count, uint32_t& data_shard_count,
                         uint32_t& max_faulty_count) {
-  reader.ReadInteger("device_count", device_count, 1, kMaxDeviceCount);
-  reader.ReadInteger("data_shard_count", data_shard_count, 1, kMaxDeviceCount);
-  reader.ReadInteger("max_faulty_count", max_faulty_count, 0, kMaxDeviceCount);
-  const Result<Code> code = Code::Create(device_count, data_shard_count, max_faulty_count);
+  reader.ReadInteger("device_count", device_count, 1, coding::kMaxDeviceCount);
+  reader.ReadInteger("data_shard_count", data_shard_count, 1, coding::kMaxDeviceCount);
+  reader.ReadInteger("max_faulty_count", max_faulty_count, 0, coding::kMaxDeviceCount);
+  const Result<coding::Code> code =
+      coding::Code::Create(device_count, data_shard_count, max_faulty_count);
   if (!code.IsOk()) reader.RejectValue("device_count", code.GetStatus().GetMessage());
 }
 
@@ -226,8 +227,8 @@ Result<CoordinatorConfig> ParseCoordinatorConfig(const toml::table& table, const
   }
   CODEDLM_RETURN_IF_ERROR(reader.FinishReading());
   if (access == FileAccess::kReadCredentials) {
-    CheckCertificate(reader, config.credentials.certificate_file, NodeRole::kCoordinator, config.id,
-                     config.GetOwnAddress().host);
+    CheckCertificate(reader, config.credentials.certificate_file, net::NodeRole::kCoordinator,
+                     config.id, config.GetOwnAddress().host);
     config.has_https_chain = fs::exists(config.directory / kHttpsChainFileName);
     ReadStationSecret(reader, secret_file, config.station_secret);
     ReadApiKey(reader, api_key_file, config.api_key);
@@ -241,21 +242,22 @@ Result<DeviceConfig> ParseDeviceConfig(const toml::table& table, const fs::path&
   TomlReader reader(table, path);
   DeviceConfig config;
   ReadVersion(reader);
-  reader.ReadInteger("id", config.id, 0, kMaxDeviceCount - 1, Presence::kRequired);
+  reader.ReadInteger("id", config.id, 0, coding::kMaxDeviceCount - 1, Presence::kRequired);
   for (const char* key : kRemovedDeviceKeys) reader.IgnoreKey(key);
   ReadNodeKeys(reader, path, config);
   reader.ReadTableArray("coordinators", kMaxCoordinatorCount, [&](TomlReader& element) {
-    Endpoint endpoint{.port = CoordinatorAddress().device_port};
+    net::Endpoint endpoint{.port = CoordinatorAddress().device_port};
     ReadHost(element, endpoint.host);
     element.ReadInteger("device_port", endpoint.port, 1, kMaxPort);
     config.coordinators.push_back(endpoint);
   });
   CODEDLM_RETURN_IF_ERROR(reader.FinishReading());
   if (access == FileAccess::kReadCredentials) {
-    CheckCertificate(reader, config.credentials.certificate_file, NodeRole::kDevice, config.id, "");
+    CheckCertificate(reader, config.credentials.certificate_file, net::NodeRole::kDevice, config.id,
+                     "");
     CODEDLM_RETURN_IF_ERROR(reader.FinishReading());
   }
   return config;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

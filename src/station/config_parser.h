@@ -5,7 +5,7 @@
 #include "station/config.h"
 #include "station/toml_reader.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // The keys of the configuration files, for the code that reads and writes them.
 
@@ -56,4 +56,4 @@ Result<CoordinatorConfig> ParseCoordinatorConfig(const toml::table& table,
 Result<DeviceConfig> ParseDeviceConfig(const toml::table& table, const std::filesystem::path& path,
                                        FileAccess access);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -8,17 +8,17 @@
 #include "base/thread_pool.h"
 #include "station/enrollment.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
 constexpr std::string_view kRequiredKeys =
     "version = 1\nid = 0\nmodel_directory = \"../model\"\ndata_directory = \"/data\"\n";
 constexpr std::string_view kOneCoordinator = "[[coordinators]]\nhost = \"pi-0\"\n";
 
-class ConfigTest : public testing::Test {
+class ConfigTest : public ::testing::Test {
  protected:
   ConfigTest() {
     InitOptions options;
@@ -39,7 +39,7 @@ class ConfigTest : public testing::Test {
 
   TemporaryDirectory directory;
   StationDirectory station{directory.GetPath()};
-  fs::path path = station.GetConfigFile({NodeRole::kCoordinator, 0});
+  fs::path path = station.GetConfigFile({net::NodeRole::kCoordinator, 0});
 };
 
 TEST_F(ConfigTest, AppliesDefaultsAndResolvesPathsAgainstTheFile) {
@@ -50,7 +50,7 @@ TEST_F(ConfigTest, AppliesDefaultsAndResolvesPathsAgainstTheFile) {
   EXPECT_EQ(config.thread_count, GetAvailableCpuCount());
   EXPECT_EQ(config.resident_cache_bytes, std::nullopt);
   EXPECT_EQ(config.etcd_executable, "etcd");
-  EXPECT_THAT(config.api_key, testing::MatchesRegex("sk-[0-9a-f]{64}"));
+  EXPECT_THAT(config.api_key, ::testing::MatchesRegex("sk-[0-9a-f]{64}"));
   EXPECT_NE(config.station_secret, Digest());
 }
 
@@ -126,16 +126,16 @@ TEST_F(ConfigTest, RefusesOtherVersionsInvalidTomlAndOversizedFiles) {
 }
 
 TEST_F(ConfigTest, ADeviceRefusesTheCertificateOfAnotherSlot) {
-  const fs::path device_file = station.GetConfigFile({NodeRole::kDevice, 3});
+  const fs::path device_file = station.GetConfigFile({net::NodeRole::kDevice, 3});
   const DeviceConfig config = *LoadDeviceConfig(device_file);
   EXPECT_EQ(config.id, 3);
   EXPECT_THAT(config.coordinators,
-              testing::ElementsAre(Endpoint{"pi-0", 7401}, Endpoint{"pi-1", 7401}));
-  fs::copy_file(station.GetNodeDirectory({NodeRole::kDevice, 4}) / "certificate.pem",
+              ::testing::ElementsAre(net::Endpoint{"pi-0", 7401}, net::Endpoint{"pi-1", 7401}));
+  fs::copy_file(station.GetNodeDirectory({net::NodeRole::kDevice, 4}) / "certificate.pem",
                 config.credentials.certificate_file, fs::copy_options::overwrite_existing);
   EXPECT_THAT(LoadDeviceConfig(device_file).GetStatus().GetMessage(),
               HasSubstr("is the certificate of another node"));
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -11,7 +11,7 @@
 #include "base/random.h"
 #include "net/endpoint.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 constexpr int kMaxCooperativeNameLength = 48;
@@ -21,8 +21,8 @@ constexpr std::chrono::seconds kClockTolerance = std::chrono::days(1);
 // Returns the subtree of a name constraint in OpenSSL's syntax.
 Result<std::string> FormatSubtree(const std::string& name) {
   namespace ip = boost::asio::ip;
-  const bool is_address = IsIpAddress(name);
-  if (!is_address && IsValidHost(name)) return "DNS:" + name;
+  const bool is_address = net::IsIpAddress(name);
+  if (!is_address && net::IsValidHost(name)) return "DNS:" + name;
   boost::system::error_code error;
   const ip::network_v4 ipv4 = ip::make_network_v4(is_address ? name + "/32" : name, error);
   if (!error)
@@ -66,7 +66,7 @@ Result<CertifiedKey> CreateRootAuthority(const std::string& name,
                           MBSTRING_UTF8, B_ASN1_UTF8STRING, 1, kMaxCooperativeNameLength) < 0) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the cooperative's name must be 1 to {} characters of UTF-8: {}",
-                     kMaxCooperativeNameLength, TakeOpenSslError());
+                     kMaxCooperativeNameLength, net::TakeOpenSslError());
   }
   CODEDLM_ASSIGN_OR_RETURN(const std::string constraints, FormatNameConstraints(permitted_names));
   std::array<uint8_t, 4> suffix{};
@@ -96,7 +96,8 @@ Result<std::string> IssueHttpsChain(const CertifiedKey& root, const CertifiedKey
                                {NID_key_usage, "critical,digitalSignature"},
                                {NID_ext_key_usage, "serverAuth"},
                                {NID_subject_alt_name, FormatAlternativeName(host)}};
-  const OpenSslPointer<X509> server = CreateCertificate(server_profile, key, &station_authority);
+  const net::OpenSslPointer<X509> server =
+      CreateCertificate(server_profile, key, &station_authority);
   std::string chain =
       FormatCertificate(*server) +
       FormatCertificate(*CreateCertificate(issuer_profile, *station_authority.key, &root));
@@ -106,14 +107,14 @@ Result<std::string> IssueHttpsChain(const CertifiedKey& root, const CertifiedKey
       "host {} is outside the networks and domains of `codedlm cooperative init --permit`", host));
 }
 
-Result<OpenSslPointer<X509>> VerifyHttpsChain(std::string_view pem_chain, const X509& certificate,
-                                              X509& authority) {
+Result<net::OpenSslPointer<X509>> VerifyHttpsChain(std::string_view pem_chain,
+                                                   const X509& certificate, X509& authority) {
   CODEDLM_ASSIGN_OR_RETURN(CertificateChain chain, ParseCertificates(pem_chain));
   if (GetKeyFingerprint(*chain[0]) != GetKeyFingerprint(certificate)) {
     return MakeError(StatusCode::kInvalidArgument, "the HTTPS certificate is for another key");
   }
-  const OpenSslPointer<X509_STORE> store(X509_STORE_new());
-  const OpenSslPointer<X509_STORE_CTX> context(X509_STORE_CTX_new());
+  const net::OpenSslPointer<X509_STORE> store(X509_STORE_new());
+  const net::OpenSslPointer<X509_STORE_CTX> context(X509_STORE_CTX_new());
   STACK_OF(X509)* issuers = sk_X509_new_null();
   sk_X509_push(issuers, chain.back().get());
   CODEDLM_CHECK(X509_STORE_add_cert(store.get(), &authority) == 1 &&
@@ -127,4 +128,4 @@ Result<OpenSslPointer<X509>> VerifyHttpsChain(std::string_view pem_chain, const 
                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get())));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

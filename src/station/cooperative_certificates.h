@@ -6,7 +6,7 @@
 
 #include "station/certificates.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 inline constexpr std::chrono::days kRootLifetime{3653};
 // Below the 398 days that browsers long allowed public roots, and iOS's 825 days for private ones.
@@ -25,7 +25,7 @@ Result<std::string> IssueHttpsChain(const CertifiedKey& root, const CertifiedKey
 
 // Checks that `pem_chain` leads from the key of `certificate` to `authority`, at any time, and
 // returns the chain's first certificate.
-Result<OpenSslPointer<X509>> VerifyHttpsChain(std::string_view pem_chain, const X509& certificate,
-                                              X509& authority);
+Result<net::OpenSslPointer<X509>> VerifyHttpsChain(std::string_view pem_chain,
+                                                   const X509& certificate, X509& authority);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

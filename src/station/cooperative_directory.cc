@@ -4,7 +4,7 @@
 #include "station/config_parser.h"
 #include "station/cooperative_certificates.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 namespace fs = std::filesystem;
@@ -35,7 +35,7 @@ Result<CooperativeDirectory> CooperativeDirectory::Create(const fs::path& path,
   }
   CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey root,
                            CreateRootAuthority(options.name, options.permitted_names));
-  const OpenSslPointer<EVP_PKEY> signing_key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
+  const net::OpenSslPointer<EVP_PKEY> signing_key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
   CODEDLM_CHECK(signing_key != nullptr);
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(directory.GetRootKeyFile().parent_path()));
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory.GetStationsDirectory()));
@@ -79,8 +79,8 @@ std::map<std::string, StationDirectory> CooperativeDirectory::ListStations() con
 
 Status CooperativeDirectory::CheckHostPermitted(const std::string& host) const {
   CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey root, ReadRoot());
-  const CertifiedKey trial_authority = CreateAuthority(NodeRole::kCoordinator);
+  const CertifiedKey trial_authority = CreateAuthority(net::NodeRole::kCoordinator);
   return IssueHttpsChain(root, trial_authority, *GenerateKey(), host).GetStatus();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -8,7 +8,7 @@
 
 #include "station/station_directory.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 struct CooperativeOptions {
   std::string name = "codedlm";  // Phones show it in their list of trusted roots.
@@ -54,4 +54,4 @@ class CooperativeDirectory {
   std::filesystem::path path_;  // Absolute.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::station

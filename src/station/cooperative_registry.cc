@@ -8,12 +8,13 @@
 #include "station/certificates.h"
 #include "station/fleet_config.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
-Result<Registry> ReadRegistry(const std::filesystem::path& public_key_file,
-                              const std::filesystem::path& registry_file) {
-  CODEDLM_ASSIGN_OR_RETURN(OpenSslPointer<EVP_PKEY> public_key, ReadPublicKey(public_key_file));
-  Registry registry(std::move(public_key));
+Result<cooperative::Registry> ReadRegistry(const std::filesystem::path& public_key_file,
+                                           const std::filesystem::path& registry_file) {
+  CODEDLM_ASSIGN_OR_RETURN(net::OpenSslPointer<EVP_PKEY> public_key,
+                           ReadPublicKey(public_key_file));
+  cooperative::Registry registry(std::move(public_key));
   if (std::filesystem::exists(registry_file)) {
     CODEDLM_RETURN_IF_ERROR(registry.MergeFile(registry_file));
   }
@@ -21,7 +22,8 @@ Result<Registry> ReadRegistry(const std::filesystem::path& public_key_file,
 }
 
 CooperativeRegistry::CooperativeRegistry(CooperativeDirectory directory, File lock,
-                                         OpenSslPointer<EVP_PKEY> signing_key, Registry registry)
+                                         net::OpenSslPointer<EVP_PKEY> signing_key,
+                                         cooperative::Registry registry)
     : directory_(std::move(directory)),
       lock_(std::move(lock)),
       signing_key_(std::move(signing_key)),
@@ -36,7 +38,7 @@ Result<CooperativeRegistry> CooperativeRegistry::Open(const CooperativeDirectory
     return MakeError(StatusCode::kInvalidArgument, "{} is not an Ed25519 key",
                      directory.GetSigningKeyFile().string());
   }
-  CODEDLM_ASSIGN_OR_RETURN(Registry registry,
+  CODEDLM_ASSIGN_OR_RETURN(cooperative::Registry registry,
                            ReadRegistry(directory.GetPublicKeyFile(), directory.GetRegistryFile()));
   return CooperativeRegistry(directory, std::move(lock), std::move(signing_key),
                              std::move(registry));
@@ -49,7 +51,7 @@ Status CooperativeRegistry::SaveChanges() {
   return {};
 }
 
-Status CooperativeRegistry::SignRecord(RegistryRecord record) {
+Status CooperativeRegistry::SignRecord(cooperative::RegistryRecord record) {
   return registry_.SignRecord(*signing_key_, std::move(record), std::time(nullptr));
 }
 
@@ -61,15 +63,16 @@ Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
                      station.GetPath().string(), kStationNameRule);
   }
   CODEDLM_ASSIGN_OR_RETURN(const auto authority,
-                           ReadCertificate(station.GetCaFile(NodeRole::kCoordinator)));
-  RegistryRecord record{.name = std::string(kStationRecordPrefix) + name,
-                        .coordinator_ca = FormatCertificate(*authority)};
+                           ReadCertificate(station.GetCaFile(net::NodeRole::kCoordinator)));
+  cooperative::RegistryRecord record{.name = std::string(cooperative::kStationRecordPrefix) + name,
+                                     .coordinator_ca = FormatCertificate(*authority)};
   for (const CoordinatorAddress& address : spec.coordinators) {
     record.coordinators.push_back(
         {address.fleet_host.empty() ? address.host : address.fleet_host, address.fleet_port});
   }
   size_t other_count = 0;
-  for (const RegistryRecord& known : registry_.ListRecords(kStationRecordPrefix)) {
+  for (const cooperative::RegistryRecord& known :
+       registry_.ListRecords(cooperative::kStationRecordPrefix)) {
     const bool has_same_ca = known.coordinator_ca == record.coordinator_ca;
     if (known.name == record.name && has_same_ca && known.is_revoked) {
       return MakeError(StatusCode::kConflict, "station {} was removed from the cooperative", name);
@@ -90,7 +93,8 @@ Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
 }
 
 Status CooperativeRegistry::RemoveStation(const std::string& name) {
-  const RegistryRecord* known = registry_.FindRecord(kStationRecordPrefix, name);
+  const cooperative::RegistryRecord* known =
+      registry_.FindRecord(cooperative::kStationRecordPrefix, name);
   if (known == nullptr) {
     return MakeError(StatusCode::kNotFound, "the cooperative has no station {}", name);
   }
@@ -99,27 +103,32 @@ Status CooperativeRegistry::RemoveStation(const std::string& name) {
       {.name = known->name, .is_revoked = true, .coordinator_ca = known->coordinator_ca});
 }
 
-std::map<std::string, std::vector<RegistryRecord>> CooperativeRegistry::GroupKeysByName() const {
-  std::map<std::string, std::vector<RegistryRecord>> groups;
-  for (const RegistryRecord& record : registry_.ListRecords(kKeyRecordPrefix)) {
-    groups[FoldName(GetMemberName(record.GetSubject()))].push_back(record);
+std::map<std::string, std::vector<cooperative::RegistryRecord>>
+CooperativeRegistry::GroupKeysByName() const {
+  std::map<std::string, std::vector<cooperative::RegistryRecord>> groups;
+  for (const cooperative::RegistryRecord& record :
+       registry_.ListRecords(cooperative::kKeyRecordPrefix)) {
+    groups[cooperative::FoldName(cooperative::GetMemberName(record.GetSubject()))].push_back(
+        record);
   }
   return groups;
 }
 
 Result<std::string> CooperativeRegistry::AddMember(const std::string& name) {
-  std::string user = DrawMemberUser(name);
-  while (registry_.FindRecord(kKeyRecordPrefix, user) != nullptr) user = DrawMemberUser(name);
-  CODEDLM_RETURN_IF_ERROR(SignRecord({.name = std::string(kKeyRecordPrefix) + user}));
+  std::string user = cooperative::DrawMemberUser(name);
+  while (registry_.FindRecord(cooperative::kKeyRecordPrefix, user) != nullptr)
+    user = cooperative::DrawMemberUser(name);
+  CODEDLM_RETURN_IF_ERROR(SignRecord({.name = std::string(cooperative::kKeyRecordPrefix) + user}));
   return user;
 }
 
 Status CooperativeRegistry::RevokeKey(const std::string& user) {
-  return SignRecord({.name = std::string(kKeyRecordPrefix) + user, .is_revoked = true});
+  return SignRecord(
+      {.name = std::string(cooperative::kKeyRecordPrefix) + user, .is_revoked = true});
 }
 
 std::string CooperativeRegistry::GetKey(const std::string& user) const {
-  return IssueMemberKey(*signing_key_, user);
+  return cooperative::IssueMemberKey(*signing_key_, user);
 }
 
 Status UpdateStationRecord(const StationDirectory& station, const StationSpec& spec) {
@@ -130,4 +139,4 @@ Status UpdateStationRecord(const StationDirectory& station, const StationSpec& s
   return cooperative.SaveChanges();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

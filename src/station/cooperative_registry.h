@@ -8,11 +8,11 @@
 #include "net/openssl_pointer.h"
 #include "station/cooperative_directory.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // Returns the records of `registry_file`, or none if that does not exist.
-Result<Registry> ReadRegistry(const std::filesystem::path& public_key_file,
-                              const std::filesystem::path& registry_file);
+Result<cooperative::Registry> ReadRegistry(const std::filesystem::path& public_key_file,
+                                           const std::filesystem::path& registry_file);
 
 // The registry in a cooperative's directory, with the key that signs its records. It locks the
 // directory against other commands. Changes last once SaveChanges has returned.
@@ -21,7 +21,7 @@ class CooperativeRegistry {
   static Result<CooperativeRegistry> Open(const CooperativeDirectory& directory);
 
   const CooperativeDirectory& GetDirectory() const { return directory_; }
-  Registry& GetRegistry() { return registry_; }
+  cooperative::Registry& GetRegistry() { return registry_; }
   Status SaveChanges();
 
   // Adds `station`, or updates its CA and addresses. Fails if it was removed.
@@ -29,7 +29,7 @@ class CooperativeRegistry {
   Status RemoveStation(const std::string& name);
 
   // Returns the key records, revoked or not, of each person, by FoldName of the person's name.
-  std::map<std::string, std::vector<RegistryRecord>> GroupKeysByName() const;
+  std::map<std::string, std::vector<cooperative::RegistryRecord>> GroupKeysByName() const;
   // Returns the user of a new key.
   Result<std::string> AddMember(const std::string& name);
   Status RevokeKey(const std::string& user);
@@ -37,17 +37,17 @@ class CooperativeRegistry {
 
  private:
   CooperativeRegistry(CooperativeDirectory directory, File lock,
-                      OpenSslPointer<EVP_PKEY> signing_key, Registry registry);
-  Status SignRecord(RegistryRecord record);
+                      net::OpenSslPointer<EVP_PKEY> signing_key, cooperative::Registry registry);
+  Status SignRecord(cooperative::RegistryRecord record);
 
   CooperativeDirectory directory_;
   File lock_;
-  OpenSslPointer<EVP_PKEY> signing_key_;
-  Registry registry_;
-  RegistrySummary saved_summary_;
+  net::OpenSslPointer<EVP_PKEY> signing_key_;
+  cooperative::Registry registry_;
+  cooperative::RegistrySummary saved_summary_;
 };
 
 // Enters `station` into the registry of its cooperative, if it belongs to one.
 Status UpdateStationRecord(const StationDirectory& station, const StationSpec& spec);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -2,7 +2,7 @@
 
 #include "coding/code.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 std::string GetPackagedDirectory(std::string_view name) {
@@ -25,7 +25,8 @@ Result<std::string> InitializeStation(const StationDirectory& directory, InitOpt
   }
   StationSpec& spec = options.spec;
   CODEDLM_RETURN_IF_ERROR(
-      Code::Create(spec.device_count, spec.data_shard_count, spec.max_faulty_count).GetStatus());
+      coding::Code::Create(spec.device_count, spec.data_shard_count, spec.max_faulty_count)
+          .GetStatus());
   spec.coordinator_options = toml::table{{"data_directory", GetPackagedDirectory("coordinator")},
                                          {"model_directory", GetPackagedDirectory("model")}};
   for (const CoordinatorAddress& address : spec.coordinators) {
@@ -52,7 +53,7 @@ Result<std::string> InitializeStation(const StationDirectory& directory, InitOpt
       "{}Clients need the API key in {} and the CA certificate {}.\n"
       "Back up {}, and keep it off the boards: it can enrol any node.\n",
       report, directory.GetApiKeyFile().string(),
-      directory.GetCaFile(NodeRole::kCoordinator).string(), directory.GetPath().string());
+      directory.GetCaFile(net::NodeRole::kCoordinator).string(), directory.GetPath().string());
 }
 
 Result<std::string> EnrollNodes(const StationDirectory& directory, std::optional<NodeName> node) {
@@ -76,7 +77,7 @@ Result<std::string> EnrollReplacement(const StationDirectory& directory, const N
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation,
                            directory.ReplaceNode(spec, node, stored_generation));
   const std::string consequence =
-      node.role == NodeRole::kDevice
+      node.role == net::NodeRole::kDevice
           ? "When the new board connects, the old one is revoked and the slot's exclusion ends."
           : fmt::format(
                 "Give the new board the host {}, and erase the old one: its key stays valid.",
@@ -85,4 +86,4 @@ Result<std::string> EnrollReplacement(const StationDirectory& directory, const N
                      generation, DescribeInstallation(FormatNodeName(node)), consequence);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -6,7 +6,7 @@
 
 #include "station/station_directory.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // The operations behind `codedlm init`, `enroll` and `replace`. Each returns a report for the
 // operator that says what was written and what to do next.
@@ -31,4 +31,4 @@ Result<std::string> EnrollNodes(const StationDirectory& directory, std::optional
 Result<std::string> EnrollReplacement(const StationDirectory& directory, const NodeName& node,
                                       uint32_t stored_generation = 0);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -6,16 +6,16 @@
 #include "base/temporary_directory.h"
 #include "station/certificates.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
-constexpr NodeName kDevice{NodeRole::kDevice, 3};
-constexpr NodeName kCoordinator{NodeRole::kCoordinator, 1};
+constexpr NodeName kDevice{net::NodeRole::kDevice, 3};
+constexpr NodeName kCoordinator{net::NodeRole::kCoordinator, 1};
 
-class EnrollmentTest : public testing::Test {
+class EnrollmentTest : public ::testing::Test {
  protected:
   EnrollmentTest() {
     options.spec.coordinators = {{.host = "pi-0"}, {.host = "192.0.2.1"}, {.host = "2001:db8::2"}};
@@ -26,7 +26,7 @@ class EnrollmentTest : public testing::Test {
   }
   uint32_t ReadGeneration(const NodeName& node) const {
     const auto certificate = *ReadCertificate(station.GetNodeDirectory(node) / "certificate.pem");
-    return ReadPeerIdentity(*certificate, node.role)->generation;
+    return net::ReadPeerIdentity(*certificate, node.role)->generation;
   }
   std::vector<std::string> ListFiles(const NodeName& node) const {
     std::vector<std::string> names;
@@ -44,12 +44,12 @@ class EnrollmentTest : public testing::Test {
 TEST_F(EnrollmentTest, EachNodeGetsOnlyItsOwnSecretsAndALoadableConfiguration) {
   options.coordinator_options = {"memory_bytes=2e9", "model_directory=/srv/my model"};
   ASSERT_TRUE(InitializeStation(station, options).IsOk());
-  EXPECT_THAT(ListFiles(kDevice), testing::UnorderedElementsAre("device.toml", "certificate.pem",
-                                                                "key.pem", "coordinator-ca.pem"));
+  EXPECT_THAT(ListFiles(kDevice), ::testing::UnorderedElementsAre("device.toml", "certificate.pem",
+                                                                  "key.pem", "coordinator-ca.pem"));
   EXPECT_THAT(ListFiles(kCoordinator),
-              testing::UnorderedElementsAre("coordinator.toml", "certificate.pem", "key.pem",
-                                            "coordinator-ca.pem", "device-ca.pem", "station-secret",
-                                            "api-key"));
+              ::testing::UnorderedElementsAre("coordinator.toml", "certificate.pem", "key.pem",
+                                              "coordinator-ca.pem", "device-ca.pem",
+                                              "station-secret", "api-key"));
   for (const auto& entry : fs::recursive_directory_iterator(station.GetPath())) {
     const std::string name = entry.path().filename();
     if (entry.is_directory() || name.find("key") != std::string::npos || name == "station-secret") {
@@ -57,7 +57,8 @@ TEST_F(EnrollmentTest, EachNodeGetsOnlyItsOwnSecretsAndALoadableConfiguration) {
     }
   }
   for (uint32_t id = 0; id < 3; ++id) {
-    const auto config = *LoadCoordinatorConfig(station.GetConfigFile({NodeRole::kCoordinator, id}));
+    const auto config =
+        *LoadCoordinatorConfig(station.GetConfigFile({net::NodeRole::kCoordinator, id}));
     EXPECT_EQ(config.memory_bytes, 2'000'000'000);
     EXPECT_EQ(config.model_directory, "/srv/my model");
     EXPECT_EQ(config.listen_address, "::");
@@ -68,10 +69,10 @@ TEST_F(EnrollmentTest, EachNodeGetsOnlyItsOwnSecretsAndALoadableConfiguration) {
 TEST_F(EnrollmentTest, InitNeverOverwritesAStation) {
   ASSERT_TRUE(InitializeStation(station, options).IsOk());
   EXPECT_EQ(InitializeStation(station, options).GetStatus().GetCode(), StatusCode::kConflict);
-  const Bytes authority = *ReadFile(station.GetCaFile(NodeRole::kDevice));
+  const Bytes authority = *ReadFile(station.GetCaFile(net::NodeRole::kDevice));
   fs::remove(station.GetSpecFile());
   ASSERT_TRUE(InitializeStation(station, options).IsOk());
-  EXPECT_EQ(*ReadFile(station.GetCaFile(NodeRole::kDevice)), authority);
+  EXPECT_EQ(*ReadFile(station.GetCaFile(net::NodeRole::kDevice)), authority);
 }
 
 TEST_F(EnrollmentTest, InitWritesNothingForInvalidInput) {
@@ -101,7 +102,7 @@ TEST_F(EnrollmentTest, OnlyReplaceAdvancesTheGeneration) {
   ASSERT_TRUE(EnrollReplacement(station, kDevice).IsOk());
   EXPECT_NE(ReadKey(kDevice), first_key);
   EXPECT_EQ(ReadGeneration(kDevice), 1);
-  EXPECT_EQ(ReadGeneration({NodeRole::kDevice, 4}), 0);
+  EXPECT_EQ(ReadGeneration({net::NodeRole::kDevice, 4}), 0);
 
   fs::remove_all(station.GetNodeDirectory(kDevice));
   ASSERT_TRUE(EnrollNodes(station, kDevice).IsOk());
@@ -112,17 +113,18 @@ TEST_F(EnrollmentTest, OnlyReplaceAdvancesTheGeneration) {
 
 TEST_F(EnrollmentTest, EnrollFollowsChangesToTheSpec) {
   ASSERT_TRUE(InitializeStation(station, options).IsOk());
-  EXPECT_THAT(EnrollNodes(station, NodeName{NodeRole::kDevice, 14}).GetStatus().GetMessage(),
+  EXPECT_THAT(EnrollNodes(station, NodeName{net::NodeRole::kDevice, 14}).GetStatus().GetMessage(),
               HasSubstr("has no device 14: the ids are 0 to 13"));
   StationSpec spec = *station.ReadSpec();
   spec.device_count = 15;
   spec.coordinators[1].host = "pi-1";
   ASSERT_TRUE(station.WriteSpec(spec).IsOk());
   ASSERT_TRUE(EnrollNodes(station, std::nullopt).IsOk());
-  EXPECT_EQ(LoadDeviceConfig(station.GetConfigFile({NodeRole::kDevice, 14}))->coordinators[1].host,
-            "pi-1");
+  EXPECT_EQ(
+      LoadDeviceConfig(station.GetConfigFile({net::NodeRole::kDevice, 14}))->coordinators[1].host,
+      "pi-1");
   EXPECT_EQ(LoadCoordinatorConfig(station.GetConfigFile(kCoordinator))->device_count, 15);
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -9,15 +9,15 @@
 #include "station/cooperative_registry.h"
 #include "station/toml_reader.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 constexpr size_t kMaxStationNameLength = 63;
 
 struct FleetEntry {
   std::filesystem::path ca_file;
-  OpenSslPointer<X509> authority;
-  std::vector<Endpoint> coordinators;
+  net::OpenSslPointer<X509> authority;
+  std::vector<net::Endpoint> coordinators;
 };
 
 using FleetEntries = std::map<std::string, FleetEntry>;  // By name.
@@ -34,8 +34,8 @@ void ReadFleetEntry(TomlReader& reader, FleetEntries& entries) {
   reader.ReadString("name", name, Presence::kRequired);
   reader.ReadPath("ca_file", entry.ca_file, Presence::kRequired);
   reader.ReadTableArray("coordinators", kMaxCoordinatorCount, [&](TomlReader& element) {
-    Endpoint& endpoint =
-        entry.coordinators.emplace_back(Endpoint{.port = CoordinatorAddress().fleet_port});
+    net::Endpoint& endpoint =
+        entry.coordinators.emplace_back(net::Endpoint{.port = CoordinatorAddress().fleet_port});
     ReadHost(element, endpoint.host);
     element.ReadInteger("port", endpoint.port, 1, UINT16_MAX);
   });
@@ -44,7 +44,7 @@ void ReadFleetEntry(TomlReader& reader, FleetEntries& entries) {
     return reader.RejectValue("name", fmt::format("expected {}", kStationNameRule));
   }
   if (entries.contains(name)) return reader.RejectValue("name", "another station has this name");
-  Result<OpenSslPointer<X509>> authority = ReadCertificate(entry.ca_file);
+  Result<net::OpenSslPointer<X509>> authority = ReadCertificate(entry.ca_file);
   if (!authority.IsOk()) return reader.RejectValue("ca_file", authority.GetStatus().GetMessage());
   if (const auto other = FindAuthority(entries, **authority); other != entries.end()) {
     return reader.RejectValue("ca_file", fmt::format("station {} has the same CA", other->first));
@@ -72,7 +72,8 @@ Result<FleetConfig> LoadFleetConfig(const CoordinatorConfig& config) {
   CODEDLM_RETURN_IF_ERROR(reader.FinishReading());
 
   const std::filesystem::path& own_ca_file = config.credentials.coordinator_ca_file;
-  CODEDLM_ASSIGN_OR_RETURN(const OpenSslPointer<X509> own_authority, ReadCertificate(own_ca_file));
+  CODEDLM_ASSIGN_OR_RETURN(const net::OpenSslPointer<X509> own_authority,
+                           ReadCertificate(own_ca_file));
   const auto own = FindAuthority(entries, *own_authority);
   if (own == entries.end()) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -93,9 +94,10 @@ Result<FleetConfig> LoadFleetConfig(const CoordinatorConfig& config) {
   return fleet;
 }
 
-std::vector<PeerStation> FleetMembership::ListPeers(const Registry& current) const {
+std::vector<PeerStation> FleetMembership::ListPeers(const cooperative::Registry& current) const {
   std::vector<PeerStation> peers = fleet.peers;
-  for (const RegistryRecord& record : current.ListRecords(kStationRecordPrefix)) {
+  for (const cooperative::RegistryRecord& record :
+       current.ListRecords(cooperative::kStationRecordPrefix)) {
     const std::string name = record.GetSubject();
     std::erase_if(peers, [&](const PeerStation& peer) { return peer.name == name; });
     if (name != fleet.station_name && !record.is_revoked &&
@@ -119,7 +121,8 @@ Result<FleetMembership> LoadFleetMembership(const CoordinatorConfig& config) {
   CODEDLM_ASSIGN_OR_RETURN(const auto authority,
                            ReadCertificate(config.credentials.coordinator_ca_file));
   const uint16_t port = config.GetOwnAddress().fleet_port;
-  for (const RegistryRecord& record : membership.registry->ListRecords(kStationRecordPrefix)) {
+  for (const cooperative::RegistryRecord& record :
+       membership.registry->ListRecords(cooperative::kStationRecordPrefix)) {
     if (record.is_revoked || record.coordinator_ca != FormatCertificate(*authority)) continue;
     const std::string name = record.GetSubject();
     if (!config.fleet_file.empty() && (fleet.station_name != name || fleet.listen_port != port)) {
@@ -138,4 +141,4 @@ Result<FleetMembership> LoadFleetMembership(const CoordinatorConfig& config) {
                    config.registry_file.string());
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -10,7 +10,7 @@
 #include "net/endpoint.h"
 #include "station/config.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 inline constexpr size_t kMaxFleetStationCount = 128;
 inline constexpr std::string_view kStationNameRule = "1 to 63 ASCII letters, digits, '-' or '_'";
@@ -21,7 +21,7 @@ bool IsValidStationName(const std::string& name);
 struct PeerStation {
   std::string name;
   std::string coordinator_ca;  // As PEM.
-  Endpoint endpoint;
+  net::Endpoint endpoint;
   bool operator==(const PeerStation&) const = default;
 };
 
@@ -38,13 +38,14 @@ Result<FleetConfig> LoadFleetConfig(const CoordinatorConfig& config);
 // The two sources of a coordinator's peers.
 struct FleetMembership {
   uint32_t coordinator_id = 0;
-  FleetConfig fleet;                 // Its peers are those of the fleet file, if there is one.
-  std::optional<Registry> registry;  // In a cooperative: as of this coordinator's enrollment.
+  FleetConfig fleet;  // Its peers are those of the fleet file, if there is one.
+  std::optional<cooperative::Registry>
+      registry;  // In a cooperative: as of this coordinator's enrollment.
 
   // Returns the peers by name. A record of `current` overrides the fleet file's entry.
-  std::vector<PeerStation> ListPeers(const Registry& current) const;
+  std::vector<PeerStation> ListPeers(const cooperative::Registry& current) const;
 };
 
 Result<FleetMembership> LoadFleetMembership(const CoordinatorConfig& config);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -7,7 +7,7 @@
 #include "station/peer_station_links.h"
 #include "testing/tls/test_network.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 using ::testing::HasSubstr;
@@ -31,7 +31,7 @@ class FleetConfigTest : public ::testing::Test {
       configs_[index] = {
           .coordinators = {{.host = "127.0.0.1"}},
           .listen_address = "127.0.0.1",
-          .credentials = networks_[index].IssueCredentials(NodeRole::kCoordinator, {}),
+          .credentials = networks_[index].IssueCredentials(net::NodeRole::kCoordinator, {}),
           .fleet_file = directory_.GetPath() / "fleet.toml"};
     }
   }
@@ -50,7 +50,7 @@ class FleetConfigTest : public ::testing::Test {
   }
 
   TemporaryDirectory directory_;
-  std::array<TestNetwork, 4> networks_;
+  std::array<testing::TestNetwork, 4> networks_;
   std::array<CoordinatorConfig, 4> configs_;
 };
 
@@ -67,7 +67,7 @@ TEST_F(FleetConfigTest, ErrorsNameTheCause) {
 }
 
 TEST_F(FleetConfigTest, OnlyListedStationsConnectEachUnderItsOwnIndex) {
-  AsioEventLoop loop;
+  net::AsioEventLoop loop;
   std::array<ConnectionCounter, 4> counters;
   std::vector<PeerStationLinks> links;
   const auto start_station = [&](size_t index, const std::string& entries) {
@@ -78,16 +78,16 @@ TEST_F(FleetConfigTest, OnlyListedStationsConnectEachUnderItsOwnIndex) {
   start_station(3, FormatEntry("a", 0) + FormatEntry("b", 3));  // Claims a name, without its CA.
   start_station(0, listed);
   start_station(2, listed);
-  ASSERT_TRUE(RunLoopUntil(
+  ASSERT_TRUE(testing::RunLoopUntil(
       loop, [&] { return !counters[0].counts.empty() && !counters[2].counts.empty(); }));
-  RunLoopFor(loop, std::chrono::milliseconds(300));
+  testing::RunLoopFor(loop, std::chrono::milliseconds(300));
   EXPECT_EQ(counters[0].counts, (std::map<uint32_t, int>{{1, 1}}));
   EXPECT_EQ(counters[2].counts, (std::map<uint32_t, int>{{0, 1}}));
   EXPECT_TRUE(counters[3].counts.empty());
 }
 
 TEST_F(FleetConfigTest, AddingAndRemovingAPeerKeepsTheOtherConnections) {
-  AsioEventLoop loop;
+  net::AsioEventLoop loop;
   std::array<ConnectionCounter, 3> counters;
   std::vector<PeerStationLinks> links;
   const std::string without_a = FormatEntry("b", 1) + FormatEntry("c", 2);
@@ -99,17 +99,17 @@ TEST_F(FleetConfigTest, AddingAndRemovingAPeerKeepsTheOtherConnections) {
     links.back().GetTransport().SetHandler(counters[index]);
   }
   ConnectionCounter& counter = counters[1];
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return counter.counts.size() == 1; }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return counter.counts.size() == 1; }));
   links[1].SetPeers(LoadEntries(1, all_entries)->peers);
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return counter.counts.size() == 2; }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return counter.counts.size() == 2; }));
   EXPECT_TRUE(counter.disconnected_indexes.empty());
 
   links[1].SetPeers(LoadEntries(1, without_c)->peers);
-  RunLoopFor(loop, std::chrono::milliseconds(700));  // Station c dials again meanwhile.
+  testing::RunLoopFor(loop, std::chrono::milliseconds(700));  // Station c dials again meanwhile.
   EXPECT_THAT(links[1].GetPeerNames(), ::testing::ElementsAre("", "a"));
   EXPECT_THAT(counter.disconnected_indexes, ::testing::ElementsAre(0));
   EXPECT_EQ(counter.counts, (std::map<uint32_t, int>{{0, 1}, {1, 1}}));
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -2,20 +2,21 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::station {
 
-Result<PeerStationLinks> PeerStationLinks::Create(AsioEventLoop& loop,
+Result<PeerStationLinks> PeerStationLinks::Create(net::AsioEventLoop& loop,
                                                   const CoordinatorConfig& config,
                                                   const FleetConfig& fleet) {
   // The id in the channel name keeps a station's other coordinators off this connection.
-  TlsTransportOptions options{.channel_name = fmt::format("stations-{}", config.id),
-                              .credentials = config.credentials,
-                              .listen_endpoint = Endpoint{config.listen_address, fleet.listen_port},
-                              .limits = {.max_payload_bytes = 0,
-                                         .max_queued_bytes = size_t{8} << 20,
-                                         .max_frames_per_second = 20'000}};
+  net::TlsTransportOptions options{
+      .channel_name = fmt::format("stations-{}", config.id),
+      .credentials = config.credentials,
+      .listen_endpoint = net::Endpoint{config.listen_address, fleet.listen_port},
+      .limits = {.max_payload_bytes = 0,
+                 .max_queued_bytes = size_t{8} << 20,
+                 .max_frames_per_second = 20'000}};
   PeerStationLinks links;
-  CODEDLM_ASSIGN_OR_RETURN(links.transport_, CreateStationTransport(loop, std::move(options)));
+  CODEDLM_ASSIGN_OR_RETURN(links.transport_, net::CreateStationTransport(loop, std::move(options)));
   links.station_name_ = fleet.station_name;
   links.SetPeers(fleet.peers);
   return links;
@@ -39,4 +40,4 @@ void PeerStationLinks::SetPeers(const std::vector<PeerStation>& peers) {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -7,12 +7,12 @@
 #include "net/tls_transport.h"
 #include "station/fleet_config.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // A coordinator's connections to a changing set of other stations.
 class PeerStationLinks {
  public:
-  static Result<PeerStationLinks> Create(AsioEventLoop& loop, const CoordinatorConfig& config,
+  static Result<PeerStationLinks> Create(net::AsioEventLoop& loop, const CoordinatorConfig& config,
                                          const FleetConfig& fleet);
 
   Transport& GetTransport() const { return *transport_; }
@@ -26,10 +26,10 @@ class PeerStationLinks {
  private:
   PeerStationLinks() = default;
 
-  std::unique_ptr<StationTransport> transport_;
+  std::unique_ptr<net::StationTransport> transport_;
   std::string station_name_;
   std::vector<PeerStation> peers_;  // By peer index.
   std::vector<std::string> peer_names_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -7,7 +7,7 @@
 #include "station/cooperative_certificates.h"
 #include "station/cooperative_registry.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 namespace fs = std::filesystem;
@@ -72,11 +72,11 @@ toml::table MakeDeviceTable(const StationSpec& spec) {
 }
 
 // Adds the memory keys that differ from their default, unless an option has set them.
-void AddMemoryKeys(const MemorySplit& split, NodeRole role, toml::table& table) {
+void AddMemoryKeys(const MemorySplit& split, net::NodeRole role, toml::table& table) {
   const auto add_key = [&](std::string_view key, uint64_t byte_count) {
     if (byte_count != kDefaultMemoryBytes) table.insert(key, static_cast<int64_t>(byte_count));
   };
-  if (role == NodeRole::kDevice) return add_key("memory_bytes", split.device_bytes);
+  if (role == net::NodeRole::kDevice) return add_key("memory_bytes", split.device_bytes);
   add_key("memory_bytes", split.coordinator_bytes);
   add_key("device_memory_bytes", split.device_bytes);
 }
@@ -84,9 +84,9 @@ void AddMemoryKeys(const MemorySplit& split, NodeRole role, toml::table& table) 
 // Returns the validated content of the node's configuration file. Errors name `spec_file`.
 Result<toml::table> MakeNodeTable(const StationSpec& spec, const NodeName& node,
                                   const fs::path& spec_file) {
-  const bool is_device = node.role == NodeRole::kDevice;
+  const bool is_device = node.role == net::NodeRole::kDevice;
   const std::string source =
-      fmt::format("{} [{}_options]", spec_file.string(), GetRoleName(node.role));
+      fmt::format("{} [{}_options]", spec_file.string(), net::GetRoleName(node.role));
   toml::table table = is_device ? MakeDeviceTable(spec) : MakeStationTable(spec);
   table.insert("id", node.id);
   for (const auto& [key, value] : is_device ? spec.device_options : spec.coordinator_options) {
@@ -120,7 +120,7 @@ Result<StationSpec> ParseSpec(const toml::table& table, const fs::path& path) {
   reader.ReadTable("coordinator_options", spec.coordinator_options);
   reader.ReadTable("device_options", spec.device_options);
   CODEDLM_RETURN_IF_ERROR(reader.FinishReading());
-  for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kDevice}) {
+  for (const net::NodeRole role : {net::NodeRole::kCoordinator, net::NodeRole::kDevice}) {
     CODEDLM_RETURN_IF_ERROR(MakeNodeTable(spec, {role, 0}, path).GetStatus());
   }
   return spec;
@@ -129,20 +129,20 @@ Result<StationSpec> ParseSpec(const toml::table& table, const fs::path& path) {
 }  // namespace
 
 std::string FormatNodeName(const NodeName& node) {
-  return fmt::format("{}-{}", GetRoleName(node.role), node.id);
+  return fmt::format("{}-{}", net::GetRoleName(node.role), node.id);
 }
 
 std::vector<NodeName> StationSpec::ListNodes() const {
   std::vector<NodeName> nodes;
   for (uint32_t id = 0; id < coordinators.size(); ++id) {
-    nodes.push_back({NodeRole::kCoordinator, id});
+    nodes.push_back({net::NodeRole::kCoordinator, id});
   }
-  for (uint32_t id = 0; id < device_count; ++id) nodes.push_back({NodeRole::kDevice, id});
+  for (uint32_t id = 0; id < device_count; ++id) nodes.push_back({net::NodeRole::kDevice, id});
   return nodes;
 }
 
 NodeName StationSpec::GetBoard(const NodeName& node) const {
-  return node.id < shared_board_count ? NodeName{NodeRole::kCoordinator, node.id} : node;
+  return node.id < shared_board_count ? NodeName{net::NodeRole::kCoordinator, node.id} : node;
 }
 
 std::vector<NodeName> StationSpec::ListBoards() const {
@@ -177,13 +177,13 @@ fs::path StationDirectory::GetApiKeyFile() const {
   return GetAuthorityDirectory() / kApiKeyFileName;
 }
 
-fs::path StationDirectory::GetCaFile(NodeRole role) const {
+fs::path StationDirectory::GetCaFile(net::NodeRole role) const {
   return GetAuthorityDirectory() /
-         (role == NodeRole::kDevice ? kDeviceCaFileName : kCoordinatorCaFileName);
+         (role == net::NodeRole::kDevice ? kDeviceCaFileName : kCoordinatorCaFileName);
 }
 
-fs::path StationDirectory::GetCaKeyFile(NodeRole role) const {
-  return GetAuthorityDirectory() / fmt::format("{}-ca-key.pem", GetRoleName(role));
+fs::path StationDirectory::GetCaKeyFile(net::NodeRole role) const {
+  return GetAuthorityDirectory() / fmt::format("{}-ca-key.pem", net::GetRoleName(role));
 }
 
 fs::path StationDirectory::GetIssuedCertificateFile(const NodeName& node) const {
@@ -195,7 +195,7 @@ fs::path StationDirectory::GetNodeDirectory(const NodeName& node) const {
 }
 
 fs::path StationDirectory::GetConfigFile(const NodeName& node) const {
-  return GetNodeDirectory(node) / fmt::format("{}.toml", GetRoleName(node.role));
+  return GetNodeDirectory(node) / fmt::format("{}.toml", net::GetRoleName(node.role));
 }
 
 Result<StationSpec> StationDirectory::ReadSpec() const {
@@ -212,7 +212,7 @@ Status StationDirectory::ValidateSpec(const StationSpec& spec) const {
   CODEDLM_RETURN_IF_ERROR(ParseSpec(MakeSpecTable(spec), GetSpecFile()).GetStatus());
   const auto cooperative = CooperativeDirectory::FindForStation(*this);
   for (const CoordinatorAddress& address : spec.coordinators) {
-    if (!cooperative || IsLoopbackHost(address.host)) continue;
+    if (!cooperative || net::IsLoopbackHost(address.host)) continue;
     CODEDLM_RETURN_IF_ERROR(cooperative->CheckHostPermitted(address.host));
   }
   return {};
@@ -230,7 +230,7 @@ Status StationDirectory::WriteSpec(const StationSpec& spec) const {
 
 Status StationDirectory::CreateAuthorityDirectory() const {
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(GetAuthorityDirectory()));
-  for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kDevice}) {
+  for (const net::NodeRole role : {net::NodeRole::kCoordinator, net::NodeRole::kDevice}) {
     CODEDLM_RETURN_IF_ERROR(
         WriteCertifiedKey(CreateAuthority(role), GetCaFile(role), GetCaKeyFile(role)));
   }
@@ -248,13 +248,14 @@ Result<uint32_t> StationDirectory::ReplaceNode(const StationSpec& spec, const No
 }
 
 std::vector<fs::path> StationDirectory::ListCoordinatorFiles() const {
-  std::vector<fs::path> files = {GetCaFile(NodeRole::kCoordinator), GetCaFile(NodeRole::kDevice),
+  std::vector<fs::path> files = {GetCaFile(net::NodeRole::kCoordinator),
+                                 GetCaFile(net::NodeRole::kDevice),
                                  GetAuthorityDirectory() / kStationSecretFileName, GetApiKeyFile()};
   if (const auto cooperative = CooperativeDirectory::FindForStation(*this)) {
     files.push_back(cooperative->GetPublicKeyFile());
     files.push_back(cooperative->GetRegistryFile());
     // With these two, a coordinator can give an approved board its files.
-    files.insert(files.end(), {GetCaKeyFile(NodeRole::kDevice), GetSpecFile()});
+    files.insert(files.end(), {GetCaKeyFile(net::NodeRole::kDevice), GetSpecFile()});
   }
   return files;
 }
@@ -262,14 +263,14 @@ std::vector<fs::path> StationDirectory::ListCoordinatorFiles() const {
 Result<uint32_t> StationDirectory::WriteNodeDirectory(
     const StationSpec& spec, const NodeName& node,
     std::optional<uint32_t> replaced_generation) const {
-  const bool is_device = node.role == NodeRole::kDevice;
+  const bool is_device = node.role == net::NodeRole::kDevice;
   CODEDLM_RETURN_IF_ERROR(CheckNodeExists(spec, node));
   CODEDLM_ASSIGN_OR_RETURN(const std::string config, FormatNodeConfig(spec, node));
   if (!is_device) CODEDLM_RETURN_IF_ERROR(UpdateStationRecord(*this, spec));
   const fs::path directory = GetNodeDirectory(node);
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
   const std::vector<fs::path> sources =
-      is_device ? std::vector{GetCaFile(NodeRole::kCoordinator)} : ListCoordinatorFiles();
+      is_device ? std::vector{GetCaFile(net::NodeRole::kCoordinator)} : ListCoordinatorFiles();
   for (const fs::path& source : sources) {
     CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(source));
     const mode_t mode = source.string().ends_with("-ca.pem") ? 0644 : 0600;
@@ -289,7 +290,7 @@ Status StationDirectory::WriteHttpsChain(const NodeName& node, const std::string
   CODEDLM_ASSIGN_OR_RETURN(const auto key, ReadPrivateKey(directory / kKeyFileName));
   const Result<std::string> chain = CertifyHttpsKey(*key, host);
   // No phone and no board can reach a loopback host, so the root need not permit it.
-  if (!chain.IsOk()) return IsLoopbackHost(host) ? Status() : chain.GetStatus();
+  if (!chain.IsOk()) return net::IsLoopbackHost(host) ? Status() : chain.GetStatus();
   return WriteFileAtomically(directory / kHttpsChainFileName, {ViewBytes(*chain)});
 }
 
@@ -300,8 +301,8 @@ Result<uint32_t> StationDirectory::WriteNodeKey(const NodeName& node, const std:
   const fs::path record_file = GetIssuedCertificateFile(node);
   PeerIdentity identity{.index = node.id};
   if (fs::exists(record_file)) {
-    CODEDLM_ASSIGN_OR_RETURN(const OpenSslPointer<X509> record, ReadCertificate(record_file));
-    const std::optional<PeerIdentity> recorded = ReadPeerIdentity(*record, node.role);
+    CODEDLM_ASSIGN_OR_RETURN(const net::OpenSslPointer<X509> record, ReadCertificate(record_file));
+    const std::optional<PeerIdentity> recorded = net::ReadPeerIdentity(*record, node.role);
     if (!recorded || recorded->index != node.id) {
       return MakeError(StatusCode::kCorruption, "{} is not a certificate of {}",
                        record_file.string(), FormatNodeName(node));
@@ -327,10 +328,10 @@ Result<uint32_t> StationDirectory::WriteNodeKey(const NodeName& node, const std:
 
 Status StationDirectory::CheckNodeExists(const StationSpec& spec, const NodeName& node) const {
   const size_t node_count =
-      node.role == NodeRole::kDevice ? spec.device_count : spec.coordinators.size();
+      node.role == net::NodeRole::kDevice ? spec.device_count : spec.coordinators.size();
   if (node.id >= node_count) {
     return MakeError(StatusCode::kInvalidArgument, "{} has no {} {}: the ids are 0 to {}",
-                     GetSpecFile().string(), GetRoleName(node.role), node.id, node_count - 1);
+                     GetSpecFile().string(), net::GetRoleName(node.role), node.id, node_count - 1);
   }
   return {};
 }
@@ -341,7 +342,7 @@ Result<std::string> StationDirectory::FormatNodeConfig(const StationSpec& spec,
   return std::string(kConfigComment) + FormatToml(table);
 }
 
-Result<CertifiedKey> StationDirectory::ReadAuthority(NodeRole role) const {
+Result<CertifiedKey> StationDirectory::ReadAuthority(net::NodeRole role) const {
   return ReadCertifiedKey(GetCaFile(role), GetCaKeyFile(role));
 }
 
@@ -357,8 +358,9 @@ Result<std::string> StationDirectory::CertifyHttpsKey(EVP_PKEY& key,
   const auto cooperative = CooperativeDirectory::FindForStation(*this);
   if (!cooperative) return CheckCooperativeMembership();
   CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey root, cooperative->ReadRoot());
-  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey authority, ReadAuthority(NodeRole::kCoordinator));
+  CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey authority,
+                           ReadAuthority(net::NodeRole::kCoordinator));
   return IssueHttpsChain(root, authority, key, host);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -10,10 +10,10 @@
 #include "station/certificates.h"
 #include "station/config.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 struct NodeName {
-  NodeRole role = NodeRole::kDevice;
+  net::NodeRole role = net::NodeRole::kDevice;
   uint32_t id = 0;
   bool operator==(const NodeName&) const = default;
 };
@@ -51,7 +51,7 @@ class StationDirectory {
   const std::filesystem::path& GetPath() const { return path_; }
   std::filesystem::path GetSpecFile() const { return path_ / "station.toml"; }
   std::filesystem::path GetApiKeyFile() const;
-  std::filesystem::path GetCaFile(NodeRole role) const;
+  std::filesystem::path GetCaFile(net::NodeRole role) const;
   std::filesystem::path GetNodeDirectory(const NodeName& node) const;
   std::filesystem::path GetConfigFile(const NodeName& node) const;
 
@@ -73,14 +73,14 @@ class StationDirectory {
 
   Status CheckNodeExists(const StationSpec& spec, const NodeName& node) const;
   Result<std::string> FormatNodeConfig(const StationSpec& spec, const NodeName& node) const;
-  Result<CertifiedKey> ReadAuthority(NodeRole role) const;
+  Result<CertifiedKey> ReadAuthority(net::NodeRole role) const;
   Status CheckCooperativeMembership() const;
   // As IssueHttpsChain, with the root of this station's cooperative.
   Result<std::string> CertifyHttpsKey(EVP_PKEY& key, const std::string& host) const;
 
  private:
   std::filesystem::path GetAuthorityDirectory() const { return path_ / "authority"; }
-  std::filesystem::path GetCaKeyFile(NodeRole role) const;
+  std::filesystem::path GetCaKeyFile(net::NodeRole role) const;
   std::filesystem::path GetIssuedCertificateFile(const NodeName& node) const;
   Status CreateAuthorityDirectory() const;
   // The files that are copied into each coordinator's directory.
@@ -95,4 +95,4 @@ class StationDirectory {
   std::filesystem::path path_;  // Absolute.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::station

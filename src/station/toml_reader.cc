@@ -5,7 +5,7 @@
 
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 namespace fs = std::filesystem;
@@ -179,4 +179,4 @@ Status TomlReader::FinishReading() {
   return error_;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -11,7 +11,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 inline constexpr size_t kMaxTomlBytes = 64 << 10;
 
@@ -67,4 +67,4 @@ class TomlReader {
   bool is_error_missing_key_ = false;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::station

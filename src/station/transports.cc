@@ -3,59 +3,60 @@
 #include "net/multicast/frame_trailer.h"
 #include "net/multicast/multicast_transport.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 constexpr const char* kDeviceChannel = "devices";
 
 }  // namespace
 
-Result<std::unique_ptr<Transport>> ListenForDevices(AsioEventLoop& loop,
+Result<std::unique_ptr<Transport>> ListenForDevices(net::AsioEventLoop& loop,
                                                     const CoordinatorConfig& config) {
-  TlsTransportOptions options{
+  net::TlsTransportOptions options{
       .channel_name = kDeviceChannel,
       .credentials = config.credentials,
-      .peer_role = NodeRole::kDevice,
+      .peer_role = net::NodeRole::kDevice,
       .peer_count = config.device_count,
-      .listen_endpoint = Endpoint{config.listen_address, config.GetOwnAddress().device_port}};
+      .listen_endpoint = net::Endpoint{config.listen_address, config.GetOwnAddress().device_port}};
   options.limits.max_payload_bytes = kMaxDevicePayloadBytes;
   options.limits.max_header_bytes = 64 << 10;  // The largest valid header has 1,024 block names.
-  options.limits.padding_header = MakePaddingHeader();
-  CODEDLM_ASSIGN_OR_RETURN(auto connections, CreateTlsTransport(loop, std::move(options)));
+  options.limits.padding_header = net::MakePaddingHeader();
+  CODEDLM_ASSIGN_OR_RETURN(auto connections, net::CreateTlsTransport(loop, std::move(options)));
   loop.SetBusyPollDuration(std::chrono::microseconds(config.busy_poll_microseconds));
-  FanOutOptions fan_out{.uses_relays = config.use_relays};
-  if (config.use_multicast) fan_out.group = DrawMulticastGroup(config.GetOwnAddress().device_port);
-  return AddMulticastSender(loop, std::move(connections), fan_out);
+  net::FanOutOptions fan_out{.uses_relays = config.use_relays};
+  if (config.use_multicast)
+    fan_out.group = net::DrawMulticastGroup(config.GetOwnAddress().device_port);
+  return net::AddMulticastSender(loop, std::move(connections), fan_out);
 }
 
-Result<std::unique_ptr<Transport>> ConnectToCoordinators(AsioEventLoop& loop,
+Result<std::unique_ptr<Transport>> ConnectToCoordinators(net::AsioEventLoop& loop,
                                                          const DeviceConfig& config) {
-  TlsTransportOptions options{.channel_name = kDeviceChannel,
-                              .credentials = config.credentials,
-                              .peer_count = static_cast<uint32_t>(config.coordinators.size())};
-  options.limits.padding_header = MakePaddingHeader();
+  net::TlsTransportOptions options{.channel_name = kDeviceChannel,
+                                   .credentials = config.credentials,
+                                   .peer_count = static_cast<uint32_t>(config.coordinators.size())};
+  options.limits.padding_header = net::MakePaddingHeader();
   for (uint32_t id = 0; id < options.peer_count; ++id) {
     options.dial_endpoints[id] = config.coordinators[id];
   }
-  CODEDLM_ASSIGN_OR_RETURN(auto connections, CreateTlsTransport(loop, std::move(options)));
+  CODEDLM_ASSIGN_OR_RETURN(auto connections, net::CreateTlsTransport(loop, std::move(options)));
   loop.SetBusyPollDuration(std::chrono::microseconds(config.busy_poll_microseconds));
-  return AddMulticastReceiver(loop, std::move(connections));
+  return net::AddMulticastReceiver(loop, std::move(connections));
 }
 
-Result<std::unique_ptr<Transport>> ConnectCoordinatorMesh(AsioEventLoop& loop,
+Result<std::unique_ptr<Transport>> ConnectCoordinatorMesh(net::AsioEventLoop& loop,
                                                           const CoordinatorConfig& config,
                                                           uint16_t CoordinatorAddress::*port) {
-  TlsTransportOptions options{
+  net::TlsTransportOptions options{
       .channel_name = port == &CoordinatorAddress::control_port ? "control" : "cache",
       .credentials = config.credentials,
       .peer_count = static_cast<uint32_t>(config.coordinators.size()),
-      .listen_endpoint = Endpoint{config.listen_address, config.GetOwnAddress().*port}};
+      .listen_endpoint = net::Endpoint{config.listen_address, config.GetOwnAddress().*port}};
   // Of each pair, the higher id dials the lower one.
   for (uint32_t id = 0; id < config.id; ++id) {
     options.dial_endpoints[id] = {config.coordinators[id].host, config.coordinators[id].*port};
   }
-  CODEDLM_ASSIGN_OR_RETURN(auto connections, CreateTlsTransport(loop, std::move(options)));
+  CODEDLM_ASSIGN_OR_RETURN(auto connections, net::CreateTlsTransport(loop, std::move(options)));
   return std::unique_ptr<Transport>(std::move(connections));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

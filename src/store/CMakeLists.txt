@@ -1,6 +1,4 @@
-find_package(nlohmann_json REQUIRED)
-codedlm_add_module(store DEPENDS codedlm_base codedlm_net nlohmann_json::nlohmann_json
-                   TEST_DEPENDS codedlm_simulation codedlm_tls)
+codedlm_add_module(store DEPENDS codedlm_http codedlm_net TEST_DEPENDS codedlm_fakes codedlm_tls)
 
 # The tests mostly wait for etcd's elections, so they run as parallel shards.
 if(CODEDLM_BUILD_TESTS)

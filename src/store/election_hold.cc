@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 // With the sampling period and the heartbeat interval, well below the election timeout.
@@ -51,4 +51,4 @@ bool ShouldHoldElection(const VoterStates& voters, uint32_t own_id) {
          stalled_leader->log_stall_fraction() <= tolerated_fraction;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

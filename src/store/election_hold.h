@@ -9,7 +9,7 @@
 // apart, and reports the stall. The other coordinators then suspend a member that would otherwise
 // end the term, which stops its election timer. To Raft, a suspension is only a delay.
 
-namespace codedlm {
+namespace codedlm::store {
 
 // Decides from periodic samples whether this coordinator reports a stall.
 class LogStallDetector {
@@ -31,4 +31,4 @@ class LogStallDetector {
 // leader that stalls far more than a majority of the voters is left to be replaced.
 bool ShouldHoldElection(const VoterStates& voters, uint32_t own_id);
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 // One character per voter: leader or follower, in upper case if stalled, or '-' if out of contact.
@@ -60,4 +60,4 @@ TEST(ElectionHoldTest, ReportsNeitherShortSyncsNorAHungDisk) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::store

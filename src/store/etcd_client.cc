@@ -7,7 +7,7 @@
 
 #include "base/base64.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 using nlohmann::json;
@@ -140,15 +140,16 @@ json EncodeTransaction(const Transaction& transaction) {
 
 }  // namespace
 
-Result<std::unique_ptr<EtcdClient>> EtcdClient::Create(AsioEventLoop& loop,
-                                                       const TlsCredentials& credentials,
-                                                       const std::vector<Endpoint>& servers) {
+Result<std::unique_ptr<EtcdClient>> EtcdClient::Create(net::AsioEventLoop& loop,
+                                                       const net::TlsCredentials& credentials,
+                                                       const std::vector<net::Endpoint>& servers) {
   CODEDLM_CHECK(!servers.empty());
   auto client = std::make_unique<EtcdClient>();
-  for (const Endpoint& server : servers) {
-    CODEDLM_ASSIGN_OR_RETURN(TlsContext context,
-                             CreateMutualTlsContext(credentials, credentials.coordinator_ca_file));
-    client->servers_.push_back(HttpsClient::Create(loop, std::move(context), server));
+  for (const net::Endpoint& server : servers) {
+    CODEDLM_ASSIGN_OR_RETURN(
+        net::TlsContext context,
+        net::CreateMutualTlsContext(credentials, credentials.coordinator_ca_file));
+    client->servers_.push_back(net::PooledHttpsClient::Create(loop, std::move(context), server));
   }
   return client;
 }
@@ -158,7 +159,7 @@ void EtcdClient::CallMethod(std::string_view path, const json& request,
                             std::function<T(const json&)> parse_response, Callback<T> on_done) {
   auto on_response = [this, server_index = server_index_,
                       parse_response = std::move(parse_response),
-                      on_done = std::move(on_done)](const Result<HttpsReply>& response) {
+                      on_done = std::move(on_done)](const Result<net::HttpsReply>& response) {
     const auto parse_json = [&](const json& body) -> Result<T> {
       if (response->status_code != 200) return ReadError(body);
       return parse_response(body);
@@ -286,4 +287,4 @@ void EtcdClient::ClearSpaceAlarm(uint64_t member_id, StatusCallback on_done) {
   CallCommand("/v3/maintenance/alarm", request, std::move(on_done));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

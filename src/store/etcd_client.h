@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "store/https_client.h"
+#include "net/http/pooled_https_client.h"
 #include "store/key_value_store.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 struct EtcdMemberStatus {
   uint64_t member_id = 0;
@@ -36,9 +36,9 @@ class EtcdClient {
   using Callback = KeyValueStore::Callback<T>;
   using StatusCallback = std::function<void(Status)>;
 
-  static Result<std::unique_ptr<EtcdClient>> Create(AsioEventLoop& loop,
-                                                    const TlsCredentials& credentials,
-                                                    const std::vector<Endpoint>& servers);
+  static Result<std::unique_ptr<EtcdClient>> Create(net::AsioEventLoop& loop,
+                                                    const net::TlsCredentials& credentials,
+                                                    const std::vector<net::Endpoint>& servers);
 
   void CommitTransaction(const Transaction& transaction, Callback<StorePosition> on_done);
   void ReadPosition(Callback<StorePosition> on_done);
@@ -64,9 +64,9 @@ class EtcdClient {
   void CallCommand(std::string_view path, const nlohmann::json& request, StatusCallback on_done);
   void ReportFailure(size_t server_index);
 
-  std::vector<std::unique_ptr<HttpsClient>> servers_;
+  std::vector<std::unique_ptr<net::PooledHttpsClient>> servers_;
   size_t server_index_ = 0;
   size_t page_key_count_ = 16;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -14,7 +14,7 @@
 #include "store/etcd_store.h"
 #include "testing/tls/test_network.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // Coordinators' stores with real etcd processes and TLS, on one loop. The devices are in memory.
 class EtcdClusterTest : public ::testing::Test {
@@ -23,7 +23,7 @@ class EtcdClusterTest : public ::testing::Test {
 
   struct Coordinator {
     EtcdOptions options;
-    Endpoint control_endpoint;
+    net::Endpoint control_endpoint;
     std::unique_ptr<Transport> transport;
     std::unique_ptr<EtcdStore> store;
     std::optional<CallbackGuard> guard;
@@ -42,11 +42,11 @@ class EtcdClusterTest : public ::testing::Test {
           .coordinator_id = id,
           .coordinators = addresses,
           .listen_address = "127.0.0.1",
-          .credentials = network_.IssueCredentials(NodeRole::kCoordinator, {.index = id}),
+          .credentials = network_.IssueCredentials(net::NodeRole::kCoordinator, {.index = id}),
           .directory = directory_.GetPath() / std::to_string(id),
           .witness_timeout = std::chrono::seconds(3),
           .reserved_disk_bytes = 0,
-          .device_count = TestNetwork::kDeviceCount,
+          .device_count = testing::TestNetwork::kDeviceCount,
           .data_shard_count = 8,
           .max_faulty_count = 2};
     }
@@ -60,15 +60,15 @@ class EtcdClusterTest : public ::testing::Test {
 
   void StartCoordinator(uint32_t id) {
     Coordinator& coordinator = coordinators_[id];
-    TlsTransportOptions options{.channel_name = "control",
-                                .credentials = coordinator.options.credentials,
-                                .peer_count = static_cast<uint32_t>(coordinators_.size()),
-                                .listen_endpoint = coordinator.control_endpoint};
+    net::TlsTransportOptions options{.channel_name = "control",
+                                     .credentials = coordinator.options.credentials,
+                                     .peer_count = static_cast<uint32_t>(coordinators_.size()),
+                                     .listen_endpoint = coordinator.control_endpoint};
     for (uint32_t peer = 0; peer < id; ++peer) {
       options.dial_endpoints[peer] = coordinators_[peer].control_endpoint;
     }
     coordinator.guard.emplace();
-    coordinator.transport = *CreateTlsTransport(loop_, options);
+    coordinator.transport = *net::CreateTlsTransport(loop_, options);
     auto send_request = [this, id](uint64_t request_id, std::string record) {
       loop_.PostTask(coordinators_[id].guard->WrapCallback(
           [=, this] { AnswerWitnessRequest(id, request_id, record); }));
@@ -84,7 +84,7 @@ class EtcdClusterTest : public ::testing::Test {
     coordinators_[id].store.reset();
     bool is_idle = false;
     loop_.RunInBackground([] {}, [&] { is_idle = true; });
-    ASSERT_TRUE(RunLoopUntil(loop_, [&] { return is_idle; }));
+    ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return is_idle; }));
   }
 
   EtcdStore& GetStore(uint32_t id) { return *coordinators_[id].store; }
@@ -106,7 +106,7 @@ class EtcdClusterTest : public ::testing::Test {
   T AwaitResult(Starter start) {
     std::optional<T> result;
     start([&](T value) { result.emplace(std::move(value)); });
-    CODEDLM_CHECK(RunLoopUntil(loop_, [&] { return result.has_value(); }));
+    CODEDLM_CHECK(testing::RunLoopUntil(loop_, [&] { return result.has_value(); }));
     return std::move(*result);
   }
 
@@ -116,7 +116,7 @@ class EtcdClusterTest : public ::testing::Test {
     const TimePoint deadline = loop_.GetTime() + std::chrono::minutes(2);
     while (!attempt()) {
       if (loop_.GetTime() > deadline) return false;
-      RunLoopFor(loop_, std::chrono::milliseconds(50));
+      testing::RunLoopFor(loop_, std::chrono::milliseconds(50));
     }
     return true;
   }
@@ -175,15 +175,15 @@ class EtcdClusterTest : public ::testing::Test {
   }
 
   bool WaitForReason(uint32_t id, const std::string& text) {
-    return RunLoopUntil(
+    return testing::RunLoopUntil(
         loop_, [&] { return GetStore(id).GetWaitReason().find(text) != std::string::npos; });
   }
 
   TemporaryDirectory directory_;
-  TestNetwork network_;
-  AsioEventLoop loop_;
+  testing::TestNetwork network_;
+  net::AsioEventLoop loop_;
   std::deque<Coordinator> coordinators_;
-  uint32_t online_device_count_ = TestNetwork::kDeviceCount;
+  uint32_t online_device_count_ = testing::TestNetwork::kDeviceCount;
   std::map<uint32_t, std::map<uint32_t, std::string>> device_records_;  // By slot and coordinator.
 
  private:
@@ -197,4 +197,4 @@ class EtcdClusterTest : public ::testing::Test {
   }
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-namespace codedlm {
+namespace codedlm::store {
 
 std::optional<proto::EtcdIdentity> ParseEtcdIdentity(ByteView log_header) {
   constexpr int64_t kMetadataRecordType = 1;
@@ -26,4 +26,4 @@ std::optional<proto::EtcdIdentity> ParseEtcdIdentity(ByteView log_header) {
   return std::nullopt;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -9,7 +9,7 @@
 #include "base/digest.h"
 #include "net/tls_context.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 struct EtcdAddress {
   std::string host;  // An IP address or a name.
@@ -21,7 +21,7 @@ struct EtcdOptions {
   uint32_t coordinator_id = 0;
   std::vector<EtcdAddress> coordinators;  // By id; all of them, including those that do not vote.
   std::string listen_address;             // An IP address of this host, or 0.0.0.0.
-  TlsCredentials credentials;
+  net::TlsCredentials credentials;
   std::filesystem::path directory;  // Used by the store only; created if missing.
   std::string executable = "etcd";  // Looked up in PATH.
   std::chrono::milliseconds election_timeout{500};
@@ -40,4 +40,4 @@ struct EtcdOptions {
   Digest station_secret{};
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -10,14 +10,14 @@
 #include "net/endpoint.h"
 #include "store/key_value_store.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 constexpr int kSnapshotEntryCount = 2000;
 constexpr int kHeartbeatsPerElectionTimeout = 10;
 
 std::string MakeUrl(const std::string& host, uint16_t port) {
-  return "https://" + FormatEndpoint({host, port});
+  return "https://" + net::FormatEndpoint({host, port});
 }
 
 // The caller's environment is not inherited, because etcd reads its options from ETCD_ variables.
@@ -104,7 +104,7 @@ std::vector<std::string> EtcdProcess::BuildArguments(const EtcdLaunch& launch) c
       "--logger=zap",
       "--log-level=warn",
   };
-  const TlsCredentials& credentials = options_.credentials;
+  const net::TlsCredentials& credentials = options_.credentials;
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "cert-file=" + credentials.certificate_file.string());
     arguments.push_back(prefix + "key-file=" + credentials.key_file.string());
@@ -140,4 +140,4 @@ std::optional<std::string> EtcdProcess::PollExit() {
   return fmt::format("etcd {}; see {}", DescribeExit(wait_status), log_file_.string());
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

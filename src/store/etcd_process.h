@@ -10,7 +10,7 @@
 #include "store/etcd_client.h"
 #include "store/etcd_options.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 std::string MakeMemberName(uint32_t coordinator_id);
 std::string MakePeerUrl(const EtcdAddress& address);
@@ -60,4 +60,4 @@ class EtcdProcess {
   bool is_suspended_ = false;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -13,7 +13,7 @@
 #include "store/revision_protector.h"
 #include "store/start_policy.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
@@ -22,7 +22,7 @@ bool IsVoter(const EtcdOptions& options) {
   return options.coordinator_id < GetVoterCount(options.coordinators.size());
 }
 
-Endpoint GetServerEndpoint(const EtcdOptions& options, uint32_t voter_id) {
+net::Endpoint GetServerEndpoint(const EtcdOptions& options, uint32_t voter_id) {
   const EtcdAddress& voter = options.coordinators[voter_id];
   if (voter_id != options.coordinator_id) return {voter.host, voter.client_port};
   const std::string& address = options.listen_address;
@@ -32,15 +32,15 @@ Endpoint GetServerEndpoint(const EtcdOptions& options, uint32_t voter_id) {
 
 // A voter has one client for each voter's member. Any other coordinator has one for all of them.
 Result<std::vector<std::unique_ptr<EtcdClient>>> CreateClients(const EtcdOptions& options,
-                                                               AsioEventLoop& loop) {
+                                                               net::AsioEventLoop& loop) {
   const uint32_t voter_count = GetVoterCount(options.coordinators.size());
-  std::vector<std::vector<Endpoint>> server_lists(IsVoter(options) ? voter_count : 1);
+  std::vector<std::vector<net::Endpoint>> server_lists(IsVoter(options) ? voter_count : 1);
   for (uint32_t offset = 0; offset < voter_count; ++offset) {
     const uint32_t id = (options.coordinator_id + offset) % voter_count;
     server_lists[IsVoter(options) ? id : 0].push_back(GetServerEndpoint(options, id));
   }
   std::vector<std::unique_ptr<EtcdClient>> clients;
-  for (const std::vector<Endpoint>& servers : server_lists) {
+  for (const std::vector<net::Endpoint>& servers : server_lists) {
     CODEDLM_ASSIGN_OR_RETURN(clients.emplace_back(),
                              EtcdClient::Create(loop, options.credentials, servers));
   }
@@ -161,7 +161,7 @@ class SupervisedEtcdStore final : public EtcdStore {
 
 }  // namespace
 
-Result<std::unique_ptr<EtcdStore>> EtcdStore::Create(EtcdOptions options, AsioEventLoop& loop,
+Result<std::unique_ptr<EtcdStore>> EtcdStore::Create(EtcdOptions options, net::AsioEventLoop& loop,
                                                      Transport& control_peers,
                                                      WitnessSender send_witness_request) {
   CODEDLM_CHECK(options.coordinator_id < options.coordinators.size());
@@ -178,4 +178,4 @@ Result<std::unique_ptr<EtcdStore>> EtcdStore::Create(EtcdOptions options, AsioEv
                                             control_peers, std::move(send_witness_request)));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

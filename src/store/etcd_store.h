@@ -10,7 +10,7 @@
 #include "store/key_value_store.h"
 #include "store/witness_client.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // The production store. It supervises this coordinator's etcd member, if it has one: the member is
 // restarted when it exits, ends with this process, and votes only when its disk is known to be
@@ -19,7 +19,7 @@ class EtcdStore : public KeyValueStore {
  public:
   // Once `loop` runs, use the store only on its thread: etcd is killed if that thread ends. The
   // store becomes the handler of `control_peers`. This does not wait for etcd.
-  static Result<std::unique_ptr<EtcdStore>> Create(EtcdOptions options, AsioEventLoop& loop,
+  static Result<std::unique_ptr<EtcdStore>> Create(EtcdOptions options, net::AsioEventLoop& loop,
                                                    Transport& control_peers,
                                                    WitnessSender send_witness_request);
 
@@ -33,4 +33,4 @@ class EtcdStore : public KeyValueStore {
   virtual Result<std::string> AcceptLoss() = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -14,7 +14,7 @@
 #include "store/etcd_cluster_fixture.h"
 #include "store/etcd_process.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 using ::testing::ElementsAre;
@@ -46,7 +46,7 @@ TEST_F(EtcdClusterTest, TransactionsRangesAndWatchesFollowTheContract) {
   EXPECT_THAT(ReadContents(store),
               ElementsAre(Pair("a/1", binary), Pair("a/2", ""), Pair("a0", "xy")));
   EXPECT_EQ(CommitTransaction(store, {{{"a/1", 2}}, {}, {"a/"}}), 3);
-  ASSERT_TRUE(RunLoopUntil(loop_, [&] { return changes.size() >= 5; }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return changes.size() >= 5; }));
   EXPECT_THAT(changes, ElementsAre(FieldsAre("a/1", binary, 2), FieldsAre("a/2", "", 2),
                                    FieldsAre("a0", "xy", 2), FieldsAre("a/1", std::nullopt, 3),
                                    FieldsAre("a/2", std::nullopt, 3)));
@@ -59,8 +59,8 @@ TEST_F(EtcdClusterTest, TransactionsRangesAndWatchesFollowTheContract) {
     }
     EXPECT_EQ(CommitTransaction(store, transaction), 4 + batch);
   }
-  ASSERT_TRUE(
-      RunLoopUntil(loop_, [&] { return changes.size() == 5 + 3 * kMaxTransactionOperations; }));
+  ASSERT_TRUE(testing::RunLoopUntil(
+      loop_, [&] { return changes.size() == 5 + 3 * kMaxTransactionOperations; }));
   const auto read_range = [&](const std::string& first_key, Revision revision) {
     return AwaitResult<Result<RangePage>>(
         [&](auto on_done) { store.ReadRange(first_key, revision, on_done); });
@@ -108,7 +108,7 @@ TEST_F(EtcdClusterTest, ReadsAndWatchesOver100MegabytesOfLargeValues) {
 TEST_F(EtcdClusterTest, RestartsAKilledMemberAndRejectsDeviceCredentials) {
   StartCluster(1);
   SaveKey(0, "a");
-  ASSERT_TRUE(RunLoopUntil(loop_, [&] { return GetStore(0).IsLeader(); }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return GetStore(0).IsLeader(); }));
   const pid_t member_pid = FindChild(getpid());
   ASSERT_GT(member_pid, 0);
   kill(member_pid, SIGKILL);
@@ -116,7 +116,7 @@ TEST_F(EtcdClusterTest, RestartsAKilledMemberAndRejectsDeviceCredentials) {
   EXPECT_NE(FindChild(getpid()), member_pid);
 
   const auto device_client =
-      *EtcdClient::Create(loop_, network_.IssueCredentials(NodeRole::kDevice, {}),
+      *EtcdClient::Create(loop_, network_.IssueCredentials(net::NodeRole::kDevice, {}),
                           {{"127.0.0.1", coordinators_[0].options.coordinators[0].client_port}});
   EXPECT_FALSE(ReadPosition(*device_client).IsOk());
 }
@@ -163,9 +163,9 @@ TEST_F(EtcdClusterTest, ReportsAFullDiskOnlyIfNoMajorityHasSpace) {
   coordinators_[2].options.reserved_disk_bytes = UINT64_MAX;
   for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
   SaveKey(0, "a");
-  EXPECT_TRUE(RunLoopUntil(loop_, [&] { return GetStore(2).CheckFreeSpace().IsOk(); }));
+  EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] { return GetStore(2).CheckFreeSpace().IsOk(); }));
   StopCoordinator(1);
-  ASSERT_TRUE(RunLoopUntil(loop_, [&] { return !GetStore(0).CheckFreeSpace().IsOk(); }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return !GetStore(0).CheckFreeSpace().IsOk(); }));
   EXPECT_EQ(GetStore(0).CheckFreeSpace().GetCode(), StatusCode::kResourceExhausted);
   SaveKey(0, "b");  // Accepted work continues.
 }
@@ -182,15 +182,16 @@ TEST_F(EtcdClusterTest, RecoversFromAnExceededQuotaAfterCompaction) {
     });
     return position.GetStatus().GetMessage().find("space exceeded") != std::string::npos;
   }));
-  ASSERT_TRUE(RunLoopUntil(loop_, [&] { return !GetStore(0).CheckFreeSpace().IsOk(); }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return !GetStore(0).CheckFreeSpace().IsOk(); }));
 
   // This does at once what etcd's periodic compaction does within two minutes.
-  const auto server = HttpsClient::Create(
-      loop_, *CreateMutualTlsContext(options.credentials, options.credentials.coordinator_ca_file),
+  const auto server = net::PooledHttpsClient::Create(
+      loop_,
+      *net::CreateMutualTlsContext(options.credentials, options.credentials.coordinator_ca_file),
       {"127.0.0.1", options.coordinators[0].client_port});
   const std::string request =
       fmt::format(R"({{"revision": {}}})", ReadPosition(GetStore(0))->revision);
-  const auto response = AwaitResult<Result<HttpsReply>>([&](auto on_done) {
+  const auto response = AwaitResult<Result<net::HttpsReply>>([&](auto on_done) {
     server->PostRequest("/v3/kv/compaction", request, std::chrono::minutes(1), on_done);
   });
   ASSERT_EQ(response->status_code, 200);
@@ -198,7 +199,7 @@ TEST_F(EtcdClusterTest, RecoversFromAnExceededQuotaAfterCompaction) {
       [&](auto on_changes) { GetStore(0).WatchChanges(2, on_changes); });
   EXPECT_EQ(changes.GetStatus().GetCode(), StatusCode::kNotFound);
 
-  ASSERT_TRUE(RunLoopUntil(loop_, [&] { return GetStore(0).CheckFreeSpace().IsOk(); }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return GetStore(0).CheckFreeSpace().IsOk(); }));
   EXPECT_LT(std::filesystem::file_size(GetDisk(0) / "etcd/member/snap/db"), 2 << 20);
   SaveKey(0, "later");
   EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("kept"), Key("large"), Key("later")));
@@ -210,4 +211,4 @@ TEST(EtcdProcessTest, NamesAMissingExecutable) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -8,7 +8,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // The store's logical clock. Each transaction that changes a key increases it by one.
 using Revision = int64_t;
@@ -94,4 +94,4 @@ constexpr uint32_t GetVoterCount(uint32_t coordinator_count) {
   return coordinator_count >= 3 ? 3 : 1;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -9,7 +9,7 @@
 #include "base/bytes.h"
 #include "store/log_inspection.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 constexpr uint64_t kLogExtentBytes = 256 << 10;
@@ -36,4 +36,4 @@ void LogExtentInitializer::InitializeNextExtent(pid_t pid) {
   if (std::exchange(last_extent_, extent) != extent) MarkExtentDirty(extent.path, extent.offset);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -2,7 +2,7 @@
 
 #include "store/log_inspection.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // etcd preallocates its write-ahead log with fallocate, so each sync that reaches a new block also
 // commits the file system's journal, which writes three times as much as the log itself. This marks
@@ -17,4 +17,4 @@ class LogExtentInitializer {
   LogPosition last_extent_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

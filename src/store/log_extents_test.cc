@@ -9,7 +9,7 @@
 #include "base/file.h"
 #include "base/temporary_directory.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 TEST(LogExtentsTest, InitializesAheadOfTheWriterAndChangesNoByte) {
@@ -35,4 +35,4 @@ TEST(LogExtentsTest, InitializesAheadOfTheWriterAndChangesNoByte) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::store

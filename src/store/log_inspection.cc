@@ -8,7 +8,7 @@
 
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 std::optional<LogPosition> ReadLogPosition(pid_t pid, const std::string& descriptor) {
@@ -51,4 +51,4 @@ std::optional<LogPosition> FindBlockedLogCall(pid_t pid) {
   return std::nullopt;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -8,7 +8,7 @@
 
 // Observes through /proc what the etcd process `pid` does with its write-ahead log.
 
-namespace codedlm {
+namespace codedlm::store {
 
 struct LogPosition {
   bool operator==(const LogPosition&) const = default;
@@ -23,4 +23,4 @@ std::optional<LogPosition> FindLogEnd(pid_t pid);
 // Returns the position of the write or sync that a thread is blocked in.
 std::optional<LogPosition> FindBlockedLogCall(pid_t pid);
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -8,7 +8,7 @@
 // accepts a loss, and increases with each accepted loss. Every marker of the continued history is
 // therefore above every marker of the lost one, which a device or an old disk may still hold.
 
-namespace codedlm {
+namespace codedlm::store {
 
 using Marker = int64_t;
 
@@ -24,4 +24,4 @@ constexpr Revision GetMarkerRevision(Marker marker) {
   return marker & ((Marker{1} << kMarkerRevisionBits) - 1);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -6,7 +6,7 @@
 
 #include "store/etcd_process.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 bool MemberAdmitter::IsJoining(const proto::MemberState& state) const {
   const uint64_t token = state.join_token();
@@ -85,4 +85,4 @@ void MemberAdmitter::AddLearner(uint32_t coordinator_id) {
                      guard_.WrapCallback(on_added));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

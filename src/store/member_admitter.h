@@ -7,7 +7,7 @@
 #include "store/etcd_options.h"
 #include "store/member_exchange.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // The leader's side of a rejoin: it removes the coordinator's old member, adds a learner, publishes
 // an admission, and promotes the learner once it has caught up. It keeps no state that a new leader
@@ -34,4 +34,4 @@ class MemberAdmitter {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

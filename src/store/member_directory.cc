@@ -7,7 +7,7 @@
 #include "base/digest.h"
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 namespace fs = std::filesystem;
@@ -97,4 +97,4 @@ uint64_t MemberDirectory::GetFreeBytes() const {
   return error ? 0 : space.available;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

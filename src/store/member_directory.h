@@ -8,7 +8,7 @@
 #include "store/etcd_identity.h"
 #include "store/marker.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // The files of one etcd member. Every method blocks, and any thread may call it.
 //
@@ -44,4 +44,4 @@ class MemberDirectory {
   std::filesystem::path root_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

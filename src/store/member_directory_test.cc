@@ -6,7 +6,7 @@
 
 #include "base/temporary_directory.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 namespace fs = std::filesystem;
@@ -46,4 +46,4 @@ TEST_F(MemberDirectoryTest, DiscardsTheMarkerWithTheData) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::store

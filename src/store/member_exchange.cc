@@ -5,7 +5,7 @@
 
 #include "store/key_value_store.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 constexpr Duration kPublishInterval = std::chrono::milliseconds(100);
@@ -75,4 +75,4 @@ void MemberExchange::OnDisconnected(uint32_t peer_index) {
   liveness_.RecordDisconnection(peer_index);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -7,7 +7,7 @@
 #include "base/transport.h"
 #include "store/member_state.pb.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // The voters' states by id. A voter that is out of contact is null.
 using VoterStates = std::vector<const proto::MemberState*>;
@@ -45,4 +45,4 @@ class MemberExchange final : private TransportHandler {
   PeriodicTimer timer_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -6,7 +6,7 @@
 
 #include "base/child_process.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
@@ -80,4 +80,4 @@ void MemberMaintenance::PublishSpace() {
   exchange_.GetOwnState().set_lacks_space(lacks_space);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

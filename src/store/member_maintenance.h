@@ -6,7 +6,7 @@
 #include "store/member_directory.h"
 #include "store/member_exchange.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // Bounds the disk use of this coordinator's member, and publishes whether it lacks space. etcd
 // compacts its history itself; this rotates its log, defragments it, and clears its space alarm.
@@ -33,4 +33,4 @@ class MemberMaintenance {
   PeriodicTimer timer_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -10,7 +10,7 @@
 #include "base/random.h"
 #include "store/start_policy.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 using std::chrono::milliseconds;
@@ -339,4 +339,4 @@ void MemberSupervisor::WriteMarker(Marker marker, CallbackGuard& guard) {
       guard.WrapCallback(on_written));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

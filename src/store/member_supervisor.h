@@ -17,7 +17,7 @@
 #include "store/owner_check.h"
 #include "store/witness_client.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // Runs this coordinator's etcd member as start_policy.h allows, and keeps its marker. It discards
 // the member's data only after a leader has removed that member from a working cluster.
@@ -102,4 +102,4 @@ class MemberSupervisor {
   PeriodicTimer timer_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

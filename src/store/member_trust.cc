@@ -6,7 +6,7 @@
 
 #include "store/start_policy.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 // A new station may have no device yet. Devices that are running connect within this time.
@@ -148,4 +148,4 @@ Result<std::string> MemberTrust::AcceptLoss() {
   return description;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -9,7 +9,7 @@
 #include "store/member_exchange.h"
 #include "store/witness_client.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // Decides whether this voter's disk holds every protected revision, and detects revisions that no
 // disk holds. It keeps is_trusted, and the fields about witnesses and losses, in the own state.
@@ -50,4 +50,4 @@ class MemberTrust {
 // Says which revisions are lost and what they may have held.
 std::string DescribeLoss(const proto::StoreLoss& loss);
 
-}  // namespace codedlm
+}  // namespace codedlm::store

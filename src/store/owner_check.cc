@@ -7,7 +7,7 @@
 #include "store/etcd_process.h"
 #include "store/start_policy.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 OwnerCheck::OwnerCheck(const EtcdOptions& options, EventLoop& loop,
                        const std::vector<std::unique_ptr<EtcdClient>>& voter_clients)
@@ -46,4 +46,4 @@ void OwnerCheck::HandleMembers(uint64_t member_id, const std::vector<EtcdMember>
       [] {});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

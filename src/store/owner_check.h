@@ -10,7 +10,7 @@
 #include "store/member_directory.h"
 #include "store/member_exchange.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // Tells whether the data on this disk is this coordinator's member. etcd takes its identity from
 // its data, so on a clone of another coordinator's disk it would impersonate that member. The owner
@@ -41,4 +41,4 @@ class OwnerCheck {
   std::optional<CallbackGuard> call_guard_;  // Exists during a call.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -10,7 +10,7 @@
 #include "store/etcd_process.h"
 #include "store/member_directory.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 using ::testing::ElementsAre;
@@ -58,7 +58,8 @@ class RecoveryTest : public EtcdClusterTest {
     StartAll();
     for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
     SaveKey(0, "new");
-    RunLoopFor(loop_, std::chrono::milliseconds(1200));  // The devices learn it within a second.
+    testing::RunLoopFor(loop_,
+                        std::chrono::milliseconds(1200));  // The devices learn it within a second.
     StopAll();
   }
 
@@ -77,7 +78,7 @@ class RecoveryTest : public EtcdClusterTest {
     StartCluster(3);
     SaveKey(0, "a");
     const std::filesystem::path owner_file = GetDisk(0) / "etcd/owner";
-    ASSERT_TRUE(RunLoopUntil(loop_, [&] { return std::filesystem::exists(owner_file); }));
+    ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return std::filesystem::exists(owner_file); }));
     StopCoordinator(0);
     SaveDisk(0);
     StartCoordinator(0);
@@ -95,7 +96,7 @@ class RecoveryTest : public EtcdClusterTest {
   }
 
   void ExpectNoAccess(uint32_t id) {
-    RunLoopFor(loop_, std::chrono::seconds(3));  // Longer than a start and an election.
+    testing::RunLoopFor(loop_, std::chrono::seconds(3));  // Longer than a start and an election.
     EXPECT_FALSE(ReadPosition(GetStore(id)).IsOk());
   }
 };
@@ -163,7 +164,7 @@ TEST_F(RecoveryTest, TwoWipedMembersAreNotAFirstBootAndCopyTheSurvivor) {
 TEST_F(RecoveryTest, CopiesOfASoleSurvivorIncludeItsLastAppliedWrite) {
   StartCluster(3);
   SaveKey(0, "old");
-  RunLoopFor(loop_, std::chrono::seconds(1));
+  testing::RunLoopFor(loop_, std::chrono::seconds(1));
   // No later entry syncs this write's commit index, but the periodic database commit stores it.
   CommitTransaction(GetStore(0), {.puts = {{"last", ""}}});
   for (const uint32_t id : {1, 2}) {
@@ -203,7 +204,8 @@ TEST_F(RecoveryTest, WipedRolledBackDamagedAndDivergentMembersRejoinALiveCluster
   const std::filesystem::path old_data_file = GetDisk(0) / "etcd/old";
   std::ofstream(old_data_file) << "discarded with the member's data";
   GetStore(0).ReportDivergence();
-  ASSERT_TRUE(RunLoopUntil(loop_, [&] { return !std::filesystem::exists(old_data_file); }));
+  ASSERT_TRUE(
+      testing::RunLoopUntil(loop_, [&] { return !std::filesystem::exists(old_data_file); }));
   EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("a"), Key("b")));
   ExpectVotingMember(0);
 }
@@ -215,7 +217,7 @@ TEST_F(RecoveryTest, SecondSwapWhileTheFirstMemberIsALearner) {
   WipeDisk(1);
   StartCoordinator(1);
   // The learner has its log long before it can be promoted.
-  ASSERT_TRUE(RunLoopUntil(loop_, [&] { return MemberDirectory(GetDisk(1)).HasData(); }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return MemberDirectory(GetDisk(1)).HasData(); }));
   StopCoordinator(2);
   WipeDisk(2);
   StartCoordinator(2);
@@ -256,7 +258,7 @@ TEST_F(RecoveryTest, RunningMemberThatLagsDoesNotBecomeTheSoleSurvivor) {
   SaveKeyWithoutCoordinator2();
   const auto records = std::exchange(device_records_, {});
   StartCoordinator(2);  // Trusts its disk, as a member that was only cut off does.
-  RunLoopFor(loop_, std::chrono::seconds(1));
+  testing::RunLoopFor(loop_, std::chrono::seconds(1));
   device_records_ = records;
   for (const uint32_t id : {0, 1}) {
     WipeDisk(id);
@@ -308,4 +310,4 @@ TEST_F(RecoveryTest, AllMembersWipedStartEmptyOnceTheLossIsAccepted) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::store

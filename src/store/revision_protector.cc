@@ -6,7 +6,7 @@
 
 #include "store/start_policy.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 // How long the slowest voter may take before the devices' disks are used instead.
@@ -119,4 +119,4 @@ void RevisionProtector::WriteWitnesses(Marker urgent_marker) {
   witnesses_.WriteMarker(marker);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

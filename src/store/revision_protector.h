@@ -8,7 +8,7 @@
 #include "store/member_exchange.h"
 #include "store/witness_client.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // Implements KeyValueStore::ProtectRevision. A revision is protected when either
 // - every voter's marker has it, so that any two voters include an intact copy; or
@@ -55,4 +55,4 @@ class RevisionProtector {
   PeriodicTimer timer_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

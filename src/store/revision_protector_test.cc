@@ -6,9 +6,9 @@
 
 #include <deque>
 
-#include "testing/simulation/simulated_network.h"
+#include "testing/fakes/simulated_network.h"
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 using std::chrono::seconds;
@@ -17,7 +17,7 @@ class RevisionProtectorTest : public ::testing::Test {
  protected:
   RevisionProtectorTest() {
     for (uint32_t id = 0; id < 3; ++id) {
-      SimulatedLoop& loop = id == 0 ? loop_ : peer_loops_.emplace_back(scheduler_, id);
+      testing::SimulatedLoop& loop = id == 0 ? loop_ : peer_loops_.emplace_back(scheduler_, id);
       transports_.push_back(network_.CreateTransport(loop, {"peers", "peers", {.index = id}}));
       exchanges_.emplace_back(loop, *transports_.back(), id, 3, [] {})
           .GetOwnState()
@@ -59,10 +59,10 @@ class RevisionProtectorTest : public ::testing::Test {
   }
 
   const EtcdOptions options_{.device_count = 14, .data_shard_count = 8, .max_faulty_count = 2};
-  Scheduler scheduler_{1};
-  SimulatedNetwork network_{scheduler_};
-  SimulatedLoop loop_{scheduler_, 0};
-  std::deque<SimulatedLoop> peer_loops_;
+  testing::Scheduler scheduler_{1};
+  testing::SimulatedNetwork network_{scheduler_};
+  testing::SimulatedLoop loop_{scheduler_, 0};
+  std::deque<testing::SimulatedLoop> peer_loops_;
   std::vector<std::unique_ptr<Transport>> transports_;
   std::deque<MemberExchange> exchanges_;
   uint64_t request_id_ = 0;
@@ -150,4 +150,4 @@ TEST_F(RevisionProtectorTest, RecordFollowsAStoreThatLostItsHistory) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::store

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 // Returns the highest value of `field` among the voters in contact.
@@ -144,4 +144,4 @@ bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_mark
   return has_current_peer;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

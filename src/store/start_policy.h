@@ -10,7 +10,7 @@
 // an old or empty disk breaks that, and its vote can elect a leader without a committed write.
 // In each function, `voters[own_id]` is this coordinator's state.
 
-namespace codedlm {
+namespace codedlm::store {
 
 size_t CountVotersInContact(const VoterStates& voters);
 
@@ -57,4 +57,4 @@ std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters);
 // that it can be part of has a member at that revision, which wins or blocks each election.
 bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_marker);
 
-}  // namespace codedlm
+}  // namespace codedlm::store

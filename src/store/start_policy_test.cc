@@ -4,7 +4,7 @@
 
 #include <array>
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 class StartPolicyTest : public ::testing::Test {
@@ -110,4 +110,4 @@ TEST_F(StartPolicyTest, RunningMemberThatLagsBlocksARestartedOne) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::store

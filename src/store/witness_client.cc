@@ -8,7 +8,7 @@
 #include <cstring>
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::store {
 namespace {
 
 constexpr Duration kRepeatInterval = std::chrono::milliseconds(200);
@@ -107,4 +107,4 @@ void WitnessClient::OnReply(uint32_t slot, uint64_t request_id,
   on_confirmed_();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::store

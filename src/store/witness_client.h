@@ -9,7 +9,7 @@
 #include "store/etcd_options.h"
 #include "store/marker.h"
 
-namespace codedlm {
+namespace codedlm::store {
 
 // Sends a WitnessRequest with these fields to every connected device.
 using WitnessSender = std::function<void(uint64_t request_id, std::string record)>;
@@ -65,4 +65,4 @@ class WitnessClient {
   PeriodicTimer timer_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::store

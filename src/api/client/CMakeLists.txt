@@ -1,1 +1,1 @@
-codedlm_add_module(client DEPENDS codedlm_http codedlm_station codedlm_text)
+codedlm_add_module(client DEPENDS codedlm_cooperative codedlm_http codedlm_station)

@@ -3,7 +3,7 @@
 #include "api/client/station_client.h"
 #include "api/client/terminal_text.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 constexpr std::string_view kProgressPrefix = "progress ";
@@ -84,4 +84,4 @@ void AnswerPrinter::StartNewLine() {
   notice_output_.stream << (content == LineContent::kProgress ? kEraseLine : "\n") << std::flush;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

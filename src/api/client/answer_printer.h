@@ -4,9 +4,9 @@
 #include <string>
 #include <string_view>
 
-#include "model/text/json_input.h"
+#include "base/json.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct TextOutput {
   std::ostream& stream;
@@ -43,4 +43,4 @@ class AnswerPrinter {
   std::string last_pause_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::api

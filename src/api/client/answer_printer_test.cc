@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 Json MakeChatChunk(const char* member, const char* text, const Json& finish_reason = nullptr) {
@@ -22,8 +22,8 @@ TEST(AnswerPrinterTest, KeepsReasoningAndNoticesOutOfTheAnswer) {
   printer.FinishLine();
   EXPECT_EQ(answer.str(), "27.75\n");
   EXPECT_THAT(notices.str(),
-              testing::StartsWith("[reasoning]\n37 x 0.75\n[paused: 9 devices]\n[answer]\n"
-                                  "[The answer is cut off"));
+              ::testing::StartsWith("[reasoning]\n37 x 0.75\n[paused: 9 devices]\n[answer]\n"
+                                    "[The answer is cut off"));
 }
 
 TEST(AnswerPrinterTest, ReplacesTheProgressLineOnATerminal) {
@@ -40,4 +40,4 @@ TEST(AnswerPrinterTest, ReplacesTheProgressLineOnATerminal) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::api

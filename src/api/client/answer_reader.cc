@@ -2,7 +2,7 @@
 
 #include "api/client/failover_call.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 Result<std::string> ReadAnswer(StationClient& client, const std::string& path, const Json& body,
                                const AnswerListener& listener, Duration retry_timeout) {
@@ -14,9 +14,9 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
        .retries_overload = true,
        .on_notice = listener.on_notice,
        .is_interrupted = listener.is_interrupted});
-  CODEDLM_ASSIGN_OR_RETURN(const HttpResponse response, call.FetchResponse());
+  CODEDLM_ASSIGN_OR_RETURN(const net::HttpResponse response, call.FetchResponse());
   if (!call.HasStream()) return ConvertErrorResponse(response, client.GetCurrentUrl());
-  const std::string request_id(GetHeader(response.headers, "x-request-id"));
+  const std::string request_id(net::GetHeader(response.headers, "x-request-id"));
   Status outcome;
   const Status status = call.ReadStream([&](const StreamEvent& event) {
     if (event.is_comment) return listener.on_comment(event.data);
@@ -37,4 +37,4 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
   return request_id;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

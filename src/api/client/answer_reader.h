@@ -5,7 +5,7 @@
 
 #include "api/client/station_client.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct AnswerListener {
   // Gets each chunk exactly once, in order.
@@ -23,4 +23,4 @@ struct AnswerListener {
 Result<std::string> ReadAnswer(StationClient& client, const std::string& path, const Json& body,
                                const AnswerListener& listener, Duration retry_timeout);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

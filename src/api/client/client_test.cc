@@ -4,11 +4,11 @@
 #include "api/client/station_client.h"
 #include "api/client/terminal_text.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
-using testing::ElementsAre;
-using testing::HasSubstr;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 
 TEST(EventStreamParserTest, ResultDoesNotDependOnHowBytesArrive) {
   constexpr std::string_view kStream =
@@ -47,4 +47,4 @@ TEST(StationClientTest, IncompleteLocationSaysWhatIsMissing) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -1,6 +1,6 @@
 #include "api/client/event_stream_parser.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 Result<std::vector<StreamEvent>> EventStreamParser::ParseBytes(std::string_view bytes) {
   std::vector<StreamEvent> events;
@@ -35,4 +35,4 @@ void EventStreamParser::ParseLine(std::string_view line, std::vector<StreamEvent
   if (name == "data") data_.append(value).push_back('\n');
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // The data of the last event of a complete answer.
 inline constexpr std::string_view kDoneEventData = "[DONE]";
@@ -36,4 +36,4 @@ class EventStreamParser {
   std::string data_;  // Each line is followed by LF.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -6,13 +6,13 @@
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer fixes the name.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view text(reinterpret_cast<const char*>(data), size);
-  codedlm::MatchPath("/**", text);
-  if (const auto url = codedlm::ParseServerUrl(text); url.IsOk()) {
-    CODEDLM_CHECK(*codedlm::ParseServerUrl(codedlm::FormatServerUrl(*url)) == *url);
+  codedlm::net::MatchPath("/**", text);
+  if (const auto url = codedlm::net::ParseServerUrl(text); url.IsOk()) {
+    CODEDLM_CHECK(*codedlm::net::ParseServerUrl(codedlm::net::FormatServerUrl(*url)) == *url);
   }
-  const auto expected_events = codedlm::EventStreamParser().ParseBytes(text);
+  const auto expected_events = codedlm::api::EventStreamParser().ParseBytes(text);
   if (!expected_events.IsOk()) return 0;
-  codedlm::EventStreamParser parser;
+  codedlm::api::EventStreamParser parser;
   auto events = *parser.ParseBytes(text.substr(0, size / 2));
   for (const auto& event : *parser.ParseBytes(text.substr(size / 2))) events.push_back(event);
   CODEDLM_CHECK(events == *expected_events);

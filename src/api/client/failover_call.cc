@@ -6,7 +6,7 @@
 #include "base/digest.h"
 #include "base/random.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -26,12 +26,12 @@ bool HasFinishReason(const Json& chunk) {
 
 }  // namespace
 
-FailoverCall::FailoverCall(StationClient& client, HttpRequest request, FailoverOptions options)
+FailoverCall::FailoverCall(StationClient& client, net::HttpRequest request, FailoverOptions options)
     : client_(client), request_(std::move(request)), options_(std::move(options)) {}
 
-Result<HttpResponse> FailoverCall::FetchResponse() {
+Result<net::HttpResponse> FailoverCall::FetchResponse() {
   while (!options_.is_interrupted()) {
-    Result<HttpResponse> response = FetchResponseOnce();
+    Result<net::HttpResponse> response = FetchResponseOnce();
     const bool is_transient = response.IsOk()
                                   ? IsWorthRetrying(*response)
                                   : response.GetStatus().GetCode() == StatusCode::kUnavailable;
@@ -44,8 +44,8 @@ Result<HttpResponse> FailoverCall::FetchResponse() {
   return MakeInterruptionError();
 }
 
-Result<HttpResponse> FailoverCall::FetchResponseOnce() {
-  const ServerUrl url = client_.GetCurrentUrl();
+Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
+  const net::ServerUrl url = client_.GetCurrentUrl();
   // A whole answer has no keep-alive comments, so another call shows that the coordinator runs.
   const auto should_keep_waiting = [&] {
     if (options_.is_interrupted() || !client_.StartRawCall(url, {.path = "/healthz"}).IsOk())
@@ -54,9 +54,9 @@ Result<HttpResponse> FailoverCall::FetchResponseOnce() {
     return true;
   };
   CODEDLM_ASSIGN_OR_RETURN(auto call, client_.StartRawCall(url, request_, should_keep_waiting));
-  HttpResponse response = call->GetResponse();
+  net::HttpResponse response = call->GetResponse();
   if (response.status != 200 ||
-      !GetHeader(response.headers, "content-type").starts_with("text/event-stream")) {
+      !net::GetHeader(response.headers, "content-type").starts_with("text/event-stream")) {
     CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxResponseBytes));
     return response;
   }
@@ -64,17 +64,17 @@ Result<HttpResponse> FailoverCall::FetchResponseOnce() {
   is_acknowledged_ = true;
   request_.method = "GET";
   request_.path =
-      fmt::format("/v1/requests/{}/stream", GetHeader(response.headers, "x-request-id"));
+      fmt::format("/v1/requests/{}/stream", net::GetHeader(response.headers, "x-request-id"));
   request_.body.clear();
   return response;
 }
 
-bool FailoverCall::IsWorthRetrying(const HttpResponse& response) const {
+bool FailoverCall::IsWorthRetrying(const net::HttpResponse& response) const {
   if (response.status == 429) return is_acknowledged_ || options_.retries_overload;
   // During a model change, another coordinator may still have the request's model.
   if (response.status == 410) return failure_count_ + 1 < client_.GetUrlCount();
   return response.status >= 502 && response.status <= 504 &&
-         GetHeader(response.headers, "x-should-retry") != "false";
+         net::GetHeader(response.headers, "x-should-retry") != "false";
 }
 
 bool FailoverCall::PrepareRetry(const Status& failure) {
@@ -98,7 +98,7 @@ Status FailoverCall::ReadStream(const std::function<void(const StreamEvent&)>& o
     Status status = ReadEvents(on_event);
     stream_.reset();
     if (status.GetCode() != StatusCode::kUnavailable || !PrepareRetry(status)) return status;
-    CODEDLM_ASSIGN_OR_RETURN(const HttpResponse response, FetchResponse());
+    CODEDLM_ASSIGN_OR_RETURN(const net::HttpResponse response, FetchResponse());
     if (!HasStream()) return ConvertErrorResponse(response, client_.GetCurrentUrl());
   }
 }
@@ -112,7 +112,7 @@ Status FailoverCall::ReadEvents(const std::function<void(const StreamEvent&)>& o
     CODEDLM_ASSIGN_OR_RETURN(const std::string bytes, stream_->ReadBodyPart());
     if (bytes.empty()) {
       return MakeError(StatusCode::kUnavailable, "{}: the stream ended without an outcome",
-                       FormatServerUrl(client_.GetCurrentUrl()));
+                       net::FormatServerUrl(client_.GetCurrentUrl()));
     }
     last_contact_time_ = Clock::now();
     failure_count_ = 0;
@@ -146,4 +146,4 @@ std::string DrawIdempotencyKey() {
   return FormatHex(bytes);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -8,7 +8,7 @@
 #include "api/client/event_stream_parser.h"
 #include "api/client/station_client.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct FailoverOptions {
   // How long to go on after the last contact. Each coordinator is tried at least once.
@@ -25,28 +25,28 @@ struct FailoverOptions {
 class FailoverCall {
  public:
   // `client` supplies the coordinators, and is left at the last one that was tried.
-  FailoverCall(StationClient& client, HttpRequest request, FailoverOptions options);
+  FailoverCall(StationClient& client, net::HttpRequest request, FailoverOptions options);
 
   // Returns the first response that is not worth a retry, or else the last one. The body is read,
   // unless the response starts a stream. Fails if there is no response.
-  Result<HttpResponse> FetchResponse();
+  Result<net::HttpResponse> FetchResponse();
   bool HasStream() const { return stream_ != nullptr; }
   // Gives `on_event` the stream's comments, and each event exactly once, through [DONE] or an
   // error event. Fails if the stream cannot be resumed.
   Status ReadStream(const std::function<void(const StreamEvent&)>& on_event);
 
  private:
-  Result<HttpResponse> FetchResponseOnce();
+  Result<net::HttpResponse> FetchResponseOnce();
   // Succeeds once the stream has ended with an outcome.
   Status ReadEvents(const std::function<void(const StreamEvent&)>& on_event);
-  bool IsWorthRetrying(const HttpResponse& response) const;
+  bool IsWorthRetrying(const net::HttpResponse& response) const;
   // Returns false if the retries are used up.
   bool PrepareRetry(const Status& failure);
 
   StationClient& client_;
-  HttpRequest request_;  // Once a stream has started, its resumption.
+  net::HttpRequest request_;  // Once a stream has started, its resumption.
   FailoverOptions options_;
-  std::unique_ptr<HttpCall> stream_;
+  std::unique_ptr<net::HttpCall> stream_;
   bool is_acknowledged_ = false;
   size_t failure_count_ = 0;  // Since the last contact.
   std::chrono::steady_clock::time_point last_contact_time_ = std::chrono::steady_clock::now();
@@ -55,4 +55,4 @@ class FailoverCall {
 // Returns a random value for the header Idempotency-Key.
 std::string DrawIdempotencyKey();
 
-}  // namespace codedlm
+}  // namespace codedlm::api

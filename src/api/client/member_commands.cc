@@ -8,14 +8,14 @@
 #include "api/client/terminal_text.h"
 #include "cooperative/member_key.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
-bool HasActiveKey(const std::vector<RegistryRecord>& records) {
-  return !std::ranges::all_of(records, &RegistryRecord::is_revoked);
+bool HasActiveKey(const std::vector<cooperative::RegistryRecord>& records) {
+  return !std::ranges::all_of(records, &cooperative::RegistryRecord::is_revoked);
 }
 
-Result<SyncReport> SynchronizeAndReport(CooperativeRegistry& cooperative) {
+Result<SyncReport> SynchronizeAndReport(station::CooperativeRegistry& cooperative) {
   CODEDLM_ASSIGN_OR_RETURN(SyncReport report, SynchronizeStations(cooperative));
   fmt::print(stderr, "{}", FormatSyncReport(report));
   return report;
@@ -29,7 +29,8 @@ Status CheckDelivery(const SyncReport& report) {
 }
 
 // Saves the registry only once the output is open, and shows no key before the registry has it.
-Status SaveAndWriteKeys(CooperativeRegistry& cooperative, const std::vector<std::string>& users,
+Status SaveAndWriteKeys(station::CooperativeRegistry& cooperative,
+                        const std::vector<std::string>& users,
                         const std::filesystem::path& output_file) {
   std::optional<File> file;
   if (!output_file.empty()) {
@@ -41,7 +42,7 @@ Status SaveAndWriteKeys(CooperativeRegistry& cooperative, const std::vector<std:
   CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
   std::string text = "name,key\n";
   for (const std::string& user : users) {
-    text += fmt::format("\"{}\",{}\n", GetMemberName(user), cooperative.GetKey(user));
+    text += fmt::format("\"{}\",{}\n", cooperative::GetMemberName(user), cooperative.GetKey(user));
   }
   // Excel reads a CSV file as UTF-8 only after a byte order mark.
   if (file) return file->WriteBytes(0, ViewBytes("\ufeff" + text));
@@ -50,12 +51,12 @@ Status SaveAndWriteKeys(CooperativeRegistry& cooperative, const std::vector<std:
 }
 
 // Returns whether any key of `names` was still active.
-Result<bool> RevokeActiveKeys(CooperativeRegistry& cooperative,
+Result<bool> RevokeActiveKeys(station::CooperativeRegistry& cooperative,
                               const std::vector<std::string>& names) {
   auto keys = cooperative.GroupKeysByName();
   bool has_revoked = false;
   for (const std::string& name : names) {
-    for (const RegistryRecord& record : keys[FoldName(name)]) {
+    for (const cooperative::RegistryRecord& record : keys[cooperative::FoldName(name)]) {
       if (record.is_revoked) continue;
       CODEDLM_RETURN_IF_ERROR(cooperative.RevokeKey(record.GetSubject()));
       has_revoked = true;
@@ -66,9 +67,9 @@ Result<bool> RevokeActiveKeys(CooperativeRegistry& cooperative,
 
 }  // namespace
 
-Status CreateMemberKey(CooperativeRegistry& cooperative, const std::string& name) {
-  CODEDLM_ASSIGN_OR_RETURN(const std::string normalized_name, ParseMemberName(name));
-  if (HasActiveKey(cooperative.GroupKeysByName()[FoldName(normalized_name)])) {
+Status CreateMemberKey(station::CooperativeRegistry& cooperative, const std::string& name) {
+  CODEDLM_ASSIGN_OR_RETURN(const std::string normalized_name, cooperative::ParseMemberName(name));
+  if (HasActiveKey(cooperative.GroupKeysByName()[cooperative::FoldName(normalized_name)])) {
     return MakeError(StatusCode::kConflict,
                      "\"{}\" already has a key; revoke it first, or see `codedlm key export`",
                      normalized_name);
@@ -79,12 +80,13 @@ Status CreateMemberKey(CooperativeRegistry& cooperative, const std::string& name
   return SynchronizeStations(cooperative).GetStatus();
 }
 
-Status ImportMemberKeys(CooperativeRegistry& cooperative, const std::vector<std::string>& names,
+Status ImportMemberKeys(station::CooperativeRegistry& cooperative,
+                        const std::vector<std::string>& names,
                         const std::filesystem::path& output_file) {
   auto keys = cooperative.GroupKeysByName();
   std::vector<std::string> users;
   for (const std::string& name : names) {
-    if (const auto& records = keys[FoldName(name)]; records.empty()) {
+    if (const auto& records = keys[cooperative::FoldName(name)]; records.empty()) {
       CODEDLM_ASSIGN_OR_RETURN(users.emplace_back(), cooperative.AddMember(name));
     } else {
       fmt::print(stderr, "Skipped \"{}\", {}.\n", name,
@@ -98,18 +100,20 @@ Status ImportMemberKeys(CooperativeRegistry& cooperative, const std::vector<std:
   return SynchronizeStations(cooperative).GetStatus();
 }
 
-Status ExportMemberKeys(CooperativeRegistry& cooperative,
+Status ExportMemberKeys(station::CooperativeRegistry& cooperative,
                         const std::filesystem::path& output_file) {
   std::vector<std::string> users;
-  for (const RegistryRecord& record : cooperative.GetRegistry().ListRecords(kKeyRecordPrefix)) {
+  for (const cooperative::RegistryRecord& record :
+       cooperative.GetRegistry().ListRecords(cooperative::kKeyRecordPrefix)) {
     if (!record.is_revoked) users.push_back(record.GetSubject());
   }
   return SaveAndWriteKeys(cooperative, users, output_file);
 }
 
-Status ListMemberKeys(CooperativeRegistry& cooperative) {
+Status ListMemberKeys(station::CooperativeRegistry& cooperative) {
   std::vector<std::vector<std::string>> rows = {{"USER", "STATE", "CREATED"}};
-  for (const RegistryRecord& record : cooperative.GetRegistry().ListRecords(kKeyRecordPrefix)) {
+  for (const cooperative::RegistryRecord& record :
+       cooperative.GetRegistry().ListRecords(cooperative::kKeyRecordPrefix)) {
     rows.push_back({record.GetSubject(), record.is_revoked ? "revoked" : "active",
                     FormatUnixTime(record.created_unix_seconds)});
   }
@@ -117,10 +121,12 @@ Status ListMemberKeys(CooperativeRegistry& cooperative) {
   return {};
 }
 
-Status RevokeMemberKeys(CooperativeRegistry& cooperative, const std::vector<std::string>& names) {
+Status RevokeMemberKeys(station::CooperativeRegistry& cooperative,
+                        const std::vector<std::string>& names) {
   std::vector<std::string> normalized_names;
   for (const std::string& name : names) {
-    CODEDLM_ASSIGN_OR_RETURN(normalized_names.emplace_back(), ParseMemberName(GetMemberName(name)));
+    CODEDLM_ASSIGN_OR_RETURN(normalized_names.emplace_back(),
+                             cooperative::ParseMemberName(cooperative::GetMemberName(name)));
   }
   CODEDLM_RETURN_IF_ERROR(RevokeActiveKeys(cooperative, normalized_names).GetStatus());
   SyncReport report;
@@ -132,7 +138,7 @@ Status RevokeMemberKeys(CooperativeRegistry& cooperative, const std::vector<std:
   const auto keys = cooperative.GroupKeysByName();
   std::vector<std::string> unknown_names;
   for (const std::string& name : normalized_names) {
-    if (keys.contains(FoldName(name))) {
+    if (keys.contains(cooperative::FoldName(name))) {
       fmt::print("The key of \"{}\" is revoked.\n", name);
     } else {
       unknown_names.push_back(name);
@@ -144,16 +150,16 @@ Status RevokeMemberKeys(CooperativeRegistry& cooperative, const std::vector<std:
                    fmt::join(unknown_names, "\" or \""));
 }
 
-Status RemoveMemberStation(CooperativeRegistry& cooperative, const std::string& name) {
+Status RemoveMemberStation(station::CooperativeRegistry& cooperative, const std::string& name) {
   CODEDLM_RETURN_IF_ERROR(cooperative.RemoveStation(name));
   CODEDLM_ASSIGN_OR_RETURN(const SyncReport report, SynchronizeAndReport(cooperative));
   return CheckDelivery(report);
 }
 
-Status SynchronizeCooperative(CooperativeRegistry& cooperative) {
+Status SynchronizeCooperative(station::CooperativeRegistry& cooperative) {
   CODEDLM_ASSIGN_OR_RETURN(const SyncReport report, SynchronizeAndReport(cooperative));
   if (report.errors.empty()) return {};
   return MakeError(StatusCode::kUnavailable, "not every station has confirmed the registry");
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -9,23 +9,26 @@
 // The `codedlm key` and `codedlm cooperative` commands that work on a cooperative's registry. They
 // print results to standard output, and remarks to standard error.
 
-namespace codedlm {
+namespace codedlm::api {
 
-Status CreateMemberKey(CooperativeRegistry& cooperative, const std::string& name);
+Status CreateMemberKey(station::CooperativeRegistry& cooperative, const std::string& name);
 
 // These two write a CSV file of names and keys to `output_file`, which must not exist, or to
 // standard output if it is empty. An import skips the names that have, or ever had, a key.
-Status ImportMemberKeys(CooperativeRegistry& cooperative, const std::vector<std::string>& names,
+Status ImportMemberKeys(station::CooperativeRegistry& cooperative,
+                        const std::vector<std::string>& names,
                         const std::filesystem::path& output_file);
-Status ExportMemberKeys(CooperativeRegistry& cooperative, const std::filesystem::path& output_file);
+Status ExportMemberKeys(station::CooperativeRegistry& cooperative,
+                        const std::filesystem::path& output_file);
 
-Status ListMemberKeys(CooperativeRegistry& cooperative);
+Status ListMemberKeys(station::CooperativeRegistry& cooperative);
 
 // These two fail if no station has confirmed the change, which is saved all the same.
-Status RevokeMemberKeys(CooperativeRegistry& cooperative, const std::vector<std::string>& names);
-Status RemoveMemberStation(CooperativeRegistry& cooperative, const std::string& name);
+Status RevokeMemberKeys(station::CooperativeRegistry& cooperative,
+                        const std::vector<std::string>& names);
+Status RemoveMemberStation(station::CooperativeRegistry& cooperative, const std::string& name);
 
 // Fails unless every station has confirmed.
-Status SynchronizeCooperative(CooperativeRegistry& cooperative);
+Status SynchronizeCooperative(station::CooperativeRegistry& cooperative);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -6,25 +6,28 @@
 #include "api/client/terminal_text.h"
 #include "base/base64.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 // A board checks and commits about this many records well within the timeout of one call.
 constexpr size_t kRecordsPerCall = 256;
 
-Result<RegistryUpdate> PostRegistryUpdate(StationClient& client, const RegistryUpdate& update) {
-  const std::string body = FormatJson({{"message", EncodeBase64(EncodeRegistryUpdate(update))}});
+Result<cooperative::RegistryUpdate> PostRegistryUpdate(StationClient& client,
+                                                       const cooperative::RegistryUpdate& update) {
+  const std::string body =
+      FormatJson({{"message", EncodeBase64(cooperative::EncodeRegistryUpdate(update))}});
   CODEDLM_ASSIGN_OR_RETURN(const Json reply, client.FetchJson({"POST", "/v1/registry", {}, body}));
-  return DecodeRegistryUpdate(DecodeBase64(GetText(reply, "message")).value_or(""));
+  return cooperative::DecodeRegistryUpdate(DecodeBase64(GetText(reply, "message")).value_or(""));
 }
 
 // Returns the signed records of the station that `registry` may lack.
-Result<std::vector<std::string>> SynchronizeStation(const StationDirectory& station,
-                                                    const Registry& registry) {
+Result<std::vector<std::string>> SynchronizeStation(const station::StationDirectory& station,
+                                                    const cooperative::Registry& registry) {
   CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath()}));
-  CODEDLM_ASSIGN_OR_RETURN(RegistryUpdate reply,
+  CODEDLM_ASSIGN_OR_RETURN(cooperative::RegistryUpdate reply,
                            PostRegistryUpdate(client, {registry.GetSummary()}));
-  const auto buckets = registry.ListDifferingBuckets(reply.summary.value_or(RegistrySummary()));
+  const auto buckets =
+      registry.ListDifferingBuckets(reply.summary.value_or(cooperative::RegistrySummary()));
   std::vector<std::string> records;
   for (const std::vector<std::string>& bucket : buckets) {
     records.insert(records.end(), bucket.begin(), bucket.end());
@@ -37,14 +40,16 @@ Result<std::vector<std::string>> SynchronizeStation(const StationDirectory& stat
 
 }  // namespace
 
-Result<SyncReport> SynchronizeStations(CooperativeRegistry& cooperative) {
+Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative) {
   CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
-  const Registry snapshot = cooperative.GetRegistry();
+  const cooperative::Registry snapshot = cooperative.GetRegistry();
   std::map<std::string, std::future<Result<std::vector<std::string>>>> calls;
-  for (const RegistryRecord& record : snapshot.ListRecords(kStationRecordPrefix)) {
+  for (const cooperative::RegistryRecord& record :
+       snapshot.ListRecords(cooperative::kStationRecordPrefix)) {
     if (record.is_revoked) continue;
     const std::string name = record.GetSubject();
-    const StationDirectory station(cooperative.GetDirectory().GetStationsDirectory() / name);
+    const station::StationDirectory station(cooperative.GetDirectory().GetStationsDirectory() /
+                                            name);
     calls[name] = std::async(std::launch::async, SynchronizeStation, station, std::cref(snapshot));
   }
   SyncReport report;
@@ -75,4 +80,4 @@ std::string FormatSyncReport(const SyncReport& report) {
   return ReplaceControlCharacters(text);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

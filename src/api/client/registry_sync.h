@@ -5,7 +5,7 @@
 
 #include "station/cooperative_registry.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct SyncReport {
   size_t confirmed_count = 0;                 // Stations whose store has every record.
@@ -13,8 +13,8 @@ struct SyncReport {
 };
 
 // Saves the registry, and exchanges records with all stations of the cooperative at once.
-Result<SyncReport> SynchronizeStations(CooperativeRegistry& cooperative);
+Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative);
 
 std::string FormatSyncReport(const SyncReport& report);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -4,10 +4,10 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/file.h"
-#include "model/text/utf8.h"
+#include "base/utf8.h"
 #include "station/station_directory.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 constexpr size_t kMaxJsonBytes = 16 << 20;
@@ -49,9 +49,9 @@ std::string GetErrorMessage(std::string_view body) {
   return message.empty() ? AbbreviateJson(body) : message;
 }
 
-Status ConvertErrorResponse(const HttpResponse& response, const ServerUrl& url) {
+Status ConvertErrorResponse(const net::HttpResponse& response, const net::ServerUrl& url) {
   return MakeError(ConvertHttpStatus(response.status), "{} (HTTP {} from {})",
-                   GetErrorMessage(response.body), response.status, FormatServerUrl(url));
+                   GetErrorMessage(response.body), response.status, net::FormatServerUrl(url));
 }
 
 Result<StationClient> StationClient::Create(const StationLocation& location) {
@@ -90,16 +90,16 @@ Status StationClient::ReadStationDirectory(const std::filesystem::path& director
     ca_file_ = GetText(*cluster, "ca_file");
     return SetUrls(ListCoordinatorUrls(*cluster)).AddContext(cluster_file.string());
   }
-  const StationDirectory station(directory);
+  const station::StationDirectory station(directory);
   if (!station.HasStation()) {
     return MakeError(StatusCode::kNotFound,
                      "{} has no station: create one with 'codedlm up' or 'codedlm init'",
                      directory.string());
   }
   CODEDLM_ASSIGN_OR_RETURN(
-      const CoordinatorConfig config,
-      LoadCoordinatorConfig(station.GetConfigFile({NodeRole::kCoordinator, 0})));
-  for (const CoordinatorAddress& address : config.coordinators) {
+      const station::CoordinatorConfig config,
+      station::LoadCoordinatorConfig(station.GetConfigFile({net::NodeRole::kCoordinator, 0})));
+  for (const station::CoordinatorAddress& address : config.coordinators) {
     urls_.push_back({config.use_https, {address.host, address.api_port}});
   }
   api_key_ = config.api_key;
@@ -112,50 +112,50 @@ Status StationClient::ReadStationDirectory(const std::filesystem::path& director
 Status StationClient::SetUrls(const std::vector<std::string>& urls) {
   urls_.clear();
   for (const std::string& text : urls) {
-    CODEDLM_ASSIGN_OR_RETURN(ServerUrl url, ParseServerUrl(text));
+    CODEDLM_ASSIGN_OR_RETURN(net::ServerUrl url, net::ParseServerUrl(text));
     urls_.push_back(std::move(url));
   }
   return {};
 }
 
-Result<std::unique_ptr<HttpCall>> StationClient::StartCall(HttpRequest request) const {
+Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(net::HttpRequest request) const {
   return StartCall(GetCurrentUrl(), std::move(request));
 }
 
-Result<std::unique_ptr<HttpCall>> StationClient::StartCall(const ServerUrl& url,
-                                                           HttpRequest request) const {
+Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(const net::ServerUrl& url,
+                                                                net::HttpRequest request) const {
   CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, AuthorizeRequest(std::move(request))));
-  HttpResponse response = call->GetResponse();
+  net::HttpResponse response = call->GetResponse();
   if (response.status == 200) return call;
   CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxJsonBytes));
   return ConvertErrorResponse(response, url);
 }
 
-Result<std::unique_ptr<HttpCall>> StationClient::StartRawCall(
-    const ServerUrl& url, const HttpRequest& request,
+Result<std::unique_ptr<net::HttpCall>> StationClient::StartRawCall(
+    const net::ServerUrl& url, const net::HttpRequest& request,
     std::function<bool()> should_keep_waiting) const {
-  return HttpCall::Start(url, request,
-                         {ca_file_, kCallTimeout, std::move(should_keep_waiting), tls_context_});
+  return net::HttpCall::Start(
+      url, request, {ca_file_, kCallTimeout, std::move(should_keep_waiting), tls_context_});
 }
 
-HttpRequest StationClient::AuthorizeRequest(HttpRequest request) const {
+net::HttpRequest StationClient::AuthorizeRequest(net::HttpRequest request) const {
   request.headers["authorization"] = "Bearer " + api_key_;
   if (!request.body.empty()) request.headers["content-type"] = "application/json";
   return request;
 }
 
-void StationClient::SelectCoordinator(const ServerUrl& url) {
+void StationClient::SelectCoordinator(const net::ServerUrl& url) {
   const auto position = std::find(urls_.begin(), urls_.end(), url);
   if (position != urls_.end()) url_index_ = position - urls_.begin();
 }
 
-Result<Json> StationClient::FetchJsonOnce(const HttpRequest& request) const {
+Result<Json> StationClient::FetchJsonOnce(const net::HttpRequest& request) const {
   CODEDLM_ASSIGN_OR_RETURN(const auto call, StartCall(request));
   CODEDLM_ASSIGN_OR_RETURN(const std::string body, call->ReadBody(kMaxJsonBytes));
   return ParseJsonObject(body);
 }
 
-Result<Json> StationClient::FetchJson(const HttpRequest& request) {
+Result<Json> StationClient::FetchJson(const net::HttpRequest& request) {
   std::string reasons;
   for (size_t attempt = 0; attempt < urls_.size(); ++attempt) {
     Result<Json> json = FetchJsonOnce(request);
@@ -169,17 +169,17 @@ Result<Json> StationClient::FetchJson(const HttpRequest& request) {
 Status StationClient::DiscoverCoordinators() {
   if (!discovers_urls_) return {};
   CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchJson({.path = "/v1/status"}));
-  std::vector<ServerUrl> urls = {urls_[0]};
+  std::vector<net::ServerUrl> urls = {urls_[0]};
   for (const std::string& text : ListCoordinatorUrls(status)) {
-    CODEDLM_ASSIGN_OR_RETURN(const ServerUrl url, ParseServerUrl(text));
+    CODEDLM_ASSIGN_OR_RETURN(const net::ServerUrl url, net::ParseServerUrl(text));
     // Behind an HTTPS proxy the station reports plain URLs, which must not get the key.
     if (url != urls[0] && url.is_https == urls[0].is_https) urls.push_back(url);
   }
-  const ServerUrl current_url = GetCurrentUrl();
+  const net::ServerUrl current_url = GetCurrentUrl();
   urls_ = std::move(urls);
   url_index_ = 0;
   SelectCoordinator(current_url);
   return {};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

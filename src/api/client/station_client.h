@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "model/text/json_input.h"
+#include "base/json.h"
 #include "net/http/http_client.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // How a user names a station: by `directory`, or by `urls` and a key. The other members override
 // what the directory says.
@@ -27,22 +27,24 @@ class StationClient {
   static Result<StationClient> Create(const StationLocation& location);
 
   // Calls the current coordinator. Returns only a successful response.
-  Result<std::unique_ptr<HttpCall>> StartCall(HttpRequest request) const;
-  Result<std::unique_ptr<HttpCall>> StartCall(const ServerUrl& url, HttpRequest request) const;
+  Result<std::unique_ptr<net::HttpCall>> StartCall(net::HttpRequest request) const;
+  Result<std::unique_ptr<net::HttpCall>> StartCall(const net::ServerUrl& url,
+                                                   net::HttpRequest request) const;
   // Sends `request` as it is, without the API key, and returns a response of any status.
-  Result<std::unique_ptr<HttpCall>> StartRawCall(
-      const ServerUrl& url, const HttpRequest& request,
+  Result<std::unique_ptr<net::HttpCall>> StartRawCall(
+      const net::ServerUrl& url, const net::HttpRequest& request,
       std::function<bool()> should_keep_waiting = {}) const;
   // Adds the API key, and the content type of a body.
-  HttpRequest AuthorizeRequest(HttpRequest request) const;
-  Result<Json> FetchJsonOnce(const HttpRequest& request) const;  // From the current coordinator.
+  net::HttpRequest AuthorizeRequest(net::HttpRequest request) const;
+  Result<Json> FetchJsonOnce(
+      const net::HttpRequest& request) const;  // From the current coordinator.
   // Calls each coordinator in turn until one is available.
-  Result<Json> FetchJson(const HttpRequest& request);
+  Result<Json> FetchJson(const net::HttpRequest& request);
 
-  const ServerUrl& GetCurrentUrl() const { return urls_[url_index_]; }
+  const net::ServerUrl& GetCurrentUrl() const { return urls_[url_index_]; }
   void SelectNextCoordinator() { url_index_ = (url_index_ + 1) % urls_.size(); }
   // Does nothing if `url` is no longer a coordinator's.
-  void SelectCoordinator(const ServerUrl& url);
+  void SelectCoordinator(const net::ServerUrl& url);
   size_t GetUrlCount() const { return urls_.size(); }
   // Verifies coordinators with `context` alone (see HttpClientOptions).
   void SetTlsContext(std::shared_ptr<ssl_ctx_st> context) { tls_context_ = std::move(context); }
@@ -54,7 +56,7 @@ class StationClient {
   Status ReadStationDirectory(const std::filesystem::path& directory);
   Status SetUrls(const std::vector<std::string>& urls);
 
-  std::vector<ServerUrl> urls_;
+  std::vector<net::ServerUrl> urls_;
   size_t url_index_ = 0;
   bool discovers_urls_ = false;
   std::string api_key_;
@@ -63,7 +65,7 @@ class StationClient {
 };
 
 // Returns the error that `response`, which came from `url`, reports.
-Status ConvertErrorResponse(const HttpResponse& response, const ServerUrl& url);
+Status ConvertErrorResponse(const net::HttpResponse& response, const net::ServerUrl& url);
 
 // Returns the member `key` of `object` if it is a string, and otherwise an empty string.
 std::string GetText(const Json& object, std::string_view key);
@@ -71,4 +73,4 @@ std::string GetText(const Json& object, std::string_view key);
 // Returns the message of an OpenAI-style error object, or the start of any other `body`.
 std::string GetErrorMessage(std::string_view body);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

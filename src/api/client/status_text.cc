@@ -8,7 +8,7 @@
 
 // Members that a station lacks before its upgrade are read with GetMember.
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 using TableRow = std::vector<std::string>;
@@ -141,4 +141,4 @@ std::string FormatFleetText(const Json& fleet) {
                      FormatTable(reasons));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -2,9 +2,9 @@
 
 #include <string>
 
-#include "model/text/json_input.h"
+#include "base/json.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // Formats the body of GET /v1/status for a terminal.
 std::string FormatStatusText(const Json& status);
@@ -12,4 +12,4 @@ std::string FormatStatusText(const Json& status);
 // Formats the body of GET /v1/fleet for a terminal, with the stations in the worst health first.
 std::string FormatFleetText(const Json& fleet);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

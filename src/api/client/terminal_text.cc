@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::api {
 
 std::string ReplaceControlCharacters(std::string_view text) {
   std::string result;
@@ -41,4 +41,4 @@ std::string FormatUnixTime(int64_t unix_seconds) {
   return fmt::format("{:%F %R} UTC", fmt::gmtime(static_cast<std::time_t>(unix_seconds)));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

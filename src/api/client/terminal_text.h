@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-namespace codedlm {
+namespace codedlm::api {
 
 // Replaces each control character of UTF-8 `text`, except tab and newline, with U+FFFD, so that a
 // model's output cannot send commands to a terminal.
@@ -17,4 +17,4 @@ std::string FormatTable(const std::vector<std::vector<std::string>>& rows);
 // Returns a time such as "2027-01-06 06:35 UTC".
 std::string FormatUnixTime(int64_t unix_seconds);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

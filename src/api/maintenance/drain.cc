@@ -2,7 +2,7 @@
 
 #include "api/maintenance/progress_wait.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 constexpr const char* kStationDrainPath = "/v1/maintenance/drains/station";
@@ -95,4 +95,4 @@ Status ResumeStation(StationClient& client) {
   return client.FetchJson({"DELETE", kStationDrainPath}).GetStatus();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

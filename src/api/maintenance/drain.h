@@ -5,7 +5,7 @@
 
 // `timeout` is that of WaitForCompletion. A drain that fails is undone.
 
-namespace codedlm {
+namespace codedlm::api {
 
 // Returns GET /v1/status, if possible of a coordinator that has the store and reports versions.
 // That coordinator becomes the client's current one.
@@ -21,4 +21,4 @@ Status DrainStation(StationClient& client, Duration timeout);
 // Ends the drains of the station and of every reachable coordinator.
 Status ResumeStation(StationClient& client);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -7,18 +7,18 @@
 #include "api/maintenance/progress_wait.h"
 #include "model/model_file.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
-// The chunk size follows the link's speed, so that no call reaches the client's timeout.
-constexpr uint64_t kMinUploadChunkBytes = 16 << 10;
-constexpr uint64_t kMaxUploadChunkBytes = 2 << 20;
-constexpr Duration kTargetChunkTime = std::chrono::seconds(1);
+// The fragment size follows the link's speed, so that no call reaches the client's timeout.
+constexpr uint64_t kMinUploadFragmentBytes = 16 << 10;
+constexpr uint64_t kMaxUploadFragmentBytes = 2 << 20;
+constexpr Duration kTargetFragmentTime = std::chrono::seconds(1);
 constexpr Duration kUploadReportInterval = std::chrono::seconds(10);
 
 class ModelInstaller {
  public:
-  ModelInstaller(StationClient& client, const ModelFileReader& model, uint64_t total_bytes)
+  ModelInstaller(StationClient& client, const model::ModelFileReader& model, uint64_t total_bytes)
       : client_(client),
         model_(model),
         digest_(FormatHex(model.GetDigest())),
@@ -45,7 +45,7 @@ class ModelInstaller {
     });
     const Json& receiver = coordinators.at(state.at("coordinator_id").get<size_t>());
     if (!has_source && GetCopyState(receiver) == "copying") {
-      return UploadChunks(receiver.at("copy").at("copied_bytes"));
+      return UploadFragments(receiver.at("copy").at("copied_bytes"));
     }
     if (std::string text = DescribeCopies(coordinators); !text.empty()) return text;
     if (!is_committed) return std::string("waiting for a majority of the coordinators");
@@ -56,8 +56,8 @@ class ModelInstaller {
 
  private:
   Status StartInstallation() {
-    const Result<Json> state =
-        client_.FetchJson({"POST", path_, {}, SerializeModelConfig(model_.GetIndex().config)});
+    const Result<Json> state = client_.FetchJson(
+        {"POST", path_, {}, model::SerializeModelConfig(model_.GetIndex().config)});
     if (state.GetStatus().GetCode() == StatusCode::kNotFound) {
       return state.GetStatus().AddContext("upgrade the station first, with 'codedlm upgrade'");
     }
@@ -78,25 +78,25 @@ class ModelInstaller {
     return fmt::format("{:.1f} of {:.1f} MB", byte_count / 1e6, total_bytes_ / 1e6);
   }
 
-  Result<std::string> UploadChunks(uint64_t offset) {
+  Result<std::string> UploadFragments(uint64_t offset) {
     using Clock = std::chrono::steady_clock;
     for (const TimePoint deadline = Clock::now() + kUploadReportInterval;
          offset < total_bytes_ && Clock::now() < deadline;) {
-      Bytes chunk(std::min(chunk_bytes_, total_bytes_ - offset));
-      CODEDLM_RETURN_IF_ERROR(model_.GetFile().ReadBytes(offset, chunk));
-      const HttpHeaders headers = {{"upload-offset", std::to_string(offset)},
-                                   {"upload-length", std::to_string(total_bytes_)}};
+      Bytes fragment(std::min(fragment_bytes_, total_bytes_ - offset));
+      CODEDLM_RETURN_IF_ERROR(model_.GetFile().ReadBytes(offset, fragment));
+      const net::HttpHeaders headers = {{"upload-offset", std::to_string(offset)},
+                                        {"upload-length", std::to_string(total_bytes_)}};
       const TimePoint start_time = Clock::now();
       Status status =
-          client_.StartCall({"POST", path_ + "/chunks", headers, std::string(ViewText(chunk))})
+          client_.StartCall({"POST", path_ + "/chunks", headers, std::string(ViewText(fragment))})
               .GetStatus();
-      const bool is_fast = status.IsOk() && Clock::now() - start_time < kTargetChunkTime;
-      chunk_bytes_ = std::clamp(is_fast ? 2 * chunk_bytes_ : chunk_bytes_ / 2, kMinUploadChunkBytes,
-                                kMaxUploadChunkBytes);
+      const bool is_fast = status.IsOk() && Clock::now() - start_time < kTargetFragmentTime;
+      fragment_bytes_ = std::clamp(is_fast ? 2 * fragment_bytes_ : fragment_bytes_ / 2,
+                                   kMinUploadFragmentBytes, kMaxUploadFragmentBytes);
       // The next poll finds the offset to continue from, or the coordinator's failure.
       if (!status.IsOk()) return Status(StatusCode::kUnavailable, status.GetMessage());
-      offset += chunk.size();
-      uploaded_bytes_ += chunk.size();
+      offset += fragment.size();
+      uploaded_bytes_ += fragment.size();
     }
     return "uploading: " + FormatByteProgress(offset);
   }
@@ -146,12 +146,12 @@ class ModelInstaller {
   }
 
   StationClient& client_;
-  const ModelFileReader& model_;
+  const model::ModelFileReader& model_;
   std::string digest_;
   std::string path_;
   uint64_t total_bytes_;
   uint64_t uploaded_bytes_ = 0;
-  uint64_t chunk_bytes_ = 4 * kMinUploadChunkBytes;
+  uint64_t fragment_bytes_ = 4 * kMinUploadFragmentBytes;
   Json installation_count_;
   std::string report_;
 };
@@ -160,7 +160,8 @@ class ModelInstaller {
 
 Result<std::string> InstallModel(StationClient& client,
                                  const std::filesystem::path& model_directory, Duration timeout) {
-  CODEDLM_ASSIGN_OR_RETURN(const ModelFileReader model, ModelFileReader::Open(model_directory));
+  CODEDLM_ASSIGN_OR_RETURN(const model::ModelFileReader model,
+                           model::ModelFileReader::Open(model_directory));
   CODEDLM_RETURN_IF_ERROR(model.VerifySections());
   CODEDLM_ASSIGN_OR_RETURN(const uint64_t total_bytes, model.GetFile().GetSize());
   ModelInstaller installer(client, model, total_bytes);
@@ -169,4 +170,4 @@ Result<std::string> InstallModel(StationClient& client,
   return installer.GetReport();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -4,7 +4,7 @@
 
 #include "api/client/terminal_text.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(200);
@@ -43,4 +43,4 @@ Status WaitForCompletion(Duration timeout, const std::function<Result<std::strin
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -6,7 +6,7 @@
 #include "base/event_loop.h"
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // Prints one line of a maintenance command's progress to standard error.
 void PrintProgress(std::string_view text);
@@ -16,4 +16,4 @@ void PrintProgress(std::string_view text);
 // not changed for `timeout`.
 Status WaitForCompletion(Duration timeout, const std::function<Result<std::string>()>& poll);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -4,7 +4,7 @@
 
 #include "store/key_value_store.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 bool CanAnswer(const Json& coordinator) {
@@ -13,7 +13,7 @@ bool CanAnswer(const Json& coordinator) {
 
 std::string FindCoordinatorObstacle(const Json& status, size_t id) {
   const Json& coordinators = status.at("coordinators");
-  if (id == 0 && GetVoterCount(coordinators.size()) == 1)
+  if (id == 0 && store::GetVoterCount(coordinators.size()) == 1)
     return "it holds the only copy of the store";
   if (std::string obstacle = FindStoreObstacle(status, id); !obstacle.empty()) return obstacle;
   const bool has_successor = std::ranges::any_of(
@@ -66,7 +66,7 @@ std::vector<StatusNode> ListStatusNodes(const Json& status) {
 
 std::string FindStoreObstacle(const Json& status, size_t coordinator_id) {
   const Json& coordinators = status.at("coordinators");
-  const size_t voter_count = GetVoterCount(coordinators.size());
+  const size_t voter_count = store::GetVoterCount(coordinators.size());
   for (size_t id = 0; coordinator_id < voter_count && id < voter_count; ++id) {
     const std::string state = coordinators.at(id).at("state");
     if (id != coordinator_id && (state == "unavailable" || state == "recovering")) {
@@ -84,4 +84,4 @@ std::string FindRestartObstacle(const Json& status, StatusNode node) {
                              : FindDeviceObstacle(status, node.id);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

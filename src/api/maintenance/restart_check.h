@@ -3,11 +3,11 @@
 #include <string>
 #include <vector>
 
-#include "model/text/json_input.h"
+#include "base/json.h"
 
 // These functions read a body of GET /v1/status, also one from version 0.1.0.
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct StatusNode {
   bool operator==(const StatusNode&) const = default;
@@ -27,4 +27,4 @@ std::string FindRestartObstacle(const Json& status, StatusNode node);
 // The part of FindRestartObstacle that concerns the store.
 std::string FindStoreObstacle(const Json& status, size_t coordinator_id);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -9,7 +9,7 @@
 #include "api/maintenance/drain.h"
 #include "api/maintenance/progress_wait.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 using StatusNodes = std::vector<StatusNode>;
@@ -42,7 +42,7 @@ StatusNodes ListBoardNodes(const Json& status, StatusNode node) {
 Result<std::string> FindNodeAddress(const Json& status, StatusNode node) {
   if (std::string address = GetNodeText(status, node, "address"); !address.empty()) return address;
   // Version 0.1.0 reports only the URLs of coordinators.
-  const Result<ServerUrl> url = ParseServerUrl(GetNodeText(status, node, "url"));
+  const Result<net::ServerUrl> url = net::ParseServerUrl(GetNodeText(status, node, "url"));
   if (url.IsOk()) return url->endpoint.host;
   return MakeError(StatusCode::kNotFound, "the station reports no address of {}", node.GetName());
 }
@@ -208,4 +208,4 @@ Status UpgradeStation(StationClient& client, const UpgradeOptions& options) {
   return RollingUpgrade(client, options).UpgradeAllNodes();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -2,7 +2,7 @@
 
 #include "api/client/station_client.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct UpgradeOptions {
   std::string version;  // That of the package.
@@ -16,4 +16,4 @@ struct UpgradeOptions {
 // is drained. A second call continues an interrupted one.
 Status UpgradeStation(StationClient& client, const UpgradeOptions& options);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -3,7 +3,7 @@
 #include <span>
 #include <string_view>
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct PageAsset {
   std::string_view path;  // In a URL.
@@ -14,4 +14,4 @@ struct PageAsset {
 // Returns the web pages' files, which the build embeds from this directory.
 std::span<const PageAsset> ListPageAssets();
 
-}  // namespace codedlm
+}  // namespace codedlm::api

@@ -1,1 +1,1 @@
-codedlm_add_module(proxy DEPENDS codedlm_api codedlm_client)
+codedlm_add_module(proxy DEPENDS codedlm_api codedlm_client codedlm_http codedlm_net)

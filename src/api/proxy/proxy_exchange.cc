@@ -5,20 +5,20 @@
 #include "api/client/terminal_text.h"
 #include "api/json_response.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 constexpr auto kWritablePollPeriod = std::chrono::milliseconds(10);
 
 // These describe one connection, and each side writes its own.
-void RemoveConnectionHeaders(HttpHeaders& headers) {
+void RemoveConnectionHeaders(net::HttpHeaders& headers) {
   for (const char* name : {"connection", "content-length", "expect", "host", "keep-alive", "te",
                            "transfer-encoding", "upgrade"}) {
     headers.erase(name);
   }
 }
 
-bool IsStreamingSubmission(const HttpRequest& request) {
+bool IsStreamingSubmission(const net::HttpRequest& request) {
   const Result<Json> body = ParseJsonObject(request.body);
   return body.IsOk() && GetMember(*body, "stream") == true;
 }
@@ -32,8 +32,8 @@ std::string FormatEvent(const StreamEvent& event) {
 
 }  // namespace
 
-ProxyExchange::ProxyExchange(EventLoop& loop, StationClient client, HttpRequest request,
-                             Duration retry_timeout, std::shared_ptr<HttpResponder> responder,
+ProxyExchange::ProxyExchange(EventLoop& loop, StationClient client, net::HttpRequest request,
+                             Duration retry_timeout, std::shared_ptr<net::HttpResponder> responder,
                              std::function<void(const StationClient&)> on_finished)
     : loop_(loop), client_(std::move(client)), responder_(std::move(responder)) {
   // The responder destroys its callback when the client is gone.
@@ -47,7 +47,7 @@ ProxyExchange::ProxyExchange(EventLoop& loop, StationClient client, HttpRequest 
   });
 }
 
-void ProxyExchange::ForwardRequest(HttpRequest request, Duration retry_timeout) {
+void ProxyExchange::ForwardRequest(net::HttpRequest request, Duration retry_timeout) {
   RemoveConnectionHeaders(request.headers);
   const bool is_submission = request.method == "POST" && request.path.ends_with("/completions");
   // A non-streaming call gets no key, so the station cancels it when its connection closes.
@@ -61,11 +61,12 @@ void ProxyExchange::ForwardRequest(HttpRequest request, Duration retry_timeout) 
        .on_notice =
            [](std::string_view notice) { spdlog::warn("{}", ReplaceControlCharacters(notice)); },
        .is_interrupted = [this] { return flags_->is_interrupted.load(); }});
-  Result<HttpResponse> result = call.FetchResponse();
-  HttpResponse response = result.IsOk() ? *std::move(result)
-                                        : MakeErrorResponse({503, "unavailable",
-                                                             "the proxy reaches no coordinator: " +
-                                                                 result.GetStatus().GetMessage()});
+  Result<net::HttpResponse> result = call.FetchResponse();
+  net::HttpResponse response = result.IsOk()
+                                   ? *std::move(result)
+                                   : MakeErrorResponse({503, "unavailable",
+                                                        "the proxy reaches no coordinator: " +
+                                                            result.GetStatus().GetMessage()});
   RemoveConnectionHeaders(response.headers);
   if (!call.HasStream()) {
     return loop_.PostTask(
@@ -92,4 +93,4 @@ void ProxyExchange::WriteEvent(const StreamEvent& event) {
   });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

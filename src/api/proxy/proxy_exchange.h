@@ -7,14 +7,14 @@
 #include "api/client/failover_call.h"
 #include "net/http/http_server.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 // Forwards one request to a station on a thread of its own, and writes the response on `loop`.
 class ProxyExchange {
  public:
   // `on_finished` runs on `loop`, with the client as the call left it, and may destroy this object.
-  ProxyExchange(EventLoop& loop, StationClient client, HttpRequest request, Duration retry_timeout,
-                std::shared_ptr<HttpResponder> responder,
+  ProxyExchange(EventLoop& loop, StationClient client, net::HttpRequest request,
+                Duration retry_timeout, std::shared_ptr<net::HttpResponder> responder,
                 std::function<void(const StationClient&)> on_finished);
   // Waits for the thread. Unless `on_finished` has run, `loop` must run no further tasks.
   ~ProxyExchange() { Interrupt(); }
@@ -29,14 +29,14 @@ class ProxyExchange {
   };
 
   // These run on the thread.
-  void ForwardRequest(HttpRequest request, Duration retry_timeout);
+  void ForwardRequest(net::HttpRequest request, Duration retry_timeout);
   void WriteEvent(const StreamEvent& event);
 
   EventLoop& loop_;
   StationClient client_;
-  std::shared_ptr<HttpResponder> responder_;  // Used on the loop only.
+  std::shared_ptr<net::HttpResponder> responder_;  // Used on the loop only.
   std::shared_ptr<Flags> flags_ = std::make_shared<Flags>();
   std::jthread thread_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::api

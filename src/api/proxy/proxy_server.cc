@@ -6,13 +6,13 @@
 #include "api/proxy/proxy_exchange.h"
 #include "net/asio_event_loop.h"
 
-namespace codedlm {
+namespace codedlm::api {
 namespace {
 
 constexpr size_t kMaxExchangeCount = 256;
 constexpr auto kDiscoveryPeriod = std::chrono::seconds(30);
 
-class ProxyHandler final : public HttpHandler {
+class ProxyHandler final : public net::HttpHandler {
  public:
   ProxyHandler(EventLoop& loop, StationClient client, Duration retry_timeout)
       : loop_(loop), client_(std::move(client)), retry_timeout_(retry_timeout) {
@@ -23,12 +23,13 @@ class ProxyHandler final : public HttpHandler {
     for (auto& [id, exchange] : exchanges_) exchange.Interrupt();
   }
 
-  void CheckHeaders(const HttpRequest& /*request*/, bool /*has_body*/,
+  void CheckHeaders(const net::HttpRequest& /*request*/, bool /*has_body*/,
                     const std::string& /*client_address*/, CheckCallback on_checked) override {
     on_checked(std::nullopt);
   }
 
-  void HandleRequest(HttpRequest request, std::shared_ptr<HttpResponder> responder) override {
+  void HandleRequest(net::HttpRequest request,
+                     std::shared_ptr<net::HttpResponder> responder) override {
     if (exchanges_.size() == kMaxExchangeCount) {
       return responder->SendResponse(
           MakeProtocolError(429, fmt::format("the proxy has {} open requests", kMaxExchangeCount)));
@@ -44,7 +45,7 @@ class ProxyHandler final : public HttpHandler {
         });
   }
 
-  HttpResponse MakeProtocolError(unsigned status, std::string message) override {
+  net::HttpResponse MakeProtocolError(unsigned status, std::string message) override {
     return MakeErrorResponse(
         {status, status == 429 ? "overloaded" : "invalid_http_request", std::move(message)});
   }
@@ -77,15 +78,15 @@ class ProxyHandler final : public HttpHandler {
 
 Status RunProxy(StationClient client, const ProxyOptions& options) {
   CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
-  AsioEventLoop loop;
+  net::AsioEventLoop loop;
   ProxyHandler handler(loop, std::move(client), options.retry_timeout);
   CODEDLM_ASSIGN_OR_RETURN(const auto server,
-                           HttpServer::Start(loop, {.endpoint = options.endpoint}, handler));
+                           net::HttpServer::Start(loop, {.endpoint = options.endpoint}, handler));
   loop.StopOnTerminationSignals();
-  options.on_listening(FormatServerUrl({false, {options.endpoint.host, server->GetPort()}}));
+  options.on_listening(net::FormatServerUrl({false, {options.endpoint.host, server->GetPort()}}));
   loop.RunLoop();
   loop.JoinBackgroundThread();
   return {};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::api

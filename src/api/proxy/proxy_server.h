@@ -3,10 +3,10 @@
 #include "api/client/station_client.h"
 #include "net/endpoint.h"
 
-namespace codedlm {
+namespace codedlm::api {
 
 struct ProxyOptions {
-  Endpoint endpoint;  // An IP address. Port 0 selects a free port.
+  net::Endpoint endpoint;  // An IP address. Port 0 selects a free port.
   Duration retry_timeout{};
   // Gets the proxy's URL once it accepts connections.
   std::function<void(const std::string& url)> on_listening;
@@ -17,4 +17,4 @@ struct ProxyOptions {
 // learn the coordinators' addresses.
 Status RunProxy(StationClient client, const ProxyOptions& options);
 
-}  // namespace codedlm
+}  // namespace codedlm::api

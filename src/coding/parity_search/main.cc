@@ -13,7 +13,7 @@
 #include "base/random.h"
 #include "coding/minors.h"
 
-namespace codedlm {
+namespace codedlm::coding {
 namespace {
 
 // A singular submatrix makes a value e^kSingularPenalty times less likely, and each sweep of a
@@ -116,7 +116,7 @@ void PrintImprovements(Annealer& annealer, uint64_t sweep_count) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coding
 
 int main(int argument_count, char** arguments) {
   std::vector<uint64_t> values;
@@ -128,7 +128,7 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "usage: parity_search ROWS COLUMNS MAX_ENTRY SWEEPS [SEED]\n");
     return 2;
   }
-  codedlm::Annealer annealer(values[0], values[1], static_cast<int>(values[2]), values[4]);
-  codedlm::PrintImprovements(annealer, values[3]);
+  codedlm::coding::Annealer annealer(values[0], values[1], static_cast<int>(values[2]), values[4]);
+  codedlm::coding::PrintImprovements(annealer, values[3]);
   return 0;
 }

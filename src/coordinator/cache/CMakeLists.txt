@@ -1,1 +1,2 @@
-codedlm_add_module(cache DEPENDS codedlm_rounds)
+codedlm_add_module(cache
+  DEPENDS codedlm_coding codedlm_kernels codedlm_model codedlm_protocol codedlm_rounds)

@@ -3,14 +3,15 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/backoff.h"
 #include "coordinator/rounds/tick.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kWriteTimeoutTicks = ConvertToTicks(std::chrono::seconds(5));
-constexpr uint32_t kMaxRewriteExponent = 7;
+constexpr uint64_t kMaxWriteTimeoutTicks = 128 * kWriteTimeoutTicks;
 
 bool IsPinned(const CacheBlock& block) {
   return block.session_pin_count + block.standby_pin_count > 0;
@@ -65,9 +66,9 @@ uint32_t& BlockPin::GetPinCount() const {
   return kind_ == Kind::kSession ? block_->session_pin_count : block_->standby_pin_count;
 }
 
-BlockCache::BlockCache(DevicePool& devices, const Model& model, const StationSecret& secret,
-                       const MemoryPlan& plan, std::vector<std::vector<TokenId>> shared_prefixes,
-                       DamageCounter& damage)
+BlockCache::BlockCache(DevicePool& devices, const model::Model& model,
+                       const coding::StationSecret& secret, const MemoryPlan& plan,
+                       std::vector<std::vector<TokenId>> shared_prefixes, DamageCounter& damage)
     : devices_(devices),
       plan_(plan),
       layout_(model.GetConfig()),
@@ -96,7 +97,8 @@ CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes
              .release_order = ++release_count_};
     blocks_by_storage_name_[block.storage_name] = &block;
     proto::CoordinatorMessage message;
-    AppendBlockName(*message.mutable_retain_blocks()->mutable_names(), block.storage_name);
+    protocol::AppendBlockName(*message.mutable_retain_blocks()->mutable_names(),
+                              block.storage_name);
     devices_.SendMessage(devices_.GetConnectedSlots(), message);
   }
   return block;
@@ -111,8 +113,8 @@ bool BlockCache::AgreesWithKnownBlock(const Digest& name, const BlockSeal& seal)
 
 CacheBlock& BlockCache::AddSealedBlock(const Digest& name, uint32_t index, Bytes values,
                                        BlockSeal seal) {
-  CacheBlock& block = AddBlock(name, index, ShareBytes(std::move(seal.metadata)));
-  MakeResident(block, ShareBytes(std::move(values)));
+  CacheBlock& block = AddBlock(name, index, MakeSharedBytes(std::move(seal.metadata)));
+  MakeResident(block, MakeSharedBytes(std::move(values)));
   WriteShares(block, std::move(seal.shares), devices_.GetReadySlots() & ~block.stored_slots);
   return block;
 }
@@ -153,25 +155,27 @@ bool BlockCache::VerifyBlock(CacheBlock& block) {
   return false;
 }
 
-SlotMask BlockCache::WriteShares(CacheBlock& block, std::vector<Bytes> shares, SlotMask slots) {
+coding::SlotMask BlockCache::WriteShares(CacheBlock& block, std::vector<Bytes> shares,
+                                         coding::SlotMask slots) {
   slots = devices_.SelectUncongestedSlots(slots);
   if (slots == 0 || block.is_retired) return 0;
-  ForEachSlot(slots, [&](uint32_t slot) {
+  coding::ForEachSlot(slots, [&](uint32_t slot) {
     writer_.QueueShare(block.storage_name, slot,
                        GetMetadataLayout().GetShareChecksums(*block.metadata, slot).back(),
                        std::move(shares[slot]));
   });
   const bool is_repeated = (block.written_slots & slots) != 0;
-  if (is_repeated && block.rewrite_count < kMaxRewriteExponent) ++block.rewrite_count;
+  if (is_repeated) ++block.rewrite_count;
   block.written_slots |= slots;
   block.failed_slots &= ~slots;
   block.write_tick = devices_.GetTick();
   return slots;
 }
 
-SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
-  SlotMask missing = devices_.GetReadySlots() & ~block.stored_slots;
-  if (devices_.GetTick() - block.write_tick < kWriteTimeoutTicks << block.rewrite_count)
+coding::SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
+  coding::SlotMask missing = devices_.GetReadySlots() & ~block.stored_slots;
+  if (devices_.GetTick() - block.write_tick <
+      ComputeBackoff(block.rewrite_count, kWriteTimeoutTicks, kMaxWriteTimeoutTicks))
     missing &= ~block.written_slots;
   return missing == 0 ? 0 : missing & devices_.GetSynchronizedSlots(block.retain_tick);
 }
@@ -179,7 +183,7 @@ SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
 bool BlockCache::IsLost(const CacheBlock& block) const {
   if (block.is_retired) return true;
   if (block.values != nullptr || IsStored(block)) return false;
-  const SlotMask lacking_slots =
+  const coding::SlotMask lacking_slots =
       devices_.GetSynchronizedSlots(block.retain_tick) & ~block.stored_slots;
   return !devices_.HasQuorum(~lacking_slots) && devices_.IsSettled();
 }
@@ -223,19 +227,19 @@ bool BlockCache::IsWriteBackFull() const {
 void BlockCache::OnDeviceConnected(uint32_t slot) {
   for (auto entry = blocks_.begin(); entry != blocks_.end();) {
     proto::CoordinatorMessage message;
-    for (size_t i = 0; i < kMaxBlockListNames && entry != blocks_.end(); ++i, ++entry) {
-      AppendBlockName(*message.mutable_retain_blocks()->mutable_names(),
-                      entry->second.storage_name);
+    for (size_t i = 0; i < protocol::kMaxBlockListNames && entry != blocks_.end(); ++i, ++entry) {
+      protocol::AppendBlockName(*message.mutable_retain_blocks()->mutable_names(),
+                                entry->second.storage_name);
     }
-    devices_.SendMessage(MakeSlotMask(slot), message);
+    devices_.SendMessage(coding::MakeSlotMask(slot), message);
   }
 }
 
 void BlockCache::OnDeviceDisconnected(uint32_t slot) {
   writer_.DropSlot(slot);
   for (auto& [name, block] : blocks_) {
-    block.stored_slots &= ~MakeSlotMask(slot);
-    block.written_slots &= ~MakeSlotMask(slot);
+    block.stored_slots &= ~coding::MakeSlotMask(slot);
+    block.written_slots &= ~coding::MakeSlotMask(slot);
   }
 }
 
@@ -244,14 +248,14 @@ void BlockCache::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mess
   if (!message.has_stored_blocks()) return;
   bool has_new_candidate = false;
   for (const Digest& name :
-       SplitBlockNames(message.stored_blocks().names()).value_or(std::vector<Digest>())) {
+       protocol::SplitBlockNames(message.stored_blocks().names()).value_or(std::vector<Digest>())) {
     const auto entry = blocks_by_storage_name_.find(name);
     if (entry == blocks_by_storage_name_.end()) continue;
     CacheBlock* block = entry->second;
-    if (HasSlot(block->failed_slots, slot)) continue;
+    if (coding::HasSlot(block->failed_slots, slot)) continue;
     const bool was_widely_stored = IsWidelyStored(*block);
-    block->stored_slots |= MakeSlotMask(slot);
-    block->written_slots &= ~MakeSlotMask(slot);
+    block->stored_slots |= coding::MakeSlotMask(slot);
+    block->written_slots &= ~coding::MakeSlotMask(slot);
     has_new_candidate |= !was_widely_stored && IsWidelyStored(*block);
   }
   if (has_new_candidate) EvictValues();
@@ -263,11 +267,11 @@ uint64_t BlockCache::GetResidentBudget() const {
 
 // Returns whether k + 2f usable devices store the block, or all of them if there are fewer.
 bool BlockCache::IsWidelyStored(const CacheBlock& block) const {
-  const Code& code = devices_.GetCode();
-  const SlotMask usable = devices_.GetUsableSlots();
-  return IsStored(block) &&
-         CountSlots(block.stored_slots & usable) >=
-             std::min(CountSlots(usable), code.GetDataShardCount() + 2 * code.GetMaxLiarCount());
+  const coding::Code& code = devices_.GetCode();
+  const coding::SlotMask usable = devices_.GetUsableSlots();
+  return IsStored(block) && coding::CountSlots(block.stored_slots & usable) >=
+                                std::min(coding::CountSlots(usable),
+                                         code.GetDataShardCount() + 2 * code.GetMaxFaultyCount());
 }
 
 void BlockCache::EvictValues() {
@@ -298,7 +302,7 @@ std::map<Digest, CacheBlock>::node_type BlockCache::RemoveBlock(CacheBlock& bloc
   if (const auto entry = ExtractEntry(blocks_by_storage_name_, block.storage_name, block)) {
     writer_.DropBlock(entry.key());
     proto::CoordinatorMessage message;
-    AppendBlockName(*message.mutable_release_blocks()->mutable_names(), entry.key());
+    protocol::AppendBlockName(*message.mutable_release_blocks()->mutable_names(), entry.key());
     devices_.SendMessage(devices_.GetConnectedSlots(), message);
   }
   return ExtractEntry(blocks_, block.name, block);
@@ -311,4 +315,4 @@ void BlockCache::RetireBlock(CacheBlock& block, std::string_view cause) {
   retired_blocks_.push_back(RemoveBlock(block));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -14,7 +14,7 @@
 #include "coordinator/rounds/device_pool.h"
 #include "model/kv_block.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // A full block. Its content is a function of its name.
 struct CacheBlock {
@@ -26,13 +26,13 @@ struct CacheBlock {
   // The metadata failed its check. The cache no longer lists the block, which is lost.
   bool is_retired = false;
 
-  SlotMask stored_slots = 0;   // Devices that report a share on their current connection.
-  uint64_t retain_tick = 0;    // When the devices were asked about it.
-  SlotMask written_slots = 0;  // Devices that were sent a share and have not reported it.
+  coding::SlotMask stored_slots = 0;   // Devices that report a share on their current connection.
+  uint64_t retain_tick = 0;            // When the devices were asked about it.
+  coding::SlotMask written_slots = 0;  // Devices that were sent a share and have not reported it.
   uint64_t write_tick = 0;
   uint32_t rewrite_count = 0;  // Writes that were repeated; each doubles the timeout.
   // Devices that failed a round over the block. Their reports count again after a write.
-  SlotMask failed_slots = 0;
+  coding::SlotMask failed_slots = 0;
 
   uint32_t session_pin_count = 0;
   uint32_t standby_pin_count = 0;
@@ -70,7 +70,7 @@ class BlockPin {
 class BlockCache final : private DeviceObserver {
  public:
   // `damage` outlives this object.
-  BlockCache(DevicePool& devices, const Model& model, const StationSecret& secret,
+  BlockCache(DevicePool& devices, const model::Model& model, const coding::StationSecret& secret,
              const MemoryPlan& plan, std::vector<std::vector<TokenId>> shared_prefixes,
              DamageCounter& damage);
 
@@ -95,9 +95,10 @@ class BlockCache final : private DeviceObserver {
 
   // Queues those of `shares`, which are by slot, whose devices are among `slots` and can take them
   // now. Returns the slots that get one.
-  SlotMask WriteShares(CacheBlock& block, std::vector<Bytes> shares, SlotMask slots);
+  coding::SlotMask WriteShares(CacheBlock& block, std::vector<Bytes> shares,
+                               coding::SlotMask slots);
   // Returns the ready devices that are known to lack the block, with no write in progress.
-  SlotMask GetMissingSlots(const CacheBlock& block) const;
+  coding::SlotMask GetMissingSlots(const CacheBlock& block) const;
   // Returns whether a quorum of usable devices stores the block.
   bool IsStored(const CacheBlock& block) const { return devices_.HasQuorum(block.stored_slots); }
   // Returns whether the block can only be recomputed, and waiting for devices is pointless.
@@ -112,11 +113,11 @@ class BlockCache final : private DeviceObserver {
   bool IsWriteBackFull() const;
   uint64_t GetResidentBytes() const { return resident_.size() * plan_.block_value_bytes; }
 
-  const KvLayout& GetLayout() const { return layout_; }
+  const model::KvLayout& GetLayout() const { return layout_; }
   const BlockNamer& GetNamer() const { return namer_; }
   const BlockSealer& GetSealer() const { return sealer_; }
   ShareWriter& GetShareWriter() { return writer_; }
-  const CacheCodec& GetCodec() const { return sealer_.GetCodec(); }
+  const coding::CacheCodec& GetCodec() const { return sealer_.GetCodec(); }
   const BlockMetadataLayout& GetMetadataLayout() const { return sealer_.GetMetadataLayout(); }
   DamageCounter& GetDamageCounter() const { return damage_; }
   const std::map<Digest, CacheBlock>& GetBlocks() const { return blocks_; }
@@ -139,7 +140,7 @@ class BlockCache final : private DeviceObserver {
 
   DevicePool& devices_;
   MemoryPlan plan_;
-  KvLayout layout_;
+  model::KvLayout layout_;
   DamageCounter& damage_;
   BlockNamer namer_;
   BlockSealer sealer_;
@@ -153,4 +154,4 @@ class BlockCache final : private DeviceObserver {
   uint64_t release_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

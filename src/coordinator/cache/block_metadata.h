@@ -7,7 +7,7 @@
 #include "coding/code.h"
 #include "model/kv_block.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // The layout of a full block's metadata, which is the same on every coordinator:
 //
@@ -18,12 +18,12 @@ namespace codedlm {
 //   uint64: the checksum of the block's name, its index and all of the above.
 class BlockMetadataLayout {
  public:
-  BlockMetadataLayout(const Code& code, const ModelConfig& config);
+  BlockMetadataLayout(const coding::Code& code, const model::ModelConfig& config);
 
   size_t GetSize() const { return size_; }
   ByteView GetSketch(ByteView metadata) const { return metadata.first(scale_offset_); }
   // `values` may be null. The view has head_checksums, and must only be read.
-  KvLayerView GetLayerView(ByteView metadata, const Bytes* values, uint32_t layer) const;
+  model::KvLayerView GetLayerView(ByteView metadata, const Bytes* values, uint32_t layer) const;
   std::span<const uint64_t> GetShareChecksums(ByteView metadata, uint32_t slot) const;
 
   // Appends the last field to `metadata`, which has all the others.
@@ -37,11 +37,11 @@ class BlockMetadataLayout {
   static Digest ComputeStorageName(const Digest& name, ByteView metadata);
 
  private:
-  KvLayout layout_;
+  model::KvLayout layout_;
   size_t scale_offset_;
   size_t head_checksum_offset_;
   size_t share_checksum_offset_;
   size_t size_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // Changes with the layout of a block's metadata, so that releases never share incompatible blocks.
@@ -10,13 +10,14 @@ constexpr uint64_t kBlockFormatVersion = 2;
 
 }  // namespace
 
-BlockNamer::BlockNamer(const Code& code, const Digest& model_digest, const StationSecret& secret,
+BlockNamer::BlockNamer(const coding::Code& code, const Digest& model_digest,
+                       const coding::StationSecret& secret,
                        std::vector<std::vector<TokenId>> shared_prefixes)
     : shared_key_(Hasher()
                       .AddText("codedlm block name")
                       .AddBytes(secret)
                       .AddBytes(model_digest)
-                      .AddInteger(kCodeVersion)
+                      .AddInteger(coding::kCodeVersion)
                       .AddInteger(code.GetDeviceCount())
                       .AddInteger(code.GetDataShardCount())
                       .AddInteger(kBlockFormatVersion)
@@ -41,4 +42,4 @@ Digest BlockNamer::ComputeBlockName(const Digest& scope_key, const Digest& paren
   return Hasher().AddBytes(scope_key).AddBytes(parent).AddBytes(ViewBytes(tokens)).FinishDigest();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

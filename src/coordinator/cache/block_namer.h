@@ -9,13 +9,14 @@
 #include "coding/result_check.h"
 #include "model/model.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Names cache blocks. A name is keyed, so a device cannot test a guess of the tokens. It includes a
 // scope, so one user cannot either, unless the block lies within one of the shared prefixes.
 class BlockNamer {
  public:
-  BlockNamer(const Code& code, const Digest& model_digest, const StationSecret& secret,
+  BlockNamer(const coding::Code& code, const Digest& model_digest,
+             const coding::StationSecret& secret,
              std::vector<std::vector<TokenId>> shared_prefixes);
 
   // Returns the key of the scope called `name`.
@@ -31,4 +32,4 @@ class BlockNamer {
   std::vector<std::vector<TokenId>> shared_prefixes_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

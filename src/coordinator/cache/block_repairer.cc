@@ -4,7 +4,7 @@
 
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr int64_t kTicksPerSecond = ConvertToTicks(std::chrono::seconds(1));
@@ -32,11 +32,11 @@ std::vector<uint32_t> BlockRepairer::CountMissingBlocks() const {
   for (const CachedSequence* sequence : get_sequences_()) {
     for (const BlockPin& block : sequence->GetBlocks()) {
       // A block's first write is not a repair, so it gets two ticks to be acknowledged.
-      const SlotMask missing = devices_.GetUsableSlots() & ~block->stored_slots;
+      const coding::SlotMask missing = devices_.GetUsableSlots() & ~block->stored_slots;
       if (missing == 0 || devices_.GetTick() < block->retain_tick + 2) continue;
       const bool is_first_write = block->write_tick == block->retain_tick;
-      ForEachSlot(is_first_write ? missing & ~block->written_slots : missing,
-                  [&](uint32_t slot) { ++counts[slot]; });
+      coding::ForEachSlot(is_first_write ? missing & ~block->written_slots : missing,
+                          [&](uint32_t slot) { ++counts[slot]; });
     }
   }
   return counts;
@@ -59,7 +59,7 @@ void BlockRepairer::ContinueLoading(std::span<const CachedSequence* const> seque
   };
   const auto start_repair = [&](bool is_background) {
     return std::any_of(sequences.begin(), sequences.end(), [&](const CachedSequence* sequence) {
-      const std::optional<SlotMask> common_slots = sequence->FindCommonSlots();
+      const std::optional<coding::SlotMask> common_slots = sequence->FindCommonSlots();
       return common_slots && (is_background || !devices_.HasQuorum(*common_slots)) &&
              TryStartLoad(*sequence, max_count, is_background, needs_repair);
     });
@@ -79,8 +79,8 @@ void BlockRepairer::ContinueLoading(std::span<const CachedSequence* const> seque
 bool BlockRepairer::TryStartLoad(const CachedSequence& sequence, size_t max_block_count,
                                  bool is_background,
                                  const std::function<bool(const CacheBlock&)>& is_selected) {
-  Load load{.tokens = sequence.ShareTokens(), .is_background = is_background};
-  SlotMask common_slots = ~SlotMask{0};
+  Load load{.tokens = sequence.GetTokenReader(), .is_background = is_background};
+  coding::SlotMask common_slots = ~coding::SlotMask{0};
   for (const BlockPin& block : sequence.GetBlocks()) {
     if (load.blocks.size() == max_block_count) break;
     if (block->values != nullptr || block->is_retired ||
@@ -137,7 +137,7 @@ void BlockRepairer::FinishLoad() {
   for (size_t i = 0; i < load_->blocks.size(); ++i) {
     RepairBlock(*load_->blocks[i], load_->values[i]);
     if (i < free_count) {
-      cache_.MakeResident(*load_->blocks[i], ShareBytes(std::move(load_->values[i])));
+      cache_.MakeResident(*load_->blocks[i], MakeSharedBytes(std::move(load_->values[i])));
     }
   }
   load_.reset();
@@ -146,7 +146,7 @@ void BlockRepairer::FinishLoad() {
 }
 
 void BlockRepairer::RepairBlock(CacheBlock& block, const Bytes& values) {
-  const SlotMask slots = devices_.SelectUncongestedSlots(cache_.GetMissingSlots(block));
+  const coding::SlotMask slots = devices_.SelectUncongestedSlots(cache_.GetMissingSlots(block));
   if (slots == 0 || !cache_.VerifyMetadata(block)) return;
   std::optional<std::vector<Bytes>> shares =
       cache_.GetSealer().EncodeShares(*block.metadata, values, slots);
@@ -159,7 +159,7 @@ void BlockRepairer::RepairBlock(CacheBlock& block, const Bytes& values) {
     return;
   }
   for (const Bytes& share : *shares) ChargeBytes(share.size());
-  repaired_share_count_ += CountSlots(cache_.WriteShares(block, std::move(*shares), slots));
+  repaired_share_count_ += coding::CountSlots(cache_.WriteShares(block, std::move(*shares), slots));
 }
 
 void BlockRepairer::ChargeBytes(uint64_t byte_count) {
@@ -168,4 +168,4 @@ void BlockRepairer::ChargeBytes(uint64_t byte_count) {
                               -10 * kTicksPerSecond * bytes_per_tick_);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

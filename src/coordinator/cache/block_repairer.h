@@ -9,7 +9,7 @@
 #include "coordinator/cache/cache_round.h"
 #include "coordinator/cache/cached_sequence.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Background work on the blocks of sessions: rewrites the shares that devices lack, and makes
 // blocks resident again when the budget has room. A share is encoded from the resident copy, or
@@ -67,4 +67,4 @@ class BlockRepairer {
   uint64_t repaired_share_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

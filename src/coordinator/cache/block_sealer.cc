@@ -3,30 +3,31 @@
 #include "kernels/checksum.h"
 #include "model/kv_checksum.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
-BlockSealer::BlockSealer(const Code& code, const ModelConfig& config, const StationSecret& secret,
-                         DamageCounter& damage)
+BlockSealer::BlockSealer(const coding::Code& code, const model::ModelConfig& config,
+                         const coding::StationSecret& secret, DamageCounter& damage)
     : config_(config),
       secret_(secret),
       damage_(damage),
       layout_(config),
       metadata_layout_(code, config),
       codec_(code, config),
-      keys_{CacheKeys(code, config, secret)},
+      keys_{coding::CacheKeys(code, config, secret)},
       key_checksum_(keys_.back().ComputeMemoryChecksum()) {}
 
 std::optional<BlockSeal> BlockSealer::SealBlock(const Digest& name, uint32_t index,
                                                 const OpenBlock& block) const {
   const Bytes& values = block.GetValues();
-  const CacheKeys& keys = GetKeys();
+  const coding::CacheKeys& keys = GetKeys();
   Bytes metadata;
   metadata.reserve(metadata_layout_.GetSize());
   AppendBytes(metadata, keys.ComputeBlockSketch(SplitLayers(values), index));
   AppendBytes(metadata, block.GetScales());
   for (uint32_t layer = 0; layer < config_.layer_count; ++layer) {
     for (size_t kv_head = 0; kv_head < config_.kv_head_count; ++kv_head) {
-      const KvHeadChecksums checksums = SumPositionChecksums(block.GetLayerView(layer), kv_head);
+      const model::KvHeadChecksums checksums =
+          model::SumPositionChecksums(block.GetLayerView(layer), kv_head);
       AppendBytes(metadata, ViewBytes(std::span(&checksums, 1)));
     }
   }
@@ -42,23 +43,23 @@ std::optional<BlockSeal> BlockSealer::SealBlock(const Digest& name, uint32_t ind
 }
 
 std::optional<std::vector<Bytes>> BlockSealer::EncodeShares(ByteView metadata, const Bytes& values,
-                                                            SlotMask slots) const {
+                                                            coding::SlotMask slots) const {
   std::vector<Bytes> shares = EncodeValues(values, slots);
   bool is_intact = true;
-  ForEachSlot(slots, [&](uint32_t slot) {
-    is_intact &=
-        ComputeChecksum(shares[slot]) == metadata_layout_.GetShareChecksums(metadata, slot).back();
+  coding::ForEachSlot(slots, [&](uint32_t slot) {
+    is_intact &= kernels::ComputeChecksum(shares[slot]) ==
+                 metadata_layout_.GetShareChecksums(metadata, slot).back();
   });
   if (!is_intact) return std::nullopt;
   return shares;
 }
 
-const CacheKeys& BlockSealer::GetKeys() const {
+const coding::CacheKeys& BlockSealer::GetKeys() const {
   const std::lock_guard lock(mutex_);
   return keys_.back();
 }
 
-bool BlockSealer::VerifyKeys(const CacheKeys& keys) const {
+bool BlockSealer::VerifyKeys(const coding::CacheKeys& keys) const {
   if (keys.ComputeMemoryChecksum() == key_checksum_) return true;
   const std::lock_guard lock(mutex_);
   if (&keys != &keys_.back()) return false;
@@ -78,9 +79,10 @@ std::vector<ByteView> BlockSealer::SplitLayers(const Bytes& values) const {
 }
 
 // A new generator matrix for each encoding keeps one damaged coefficient from affecting two.
-std::vector<Bytes> BlockSealer::EncodeValues(const Bytes& values, SlotMask slots) const {
-  const Code& code = codec_.GetCode();
-  return CacheCodec(*Code::Create(code.GetDeviceCount(), code.GetDataShardCount(), 0), config_)
+std::vector<Bytes> BlockSealer::EncodeValues(const Bytes& values, coding::SlotMask slots) const {
+  const coding::Code& code = codec_.GetCode();
+  return coding::CacheCodec(
+             *coding::Code::Create(code.GetDeviceCount(), code.GetDataShardCount(), 0), config_)
       .EncodeBlockShares(SplitLayers(values), slots);
 }
 
@@ -90,11 +92,11 @@ void BlockSealer::AppendShareChecksums(const Bytes& values, Bytes& metadata) con
   std::vector<uint64_t> checksums;
   for (const Bytes& share : EncodeValues(values, codec_.GetCode().GetAllSlots())) {
     for (uint32_t layer = 0; layer < config_.layer_count; ++layer) {
-      checksums.push_back(CacheCodec::ComputeLayerChecksum(share, layer));
+      checksums.push_back(coding::CacheCodec::ComputeLayerChecksum(share, layer));
     }
-    checksums.push_back(ComputeChecksum(share));
+    checksums.push_back(kernels::ComputeChecksum(share));
   }
   AppendBytes(metadata, ViewBytes(checksums));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -12,7 +12,7 @@
 #include "coordinator/cache/block_metadata.h"
 #include "coordinator/cache/open_block.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // What a cache needs to add a full block, besides its values.
 struct BlockSeal {
@@ -25,8 +25,8 @@ struct BlockSeal {
 class BlockSealer {
  public:
   // `damage` outlives this object.
-  BlockSealer(const Code& code, const ModelConfig& config, const StationSecret& secret,
-              DamageCounter& damage);
+  BlockSealer(const coding::Code& code, const model::ModelConfig& config,
+              const coding::StationSecret& secret, DamageCounter& damage);
 
   // Returns nullopt if `block`, the keys or a share failed its check.
   std::optional<BlockSeal> SealBlock(const Digest& name, uint32_t index,
@@ -34,30 +34,31 @@ class BlockSealer {
   // Returns the shares of `slots`, by slot, or nullopt if one differs from its checksum in
   // `metadata`.
   std::optional<std::vector<Bytes>> EncodeShares(ByteView metadata, const Bytes& values,
-                                                 SlotMask slots) const;
+                                                 coding::SlotMask slots) const;
 
   // The reference stays valid when the keys are replaced.
-  const CacheKeys& GetKeys() const;
+  const coding::CacheKeys& GetKeys() const;
   // Returns whether `keys`, from GetKeys, are intact. If not, later calls get new keys.
-  bool VerifyKeys(const CacheKeys& keys) const;
+  bool VerifyKeys(const coding::CacheKeys& keys) const;
 
-  const CacheCodec& GetCodec() const { return codec_; }
+  const coding::CacheCodec& GetCodec() const { return codec_; }
   const BlockMetadataLayout& GetMetadataLayout() const { return metadata_layout_; }
 
  private:
   std::vector<ByteView> SplitLayers(const Bytes& values) const;
-  std::vector<Bytes> EncodeValues(const Bytes& values, SlotMask slots) const;
+  std::vector<Bytes> EncodeValues(const Bytes& values, coding::SlotMask slots) const;
   void AppendShareChecksums(const Bytes& values, Bytes& metadata) const;
 
-  ModelConfig config_;
-  StationSecret secret_;
+  model::ModelConfig config_;
+  coding::StationSecret secret_;
   DamageCounter& damage_;
-  KvLayout layout_;
+  model::KvLayout layout_;
   BlockMetadataLayout metadata_layout_;
-  CacheCodec codec_;
+  coding::CacheCodec codec_;
   mutable std::mutex mutex_;
-  mutable std::deque<CacheKeys> keys_;  // The last are in use; rounds may still read the others.
+  mutable std::deque<coding::CacheKeys>
+      keys_;  // The last are in use; rounds may still read the others.
   uint64_t key_checksum_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -5,7 +5,7 @@
 #include "coordinator/rounds/whole_share_verifier.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // Large enough to amortize a round, and small enough for its int32 result to stay in the L2 cache.
@@ -13,9 +13,9 @@ constexpr size_t kFetchBytes = 256 << 10;
 // A parity share of a block has 12 bits per value.
 constexpr double kParityCost = 1.5;
 
-static_assert(static_cast<int>(CacheOperation::kScores) == proto::CacheRound::SCORES &&
-              static_cast<int>(CacheOperation::kValues) == proto::CacheRound::VALUES &&
-              static_cast<int>(CacheOperation::kFetch) == proto::CacheRound::FETCH);
+static_assert(static_cast<int>(coding::CacheOperation::kScores) == proto::CacheRound::SCORES &&
+              static_cast<int>(coding::CacheOperation::kValues) == proto::CacheRound::VALUES &&
+              static_cast<int>(coding::CacheOperation::kFetch) == proto::CacheRound::FETCH);
 
 // What evidence needs of a block, which the cache may have dropped when a late share arrives.
 struct BlockRecord {
@@ -33,20 +33,21 @@ bool VerifyBlockRecords(BlockCache& cache, const std::vector<BlockRecord>& recor
   });
 }
 
-CacheRoundDescription DescribeCacheRound(const BlockMetadataLayout& layout,
-                                         CacheOperation operation, uint32_t layer,
-                                         const std::vector<BlockRecord>& records, SlotMask slots,
-                                         const TokenReader& read_tokens) {
-  CacheRoundDescription description{.operation = operation, .layer = layer};
+coding::CacheRoundDescription DescribeCacheRound(const BlockMetadataLayout& layout,
+                                                 coding::CacheOperation operation, uint32_t layer,
+                                                 const std::vector<BlockRecord>& records,
+                                                 coding::SlotMask slots,
+                                                 const TokenReader& read_tokens) {
+  coding::CacheRoundDescription description{.operation = operation, .layer = layer};
   for (const BlockRecord& record : records) {
     description.block_indexes.push_back(record.index);
-    ForEachSlot(slots, [&](uint32_t slot) {
+    coding::ForEachSlot(slots, [&](uint32_t slot) {
       description.given_checksums[slot].push_back(
           layout.GetShareChecksums(*record.metadata, slot)[layer]);
     });
   }
   description.tokens = read_tokens();
-  description.tokens.resize((records.back().index + 1) * kBlockPositions);
+  description.tokens.resize((records.back().index + 1) * model::kBlockPositions);
   return description;
 }
 
@@ -60,19 +61,19 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
   work.set_layer(round.layer);
   work.set_row_count(round.row_count);
 
-  std::vector<SketchedBlock> sketches;
+  std::vector<coding::SketchedBlock> sketches;
   std::vector<BlockRecord> records;
   const BlockMetadataLayout& layout = cache.GetMetadataLayout();
   for (const CacheBlock* block : round.blocks) {
-    AppendBlockName(*work.mutable_block_names(), block->storage_name);
+    protocol::AppendBlockName(*work.mutable_block_names(), block->storage_name);
     records.push_back({block->name, block->index, block->metadata});
     sketches.push_back({block->index, layout.GetSketch(*block->metadata)});
     spec.candidate_slots &= block->stored_slots;
   }
-  const RoundShape shape = cache.GetCodec().GetRoundShape(round.operation, round.layer,
-                                                          round.row_count, round.blocks.size());
-  const CacheKeys& keys = cache.GetSealer().GetKeys();
-  std::unique_ptr<ResultCheck> check =
+  const coding::RoundShape shape = cache.GetCodec().GetRoundShape(
+      round.operation, round.layer, round.row_count, round.blocks.size());
+  const coding::CacheKeys& keys = cache.GetSealer().GetKeys();
+  std::unique_ptr<coding::ResultCheck> check =
       keys.MakeCheck(round.operation, round.layer, round.row_count, std::move(sketches),
                      round.input ? ByteView(*round.input) : ByteView());
   auto describe_round = std::bind_front(
@@ -85,7 +86,7 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
   spec.tiles = {value_count, value_count};
   spec.rotation = shape.rotation;
   spec.reply_bytes = uint64_t{value_count} * cache.GetCodec().GetCode().GetDataShardCount() *
-                     (round.operation == CacheOperation::kFetch ? 1 : 2);
+                     (round.operation == coding::CacheOperation::kFetch ? 1 : 2);
   spec.parity_cost = kParityCost;
   spec.verifier = MakeWholeShareVerifier({.shape = shape,
                                           .check = std::move(check),
@@ -97,7 +98,7 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
     on_accepted();
   };
   spec.on_failed = [&cache, &keys, blocks = std::vector(round.blocks.begin(), round.blocks.end()),
-                    on_failed = std::move(callbacks.on_failed)](SlotMask failed_slots) {
+                    on_failed = std::move(callbacks.on_failed)](coding::SlotMask failed_slots) {
     if (!cache.GetSealer().VerifyKeys(keys)) failed_slots = 0;
     for (CacheBlock* block : blocks) {
       if (!cache.VerifyMetadata(*block)) failed_slots = 0;
@@ -108,12 +109,13 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
     }
     on_failed();
   };
-  const SharedBytes input = round.input ? round.input : ShareBytes({});
+  const SharedBytes input = round.input ? round.input : MakeSharedBytes({});
   runner.AddInput(runner.StartRound(std::move(spec)), *input, input);
 }
 
-size_t GetFetchBlockCount(const KvLayout& layout) {
-  return std::clamp<size_t>(kFetchBytes / layout.GetLayerValueSize(), 1, kMaxBlockListNames);
+size_t GetFetchBlockCount(const model::KvLayout& layout) {
+  return std::clamp<size_t>(kFetchBytes / layout.GetLayerValueSize(), 1,
+                            protocol::kMaxBlockListNames);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -8,12 +8,12 @@
 #include "coordinator/cache/cached_sequence.h"
 #include "coordinator/rounds/round_runner.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // An operation on one layer of some blocks of one sequence.
 struct CacheRound {
   proto::RoundRequest request;  // The lane, the stage and the flags.
-  CacheOperation operation = CacheOperation::kFetch;
+  coding::CacheOperation operation = coding::CacheOperation::kFetch;
   uint32_t layer = 0;
   uint32_t row_count = 1;
   SharedBytes input;
@@ -36,6 +36,6 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
                      CacheRoundCallbacks callbacks);
 
 // Returns how many blocks one kFetch round should cover.
-size_t GetFetchBlockCount(const KvLayout& layout);
+size_t GetFetchBlockCount(const model::KvLayout& layout);
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,16 +2,18 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // Calls `visit(block_index, first, last)` for each block that has some of the positions
 // [begin, end). They are [first, last) within the block.
 template <typename Visit>
 void ForEachBlockPart(size_t begin, size_t end, const Visit& visit) {
-  for (size_t index = begin / kBlockPositions; index * kBlockPositions < end; ++index) {
-    const size_t offset = index * kBlockPositions;
-    visit(index, std::max(begin, offset) - offset, std::min<size_t>(end - offset, kBlockPositions));
+  for (size_t index = begin / model::kBlockPositions; index * model::kBlockPositions < end;
+       ++index) {
+    const size_t offset = index * model::kBlockPositions;
+    visit(index, std::max(begin, offset) - offset,
+          std::min<size_t>(end - offset, model::kBlockPositions));
   }
 }
 
@@ -25,25 +27,25 @@ CachedSequence::CachedSequence(BlockCache& cache, const std::vector<TokenId>& to
       token_copies_(std::make_shared<RedundantCopies<std::vector<TokenId>>>(tokens)),
       scope_key_(cache.GetNamer().ComputeScopeKey(scope)) {
   CODEDLM_CHECK(!tokens.empty());
-  while (names_.size() < tokens.size() / kBlockPositions) NameNextBlock();
+  while (names_.size() < tokens.size() / model::kBlockPositions) NameNextBlock();
 }
 
 void CachedSequence::AppendToken(TokenId token) {
   token_copies_->ApplyChange(*tokens_, [&](auto& tokens) { tokens.push_back(token); });
-  if (tokens_->size() % kBlockPositions != 0) return;
+  if (tokens_->size() % model::kBlockPositions != 0) return;
   VerifyTokens();
   NameNextBlock();
 }
 
 void CachedSequence::NameNextBlock() {
-  const std::span tokens = std::span(*tokens_).first((names_.size() + 1) * kBlockPositions);
+  const std::span tokens = std::span(*tokens_).first((names_.size() + 1) * model::kBlockPositions);
   names_.push_back(BlockNamer::ComputeBlockName(
       cache_.GetNamer().SelectScopeKey(scope_key_, tokens),
-      names_.empty() ? Digest{} : names_.back(), tokens.last(kBlockPositions)));
+      names_.empty() ? Digest{} : names_.back(), tokens.last(model::kBlockPositions)));
 }
 
 std::span<const Digest> CachedSequence::GetReusableNames() const {
-  const size_t reusable_count = (tokens_->size() - 1) / kBlockPositions;
+  const size_t reusable_count = (tokens_->size() - 1) / model::kBlockPositions;
   return std::span(names_).first(reusable_count).subspan(std::min(reusable_count, blocks_.size()));
 }
 
@@ -58,7 +60,7 @@ void CachedSequence::AttachCachedBlocks() {
     if (block == nullptr || cache_.IsLost(*block)) return;
     blocks_.emplace_back(cache_, *block, pin_kind_);
     open_blocks_.clear();
-    computed_count_ = blocks_.size() * kBlockPositions;
+    computed_count_ = blocks_.size() * model::kBlockPositions;
   }
 }
 
@@ -66,13 +68,14 @@ void CachedSequence::TruncateBlocks(size_t block_count) {
   // Releasing from the end makes a prefix more recently used than what follows it.
   while (blocks_.size() > block_count) blocks_.pop_back();
   open_blocks_.clear();
-  computed_count_ = blocks_.size() * kBlockPositions;
+  computed_count_ = blocks_.size() * model::kBlockPositions;
 }
 
-std::optional<SlotMask> CachedSequence::FindCommonSlots() const {
-  std::optional<SlotMask> slots;
+std::optional<coding::SlotMask> CachedSequence::FindCommonSlots() const {
+  std::optional<coding::SlotMask> slots;
   for (const BlockPin& block : blocks_) {
-    if (block->values == nullptr) slots = slots.value_or(~SlotMask{0}) & block->stored_slots;
+    if (block->values == nullptr)
+      slots = slots.value_or(~coding::SlotMask{0}) & block->stored_slots;
   }
   return slots;
 }
@@ -82,23 +85,24 @@ void CachedSequence::PrepareChunk(uint32_t row_count) {
   seals_.clear();
   is_chunk_damaged_ = false;
   initial_damage_count_ = cache_.GetDamageCounter().GetTotalCount();
-  const size_t count = DivideRoundingUp(GetOpenCount() + row_count, kBlockPositions);
+  const size_t count = DivideRoundingUp(GetOpenCount() + row_count, model::kBlockPositions);
   while (open_blocks_.size() > count) open_blocks_.pop_back();
   while (open_blocks_.size() < count) open_blocks_.emplace_back(cache_.GetLayout());
 }
 
-void CachedSequence::GetLayerViews(uint32_t layer, std::vector<KvLayerView>& views) {
+void CachedSequence::GetLayerViews(uint32_t layer, std::vector<model::KvLayerView>& views) {
   views.clear();
   for (const BlockPin& block : blocks_) {
     views.push_back(
         cache_.GetMetadataLayout().GetLayerView(*block->metadata, block->values.get(), layer));
   }
   for (const OpenBlock& block : open_blocks_) views.push_back(block.GetLayerView(layer));
-  for (KvLayerView& view : views) view.is_damaged = &is_chunk_damaged_;
+  for (model::KvLayerView& view : views) view.is_damaged = &is_chunk_damaged_;
 }
 
 void CachedSequence::SealChunk(uint32_t row_count) {
-  while (!is_chunk_damaged_ && seals_.size() < (GetOpenCount() + row_count) / kBlockPositions) {
+  while (!is_chunk_damaged_ &&
+         seals_.size() < (GetOpenCount() + row_count) / model::kBlockPositions) {
     const size_t index = blocks_.size() + seals_.size();
     std::optional<BlockSeal> seal =
         cache_.GetSealer().SealBlock(names_[index], index, open_blocks_[seals_.size()]);
@@ -145,7 +149,7 @@ void CachedSequence::RepairBlocks() {
 
 void CachedSequence::CommitChunk(uint32_t row_count) {
   computed_count_ += row_count;
-  CODEDLM_CHECK(blocks_.size() + seals_.size() == computed_count_ / kBlockPositions);
+  CODEDLM_CHECK(blocks_.size() + seals_.size() == computed_count_ / model::kBlockPositions);
   for (BlockSeal& seal : std::exchange(seals_, {})) {
     CacheBlock& block =
         cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
@@ -176,11 +180,11 @@ bool CachedSequence::DeserializeLayer(uint32_t layer, uint32_t begin, uint32_t e
   return true;
 }
 
-void CachedSequence::AttachPeerSealedBlocks() {
+void CachedSequence::AttachRemoteSealedBlocks() {
   for (OpenBlock& open_block : open_blocks_) {
     if (blocks_.size() == names_.size()) break;
-    CacheBlock* block =
-        cache_.AdoptValues(names_[blocks_.size()], ShareBytes(std::move(open_block).TakeValues()));
+    CacheBlock* block = cache_.AdoptValues(names_[blocks_.size()],
+                                           MakeSharedBytes(std::move(open_block).TakeValues()));
     if (block == nullptr) break;
     blocks_.emplace_back(cache_, *block, pin_kind_);
   }
@@ -214,4 +218,4 @@ void CachedSequence::AdoptOpenBlock(PartialBlock block) {
   open_blocks_.push_back(std::move(block).TakeBlock());
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -10,7 +10,7 @@
 #include "base/redundant_copies.h"
 #include "coordinator/cache/block_cache.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Returns the current tokens of a sequence, without any memory damage.
 using TokenReader = std::function<std::vector<TokenId>()>;
@@ -28,7 +28,7 @@ class CachedSequence {
   void AppendToken(TokenId token);
   const std::vector<TokenId>& GetTokens() const { return *tokens_; }
   // The reader outlives this object.
-  TokenReader ShareTokens() const {
+  TokenReader GetTokenReader() const {
     return [tokens = tokens_, copies = token_copies_] { return copies->SelectMajority(*tokens); };
   }
   uint32_t GetComputedCount() const { return computed_count_; }
@@ -46,13 +46,13 @@ class CachedSequence {
   void TruncateBlocks(size_t block_count);
 
   // Returns the devices that store all non-resident blocks, or nullopt if all are resident.
-  std::optional<SlotMask> FindCommonSlots() const;
+  std::optional<coding::SlotMask> FindCommonSlots() const;
 
   // Allocates the open blocks for the next `row_count` positions.
   void PrepareChunk(uint32_t row_count);
   // Writes one view for each sealed block and each open block of the prepared chunk. Attention
   // verifies what it reads through them.
-  void GetLayerViews(uint32_t layer, std::vector<KvLayerView>& views);
+  void GetLayerViews(uint32_t layer, std::vector<model::KvLayerView>& views);
   // Optional, and the only method for any thread: does the arithmetic for the blocks that the
   // computed chunk completes, which VerifyChunk otherwise does.
   void SealChunk(uint32_t row_count);
@@ -68,15 +68,15 @@ class CachedSequence {
   bool DeserializeLayer(uint32_t layer, uint32_t begin, uint32_t end, ByteView bytes);
   // Ends a chunk that a peer commits. The open blocks whose metadata the cache has meanwhile become
   // resident and sealed; the others are dropped.
-  void AttachPeerSealedBlocks();
+  void AttachRemoteSealedBlocks();
   size_t GetOpenBlockCount() const { return open_blocks_.size(); }
-  const KvLayout& GetLayout() const { return cache_.GetLayout(); }
+  const model::KvLayout& GetLayout() const { return cache_.GetLayout(); }
 
   // Identifies the scope and the sealed blocks that the open block follows.
   Digest GetOpenKey() const { return ComputeOpenKey(scope_key_); }
   // As GetOpenKey, but the same for all users if the positions before `end` are in a shared prefix.
   Digest GetTailKey(uint32_t end) const;
-  uint32_t GetOpenCount() const { return computed_count_ % kBlockPositions; }
+  uint32_t GetOpenCount() const { return computed_count_ % model::kBlockPositions; }
   // The open block exists if GetOpenCount() is positive.
   const OpenBlock& GetOpenBlock() const { return open_blocks_.front(); }
   // Returns how many of the next positions `block` has; 0 unless GetOpenCount() is 0.
@@ -107,4 +107,4 @@ class CachedSequence {
   uint64_t initial_damage_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -11,7 +11,7 @@
 #include "protocol/frames.h"
 #include "protocol/shard_transfer.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kMegabyte = 1'000'000;
@@ -24,30 +24,31 @@ constexpr uint64_t kMaxSessionCapacity = 1 << 10;
 uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 // Returns the size of the largest int32 result of a weight round.
-uint64_t GetLargestResultBytes(const ModelConfig& config) {
+uint64_t GetLargestResultBytes(const model::ModelConfig& config) {
   uint64_t row_count = 0;
   for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
     row_count = std::max<uint64_t>(row_count, config.GetMatrixShape(index).row_count);
   }
-  return row_count * kMaxRoundRows * sizeof(int32_t);
+  return row_count * protocol::kMaxRoundInputRows * sizeof(int32_t);
 }
 
 // Returns the size of the shards that wait for their devices, and of the one being encoded.
-uint64_t GetProvisioningBytes(const ModelConfig& config, const Code& code) {
+uint64_t GetProvisioningBytes(const model::ModelConfig& config, const coding::Code& code) {
   uint64_t shard_bytes = 0;
   for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
     for (uint32_t role = 0; role < code.GetDeviceCount(); ++role) {
-      shard_bytes = std::max(shard_bytes, EstimateRoleShardBytes(code, config, index, role));
+      shard_bytes =
+          std::max(shard_bytes, coding::EstimateRoleShardBytes(code, config, index, role));
     }
   }
-  return shard_bytes +
-         std::min(kMaxUnsentShardBytes, shard_bytes * code.GetDeviceCount() * kMaxShardDownloads);
+  return shard_bytes + std::min(protocol::kMaxUnsentShardBytes,
+                                shard_bytes * code.GetDeviceCount() * protocol::kMaxShardDownloads);
 }
 
 }  // namespace
 
 uint32_t CountReservedBlocks(uint64_t token_count) {
-  return static_cast<uint32_t>(token_count / kBlockPositions);
+  return static_cast<uint32_t>(token_count / model::kBlockPositions);
 }
 
 uint64_t MemoryPlan::GetResidentBudget(uint64_t block_count, uint64_t open_block_count) const {
@@ -57,7 +58,7 @@ uint64_t MemoryPlan::GetResidentBudget(uint64_t block_count, uint64_t open_block
 }
 
 uint64_t MemoryPlan::GetMaxSessionTokenCount() const {
-  return (uint64_t{block_capacity} / coordinator_count + 1) * kBlockPositions - 1;
+  return (uint64_t{block_capacity} / coordinator_count + 1) * model::kBlockPositions - 1;
 }
 
 Status MemoryPlan::CheckSessionFits(uint64_t token_count) const {
@@ -72,17 +73,18 @@ Status MemoryPlan::CheckSessionFits(uint64_t token_count) const {
                    GetMaxSessionTokenCount());
 }
 
-Result<MemoryPlan> MakeMemoryPlan(const ModelConfig& config, const Code& code,
+Result<MemoryPlan> MakeMemoryPlan(const model::ModelConfig& config, const coding::Code& code,
                                   const MemoryLimits& limits) {
-  const KvLayout layout(config);
+  const model::KvLayout layout(config);
   MemoryPlan plan{.coordinator_count = limits.coordinator_count};
 
   for (uint32_t slot = 0; slot < code.GetDeviceCount(); ++slot) {
-    plan.shard_bytes = std::max(plan.shard_bytes, EstimateWeightShardBytes(code, config, slot));
+    plan.shard_bytes =
+        std::max(plan.shard_bytes, coding::EstimateWeightShardBytes(code, config, slot));
   }
-  plan.block_share_bytes =
-      CacheCodec(code, config).GetBlockShareSizeBound() + kDeviceBlockOverheadBytes;
-  const uint64_t device_fixed_bytes = plan.shard_bytes + kDeviceOverheadBytes;
+  plan.block_share_bytes = coding::CacheCodec(code, config).GetBlockShareSizeBound() +
+                           protocol::kDeviceBlockOverheadBytes;
+  const uint64_t device_fixed_bytes = plan.shard_bytes + protocol::kDeviceOverheadBytes;
   plan.device_cache_bytes = SubtractSaturating(limits.device_bytes, device_fixed_bytes);
   const uint64_t device_block_count = plan.device_cache_bytes / plan.block_share_bytes;
   if (device_block_count < limits.coordinator_count) {
@@ -99,8 +101,8 @@ Result<MemoryPlan> MakeMemoryPlan(const ModelConfig& config, const Code& code,
   plan.write_back_bytes = 8 * plan.block_value_bytes;
   // A pass holds activations, shares and recent results of about ten times its largest result.
   plan.fixed_bytes = kCoordinatorBaseBytes + 10 * GetLargestResultBytes(config) +
-                     Model::ComputeMemoryBytes(config) + GetProvisioningBytes(config, code) +
-                     WeightKeys::ComputeMemoryBytes(code, config);
+                     model::Model::ComputeMemoryBytes(config) + GetProvisioningBytes(config, code) +
+                     coding::WeightKeys::ComputeMemoryBytes(code, config);
   plan.cache_bytes = SubtractSaturating(limits.coordinator_bytes, plan.fixed_bytes);
   plan.resident_limit_bytes = limits.resident_cache_bytes.value_or(plan.cache_bytes);
 
@@ -120,4 +122,4 @@ Result<MemoryPlan> MakeMemoryPlan(const ModelConfig& config, const Code& code,
   return plan;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -7,7 +7,7 @@
 #include "coding/code.h"
 #include "model/model_config.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 struct MemoryLimits {
   uint32_t coordinator_count = 0;
@@ -51,7 +51,7 @@ struct MemoryPlan {
 uint32_t CountReservedBlocks(uint64_t token_count);
 
 // Fails, with the numbers, if the limits cannot hold the model and one session per coordinator.
-Result<MemoryPlan> MakeMemoryPlan(const ModelConfig& config, const Code& code,
+Result<MemoryPlan> MakeMemoryPlan(const model::ModelConfig& config, const coding::Code& code,
                                   const MemoryLimits& limits);
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

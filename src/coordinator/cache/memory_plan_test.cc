@@ -5,20 +5,20 @@
 #include "model/presets.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
 constexpr uint64_t kBoardBytes = 3'500'000'000;
 
-Result<MemoryPlan> PlanStation(const ModelConfig& config,
+Result<MemoryPlan> PlanStation(const model::ModelConfig& config,
                                MemoryLimits limits = {3, kBoardBytes, kBoardBytes, {}}) {
-  return MakeMemoryPlan(config, *Code::Create(14, 8, 2), limits);
+  return MakeMemoryPlan(config, *coding::Code::Create(14, 8, 2), limits);
 }
 
 TEST(MemoryPlanTest, MainJobFitsOnBoards) {
-  const MemoryPlan plan = *PlanStation(*GetPresetConfig("13b"));
+  const MemoryPlan plan = *PlanStation(*model::GetPresetConfig("13b"));
   EXPECT_GE(plan.block_capacity / 3, 9 * CountReservedBlocks(4400));
   EXPECT_GE(plan.session_capacity, 27);
   EXPECT_LE(plan.shard_bytes + plan.block_capacity * plan.block_share_bytes, kBoardBytes);
@@ -26,7 +26,7 @@ TEST(MemoryPlanTest, MainJobFitsOnBoards) {
 }
 
 TEST(MemoryPlanTest, ResidentBudgetYieldsToMetadata) {
-  const MemoryPlan plan = *PlanStation(*GetPresetConfig("13b"));
+  const MemoryPlan plan = *PlanStation(*model::GetPresetConfig("13b"));
   const uint64_t open_bytes = plan.block_value_bytes + plan.block_metadata_bytes;
   EXPECT_EQ(plan.fixed_bytes + plan.write_back_bytes + plan.GetResidentBudget(1000, 20) +
                 1000 * plan.block_metadata_bytes + 20 * open_bytes,
@@ -35,12 +35,13 @@ TEST(MemoryPlanTest, ResidentBudgetYieldsToMetadata) {
 }
 
 TEST(MemoryPlanTest, LargeVocabularyCostsShardsAndNoEmbeddings) {
-  ModelConfig config = *GetPresetConfig("13b");
+  model::ModelConfig config = *model::GetPresetConfig("13b");
   config.weight_bits = 8;
   const uint64_t small_bytes = PlanStation(config)->fixed_bytes;
   config.vocabulary_size += 120'000;
   const uint64_t added_bytes = PlanStation(config)->fixed_bytes - small_bytes;
-  const uint64_t added_result_bytes = uint64_t{10} * 120'000 * kMaxRoundRows * sizeof(int32_t);
+  const uint64_t added_result_bytes =
+      uint64_t{10} * 120'000 * protocol::kMaxRoundInputRows * sizeof(int32_t);
   const uint64_t added_weight_count = uint64_t{120'000} * config.hidden_size;
   EXPECT_GT(added_bytes, added_result_bytes + added_weight_count / 8);
   EXPECT_LT(added_bytes, added_result_bytes + added_weight_count / 2);
@@ -48,7 +49,7 @@ TEST(MemoryPlanTest, LargeVocabularyCostsShardsAndNoEmbeddings) {
 
 TEST(MemoryPlanTest, RefusesASessionThatCanNeverFit) {
   const MemoryPlan plan =
-      *PlanStation(*GetPresetConfig("13b"), {3, kBoardBytes, 1'500'000'000, {}});
+      *PlanStation(*model::GetPresetConfig("13b"), {3, kBoardBytes, 1'500'000'000, {}});
   const uint64_t limit = plan.GetMaxSessionTokenCount();
   EXPECT_TRUE(plan.CheckSessionFits(limit).IsOk());
   EXPECT_EQ(CountReservedBlocks(limit), plan.block_capacity / 3);
@@ -57,7 +58,7 @@ TEST(MemoryPlanTest, RefusesASessionThatCanNeverFit) {
 }
 
 TEST(MemoryPlanTest, NamesTheLimitThatIsTooSmall) {
-  const ModelConfig config = *GetPresetConfig("13b");
+  const model::ModelConfig config = *model::GetPresetConfig("13b");
   EXPECT_THAT(PlanStation(config, {3, kBoardBytes, 1'000'000'000, {}}).GetStatus().GetMessage(),
               HasSubstr("device_memory_bytes is 1000000000"));
   EXPECT_THAT(PlanStation(config, {3, 500'000'000, kBoardBytes, {}}).GetStatus().GetMessage(),
@@ -65,4 +66,4 @@ TEST(MemoryPlanTest, NamesTheLimitThatIsTooSmall) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

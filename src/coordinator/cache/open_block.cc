@@ -8,42 +8,42 @@
 
 // The serialized form is that of KvLayout, and then the checksums, [layer][KV head][position].
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
-OpenBlock::OpenBlock(const KvLayout& layout)
+OpenBlock::OpenBlock(const model::KvLayout& layout)
     : layout_(layout),
       values_(layout.GetBlockValueSize(), 0),
       scales_(layout.GetBlockScaleSize(), 0),
-      checksums_(layout.GetLayerCount() * layout.GetKvHeadCount() * kBlockPositions) {}
+      checksums_(layout.GetLayerCount() * layout.GetKvHeadCount() * model::kBlockPositions) {}
 
-KvLayerView OpenBlock::GetLayerView(uint32_t layer) const {
-  KvLayerView view =
+model::KvLayerView OpenBlock::GetLayerView(uint32_t layer) const {
+  model::KvLayerView view =
       layout_.GetLayerView(reinterpret_cast<int8_t*>(const_cast<uint8_t*>(values_.data())),
                            const_cast<uint8_t*>(scales_.data()), layer);
   view.position_checksums =
-      const_cast<uint64_t*>(&checksums_[layer * layout_.GetKvHeadCount() * kBlockPositions]);
+      const_cast<uint64_t*>(&checksums_[layer * layout_.GetKvHeadCount() * model::kBlockPositions]);
   return view;
 }
 
 bool OpenBlock::IsIntact(size_t position_count) const {
   for (uint32_t layer = 0; layer < layout_.GetLayerCount(); ++layer) {
-    if (!IsLayerIntact(layout_, GetLayerView(layer), position_count)) return false;
+    if (!model::IsLayerIntact(layout_, GetLayerView(layer), position_count)) return false;
   }
   return true;
 }
 
-size_t OpenBlock::GetSerializedSize(const KvLayout& layout, size_t position_count) {
+size_t OpenBlock::GetSerializedSize(const model::KvLayout& layout, size_t position_count) {
   return position_count * (layout.GetSerializedPositionSize() +
                            layout.GetLayerCount() * layout.GetKvHeadCount() * sizeof(uint64_t));
 }
 
 Bytes OpenBlock::SerializePositions(size_t begin, size_t end, std::optional<uint32_t> layer) const {
-  const KvLayout layout = layer ? layout_.GetSingleLayerLayout() : layout_;
-  const KvLayerView view = GetLayerView(layer.value_or(0));
+  const model::KvLayout layout = layer ? layout_.GetSingleLayerLayout() : layout_;
+  const model::KvLayerView view = GetLayerView(layer.value_or(0));
   Bytes bytes = layout.SerializePositions(view.values, view.scales, begin, end);
   bytes.reserve(GetSerializedSize(layout, end - begin));
   for (size_t head = 0; head < layout.GetLayerCount() * layout.GetKvHeadCount(); ++head) {
-    const uint64_t* checksums = view.position_checksums + head * kBlockPositions;
+    const uint64_t* checksums = view.position_checksums + head * model::kBlockPositions;
     AppendBytes(bytes, ViewBytes(std::span(checksums + begin, checksums + end)));
   }
   return bytes;
@@ -51,14 +51,14 @@ Bytes OpenBlock::SerializePositions(size_t begin, size_t end, std::optional<uint
 
 void OpenBlock::DeserializePositions(ByteView bytes, size_t begin, size_t end,
                                      std::optional<uint32_t> layer) {
-  const KvLayout layout = layer ? layout_.GetSingleLayerLayout() : layout_;
-  const KvLayerView view = GetLayerView(layer.value_or(0));
+  const model::KvLayout layout = layer ? layout_.GetSingleLayerLayout() : layout_;
+  const model::KvLayerView view = GetLayerView(layer.value_or(0));
   CODEDLM_CHECK(bytes.size() == GetSerializedSize(layout, end - begin));
   const ByteView entries = bytes.first((end - begin) * layout.GetSerializedPositionSize());
   layout.DeserializePositions(entries, begin, end, view.values, view.scales);
   const size_t size = (end - begin) * sizeof(uint64_t);
   for (size_t head = 0; head < layout.GetLayerCount() * layout.GetKvHeadCount(); ++head) {
-    std::memcpy(view.position_checksums + head * kBlockPositions + begin,
+    std::memcpy(view.position_checksums + head * model::kBlockPositions + begin,
                 bytes.data() + entries.size() + head * size, size);
   }
 }
@@ -70,9 +70,9 @@ PartialBlock::PartialBlock(const Digest& key, std::span<const TokenId> tokens, O
       label_checksum_(ComputeLabelChecksum()) {}
 
 bool PartialBlock::AppendPositions(std::span<const TokenId> tokens, ByteView bytes,
-                                   const KvLayout& layout) {
+                                   const model::KvLayout& layout) {
   const size_t end = tokens_.size() + tokens.size();
-  if (tokens.empty() || end >= kBlockPositions ||
+  if (tokens.empty() || end >= model::kBlockPositions ||
       bytes.size() != OpenBlock::GetSerializedSize(layout, tokens.size())) {
     return false;
   }
@@ -93,7 +93,7 @@ bool PartialBlock::IsIntact() const {
 }
 
 uint64_t PartialBlock::ComputeLabelChecksum() const {
-  return ComputeChecksum(ViewBytes(tokens_), ComputeChecksum(key_));
+  return kernels::ComputeChecksum(ViewBytes(tokens_), kernels::ComputeChecksum(key_));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -6,23 +6,23 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "base/token_id.h"
 #include "model/kv_block.h"
-#include "model/sampling_parameters.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // A block whose positions are still being computed. It is always resident.
 class OpenBlock {
  public:
-  explicit OpenBlock(const KvLayout& layout);
+  explicit OpenBlock(const model::KvLayout& layout);
 
   // The view has position_checksums. Only the block's owner may store through it.
-  KvLayerView GetLayerView(uint32_t layer) const;
+  model::KvLayerView GetLayerView(uint32_t layer) const;
   bool IsIntact(size_t position_count) const;
 
   // Copy positions [begin, end), with their checksums, to and from GetSerializedSize bytes. With
   // `layer` they copy only that layer, whose size follows from KvLayout::GetSingleLayerLayout.
-  static size_t GetSerializedSize(const KvLayout& layout, size_t position_count);
+  static size_t GetSerializedSize(const model::KvLayout& layout, size_t position_count);
   Bytes SerializePositions(size_t begin, size_t end, std::optional<uint32_t> layer = {}) const;
   void DeserializePositions(ByteView bytes, size_t begin, size_t end,
                             std::optional<uint32_t> layer = {});
@@ -33,7 +33,7 @@ class OpenBlock {
   Bytes TakeValues() && { return std::move(values_); }
 
  private:
-  KvLayout layout_;
+  model::KvLayout layout_;
   Bytes values_;
   Bytes scales_;
   std::vector<uint64_t> checksums_;  // [layer][KV head][position]
@@ -49,7 +49,8 @@ class PartialBlock {
 
   // Appends `tokens` and their serialized positions. Returns false, and changes nothing, if the
   // sizes disagree or the positions would fill the block.
-  bool AppendPositions(std::span<const TokenId> tokens, ByteView bytes, const KvLayout& layout);
+  bool AppendPositions(std::span<const TokenId> tokens, ByteView bytes,
+                       const model::KvLayout& layout);
   // Returns the length of the common prefix of the block's tokens and `tokens`.
   size_t CountMatches(std::span<const TokenId> tokens) const;
   bool IsIntact() const;
@@ -69,4 +70,4 @@ class PartialBlock {
   uint64_t label_checksum_;  // Of the key and the tokens.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

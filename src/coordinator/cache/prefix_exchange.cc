@@ -5,7 +5,7 @@
 #include "coordinator/rounds/tick.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kReplyTimeoutTicks = ConvertToTicks(std::chrono::seconds(2));
@@ -15,7 +15,7 @@ constexpr uint64_t kPendingTimeoutTicks = ConvertToTicks(std::chrono::seconds(30
 
 }  // namespace
 
-PrefixExchange::PrefixExchange(BlockCache& cache, PeerLinks& peers, IntentSource get_intent)
+PrefixExchange::PrefixExchange(BlockCache& cache, CoordinatorLinks& peers, IntentSource get_intent)
     : cache_(cache), peers_(peers), get_intent_(std::move(get_intent)) {
   peers_.AddObserver(*this);
 }
@@ -43,9 +43,9 @@ void PrefixExchange::HandleTick(bool is_owner_prefilling) {
   }
 }
 
-void PrefixExchange::OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,
-                                   const SharedBytes& payload) {
-  if (message.has_block()) AddPeerBlock(cache_, message.block(), payload);
+void PrefixExchange::OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                                          const SharedBytes& payload) {
+  if (message.has_block()) AddRemoteBlock(cache_, message.block(), payload);
   if (message.has_prefix_query()) AnswerQuery(peer, message.prefix_query());
   if (message.has_prefix_reply()) HandleReply(message.prefix_reply());
 }
@@ -53,7 +53,8 @@ void PrefixExchange::OnPeerMessage(uint32_t peer, const proto::CachePeerMessage&
 void PrefixExchange::AnswerQuery(uint32_t peer, const proto::PrefixQuery& query) {
   bool is_pending = false;
   uint32_t index = query.first_index();
-  for (const Digest& name : SplitBlockNames(query.names()).value_or(std::vector<Digest>())) {
+  for (const Digest& name :
+       protocol::SplitBlockNames(query.names()).value_or(std::vector<Digest>())) {
     CacheBlock* block = cache_.FindBlock(name);
     if (block == nullptr || !cache_.VerifyMetadata(*block)) {
       const auto get_rank = [&](uint32_t id) {
@@ -73,13 +74,13 @@ void PrefixExchange::AnswerQuery(uint32_t peer, const proto::PrefixQuery& query)
       is_pending = cache_.IsStored(*block) || is_write_pending;
       break;
     }
-    proto::CachePeerMessage message;
+    proto::CacheExchangeMessage message;
     DescribeBlock(*block, *message.mutable_block());
     peers_.SendMessage(peer, message, block->metadata);
     block->release_order = 0;
     ++index;
   }
-  proto::CachePeerMessage message;
+  proto::CacheExchangeMessage message;
   message.mutable_prefix_reply()->set_query_id(query.query_id());
   message.mutable_prefix_reply()->set_is_pending(is_pending);
   peers_.SendMessage(peer, message);
@@ -114,12 +115,12 @@ bool PrefixExchange::SendQuery(const Lookup& lookup) {
   while (peer < peers_.GetCoordinatorCount() && !peers_.IsResponsive(peer)) ++peer;
   if (names.empty() || peer >= peers_.GetCoordinatorCount()) return false;
 
-  proto::CachePeerMessage message;
+  proto::CacheExchangeMessage message;
   proto::PrefixQuery& query = *message.mutable_prefix_query();
   query.set_query_id(++last_query_id_);
   query.set_first_index(sequence->GetBlocks().size());
-  for (const Digest& name : names.first(std::min(names.size(), kMaxBlockListNames))) {
-    AppendBlockName(*query.mutable_names(), name);
+  for (const Digest& name : names.first(std::min(names.size(), protocol::kMaxBlockListNames))) {
+    protocol::AppendBlockName(*query.mutable_names(), name);
   }
   peers_.SendMessage(peer, message);
   lookups_[last_query_id_] = {.sequence = sequence,
@@ -134,4 +135,4 @@ void PrefixExchange::ContinueLookup(const Lookup& lookup) {
   if (!SendQuery(lookup)) lookup.on_done();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -6,9 +6,9 @@
 #include <memory>
 
 #include "coordinator/cache/cached_sequence.h"
-#include "coordinator/cache/peer_links.h"
+#include "coordinator/cache/coordinator_links.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // What a coordinator's sessions are doing about a block that none of them has yet.
 enum class BlockIntent { kNone, kLookingUp, kComputing };
@@ -17,11 +17,11 @@ enum class BlockIntent { kNone, kLookingUp, kComputing };
 // on the devices. An owner also waits for a block that a peer is computing, so simultaneous
 // requests compute a shared prefix once. If both are still looking it up, the block's name decides
 // which computes it.
-class PrefixExchange final : private PeerObserver {
+class PrefixExchange final : private CoordinatorObserver {
  public:
   using IntentSource = std::function<BlockIntent(const Digest& name, uint32_t index)>;
 
-  PrefixExchange(BlockCache& cache, PeerLinks& peers, IntentSource get_intent);
+  PrefixExchange(BlockCache& cache, CoordinatorLinks& peers, IntentSource get_intent);
 
   // Asks each peer in turn for the blocks that `sequence` lacks, and attaches them. `sequence` must
   // not be in a pass until `on_done` runs, which never happens before this returns. Returns false,
@@ -39,8 +39,8 @@ class PrefixExchange final : private PeerObserver {
     bool is_peer_pending = false;  // The peer has answered, and is asked again on the next tick.
   };
 
-  void OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,
-                     const SharedBytes& payload) override;
+  void OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                            const SharedBytes& payload) override;
   void AnswerQuery(uint32_t peer, const proto::PrefixQuery& query);
   void HandleReply(const proto::PrefixReply& reply);
   // Queries the first responsive peer from lookup.peer on. Returns false if the lookup is over.
@@ -48,10 +48,10 @@ class PrefixExchange final : private PeerObserver {
   void ContinueLookup(const Lookup& lookup);
 
   BlockCache& cache_;
-  PeerLinks& peers_;
+  CoordinatorLinks& peers_;
   IntentSource get_intent_;
   std::map<uint64_t, Lookup> lookups_;  // By the id of the last query.
   uint64_t last_query_id_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -4,7 +4,7 @@
 
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // Each part costs a system call on both sides.
@@ -14,7 +14,7 @@ constexpr size_t kMinSharePartBytes = 32 << 10;
 
 void ShareWriter::QueueShare(const Digest& storage_name, uint32_t slot, uint64_t checksum,
                              Bytes bytes) {
-  shares_.push_back({storage_name, slot, checksum, ShareBytes(std::move(bytes)),
+  shares_.push_back({storage_name, slot, checksum, MakeSharedBytes(std::move(bytes)),
                      devices_.GetTick() + kMaxDelayTicks});
   if (shares_.back().bytes->size() < kMinSharePartBytes) SendAllShares();
 }
@@ -48,16 +48,16 @@ size_t ShareWriter::SendNextPart(size_t max_byte_count) {
   const size_t byte_count = std::min(rest.size(), max_byte_count);
   proto::CoordinatorMessage message;
   proto::BlockList& store = *message.mutable_store_block();
-  AppendBlockName(*store.mutable_names(), share.storage_name);
+  protocol::AppendBlockName(*store.mutable_names(), share.storage_name);
   store.set_share_checksum(share.checksum);
   store.set_part_offset(share.sent_count);
   store.set_has_more_parts(byte_count < rest.size());
   const bool is_whole = byte_count == share.bytes->size();
-  devices_.SendMessage(MakeSlotMask(share.slot), message,
-                       is_whole ? share.bytes : ShareBytes(CopyBytes(rest.first(byte_count))));
+  devices_.SendMessage(coding::MakeSlotMask(share.slot), message,
+                       is_whole ? share.bytes : MakeSharedBytes(CopyBytes(rest.first(byte_count))));
   share.sent_count += byte_count;
   if (!store.has_more_parts()) shares_.pop_front();
   return byte_count;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

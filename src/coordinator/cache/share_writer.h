@@ -6,7 +6,7 @@
 #include "coordinator/rounds/device_pool.h"
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Sends block shares to the devices in small parts, while no round needs the outgoing link. At
 // once, the shares of one `13b` block would hold up the rounds for 85 ms of a gigabit link.
@@ -46,4 +46,4 @@ class ShareWriter {
   size_t allowance_bytes_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

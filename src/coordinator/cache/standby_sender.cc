@@ -2,16 +2,17 @@
 
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
-StandbySender::StandbySender(BlockCache& cache, PeerLinks& peers) : cache_(cache), peers_(peers) {
+StandbySender::StandbySender(BlockCache& cache, CoordinatorLinks& peers)
+    : cache_(cache), peers_(peers) {
   peers_.AddObserver(*this);
 }
 
 void StandbySender::SetStandby(const std::string& request_id, std::optional<uint32_t> standby) {
   if (const auto stream = streams_.find(request_id); stream != streams_.end()) {
     if (stream->second.standby == standby) return;
-    proto::CachePeerMessage message;
+    proto::CacheExchangeMessage message;
     message.mutable_standby_end()->set_request_id(request_id);
     peers_.SendMessage(stream->second.standby, message);
     streams_.erase(stream);
@@ -28,7 +29,7 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
     if (!peers_.CanSend(stream.standby) || !cache_.VerifyMetadata(*blocks[stream.block_count])) {
       return;
     }
-    proto::CachePeerMessage message;
+    proto::CacheExchangeMessage message;
     message.mutable_standby_block()->set_request_id(request_id);
     DescribeBlock(*blocks[stream.block_count], *message.mutable_standby_block()->mutable_block());
     peers_.SendMessage(stream.standby, message, blocks[stream.block_count]->metadata);
@@ -43,16 +44,16 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
   }
   // Until the devices store the last block, a takeover needs the open block that preceded it.
   if (stream.open_count == 0 && !blocks.empty() && !cache_.IsStored(*blocks.back())) return;
-  proto::CachePeerMessage message;
+  proto::CacheExchangeMessage message;
   proto::StandbyPositions& positions = *message.mutable_standby_positions();
   positions.set_request_id(request_id);
-  AppendBlockName(*positions.mutable_key(), sequence.GetOpenKey());
+  protocol::AppendBlockName(*positions.mutable_key(), sequence.GetOpenKey());
   positions.set_begin(stream.open_count);
-  const auto open_tokens = sequence.GetTokens().begin() + blocks.size() * kBlockPositions;
+  const auto open_tokens = sequence.GetTokens().begin() + blocks.size() * model::kBlockPositions;
   positions.mutable_tokens()->Add(open_tokens + stream.open_count,
                                   open_tokens + sequence.GetOpenCount());
   peers_.SendMessage(stream.standby, message,
-                     ShareBytes(sequence.GetOpenBlock().SerializePositions(
+                     MakeSharedBytes(sequence.GetOpenBlock().SerializePositions(
                          stream.open_count, sequence.GetOpenCount())));
   stream.open_count = sequence.GetOpenCount();
 }
@@ -64,10 +65,10 @@ bool StandbySender::IsCurrent(const std::string& request_id, const CachedSequenc
          entry->second.open_count == sequence.GetOpenCount();
 }
 
-void StandbySender::OnPeerDisconnected(uint32_t peer) {
+void StandbySender::OnCoordinatorDisconnected(uint32_t peer) {
   for (auto& [request_id, stream] : streams_) {
     if (stream.standby == peer) stream = {.standby = peer};
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -6,15 +6,15 @@
 #include <string>
 
 #include "coordinator/cache/cached_sequence.h"
-#include "coordinator/cache/peer_links.h"
+#include "coordinator/cache/coordinator_links.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Streams each session's block metadata and open block to the coordinator that would take it over.
 // It sends the difference from what the standby has, so a slow link delays only the standby.
-class StandbySender final : private PeerObserver {
+class StandbySender final : private CoordinatorObserver {
  public:
-  StandbySender(BlockCache& cache, PeerLinks& peers);
+  StandbySender(BlockCache& cache, CoordinatorLinks& peers);
 
   // Tells the previous standby, if any, to drop the session.
   void SetStandby(const std::string& request_id, std::optional<uint32_t> standby);
@@ -30,13 +30,13 @@ class StandbySender final : private PeerObserver {
     uint32_t open_count = 0;
   };
 
-  void OnPeerMessage(uint32_t /*peer*/, const proto::CachePeerMessage& /*message*/,
-                     const SharedBytes& /*payload*/) override {}
-  void OnPeerDisconnected(uint32_t peer) override;
+  void OnCoordinatorMessage(uint32_t /*peer*/, const proto::CacheExchangeMessage& /*message*/,
+                            const SharedBytes& /*payload*/) override {}
+  void OnCoordinatorDisconnected(uint32_t peer) override;
 
   BlockCache& cache_;
-  PeerLinks& peers_;
+  CoordinatorLinks& peers_;
   std::map<std::string, Stream> streams_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

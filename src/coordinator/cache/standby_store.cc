@@ -2,7 +2,7 @@
 
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // An owner also ends a session when it hands the session over, just before this replica starts it.
@@ -11,7 +11,7 @@ constexpr uint64_t kOrphanRetentionTicks = ConvertToTicks(std::chrono::seconds(6
 
 }  // namespace
 
-StandbyStore::StandbyStore(BlockCache& cache, PeerLinks& peers, uint32_t session_capacity)
+StandbyStore::StandbyStore(BlockCache& cache, CoordinatorLinks& peers, uint32_t session_capacity)
     : cache_(cache), peers_(peers), session_capacity_(session_capacity) {
   peers_.AddObserver(*this);
 }
@@ -45,8 +45,8 @@ void StandbyStore::HandleTick() {
   });
 }
 
-void StandbyStore::OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,
-                                 const SharedBytes& payload) {
+void StandbyStore::OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                                        const SharedBytes& payload) {
   if (message.has_standby_block()) AddBlock(peer, message.standby_block(), payload);
   if (message.has_standby_positions()) AddPositions(peer, message.standby_positions(), *payload);
   if (message.has_standby_end()) {
@@ -57,7 +57,7 @@ void StandbyStore::OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& m
   }
 }
 
-void StandbyStore::OnPeerDisconnected(uint32_t peer) {
+void StandbyStore::OnCoordinatorDisconnected(uint32_t peer) {
   for (auto& [request_id, copy] : copies_) {
     if (copy.owner == peer && !copy.expiry_tick) {
       copy.expiry_tick = peers_.GetTick() + kOrphanRetentionTicks;
@@ -79,7 +79,7 @@ StandbyStore::SessionCopy* StandbyStore::OpenCopy(uint32_t owner, const std::str
 void StandbyStore::AddBlock(uint32_t owner, const proto::StandbyBlock& update,
                             const SharedBytes& metadata) {
   SessionCopy* copy = OpenCopy(owner, update.request_id());
-  CacheBlock* block = copy ? AddPeerBlock(cache_, update.block(), metadata) : nullptr;
+  CacheBlock* block = copy ? AddRemoteBlock(cache_, update.block(), metadata) : nullptr;
   if (block == nullptr) return;
   block->release_order = 0;
   while (!copy->blocks.empty() && copy->blocks.back()->index >= block->index) {
@@ -92,7 +92,7 @@ void StandbyStore::AddBlock(uint32_t owner, const proto::StandbyBlock& update,
 
 void StandbyStore::AddPositions(uint32_t owner, const proto::StandbyPositions& update,
                                 ByteView bytes) {
-  const KvLayout& layout = cache_.GetLayout();
+  const model::KvLayout& layout = cache_.GetLayout();
   const std::optional<Digest> key = ReadDigest(update.key());
   SessionCopy* copy = key ? OpenCopy(owner, update.request_id()) : nullptr;
   if (copy == nullptr) return;
@@ -104,4 +104,4 @@ void StandbyStore::AddPositions(uint32_t owner, const proto::StandbyPositions& u
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -7,15 +7,15 @@
 #include <vector>
 
 #include "coordinator/cache/cached_sequence.h"
-#include "coordinator/cache/peer_links.h"
+#include "coordinator/cache/coordinator_links.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Holds what StandbySenders stream to this coordinator, until it takes a session over. Everything
 // is labelled with the tokens that it was computed from, so stale state is useless but never wrong.
-class StandbyStore final : private PeerObserver {
+class StandbyStore final : private CoordinatorObserver {
  public:
-  StandbyStore(BlockCache& cache, PeerLinks& peers, uint32_t session_capacity);
+  StandbyStore(BlockCache& cache, CoordinatorLinks& peers, uint32_t session_capacity);
 
   bool HasSession(const std::string& request_id) const { return copies_.contains(request_id); }
   // Moves the session's state, as far as it matches, into the newly constructed `sequence`.
@@ -33,9 +33,9 @@ class StandbyStore final : private PeerObserver {
     std::optional<PartialBlock> open_block;
   };
 
-  void OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,
-                     const SharedBytes& payload) override;
-  void OnPeerDisconnected(uint32_t peer) override;
+  void OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                            const SharedBytes& payload) override;
+  void OnCoordinatorDisconnected(uint32_t peer) override;
 
   // Returns null if the store is full.
   SessionCopy* OpenCopy(uint32_t owner, const std::string& request_id);
@@ -43,9 +43,9 @@ class StandbyStore final : private PeerObserver {
   void AddPositions(uint32_t owner, const proto::StandbyPositions& update, ByteView bytes);
 
   BlockCache& cache_;
-  PeerLinks& peers_;
+  CoordinatorLinks& peers_;
   uint32_t session_capacity_;
   std::map<std::string, SessionCopy> copies_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -4,7 +4,7 @@
 
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr size_t kMaxTailCount = 32;
@@ -13,7 +13,7 @@ constexpr size_t kMaxQueuedTailBytes = 32 << 20;
 
 }  // namespace
 
-TailStore::TailStore(BlockCache& cache, PeerLinks& peers) : cache_(cache), peers_(peers) {
+TailStore::TailStore(BlockCache& cache, CoordinatorLinks& peers) : cache_(cache), peers_(peers) {
   peers_.AddObserver(*this);
 }
 
@@ -25,11 +25,11 @@ void TailStore::AddTail(const CachedSequence& sequence) {
   PartialBlock tail(sequence.GetTailKey(sequence.GetComputedCount()), tokens,
                     sequence.GetOpenBlock());
 
-  proto::CachePeerMessage message;
-  AppendBlockName(*message.mutable_tail()->mutable_key(), tail.GetKey());
+  proto::CacheExchangeMessage message;
+  protocol::AppendBlockName(*message.mutable_tail()->mutable_key(), tail.GetKey());
   message.mutable_tail()->mutable_tokens()->Add(tokens.begin(), tokens.end());
   message.mutable_tail()->set_label_checksum(tail.GetLabelChecksum());
-  const SharedBytes positions = ShareBytes(tail.GetBlock().SerializePositions(0, count));
+  const SharedBytes positions = MakeSharedBytes(tail.GetBlock().SerializePositions(0, count));
   for (uint32_t peer = 0; peer < peers_.GetCoordinatorCount(); ++peer) {
     if (peers_.IsResponsive(peer) && peers_.CanSend(peer, kMaxQueuedTailBytes)) {
       peers_.SendMessage(peer, message, positions);
@@ -63,8 +63,8 @@ void TailStore::HandleTick() {
   if (!tails_.empty() && cache_.CountFreeResidentBlocks() == 0) tails_.pop_back();
 }
 
-void TailStore::OnPeerMessage(uint32_t /*peer*/, const proto::CachePeerMessage& message,
-                              const SharedBytes& payload) {
+void TailStore::OnCoordinatorMessage(uint32_t /*peer*/, const proto::CacheExchangeMessage& message,
+                                     const SharedBytes& payload) {
   const std::optional<Digest> key = ReadDigest(message.tail().key());
   if (!key) return;
   const auto& tokens = message.tail().tokens();
@@ -85,4 +85,4 @@ void TailStore::InsertTail(PartialBlock tail) {
   if (tails_.size() > kMaxTailCount || cache_.CountFreeResidentBlocks() == 0) tails_.pop_back();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -4,15 +4,15 @@
 #include <list>
 
 #include "coordinator/cache/cached_sequence.h"
-#include "coordinator/cache/peer_links.h"
+#include "coordinator/cache/coordinator_links.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Keeps the tails of finished sessions: their positions after the last full block. Every
 // coordinator gets a copy, because any of them can own the follow-up.
-class TailStore final : private PeerObserver {
+class TailStore final : private CoordinatorObserver {
  public:
-  TailStore(BlockCache& cache, PeerLinks& peers);
+  TailStore(BlockCache& cache, CoordinatorLinks& peers);
 
   // `sequence` is not in a pass.
   void AddTail(const CachedSequence& sequence);
@@ -27,13 +27,13 @@ class TailStore final : private PeerObserver {
   const std::list<PartialBlock>& GetTails() const { return tails_; }
 
  private:
-  void OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,
-                     const SharedBytes& payload) override;
+  void OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                            const SharedBytes& payload) override;
   void InsertTail(PartialBlock tail);
 
   BlockCache& cache_;
-  PeerLinks& peers_;
+  CoordinatorLinks& peers_;
   std::list<PartialBlock> tails_;  // Most recently used first.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

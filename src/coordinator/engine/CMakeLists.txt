@@ -1,2 +1,4 @@
-codedlm_add_module(engine DEPENDS codedlm_cache codedlm_provisioning
-                   TEST_DEPENDS codedlm_bit_flips codedlm_device_fixtures codedlm_faulty_device codedlm_simulation)
+codedlm_add_module(engine
+  DEPENDS codedlm_cache codedlm_coding codedlm_defaults codedlm_generator codedlm_model
+          codedlm_protocol codedlm_provisioning codedlm_rounds codedlm_sampling
+  TEST_DEPENDS codedlm_bit_flips codedlm_device codedlm_fakes codedlm_faulty_device)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 std::tuple<int, uint64_t> GetPriority(const Session& session) {
@@ -26,7 +26,7 @@ std::vector<SessionChunk> PlanBatch(std::vector<std::shared_ptr<Session>> sessio
     const CachedSequence& sequence = *session->sequence;
     uint32_t row_count = std::min(sequence.GetPendingCount(), free_row_count);
     if (!limits.can_seal) {
-      row_count = std::min(row_count, kBlockPositions - 1 - sequence.GetOpenCount());
+      row_count = std::min(row_count, model::kBlockPositions - 1 - sequence.GetOpenCount());
     }
     if (row_count == 0) continue;
     free_row_count -= row_count;
@@ -35,4 +35,4 @@ std::vector<SessionChunk> PlanBatch(std::vector<std::shared_ptr<Session>> sessio
   return chunks;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

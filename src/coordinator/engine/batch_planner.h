@@ -6,7 +6,7 @@
 
 #include "coordinator/engine/session.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 struct BatchLimits {
   uint32_t max_row_count = 0;
@@ -24,4 +24,4 @@ struct BatchLimits {
 std::vector<SessionChunk> PlanBatch(std::vector<std::shared_ptr<Session>> sessions,
                                     const BatchLimits& limits);
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

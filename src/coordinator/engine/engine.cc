@@ -2,22 +2,24 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "coordinator/engine/batch_planner.h"
 #include "coordinator/engine/prompt_priority.h"
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // A delay of this length is reported as a pause.
 constexpr uint64_t kPauseTicks = ConvertToTicks(std::chrono::seconds(3));
 constexpr uint32_t kMaxCacheFailureCount = 3;
-constexpr uint32_t kMaxBackoffExponent = 5;
+constexpr uint64_t kMinSessionRetryTicks = 1;
+constexpr uint64_t kMaxSessionRetryTicks = 32;
 
 }  // namespace
 
-Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Transport& cache_peers,
-               TaskRunner& tasks)
+Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices,
+               Transport& cache_transport, TaskRunner& tasks)
     : options_(std::move(options)),
       loop_(loop),
       devices_(loop, devices, options_.model, options_.code,
@@ -26,7 +28,7 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                    listener_->OnReplacementConnected(slot, generation);
                  }));
                }),
-      peers_(cache_peers, options_.coordinator_id, options_.memory_plan.coordinator_count),
+      peers_(cache_transport, options_.coordinator_id, options_.memory_plan.coordinator_count),
       shard_server_(loop, devices, options_.model, options_.code, options_.damage),
       accuser_(loop, devices_,
                MakeConfirmingWriter(options_.write_evidence, options_.model.GetConfig(),
@@ -59,13 +61,13 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices, Trans
                     options_.tuning.lanes, peers_, integrity_, options_.codec,
                     [this] { return GetOfferedRowCount(); }),
       timer_(loop, kTickPeriod, [this] { HandleTick(); }) {
-  CODEDLM_CHECK(3 * options_.tuning.lanes.max_lane_count < kMaxLaneCount &&
-                options_.tuning.max_pass_row_count <= kMaxRoundRows);
+  CODEDLM_CHECK(3 * options_.tuning.lanes.max_lane_count < protocol::kMaxLaneCount &&
+                options_.tuning.max_pass_row_count <= protocol::kMaxRoundInputRows);
   devices_.AddObserver(*this);
   runner_.SetIdleLinkHandler(std::bind_front(&ShareWriter::SendBytes, &cache_.GetShareWriter()));
 }
 
-void Engine::StartJob(GenerationJob job) {
+void Engine::StartJob(InferenceJob job) {
   sessions_.AddJob(std::move(job), options_.codec);
   RequestPass();
 }
@@ -101,7 +103,7 @@ void Engine::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
 
 void Engine::HandleTick() {
   devices_.HandleTick();
-  proto::PeerLoad load = sessions_.GetLoad();
+  proto::CoordinatorLoad load = sessions_.GetLoad();
   slice_server_.DescribeOffer(load);
   peers_.HandleTick(load);
   runner_.HandleTick();
@@ -225,8 +227,9 @@ void Engine::EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_ses
 void Engine::EndPass(std::vector<SessionChunk> chunks, Session* failed_session) {
   if (failed_session != nullptr) {
     // The delay doubles, so that a session that keeps failing leaves the passes to the others.
-    const uint32_t exponent = std::min(failed_session->cache_failure_count++, kMaxBackoffExponent);
-    failed_session->retry_tick = devices_.GetTick() + (uint64_t{1} << exponent);
+    failed_session->retry_tick =
+        devices_.GetTick() + ComputeBackoff(failed_session->cache_failure_count++,
+                                            kMinSessionRetryTicks, kMaxSessionRetryTicks);
     RequestPass();
     return;
   }
@@ -267,8 +270,8 @@ void Engine::CountChunk(Session& session, uint32_t row_count) {
   }
 }
 
-GeneratedToken Engine::AppendToken(Session& session, SampledToken sampled) {
-  const GenerationJob& job = session.job;
+GeneratedToken Engine::AppendToken(Session& session, model::SampledToken sampled) {
+  const InferenceJob& job = session.job;
   const auto position = static_cast<uint32_t>(session.sequence->GetTokens().size());
   GeneratedToken generated{
       .request_id = job.request_id,
@@ -288,7 +291,7 @@ std::string Engine::DescribePause() const {
   if (!devices_.HasSlotRecords()) return "the coordinator has not loaded the device records yet";
   if (!devices_.HasQuorum(devices_.GetReadySlots())) {
     return fmt::format("{} of {} devices are ready, and a verified result needs {}",
-                       CountSlots(devices_.GetReadySlots()), options_.code.GetDeviceCount(),
+                       coding::CountSlots(devices_.GetReadySlots()), options_.code.GetDeviceCount(),
                        devices_.GetQuorumSize());
   }
   if (runner_.GetOldestRoundAge() >= kPauseTicks) {
@@ -343,4 +346,4 @@ GeneratorStatus Engine::MakeStatus() const {
   return status;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

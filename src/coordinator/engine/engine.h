@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "coordinator/cache/block_repairer.h"
-#include "coordinator/engine/generator.h"
 #include "coordinator/engine/integrity_monitor.h"
 #include "coordinator/engine/pass_pipeline.h"
 #include "coordinator/engine/prompt_row_controller.h"
@@ -15,35 +14,37 @@
 #include "coordinator/engine/slice_server.h"
 #include "coordinator/engine/system_prompt_warmer.h"
 #include "coordinator/engine/weight_key_monitor.h"
+#include "coordinator/generator/generator.h"
 #include "coordinator/provisioning/shard_server.h"
 #include "protocol/frames.h"
+#include "station/defaults/config_defaults.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Choices that affect speed only.
 struct EngineTuning {
   LaneTuning lanes;
   RoundTuning rounds;
 
-  uint32_t max_pass_row_count = kMaxRoundRows;
+  uint32_t max_pass_row_count = protocol::kMaxRoundInputRows;
   // The rows of a prompt pass that yields to this owner's answers. They fit one lane.
   uint32_t max_bulk_row_count = 31;
   // Only with fewer answers than this does an owner compute slices of its peers' prompts, or exceed
   // max_bulk_row_count.
   uint32_t slice_answer_limit = 5;
-  uint64_t repair_bytes_per_second = 8'000'000;
+  uint64_t repair_bytes_per_second = station::kDefaultRepairBytesPerSecond;
 };
 
 struct EngineOptions {
   uint32_t coordinator_id = 0;
-  Model model;
-  TextCodec codec;
-  Code code;
-  WeightKeys weight_keys;
+  model::Model model;
+  model::TextCodec codec;
+  coding::Code code;
+  coding::WeightKeys weight_keys;
   WeightKeyLoader load_weight_keys;
   // The starts of prompts whose cache all users share.
   std::vector<std::vector<TokenId>> shared_prefixes;
-  StationSecret secret{};
+  coding::StationSecret secret{};
   MemoryPlan memory_plan;
   // The shared prefix that is computed before any question needs it. May be empty.
   std::vector<TokenId> system_prompt;
@@ -59,14 +60,14 @@ class Engine final : public Generator, private DeviceObserver {
   using WitnessHandler = std::function<void(uint32_t slot, const proto::WitnessReply& reply)>;
 
   // Becomes the handler of both transports. The references outlive the engine.
-  Engine(EngineOptions options, EventLoop& loop, Transport& devices, Transport& cache_peers,
+  Engine(EngineOptions options, EventLoop& loop, Transport& devices, Transport& cache_transport,
          TaskRunner& tasks);
   ~Engine() override { runner_.CancelAllTasks(); }
 
   // Call before the loop runs. `listener` outlives the loop's last task.
   void SetListener(GeneratorListener& listener) { listener_ = &listener; }
 
-  void StartJob(GenerationJob job) override;
+  void StartJob(InferenceJob job) override;
   void StopJob(std::string request_id) override;
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;
   void SetSlotRecords(std::vector<SlotRecord> records) override;
@@ -99,7 +100,7 @@ class Engine final : public Generator, private DeviceObserver {
   void EndAnswerPass(std::vector<SessionChunk> chunks, Session* failed_session);
   void EndPass(std::vector<SessionChunk> chunks, Session* failed_session);
   void CountChunk(Session& session, uint32_t row_count);
-  GeneratedToken AppendToken(Session& session, SampledToken sampled);
+  GeneratedToken AppendToken(Session& session, model::SampledToken sampled);
   std::string DescribePause() const;
   GeneratorStatus MakeStatus() const;
 
@@ -108,7 +109,7 @@ class Engine final : public Generator, private DeviceObserver {
   GeneratorListener* listener_ = nullptr;
   WitnessHandler on_witness_reply_;
   DevicePool devices_;
-  PeerLinks peers_;
+  CoordinatorLinks peers_;
   ShardServer shard_server_;
   Accuser accuser_;
   BlockCache cache_;
@@ -140,4 +141,4 @@ class Engine final : public Generator, private DeviceObserver {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,17 +2,17 @@
 
 #include "coordinator/engine/engine_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
-using testing::IsEmpty;
+using ::testing::IsEmpty;
 
 class EngineAdmissionTest : public EngineFixture {
  protected:
   // Starts a job on engine 0 whose answer has `answered_count` tokens, without any cache.
   void StartInterruptedJob(const std::string& id, size_t prompt_length, uint32_t answered_count) {
     const std::vector<TokenId> prompt = MakePrompt(prompt_length, prompt_length);
-    answers_[id] = ReferenceGenerator::Create(model_, pool_)
+    answers_[id] = model::ReferenceGenerator::Create(model_, pool_)
                        ->GenerateTokens(prompt, answered_count, {.seed = jobs_.size()});
     StartJob(0, id, prompt, answered_count + 2);
   }
@@ -88,4 +88,4 @@ TEST_F(EngineAdmissionTest, StandbyThatLagsByOnePositionDoesNotWaitForPrompts) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

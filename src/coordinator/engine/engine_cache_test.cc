@@ -2,13 +2,13 @@
 
 #include "coordinator/engine/engine_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using std::chrono::seconds;
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
 // By default no block is resident, so every full block is read from the devices.
 class EngineCacheTest : public EngineFixture {
@@ -16,7 +16,7 @@ class EngineCacheTest : public EngineFixture {
   EngineCacheTest() { resident_block_count_ = 0; }
 };
 
-class ResidentBudgetTest : public EngineFixture, public testing::WithParamInterface<uint64_t> {};
+class ResidentBudgetTest : public EngineFixture, public ::testing::WithParamInterface<uint64_t> {};
 
 TEST_P(ResidentBudgetTest, GivesTheReferenceTokensWithinTheBudget) {
   resident_block_count_ = GetParam();
@@ -24,17 +24,17 @@ TEST_P(ResidentBudgetTest, GivesTheReferenceTokensWithinTheBudget) {
   StartJob(0, "long", MakePrompt(1, 500), 80);
   StartJob(0, "short", MakePrompt(2, 60), 80);
   ExpectReferenceAnswers();
-  const uint64_t block_bytes = KvLayout(model_.GetConfig()).GetBlockValueSize();
+  const uint64_t block_bytes = model::KvLayout(model_.GetConfig()).GetBlockValueSize();
   EXPECT_EQ(engines_[0]->status.resident_cache_bytes,
             std::min<uint64_t>(GetParam(), 11) * block_bytes);
   EXPECT_EQ(SumCounter(&GeneratorCounters::cache_rounds) > 0, GetParam() < 11);
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(BlockCounts, ResidentBudgetTest, testing::Values(0, 1, 5, 100));
+INSTANTIATE_TEST_SUITE_P(BlockCounts, ResidentBudgetTest, ::testing::Values(0, 1, 5, 100));
 
 TEST_F(EngineCacheTest, RemovesThePaddingOfCodesThatDoNotDivideABlock) {
-  code_ = *Code::Create(kDeviceCount, 9, 2);
+  code_ = *coding::Code::Create(kDeviceCount, 9, 2);
   StartStation();
   StartJob(0, "job", MakePrompt(1, 300), 20);
   ExpectReferenceAnswers();
@@ -42,8 +42,8 @@ TEST_F(EngineCacheTest, RemovesThePaddingOfCodesThatDoNotDivideABlock) {
 
 TEST_F(EngineCacheTest, ExcludesLiarsInAttentionRounds) {
   StartStation();
-  SetLie(1, LieMode::kOffByOne, LieScope::kAttention);
-  SetLie(6, LieMode::kZeroSum, LieScope::kAttention);
+  SetLie(1, testing::LieMode::kOffByOne, testing::LieScope::kAttention);
+  SetLie(6, testing::LieMode::kZeroSum, testing::LieScope::kAttention);
   StartJob(0, "job", MakePrompt(1, 100), 20);
   ExpectReferenceAnswers();
   EXPECT_THAT(accused_slots_, ElementsAre(1, 6));
@@ -54,13 +54,13 @@ TEST_F(EngineCacheTest, PausesWhileEveryDeviceLiesAboutAttention) {
   StartJob(0, "job", MakePrompt(1, 100), 40);
   WaitForTokens("job", 20);
   for (uint32_t slot = 0; slot < kDeviceCount; ++slot) {
-    SetLie(slot, LieMode::kRandomInRange, LieScope::kAttention);
+    SetLie(slot, testing::LieMode::kRandomInRange, testing::LieScope::kAttention);
   }
   engines_[0]->engine.StopJob("job");
   StartJob(0, "long", MakePrompt(2, 1000), 2);
   WaitUntil([&] { return !engines_[0]->status.pause_reason.empty(); });
   EXPECT_THAT(engines_[0]->status.pause_reason, HasSubstr("attention cache"));
-  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) SetLie(slot, LieMode::kNone);
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) SetLie(slot, testing::LieMode::kNone);
   ResumeJob(0, "job");
   ExpectReferenceAnswers();
   EXPECT_THAT(accused_slots_, IsEmpty());
@@ -69,13 +69,13 @@ TEST_F(EngineCacheTest, PausesWhileEveryDeviceLiesAboutAttention) {
 TEST_F(EngineCacheTest, SimultaneousOwnersComputeASharedPrefixOnce) {
   StartStation();
   for (uint32_t i = 0; i < 6; ++i) {
-    std::vector<TokenId> prompt = MakePrompt(1, 5 * kBlockPositions + 10);
+    std::vector<TokenId> prompt = MakePrompt(1, 5 * model::kBlockPositions + 10);
     prompt.back() = i;
     StartJob(2 - i % 3, fmt::format("job{}", i), prompt, 3);
   }
   ExpectReferenceAnswers();
-  EXPECT_EQ(SumCounter(&GeneratorCounters::prefilled_tokens), 5 * kBlockPositions + 6 * 10);
-  EXPECT_EQ(SumCounter(&GeneratorCounters::cached_tokens), 5 * 5 * kBlockPositions);
+  EXPECT_EQ(SumCounter(&GeneratorCounters::prefilled_tokens), 5 * model::kBlockPositions + 6 * 10);
+  EXPECT_EQ(SumCounter(&GeneratorCounters::cached_tokens), 5 * 5 * model::kBlockPositions);
 }
 
 TEST_F(EngineCacheTest, FollowUpOnAnotherOwnerReusesTheAnswerAndMakesItResident) {
@@ -90,31 +90,31 @@ TEST_F(EngineCacheTest, FollowUpOnAnotherOwnerReusesTheAnswerAndMakesItResident)
   EXPECT_EQ(cached_counts_["first"], 0);
   EXPECT_EQ(cached_counts_["second"], prompt.size() - 1);
   EXPECT_EQ(engines_[1]->status.resident_cache_bytes,
-            2 * KvLayout(model_.GetConfig()).GetBlockValueSize());
+            2 * model::KvLayout(model_.GetConfig()).GetBlockValueSize());
 }
 
 TEST_F(EngineCacheTest, ScopesShareOnlyTheSharedPrefixes) {
-  shared_prefixes_ = {MakePrompt(2, 200), MakePrompt(1, 2 * kBlockPositions)};
+  shared_prefixes_ = {MakePrompt(2, 200), MakePrompt(1, 2 * model::kBlockPositions)};
   StartStation();
-  const std::vector<TokenId> prompt = MakePrompt(1, 4 * kBlockPositions + 1);
+  const std::vector<TokenId> prompt = MakePrompt(1, 4 * model::kBlockPositions + 1);
   StartJob(0, "first", prompt, 1, "alice");
   ExpectReferenceAnswers();
   StartJob(0, "same owner", prompt, 1, "bob");
   StartJob(1, "other owner", prompt, 1, "carol");
   StartJob(2, "same user", prompt, 1, "alice");
   ExpectReferenceAnswers();
-  EXPECT_EQ(cached_counts_["same owner"], 2 * kBlockPositions);
-  EXPECT_EQ(cached_counts_["other owner"], 2 * kBlockPositions);
-  EXPECT_EQ(cached_counts_["same user"], 4 * kBlockPositions);
+  EXPECT_EQ(cached_counts_["same owner"], 2 * model::kBlockPositions);
+  EXPECT_EQ(cached_counts_["other owner"], 2 * model::kBlockPositions);
+  EXPECT_EQ(cached_counts_["same user"], 4 * model::kBlockPositions);
 }
 
 TEST_F(EngineCacheTest, WholeBlockPromptStillComputesItsLastToken) {
   StartStation();
-  StartJob(0, "first", MakePrompt(1, 2 * kBlockPositions), 2);
+  StartJob(0, "first", MakePrompt(1, 2 * model::kBlockPositions), 2);
   ExpectReferenceAnswers();
-  StartJob(0, "second", MakePrompt(1, 2 * kBlockPositions), 2);
+  StartJob(0, "second", MakePrompt(1, 2 * model::kBlockPositions), 2);
   ExpectReferenceAnswers();
-  EXPECT_EQ(cached_counts_["second"], kBlockPositions);
+  EXPECT_EQ(cached_counts_["second"], model::kBlockPositions);
 }
 
 TEST_F(EngineCacheTest, EvictsTheEndOfTheOldestSequenceFirst) {
@@ -122,27 +122,27 @@ TEST_F(EngineCacheTest, EvictsTheEndOfTheOldestSequenceFirst) {
   block_capacity_ = 3 * 4;
   StartStation();
   for (const char* id : {"old", "new"}) {
-    StartJob(0, id, MakePrompt(jobs_.size(), 3 * kBlockPositions + 1), 1);
+    StartJob(0, id, MakePrompt(jobs_.size(), 3 * model::kBlockPositions + 1), 1);
     ExpectReferenceAnswers();
   }
   StartJob(0, "repeated", jobs_["old"].tokens, 1);
   ExpectReferenceAnswers();
-  EXPECT_EQ(cached_counts_["repeated"], kBlockPositions);
+  EXPECT_EQ(cached_counts_["repeated"], model::kBlockPositions);
 }
 
 TEST_F(EngineCacheTest, EvictsStandbyCopiesBeforeOwnBlocks) {
   block_capacity_ = 3 * 4;
   StartStation();
-  StartJob(0, "own", MakePrompt(1, 3 * kBlockPositions + 1), 1);
+  StartJob(0, "own", MakePrompt(1, 3 * model::kBlockPositions + 1), 1);
   ExpectReferenceAnswers();
-  StartJob(1, "other", MakePrompt(2, 3 * kBlockPositions + 1), 10);
+  StartJob(1, "other", MakePrompt(2, 3 * model::kBlockPositions + 1), 10);
   engines_[1]->engine.SetStandby("other", 0);
   WaitForTokens("other", 10);
   engines_[1]->engine.StopJob("other");
   scheduler_.RunFor(seconds(5));
   StartJob(0, "repeated", jobs_["own"].tokens, 1);
   ExpectReferenceAnswers();
-  EXPECT_EQ(cached_counts_["repeated"], 3 * kBlockPositions);
+  EXPECT_EQ(cached_counts_["repeated"], 3 * model::kBlockPositions);
 }
 
 TEST_F(EngineCacheTest, SessionsWaitForMemory) {
@@ -156,13 +156,13 @@ TEST_F(EngineCacheTest, SessionsWaitForMemory) {
   ExpectReferenceAnswers();
 }
 
-class RepairTest : public EngineFixture, public testing::WithParamInterface<uint64_t> {};
+class RepairTest : public EngineFixture, public ::testing::WithParamInterface<uint64_t> {};
 
 TEST_P(RepairTest, RebuiltSharesAreCorrectDespiteLiars) {
   resident_block_count_ = GetParam();
   StartStation();
-  SetLie(12, LieMode::kOffByOne, LieScope::kRebuild);
-  SetLie(13, LieMode::kRandomInRange, LieScope::kRebuild);
+  SetLie(12, testing::LieMode::kOffByOne, testing::LieScope::kRebuild);
+  SetLie(13, testing::LieMode::kRandomInRange, testing::LieScope::kRebuild);
   StartJob(0, "job", MakePrompt(1, 400), 200);
   WaitForTokens("job", 5);
   disks_[1] = {};
@@ -178,7 +178,7 @@ TEST_P(RepairTest, RebuiltSharesAreCorrectDespiteLiars) {
   EXPECT_THAT(accused_slots_, ElementsAre(12, 13));
 }
 
-INSTANTIATE_TEST_SUITE_P(BlockCounts, RepairTest, testing::Values(0, 3));
+INSTANTIATE_TEST_SUITE_P(BlockCounts, RepairTest, ::testing::Values(0, 3));
 
 TEST_F(EngineCacheTest, RepairKeepsToItsRate) {
   tuning_.repair_bytes_per_second = 1000;
@@ -253,4 +253,4 @@ TEST_F(EngineCacheTest, TakeoverWithoutAStandbyRecomputes) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -15,15 +15,15 @@
 #include "model/model_text.h"
 #include "model/presets.h"
 #include "model/reference_generator.h"
+#include "testing/fakes/memory_device_storage.h"
+#include "testing/fakes/simulated_network.h"
+#include "testing/fakes/simulated_task_runner.h"
 #include "testing/faulty_device/fault_injector.h"
-#include "testing/simulation/memory_device_storage.h"
-#include "testing/simulation/simulated_network.h"
-#include "testing/simulation/simulated_task_runner.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Three engines and 14 devices in virtual time. The fixture stands in for the request log.
-class EngineFixture : public testing::Test {
+class EngineFixture : public ::testing::Test {
  protected:
   static constexpr uint32_t kDeviceCount = 14;
   static constexpr uint32_t kEngineCount = 3;
@@ -61,10 +61,10 @@ class EngineFixture : public testing::Test {
     }
 
     EngineFixture& fixture;
-    SimulatedLoop loop;
+    testing::SimulatedLoop loop;
     std::unique_ptr<Transport> devices;
     std::unique_ptr<Transport> peers;
-    SimulatedTaskRunner tasks;
+    testing::SimulatedTaskRunner tasks;
     Engine engine;
     GeneratorStatus status;
   };
@@ -77,10 +77,10 @@ class EngineFixture : public testing::Test {
           device(loop, faults.GetTransport(), owner.disks_[identity.index],
                  {identity.index, kEngineCount, kMemoryBytes}) {}
 
-    SimulatedLoop loop;
+    testing::SimulatedLoop loop;
     std::unique_ptr<Transport> transport;
-    FaultInjector faults;
-    Device device;
+    testing::FaultInjector faults;
+    device::Device device;
   };
 
   explicit EngineFixture(size_t thread_count = 1) : worker_pool_(thread_count) {
@@ -100,7 +100,8 @@ class EngineFixture : public testing::Test {
     devices_[slot] = std::make_unique<DeviceNode>(*this, PeerIdentity{slot, generation});
   }
 
-  void SetLie(uint32_t slot, LieMode mode, LieScope scope = LieScope::kAll) {
+  void SetLie(uint32_t slot, testing::LieMode mode,
+              testing::LieScope scope = testing::LieScope::kAll) {
     devices_[slot]->faults.SetConfig({.lie = {.mode = mode, .scope = scope, .seed = 1}});
   }
 
@@ -141,7 +142,7 @@ class EngineFixture : public testing::Test {
   }
 
   void ResumeJob(uint32_t owner, const std::string& id) {
-    GenerationJob job = jobs_[id];
+    InferenceJob job = jobs_[id];
     job.tokens.insert(job.tokens.end(), answers_[id].begin(), answers_[id].end());
     engines_[owner]->engine.StartJob(std::move(job));
   }
@@ -152,7 +153,7 @@ class EngineFixture : public testing::Test {
 
   // Waits for every job, compares its answer with the reference, and lets the statuses catch up.
   void ExpectReferenceAnswers() {
-    ReferenceGenerator reference = *ReferenceGenerator::Create(model_, pool_);
+    model::ReferenceGenerator reference = *model::ReferenceGenerator::Create(model_, pool_);
     for (const auto& [id, job] : jobs_) {
       const uint32_t length = job.parameters.max_token_count;
       WaitForTokens(id, length);
@@ -168,22 +169,24 @@ class EngineFixture : public testing::Test {
     return sum;
   }
 
-  static ModelConfig MakeModelConfig() {
-    ModelConfig config = *GetPresetConfig("tiny");
+  static model::ModelConfig MakeModelConfig() {
+    model::ModelConfig config = *model::GetPresetConfig("tiny");
     config.layer_count = 2;
     return config;
   }
 
   EngineOptions MakeOptions(uint32_t id) {
-    const StationSecret secret = secret_;
+    const coding::StationSecret secret = secret_;
     MemoryPlan plan =
         *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
     plan.resident_limit_bytes = resident_block_count_ * plan.block_value_bytes;
     plan.block_capacity = block_capacity_;
-    const auto derive_keys = [=, this] { return WeightKeys::Derive(code_, model_, secret); };
+    const auto derive_keys = [=, this] {
+      return coding::WeightKeys::Derive(code_, model_, secret);
+    };
     return {.coordinator_id = id,
             .model = model_,
-            .codec = *LoadTextCodec(model_),
+            .codec = *model::LoadTextCodec(model_),
             .code = code_,
             .weight_keys = weight_keys_.insert_or_assign(id, *derive_keys()).first->second,
             .load_weight_keys = derive_keys,
@@ -191,9 +194,10 @@ class EngineFixture : public testing::Test {
             .secret = secret,
             .memory_plan = plan,
             .system_prompt = system_prompt_,
-            .write_evidence = [this](const Evidence& evidence) -> Result<std::string> {
+            .write_evidence = [this](const coding::Evidence& evidence) -> Result<std::string> {
               if (is_disk_full_) return Status(StatusCode::kResourceExhausted, "disk full");
-              EXPECT_TRUE(VerifyEvidence(evidence, model_).IsOk()) << SummarizeEvidence(evidence);
+              EXPECT_TRUE(coding::VerifyEvidence(evidence, model_).IsOk())
+                  << coding::SummarizeEvidence(evidence);
               return std::string("evidence");
             },
             .tuning = tuning_};
@@ -204,32 +208,32 @@ class EngineFixture : public testing::Test {
   }
 
   // Settings, read by StartStation.
-  Code code_ = *Code::Create(kDeviceCount, 8, 2);
+  coding::Code code_ = *coding::Code::Create(kDeviceCount, 8, 2);
   EngineTuning tuning_;
   std::vector<std::vector<TokenId>> shared_prefixes_;
   uint64_t resident_block_count_ = 1000;
   uint32_t block_capacity_ = 3000;
   bool is_disk_full_ = false;
   std::vector<TokenId> system_prompt_;
-  StationSecret secret_ = ComputeDigest(ViewBytes("secret"));
+  coding::StationSecret secret_ = ComputeDigest(ViewBytes("secret"));
 
-  GeneratedModel generated_model_{MakeModelConfig()};
+  model::GeneratedModel generated_model_{MakeModelConfig()};
   ThreadPool pool_{1};
   ThreadPool worker_pool_;  // Runs the engines' tasks.
-  Model model_ = generated_model_.GetModel();
-  Scheduler scheduler_{1};
+  model::Model model_ = generated_model_.GetModel();
+  testing::Scheduler scheduler_{1};
   // Slow enough that a test's answers span many ticks.
-  SimulatedNetwork network_{
+  testing::SimulatedNetwork network_{
       scheduler_, {.delay = {std::chrono::milliseconds(1), std::chrono::milliseconds(2)}}};
   std::vector<SlotRecord> records_{kDeviceCount};
-  std::map<uint32_t, WeightKeys> weight_keys_;  // By engine.
-  std::map<uint32_t, MemoryDeviceStorage> disks_;
+  std::map<uint32_t, coding::WeightKeys> weight_keys_;  // By engine.
+  std::map<uint32_t, testing::MemoryDeviceStorage> disks_;
   std::map<uint32_t, std::unique_ptr<EngineNode>> engines_;
   std::map<uint32_t, std::unique_ptr<DeviceNode>> devices_;
-  std::map<std::string, GenerationJob> jobs_;
+  std::map<std::string, InferenceJob> jobs_;
   std::map<std::string, std::vector<TokenId>> answers_;
   std::map<std::string, uint32_t> cached_counts_;
   std::set<uint32_t> accused_slots_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -3,13 +3,13 @@
 #include "coordinator/engine/engine_fixture.h"
 #include "testing/bit_flips/coordinator_memory.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 class EngineIntegrityTest : public EngineFixture {
  protected:
-  std::vector<ByteView> ListMemory(uint32_t id, EngineMemory kind) const {
-    return ListEngineMemory(engines_.at(id)->engine, kind);
+  std::vector<ByteView> ListMemory(uint32_t id, testing::EngineMemory kind) const {
+    return testing::ListEngineMemory(engines_.at(id)->engine, kind);
   }
 
   // Changes many bytes, so that the answer would certainly differ if they were used.
@@ -31,20 +31,20 @@ class EngineIntegrityTest : public EngineFixture {
 
   void ExpectNoWrongAnswerOrAccusation() {
     ExpectReferenceAnswers();
-    EXPECT_THAT(accused_slots_, testing::IsEmpty());
+    EXPECT_THAT(accused_slots_, ::testing::IsEmpty());
   }
 
   SplitMix64 random_{1};
 };
 
 struct DamageCase {
-  EngineMemory memory;
+  testing::EngineMemory memory;
   uint64_t resident_block_count;
   DamageKind expected_kind;
 };
 
 class DamagedMemoryTest : public EngineIntegrityTest,
-                          public testing::WithParamInterface<DamageCase> {};
+                          public ::testing::WithParamInterface<DamageCase> {};
 
 TEST_P(DamagedMemoryTest, IsCountedOnceAndRepaired) {
   resident_block_count_ = GetParam().resident_block_count;
@@ -58,16 +58,17 @@ TEST_P(DamagedMemoryTest, IsCountedOnceAndRepaired) {
 
 INSTANTIATE_TEST_SUITE_P(
     Kinds, DamagedMemoryTest,
-    testing::Values(DamageCase{EngineMemory::kResidentValues, 100, DamageKind::kResidentBlock},
-                    DamageCase{EngineMemory::kScales, 100, DamageKind::kBlockMetadata},
-                    DamageCase{EngineMemory::kScales, 0, DamageKind::kBlockMetadata},
-                    DamageCase{EngineMemory::kSketches, 0, DamageKind::kBlockMetadata},
-                    DamageCase{EngineMemory::kBlockNames, 0, DamageKind::kBlockMetadata},
-                    DamageCase{EngineMemory::kOpenBlocks, 100, DamageKind::kOpenBlock},
-                    DamageCase{EngineMemory::kTokens, 100, DamageKind::kJob},
-                    DamageCase{EngineMemory::kJobParameters, 100, DamageKind::kJob},
-                    DamageCase{EngineMemory::kCacheKeys, 0, DamageKind::kCheckKeys},
-                    DamageCase{EngineMemory::kCacheKeys, 100, DamageKind::kCheckKeys}));
+    ::testing::Values(DamageCase{testing::EngineMemory::kResidentValues, 100,
+                                 DamageKind::kResidentBlock},
+                      DamageCase{testing::EngineMemory::kScales, 100, DamageKind::kBlockMetadata},
+                      DamageCase{testing::EngineMemory::kScales, 0, DamageKind::kBlockMetadata},
+                      DamageCase{testing::EngineMemory::kSketches, 0, DamageKind::kBlockMetadata},
+                      DamageCase{testing::EngineMemory::kBlockNames, 0, DamageKind::kBlockMetadata},
+                      DamageCase{testing::EngineMemory::kOpenBlocks, 100, DamageKind::kOpenBlock},
+                      DamageCase{testing::EngineMemory::kTokens, 100, DamageKind::kJob},
+                      DamageCase{testing::EngineMemory::kJobParameters, 100, DamageKind::kJob},
+                      DamageCase{testing::EngineMemory::kCacheKeys, 0, DamageKind::kCheckKeys},
+                      DamageCase{testing::EngineMemory::kCacheKeys, 100, DamageKind::kCheckKeys}));
 
 TEST_F(EngineIntegrityTest, RestoresResidentBlocksFromTheDevicesAndReportsRepeatedDamage) {
   StartStation();
@@ -75,13 +76,14 @@ TEST_F(EngineIntegrityTest, RestoresResidentBlocksFromTheDevicesAndReportsRepeat
   for (uint64_t count = 1; count <= 5; ++count) {
     WaitForTokens("job", 20 * count);
     EXPECT_EQ(engines_[0]->status.impairment_reason, "");
-    ASSERT_TRUE(FlipRandomBit(ListMemory(0, EngineMemory::kResidentValues), random_));
+    ASSERT_TRUE(
+        testing::FlipRandomBit(ListMemory(0, testing::EngineMemory::kResidentValues), random_));
     WaitUntil([&] { return GetDamageCount(0, DamageKind::kResidentBlock) == count; });
   }
   ExpectNoWrongAnswerOrAccusation();
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
-  EXPECT_EQ(ListMemory(0, EngineMemory::kResidentValues).size(), 5);
-  EXPECT_THAT(engines_[0]->status.impairment_reason, testing::HasSubstr("memory was damaged"));
+  EXPECT_EQ(ListMemory(0, testing::EngineMemory::kResidentValues).size(), 5);
+  EXPECT_THAT(engines_[0]->status.impairment_reason, ::testing::HasSubstr("memory was damaged"));
   scheduler_.RunFor(std::chrono::minutes(10));
   EXPECT_EQ(engines_[0]->status.impairment_reason, "");
 }
@@ -100,13 +102,13 @@ TEST_F(EngineIntegrityTest, DamageBeforeSealingDoesNotReachOtherOwners) {
   scheduler_.RunFor(std::chrono::milliseconds(15));
   ASSERT_EQ(answers_["job"].size(), 8);
   // Attention has already read the first layer.
-  DamageRange(ListMemory(0, EngineMemory::kOpenBlocks).front().first(1024));
+  DamageRange(ListMemory(0, testing::EngineMemory::kOpenBlocks).front().first(1024));
   ExpectReferenceAnswers();
   std::vector<TokenId> prompt = jobs_["job"].tokens;
   prompt.insert(prompt.end(), answers_["job"].begin(), answers_["job"].end());
   StartJob(1, "follow-up", prompt, 20);
   ExpectNoWrongAnswerOrAccusation();
-  EXPECT_GE(cached_counts_["follow-up"], 2 * kBlockPositions);
+  EXPECT_GE(cached_counts_["follow-up"], 2 * model::kBlockPositions);
   EXPECT_EQ(GetDamageCount(0, DamageKind::kOpenBlock), 1);
   EXPECT_EQ(engines_[1]->status.damage_counts, DamageCounts{});
 }
@@ -117,7 +119,8 @@ TEST_F(EngineIntegrityTest, RepairFromADamagedBlockAccusesNoDevice) {
   // Without a quorum no pass reads the blocks, so the repair is their first user.
   for (uint32_t slot = 0; slot < 6; ++slot) devices_.erase(slot);
   scheduler_.RunFor(std::chrono::seconds(1));
-  for (const ByteView values : ListMemory(0, EngineMemory::kResidentValues)) DamageRange(values);
+  for (const ByteView values : ListMemory(0, testing::EngineMemory::kResidentValues))
+    DamageRange(values);
   StartDevice(0);
   WaitUntil([&] { return GetDamageCount(0, DamageKind::kResidentBlock) == 3; });
   EXPECT_EQ(SumCounter(&GeneratorCounters::repaired_block_shares), 0);
@@ -133,18 +136,18 @@ TEST_F(EngineIntegrityTest, TakeoverRecomputesDamagedStandbyState) {
   engines_[0]->engine.SetStandby("job", 1);
   WaitForTokens("job", 30);
   engines_.erase(0);
-  DamageRange(ListMemory(1, EngineMemory::kStandbyBlocks).front());
+  DamageRange(ListMemory(1, testing::EngineMemory::kStandbyBlocks).front());
   ResumeJob(1, "job");
   ExpectNoWrongAnswerOrAccusation();
   EXPECT_EQ(GetDamageCount(1, DamageKind::kStandbyState), 1);
-  EXPECT_LT(SumCounter(&GeneratorCounters::recomputed_tokens), kBlockPositions);
+  EXPECT_LT(SumCounter(&GeneratorCounters::recomputed_tokens), model::kBlockPositions);
 }
 
 TEST_F(EngineIntegrityTest, DamagedSliceIsNotGivenToItsOwner) {
   StartStation();
   StartJob(0, "job", MakePrompt(1, 900), 5);
-  WaitUntil([&] { return !ListMemory(1, EngineMemory::kResidentValues).empty(); });
-  DamageRange(ListMemory(1, EngineMemory::kResidentValues).front());
+  WaitUntil([&] { return !ListMemory(1, testing::EngineMemory::kResidentValues).empty(); });
+  DamageRange(ListMemory(1, testing::EngineMemory::kResidentValues).front());
   ExpectNoWrongAnswerOrAccusation();
   EXPECT_EQ(GetDamageCount(1, DamageKind::kResidentBlock), 1);
   EXPECT_EQ(engines_[0]->status.damage_counts, DamageCounts{});
@@ -154,7 +157,7 @@ TEST_F(EngineIntegrityTest, DamagedMetadataIsNotGivenToPeers) {
   tuning_.slice_answer_limit = 0;  // Otherwise the peers know the blocks of the prompt.
   StartAnswer();
   ExpectReferenceAnswers();
-  for (const ByteView scales : ListMemory(0, EngineMemory::kScales)) DamageRange(scales);
+  for (const ByteView scales : ListMemory(0, testing::EngineMemory::kScales)) DamageRange(scales);
   StartJob(1, "repeated", jobs_["job"].tokens, 20);
   ExpectNoWrongAnswerOrAccusation();
   EXPECT_EQ(GetDamageCount(0, DamageKind::kBlockMetadata), 1);
@@ -165,12 +168,12 @@ TEST_F(EngineIntegrityTest, DamagedMetadataIsNotGivenToPeers) {
 TEST_F(EngineIntegrityTest, EvidenceAgainstALiarHasNoDamagedTokenOrChecksum) {
   resident_block_count_ = 0;
   StartAnswer();
-  for (const auto& [slot, memory] :
-       {std::pair(3U, EngineMemory::kTokens), {4U, EngineMemory::kBlockChecksums}}) {
+  for (const auto& [slot, memory] : {std::pair(3U, testing::EngineMemory::kTokens),
+                                     {4U, testing::EngineMemory::kBlockChecksums}}) {
     // The share checksums follow those of the heads, which attention checks.
     const ByteView range = ListMemory(0, memory).front();
     DamageRange(range.subspan(64));
-    SetLie(slot, LieMode::kOffByOne, LieScope::kAttention);
+    SetLie(slot, testing::LieMode::kOffByOne, testing::LieScope::kAttention);
     WaitUntil([&, liar = slot] { return accused_slots_.contains(liar); });
     WaitForTokens("job", answers_["job"].size() + 2);
   }
@@ -180,12 +183,12 @@ TEST_F(EngineIntegrityTest, EvidenceAgainstALiarHasNoDamagedTokenOrChecksum) {
 TEST_F(EngineIntegrityTest, DamagedSketchIsFoundWithoutWaitingForASilentDevice) {
   resident_block_count_ = 0;
   StartAnswer();
-  SetLie(3, LieMode::kWithholdShare);
-  DamageRange(ListMemory(0, EngineMemory::kSketches).front());
+  SetLie(3, testing::LieMode::kWithholdShare);
+  DamageRange(ListMemory(0, testing::EngineMemory::kSketches).front());
   scheduler_.RunFor(std::chrono::seconds(1));
   EXPECT_EQ(GetDamageCount(0, DamageKind::kBlockMetadata), 1);
   ExpectNoWrongAnswerOrAccusation();
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,11 +2,11 @@
 
 #include "coordinator/engine/engine_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using std::chrono::milliseconds;
-using testing::IsEmpty;
+using ::testing::IsEmpty;
 
 class EngineLanesTest : public EngineFixture {
  protected:
@@ -58,15 +58,15 @@ TEST_F(EngineLanesTest, LaneCountFollowsTheRowCount) {
   EXPECT_EQ(CountLanes(MakePrompt(2, 15)), 1);
   EXPECT_EQ(CountLanes(MakePrompt(3, 16)), 2);
   EXPECT_EQ(CountLanes(MakePrompt(4, 31)), 3);
-  EXPECT_EQ(CountLanes(MakePrompt(5, kMaxRoundRows)), 4);
+  EXPECT_EQ(CountLanes(MakePrompt(5, protocol::kMaxRoundInputRows)), 4);
 }
 
 TEST_F(EngineLanesTest, PromptWithNonResidentBlockUsesOneLane) {
   tuning_.slice_answer_limit = 0;
   resident_block_count_ = 0;
   StartStation();
-  EXPECT_EQ(CountLanes(MakePrompt(1, kBlockPositions)), 4);
-  EXPECT_EQ(CountLanes(MakePrompt(1, 2 * kBlockPositions)), 1);
+  EXPECT_EQ(CountLanes(MakePrompt(1, model::kBlockPositions)), 4);
+  EXPECT_EQ(CountLanes(MakePrompt(1, 2 * model::kBlockPositions)), 1);
 }
 
 TEST_F(EngineLanesTest, JobThatRestartsDuringASharedPassGetsEachTokenOnce) {
@@ -91,15 +91,15 @@ TEST_F(EngineLanesTest, FailedCacheRoundAbandonsEveryLane) {
   StartJob(0, "second", MakePrompt(3, 50), 10);
   WaitForTokens("failing", 11);
   for (uint32_t slot = 0; slot < kDeviceCount; ++slot) {
-    SetLie(slot, LieMode::kRandomInRange, LieScope::kAttention);
+    SetLie(slot, testing::LieMode::kRandomInRange, testing::LieScope::kAttention);
   }
   WaitForTokens("first", 10);
   WaitForTokens("second", 10);
-  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) SetLie(slot, LieMode::kNone);
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) SetLie(slot, testing::LieMode::kNone);
   ExpectReferenceAnswers();
   EXPECT_GT(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
   EXPECT_THAT(accused_slots_, IsEmpty());
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

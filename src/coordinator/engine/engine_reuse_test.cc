@@ -2,7 +2,7 @@
 
 #include "coordinator/engine/engine_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 class EngineReuseTest : public EngineFixture {
@@ -63,7 +63,7 @@ TEST_F(EngineReuseTest, DamagedTailIsComputedAgain) {
 
 TEST_F(EngineReuseTest, SystemPromptIsComputedBeforeTheFirstQuestion) {
   StartStationWithSystemPrompt();
-  EXPECT_THAT(answers_, testing::IsEmpty());
+  EXPECT_THAT(answers_, ::testing::IsEmpty());
   EXPECT_EQ(SumCounter(&GeneratorCounters::generated_tokens), 0);
   for (uint32_t owner = 0; owner < kEngineCount; ++owner) {
     std::vector<TokenId> history = system_prompt_;
@@ -80,8 +80,8 @@ TEST_F(EngineReuseTest, SystemPromptIsComputedAgainAfterTheDevicesLoseIt) {
   for (uint32_t slot = 0; slot < kDeviceCount; ++slot) StartDevice(slot);
   scheduler_.RunFor(std::chrono::seconds(8));
   std::vector<TokenId> history = system_prompt_;
-  EXPECT_EQ(AskQuestion(2, "ana", history), 2 * kBlockPositions);
+  EXPECT_EQ(AskQuestion(2, "ana", history), 2 * model::kBlockPositions);
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

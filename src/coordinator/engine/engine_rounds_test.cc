@@ -2,21 +2,21 @@
 
 #include "coordinator/engine/engine_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using std::chrono::milliseconds;
 using std::chrono::seconds;
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
 class EngineRoundsTest : public EngineFixture {};
 
 TEST_F(EngineRoundsTest, ExcludesExactlyTheLiars) {
   StartStation();
-  SetLie(2, LieMode::kOffByOne);
-  SetLie(11, LieMode::kRandomInRange);
+  SetLie(2, testing::LieMode::kOffByOne);
+  SetLie(11, testing::LieMode::kRandomInRange);
   StartJob(0, "job", MakePrompt(1, 20), 20);
   ExpectReferenceAnswers();
   EXPECT_THAT(accused_slots_, ElementsAre(2, 11));
@@ -28,7 +28,7 @@ TEST_F(EngineRoundsTest, ExcludesLiarsInTilesAndDigests) {
   StartStation();
   for (uint32_t slot = 0; slot < 4; ++slot) {
     devices_[3 * slot]->faults.SetConfig(
-        {.lie = {.mode = LieMode::kOffByOne, .probability = 0.05, .seed = slot}});
+        {.lie = {.mode = testing::LieMode::kOffByOne, .probability = 0.05, .seed = slot}});
   }
   StartJob(0, "job", MakePrompt(1, 20), 40);
   ExpectReferenceAnswers();
@@ -50,7 +50,7 @@ TEST_F(EngineRoundsTest, RequestsTheSharesBehindDigestsWhenDevicesPause) {
 TEST_F(EngineRoundsTest, DoesNotAccuseWithoutSavedEvidence) {
   is_disk_full_ = true;
   StartStation();
-  SetLie(2, LieMode::kOffByOne);
+  SetLie(2, testing::LieMode::kOffByOne);
   StartJob(0, "job", MakePrompt(1, 20), 20);
   ExpectReferenceAnswers();
   EXPECT_THAT(accused_slots_, IsEmpty());
@@ -59,7 +59,7 @@ TEST_F(EngineRoundsTest, DoesNotAccuseWithoutSavedEvidence) {
 
 TEST_F(EngineRoundsTest, MalformedSharesAreNotEvidence) {
   StartStation();
-  SetLie(0, LieMode::kMalformedMessage);
+  SetLie(0, testing::LieMode::kMalformedMessage);
   StartJob(0, "job", MakePrompt(1, 20), 20);
   ExpectReferenceAnswers();
   EXPECT_THAT(accused_slots_, IsEmpty());
@@ -91,13 +91,14 @@ TEST_F(EngineRoundsTest, PausesWithoutAQuorumAndResumes) {
 
 TEST_F(EngineRoundsTest, PausesWhileEveryDeviceLies) {
   StartStation();
-  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) SetLie(slot, LieMode::kRandomInRange);
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot)
+    SetLie(slot, testing::LieMode::kRandomInRange);
   StartJob(0, "job", MakePrompt(1, 20), 10);
   scheduler_.RunFor(seconds(10));
   EXPECT_THAT(answers_["job"], IsEmpty());
   EXPECT_THAT(engines_[0]->status.pause_reason, HasSubstr("correct shares"));
   EXPECT_THAT(accused_slots_, IsEmpty());
-  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) SetLie(slot, LieMode::kNone);
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) SetLie(slot, testing::LieMode::kNone);
   ExpectReferenceAnswers();
 }
 
@@ -128,7 +129,7 @@ TEST_F(EngineRoundsTest, StopsAtAStopToken) {
   StartStation();
   StartJob(0, "job", MakePrompt(1, 20), 10);
   ExpectReferenceAnswers();
-  GenerationJob job = jobs_["job"];
+  InferenceJob job = jobs_["job"];
   job.request_id = "stopped";
   job.parameters.stop_token_ids = {answers_["job"][0]};
   engines_[0]->engine.StartJob(job);
@@ -193,4 +194,4 @@ TEST_F(EngineRoundsTest, ShortPromptOvertakesLongPrompt) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,7 +2,7 @@
 
 #include "coordinator/engine/engine_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 class EngineSpreadingTest : public EngineFixture {
@@ -28,12 +28,12 @@ class EngineSpreadingTest : public EngineFixture {
     StartJob(0, "long", MakePrompt(1, 900), 3);
     WaitUntil([&] { return engines_[0]->engine.GetCache().GetBlocks().size() >= 2; });
     scheduler_.RunFor(std::chrono::milliseconds(8));
-    ASSERT_THAT(answers_["long"], testing::IsEmpty());
+    ASSERT_THAT(answers_["long"], ::testing::IsEmpty());
   }
 
   void TearDown() override {
     for (const auto& [id, node] : engines_) {
-      EXPECT_THAT(node->status.damage_counts, testing::Each(0)) << id;
+      EXPECT_THAT(node->status.damage_counts, ::testing::Each(0)) << id;
     }
   }
 };
@@ -105,7 +105,7 @@ TEST_F(EngineSpreadingTest, PeersReleaseTheSlicesOfAPausedOwner) {
   const uint64_t earlier_count = GetSliceTokenCount(2);
   ResumeJob(1, "long");
   ExpectReferenceAnswers();
-  EXPECT_EQ(cached_counts_["long"], 2 * kBlockPositions);
+  EXPECT_EQ(cached_counts_["long"], 2 * model::kBlockPositions);
   EXPECT_GT(GetSliceTokenCount(2), earlier_count + 250);
 }
 
@@ -177,4 +177,4 @@ TEST_F(EngineSpreadingTest, OwnersThatWaitForASharedPrefixComputeSlicesOfIt) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

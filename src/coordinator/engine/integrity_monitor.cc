@@ -2,7 +2,7 @@
 
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // Sound memory flips a bit in months, so this many within the window mean a hardware fault.
@@ -22,11 +22,11 @@ bool VerifyJob(Session& session, DamageCounter& damage) {
   return false;
 }
 
-EvidenceWriter MakeConfirmingWriter(EvidenceWriter write_evidence, const ModelConfig& config,
+EvidenceWriter MakeConfirmingWriter(EvidenceWriter write_evidence, const model::ModelConfig& config,
                                     std::shared_ptr<DamageCounter> damage) {
   return [write = std::move(write_evidence), config,
-          damage = std::move(damage)](const Evidence& evidence) -> Result<std::string> {
-    const Status status = ConfirmEvidence(evidence, config);
+          damage = std::move(damage)](const coding::Evidence& evidence) -> Result<std::string> {
+    const Status status = coding::ConfirmEvidence(evidence, config);
     if (status.IsOk()) return write(evidence);
     damage->ReportDamage(DamageKind::kRoundState,
                          fmt::format("evidence against device {} is dropped: {}",
@@ -66,7 +66,7 @@ void IntegrityMonitor::VerifyChunks(std::span<SessionChunk> chunks) {
 }
 
 bool IntegrityMonitor::VerifySampler(Session& session) {
-  const GenerationJob& job = session.job;
+  const InferenceJob& job = session.job;
   if (session.sampler.TakeRepairFlag()) {
     damage_.ReportDamage(
         DamageKind::kJob,
@@ -75,7 +75,7 @@ bool IntegrityMonitor::VerifySampler(Session& session) {
   if (session.sampler.HasArguments(job.parameters, job.prompt_token_count)) return true;
   damage_.ReportDamage(DamageKind::kJob,
                        fmt::format("the sampler of request {} is created again", job.request_id));
-  session.sampler = TokenSampler(codec_, job.parameters, job.prompt_token_count);
+  session.sampler = model::TokenSampler(codec_, job.parameters, job.prompt_token_count);
   return false;
 }
 
@@ -103,4 +103,4 @@ std::string IntegrityMonitor::DescribePause() const {
   return is_paused ? std::string(model_error_.GetMessage()) : std::string();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

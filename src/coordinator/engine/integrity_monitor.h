@@ -11,14 +11,14 @@
 #include "coordinator/rounds/accuser.h"
 #include "model/model.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Returns whether the session's job was intact, and repairs it.
 bool VerifyJob(Session& session, DamageCounter& damage);
 
 // Returns a writer that passes to `write_evidence` only the evidence that ConfirmEvidence accepts,
 // so that damage to the state of a round excludes no device.
-EvidenceWriter MakeConfirmingWriter(EvidenceWriter write_evidence, const ModelConfig& config,
+EvidenceWriter MakeConfirmingWriter(EvidenceWriter write_evidence, const model::ModelConfig& config,
                                     std::shared_ptr<DamageCounter> damage);
 
 // Decides whether computed chunks may be committed, and whether this coordinator's memory is fit
@@ -26,7 +26,7 @@ EvidenceWriter MakeConfirmingWriter(EvidenceWriter write_evidence, const ModelCo
 class IntegrityMonitor {
  public:
   // `damage` outlives this object.
-  IntegrityMonitor(Model model, TextCodec codec, DamageCounter& damage)
+  IntegrityMonitor(model::Model model, model::TextCodec codec, DamageCounter& damage)
       : model_(std::move(model)), codec_(std::move(codec)), damage_(damage) {}
 
   // Call before `chunks` are computed.
@@ -47,8 +47,8 @@ class IntegrityMonitor {
   std::optional<uint64_t> VerifyModel();
   bool VerifySampler(Session& session);
 
-  Model model_;
-  TextCodec codec_;
+  model::Model model_;
+  model::TextCodec codec_;
   DamageCounter& damage_;
   uint64_t tick_ = 0;
   uint64_t recorded_count_ = 0;
@@ -59,4 +59,4 @@ class IntegrityMonitor {
   uint32_t model_error_count_ = 0;  // Consecutive.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

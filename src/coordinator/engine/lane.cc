@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 Lane::Lane(const LaneServices& services, uint32_t index) : services_(services) {
   request_.set_lane(index);
@@ -47,7 +47,8 @@ bool Lane::IsDone() const {
 bool Lane::TryStartRound() {
   // After the last layer's attention, only the rows that give a token continue.
   const uint32_t last_layer = services_.model.GetConfig().layer_count - 1;
-  const bool has_all_rows = next_matrix_index_ <= last_layer * ModelConfig::kMatricesPerLayer;
+  const bool has_all_rows =
+      next_matrix_index_ <= last_layer * model::ModelConfig::kMatricesPerLayer;
   const auto has_rows = [&](const RowGroup* group) { return has_all_rows || group->NeedsToken(); };
   const auto first = std::ranges::find_if(groups_, has_rows);
   if (first == groups_.end() || (*first)->GetState() != RowGroup::State::kInputReady) return false;
@@ -76,4 +77,4 @@ bool Lane::TryStartRound() {
   return true;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

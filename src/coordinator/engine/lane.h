@@ -5,7 +5,7 @@
 
 #include "coordinator/engine/row_group.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Row groups that share their weight rounds, and so one pass over the devices' shards. A round
 // starts with the first group's input, while the later groups still wait for the previous round.
@@ -43,4 +43,4 @@ class Lane {
   size_t submitted_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -5,7 +5,7 @@
 #include "model/kv_checksum.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr size_t kMaxActiveFetchCount = 8;
@@ -15,7 +15,8 @@ constexpr size_t kMinWorkerBytes = 512 << 10;
 }  // namespace
 
 LayerAttention::LayerAttention(TaskRunner& tasks, RoundRunner& runner, BlockCache& cache,
-                               const ModelConfig& config, ForwardPass& pass, Callbacks callbacks)
+                               const model::ModelConfig& config, model::ForwardPass& pass,
+                               Callbacks callbacks)
     : tasks_(tasks),
       runner_(runner),
       cache_(cache),
@@ -40,7 +41,7 @@ void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundReques
   }
   if (may_defer_checksums && (remote_blocks_.empty() || !IsFetchCheaper())) {
     unverified_views_ = views_;
-    for (KvLayerView& view : views_) view.is_damaged = nullptr;
+    for (model::KvLayerView& view : views_) view.is_damaged = nullptr;
   }
   if (remote_blocks_.empty()) return AttendLocally();
   if (!IsFetchCheaper()) return StartScoresRound();
@@ -58,8 +59,8 @@ void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundReques
 
 void LayerAttention::VerifyDeferredContext() const {
   for (size_t kv_head = 0; kv_head < config_.kv_head_count; ++kv_head) {
-    VerifyContext(cache_.GetLayout(), unverified_views_, kv_head,
-                  chunk_.first_position + chunk_.row_count);
+    model::VerifyContext(cache_.GetLayout(), unverified_views_, kv_head,
+                         chunk_.first_position + chunk_.row_count);
   }
 }
 
@@ -75,12 +76,14 @@ bool LayerAttention::IsFetchCheaper() const {
   const size_t target_count = cache_.GetCodec().GetCode().GetDataShardCount() + 1;
   const size_t round_bytes =
       chunk_.row_count * config_.head_count * (target_count * sizeof(uint16_t) + 3);
-  const size_t fetch_bytes = cache_.GetLayout().GetLayerValueSize() / kBlockPositions * 4 / 3;
-  return remote_blocks_.size() > kMaxBlockListNames || round_bytes > 2 * fetch_bytes;
+  const size_t fetch_bytes =
+      cache_.GetLayout().GetLayerValueSize() / model::kBlockPositions * 4 / 3;
+  return remote_blocks_.size() > protocol::kMaxBlockListNames || round_bytes > 2 * fetch_bytes;
 }
 
-void LayerAttention::StartRound(CacheOperation operation, std::span<CacheBlock* const> blocks,
-                                SharedBytes input, std::function<void(RoundResult)> consume,
+void LayerAttention::StartRound(coding::CacheOperation operation,
+                                std::span<CacheBlock* const> blocks, SharedBytes input,
+                                std::function<void(RoundResult)> consume,
                                 std::function<void()> on_accepted) {
   StartCacheRound(runner_, cache_,
                   {.request = *request_,
@@ -89,7 +92,7 @@ void LayerAttention::StartRound(CacheOperation operation, std::span<CacheBlock* 
                    .row_count = input ? chunk_.row_count : 1,
                    .input = input,
                    .blocks = blocks,
-                   .tokens = chunk_.session->sequence->ShareTokens()},
+                   .tokens = chunk_.session->sequence->GetTokenReader()},
                   {.consume = std::move(consume),
                    .on_accepted = std::move(on_accepted),
                    .on_failed = [this] { callbacks_.on_failed(*chunk_.session); }});
@@ -97,10 +100,10 @@ void LayerAttention::StartRound(CacheOperation operation, std::span<CacheBlock* 
 
 void LayerAttention::StartScoresRound() {
   StartRound(
-      CacheOperation::kScores, remote_blocks_,
-      ShareBytes(CopyBytes(ViewBytes(pass_.GetQueries(0)))),
+      coding::CacheOperation::kScores, remote_blocks_,
+      MakeSharedBytes(CopyBytes(ViewBytes(pass_.GetQueries(0)))),
       [this](RoundResult result) {
-        const std::span<const int32_t> scores = RemovePadding(result, kBlockPositions);
+        const std::span<const int32_t> scores = RemovePadding(result, model::kBlockPositions);
         weights_ = Bytes(scores.size() * sizeof(uint16_t));
         pass_.StoreKeysAndValues(0, views_);
         pass_.Attend(0, views_, scores,
@@ -111,7 +114,7 @@ void LayerAttention::StartScoresRound() {
 
 void LayerAttention::StartValuesRound() {
   StartRound(
-      CacheOperation::kValues, remote_blocks_, ShareBytes(std::move(weights_)),
+      coding::CacheOperation::kValues, remote_blocks_, MakeSharedBytes(std::move(weights_)),
       [this](RoundResult sums) {
         pass_.AddRemoteValueSums(0, RemovePadding(sums, config_.head_size));
         callbacks_.finish_layer();
@@ -128,7 +131,7 @@ void LayerAttention::StartFetches() {
         std::min(GetFetchBlockCount(cache_.GetLayout()), remote_blocks_.size() - first);
     requested_block_count_ += count;
     StartRound(
-        CacheOperation::kFetch, std::span(remote_blocks_).subspan(first, count), nullptr,
+        coding::CacheOperation::kFetch, std::span(remote_blocks_).subspan(first, count), nullptr,
         [this, first, count](RoundResult result) { RestoreBlocks(first, count, result); },
         [this] {
           --active_fetch_count_;
@@ -178,4 +181,4 @@ std::span<const int32_t> LayerAttention::RemovePadding(RoundResult result, size_
   return unpadded_values_;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

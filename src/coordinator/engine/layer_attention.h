@@ -10,7 +10,7 @@
 #include "coordinator/engine/session.h"
 #include "model/forward_pass.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Runs the attention stage of a pass that has one chunk. Resident blocks are attended locally. For
 // the others, a chunk of few rows runs a scores round and a values round, and a longer chunk
@@ -27,7 +27,7 @@ class LayerAttention {
   };
 
   LayerAttention(TaskRunner& tasks, RoundRunner& runner, BlockCache& cache,
-                 const ModelConfig& config, ForwardPass& pass, Callbacks callbacks);
+                 const model::ModelConfig& config, model::ForwardPass& pass, Callbacks callbacks);
 
   // `request` gives the lane, stage and flags of its tasks and rounds, and must stay valid.
   void StartLayer(const LaneChunk& chunk, const proto::RoundRequest& request,
@@ -42,8 +42,9 @@ class LayerAttention {
 
  private:
   bool IsFetchCheaper() const;
-  void StartRound(CacheOperation operation, std::span<CacheBlock* const> blocks, SharedBytes input,
-                  std::function<void(RoundResult)> consume, std::function<void()> on_accepted);
+  void StartRound(coding::CacheOperation operation, std::span<CacheBlock* const> blocks,
+                  SharedBytes input, std::function<void(RoundResult)> consume,
+                  std::function<void()> on_accepted);
   void StartScoresRound();
   void StartValuesRound();
   void StartFetches();
@@ -56,14 +57,14 @@ class LayerAttention {
   TaskRunner& tasks_;
   RoundRunner& runner_;
   BlockCache& cache_;
-  const ModelConfig& config_;
-  ForwardPass& pass_;
+  const model::ModelConfig& config_;
+  model::ForwardPass& pass_;
   Callbacks callbacks_;
 
   LaneChunk chunk_;
   const proto::RoundRequest* request_ = nullptr;
-  std::vector<KvLayerView> views_;
-  std::vector<KvLayerView> unverified_views_;
+  std::vector<model::KvLayerView> views_;
+  std::vector<model::KvLayerView> unverified_views_;
   std::vector<CacheBlock*> remote_blocks_;
   std::vector<SharedBytes> viewed_bytes_;  // Outlive an eviction or a repair during the layer.
   Bytes weights_;                          // The softmax's, for the remote blocks.
@@ -73,4 +74,4 @@ class LayerAttention {
   Buffer<int32_t> unpadded_values_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // Every group of a chunk would fetch the blocks that are not resident again.
@@ -138,4 +138,4 @@ void PassPipeline::EndPass(Session* failed_session) {
   on_end_(std::exchange(chunks_, {}), failed_session);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

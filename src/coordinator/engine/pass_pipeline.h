@@ -7,7 +7,7 @@
 
 #include "coordinator/engine/lane.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 struct LaneTuning {
   uint32_t max_lane_count = 4;
@@ -62,4 +62,4 @@ class PassPipeline {
   size_t active_lane_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // journal/prompt-priority.md compares the rules.
@@ -24,7 +24,7 @@ bool UpdatePromptPriority(const std::vector<std::shared_ptr<Session>>& sessions)
   bool can_answers_yield = true;
   for (const std::shared_ptr<Session>& session : sessions) {
     if (session->IsRecovering()) {
-      if (session->sequence->GetPendingCount() > kBlockPositions) return true;
+      if (session->sequence->GetPendingCount() > model::kBlockPositions) return true;
     } else if (session->IsDecoding()) {
       const size_t token_count =
           session->sequence->GetTokens().size() - session->job.prompt_token_count;
@@ -49,4 +49,4 @@ Duration ComputeYieldingPassPeriod(Duration pass_time) {
   return pass_time < kMinYieldingPassTime ? Duration::zero() : kYieldingPeriod;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -6,7 +6,7 @@
 #include "base/event_loop.h"
 #include "coordinator/engine/session.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Returns whether an owner's prompts have priority over its answers, and records that in the
 // admitted `sessions`.
@@ -19,4 +19,4 @@ bool UpdatePromptPriority(const std::vector<std::shared_ptr<Session>>& sessions)
 // Returns the time from one answer pass's start to the next one's while prompts have priority.
 Duration ComputeYieldingPassPeriod(Duration pass_time);
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

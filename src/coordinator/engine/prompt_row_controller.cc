@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // Bounds of the mean gap over its baseline. They leave room for the p99 gap to stay within 2.
@@ -49,4 +49,4 @@ void PromptRowController::UpdateRowLimit() {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

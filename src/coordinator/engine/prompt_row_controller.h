@@ -5,7 +5,7 @@
 
 #include "base/event_loop.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Chooses the rows of the bulk prompt passes that run beside an owner's answers: as many as keep
 // the answers' token gap within a factor of what it is without prompts.
@@ -37,4 +37,4 @@ class PromptRowController {
   uint32_t sample_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

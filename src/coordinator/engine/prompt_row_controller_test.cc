@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // Returns the limit after 20 prompt passes, each of whose rows adds `row_cost_ms` to a 100 ms gap.
@@ -32,4 +32,4 @@ TEST(PromptRowControllerTest, LimitGrowsOnlyAgainstABaselineOfAtMostAsManyAnswer
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

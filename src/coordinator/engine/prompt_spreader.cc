@@ -9,11 +9,11 @@
 #include "coordinator/engine/slice_planner.h"
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // With the owner's rows, their slices complete as many blocks as the write-back memory holds.
-constexpr size_t kMaxPeerSliceCount = 3;
+constexpr size_t kMaxRemoteSliceCount = 3;
 // A peer that lacks more of the context receives it in the background first, at a rate that leaves
 // half of a gigabit link to the requests of the owner's rounds.
 constexpr size_t kMaxMissingContextBytes = 32 << 20;
@@ -21,7 +21,7 @@ constexpr size_t kContextBytesPerTick = 4 << 20;
 // Sending a position to two peers takes about 1/13 of the time that they save on a pending one.
 constexpr size_t kMaxSentPositionsPerPendingRow = 8;
 // A peer below this speed, relative to the owner's, counts as failed.
-constexpr double kMinPeerSpeed = 0.25;
+constexpr double kMinCoordinatorSpeed = 0.25;
 // A pass is abandoned when the owner has waited for this long plus twice its busy time. By then it
 // could have computed two more slices itself.
 constexpr std::chrono::seconds kSliceWaitTimeout(1);
@@ -30,25 +30,25 @@ constexpr uint64_t kMinSliceRetryTicks = ConvertToTicks(std::chrono::seconds(2))
 constexpr uint64_t kMaxSliceRetryTicks = 64 * kMinSliceRetryTicks;
 
 // Until a peer reports otherwise, it is assumed to have the whole context.
-size_t CountPeerBlocks(const Session& session, uint32_t peer) {
+size_t CountRemoteBlocks(const Session& session, uint32_t peer) {
   const size_t block_count = session.sequence->GetBlocks().size();
   const auto entry = session.peer_block_counts.find(peer);
   return entry == session.peer_block_counts.end() ? block_count
                                                   : std::min(block_count, entry->second);
 }
 
-size_t CountMissingPeerBlocks(const Session& session, uint32_t peer) {
-  return session.sequence->GetBlocks().size() - CountPeerBlocks(session, peer);
+size_t CountMissingRemoteBlocks(const Session& session, uint32_t peer) {
+  return session.sequence->GetBlocks().size() - CountRemoteBlocks(session, peer);
 }
 
 bool IsContextWorthSending(const Session& session, uint32_t peer) {
-  return CountMissingPeerBlocks(session, peer) * kBlockPositions <=
+  return CountMissingRemoteBlocks(session, peer) * model::kBlockPositions <=
          kMaxSentPositionsPerPendingRow * session.sequence->GetPendingCount();
 }
 
 }  // namespace
 
-PromptSpreader::PromptSpreader(const EventLoop& loop, BlockCache& cache, PeerLinks& peers,
+PromptSpreader::PromptSpreader(const EventLoop& loop, BlockCache& cache, CoordinatorLinks& peers,
                                PassPipeline& pipeline, uint32_t min_slice_row_count,
                                std::function<void()> on_abandoned)
     : loop_(loop),
@@ -67,37 +67,39 @@ std::vector<SessionChunk> PromptSpreader::PlanPass(
   if (chunks.empty() || !limits.can_seal) return chunks;
   uint32_t total_row_count = 0;
   for (const auto& session : sessions) total_row_count += session->sequence->GetPendingCount();
-  std::vector<PeerSlice> slices =
+  std::vector<RemoteSlice> slices =
       PlanSlices(*chunks.front().session, total_row_count, limits.max_row_count);
   if (slices.size() < 2) return chunks;
 
   limits.max_row_count = 0;
-  for (const PeerSlice& slice : slices) limits.max_row_count += slice.row_count;
+  for (const RemoteSlice& slice : slices) limits.max_row_count += slice.row_count;
   chunks = PlanBatch(sessions, limits);
   chunks.front().peer_slices.assign(slices.begin() + 1, slices.end());
   return chunks;
 }
 
-bool PromptSpreader::IsPeerAvailable(uint32_t peer, const Session& session) const {
-  const proto::PeerLoad& load = peers_.GetPeerLoad(peer);
+bool PromptSpreader::IsCoordinatorAvailable(uint32_t peer, const Session& session) const {
+  const proto::CoordinatorLoad& load = peers_.GetCoordinatorLoad(peer);
   return peers_.IsResponsive(peer) && peers_.GetTick() >= records_[peer].retry_tick &&
          load.offered_row_count() > 0 &&
          load.offered_block_count() >= session.sequence->GetBlocks().size();
 }
 
 // Returns the owner's rows, which can be of any session, and then the peers' slices of `session`.
-std::vector<PeerSlice> PromptSpreader::PlanSlices(const Session& session, uint32_t total_row_count,
-                                                  uint32_t max_own_row_count) const {
+std::vector<RemoteSlice> PromptSpreader::PlanSlices(const Session& session,
+                                                    uint32_t total_row_count,
+                                                    uint32_t max_own_row_count) const {
   const CachedSequence& sequence = *session.sequence;
   if (sequence.FindCommonSlots()) return {};
-  std::vector<PeerSlice> slices = {{peers_.GetOwnId()}};
+  std::vector<RemoteSlice> slices = {{peers_.GetOwnId()}};
   std::vector<SliceCapacity> capacities = {{max_own_row_count}};
-  for (uint32_t peer = 0; peer < records_.size() && slices.size() <= kMaxPeerSliceCount; ++peer) {
-    if (IsPeerAvailable(peer, session) && IsContextWorthSending(session, peer) &&
-        CountMissingPeerBlocks(session, peer) * cache_.GetLayout().GetBlockValueSize() <=
+  for (uint32_t peer = 0; peer < records_.size() && slices.size() <= kMaxRemoteSliceCount; ++peer) {
+    if (IsCoordinatorAvailable(peer, session) && IsContextWorthSending(session, peer) &&
+        CountMissingRemoteBlocks(session, peer) * cache_.GetLayout().GetBlockValueSize() <=
             kMaxMissingContextBytes) {
       slices.push_back({peer});
-      capacities.push_back({peers_.GetPeerLoad(peer).offered_row_count(), records_[peer].speed});
+      capacities.push_back(
+          {peers_.GetCoordinatorLoad(peer).offered_row_count(), records_[peer].speed});
     }
   }
   const std::vector<uint32_t> row_counts =
@@ -109,7 +111,7 @@ std::vector<PeerSlice> PromptSpreader::PlanSlices(const Session& session, uint32
     slices[index].row_count = std::min(row_counts[index], free_count);
     free_count -= slices[index].row_count;
   }
-  std::erase_if(slices, [](const PeerSlice& slice) { return slice.row_count == 0; });
+  std::erase_if(slices, [](const RemoteSlice& slice) { return slice.row_count == 0; });
   return slices;
 }
 
@@ -120,7 +122,7 @@ void PromptSpreader::StartPass(std::vector<SessionChunk> chunks) {
 
   const uint32_t begin = session->sequence->GetComputedCount();
   std::vector<uint32_t> boundaries = {begin - session->sequence->GetOpenCount(), begin};
-  for (const PeerSlice& slice : chunks.front().peer_slices) {
+  for (const RemoteSlice& slice : chunks.front().peer_slices) {
     boundaries.push_back(boundaries.back() + slice.row_count);
   }
   const uint32_t own_index = boundaries.size() - 1;
@@ -150,10 +152,10 @@ void PromptSpreader::SendRequest(uint32_t slice_index, const std::vector<uint32_
   Session& session = *pass_->session;
   const uint32_t peer = pass_->slices[slice_index - 1].peer;
   if (!session.peer_block_counts.contains(peer)) records_[peer].has_lacked_blocks = false;
-  session.peer_block_counts[peer] = CountPeerBlocks(session, peer);
-  while (CountMissingPeerBlocks(session, peer) > 0) SendNextBlock(peer, session, true);
+  session.peer_block_counts[peer] = CountRemoteBlocks(session, peer);
+  while (CountMissingRemoteBlocks(session, peer) > 0) SendNextBlock(peer, session, true);
 
-  proto::CachePeerMessage message;
+  proto::CacheExchangeMessage message;
   proto::SliceRequest& request = *message.mutable_slice_request();
   const auto tokens = session.sequence->GetTokens().begin();
   request.set_pass_id(pass_id_);
@@ -168,7 +170,7 @@ void PromptSpreader::SendRequest(uint32_t slice_index, const std::vector<uint32_
 
 void PromptSpreader::SendNextBlock(uint32_t peer, Session& session, bool includes_values) {
   const CacheBlock& block = *session.sequence->GetBlocks()[session.peer_block_counts[peer]++];
-  proto::CachePeerMessage message;
+  proto::CacheExchangeMessage message;
   DescribeBlock(block, *message.mutable_block());
   peers_.SendMessage(peer, message, block.metadata);
   if (!includes_values) return;
@@ -177,7 +179,7 @@ void PromptSpreader::SendNextBlock(uint32_t peer, Session& session, bool include
 }
 
 void PromptSpreader::SendLayer(uint32_t slice_index, uint32_t layer, const SharedBytes& bytes) {
-  proto::CachePeerMessage message;
+  proto::CacheExchangeMessage message;
   proto::SliceLayer& header = *message.mutable_context_layer();
   header.set_pass_id(pass_id_);
   header.set_slice_index(slice_index);
@@ -189,13 +191,13 @@ void PromptSpreader::SendLayer(uint32_t slice_index, uint32_t layer, const Share
 
 void PromptSpreader::EndPass() {
   if (!pass_) return;
-  proto::CachePeerMessage message;
+  proto::CacheExchangeMessage message;
   message.mutable_slice_end()->set_pass_id(pass_id_);
   const bool is_committed =
       pass_->session->sequence->GetComputedCount() > pass_->exchange->GetOwnBegin();
   for (const auto& [peer, row_count] : pass_->slices) {
     // The peer has the values of the new blocks from the exchange.
-    while (is_committed && CountMissingPeerBlocks(*pass_->session, peer) > 0) {
+    while (is_committed && CountMissingRemoteBlocks(*pass_->session, peer) > 0) {
       SendNextBlock(peer, *pass_->session, false);
     }
     peers_.SendMessage(peer, message);
@@ -211,10 +213,10 @@ void PromptSpreader::HandleTick() {
   if (exchange.IsSliceComplete(index)) return;
   const uint32_t peer = pass_->slices[index - 1].peer;
   if (!peers_.IsResponsive(peer)) {
-    DropPeer(peer, "does not respond");
+    DropCoordinator(peer, "does not respond");
   } else if (exchange.GetWaitTime() > kSliceWaitTimeout + 2 * exchange.GetBusyTime()) {
-    records_[peer].speed = kMinPeerSpeed;
-    DropPeer(peer, "is too slow");
+    records_[peer].speed = kMinCoordinatorSpeed;
+    DropCoordinator(peer, "is too slow");
   }
 }
 
@@ -223,8 +225,8 @@ void PromptSpreader::SendContext() {
   if (session == nullptr || session->is_stopped || session->sequence->FindCommonSlots()) return;
   size_t byte_count = 0;
   for (uint32_t peer = 0; peer < records_.size(); ++peer) {
-    if (!IsPeerAvailable(peer, *session) || !IsContextWorthSending(*session, peer)) continue;
-    while (byte_count < kContextBytesPerTick && CountMissingPeerBlocks(*session, peer) > 0 &&
+    if (!IsCoordinatorAvailable(peer, *session) || !IsContextWorthSending(*session, peer)) continue;
+    while (byte_count < kContextBytesPerTick && CountMissingRemoteBlocks(*session, peer) > 0 &&
            peers_.CanSend(peer)) {
       SendNextBlock(peer, *session, true);
       byte_count += cache_.GetLayout().GetBlockValueSize();
@@ -232,8 +234,8 @@ void PromptSpreader::SendContext() {
   }
 }
 
-void PromptSpreader::OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,
-                                   const SharedBytes& payload) {
+void PromptSpreader::OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                                          const SharedBytes& payload) {
   if (!FindPendingSlice(peer)) return;
   if (message.has_computed_layer() && message.computed_layer().pass_id() == pass_id_) {
     HandleLayer(peer, message.computed_layer(), payload);
@@ -242,8 +244,8 @@ void PromptSpreader::OnPeerMessage(uint32_t peer, const proto::CachePeerMessage&
   }
 }
 
-void PromptSpreader::OnPeerDisconnected(uint32_t peer) {
-  if (FindPendingSlice(peer)) DropPeer(peer, "has disconnected");
+void PromptSpreader::OnCoordinatorDisconnected(uint32_t peer) {
+  if (FindPendingSlice(peer)) DropCoordinator(peer, "has disconnected");
 }
 
 std::optional<uint32_t> PromptSpreader::FindPendingSlice(uint32_t peer) const {
@@ -260,7 +262,7 @@ void PromptSpreader::HandleLayer(uint32_t peer, const proto::SliceLayer& header,
                                  const SharedBytes& bytes) {
   if (header.slice_index() != FindPendingSlice(peer) ||
       !pass_->exchange->StoreLayer(header, *bytes)) {
-    return DropPeer(peer, "has sent an invalid layer");
+    return DropCoordinator(peer, "has sent an invalid layer");
   }
   records_[peer].has_lacked_blocks = false;
   records_[peer].busy_time = std::chrono::microseconds(header.busy_microseconds());
@@ -270,7 +272,7 @@ void PromptSpreader::HandleLayer(uint32_t peer, const proto::SliceLayer& header,
 }
 
 void PromptSpreader::HandleRefusal(uint32_t peer, const proto::SliceRefusal& refusal) {
-  PeerRecord& record = records_[peer];
+  CoordinatorRecord& record = records_[peer];
   switch (refusal.cause()) {
     case proto::SliceRefusal::CAUSE_BUSY:
       // Its next load report says for how long.
@@ -279,9 +281,9 @@ void PromptSpreader::HandleRefusal(uint32_t peer, const proto::SliceRefusal& ref
     case proto::SliceRefusal::CAUSE_MISSING_BLOCKS:
       pass_->session->peer_block_counts[peer] = refusal.resident_block_count();
       if (!std::exchange(record.has_lacked_blocks, true)) return AbandonPass();
-      return DropPeer(peer, "does not keep the blocks of the context");
+      return DropCoordinator(peer, "does not keep the blocks of the context");
     default:
-      return DropPeer(peer, "has failed to compute its slice");
+      return DropCoordinator(peer, "has failed to compute its slice");
   }
 }
 
@@ -292,10 +294,11 @@ void PromptSpreader::UpdateSpeeds() {
   };
   const double own_rate = compute_rate(pipeline_.CountOwnRows(), exchange.GetBusyTime());
   for (const auto& [peer, row_count] : pass_->slices) {
-    PeerRecord& record = records_[peer];
+    CoordinatorRecord& record = records_[peer];
     const double speed = compute_rate(row_count, record.busy_time) / own_rate;
-    record.speed = std::clamp(std::sqrt(record.speed * speed), kMinPeerSpeed, 1 / kMinPeerSpeed);
-    if (speed < kMinPeerSpeed && record.busy_time > exchange.GetBusyTime()) {
+    record.speed =
+        std::clamp(std::sqrt(record.speed * speed), kMinCoordinatorSpeed, 1 / kMinCoordinatorSpeed);
+    if (speed < kMinCoordinatorSpeed && record.busy_time > exchange.GetBusyTime()) {
       RecordFailure(peer);
     } else {
       record.failure_count = 0;
@@ -304,13 +307,13 @@ void PromptSpreader::UpdateSpeeds() {
 }
 
 void PromptSpreader::RecordFailure(uint32_t peer) {
-  PeerRecord& record = records_[peer];
+  CoordinatorRecord& record = records_[peer];
   record.has_lacked_blocks = false;
   record.retry_tick = peers_.GetTick() + ComputeBackoff(record.failure_count++, kMinSliceRetryTicks,
                                                         kMaxSliceRetryTicks);
 }
 
-void PromptSpreader::DropPeer(uint32_t peer, std::string_view cause) {
+void PromptSpreader::DropCoordinator(uint32_t peer, std::string_view cause) {
   spdlog::info("request {}: coordinator {} {}, so its slice of the prompt is computed again",
                pass_->session->job.request_id, peer, cause);
   RecordFailure(peer);
@@ -323,4 +326,4 @@ void PromptSpreader::AbandonPass() {
   on_abandoned_();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -6,21 +6,22 @@
 #include <optional>
 #include <vector>
 
-#include "coordinator/cache/peer_links.h"
+#include "coordinator/cache/coordinator_links.h"
 #include "coordinator/engine/batch_planner.h"
 #include "coordinator/engine/pass_pipeline.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // The owner's side of a spread pass: gives slices of a prompt's chunk to the peers that offer rows,
 // and relays each layer's keys and values between them. If a peer refuses, fails or is too slow,
 // the pass is abandoned, and the next one is planned without that peer.
-class PromptSpreader final : private PeerObserver {
+class PromptSpreader final : private CoordinatorObserver {
  public:
   // `pipeline` runs the owner's prompt passes. `on_abandoned` is called after one was abandoned.
   // A peer gets a slice only if that has `min_slice_row_count` rows.
-  PromptSpreader(const EventLoop& loop, BlockCache& cache, PeerLinks& peers, PassPipeline& pipeline,
-                 uint32_t min_slice_row_count, std::function<void()> on_abandoned);
+  PromptSpreader(const EventLoop& loop, BlockCache& cache, CoordinatorLinks& peers,
+                 PassPipeline& pipeline, uint32_t min_slice_row_count,
+                 std::function<void()> on_abandoned);
 
   // As PlanBatch, but `limits` bounds only the owner's rows: the first chunk can have more, for
   // peers. Pass the result to StartPass, unless it is empty.
@@ -33,7 +34,7 @@ class PromptSpreader final : private PeerObserver {
   void HandleTick();
 
  private:
-  struct PeerRecord {
+  struct CoordinatorRecord {
     double speed = 1;            // Relative to the owner's.
     uint32_t failure_count = 0;  // Consecutive.
     uint64_t retry_tick = 0;
@@ -43,18 +44,18 @@ class PromptSpreader final : private PeerObserver {
 
   struct SpreadPass {
     std::shared_ptr<Session> session;
-    std::vector<PeerSlice> slices;  // Slices 1 and up of the exchange.
+    std::vector<RemoteSlice> slices;  // Slices 1 and up of the exchange.
     std::shared_ptr<SliceExchange> exchange;
   };
 
-  void OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,
-                     const SharedBytes& payload) override;
-  void OnPeerDisconnected(uint32_t peer) override;
+  void OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                            const SharedBytes& payload) override;
+  void OnCoordinatorDisconnected(uint32_t peer) override;
 
   // Returns whether `peer` offers rows, and has memory for the blocks of `session`.
-  bool IsPeerAvailable(uint32_t peer, const Session& session) const;
-  std::vector<PeerSlice> PlanSlices(const Session& session, uint32_t total_row_count,
-                                    uint32_t max_own_row_count) const;
+  bool IsCoordinatorAvailable(uint32_t peer, const Session& session) const;
+  std::vector<RemoteSlice> PlanSlices(const Session& session, uint32_t total_row_count,
+                                      uint32_t max_own_row_count) const;
   // Sends `peer` the next block of `session` that it lacks, with or without its resident values.
   void SendNextBlock(uint32_t peer, Session& session, bool includes_values);
   void SendRequest(uint32_t slice_index, const std::vector<uint32_t>& boundaries);
@@ -69,19 +70,19 @@ class PromptSpreader final : private PeerObserver {
   void HandleRefusal(uint32_t peer, const proto::SliceRefusal& refusal);
   void UpdateSpeeds();
   void RecordFailure(uint32_t peer);
-  void DropPeer(uint32_t peer, std::string_view cause);
+  void DropCoordinator(uint32_t peer, std::string_view cause);
   void AbandonPass();
 
   const EventLoop& loop_;
   BlockCache& cache_;
-  PeerLinks& peers_;
+  CoordinatorLinks& peers_;
   PassPipeline& pipeline_;
   uint32_t min_slice_row_count_;
   std::function<void()> on_abandoned_;
-  std::vector<PeerRecord> records_;  // By coordinator.
+  std::vector<CoordinatorRecord> records_;  // By coordinator.
   uint64_t pass_id_ = 0;
   std::optional<SpreadPass> pass_;
   std::weak_ptr<Session> first_session_;  // Of the latest pass, spread or not.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -1,6 +1,6 @@
 #include "coordinator/engine/row_group.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 RowGroup::RowGroup(const LaneServices& services, std::function<void()> on_progress,
                    std::function<void(Session&)> on_failed)
@@ -34,7 +34,7 @@ void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, 
                                        chunk.session->sequence->GetComputedCount()
                                  : 0;
   tokens_.assign(&tokens[chunk.first_position], &tokens[chunk.first_position] + chunk.row_count);
-  const Chunk rows{
+  const model::Chunk rows{
       .tokens = tokens_, .first_position = chunk.first_position, .needs_logits = needs_token_};
   services_.tasks.SubmitTask({.lane = request.lane(),
                               .is_bulk = request.is_bulk(),
@@ -52,7 +52,8 @@ void RowGroup::SubmitInput(uint64_t round_id, uint64_t stage) {
   services_.runner.AddInput(round_id, encoded_input_, std::move(input_));
   // The longest round of a layer leaves the owner idle for longest.
   if (!attention_.HasUnverifiedContext() ||
-      services_.model.GetConfig().GetMatrixKind(pass_.GetMatrixIndex()) != MatrixKind::kGateUp) {
+      services_.model.GetConfig().GetMatrixKind(pass_.GetMatrixIndex()) !=
+          model::MatrixKind::kGateUp) {
     return;
   }
   has_concurrent_task_ = true;
@@ -74,13 +75,13 @@ void RowGroup::ConsumeProducts(RoundResult result) {
 void RowGroup::EndStep() {
   if (std::exchange(has_concurrent_task_, false)) return;
   switch (pass_.GetStage()) {
-    case ForwardPass::Stage::kLinear:
+    case model::ForwardPass::Stage::kLinear:
       state_ = State::kInputReady;
       break;
-    case ForwardPass::Stage::kAttention:
+    case model::ForwardPass::Stage::kAttention:
       state_ = State::kAwaitingTurn;
       break;
-    case ForwardPass::Stage::kDone:
+    case model::ForwardPass::Stage::kDone:
       state_ = State::kDone;
       break;
   }
@@ -98,15 +99,15 @@ void RowGroup::TryStartAttention() {
   // Later rows of the session would write to the block that a deferred task reads.
   attention_.StartLayer(
       chunk_, request_,
-      !request_.is_bulk() && needs_token_ && chunk_.first_position >= kBlockPositions);
+      !request_.is_bulk() && needs_token_ && chunk_.first_position >= model::kBlockPositions);
 }
 
 void RowGroup::PrepareStage() {
-  if (pass_.GetStage() == ForwardPass::Stage::kLinear) {
+  if (pass_.GetStage() == model::ForwardPass::Stage::kLinear) {
     const std::span<const int8_t> input = pass_.GetLinearInput();
-    input_ = ShareBytes(CopyBytes(ViewBytes(input)));
-    encoded_input_ = EncodeInputRows(input, input.size() / pass_.GetLinearRowCount());
-  } else if (pass_.GetStage() == ForwardPass::Stage::kDone) {
+    input_ = MakeSharedBytes(CopyBytes(ViewBytes(input)));
+    encoded_input_ = coding::EncodeInputRows(input, input.size() / pass_.GetLinearRowCount());
+  } else if (pass_.GetStage() == model::ForwardPass::Stage::kDone) {
     CachedSequence& sequence = *chunk_.session->sequence;
     if (sealed_row_count_ > 0) sequence.SealChunk(sealed_row_count_);
     if (needs_token_)
@@ -114,4 +115,4 @@ void RowGroup::PrepareStage() {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

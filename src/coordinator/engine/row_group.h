@@ -8,11 +8,11 @@
 #include "coordinator/engine/layer_attention.h"
 #include "coordinator/rounds/weight_round.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // What all lanes of an engine use. The references outlive them.
 struct LaneServices {
-  Model model;
+  model::Model model;
   TaskRunner& tasks;
   RoundRunner& runner;
   const WeightRoundFactory& weight_rounds;
@@ -61,7 +61,7 @@ class RowGroup {
   void TryStartAttention();
 
   // State kDone, with NeedsToken.
-  SampledToken TakeToken() { return std::move(token_); }
+  model::SampledToken TakeToken() { return std::move(token_); }
 
  private:
   // Prepares what the graph's next stage needs. Runs at the end of each task.
@@ -70,7 +70,7 @@ class RowGroup {
   const LaneServices& services_;
   std::function<void()> on_progress_;
   ThreadPool calling_thread_{1};
-  ForwardPass pass_;
+  model::ForwardPass pass_;
   LayerAttention attention_;
 
   LaneChunk chunk_;
@@ -86,7 +86,7 @@ class RowGroup {
   // Written by tasks.
   SharedBytes input_;
   Bytes encoded_input_;
-  SampledToken token_;
+  model::SampledToken token_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -7,17 +7,17 @@
 #include <vector>
 
 #include "coordinator/cache/cached_sequence.h"
-#include "coordinator/engine/generator.h"
 #include "coordinator/engine/slice_exchange.h"
+#include "coordinator/generator/generator.h"
 #include "model/sampling/token_sampler.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // A job on its owner.
 struct Session {
   enum class Lookup { kNotStarted, kActive, kDone };
 
-  Session(GenerationJob initial_job, const TextCodec& codec)
+  Session(InferenceJob initial_job, const model::TextCodec& codec)
       : job(std::move(initial_job)), sampler(codec, job.parameters, job.prompt_token_count) {}
 
   bool IsDecoding() const {
@@ -31,9 +31,9 @@ struct Session {
     return !IsDecoding() && sequence->GetTokens().size() > job.prompt_token_count;
   }
 
-  GenerationJob job;
-  RedundantCopies<GenerationJob> job_copies{job};
-  TokenSampler sampler;
+  InferenceJob job;
+  RedundantCopies<InferenceJob> job_copies{job};
+  model::TokenSampler sampler;
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
   bool is_stopped = false;
@@ -64,7 +64,7 @@ struct Session {
 };
 
 // Consecutive rows of a chunk that another coordinator computes.
-struct PeerSlice {
+struct RemoteSlice {
   uint32_t peer = 0;
   uint32_t row_count = 0;
 };
@@ -81,10 +81,10 @@ struct SessionChunk {
 
   std::shared_ptr<Session> session;
   uint32_t row_count = 0;
-  SampledToken token;  // After a pass in which the chunk reached the end of its sequence.
+  model::SampledToken token;  // After a pass in which the chunk reached the end of its sequence.
 
   // Only the first chunk of a pass can be spread over several coordinators.
-  std::vector<PeerSlice> peer_slices;  // On the owner; they precede its rows.
+  std::vector<RemoteSlice> peer_slices;  // On the owner; they precede its rows.
   std::shared_ptr<SliceExchange> exchange;
 };
 
@@ -95,4 +95,4 @@ struct LaneChunk {
   uint32_t row_count = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -7,7 +7,7 @@
 #include "coordinator/engine/integrity_monitor.h"
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // A waiting peer repeats its query on every tick.
@@ -15,21 +15,22 @@ constexpr uint32_t kAwaitedTicks = ConvertToTicks(std::chrono::milliseconds(500)
 
 }  // namespace
 
-SessionTable::SessionTable(BlockCache& cache, const DevicePool& devices, PeerLinks& peers,
+SessionTable::SessionTable(BlockCache& cache, const DevicePool& devices, CoordinatorLinks& peers,
                            const MemoryPlan& plan, std::function<void()> on_runnable)
     : cache_(cache),
       devices_(devices),
       peers_(peers),
       plan_(plan),
       on_runnable_(std::move(on_runnable)),
-      prefixes_(
-          cache, peers,
-          [this](const Digest& name, uint32_t index) { return AwaitBlockForPeer(name, index); }),
+      prefixes_(cache, peers,
+                [this](const Digest& name, uint32_t index) {
+                  return AwaitBlockForCoordinator(name, index);
+                }),
       standby_sender_(cache, peers),
       standby_store_(cache, peers, plan.session_capacity),
       tails_(cache, peers) {}
 
-void SessionTable::AddJob(GenerationJob job, const TextCodec& codec) {
+void SessionTable::AddJob(InferenceJob job, const model::TextCodec& codec) {
   RemoveJob(job.request_id);
   auto session = std::make_shared<Session>(std::move(job), codec);
   // A session that is taken over already has its memory, here and on the devices.
@@ -85,12 +86,13 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
     if (session->awaited_tick_count > 0) --session->awaited_tick_count;
   }
   UpdateStandbys();
-  cache_.SetLimits(GetOwnLimit(plan_.block_capacity, peers_.SumPeerLoads().reserved_block_count()),
-                   admitted_.size() + standby_store_.GetSessionCount() + tails_.GetTails().size() +
-                       other_open_block_count);
+  cache_.SetLimits(
+      GetOwnLimit(plan_.block_capacity, peers_.SumCoordinatorLoads().reserved_block_count()),
+      admitted_.size() + standby_store_.GetSessionCount() + tails_.GetTails().size() +
+          other_open_block_count);
 }
 
-bool SessionTable::TouchCachedPrompt(const GenerationJob& job) {
+bool SessionTable::TouchCachedPrompt(const InferenceJob& job) {
   CachedSequence sequence(cache_, job.tokens, job.cache_scope);
   sequence.AttachCachedBlocks();
   tails_.TouchTail(sequence);
@@ -106,14 +108,14 @@ SessionTable::SessionList SessionTable::FindRunnableSessions() {
   return runnable;
 }
 
-proto::PeerLoad SessionTable::GetLoad() const {
+proto::CoordinatorLoad SessionTable::GetLoad() const {
   uint32_t block_count = 0;
   uint32_t decoding_count = 0;
   for (const auto& session : admitted_) {
     block_count += CountReservedBlocks(session->job.GetMaxTotalTokenCount());
     decoding_count += session->IsDecoding() ? 1 : 0;
   }
-  proto::PeerLoad load;
+  proto::CoordinatorLoad load;
   load.set_reserved_block_count(block_count);
   load.set_session_count(admitted_.size());
   load.set_decoding_session_count(decoding_count);
@@ -144,10 +146,10 @@ std::set<std::string> SessionTable::ListStaleStandbyRequests() const {
 }
 
 bool SessionTable::IsStationPrefilling() const {
-  const auto has_prompt = [](const proto::PeerLoad& load) {
+  const auto has_prompt = [](const proto::CoordinatorLoad& load) {
     return load.session_count() > load.decoding_session_count();
   };
-  return has_prompt(GetLoad()) || has_prompt(peers_.SumPeerLoads());
+  return has_prompt(GetLoad()) || has_prompt(peers_.SumCoordinatorLoads());
 }
 
 std::shared_ptr<Session> SessionTable::FindSession(const std::string& request_id) const {
@@ -169,7 +171,7 @@ uint32_t SessionTable::GetOwnLimit(uint32_t capacity, uint32_t peer_usage) const
 // In the order of `waiting_`, so that a long session is never overtaken indefinitely.
 void SessionTable::AdmitWaitingSessions() {
   if (waiting_.empty()) return;
-  const proto::PeerLoad peer_load = peers_.SumPeerLoads();
+  const proto::CoordinatorLoad peer_load = peers_.SumCoordinatorLoads();
   const uint32_t block_limit = GetOwnLimit(plan_.block_capacity, peer_load.reserved_block_count());
   const uint32_t session_limit = GetOwnLimit(plan_.session_capacity, peer_load.session_count());
   uint32_t block_count = GetLoad().reserved_block_count();
@@ -189,7 +191,7 @@ void SessionTable::AdmitWaitingSessions() {
 
 void SessionTable::AdmitSession(std::shared_ptr<Session> session) {
   VerifyJob(*session, cache_.GetDamageCounter());
-  const GenerationJob& job = session->job;
+  const InferenceJob& job = session->job;
   session->sequence = std::make_shared<CachedSequence>(cache_, job.tokens, job.cache_scope);
   session->admission_prefill_count = prefill_count_;
   if (HasStartedAnswer(job)) session->furthest_position = job.tokens.size() - 1;
@@ -198,7 +200,7 @@ void SessionTable::AdmitSession(std::shared_ptr<Session> session) {
 }
 
 bool SessionTable::IsReadable(const CachedSequence& sequence) const {
-  const std::optional<SlotMask> common_slots = sequence.FindCommonSlots();
+  const std::optional<coding::SlotMask> common_slots = sequence.FindCommonSlots();
   return !common_slots || devices_.HasQuorum(*common_slots);
 }
 
@@ -249,7 +251,7 @@ bool SessionTable::AwaitLocalBlock(const Session& session) {
   return false;
 }
 
-BlockIntent SessionTable::AwaitBlockForPeer(const Digest& name, uint32_t index) {
+BlockIntent SessionTable::AwaitBlockForCoordinator(const Digest& name, uint32_t index) {
   if (!devices_.HasQuorum(devices_.GetReadySlots())) return BlockIntent::kNone;
   BlockIntent intent = BlockIntent::kNone;
   for (const auto& session : admitted_) {
@@ -263,4 +265,4 @@ BlockIntent SessionTable::AwaitBlockForPeer(const Digest& name, uint32_t index) 
   return intent;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -13,7 +13,7 @@
 #include "coordinator/cache/tail_store.h"
 #include "coordinator/engine/session.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // An owner's sessions: admits them within the memory plan, gives each the cached blocks that it can
 // reuse, and says which can run.
@@ -22,10 +22,10 @@ class SessionTable {
   using SessionList = std::vector<std::shared_ptr<Session>>;
 
   // `on_runnable` is called when a session has finished waiting for a peer.
-  SessionTable(BlockCache& cache, const DevicePool& devices, PeerLinks& peers,
+  SessionTable(BlockCache& cache, const DevicePool& devices, CoordinatorLinks& peers,
                const MemoryPlan& plan, std::function<void()> on_runnable);
 
-  void AddJob(GenerationJob job, const TextCodec& codec);
+  void AddJob(InferenceJob job, const model::TextCodec& codec);
   // A pass that includes the session keeps it alive, marked as stopped.
   void RemoveJob(const std::string& request_id);
   // As RemoveJob, for a session that has its last token. Keeps its tail for a follow-up.
@@ -37,7 +37,7 @@ class SessionTable {
 
   // Returns whether the cache has all reusable blocks of `job`, and marks them and its tail as
   // recently used.
-  bool TouchCachedPrompt(const GenerationJob& job);
+  bool TouchCachedPrompt(const InferenceJob& job);
 
   // Admits what fits, and returns the sessions outside a pass whose next rows can be computed.
   SessionList FindRunnableSessions();
@@ -46,7 +46,7 @@ class SessionTable {
   const StandbyStore& GetStandbyStore() const { return standby_store_; }
   const TailStore& GetTailStore() const { return tails_; }
   size_t GetWaitingCount() const { return waiting_.size(); }
-  proto::PeerLoad GetLoad() const;
+  proto::CoordinatorLoad GetLoad() const;
   std::vector<JobProgress> ListPrefillingJobs() const;
   std::set<std::string> ListStaleStandbyRequests() const;
   bool IsStationPrefilling() const;
@@ -63,11 +63,11 @@ class SessionTable {
   bool IsReadable(const CachedSequence& sequence) const;
   bool PrepareSession(const std::shared_ptr<Session>& session);
   bool AwaitLocalBlock(const Session& session);
-  BlockIntent AwaitBlockForPeer(const Digest& name, uint32_t index);
+  BlockIntent AwaitBlockForCoordinator(const Digest& name, uint32_t index);
 
   BlockCache& cache_;
   const DevicePool& devices_;
-  PeerLinks& peers_;
+  CoordinatorLinks& peers_;
   MemoryPlan plan_;
   std::function<void()> on_runnable_;
   PrefixExchange prefixes_;
@@ -79,4 +79,4 @@ class SessionTable {
   uint64_t prefill_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

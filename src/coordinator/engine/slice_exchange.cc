@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 SliceExchange::SliceExchange(const EventLoop& loop, std::shared_ptr<CachedSequence> sequence,
                              std::vector<uint32_t> boundaries, uint32_t own_index,
@@ -45,7 +45,8 @@ bool SliceExchange::StoreLayer(const proto::SliceLayer& header, ByteView bytes) 
 }
 
 SharedBytes SliceExchange::SerializeLayer(uint32_t index, uint32_t layer) const {
-  return ShareBytes(sequence_->SerializeLayer(layer, boundaries_[index], boundaries_[index + 1]));
+  return MakeSharedBytes(
+      sequence_->SerializeLayer(layer, boundaries_[index], boundaries_[index + 1]));
 }
 
 uint32_t SliceExchange::FindLaggingSlice() const {
@@ -67,4 +68,4 @@ Duration SliceExchange::GetWaitTime() const {
   return wait_start_time_ ? wait_time_ + (loop_.GetTime() - *wait_start_time_) : wait_time_;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -8,9 +8,9 @@
 
 #include "base/event_loop.h"
 #include "coordinator/cache/cached_sequence.h"
-#include "protocol/cache_peer.pb.h"
+#include "protocol/cache_exchange.pb.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // One coordinator's view of a chunk that several coordinators compute, each a slice of consecutive
 // rows. A slice can attend in a layer once the keys and values of all earlier slices have arrived
@@ -61,4 +61,4 @@ class SliceExchange {
   std::optional<TimePoint> wait_start_time_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 std::vector<uint32_t> DivideAmongCoordinators(std::span<const SliceCapacity> capacities,
                                               uint32_t max_row_count, uint32_t min_row_count) {
@@ -38,4 +38,4 @@ std::vector<uint32_t> DivideAmongCoordinators(std::span<const SliceCapacity> cap
   return row_counts;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

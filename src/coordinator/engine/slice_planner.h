@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // What one coordinator can contribute to a pass.
 struct SliceCapacity {
@@ -18,4 +18,4 @@ struct SliceCapacity {
 std::vector<uint32_t> DivideAmongCoordinators(std::span<const SliceCapacity> capacities,
                                               uint32_t max_row_count, uint32_t min_row_count);
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

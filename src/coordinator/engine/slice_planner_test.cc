@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 std::vector<uint32_t> DivideSliceRows(const std::vector<SliceCapacity>& capacities,
@@ -11,17 +11,17 @@ std::vector<uint32_t> DivideSliceRows(const std::vector<SliceCapacity>& capaciti
 }
 
 TEST(SlicePlannerTest, RowsAreProportionalToSpeedWithinEachLimit) {
-  EXPECT_THAT(DivideSliceRows({{128}, {128}, {128}}, 1000), testing::ElementsAre(128, 128, 128));
+  EXPECT_THAT(DivideSliceRows({{128}, {128}, {128}}, 1000), ::testing::ElementsAre(128, 128, 128));
   EXPECT_THAT(DivideSliceRows({{128}, {128, 0.5}, {128, 2}}, 1000),
-              testing::ElementsAre(64, 32, 128));
-  EXPECT_THAT(DivideSliceRows({{128}, {30, 0.5}}, 1000), testing::ElementsAre(60, 30));
+              ::testing::ElementsAre(64, 32, 128));
+  EXPECT_THAT(DivideSliceRows({{128}, {30, 0.5}}, 1000), ::testing::ElementsAre(60, 30));
 }
 
 TEST(SlicePlannerTest, ShortPromptIsDividedExactlyAndWithoutTheSlowestPeers) {
-  EXPECT_THAT(DivideSliceRows({{128}, {128}, {128}}, 100), testing::ElementsAre(33, 34, 33));
-  EXPECT_THAT(DivideSliceRows({{128}, {128, 0.9}, {128}}, 20), testing::ElementsAre(10, 0, 10));
-  EXPECT_THAT(DivideSliceRows({{128}, {128}, {128}}, 15), testing::ElementsAre(15, 0, 0));
+  EXPECT_THAT(DivideSliceRows({{128}, {128}, {128}}, 100), ::testing::ElementsAre(33, 34, 33));
+  EXPECT_THAT(DivideSliceRows({{128}, {128, 0.9}, {128}}, 20), ::testing::ElementsAre(10, 0, 10));
+  EXPECT_THAT(DivideSliceRows({{128}, {128}, {128}}, 15), ::testing::ElementsAre(15, 0, 0));
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -5,20 +5,20 @@
 #include "coordinator/rounds/tick.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // Longer than a pass that the owner computes alone.
 constexpr uint64_t kContextRetentionTicks = ConvertToTicks(std::chrono::seconds(10));
 
-bool IsValidSliceRequest(const proto::SliceRequest& request, const ModelConfig& config) {
+bool IsValidSliceRequest(const proto::SliceRequest& request, const model::ModelConfig& config) {
   const std::span boundaries(request.boundaries().data(), request.boundaries().size());
   const size_t index = request.slice_index();
   return index > 0 && index + 2 < boundaries.size() &&
-         boundaries[0] == boundaries[1] / kBlockPositions * kBlockPositions &&
+         boundaries[0] == boundaries[1] / model::kBlockPositions * model::kBlockPositions &&
          std::ranges::adjacent_find(boundaries.subspan(1), std::greater_equal()) ==
              boundaries.subspan(1).end() &&
-         boundaries[index + 1] - boundaries[index] <= kMaxRoundRows &&
+         boundaries[index + 1] - boundaries[index] <= protocol::kMaxRoundInputRows &&
          boundaries.back() == static_cast<uint32_t>(request.tokens_size()) &&
          boundaries.back() <= config.context_length &&
          std::ranges::all_of(request.tokens(),
@@ -28,8 +28,8 @@ bool IsValidSliceRequest(const proto::SliceRequest& request, const ModelConfig& 
 }  // namespace
 
 SliceServer::SliceServer(const EventLoop& loop, const LaneServices& services, uint32_t first_lane,
-                         LaneTuning tuning, PeerLinks& peers, IntegrityMonitor& integrity,
-                         TextCodec codec, std::function<uint32_t()> get_offered_row_count)
+                         LaneTuning tuning, CoordinatorLinks& peers, IntegrityMonitor& integrity,
+                         model::TextCodec codec, std::function<uint32_t()> get_offered_row_count)
     : loop_(loop),
       config_(services.model.GetConfig()),
       cache_(services.cache),
@@ -41,7 +41,7 @@ SliceServer::SliceServer(const EventLoop& loop, const LaneServices& services, ui
   peers_.AddObserver(*this);
 }
 
-void SliceServer::DescribeOffer(proto::PeerLoad& load) const {
+void SliceServer::DescribeOffer(proto::CoordinatorLoad& load) const {
   load.set_offered_row_count(get_offered_row_count_());
   load.set_offered_block_count(cache_.CountFreeResidentBlocks());
 }
@@ -55,8 +55,8 @@ uint32_t SliceServer::GetOpenBlockCount() const {
   return slice_ ? slice_->session->sequence->GetOpenBlockCount() : 0;
 }
 
-void SliceServer::OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,
-                                const SharedBytes& payload) {
+void SliceServer::OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                                       const SharedBytes& payload) {
   const auto is_current = [&](uint64_t pass_id) {
     return slice_ && slice_->owner == peer && slice_->request.pass_id() == pass_id;
   };
@@ -72,12 +72,12 @@ void SliceServer::OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& me
     if (!pipeline_.IsIdle()) pipeline_.AdvanceLanes();
   } else if (message.has_slice_end() && is_current(message.slice_end().pass_id())) {
     pipeline_.AbandonPass();
-    slice_->session->sequence->AttachPeerSealedBlocks();
+    slice_->session->sequence->AttachRemoteSealedBlocks();
     DropSlice();
   }
 }
 
-void SliceServer::OnPeerDisconnected(uint32_t peer) {
+void SliceServer::OnCoordinatorDisconnected(uint32_t peer) {
   if (slice_ && slice_->owner == peer) DropSlice();
 }
 
@@ -88,14 +88,14 @@ void SliceServer::StartSlice(uint32_t owner, const proto::SliceRequest& request)
   if (slice_ || get_offered_row_count_() == 0) {
     return SendRefusal(owner, request.pass_id(), proto::SliceRefusal::CAUSE_BUSY);
   }
-  const GenerationJob job{.request_id = fmt::format("of coordinator {}", owner),
-                          .tokens = {request.tokens().begin(), request.tokens().end()},
-                          .prompt_token_count = request.prompt_token_count()};
+  const InferenceJob job{.request_id = fmt::format("of coordinator {}", owner),
+                         .tokens = {request.tokens().begin(), request.tokens().end()},
+                         .prompt_token_count = request.prompt_token_count()};
   const auto session = std::make_shared<Session>(job, codec_);
   session->sequence = std::make_shared<CachedSequence>(cache_, job.tokens, request.cache_scope(),
                                                        BlockPin::Kind::kStandby);
   CachedSequence& sequence = *session->sequence;
-  const size_t block_count = request.boundaries(0) / kBlockPositions;
+  const size_t block_count = request.boundaries(0) / model::kBlockPositions;
   sequence.AttachCachedBlocks();
   sequence.TruncateBlocks(block_count);
   const std::vector<BlockPin>& blocks = sequence.GetBlocks();
@@ -131,7 +131,7 @@ bool SliceServer::HasRequestedDigest() const {
 
 void SliceServer::SendLayer(uint32_t layer) {
   const SliceExchange& exchange = *slice_->exchange;
-  proto::CachePeerMessage message;
+  proto::CacheExchangeMessage message;
   proto::SliceLayer& header = *message.mutable_computed_layer();
   header.set_pass_id(slice_->request.pass_id());
   header.set_slice_index(exchange.GetOwnIndex());
@@ -154,7 +154,7 @@ void SliceServer::FinishSlice(std::vector<SessionChunk> chunks, Session* failed_
 
 void SliceServer::SendRefusal(uint32_t owner, uint64_t pass_id, proto::SliceRefusal::Cause cause,
                               uint32_t resident_block_count) {
-  proto::CachePeerMessage message;
+  proto::CacheExchangeMessage message;
   proto::SliceRefusal& refusal = *message.mutable_slice_refusal();
   refusal.set_pass_id(pass_id);
   refusal.set_cause(cause);
@@ -184,4 +184,4 @@ void SliceServer::ReleaseContext() {
   for (const BlockPin& block : std::exchange(context_, {})) block->release_order = 0;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -5,24 +5,24 @@
 #include <memory>
 #include <optional>
 
-#include "coordinator/cache/peer_links.h"
+#include "coordinator/cache/coordinator_links.h"
 #include "coordinator/engine/integrity_monitor.h"
 #include "coordinator/engine/pass_pipeline.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Computes slices of other owners' prompts, one at a time. See PromptSpreader. It keeps nothing
 // between two slices but blocks in the cache.
-class SliceServer final : private PeerObserver {
+class SliceServer final : private CoordinatorObserver {
  public:
   // Uses tuning.max_lane_count lanes from `first_lane` on. `get_offered_row_count` returns the rows
   // that this coordinator's own work leaves to a slice. The references outlive this object.
   SliceServer(const EventLoop& loop, const LaneServices& services, uint32_t first_lane,
-              LaneTuning tuning, PeerLinks& peers, IntegrityMonitor& integrity, TextCodec codec,
-              std::function<uint32_t()> get_offered_row_count);
+              LaneTuning tuning, CoordinatorLinks& peers, IntegrityMonitor& integrity,
+              model::TextCodec codec, std::function<uint32_t()> get_offered_row_count);
 
   // Sets the fields of `load` from which owners plan their slices.
-  void DescribeOffer(proto::PeerLoad& load) const;
+  void DescribeOffer(proto::CoordinatorLoad& load) const;
   void HandleTick();
   // Returns null while there is no slice.
   const Session* GetSession() const { return slice_ ? slice_->session.get() : nullptr; }
@@ -38,9 +38,9 @@ class SliceServer final : private PeerObserver {
     std::shared_ptr<SliceExchange> exchange;
   };
 
-  void OnPeerMessage(uint32_t peer, const proto::CachePeerMessage& message,
-                     const SharedBytes& payload) override;
-  void OnPeerDisconnected(uint32_t peer) override;
+  void OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                            const SharedBytes& payload) override;
+  void OnCoordinatorDisconnected(uint32_t peer) override;
 
   void StartSlice(uint32_t owner, const proto::SliceRequest& request);
   bool HasRequestedDigest() const;
@@ -54,11 +54,11 @@ class SliceServer final : private PeerObserver {
   void ReleaseContext();
 
   const EventLoop& loop_;
-  const ModelConfig& config_;
+  const model::ModelConfig& config_;
   BlockCache& cache_;
-  PeerLinks& peers_;
+  CoordinatorLinks& peers_;
   IntegrityMonitor& integrity_;
-  TextCodec codec_;
+  model::TextCodec codec_;
   std::function<uint32_t()> get_offered_row_count_;
   std::optional<Slice> slice_;  // Until the owner ends its pass, which is after the own rows.
   PassPipeline pipeline_;
@@ -69,4 +69,4 @@ class SliceServer final : private PeerObserver {
   uint64_t computed_row_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,12 +2,12 @@
 
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kSystemPromptCheckTicks = ConvertToTicks(std::chrono::seconds(1));
 
-GenerationJob MakeSystemPromptJob(std::vector<TokenId> tokens) {
+InferenceJob MakeSystemPromptJob(std::vector<TokenId> tokens) {
   const auto token_count = static_cast<uint32_t>(tokens.size());
   return {.request_id = std::string(kSystemPromptRequestId),
           .tokens = std::move(tokens),
@@ -18,7 +18,7 @@ GenerationJob MakeSystemPromptJob(std::vector<TokenId> tokens) {
 }  // namespace
 
 SystemPromptWarmer::SystemPromptWarmer(std::vector<TokenId> tokens, const MemoryPlan& plan,
-                                       TextCodec codec, SessionTable& sessions)
+                                       model::TextCodec codec, SessionTable& sessions)
     : job_(MakeSystemPromptJob(std::move(tokens))),
       is_enabled_(!job_.tokens.empty() &&
                   plan.CheckSessionFits(job_.GetMaxTotalTokenCount()).IsOk()),
@@ -35,4 +35,4 @@ void SystemPromptWarmer::HandleTick() {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/engine/session_table.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // The request id of the warmer's job, whose token is discarded. No real id has a space.
 inline constexpr std::string_view kSystemPromptRequestId = "for the system prompt";
@@ -16,18 +16,18 @@ inline constexpr std::string_view kSystemPromptRequestId = "for the system promp
 class SystemPromptWarmer {
  public:
   // Does nothing if `tokens` is empty or exceeds `plan`. `sessions` outlives this object.
-  SystemPromptWarmer(std::vector<TokenId> tokens, const MemoryPlan& plan, TextCodec codec,
+  SystemPromptWarmer(std::vector<TokenId> tokens, const MemoryPlan& plan, model::TextCodec codec,
                      SessionTable& sessions);
 
   // Call only while a quorum of devices is ready.
   void HandleTick();
 
  private:
-  GenerationJob job_;
+  InferenceJob job_;
   bool is_enabled_;
-  TextCodec codec_;
+  model::TextCodec codec_;
   SessionTable& sessions_;
   uint64_t idle_tick_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

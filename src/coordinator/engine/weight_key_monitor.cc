@@ -4,7 +4,7 @@
 
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kOverdueTicks = ConvertToTicks(std::chrono::milliseconds(600));
@@ -20,7 +20,7 @@ void WeightKeyMonitor::HandleTick(uint64_t oldest_round_age) {
       [keys = keys_, load_keys = load_keys_, damage = damage_] {
         if (keys.IsIntact()) return;
         damage->ReportDamage(DamageKind::kCheckKeys, "the weight keys are loaded again");
-        const Result<WeightKeys> loaded = load_keys();
+        const Result<coding::WeightKeys> loaded = load_keys();
         if (loaded.IsOk()) {
           keys.ReplaceKeys(*loaded);
         } else {
@@ -33,4 +33,4 @@ void WeightKeyMonitor::HandleTick(uint64_t oldest_round_age) {
       }));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

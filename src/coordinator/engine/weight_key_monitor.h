@@ -7,16 +7,16 @@
 #include "base/memory_damage.h"
 #include "coding/freivalds.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Reads the weight keys from their file, or derives them. Runs on the loop's background thread.
-using WeightKeyLoader = std::function<Result<WeightKeys>()>;
+using WeightKeyLoader = std::function<Result<coding::WeightKeys>()>;
 
 // Replaces weight keys that a bit flip has damaged. Such keys reject every correct result, so they
 // are verified only while a round is overdue.
 class WeightKeyMonitor {
  public:
-  WeightKeyMonitor(EventLoop& loop, WeightKeys keys, WeightKeyLoader load_keys,
+  WeightKeyMonitor(EventLoop& loop, coding::WeightKeys keys, WeightKeyLoader load_keys,
                    std::shared_ptr<DamageCounter> damage)
       : loop_(loop),
         keys_(std::move(keys)),
@@ -28,7 +28,7 @@ class WeightKeyMonitor {
 
  private:
   EventLoop& loop_;
-  WeightKeys keys_;
+  coding::WeightKeys keys_;
   WeightKeyLoader load_keys_;
   std::shared_ptr<DamageCounter> damage_;
   uint64_t remaining_ticks_ = 0;  // Until the next verification may start.
@@ -36,4 +36,4 @@ class WeightKeyMonitor {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

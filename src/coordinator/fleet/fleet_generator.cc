@@ -8,7 +8,7 @@
 #include "base/backoff.h"
 #include "coordinator/fleet/job_messages.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using std::chrono::seconds;
@@ -44,7 +44,7 @@ FleetGenerator::FleetGenerator(FleetOptions options, EventLoop& loop, Transport&
   transport_.SetHandler(*this);
 }
 
-void FleetGenerator::SetModel(const Digest& model_digest, TextCodec codec,
+void FleetGenerator::SetModel(const Digest& model_digest, model::TextCodec codec,
                               uint64_t max_session_token_count) {
   options_.model_digest = model_digest;
   options_.codec = std::move(codec);
@@ -127,10 +127,10 @@ std::vector<std::optional<uint32_t>> FleetGenerator::ChoosePeers(
                        peer.offer->max_total_token_count(), &peer.prompts});
     peer_index_by_target.emplace_back(index);
   }
-  std::vector<const GenerationJob*> generation_jobs;
-  for (const OwnJob& own : jobs) generation_jobs.push_back(&own.job);
+  std::vector<const InferenceJob*> inference_jobs;
+  for (const OwnJob& own : jobs) inference_jobs.push_back(&own.job);
   std::vector<std::optional<uint32_t>> peer_indexes;
-  for (const std::optional<size_t> target : PlanPlacement(generation_jobs, targets)) {
+  for (const std::optional<size_t> target : PlanPlacement(inference_jobs, targets)) {
     peer_indexes.push_back(target ? peer_index_by_target[*target] : std::nullopt);
   }
   return peer_indexes;
@@ -178,7 +178,7 @@ void FleetGenerator::MoveJobsFromEngine() {
   }
 }
 
-void FleetGenerator::StartJob(GenerationJob job) {
+void FleetGenerator::StartJob(InferenceJob job) {
   StopJob(job.request_id);
   // After a failover, the engine probably has the answer's cache state as its standby.
   const bool is_taken_over = job.tokens.size() > job.prompt_token_count;
@@ -219,9 +219,9 @@ void FleetGenerator::SetSlotRecords(std::vector<SlotRecord> records) {
 }
 
 bool FleetGenerator::AppendToken(OwnJob& own, const GeneratedToken& token) {
-  GenerationJob& job = own.job;
+  InferenceJob& job = own.job;
   if (token.answer_index != job.tokens.size() - job.prompt_token_count) return false;
-  own.job_copies.ApplyChange(job, [&](GenerationJob& copy) { copy.tokens.push_back(token.token); });
+  own.job_copies.ApplyChange(job, [&](InferenceJob& copy) { copy.tokens.push_back(token.token); });
   own.prefill_token_count = 0;
   if (token.finish_reason) jobs_.erase(token.request_id);
   return true;
@@ -392,4 +392,4 @@ void FleetGenerator::OnDisconnected(uint32_t peer_index) {
   if (peer_index < peers_.size()) DropPeer(peer_index);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

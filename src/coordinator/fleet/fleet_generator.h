@@ -8,12 +8,12 @@
 #include "base/event_loop.h"
 #include "base/redundant_copies.h"
 #include "base/transport.h"
-#include "coordinator/engine/generator.h"
 #include "coordinator/fleet/fleet_options.h"
 #include "coordinator/fleet/job_host.h"
 #include "coordinator/fleet/job_placement.h"
+#include "coordinator/generator/generator.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Stands between the request log and the engine, and runs each job either on the engine or at a
 // peer station. Answers are bit-exact, so a job whose peer fails restarts elsewhere from its last
@@ -34,9 +34,10 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   // Call when the engine ends. The jobs of peers return to them.
   void ClearModel();
   // Call when an engine has started.
-  void SetModel(const Digest& model_digest, TextCodec codec, uint64_t max_session_token_count);
+  void SetModel(const Digest& model_digest, model::TextCodec codec,
+                uint64_t max_session_token_count);
 
-  void StartJob(GenerationJob job) override;
+  void StartJob(InferenceJob job) override;
   void StopJob(std::string request_id) override;
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;
   void SetSlotRecords(std::vector<SlotRecord> records) override;
@@ -48,8 +49,8 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
 
  private:
   struct OwnJob {
-    GenerationJob job;  // With every token received so far.
-    RedundantCopies<GenerationJob> job_copies{job};
+    InferenceJob job;  // With every token received so far.
+    RedundantCopies<InferenceJob> job_copies{job};
     std::optional<uint32_t> standby_id;
     std::optional<uint32_t> peer_index;  // nullopt on the engine.
     TimePoint progress_time;             // Of its placement, or its last token from a peer.
@@ -117,4 +118,4 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include "coordinator/log/log_fixture.h"
-#include "testing/simulation/recording_handler.h"
+#include "coordinator/control/log/log_fixture.h"
+#include "testing/fakes/recording_handler.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using std::chrono::milliseconds;
@@ -22,7 +22,7 @@ class AnswerRecorder final : public GeneratorListener {
   void OnTokens(std::vector<GeneratedToken> tokens) override {
     for (const GeneratedToken& token : tokens) {
       EXPECT_EQ(token.answer_index, answers[token.request_id].size());
-      EXPECT_THAT(token.logprobs, ElementsAre(TokenLogprob{token.token, -1}));
+      EXPECT_THAT(token.logprobs, ElementsAre(model::TokenLogprob{token.token, -1}));
       answers[token.request_id].push_back(token.token);
     }
   }
@@ -129,15 +129,15 @@ class FleetGeneratorTest : public ::testing::Test {
     scheduler_.RunFor(milliseconds(100));
   }
 
-  Scheduler scheduler_{1};
-  SimulatedNetwork network_{scheduler_, {.delay = {milliseconds(39), milliseconds(41)}}};
+  testing::Scheduler scheduler_{1};
+  testing::SimulatedNetwork network_{scheduler_, {.delay = {milliseconds(39), milliseconds(41)}}};
   FleetOptions options_{.peer_names = {"a", "b", "c", "d"},
                         .codec = GetFakeCodec(),
                         .max_session_token_count = 4000,
                         .min_local_job_count = 2};
-  std::deque<SimulatedLoop> loops_;
+  std::deque<testing::SimulatedLoop> loops_;
   std::array<std::optional<Station>, kStationCount> stations_;
-  RecordingHandler script_handler_;
+  testing::RecordingHandler script_handler_;
   std::unique_ptr<Transport> script_;
   uint32_t job_count_ = 0;
 };
@@ -291,7 +291,7 @@ TEST_F(FleetGeneratorTest, HostDeclinesInvalidJobs) {
   job.set_model_digest(std::string(ViewText(options_.model_digest)));
   job.add_tokens(1);
   job.set_prompt_token_count(1);
-  job.set_parameters(EncodeGenerationParameters({.max_token_count = 999}));
+  job.set_parameters(model::EncodeInferenceParameters({.max_token_count = 999}));
   std::vector<proto::FleetMessage> invalid(8, valid);
   invalid[0].mutable_start_job()->set_model_digest(std::string(32, 'x'));
   invalid[1].mutable_start_job()->add_tokens(options_.codec.GetVocabularySize());
@@ -299,8 +299,8 @@ TEST_F(FleetGeneratorTest, HostDeclinesInvalidJobs) {
   invalid[3].mutable_start_job()->set_prompt_token_count(2);
   invalid[4].mutable_start_job()->clear_parameters();
   invalid[5].mutable_start_job()->set_parameters(
-      EncodeGenerationParameters({.max_token_count = UINT32_MAX}));
-  invalid[6].mutable_start_job()->set_parameters(EncodeGenerationParameters(
+      model::EncodeInferenceParameters({.max_token_count = UINT32_MAX}));
+  invalid[6].mutable_start_job()->set_parameters(model::EncodeInferenceParameters(
       {.max_token_count = 999, .sampling = {.temperature = UINT32_MAX}}));
   // Field 2047 stands for a parameter of a later version.
   invalid[7].mutable_start_job()->mutable_parameters()->append("\xf8\x7f\x01");
@@ -346,4 +346,4 @@ TEST_F(FleetGeneratorTest, RandomFaultsChangeNoAnswer) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

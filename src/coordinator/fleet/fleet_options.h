@@ -9,8 +9,9 @@
 #include "base/digest.h"
 #include "base/memory_damage.h"
 #include "model/text/text_codec.h"
+#include "station/defaults/config_defaults.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 struct FleetOptions {
   // The limit of a hosted job's prompt and answer together.
@@ -24,14 +25,14 @@ struct FleetOptions {
   uint32_t first_peer_index = 0;
 
   Digest model_digest{};
-  TextCodec codec;
+  model::TextCodec codec;
   uint64_t max_session_token_count = 0;  // The memory plan's limit.
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
 
   // While it can generate, a coordinator delegates nothing until it runs this many jobs.
-  uint32_t min_local_job_count = 1;
+  uint32_t min_local_job_count = station::kDefaultMinLocalJobCount;
   // A coordinator accepts a peer's job only while it runs fewer jobs than this; 0 accepts none.
-  uint32_t max_hosting_job_count = 16;
+  uint32_t max_hosting_job_count = station::kDefaultMaxHostingJobCount;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

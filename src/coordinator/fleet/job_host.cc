@@ -5,20 +5,21 @@
 
 #include "model/sampling/token_sampler.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 uint32_t JobHost::CountJobs(uint32_t peer_index) const {
   return std::count_if(jobs_.begin(), jobs_.end(),
                        [&](const auto& entry) { return entry.second.peer_index == peer_index; });
 }
 
-std::optional<GenerationJob> JobHost::ReadJob(const proto::FleetJob& message) const {
-  const TextCodec& codec = options_.codec;
-  Result<GenerationParameters> parameters = DecodeGenerationParameters(message.parameters());
-  if (!parameters.IsOk() || !CheckGenerationParameters(codec, *parameters).IsOk()) return {};
-  GenerationJob job{.tokens = {message.tokens().begin(), message.tokens().end()},
-                    .prompt_token_count = message.prompt_token_count(),
-                    .parameters = *std::move(parameters)};
+std::optional<InferenceJob> JobHost::ReadJob(const proto::FleetJob& message) const {
+  const model::TextCodec& codec = options_.codec;
+  Result<model::InferenceParameters> parameters =
+      model::DecodeInferenceParameters(message.parameters());
+  if (!parameters.IsOk() || !model::CheckInferenceParameters(codec, *parameters).IsOk()) return {};
+  InferenceJob job{.tokens = {message.tokens().begin(), message.tokens().end()},
+                   .prompt_token_count = message.prompt_token_count(),
+                   .parameters = *std::move(parameters)};
   const bool is_valid = ReadDigest(message.model_digest()) == options_.model_digest &&
                         job.prompt_token_count >= 1 &&
                         job.prompt_token_count <= job.tokens.size() &&
@@ -29,7 +30,7 @@ std::optional<GenerationJob> JobHost::ReadJob(const proto::FleetJob& message) co
 }
 
 void JobHost::StartJob(uint32_t peer_index, const proto::FleetJob& message, bool has_room) {
-  std::optional<GenerationJob> job = has_room ? ReadJob(message) : std::nullopt;
+  std::optional<InferenceJob> job = has_room ? ReadJob(message) : std::nullopt;
   if (!job) return SendReturn(peer_index, message.job_id());
   // A restarted peer reuses job ids, and must not get the late tokens of its earlier jobs.
   job->request_id = fmt::format("hosted-{}", ++started_job_count_);
@@ -77,7 +78,7 @@ void JobHost::ForwardTokens(const std::vector<GeneratedToken>& tokens) {
     entry.set_answer_index(token.answer_index);
     entry.set_token(token.token);
     entry.set_cached_prompt_token_count(token.cached_prompt_token_count);
-    for (const TokenLogprob& logprob : token.logprobs) {
+    for (const model::TokenLogprob& logprob : token.logprobs) {
       entry.add_logprob_tokens(logprob.token);
       entry.add_logprobs(logprob.logprob);
     }
@@ -88,4 +89,4 @@ void JobHost::ForwardTokens(const std::vector<GeneratedToken>& tokens) {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -5,11 +5,11 @@
 #include <vector>
 
 #include "base/transport.h"
-#include "coordinator/engine/generator.h"
 #include "coordinator/fleet/fleet.pb.h"
 #include "coordinator/fleet/fleet_options.h"
+#include "coordinator/generator/generator.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Runs other stations' jobs on this coordinator's engine. It keeps no log of them, and never passes
 // one on: the home station can restart a job anywhere from its own log.
@@ -36,7 +36,7 @@ class JobHost {
   };
 
   // Returns nullopt if the job is invalid, or has a parameter that this version lacks.
-  std::optional<GenerationJob> ReadJob(const proto::FleetJob& message) const;
+  std::optional<InferenceJob> ReadJob(const proto::FleetJob& message) const;
   void SendReturn(uint32_t peer_index, uint64_t job_id);
 
   const FleetOptions& options_;
@@ -46,4 +46,4 @@ class JobHost {
   uint64_t started_job_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

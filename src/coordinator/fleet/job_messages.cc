@@ -4,9 +4,9 @@
 
 #include "model/sampling/stop_rule.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
-proto::FleetMessage MakeStartMessage(const GenerationJob& job, uint64_t job_id,
+proto::FleetMessage MakeStartMessage(const InferenceJob& job, uint64_t job_id,
                                      const Digest& model_digest) {
   proto::FleetMessage message;
   proto::FleetJob& start = *message.mutable_start_job();
@@ -14,12 +14,12 @@ proto::FleetMessage MakeStartMessage(const GenerationJob& job, uint64_t job_id,
   start.set_model_digest(std::string(ViewText(model_digest)));
   start.mutable_tokens()->Add(job.tokens.begin(), job.tokens.end());
   start.set_prompt_token_count(job.prompt_token_count);
-  start.set_parameters(EncodeGenerationParameters(job.parameters));
+  start.set_parameters(model::EncodeInferenceParameters(job.parameters));
   start.set_cache_scope(std::string(ViewText(ComputeDigest(ViewBytes(job.cache_scope)))));
   return message;
 }
 
-std::optional<GeneratedToken> ReadPeerToken(const TextCodec& codec, const GenerationJob& job,
+std::optional<GeneratedToken> ReadPeerToken(const model::TextCodec& codec, const InferenceJob& job,
                                             const proto::FleetTokens::Token& entry) {
   const auto logprob_count = static_cast<int>(job.parameters.GetLogprobCount());
   if (entry.token() >= codec.GetVocabularySize() || entry.logprobs_size() != logprob_count ||
@@ -31,7 +31,7 @@ std::optional<GeneratedToken> ReadPeerToken(const TextCodec& codec, const Genera
                        .token = entry.token(),
                        .cached_prompt_token_count =
                            std::min(entry.cached_prompt_token_count(), job.prompt_token_count),
-                       .finish_reason = FindFinishReason(
+                       .finish_reason = model::FindFinishReason(
                            codec, job.parameters,
                            std::span(job.tokens).subspan(job.prompt_token_count), entry.token())};
   for (int index = 0; index < logprob_count; ++index) {
@@ -40,4 +40,4 @@ std::optional<GeneratedToken> ReadPeerToken(const TextCodec& codec, const Genera
   return token;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -3,19 +3,19 @@
 #include <optional>
 
 #include "base/digest.h"
-#include "coordinator/engine/generator.h"
 #include "coordinator/fleet/fleet.pb.h"
+#include "coordinator/generator/generator.h"
 #include "model/text/text_codec.h"
 
 // The home station's side of a delegated job's messages.
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
-proto::FleetMessage MakeStartMessage(const GenerationJob& job, uint64_t job_id,
+proto::FleetMessage MakeStartMessage(const InferenceJob& job, uint64_t job_id,
                                      const Digest& model_digest);
 
 // Returns nullopt if no answer to `job` can have `entry` as its next token.
-std::optional<GeneratedToken> ReadPeerToken(const TextCodec& codec, const GenerationJob& job,
+std::optional<GeneratedToken> ReadPeerToken(const model::TextCodec& codec, const InferenceJob& job,
                                             const proto::FleetTokens::Token& entry);
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

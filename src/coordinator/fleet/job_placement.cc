@@ -8,7 +8,7 @@
 
 #include "model/kv_block.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr size_t kMaxHistoryPromptCount = 64;
@@ -18,10 +18,10 @@ using Placement = std::vector<std::optional<size_t>>;
 // Bin packing: each job goes where it adds the fewest tokens, within a limit per target.
 class PlacementPlanner {
  public:
-  PlacementPlanner(std::span<const GenerationJob* const> jobs,
+  PlacementPlanner(std::span<const InferenceJob* const> jobs,
                    std::span<const PlacementTarget> targets)
       : jobs_(jobs), targets_(targets), job_order_(jobs.size()) {
-    for (const GenerationJob* job : jobs) prompts_.emplace_back(job->tokens);
+    for (const InferenceJob* job : jobs) prompts_.emplace_back(job->tokens);
     for (const PlacementTarget& target : targets) {
       TargetLoad& load = initial_loads_.emplace_back(TargetLoad{target.pending_token_count});
       for (size_t job = 0; job < jobs.size(); ++job) {
@@ -112,7 +112,7 @@ class PlacementPlanner {
     }
   }
 
-  std::span<const GenerationJob* const> jobs_;
+  std::span<const InferenceJob* const> jobs_;
   std::span<const PlacementTarget> targets_;
   std::vector<size_t> job_order_;
   std::vector<PromptHashes> prompts_;      // By job.
@@ -122,7 +122,7 @@ class PlacementPlanner {
 
 }  // namespace
 
-uint32_t EstimateAnswerTokenCount(const GenerationJob& job) {
+uint32_t EstimateAnswerTokenCount(const InferenceJob& job) {
   return std::min<size_t>(job.GetMaxTotalTokenCount() - job.tokens.size(),
                           kExpectedAnswerTokenCount);
 }
@@ -132,13 +132,13 @@ void PromptHistory::AddPrompt(PromptHashes prompt) {
   if (prompts_.size() > kMaxHistoryPromptCount) prompts_.erase(prompts_.begin());
 }
 
-std::vector<std::optional<size_t>> PlanPlacement(std::span<const GenerationJob* const> jobs,
+std::vector<std::optional<size_t>> PlanPlacement(std::span<const InferenceJob* const> jobs,
                                                  std::span<const PlacementTarget> targets) {
   const PlacementPlanner planner(jobs, targets);
   // Success is not monotonic in the limit, so a binary search could miss the lowest one.
-  for (uint64_t token_limit = kBlockPositions;; token_limit += token_limit / 32) {
+  for (uint64_t token_limit = model::kBlockPositions;; token_limit += token_limit / 32) {
     if (std::optional<Placement> placement = planner.PackJobs(token_limit)) return *placement;
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

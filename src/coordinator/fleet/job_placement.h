@@ -5,13 +5,13 @@
 #include <span>
 #include <vector>
 
-#include "coordinator/engine/generator.h"
-#include "coordinator/engine/prompt_hashes.h"
+#include "coordinator/generator/generator.h"
+#include "coordinator/generator/prompt_hashes.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Counts at most kExpectedAnswerTokenCount, which is also the estimate for another station's job.
-uint32_t EstimateAnswerTokenCount(const GenerationJob& job);
+uint32_t EstimateAnswerTokenCount(const InferenceJob& job);
 
 // The recent prompts of one coordinator, whose cache blocks its station probably still has.
 class PromptHistory {
@@ -36,7 +36,7 @@ struct PlacementTarget {
 // minimizes the largest pending token count, and counts a shared prefix once per target. Jobs with
 // one prefix therefore stay together only while that costs less than computing it again. The first
 // of equally good targets wins.
-std::vector<std::optional<size_t>> PlanPlacement(std::span<const GenerationJob* const> jobs,
+std::vector<std::optional<size_t>> PlanPlacement(std::span<const InferenceJob* const> jobs,
                                                  std::span<const PlacementTarget> targets);
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

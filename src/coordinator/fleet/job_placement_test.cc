@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using ::testing::AnyOf;
@@ -26,8 +26,8 @@ class JobPlacementTest : public ::testing::Test {
     }
   }
   std::vector<std::optional<size_t>> PlanJobs() const {
-    std::vector<const GenerationJob*> jobs;
-    for (const GenerationJob& job : jobs_) jobs.push_back(&job);
+    std::vector<const InferenceJob*> jobs;
+    for (const InferenceJob& job : jobs_) jobs.push_back(&job);
     return PlanPlacement(jobs, targets_);
   }
   std::vector<int> CountJobsByTarget() const {
@@ -36,7 +36,7 @@ class JobPlacementTest : public ::testing::Test {
     return counts;
   }
 
-  std::vector<GenerationJob> jobs_;
+  std::vector<InferenceJob> jobs_;
   std::deque<PromptHistory> histories_;
   std::vector<PlacementTarget> targets_;
 };
@@ -79,4 +79,4 @@ TEST_F(JobPlacementTest, JobWithoutRoomGetsNoTarget) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

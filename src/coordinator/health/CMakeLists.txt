@@ -1,1 +1,3 @@
-codedlm_add_module(health DEPENDS codedlm_coding codedlm_log TEST_DEPENDS codedlm_simulation)
+codedlm_add_module(health
+  DEPENDS codedlm_coding codedlm_state codedlm_store
+  TEST_DEPENDS codedlm_fakes)

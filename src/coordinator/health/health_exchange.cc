@@ -4,7 +4,7 @@
 #include <tuple>
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr Duration kSummaryInterval = std::chrono::seconds(5);
@@ -96,4 +96,4 @@ std::vector<FleetMember> HealthExchange::ListMembers() const {
   return members;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

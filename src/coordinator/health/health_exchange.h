@@ -9,7 +9,7 @@
 #include "base/transport.h"
 #include "coordinator/health/health_summary.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Sends this station's health to the peer stations, and keeps theirs. A coordinator is connected to
 // only one coordinator of each peer, so it forwards what it receives to the others of its station.
@@ -61,4 +61,4 @@ class HealthExchange {
   PeriodicTimer timer_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

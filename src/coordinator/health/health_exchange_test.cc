@@ -4,16 +4,17 @@
 
 #include <deque>
 
-#include "testing/simulation/simulated_network.h"
+#include "testing/fakes/simulated_network.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using std::chrono::seconds;
 
 // One coordinator of the station "north" (index 0) or "south" (index 1).
 struct ExchangeNode {
-  ExchangeNode(Scheduler& scheduler, SimulatedNetwork& network, uint32_t station_index, uint32_t id)
+  ExchangeNode(testing::Scheduler& scheduler, testing::SimulatedNetwork& network,
+               uint32_t station_index, uint32_t id)
       : loop(scheduler, 3 * station_index + id),
         station_name(std::exchange(peer_names[station_index], "")),
         coordinators(network.CreateTransport(loop, {station_name, station_name, {id}})),
@@ -23,7 +24,7 @@ struct ExchangeNode {
     exchange.ConnectPeers(*peers, station_name, peer_names);
   }
 
-  SimulatedLoop loop;
+  testing::SimulatedLoop loop;
   std::vector<std::string> peer_names = {"north", "south"};
   std::string station_name;
   proto::HealthSummary summary;
@@ -32,7 +33,7 @@ struct ExchangeNode {
   HealthExchange exchange;
 };
 
-class HealthExchangeTest : public testing::Test {
+class HealthExchangeTest : public ::testing::Test {
  protected:
   HealthExchangeTest() {
     for (uint32_t node = 0; node < 6; ++node) {
@@ -46,8 +47,8 @@ class HealthExchangeTest : public testing::Test {
     return nodes_[0].exchange.ListMembers().at(1);
   }
 
-  Scheduler scheduler_{1};
-  SimulatedNetwork network_{scheduler_};
+  testing::Scheduler scheduler_{1};
+  testing::SimulatedNetwork network_{scheduler_};
   std::deque<ExchangeNode> nodes_;
 };
 
@@ -77,4 +78,4 @@ TEST_F(HealthExchangeTest, MajorityOverridesAnIsolatedCoordinator) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 proto::HealthSummary MakeHealthSummary(const StationStatus& status, const StationHealth& health) {
   proto::HealthSummary summary;
@@ -41,4 +41,4 @@ StationHealth ReadStationHealth(const proto::HealthSummary& summary) {
   return health;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

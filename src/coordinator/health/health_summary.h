@@ -3,7 +3,7 @@
 #include "coordinator/health/health_summary.pb.h"
 #include "coordinator/health/station_health.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Leaves station_name, model_name and url empty.
 proto::HealthSummary MakeHealthSummary(const StationStatus& status, const StationHealth& health);
@@ -19,4 +19,4 @@ struct FleetMember {
   proto::HealthSummary summary;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

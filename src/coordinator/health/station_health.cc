@@ -4,7 +4,7 @@
 
 #include "store/key_value_store.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // The store refuses new requests below this, so the disk counts as full.
@@ -105,12 +105,12 @@ void CheckRoundTrips(const StationStatus& status, StationHealth& health) {
 }
 
 // A device that lacks only cache blocks serves weight rounds, and its blocks can be recomputed.
-int32_t ComputeDeviceMargin(const StationStatus& status, const Code& code) {
+int32_t ComputeDeviceMargin(const StationStatus& status, const coding::Code& code) {
   int32_t serving_count = 0;
-  SlotMask excluded_slots = 0;
+  coding::SlotMask excluded_slots = 0;
   for (uint32_t slot = 0; slot < status.devices.size(); ++slot) {
     const DeviceReport& device = status.devices[slot];
-    if (device.state == DeviceState::kExcluded) excluded_slots |= MakeSlotMask(slot);
+    if (device.state == DeviceState::kExcluded) excluded_slots |= coding::MakeSlotMask(slot);
     if (device.state == DeviceState::kReady || (device.state == DeviceState::kRebuilding &&
                                                 device.loaded_shard_count == status.shard_count)) {
       ++serving_count;
@@ -121,7 +121,7 @@ int32_t ComputeDeviceMargin(const StationStatus& status, const Code& code) {
 
 uint32_t CountWorkingVoters(const StationStatus& status) {
   uint32_t count = 0;
-  for (uint32_t id = 0; id < GetVoterCount(status.coordinators.size()); ++id) {
+  for (uint32_t id = 0; id < store::GetVoterCount(status.coordinators.size()); ++id) {
     const CoordinatorState state = status.coordinators[id].state;
     if (state != CoordinatorState::kUnavailable && state != CoordinatorState::kRecovering) ++count;
   }
@@ -129,9 +129,9 @@ uint32_t CountWorkingVoters(const StationStatus& status) {
 }
 
 // Returns why the station cannot acknowledge a new request; empty if it can.
-std::string FindRefusalReason(const StationStatus& status, const Code& code) {
+std::string FindRefusalReason(const StationStatus& status, const coding::Code& code) {
   if (!status.space_error.empty()) return status.space_error;
-  if (CountWorkingVoters(status) == GetVoterCount(status.coordinators.size())) return {};
+  if (CountWorkingVoters(status) == store::GetVoterCount(status.coordinators.size())) return {};
   // An excluded device is still a witness.
   const auto witness_count = std::ranges::count_if(status.devices, [](const DeviceReport& device) {
     return device.silence_time && device.silence_time < kMaxWitnessSilence;
@@ -180,8 +180,8 @@ void CheckNodes(const StationStatus& status, const std::string& station_reason,
 
 }  // namespace
 
-StationHealth AssessHealth(const StationStatus& status, const Code& code) {
-  const uint32_t majority_count = GetVoterCount(status.coordinators.size()) / 2 + 1;
+StationHealth AssessHealth(const StationStatus& status, const coding::Code& code) {
+  const uint32_t majority_count = store::GetVoterCount(status.coordinators.size()) / 2 + 1;
   StationHealth health{
       .device_margin = ComputeDeviceMargin(status, code),
       .coordinator_margin = static_cast<int32_t>(CountWorkingVoters(status) - majority_count)};
@@ -211,4 +211,4 @@ StationHealth AssessHealth(const StationStatus& status, const Code& code) {
   return health;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

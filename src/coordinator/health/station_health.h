@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "coding/code.h"
-#include "coordinator/log/records.h"
+#include "coordinator/control/state/records.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 enum class HealthLevel { kOk, kDegraded, kPaused };
 
@@ -33,6 +33,6 @@ struct StationHealth {
   int32_t coordinator_margin = 0;
 };
 
-StationHealth AssessHealth(const StationStatus& status, const Code& code);
+StationHealth AssessHealth(const StationStatus& status, const coding::Code& code);
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

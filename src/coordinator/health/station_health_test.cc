@@ -2,18 +2,18 @@
 
 #include <gmock/gmock.h>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using std::chrono::milliseconds;
 
-class StationHealthTest : public testing::Test {
+class StationHealthTest : public ::testing::Test {
  protected:
   void SetDeviceStates(uint32_t first_slot, uint32_t count, DeviceState state) {
     std::fill_n(status_.devices.begin() + first_slot, count, DeviceReport{.state = state});
   }
 
-  StationHealth GetHealth() const { return AssessHealth(status_, *Code::Create(14, 8, 2)); }
+  StationHealth GetHealth() const { return AssessHealth(status_, *coding::Code::Create(14, 8, 2)); }
 
   // Each of `expected_reasons` is a code, a colon and a node.
   void ExpectHealth(HealthLevel expected_level, const std::vector<std::string>& expected_reasons) {
@@ -100,4 +100,4 @@ TEST_F(StationHealthTest, DelegatingStationNeedsAllVotersOrEnoughWitnesses) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -1,1 +1,1 @@
-codedlm_add_module(models DEPENDS codedlm_log codedlm_model TEST_DEPENDS codedlm_simulation)
+codedlm_add_module(models DEPENDS codedlm_log codedlm_model codedlm_state codedlm_text)

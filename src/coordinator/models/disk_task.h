@@ -6,7 +6,7 @@
 
 #include "base/task_runner.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Runs `work` on the one worker of `disk`, and then `on_done` with its result on the loop.
 template <typename Work, typename Callback>
@@ -17,4 +17,4 @@ void RunDiskTask(TaskRunner& disk, Work work, Callback on_done) {
                                            on_done)]() mutable { on_done(std::move(**result)); }});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -7,13 +7,13 @@
 #include "base/digest.h"
 #include "model/text/text_codec.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // What the API needs of a model.
 struct ServedModel {
   std::string name;
   Digest digest{};
-  TextCodec codec;
+  model::TextCodec codec;
   // Returns an error, with the numbers, if a session of `token_count` tokens (the prompt and the
   // longest answer) can never fit in memory. May be empty for a former model.
   std::function<Status(uint32_t token_count)> check_memory_fit;
@@ -31,4 +31,4 @@ class ModelCatalog {
   virtual SharedModel FindModel(const Digest& digest) const = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

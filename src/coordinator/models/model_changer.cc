@@ -6,7 +6,7 @@
 
 #include "coordinator/models/disk_task.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr Duration kChangerTickInterval = std::chrono::milliseconds(100);
@@ -90,7 +90,7 @@ void ModelChanger::InstallModel(const Digest& digest, RequestLog::StatusCallback
 
 std::vector<proto::ModelProgress> ModelChanger::ListProgress(const StationStatus& status) const {
   std::vector<proto::ModelProgress> progress(status.coordinators.size());
-  for (const auto& [id, peer] : exchange_.GetPeerProgress()) progress.at(id) = peer;
+  for (const auto& [id, peer] : exchange_.GetCoordinatorProgress()) progress.at(id) = peer;
   progress.at(status.coordinator_id) = preparer_.GetProgress();
   return progress;
 }
@@ -201,4 +201,4 @@ void ModelChanger::DeleteUnusedModels() {
        .on_done = [] {}});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -3,10 +3,10 @@
 #include <map>
 #include <vector>
 
-#include "coordinator/log/request_log.h"
+#include "coordinator/control/log/request_log.h"
 #include "coordinator/models/model_exchange.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Makes this coordinator follow the station's MaintenanceRecord, and advances that record:
 //
@@ -66,4 +66,4 @@ class ModelChanger final : public ModelCatalog {
   PeriodicTimer deletion_timer_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -4,12 +4,12 @@
 
 #include "coordinator/models/disk_task.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
-// Heartbeats share the connection, and wait behind at most one chunk of this size.
-constexpr uint64_t kPeerChunkBytes = 64 << 10;
-constexpr Duration kPeerChunkTimeout = std::chrono::seconds(5);
+// Heartbeats share the connection, and wait behind at most one fragment of this size.
+constexpr uint64_t kFragmentBytes = 64 << 10;
+constexpr Duration kFragmentTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -25,12 +25,12 @@ void ModelExchange::RunTick() {
     for (const auto& [id, peer] : peer_progress_) SendProgress(id);
     if (preparer_.GetProgress().state() == proto::ModelProgress::FAILED) ++source_index_;
   }
-  if (request_time_ && loop_.GetTime() - *request_time_ < kPeerChunkTimeout) return;
+  if (request_time_ && loop_.GetTime() - *request_time_ < kFragmentTimeout) return;
   if (request_time_) ++source_index_;
-  RequestChunk();
+  RequestFragment();
 }
 
-void ModelExchange::RequestChunk() {
+void ModelExchange::RequestFragment() {
   request_time_.reset();
   const proto::ModelProgress& own = preparer_.GetProgress();
   if (own.state() != proto::ModelProgress::COPYING) return;
@@ -43,7 +43,7 @@ void ModelExchange::RequestChunk() {
   if (source_ids.empty()) return;
   const uint32_t source_id = source_ids[source_index_ % source_ids.size()];
   proto::ModelMessage message;
-  proto::ModelChunk& request = *message.mutable_chunk_request();
+  proto::ModelFragment& request = *message.mutable_fragment_request();
   request.set_model_digest(own.model_digest());
   request.set_offset(own.copied_bytes());
   request.set_total_bytes(peer_progress_.at(source_id).copied_bytes());
@@ -51,13 +51,13 @@ void ModelExchange::RequestChunk() {
   request_time_ = loop_.GetTime();
 }
 
-void ModelExchange::SendChunk(uint32_t peer_id, const proto::ModelChunk& request) {
+void ModelExchange::SendFragment(uint32_t peer_id, const proto::ModelFragment& request) {
   const std::optional<Digest> digest = ReadDigest(request.model_digest());
   if (!digest) return;
   RunDiskTask(
       disk_,
       [this, digest, request] {
-        return library_.ReadChunk(*digest, request.offset(), kPeerChunkBytes);
+        return library_.ReadFragment(*digest, request.offset(), kFragmentBytes);
       },
       guard_.WrapCallback([this, peer_id, request](Result<Bytes> bytes) {
         if (!bytes.IsOk()) {
@@ -65,8 +65,9 @@ void ModelExchange::SendChunk(uint32_t peer_id, const proto::ModelChunk& request
                               bytes.GetStatus().GetMessage());
         }
         proto::ModelMessage message;
-        *message.mutable_chunk() = request;
-        peers_.SendFrame(peer_id, {message.SerializeAsString(), ShareBytes(*std::move(bytes))});
+        *message.mutable_fragment() = request;
+        peers_.SendFrame(peer_id,
+                         {message.SerializeAsString(), MakeSharedBytes(*std::move(bytes))});
       }));
 }
 
@@ -85,12 +86,12 @@ void ModelExchange::OnFrame(uint32_t peer_index, Frame frame) {
   proto::ModelMessage message;
   if (!message.ParseFromString(frame.header)) return;
   if (message.has_progress()) peer_progress_[peer_index] = message.progress();
-  if (message.has_chunk_request()) SendChunk(peer_index, message.chunk_request());
-  if (!message.has_chunk()) return;
-  preparer_.AppendChunk(message.chunk(), std::move(frame.payload),
-                        guard_.WrapCallback([this](const Status& status) {
-                          if (status.IsOk()) RequestChunk();
-                        }));
+  if (message.has_fragment_request()) SendFragment(peer_index, message.fragment_request());
+  if (!message.has_fragment()) return;
+  preparer_.AppendFragment(message.fragment(), std::move(frame.payload),
+                           guard_.WrapCallback([this](const Status& status) {
+                             if (status.IsOk()) RequestFragment();
+                           }));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

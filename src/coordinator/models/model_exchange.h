@@ -5,7 +5,7 @@
 #include "base/transport.h"
 #include "coordinator/models/model_preparer.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Tells the other coordinators the preparer's progress, feeds the preparer from one that has
 // checked the model, and serves their copies.
@@ -17,11 +17,13 @@ class ModelExchange final : private TransportHandler {
 
   void RunTick();
   // By coordinator id, for the connected ones. One that has reported nothing has no digest.
-  const std::map<uint32_t, proto::ModelProgress>& GetPeerProgress() const { return peer_progress_; }
+  const std::map<uint32_t, proto::ModelProgress>& GetCoordinatorProgress() const {
+    return peer_progress_;
+  }
 
  private:
-  void RequestChunk();
-  void SendChunk(uint32_t peer_id, const proto::ModelChunk& request);
+  void RequestFragment();
+  void SendFragment(uint32_t peer_id, const proto::ModelFragment& request);
   void SendProgress(uint32_t peer_id);
 
   void OnConnected(const PeerIdentity& peer) override;
@@ -35,9 +37,9 @@ class ModelExchange final : private TransportHandler {
   ModelPreparer& preparer_;
   std::map<uint32_t, proto::ModelProgress> peer_progress_;
   std::string sent_progress_;
-  std::optional<TimePoint> request_time_;  // Of the one outstanding chunk.
+  std::optional<TimePoint> request_time_;  // Of the one outstanding fragment.
   size_t source_index_ = 0;  // Among the peers that have the model. A failure advances it.
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

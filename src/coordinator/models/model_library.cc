@@ -5,7 +5,7 @@
 #include "model/model_file.h"
 #include "model/model_sections.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 namespace fs = std::filesystem;
@@ -20,7 +20,7 @@ constexpr uint64_t kStoreReserveBytes = uint64_t{512} << 20;
 // A file that cannot be examined counts as present, so that opening it reports the cause.
 bool HasModelFile(const fs::path& directory) {
   std::error_code error;
-  return fs::exists(directory / kModelFileName, error) || error;
+  return fs::exists(directory / model::kModelFileName, error) || error;
 }
 
 Status CheckCopySpace(const fs::path& directory, uint64_t offset, uint64_t total_bytes) {
@@ -34,17 +34,20 @@ Status CheckCopySpace(const fs::path& directory, uint64_t offset, uint64_t total
 }
 
 Result<SharedModel> LoadFormerModel(const fs::path& directory, const Digest& digest) {
-  CODEDLM_ASSIGN_OR_RETURN(const ModelFileReader file, ModelFileReader::Open(directory));
-  CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, file.ReadSection(kTextBundleSection));
-  const ModelConfig& config = file.GetIndex().config;
-  CODEDLM_ASSIGN_OR_RETURN(TextCodec codec,
-                           TextCodec::Load(bundle, config.vocabulary_size, config.context_length));
+  CODEDLM_ASSIGN_OR_RETURN(const model::ModelFileReader file,
+                           model::ModelFileReader::Open(directory));
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, file.ReadSection(model::kTextBundleSection));
+  const model::ModelConfig& config = file.GetIndex().config;
+  CODEDLM_ASSIGN_OR_RETURN(
+      model::TextCodec codec,
+      model::TextCodec::Load(bundle, config.vocabulary_size, config.context_length));
   return std::make_shared<const ServedModel>(
       ServedModel{file.GetIndex().name, digest, std::move(codec)});
 }
 
 Status VerifyModelFile(const fs::path& directory, const Digest& digest) {
-  CODEDLM_ASSIGN_OR_RETURN(const ModelFileReader file, ModelFileReader::Open(directory));
+  CODEDLM_ASSIGN_OR_RETURN(const model::ModelFileReader file,
+                           model::ModelFileReader::Open(directory));
   if (file.GetDigest() == digest) return file.VerifySections();
   return MakeError(StatusCode::kCorruption, "the model file has digest {}, expected {}",
                    FormatHex(file.GetDigest()), FormatHex(digest));
@@ -55,7 +58,8 @@ Status VerifyModelFile(const fs::path& directory, const Digest& digest) {
 ModelLibrary::ModelLibrary(fs::path model_directory, const fs::path& data_directory)
     : configured_location_{std::move(model_directory), data_directory},
       directory_(data_directory / "models") {
-  const Result<ModelFileReader> file = ModelFileReader::Open(configured_location_.model_directory);
+  const Result<model::ModelFileReader> file =
+      model::ModelFileReader::Open(configured_location_.model_directory);
   if (file.IsOk()) configured_digest_ = file->GetDigest();
 }
 
@@ -117,20 +121,20 @@ Result<uint64_t> ModelLibrary::StartCopy(const Digest& digest,
   DeleteDirectories(kPartialKind, {digest});
   const fs::path directory = GetDirectory(kPartialKind, digest);
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory));
-  CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForUpdate(directory / kModelFileName));
+  CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForUpdate(directory / model::kModelFileName));
   CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
   // A power loss may have ended the last sync.
   return size - std::min(size, kSyncIntervalBytes + size % kSyncIntervalBytes);
 }
 
-Status ModelLibrary::AppendChunk(const Digest& digest, uint64_t offset, ByteView chunk,
-                                 uint64_t total_bytes) const {
+Status ModelLibrary::AppendFragment(const Digest& digest, uint64_t offset, ByteView fragment,
+                                    uint64_t total_bytes) const {
   const fs::path directory = GetDirectory(kPartialKind, digest);
   CODEDLM_RETURN_IF_ERROR(CheckCopySpace(directory_, offset, total_bytes));
-  CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForUpdate(directory / kModelFileName));
-  CODEDLM_RETURN_IF_ERROR(file.WriteBytes(offset, chunk));
-  return offset % kSyncIntervalBytes + chunk.size() >= kSyncIntervalBytes ||
-                 offset + chunk.size() == total_bytes
+  CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForUpdate(directory / model::kModelFileName));
+  CODEDLM_RETURN_IF_ERROR(file.WriteBytes(offset, fragment));
+  return offset % kSyncIntervalBytes + fragment.size() >= kSyncIntervalBytes ||
+                 offset + fragment.size() == total_bytes
              ? file.SyncToDisk()
              : Status();
 }
@@ -145,36 +149,36 @@ Result<ModelLocation> ModelLibrary::VerifyModel(const Digest& digest) const {
   if (existing) return *existing;
   const fs::path directory = GetDirectory(kWeightsKind, digest);
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory));
-  CODEDLM_RETURN_IF_ERROR(
-      RenameDurably(source.model_directory / kModelFileName, directory / kModelFileName));
+  CODEDLM_RETURN_IF_ERROR(RenameDurably(source.model_directory / model::kModelFileName,
+                                        directory / model::kModelFileName));
   return ModelLocation{directory, directory};
 }
 
-Result<Bytes> ModelLibrary::ReadChunk(const Digest& digest, uint64_t offset,
-                                      uint64_t max_bytes) const {
+Result<Bytes> ModelLibrary::ReadFragment(const Digest& digest, uint64_t offset,
+                                         uint64_t max_bytes) const {
   const std::optional<ModelLocation> location = FindModel(digest);
   if (!location)
     return MakeError(StatusCode::kNotFound, "no model has digest {}", FormatHex(digest));
   CODEDLM_ASSIGN_OR_RETURN(const File file,
-                           File::OpenForReading(location->model_directory / kModelFileName));
+                           File::OpenForReading(location->model_directory / model::kModelFileName));
   CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
-  Bytes chunk(std::min(max_bytes, size - std::min(size, offset)));
-  CODEDLM_RETURN_IF_ERROR(file.ReadBytes(offset, chunk));
-  return chunk;
+  Bytes fragment(std::min(max_bytes, size - std::min(size, offset)));
+  CODEDLM_RETURN_IF_ERROR(file.ReadBytes(offset, fragment));
+  return fragment;
 }
 
 Status ModelLibrary::SaveTextBundle(const Digest& digest) const {
   const ModelLocation location = FindModel(digest).value_or(configured_location_);
-  CODEDLM_ASSIGN_OR_RETURN(const ModelFileReader file,
-                           ModelFileReader::Open(location.model_directory));
+  CODEDLM_ASSIGN_OR_RETURN(const model::ModelFileReader file,
+                           model::ModelFileReader::Open(location.model_directory));
   if (file.GetDigest() != digest) {
     return MakeError(StatusCode::kNotFound, "the file of model {} was replaced", FormatHex(digest));
   }
-  CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, file.ReadSection(kTextBundleSection));
-  CODEDLM_ASSIGN_OR_RETURN(const auto writer,
-                           ModelFileWriter::Create(GetDirectory(kTextKind, digest),
-                                                   file.GetIndex().name, file.GetIndex().config));
-  CODEDLM_RETURN_IF_ERROR(writer->AddSection(kTextBundleSection, bundle));
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, file.ReadSection(model::kTextBundleSection));
+  CODEDLM_ASSIGN_OR_RETURN(const auto writer, model::ModelFileWriter::Create(
+                                                  GetDirectory(kTextKind, digest),
+                                                  file.GetIndex().name, file.GetIndex().config));
+  CODEDLM_RETURN_IF_ERROR(writer->AddSection(model::kTextBundleSection, bundle));
   return writer->Commit();
 }
 
@@ -196,4 +200,4 @@ void ModelLibrary::DeleteTextBundles(const std::set<Digest>& kept_digests) const
   DeleteDirectories(kTextKind, kept_digests);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

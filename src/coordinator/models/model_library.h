@@ -5,10 +5,10 @@
 #include <set>
 #include <vector>
 
-#include "coordinator/log/maintenance_record.h"
+#include "coordinator/control/state/maintenance_record.h"
 #include "coordinator/models/model_catalog.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 struct ModelLocation {
   std::filesystem::path model_directory;
@@ -41,13 +41,13 @@ class ModelLibrary {
   // the copy of `digest` continues.
   Result<uint64_t> StartCopy(const Digest& digest, const std::set<Digest>& kept_digests) const;
   // Fails with kResourceExhausted if the rest of the model would leave the store too little space.
-  Status AppendChunk(const Digest& digest, uint64_t offset, ByteView chunk,
-                     uint64_t total_bytes) const;
+  Status AppendFragment(const Digest& digest, uint64_t offset, ByteView fragment,
+                        uint64_t total_bytes) const;
   // Checks a model or a complete copy against all its digests. A damaged one is deleted.
   Result<ModelLocation> VerifyModel(const Digest& digest) const;
   // Does nothing for the model in model_directory. Returns whether it has deleted the model.
   bool DeleteModel(const ModelLocation& location) const;
-  Result<Bytes> ReadChunk(const Digest& digest, uint64_t offset, uint64_t max_bytes) const;
+  Result<Bytes> ReadFragment(const Digest& digest, uint64_t offset, uint64_t max_bytes) const;
 
   Status SaveTextBundle(const Digest& digest) const;
   std::vector<SharedModel> LoadFormerModels() const;
@@ -63,4 +63,4 @@ class ModelLibrary {
   Digest configured_digest_ = kNoModel;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "coordinator/log/records.h"
+#include "coordinator/control/state/records.h"
 #include "coordinator/models/disk_task.h"
 #include "model/model_file.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using proto::ModelProgress;
@@ -23,8 +23,8 @@ struct StoredModel {
 Result<StoredModel> FindOrStartCopy(const ModelLibrary& library, const Digest& digest,
                                     const std::set<Digest>& kept_digests) {
   if (const std::optional<ModelLocation> location = library.FindModel(digest)) {
-    CODEDLM_ASSIGN_OR_RETURN(const File file,
-                             File::OpenForReading(location->model_directory / kModelFileName));
+    CODEDLM_ASSIGN_OR_RETURN(
+        const File file, File::OpenForReading(location->model_directory / model::kModelFileName));
     CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
     return StoredModel{size, /*is_complete=*/true};
   }
@@ -75,34 +75,35 @@ void ModelPreparer::StartPreparation(const SharedModel& running_model,
       }));
 }
 
-void ModelPreparer::AppendChunk(const proto::ModelChunk& chunk, SharedBytes bytes,
-                                std::function<void(Status)> on_done) {
-  if (chunk.total_bytes() > kMaxModelBytes || chunk.offset() > chunk.total_bytes() ||
-      bytes->empty() || bytes->size() > chunk.total_bytes() - chunk.offset()) {
+void ModelPreparer::AppendFragment(const proto::ModelFragment& fragment, SharedBytes bytes,
+                                   std::function<void(Status)> on_done) {
+  if (fragment.total_bytes() > kMaxModelBytes || fragment.offset() > fragment.total_bytes() ||
+      bytes->empty() || bytes->size() > fragment.total_bytes() - fragment.offset()) {
     return on_done(MakeError(
         StatusCode::kInvalidArgument,
         "{} bytes at offset {} are no chunk of a model of {} bytes; a model has at most {} bytes",
-        bytes->size(), chunk.offset(), chunk.total_bytes(), kMaxModelBytes));
+        bytes->size(), fragment.offset(), fragment.total_bytes(), kMaxModelBytes));
   }
-  if (chunk.model_digest() != progress_.model_digest() || is_appending_ ||
-      progress_.state() != ModelProgress::COPYING || chunk.offset() != progress_.copied_bytes()) {
+  if (fragment.model_digest() != progress_.model_digest() || is_appending_ ||
+      progress_.state() != ModelProgress::COPYING ||
+      fragment.offset() != progress_.copied_bytes()) {
     return on_done(MakeError(StatusCode::kConflict,
                              "the coordinator expects no chunk of this model at offset {}",
-                             chunk.offset()));
+                             fragment.offset()));
   }
   is_appending_ = true;
-  const uint64_t end_offset = chunk.offset() + bytes->size();
+  const uint64_t end_offset = fragment.offset() + bytes->size();
   RunDiskTask(
       disk_,
-      [this, digest = digest_, chunk, bytes = std::move(bytes)] {
-        return library_.AppendChunk(digest, chunk.offset(), *bytes, chunk.total_bytes());
+      [this, digest = digest_, fragment, bytes = std::move(bytes)] {
+        return library_.AppendFragment(digest, fragment.offset(), *bytes, fragment.total_bytes());
       },
       [on_done = std::move(on_done), record_result = attempt_guard_->WrapCallback(
-                                         [this, chunk, end_offset](const Status& status) {
+                                         [this, fragment, end_offset](const Status& status) {
                                            is_appending_ = false;
                                            if (!status.IsOk()) return RecordFailure(status);
                                            progress_.set_copied_bytes(end_offset);
-                                           if (end_offset == chunk.total_bytes()) CheckModel();
+                                           if (end_offset == fragment.total_bytes()) CheckModel();
                                          })](const Status& status) mutable {
         record_result(status);
         on_done(status);
@@ -136,4 +137,4 @@ void ModelPreparer::RecordFailure(const Status& error) {
   retry_delay_ = std::clamp(4 * retry_delay_, kMinPreparationRetryDelay, kMaxPreparationRetryDelay);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

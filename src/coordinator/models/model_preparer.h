@@ -6,11 +6,11 @@
 
 #include "base/event_loop.h"
 #include "base/task_runner.h"
-#include "coordinator/log/log_options.h"
+#include "coordinator/control/state/log_options.h"
 #include "coordinator/models/model_exchange.pb.h"
 #include "coordinator/models/model_library.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 struct LoadedModel {
   SharedModel model;
@@ -32,9 +32,9 @@ class ModelPreparer {
   // deletes all models but that one and `station_digest`.
   void RequireModel(const Digest& digest, uint32_t installation_count,
                     const SharedModel& running_model, const Digest& station_digest);
-  // Fails with kConflict unless the chunk continues the required model's copy.
-  void AppendChunk(const proto::ModelChunk& chunk, SharedBytes bytes,
-                   std::function<void(Status)> on_done);
+  // Fails with kConflict unless the fragment continues the required model's copy.
+  void AppendFragment(const proto::ModelFragment& fragment, SharedBytes bytes,
+                      std::function<void(Status)> on_done);
   // Reports `error`, and prepares the model again after a delay.
   void RecordFailure(const Status& error);
 
@@ -59,4 +59,4 @@ class ModelPreparer {
   std::optional<CallbackGuard> attempt_guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

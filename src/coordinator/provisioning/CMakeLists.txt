@@ -1,2 +1,3 @@
-codedlm_add_module(provisioning DEPENDS codedlm_coding codedlm_protocol
-                   TEST_DEPENDS codedlm_device_fixtures)
+codedlm_add_module(provisioning
+  DEPENDS codedlm_coding codedlm_kernels codedlm_protocol
+  TEST_DEPENDS codedlm_device_fixtures codedlm_fakes)

@@ -15,7 +15,7 @@
 #include "protocol/frames.h"
 #include "protocol/shard_transfer.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using std::chrono::seconds;
@@ -24,7 +24,7 @@ using std::chrono::seconds;
 constexpr Duration kIdleTimeout = seconds(3);
 // A transfer that has waited this long is encoded before those of lower matrices.
 constexpr Duration kMaxQueueDelay = seconds(2);
-// A device that keeps to the chunk window never leaves this much unread.
+// A device that keeps to the fragment window never leaves this much unread.
 constexpr size_t kMaxUnsentBytes = size_t{8} << 20;
 // A slot may have the whole model encoded this many times in a burst, and then one shard a second.
 constexpr uint32_t kBurstModelCount = 4;
@@ -32,7 +32,7 @@ constexpr uint32_t kBurstModelCount = 4;
 struct EncodedShard {
   Bytes bytes;
   Digest digest{};
-  std::vector<uint64_t> chunk_checksums;
+  std::vector<uint64_t> fragment_checksums;
 };
 
 // One shard that one device is downloading.
@@ -52,35 +52,37 @@ struct SlotState {
 struct EncodeJob {
   uint32_t slot = 0;
   uint32_t matrix_index = 0;
-  std::shared_ptr<const MatrixReader> matrix;  // Opened by the job unless it is given.
+  std::shared_ptr<const kernels::MatrixReader> matrix;  // Opened by the job unless it is given.
   Status open_status;
   Status encode_status;
   std::optional<EncodedShard> shard;
 };
 
-ByteView GetShardChunk(ByteView shard, uint64_t offset) {
-  return shard.subspan(offset, std::min(kShardChunkBytes, shard.size() - offset));
+ByteView GetShardFragment(ByteView shard, uint64_t offset) {
+  return shard.subspan(offset, std::min(protocol::kShardFragmentBytes, shard.size() - offset));
 }
 
 // The check comes last, so that it also vouches for the digest and the checksums.
-Status EncodeCheckedShard(const Model& model, const Code& code, EncodeJob& job) {
-  CODEDLM_ASSIGN_OR_RETURN(EncodedWeightShard shard,
-                           EncodeWeightShard(code, model, job.matrix_index, *job.matrix, job.slot));
+Status EncodeCheckedShard(const model::Model& model, const coding::Code& code, EncodeJob& job) {
+  CODEDLM_ASSIGN_OR_RETURN(
+      coding::EncodedWeightShard shard,
+      coding::EncodeWeightShard(code, model, job.matrix_index, *job.matrix, job.slot));
   std::vector<uint64_t> checksums;
-  for (uint64_t offset = 0; offset < shard.bytes.size(); offset += kShardChunkBytes) {
-    checksums.push_back(ComputeChecksum(GetShardChunk(shard.bytes, offset)));
+  for (uint64_t offset = 0; offset < shard.bytes.size(); offset += protocol::kShardFragmentBytes) {
+    checksums.push_back(kernels::ComputeChecksum(GetShardFragment(shard.bytes, offset)));
   }
-  if (!IsWeightShardIntact(shard)) return {StatusCode::kCorruption, "it changed during encoding"};
+  if (!coding::IsWeightShardIntact(shard))
+    return {StatusCode::kCorruption, "it changed during encoding"};
   job.shard = {std::move(shard.bytes), shard.digest, std::move(checksums)};
   return {};
 }
 
-void RunEncodeJob(const Model& model, const Code& code, EncodeJob& job) {
+void RunEncodeJob(const model::Model& model, const coding::Code& code, EncodeJob& job) {
   if (!job.matrix) {
-    Result<MatrixReader> matrix = model.OpenMatrix(job.matrix_index);
+    Result<kernels::MatrixReader> matrix = model.OpenMatrix(job.matrix_index);
     job.open_status = matrix.GetStatus();
     if (!matrix.IsOk()) return;
-    job.matrix = std::make_shared<const MatrixReader>(*std::move(matrix));
+    job.matrix = std::make_shared<const kernels::MatrixReader>(*std::move(matrix));
   }
   job.encode_status = EncodeCheckedShard(model, code, job);
 }
@@ -89,8 +91,8 @@ void RunEncodeJob(const Model& model, const Code& code, EncodeJob& job) {
 
 class ShardServer::Implementation {
  public:
-  Implementation(EventLoop& loop, Transport& transport, const Model& model, const Code& code,
-                 std::shared_ptr<DamageCounter> damage)
+  Implementation(EventLoop& loop, Transport& transport, const model::Model& model,
+                 const coding::Code& code, std::shared_ptr<DamageCounter> damage)
       : loop_(loop),
         transport_(transport),
         model_(model),
@@ -103,16 +105,16 @@ class ShardServer::Implementation {
   void HandleRequest(uint32_t slot, const proto::ShardRequest& request) {
     const uint32_t matrix_index = request.matrix_index();
     if (slot >= slots_.size() || matrix_index >= model_.GetConfig().GetMatrixCount() ||
-        request.offset() % kShardChunkBytes != 0 ||
+        request.offset() % protocol::kShardFragmentBytes != 0 ||
         transport_.GetQueuedBytes(slot) > kMaxUnsentBytes) {
       return;
     }
     Transfer& transfer = FindOrAddTransfer(slots_[slot], matrix_index);
     transfer.use_time = loop_.GetTime();
-    if (transfer.requested_offsets.size() < kShardChunkWindow) {
+    if (transfer.requested_offsets.size() < protocol::kShardFragmentWindow) {
       transfer.requested_offsets.insert(request.offset());
     }
-    if (transfer.shard) SendChunks(slot, matrix_index);
+    if (transfer.shard) SendFragments(slot, matrix_index);
     StartEncoding();
   }
 
@@ -137,7 +139,7 @@ class ShardServer::Implementation {
   // A device that asks for one shard too many has given up its least recently used one.
   Transfer& FindOrAddTransfer(SlotState& state, uint32_t matrix_index) {
     auto& transfers = state.transfers;
-    if (!transfers.contains(matrix_index) && transfers.size() == kMaxShardDownloads) {
+    if (!transfers.contains(matrix_index) && transfers.size() == protocol::kMaxShardDownloads) {
       transfers.erase(std::min_element(transfers.begin(), transfers.end(),
                                        [](const auto& left, const auto& right) {
                                          return left.second.use_time < right.second.use_time;
@@ -147,30 +149,31 @@ class ShardServer::Implementation {
         .first->second;
   }
 
-  void SendChunks(uint32_t slot, uint32_t matrix_index) {
+  void SendFragments(uint32_t slot, uint32_t matrix_index) {
     Transfer& transfer = slots_[slot].transfers[matrix_index];
     const ByteView bytes = transfer.shard->bytes;
     proto::CoordinatorMessage message;
-    proto::ShardChunk& chunk = *message.mutable_shard_chunk();
-    chunk.set_matrix_index(matrix_index);
-    chunk.set_shard_bytes(bytes.size());
-    chunk.set_shard_digest(std::string(ViewText(transfer.shard->digest)));
-    bool has_sent_last_chunk = false;
+    proto::ShardFragment& fragment = *message.mutable_shard_fragment();
+    fragment.set_matrix_index(matrix_index);
+    fragment.set_shard_bytes(bytes.size());
+    fragment.set_shard_digest(std::string(ViewText(transfer.shard->digest)));
+    bool has_sent_last_fragment = false;
     for (auto& offsets = transfer.requested_offsets;
          !offsets.empty() && *offsets.begin() < bytes.size(); offsets.erase(offsets.begin())) {
       const uint64_t offset = *offsets.begin();
-      const SharedBytes part = ShareBytes(CopyBytes(GetShardChunk(bytes, offset)));
-      if (ComputeChecksum(*part) != transfer.shard->chunk_checksums[offset / kShardChunkBytes]) {
+      const SharedBytes part = MakeSharedBytes(CopyBytes(GetShardFragment(bytes, offset)));
+      if (kernels::ComputeChecksum(*part) !=
+          transfer.shard->fragment_checksums[offset / protocol::kShardFragmentBytes]) {
         ReportDamagedShard(slot, matrix_index, "it changed while it waited for the device");
         transfer.shard.reset();
         return;
       }
-      chunk.set_offset(offset);
-      transport_.SendFrame(slot, MakeFrame(message, part));
-      has_sent_last_chunk = offset + part->size() == bytes.size();
+      fragment.set_offset(offset);
+      transport_.SendFrame(slot, protocol::MakeFrame(message, part));
+      has_sent_last_fragment = offset + part->size() == bytes.size();
     }
     transfer.requested_offsets.clear();
-    if (has_sent_last_chunk) slots_[slot].transfers.erase(matrix_index);
+    if (has_sent_last_fragment) slots_[slot].transfers.erase(matrix_index);
   }
 
   // The transfer keeps its requests, and its shard is encoded again.
@@ -191,7 +194,7 @@ class ShardServer::Implementation {
         if (transfer.shard) encoded_bytes += transfer.shard->bytes.size();
         if (transfer.shard || slots_[slot].encode_credits == 0) continue;
         const bool is_matrix_cached = cached_matrix_ && matrix_index == cached_matrix_index_ &&
-                                      !HasSlot(cached_matrix_slots_, slot);
+                                      !coding::HasSlot(cached_matrix_slots_, slot);
         const std::tuple rank(!is_matrix_cached,
                               std::min(transfer.queue_time, loop_.GetTime() - kMaxQueueDelay),
                               matrix_index);
@@ -200,7 +203,7 @@ class ShardServer::Implementation {
         best_rank = rank;
       }
     }
-    return encoded_bytes < kMaxUnsentShardBytes ? job : std::nullopt;
+    return encoded_bytes < protocol::kMaxUnsentShardBytes ? job : std::nullopt;
   }
 
   void StartEncoding() {
@@ -212,7 +215,7 @@ class ShardServer::Implementation {
     if (!job->matrix) cached_matrix_slots_ = 0;
     cached_matrix_.reset();
     cached_matrix_index_ = job->matrix_index;
-    cached_matrix_slots_ |= MakeSlotMask(job->slot);
+    cached_matrix_slots_ |= coding::MakeSlotMask(job->slot);
     --slots_[job->slot].encode_credits;
     is_encoding_ = true;
     loop_.RunInBackground(
@@ -241,7 +244,7 @@ class ShardServer::Implementation {
         position != transfers.end() && job.shard) {
       position->second.shard = std::move(job.shard);
       position->second.use_time = loop_.GetTime();
-      SendChunks(job.slot, job.matrix_index);
+      SendFragments(job.slot, job.matrix_index);
     }
     StartEncoding();
   }
@@ -260,24 +263,24 @@ class ShardServer::Implementation {
 
   EventLoop& loop_;
   Transport& transport_;
-  const Model& model_;
-  const Code& code_;
+  const model::Model& model_;
+  const coding::Code& code_;
   std::shared_ptr<DamageCounter> damage_;
   const uint32_t max_encode_credits_;
   std::vector<SlotState> slots_;
   bool is_encoding_ = false;
   TimePoint encode_end_time_;
-  std::shared_ptr<const MatrixReader> cached_matrix_;
+  std::shared_ptr<const kernels::MatrixReader> cached_matrix_;
   uint32_t cached_matrix_index_ = 0;
-  SlotMask cached_matrix_slots_ = 0;  // Those that it was encoded for since it was read.
+  coding::SlotMask cached_matrix_slots_ = 0;  // Those that it was encoded for since it was read.
   Status model_status_;
   uint32_t damaged_matrix_index_ = 0;  // The cause of `model_status_`.
   PeriodicTimer timer_;
   CallbackGuard guard_;
 };
 
-ShardServer::ShardServer(EventLoop& loop, Transport& transport, const Model& model,
-                         const Code& code, std::shared_ptr<DamageCounter> damage)
+ShardServer::ShardServer(EventLoop& loop, Transport& transport, const model::Model& model,
+                         const coding::Code& code, std::shared_ptr<DamageCounter> damage)
     : implementation_(
           std::make_unique<Implementation>(loop, transport, model, code, std::move(damage))) {}
 
@@ -293,4 +296,4 @@ const Status& ShardServer::GetModelStatus() const { return implementation_->GetM
 
 std::vector<ByteView> ShardServer::ListMemory() const { return implementation_->ListMemory(); }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

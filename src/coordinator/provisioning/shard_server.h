@@ -10,18 +10,24 @@
 #include "base/transport.h"
 #include "protocol/device.pb.h"
 
-namespace codedlm {
-
+namespace codedlm::coding {
 class Code;
-class Model;
+}  // namespace codedlm::coding
 
-// Answers devices' ShardRequests with ShardChunks. It encodes shards on the loop's background
+namespace codedlm::model {
+class Model;
+}  // namespace codedlm::model
+
+namespace codedlm::coordinator {
+
+// Answers devices' ShardRequests with ShardFragments. It encodes shards on the loop's background
 // thread, within a fixed memory budget. A shard that is damaged in memory is reported to `damage`
 // and encoded again. All methods run on `loop`; the arguments of the constructor outlive the loop's
 // background work.
 class ShardServer {
  public:
-  ShardServer(EventLoop& loop, Transport& transport, const Model& model, const Code& code,
+  ShardServer(EventLoop& loop, Transport& transport, const model::Model& model,
+              const coding::Code& code,
               std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>());
   ~ShardServer();
 
@@ -41,4 +47,4 @@ class ShardServer {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

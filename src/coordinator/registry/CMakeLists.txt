@@ -1,1 +1,1 @@
-codedlm_add_module(registry DEPENDS codedlm_cooperative codedlm_log TEST_DEPENDS codedlm_simulation)
+codedlm_add_module(registry DEPENDS codedlm_cooperative codedlm_log TEST_DEPENDS codedlm_fakes)

@@ -4,7 +4,7 @@
 
 #include "cooperative/member_key.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr Duration kRegistryTickInterval = std::chrono::milliseconds(500);
@@ -13,7 +13,7 @@ constexpr size_t kMaxPendingCommitCount = 128;
 
 }  // namespace
 
-RegistryReplica::RegistryReplica(Registry initial, EventLoop& loop, Transport& peers,
+RegistryReplica::RegistryReplica(cooperative::Registry initial, EventLoop& loop, Transport& peers,
                                  RequestLog& log, ChangeListener on_changed)
     : registry_(std::move(initial)),
       transport_(peers),
@@ -25,18 +25,20 @@ RegistryReplica::RegistryReplica(Registry initial, EventLoop& loop, Transport& p
 }
 
 std::optional<std::string> RegistryReplica::FindUser(std::string_view key) const {
-  std::optional<std::string> user = VerifyMemberKey(registry_.GetPublicKey(), key);
+  std::optional<std::string> user = cooperative::VerifyMemberKey(registry_.GetPublicKey(), key);
   if (!user || (!has_read_store_ && !log_.CheckStoreAccess().IsOk())) return std::nullopt;
-  const RegistryRecord* record = registry_.FindRecord(kKeyRecordPrefix, *user);
+  const cooperative::RegistryRecord* record =
+      registry_.FindRecord(cooperative::kKeyRecordPrefix, *user);
   const RegistryEntries& entries = log_.GetRegistryEntries();
-  const auto entry = entries.find(std::string(kKeyRecordPrefix) + *user);
+  const auto entry = entries.find(std::string(cooperative::kKeyRecordPrefix) + *user);
   const bool is_revoked = (record != nullptr && record->is_revoked) ||
                           (entry != entries.end() && !entry->second.revoked_user.empty());
   return is_revoked ? std::nullopt : user;
 }
 
-void RegistryReplica::ExchangeRecords(const RegistryUpdate& request,
-                                      std::function<void(Result<RegistryUpdate>)> on_done) {
+void RegistryReplica::ExchangeRecords(
+    const cooperative::RegistryUpdate& request,
+    std::function<void(Result<cooperative::RegistryUpdate>)> on_done) {
   if (Status status = registry_.MergeRecords(request.signed_records); !status.IsOk()) {
     return on_done(std::move(status));
   }
@@ -44,7 +46,7 @@ void RegistryReplica::ExchangeRecords(const RegistryUpdate& request,
                      on_done = std::move(on_done)](const Status& status) {
     if (!status.IsOk()) return on_done(status);
     MergeStoredRecords();
-    RegistryUpdate reply{registry_.GetSummary()};
+    cooperative::RegistryUpdate reply{registry_.GetSummary()};
     for (const auto& bucket : registry_.ListDifferingBuckets(summary.value_or(*reply.summary))) {
       reply.signed_records.insert(reply.signed_records.end(), bucket.begin(), bucket.end());
     }
@@ -84,7 +86,7 @@ void RegistryReplica::CommitMissingRecords() {
     if (!commit_error_.IsOk() || pending_commit_count_ == kMaxPendingCommitCount) break;
     const auto entry = entries.find(name);
     if (entry != entries.end() && entry->second.serial >= record.serial) continue;
-    const bool revokes_key = record.is_revoked && name.starts_with(kKeyRecordPrefix);
+    const bool revokes_key = record.is_revoked && name.starts_with(cooperative::kKeyRecordPrefix);
     ++pending_commit_count_;
     log_.PutRegistryEntry(
         {name, record.serial, revokes_key ? record.GetSubject() : "", record.signed_bytes},
@@ -102,18 +104,20 @@ void RegistryReplica::FinishCommit(const Status& status) {
 }
 
 void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
-  const RegistrySummary& summary = registry_.GetSummary();
+  const cooperative::RegistrySummary& summary = registry_.GetSummary();
   const bool has_changed = std::exchange(peer.sent_summary, summary) != summary;
   if ((std::exchange(peer.has_new_summary, false) || has_changed) && peer.received_summary) {
     for (auto& bucket : registry_.ListDifferingBuckets(*peer.received_summary)) {
-      transport_.SendFrame(peer_index, {EncodeRegistryUpdate({{}, std::move(bucket)})});
+      transport_.SendFrame(peer_index,
+                           {cooperative::EncodeRegistryUpdate({{}, std::move(bucket)})});
     }
   }
-  if (has_changed) transport_.SendFrame(peer_index, {EncodeRegistryUpdate({summary})});
+  if (has_changed) transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate({summary})});
 }
 
 void RegistryReplica::OnFrame(uint32_t peer_index, Frame frame) {
-  const Result<RegistryUpdate> update = DecodeRegistryUpdate(frame.header);
+  const Result<cooperative::RegistryUpdate> update =
+      cooperative::DecodeRegistryUpdate(frame.header);
   // A peer from a fleet file may belong to another cooperative.
   if (!update.IsOk() || !registry_.MergeRecords(update->signed_records).IsOk() || !update->summary)
     return;
@@ -122,4 +126,4 @@ void RegistryReplica::OnFrame(uint32_t peer_index, Frame frame) {
   peer.has_new_summary = true;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

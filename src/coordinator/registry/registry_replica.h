@@ -9,18 +9,18 @@
 #include "base/event_loop.h"
 #include "base/transport.h"
 #include "cooperative/registry.h"
-#include "coordinator/log/request_log.h"
+#include "coordinator/control/log/request_log.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // A coordinator's copy of the cooperative's registry. It merges the records of the operator, of
 // peer stations and of the station's store, and passes each record on to the last two.
 class RegistryReplica final : private TransportHandler {
  public:
-  using ChangeListener = std::function<void(const Registry&)>;
+  using ChangeListener = std::function<void(const cooperative::Registry&)>;
 
   // Becomes the handler of `peers`. `on_changed` runs on `loop` soon after each change.
-  RegistryReplica(Registry initial, EventLoop& loop, Transport& peers, RequestLog& log,
+  RegistryReplica(cooperative::Registry initial, EventLoop& loop, Transport& peers, RequestLog& log,
                   ChangeListener on_changed);
 
   // Returns the user of a member key, unless this copy or the log's mirror has its revocation.
@@ -29,13 +29,13 @@ class RegistryReplica final : private TransportHandler {
 
   // Merges an operator's `request`. Once the store has every record of this copy, replies with the
   // summary, and with the records that the request's summary lacks.
-  void ExchangeRecords(const RegistryUpdate& request,
-                       std::function<void(Result<RegistryUpdate>)> on_done);
+  void ExchangeRecords(const cooperative::RegistryUpdate& request,
+                       std::function<void(Result<cooperative::RegistryUpdate>)> on_done);
 
  private:
   struct Peer {
-    std::optional<RegistrySummary> sent_summary;
-    std::optional<RegistrySummary> received_summary;
+    std::optional<cooperative::RegistrySummary> sent_summary;
+    std::optional<cooperative::RegistrySummary> received_summary;
     bool has_new_summary = false;
   };
 
@@ -49,11 +49,11 @@ class RegistryReplica final : private TransportHandler {
   void OnFrame(uint32_t peer_index, Frame frame) override;
   void OnDisconnected(uint32_t peer_index) override { peers_.erase(peer_index); }
 
-  Registry registry_;
+  cooperative::Registry registry_;
   Transport& transport_;
   RequestLog& log_;
   ChangeListener on_changed_;
-  RegistrySummary reported_summary_;
+  cooperative::RegistrySummary reported_summary_;
   std::map<uint32_t, Peer> peers_;                  // The connected ones, by index.
   std::map<std::string, uint64_t> stored_serials_;  // Of the entries already merged, by name.
   bool has_read_store_ = false;
@@ -64,4 +64,4 @@ class RegistryReplica final : private TransportHandler {
   PeriodicTimer timer_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

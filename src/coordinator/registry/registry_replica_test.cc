@@ -3,9 +3,9 @@
 #include <openssl/evp.h>
 
 #include "cooperative/member_key.h"
-#include "coordinator/log/log_fixture.h"
+#include "coordinator/control/log/log_fixture.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // The three coordinators of a station without reachable peers.
@@ -20,23 +20,24 @@ class RegistryReplicaTest : public RequestLogTest {
 
   void StartRegistry(uint32_t id) {
     transports_[id] = network_.CreateTransport(loops_[id], {"station", "others", {.index = id}});
-    registries_[id] = std::make_unique<RegistryReplica>(
-        Registry(signing_key_), loops_[id], *transports_[id], GetLog(id), [](const Registry&) {});
+    registries_[id] = std::make_unique<RegistryReplica>(cooperative::Registry(signing_key_),
+                                                        loops_[id], *transports_[id], GetLog(id),
+                                                        [](const cooperative::Registry&) {});
   }
 
   Status RevokeKey(uint32_t id) {
-    Registry registry(signing_key_);
-    const std::string name = std::string(kKeyRecordPrefix) + kUser;
+    cooperative::Registry registry(signing_key_);
+    const std::string name = std::string(cooperative::kKeyRecordPrefix) + kUser;
     EXPECT_TRUE(registry.SignRecord(*signing_key_, {.name = name, .is_revoked = true}, 1).IsOk());
-    const RegistryUpdate update{{}, {registry.GetRecords().at(name).signed_bytes}};
-    return AwaitResult<Result<RegistryUpdate>>(
+    const cooperative::RegistryUpdate update{{}, {registry.GetRecords().at(name).signed_bytes}};
+    return AwaitResult<Result<cooperative::RegistryUpdate>>(
                [&](auto on_done) { registries_[id]->ExchangeRecords(update, on_done); })
         .GetStatus();
   }
 
   std::shared_ptr<EVP_PKEY> signing_key_{EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
                                          EVP_PKEY_free};
-  std::string key_ = IssueMemberKey(*signing_key_, kUser);
+  std::string key_ = cooperative::IssueMemberKey(*signing_key_, kUser);
   std::array<std::unique_ptr<Transport>, 3> transports_;
   std::array<std::unique_ptr<RegistryReplica>, 3> registries_;
 };
@@ -62,7 +63,7 @@ TEST_F(RegistryReplicaTest, ARestartedCoordinatorNeverAcceptsARevokedKey) {
     ASSERT_FALSE(registries_[2]->FindUser(key_)) << step;
     RunFor(0.001);
   }
-  EXPECT_TRUE(registries_[2]->FindUser(IssueMemberKey(*signing_key_, "Ana#01")));
+  EXPECT_TRUE(registries_[2]->FindUser(cooperative::IssueMemberKey(*signing_key_, "Ana#01")));
 }
 
 TEST_F(RegistryReplicaTest, ACoordinatorWithoutTheStoreConfirmsNothingAndCommitsLater) {
@@ -75,4 +76,4 @@ TEST_F(RegistryReplicaTest, ACoordinatorWithoutTheStoreConfirmsNothingAndCommits
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -6,7 +6,7 @@
 
 #include "coordinator/rounds/tick.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kWriteRetryTicks = ConvertToTicks(std::chrono::seconds(10));
@@ -21,17 +21,17 @@ Accuser::Accuser(EventLoop& loop, DevicePool& devices, EvidenceWriter write_evid
       on_accusation_(std::move(on_accusation)),
       attempts_(devices.GetCode().GetDeviceCount()) {}
 
-bool Accuser::NeedsEvidence(const AccusedDevice& device) const {
+bool Accuser::NeedsEvidence(const coding::AccusedDevice& device) const {
   const Attempt& attempt = attempts_[device.slot];
   return device.generation == devices_.GetGeneration(device.slot) &&
-         !HasSlot(devices_.GetExcludedSlots(), device.slot) &&
+         !coding::HasSlot(devices_.GetExcludedSlots(), device.slot) &&
          (device.generation > attempt.generation || devices_.GetTick() >= attempt.retry_tick);
 }
 
-void Accuser::AccuseDevice(Evidence evidence) {
+void Accuser::AccuseDevice(coding::Evidence evidence) {
   Accusation accusation{.slot = evidence.accused_slot,
                         .generation = evidence.accused_generation,
-                        .summary = SummarizeEvidence(evidence)};
+                        .summary = coding::SummarizeEvidence(evidence)};
   attempts_[accusation.slot] = {accusation.generation, std::numeric_limits<uint64_t>::max()};
   devices_.SetAccused(accusation.slot, accusation.generation, true);
 
@@ -55,4 +55,4 @@ void Accuser::AccuseDevice(Evidence evidence) {
       }));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

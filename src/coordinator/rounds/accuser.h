@@ -7,10 +7,10 @@
 #include "coding/evidence.h"
 #include "coordinator/rounds/device_pool.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Saves `evidence` durably and returns its file name. Runs on the loop's background thread.
-using EvidenceWriter = std::function<Result<std::string>(const Evidence& evidence)>;
+using EvidenceWriter = std::function<Result<std::string>(const coding::Evidence& evidence)>;
 
 // Turns evidence into an accusation. A device is reported only once its evidence is on disk; if
 // the write fails, the device stays in use and its wrong shares continue to be corrected.
@@ -20,8 +20,8 @@ class Accuser {
           std::function<void(Accusation)> on_accusation);
 
   // Returns whether evidence against the device is needed now.
-  bool NeedsEvidence(const AccusedDevice& device) const;
-  void AccuseDevice(Evidence evidence);
+  bool NeedsEvidence(const coding::AccusedDevice& device) const;
+  void AccuseDevice(coding::Evidence evidence);
 
  private:
   struct Attempt {
@@ -37,4 +37,4 @@ class Accuser {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -8,7 +8,7 @@
 #include "protocol/board_codec.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kPingTimeoutTicks = ConvertToTicks(std::chrono::seconds(3));
@@ -18,8 +18,8 @@ constexpr size_t kCongestedQueueBytes = 16 << 20;
 
 }  // namespace
 
-DevicePool::DevicePool(const EventLoop& loop, Transport& transport, const Model& model,
-                       const Code& code, ReplacementHandler on_replacement)
+DevicePool::DevicePool(const EventLoop& loop, Transport& transport, const model::Model& model,
+                       const coding::Code& code, ReplacementHandler on_replacement)
     : loop_(loop),
       transport_(transport),
       code_(code),
@@ -28,9 +28,9 @@ DevicePool::DevicePool(const EventLoop& loop, Transport& transport, const Model&
       slots_(code.GetDeviceCount()),
       round_trips_(code.GetDeviceCount()) {
   proto::StationHello& hello = *hello_.mutable_hello();
-  hello.set_protocol_version(kProtocolVersion);
+  hello.set_protocol_version(protocol::kProtocolVersion);
   hello.set_model_digest(std::string(ViewText(model.GetDigest())));
-  hello.set_model_config(SerializeModelConfig(model.GetConfig()));
+  hello.set_model_config(model::SerializeModelConfig(model.GetConfig()));
   hello.set_device_count(code.GetDeviceCount());
   hello.set_data_shard_count(code.GetDataShardCount());
   transport_.SetHandler(*this);
@@ -40,7 +40,7 @@ void DevicePool::SetSlotRecords(const std::vector<SlotRecord>& records) {
   CODEDLM_CHECK(records.size() == slots_.size());
   has_records_ = true;
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) slots_[slot].record = records[slot];
-  ForEachSlot(connected_slots_, [&](uint32_t slot) {
+  coding::ForEachSlot(connected_slots_, [&](uint32_t slot) {
     if (devices_[slot].generation < records[slot].generation) transport_.CloseConnection(slot);
     ReportReplacement(slot);
   });
@@ -51,12 +51,12 @@ void DevicePool::HandleTick() {
   proto::CoordinatorMessage message;
   message.mutable_ping()->set_sequence(++tick_);
   round_trips_.RecordPing(tick_, loop_.GetTime());
-  const SlotMask slots = SelectUncongestedSlots(connected_slots_);
+  const coding::SlotMask slots = SelectUncongestedSlots(connected_slots_);
   SendMessage(slots & ~excluded_slots_, message);
-  ForEachSlot(slots & excluded_slots_, [&](uint32_t slot) {
+  coding::ForEachSlot(slots & excluded_slots_, [&](uint32_t slot) {
     message.mutable_ping()->set_is_excluded(devices_[slot].generation ==
                                             slots_[slot].record.generation);
-    SendMessage(MakeSlotMask(slot), message);
+    SendMessage(coding::MakeSlotMask(slot), message);
   });
   UpdateAvailability();
 }
@@ -70,28 +70,30 @@ void DevicePool::RecordMalformedMessage(uint32_t slot) {
   devices_[slot].malformed_until_tick = tick_ + kPingTimeoutTicks;
 }
 
-void DevicePool::SendMessage(SlotMask slots, const proto::CoordinatorMessage& message,
+void DevicePool::SendMessage(coding::SlotMask slots, const proto::CoordinatorMessage& message,
                              const SharedBytes& payload) {
   slots &= connected_slots_;
   if (slots == 0) return;
-  const Frame frame = MakeFrame(message, payload);
+  const Frame frame = protocol::MakeFrame(message, payload);
   const uint32_t copy_count = transport_.SendToMany(slots, frame);
   sent_byte_count_ += copy_count * (frame.header.size() + (payload ? payload->size() : 0));
 }
 
-SlotMask DevicePool::SelectUncongestedSlots(SlotMask slots) const {
-  SlotMask selected = 0;
-  ForEachSlot(slots, [&](uint32_t slot) {
-    if (transport_.GetQueuedBytes(slot) < kCongestedQueueBytes) selected |= MakeSlotMask(slot);
+coding::SlotMask DevicePool::SelectUncongestedSlots(coding::SlotMask slots) const {
+  coding::SlotMask selected = 0;
+  coding::ForEachSlot(slots, [&](uint32_t slot) {
+    if (transport_.GetQueuedBytes(slot) < kCongestedQueueBytes)
+      selected |= coding::MakeSlotMask(slot);
   });
   return selected;
 }
 
-SlotMask DevicePool::GetSynchronizedSlots(uint64_t tick) const {
-  SlotMask slots = 0;
-  ForEachSlot(usable_slots_, [&](uint32_t slot) {
+coding::SlotMask DevicePool::GetSynchronizedSlots(uint64_t tick) const {
+  coding::SlotMask slots = 0;
+  coding::ForEachSlot(usable_slots_, [&](uint32_t slot) {
     const Device& device = devices_[slot];
-    if (device.answered_tick > std::max(tick, device.connection_tick)) slots |= MakeSlotMask(slot);
+    if (device.answered_tick > std::max(tick, device.connection_tick))
+      slots |= coding::MakeSlotMask(slot);
   });
   return slots;
 }
@@ -100,18 +102,19 @@ DeviceReport DevicePool::MakeReport(uint32_t slot) const {
   const Device& device = devices_[slot];
   DeviceReport report{.address = device.address};
   if (device.message_tick) report.silence_time = (tick_ - *device.message_tick) * kTickPeriod;
-  if (HasSlot(connected_slots_, slot) && tick_ - device.answered_tick < kPingTimeoutTicks) {
-    report.board = DecodeBoardReadings(device.status.board());
+  if (coding::HasSlot(connected_slots_, slot) && tick_ - device.answered_tick < kPingTimeoutTicks) {
+    report.board = protocol::DecodeBoardReadings(device.status.board());
     report.round_trip = round_trips_.GetMinimum(slot);
   }
   // Such a device answers pings, but will never load its shards for this coordinator.
-  const bool has_other_protocol =
-      !device.status.has_all_shards() && device.status.protocol_version() != kProtocolVersion;
-  if (HasSlot(excluded_slots_, slot)) {
+  const bool has_other_protocol = !device.status.has_all_shards() &&
+                                  device.status.protocol_version() != protocol::kProtocolVersion;
+  if (coding::HasSlot(excluded_slots_, slot)) {
     report.state = DeviceState::kExcluded;
-  } else if (HasSlot(usable_slots_, slot) && tick_ >= device.malformed_until_tick &&
+  } else if (coding::HasSlot(usable_slots_, slot) && tick_ >= device.malformed_until_tick &&
              !has_other_protocol) {
-    report.state = HasSlot(ready_slots_, slot) ? DeviceState::kReady : DeviceState::kRebuilding;
+    report.state =
+        coding::HasSlot(ready_slots_, slot) ? DeviceState::kReady : DeviceState::kRebuilding;
     report.loaded_shard_count = device.status.loaded_shard_count();
   }
   return report;
@@ -132,8 +135,8 @@ void DevicePool::OnConnected(const PeerIdentity& peer) {
                     .address = peer.address,
                     .message_tick = tick_};
   round_trips_.ResetSlot(slot);
-  connected_slots_ |= MakeSlotMask(slot);
-  SendMessage(MakeSlotMask(slot), hello_);
+  connected_slots_ |= coding::MakeSlotMask(slot);
+  SendMessage(coding::MakeSlotMask(slot), hello_);
   ReportReplacement(slot);
   for (DeviceObserver* observer : observers_) observer->OnDeviceConnected(slot);
   UpdateAvailability();
@@ -166,7 +169,7 @@ void DevicePool::OnFrame(uint32_t slot, Frame frame) {
 }
 
 void DevicePool::OnDisconnected(uint32_t slot) {
-  connected_slots_ &= ~MakeSlotMask(slot);
+  connected_slots_ &= ~coding::MakeSlotMask(slot);
   for (DeviceObserver* observer : observers_) observer->OnDeviceDisconnected(slot);
   UpdateAvailability();
 }
@@ -178,19 +181,19 @@ void DevicePool::ReportReplacement(uint32_t slot) {
 }
 
 void DevicePool::UpdateAvailability() {
-  SlotMask usable = 0;
-  SlotMask ready = 0;
-  SlotMask excluded = 0;
+  coding::SlotMask usable = 0;
+  coding::SlotMask ready = 0;
+  coding::SlotMask excluded = 0;
   for (uint32_t slot = 0; has_records_ && slot < slots_.size(); ++slot) {
     const Device& device = devices_[slot];
     if (slots_[slot].record.is_excluded) {
-      excluded |= MakeSlotMask(slot);
-    } else if (HasSlot(connected_slots_, slot) &&
+      excluded |= coding::MakeSlotMask(slot);
+    } else if (coding::HasSlot(connected_slots_, slot) &&
                device.generation == slots_[slot].record.generation &&
                device.generation != slots_[slot].accused_generation &&
                tick_ - device.answered_tick < kPingTimeoutTicks) {
-      usable |= MakeSlotMask(slot);
-      if (device.status.has_all_shards()) ready |= MakeSlotMask(slot);
+      usable |= coding::MakeSlotMask(slot);
+      if (device.status.has_all_shards()) ready |= coding::MakeSlotMask(slot);
     }
   }
   if (usable == usable_slots_ && ready == ready_slots_ && excluded == excluded_slots_) return;
@@ -205,4 +208,4 @@ void DevicePool::UpdateAvailability() {
   for (DeviceObserver* observer : observers_) observer->OnAvailabilityChanged();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -7,12 +7,12 @@
 
 #include "base/transport.h"
 #include "coding/code.h"
-#include "coordinator/rounds/device_records.h"
+#include "coordinator/generator/device_records.h"
 #include "coordinator/rounds/round_trip_tracker.h"
 #include "model/model.h"
 #include "protocol/device.pb.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Receives the events of a DevicePool.
 class DeviceObserver {
@@ -33,8 +33,8 @@ class DevicePool final : private TransportHandler {
  public:
   using ReplacementHandler = std::function<void(uint32_t slot, uint32_t generation)>;
 
-  DevicePool(const EventLoop& loop, Transport& transport, const Model& model, const Code& code,
-             ReplacementHandler on_replacement);
+  DevicePool(const EventLoop& loop, Transport& transport, const model::Model& model,
+             const coding::Code& code, ReplacementHandler on_replacement);
 
   // `observer` must outlive the transport's last event.
   void AddObserver(DeviceObserver& observer) { observers_.push_back(&observer); }
@@ -47,22 +47,22 @@ class DevicePool final : private TransportHandler {
   // The device is reported as unavailable for the next 3 s, but may still be asked.
   void RecordMalformedMessage(uint32_t slot);
 
-  void SendMessage(SlotMask slots, const proto::CoordinatorMessage& message,
+  void SendMessage(coding::SlotMask slots, const proto::CoordinatorMessage& message,
                    const SharedBytes& payload = nullptr);
   // Returns those of `slots` whose send queue is short enough for another request.
-  SlotMask SelectUncongestedSlots(SlotMask slots) const;
+  coding::SlotMask SelectUncongestedSlots(coding::SlotMask slots) const;
 
-  const Code& GetCode() const { return code_; }
+  const coding::Code& GetCode() const { return code_; }
   bool HasSlotRecords() const { return has_records_; }
-  SlotMask GetConnectedSlots() const { return connected_slots_; }
+  coding::SlotMask GetConnectedSlots() const { return connected_slots_; }
   // Connected, answering pings, enrolled, and neither accused nor excluded.
-  SlotMask GetUsableSlots() const { return usable_slots_; }
+  coding::SlotMask GetUsableSlots() const { return usable_slots_; }
   // Usable, with all weight shards.
-  SlotMask GetReadySlots() const { return ready_slots_; }
-  SlotMask GetExcludedSlots() const { return excluded_slots_; }
+  coding::SlotMask GetReadySlots() const { return ready_slots_; }
+  coding::SlotMask GetExcludedSlots() const { return excluded_slots_; }
   uint32_t GetQuorumSize() const { return code_.GetQuorumSize(excluded_slots_); }
-  bool HasQuorum(SlotMask slots) const {
-    return CountSlots(slots & usable_slots_) >= GetQuorumSize();
+  bool HasQuorum(coding::SlotMask slots) const {
+    return coding::CountSlots(slots & usable_slots_) >= GetQuorumSize();
   }
   uint32_t GetGeneration(uint32_t slot) const { return devices_[slot].generation; }
 
@@ -73,7 +73,7 @@ class DevicePool final : private TransportHandler {
   bool IsSettled() const { return HasQuorum(ready_slots_) && tick_ >= settle_tick_; }
   // Returns the usable slots that have answered everything sent to them on this connection up to
   // the end of `tick`, rounds excepted.
-  SlotMask GetSynchronizedSlots(uint64_t tick) const;
+  coding::SlotMask GetSynchronizedSlots(uint64_t tick) const;
 
   // Leaves missing_block_count and round_latency at zero.
   DeviceReport MakeReport(uint32_t slot) const;
@@ -105,7 +105,7 @@ class DevicePool final : private TransportHandler {
 
   const EventLoop& loop_;
   Transport& transport_;
-  Code code_;
+  coding::Code code_;
   ReplacementHandler on_replacement_;
   proto::CoordinatorMessage hello_;
   std::vector<DeviceObserver*> observers_;
@@ -113,14 +113,14 @@ class DevicePool final : private TransportHandler {
   std::vector<Slot> slots_;
   RoundTripTracker round_trips_;
   bool has_records_ = false;
-  SlotMask connected_slots_ = 0;
-  SlotMask usable_slots_ = 0;
-  SlotMask ready_slots_ = 0;
-  SlotMask excluded_slots_ = 0;
+  coding::SlotMask connected_slots_ = 0;
+  coding::SlotMask usable_slots_ = 0;
+  coding::SlotMask ready_slots_ = 0;
+  coding::SlotMask excluded_slots_ = 0;
   uint64_t tick_ = 0;
   uint64_t settle_tick_ = 0;
   uint64_t sent_byte_count_ = 0;
   uint64_t received_byte_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

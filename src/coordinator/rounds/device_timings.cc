@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
-namespace codedlm {
+#include "base/backoff.h"
+
+namespace codedlm::coordinator {
 namespace {
 
 constexpr int kRoundTimeoutFactor = 4;
@@ -10,7 +12,7 @@ constexpr int kRoundTimeoutFactor = 4;
 constexpr Duration kProbePeriod = std::chrono::seconds(1);
 // The second timeout in a row demotes a device for this long, and each further one twice as long.
 constexpr Duration kDemotionPeriod = std::chrono::milliseconds(125);
-constexpr uint32_t kMaxDemotionExponent = 5;
+constexpr Duration kMaxDemotionPeriod = 32 * kDemotionPeriod;
 
 constexpr double kMinSlowdown = 0.8;
 constexpr double kMaxSlowdown = 64;
@@ -21,19 +23,19 @@ constexpr double kSlowdownDecay = 0.003;
 
 }  // namespace
 
-SlotMask DeviceTimings::GetSilentSlots(TimePoint now) const {
-  SlotMask slots = 0;
+coding::SlotMask DeviceTimings::GetSilentSlots(TimePoint now) const {
+  coding::SlotMask slots = 0;
   for (uint32_t slot = 0; slot < devices_.size(); ++slot) {
     const std::optional<TimePoint> timeout_time = devices_[slot].timeout_time;
-    if (timeout_time && now < *timeout_time + kProbePeriod) slots |= MakeSlotMask(slot);
+    if (timeout_time && now < *timeout_time + kProbePeriod) slots |= coding::MakeSlotMask(slot);
   }
   return slots;
 }
 
-SlotMask DeviceTimings::GetDemotedSlots(TimePoint now) const {
-  SlotMask slots = 0;
+coding::SlotMask DeviceTimings::GetDemotedSlots(TimePoint now) const {
+  coding::SlotMask slots = 0;
   for (uint32_t slot = 0; slot < devices_.size(); ++slot) {
-    if (now < devices_[slot].demotion_end_time) slots |= MakeSlotMask(slot);
+    if (now < devices_[slot].demotion_end_time) slots |= coding::MakeSlotMask(slot);
   }
   return slots;
 }
@@ -43,12 +45,12 @@ Duration DeviceTimings::GetRoundTimeout() const {
 }
 
 void DeviceTimings::RecordTimeout(uint32_t slot, TimePoint now) {
-  if (HasSlot(GetSilentSlots(now) | GetDemotedSlots(now), slot)) return;
+  if (coding::HasSlot(GetSilentSlots(now) | GetDemotedSlots(now), slot)) return;
   Device& device = devices_[slot];
   device.timeout_time = now;
   if (++device.timeout_count < 2) return;
   device.demotion_end_time =
-      now + kDemotionPeriod * (1 << std::min(device.timeout_count - 2, kMaxDemotionExponent));
+      now + ComputeBackoff(device.timeout_count - 2, kDemotionPeriod, kMaxDemotionPeriod);
   device.slowdown = std::min(kMaxSlowdown, 1.5 * device.slowdown);
 }
 
@@ -84,4 +86,4 @@ void DeviceTimings::RecordRound(Duration latency, bool is_hedged) {
   for (Device& device : devices_) device.slowdown += (1 - device.slowdown) * kSlowdownDecay;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -7,7 +7,7 @@
 #include "base/event_loop.h"
 #include "coding/code.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // What a coordinator has observed of each device's speed, and how long it waits for a device. It
 // uses arrival times only, so a device cannot claim a speed that it does not have.
@@ -16,9 +16,9 @@ class DeviceTimings {
   explicit DeviceTimings(uint32_t device_count) : devices_(device_count) {}
 
   // Returns the slots that have sent nothing since a recent timeout.
-  SlotMask GetSilentSlots(TimePoint now) const;
+  coding::SlotMask GetSilentSlots(TimePoint now) const;
   // Returns the slots that keep being late, and should be asked only if the others do not suffice.
-  SlotMask GetDemotedSlots(TimePoint now) const;
+  coding::SlotMask GetDemotedSlots(TimePoint now) const;
   // Returns how many times longer than an average device the slot takes.
   double GetSlowdown(uint32_t slot) const { return devices_[slot].slowdown; }
   // Returns a moving average of the time from a request to its last reply.
@@ -66,4 +66,4 @@ class DeviceTimings {
   Duration peak_latency_ = kMinTolerance;  // A slowly decaying maximum.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

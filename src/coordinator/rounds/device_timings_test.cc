@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using namespace std::chrono_literals;
@@ -12,13 +12,13 @@ constexpr TimePoint kTimeoutTime{1h};
 TEST(DeviceTimingsTest, SilentDeviceIsAvoidedAndProbedLater) {
   DeviceTimings timings(4);
   timings.RecordTimeout(2, kTimeoutTime);
-  EXPECT_EQ(timings.GetSilentSlots(kTimeoutTime + 100ms), MakeSlotMask(2));
+  EXPECT_EQ(timings.GetSilentSlots(kTimeoutTime + 100ms), coding::MakeSlotMask(2));
   EXPECT_EQ(timings.GetSilentSlots(kTimeoutTime + 2s), 0);
 }
 
 TEST(DeviceTimingsTest, LateReplyEndsTheFirstTimeoutButNotADemotion) {
   DeviceTimings timings(4);
-  for (const SlotMask expected_slots : {SlotMask{0}, MakeSlotMask(2)}) {
+  for (const coding::SlotMask expected_slots : {coding::SlotMask{0}, coding::MakeSlotMask(2)}) {
     timings.RecordTimeout(2, kTimeoutTime);
     timings.RecordActivity(2, kTimeoutTime);
     EXPECT_EQ(timings.GetSilentSlots(kTimeoutTime + 10ms), 0);
@@ -47,4 +47,4 @@ TEST(DeviceTimingsTest, SlowDeviceHasAHighCostButNotOneThatStalledOnce) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

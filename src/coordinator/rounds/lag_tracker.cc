@@ -2,9 +2,10 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
-void LagTracker::StartTracking(SlotMask slots, TimePoint start_time, LagTolerance tolerance) {
+void LagTracker::StartTracking(coding::SlotMask slots, TimePoint start_time,
+                               LagTolerance tolerance) {
   *this = {};
   tracked_slots_ = slots;
   start_time_ = start_time;
@@ -15,7 +16,7 @@ void LagTracker::UpdateProgress(const RoundReplies& replies, TimePoint now) {
   first_reply_time_ = std::min(first_reply_time_, now);
   tracked_slots_ &= replies.GetRequestedSlots();
   const double median = replies.FindMedianProgress(tracked_slots_);
-  ForEachSlot(tracked_slots_ & ~completed_slots_, [&](uint32_t index) {
+  coding::ForEachSlot(tracked_slots_ & ~completed_slots_, [&](uint32_t index) {
     Slot& slot = slots_[index];
     const double progress = replies.GetProgress(index);
     if (progress < slot.target_progress) return;
@@ -25,33 +26,34 @@ void LagTracker::UpdateProgress(const RoundReplies& replies, TimePoint now) {
                                    ? tolerance_.later_replies + (now - first_reply_time_) / 2
                                    : tolerance_.first_reply;
     slot.deadline = progress < median ? now + tolerance : TimePoint::max();
-    if (HasSlot(replies.GetPendingSlots(), index)) return;
-    completed_slots_ |= MakeSlotMask(index);
+    if (coding::HasSlot(replies.GetPendingSlots(), index)) return;
+    completed_slots_ |= coding::MakeSlotMask(index);
     slot.latency = now - start_time_;
   });
 }
 
 TimePoint LagTracker::GetNextDeadline() const {
   TimePoint deadline = TimePoint::max();
-  ForEachSlot(tracked_slots_,
-              [&](uint32_t slot) { deadline = std::min(deadline, slots_[slot].deadline); });
+  coding::ForEachSlot(tracked_slots_,
+                      [&](uint32_t slot) { deadline = std::min(deadline, slots_[slot].deadline); });
   return deadline;
 }
 
-SlotMask LagTracker::FindOverdueSlots(TimePoint now) const {
-  SlotMask overdue_slots = 0;
-  ForEachSlot(tracked_slots_, [&](uint32_t slot) {
-    if (slots_[slot].deadline <= now) overdue_slots |= MakeSlotMask(slot);
+coding::SlotMask LagTracker::FindOverdueSlots(TimePoint now) const {
+  coding::SlotMask overdue_slots = 0;
+  coding::ForEachSlot(tracked_slots_, [&](uint32_t slot) {
+    if (slots_[slot].deadline <= now) overdue_slots |= coding::MakeSlotMask(slot);
   });
   return overdue_slots;
 }
 
 Duration LagTracker::FindMedianLatency() const {
-  std::array<Duration, kMaxDeviceCount> latencies{};
+  std::array<Duration, coding::kMaxDeviceCount> latencies{};
   size_t count = 0;
-  ForEachSlot(GetCompletedSlots(), [&](uint32_t slot) { latencies[count++] = GetLatency(slot); });
+  coding::ForEachSlot(GetCompletedSlots(),
+                      [&](uint32_t slot) { latencies[count++] = GetLatency(slot); });
   std::nth_element(latencies.begin(), latencies.begin() + count / 2, latencies.begin() + count);
   return latencies[count / 2];
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -6,7 +6,7 @@
 #include "base/event_loop.h"
 #include "coordinator/rounds/round_replies.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // For how long a device may be behind the median.
 struct LagTolerance {
@@ -20,16 +20,16 @@ struct LagTolerance {
 class LagTracker {
  public:
   // `slots` received their requests together, at `start_time`.
-  void StartTracking(SlotMask slots, TimePoint start_time, LagTolerance tolerance);
-  void StopTracking(SlotMask slots) { tracked_slots_ &= ~slots; }
+  void StartTracking(coding::SlotMask slots, TimePoint start_time, LagTolerance tolerance);
+  void StopTracking(coding::SlotMask slots) { tracked_slots_ &= ~slots; }
   // Call after each reply.
   void UpdateProgress(const RoundReplies& replies, TimePoint now);
 
   TimePoint GetNextDeadline() const;
-  SlotMask FindOverdueSlots(TimePoint now) const;
+  coding::SlotMask FindOverdueSlots(TimePoint now) const;
 
   // Returns the tracked slots that have sent everything, and the time that one of them took.
-  SlotMask GetCompletedSlots() const { return completed_slots_ & tracked_slots_; }
+  coding::SlotMask GetCompletedSlots() const { return completed_slots_ & tracked_slots_; }
   Duration GetLatency(uint32_t slot) const { return slots_[slot].latency; }
   // Requires a completed slot.
   Duration FindMedianLatency() const;
@@ -41,12 +41,12 @@ class LagTracker {
     Duration latency{};
   };
 
-  std::array<Slot, kMaxDeviceCount> slots_;
-  SlotMask tracked_slots_ = 0;
-  SlotMask completed_slots_ = 0;
+  std::array<Slot, coding::kMaxDeviceCount> slots_;
+  coding::SlotMask tracked_slots_ = 0;
+  coding::SlotMask completed_slots_ = 0;
   TimePoint start_time_;
   TimePoint first_reply_time_ = TimePoint::max();
   LagTolerance tolerance_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -9,7 +9,7 @@
 #include "coordinator/rounds/round_replies.h"
 #include "coordinator/rounds/round_spec.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // A round moves through these states in order, and can skip kHedged and kAskingAll. A weight round
 // that has no accepted result in kAskingAll starts another attempt, in kCollecting.
@@ -24,16 +24,16 @@ enum class RoundState {
 struct RoundGroup {
   enum class State { kWaiting, kVerifying, kAccepted };
 
-  RowRange rows;
+  kernels::RowRange rows;
   SharedBytes input;
   State state = State::kWaiting;
   // What its last verification saw. Another one needs something new.
   uint32_t verified_arrival = 0;
-  SlotMask verified_exclusions = 0;
+  coding::SlotMask verified_exclusions = 0;
   uint32_t accepted_arrival = 0;  // The last piece that its acceptance saw.
 };
 
-using SlotGenerations = std::array<uint32_t, kMaxDeviceCount>;
+using SlotGenerations = std::array<uint32_t, coding::kMaxDeviceCount>;
 
 // One try at a round, under one round id.
 struct RoundAttempt {
@@ -47,9 +47,9 @@ struct RoundAttempt {
   LagTracker lags;
   TileAssignment first_tiles{};
   SlotGenerations generations{};  // Of the requested devices.
-  SlotMask late_slots = 0;
-  SlotMask failed_slots = 0;    // Those that were not ready or sent something malformed.
-  SlotMask reported_slots = 0;  // Those whose wrong share has been counted.
+  coding::SlotMask late_slots = 0;
+  coding::SlotMask failed_slots = 0;    // Those that were not ready or sent something malformed.
+  coding::SlotMask reported_slots = 0;  // Those whose wrong share has been counted.
   bool has_reply = false;
   bool has_rejection = false;
   bool is_timed = false;  // Whether DeviceTimings has its latencies.
@@ -70,4 +70,4 @@ struct Round {
   uint32_t sent_row_count = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
@@ -24,13 +24,13 @@ constexpr double kFreeComputeFraction = 0.5;
 constexpr Duration kReceiptTolerance = std::chrono::milliseconds(5);
 
 uint32_t CountInputRows(const Round& round) {
-  const RowRange last = round.groups[round.input_group_count - 1].rows;
+  const kernels::RowRange last = round.groups[round.input_group_count - 1].rows;
   return last.first_row + last.row_count;
 }
 
 }  // namespace
 
-SlotMask RoundDispatcher::GetEligibleSlots(const Round& round) const {
+coding::SlotMask RoundDispatcher::GetEligibleSlots(const Round& round) const {
   return round.spec.candidate_slots &
          (round.spec.request.has_weights() ? devices_.GetReadySlots() : devices_.GetUsableSlots());
 }
@@ -78,17 +78,17 @@ void RoundDispatcher::SendInput(Round& round) {
   round.sent_input_bytes = round.encoded_input.size();
 }
 
-std::optional<SlotMask> RoundDispatcher::RequestMissingTiles(Round& round) {
+std::optional<coding::SlotMask> RoundDispatcher::RequestMissingTiles(Round& round) {
   const std::optional<TileAssignment> tiles = PlanRequests(round);
   if (!tiles) return std::nullopt;
   SendRequest(round, *tiles, 0, 0, false);
   return RecordRequests(round, *tiles);
 }
 
-void RoundDispatcher::RequestAllTiles(Round& round, SlotMask slots) {
+void RoundDispatcher::RequestAllTiles(Round& round, coding::SlotMask slots) {
   TileAssignment tiles{};
   slots &= GetEligibleSlots(round) & ~round.attempt.failed_slots;
-  ForEachSlot(devices_.SelectUncongestedSlots(slots), [&](uint32_t slot) {
+  coding::ForEachSlot(devices_.SelectUncongestedSlots(slots), [&](uint32_t slot) {
     tiles[slot].shares =
         round.spec.tiles.GetAllTiles() & ~round.attempt.replies.GetRequestedTiles()[slot].shares;
   });
@@ -97,11 +97,11 @@ void RoundDispatcher::RequestAllTiles(Round& round, SlotMask slots) {
 }
 
 std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) const {
-  const Code& code = devices_.GetCode();
+  const coding::Code& code = devices_.GetCode();
   const RoundSpec& spec = round.spec;
   const RoundAttempt& attempt = round.attempt;
-  const SlotMask pending_slots = attempt.replies.GetPendingSlots();
-  const SlotMask working_slots = GetEligibleSlots(round) & ~attempt.late_slots;
+  const coding::SlotMask pending_slots = attempt.replies.GetPendingSlots();
+  const coding::SlotMask working_slots = GetEligibleSlots(round) & ~attempt.late_slots;
   const bool uses_digests =
       size_t{round.row_count} * spec.tiles.segment_length >= tuning_.min_digest_value_count;
   TileDemand demand{
@@ -114,8 +114,9 @@ std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) 
       .candidate_slots = devices_.SelectUncongestedSlots(
           working_slots & ~attempt.failed_slots & ~timings_.GetSilentSlots(loop_.GetTime()))};
   // A sole device would set the pace by which its own lateness is judged.
-  if (CountSlots(demand.candidate_slots) > 1) demand.reply_count = std::max(2U, demand.reply_count);
-  ForEachSlot(demand.candidate_slots, [&](uint32_t slot) {
+  if (coding::CountSlots(demand.candidate_slots) > 1)
+    demand.reply_count = std::max(2U, demand.reply_count);
+  coding::ForEachSlot(demand.candidate_slots, [&](uint32_t slot) {
     const bool is_parity = code.IsParityRole(code.GetRole(slot, spec.rotation));
     demand.tile_costs[slot] = timings_.GetSlowdown(slot) * (is_parity ? spec.parity_cost : 1);
   });
@@ -126,7 +127,8 @@ std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) 
       demand.free_load = kFreeComputeFraction * Seconds(GetReplyTime(round)) / tile_time;
     }
   }
-  const SlotMask demoted_slots = demand.candidate_slots & timings_.GetDemotedSlots(loop_.GetTime());
+  const coding::SlotMask demoted_slots =
+      demand.candidate_slots & timings_.GetDemotedSlots(loop_.GetTime());
   demand.candidate_slots &= ~demoted_slots;
   std::optional<TileAssignment> tiles = PlanTiles(demand);
   if (tiles || demoted_slots == 0) return tiles;
@@ -134,11 +136,11 @@ std::optional<TileAssignment> RoundDispatcher::PlanRequests(const Round& round) 
   return PlanTiles(demand);
 }
 
-SlotMask RoundDispatcher::RecordRequests(Round& round, const TileAssignment& tiles) {
-  SlotMask slots = 0;
-  ForEachSlot(devices_.GetCode().GetAllSlots(), [&](uint32_t slot) {
+coding::SlotMask RoundDispatcher::RecordRequests(Round& round, const TileAssignment& tiles) {
+  coding::SlotMask slots = 0;
+  coding::ForEachSlot(devices_.GetCode().GetAllSlots(), [&](uint32_t slot) {
     if (tiles[slot].GetTiles() == 0) return;
-    slots |= MakeSlotMask(slot);
+    slots |= coding::MakeSlotMask(slot);
     round.attempt.replies.AddRequest(slot, tiles[slot]);
     round.attempt.generations[slot] = devices_.GetGeneration(slot);
   });
@@ -150,11 +152,11 @@ void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tile
   proto::CoordinatorMessage message;
   proto::RoundRequest& request = *message.mutable_round();
   request = round.spec.request;
-  SlotMask slots = 0;
-  ForEachSlot(devices_.GetCode().GetAllSlots(), [&](uint32_t slot) {
+  coding::SlotMask slots = 0;
+  coding::ForEachSlot(devices_.GetCode().GetAllSlots(), [&](uint32_t slot) {
     request.add_share_tiles(tiles[slot].shares);
     request.add_digest_tiles(tiles[slot].digests);
-    if (tiles[slot].GetTiles() != 0) slots |= MakeSlotMask(slot);
+    if (tiles[slot].GetTiles() != 0) slots |= coding::MakeSlotMask(slot);
   });
   if (slots == 0) return;
   request.set_round_id(round.attempt.id);
@@ -174,8 +176,9 @@ void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tile
     request.set_reply_microseconds(GetReplyTime(round) * kReplyOverheadFactor /
                                    std::chrono::microseconds(1));
   }
-  devices_.SendMessage(slots, message,
-                       ShareBytes(CopyBytes(ByteView(round.encoded_input).subspan(first_byte))));
+  devices_.SendMessage(
+      slots, message,
+      MakeSharedBytes(CopyBytes(ByteView(round.encoded_input).subspan(first_byte))));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -9,7 +9,7 @@
 #include "coordinator/rounds/device_timings.h"
 #include "coordinator/rounds/round.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Choices that affect speed only.
 struct RoundTuning {
@@ -32,7 +32,7 @@ class RoundDispatcher {
                   RoundTuning tuning)
       : loop_(loop), devices_(devices), timings_(timings), tuning_(tuning) {}
 
-  SlotMask GetEligibleSlots(const Round& round) const;
+  coding::SlotMask GetEligibleSlots(const Round& round) const;
   LagTolerance ComputeLagTolerance(const Round& round) const;
   // Returns the time that k plain shares need on the link.
   Duration GetReplyTime(const Round& round) const;
@@ -45,14 +45,14 @@ class RoundDispatcher {
 
   // Asks responsive devices for the tiles that late and failed ones leave short. Returns the slots
   // asked, or nullopt if they are too few.
-  std::optional<SlotMask> RequestMissingTiles(Round& round);
+  std::optional<coding::SlotMask> RequestMissingTiles(Round& round);
   // Asks those of `slots` that can be asked for the share of every tile.
-  void RequestAllTiles(Round& round, SlotMask slots);
+  void RequestAllTiles(Round& round, coding::SlotMask slots);
 
  private:
   std::optional<TileAssignment> PlanRequests(const Round& round) const;
   std::vector<uint32_t> PlanFrameEnds(const Round& round) const;
-  SlotMask RecordRequests(Round& round, const TileAssignment& tiles);
+  coding::SlotMask RecordRequests(Round& round, const TileAssignment& tiles);
   // Sends the input from `first_row` and `first_byte` on.
   void SendRequest(const Round& round, const TileAssignment& tiles, uint32_t first_row,
                    size_t first_byte, bool is_paced);
@@ -63,4 +63,4 @@ class RoundDispatcher {
   RoundTuning tuning_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

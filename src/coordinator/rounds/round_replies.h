@@ -9,7 +9,7 @@
 #include "coordinator/rounds/tile_planner.h"
 #include "protocol/device.pb.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Which tiles each device of one round was asked for, and the pieces that it has sent. A *cell* is
 // one tile of one input row.
@@ -18,15 +18,15 @@ class RoundReplies {
   // The progress of a device that has sent a receipt and no cell.
   static constexpr double kReceiptProgress = 1e-9;
 
-  RoundReplies(TileLayout layout, uint32_t row_count, uint32_t device_count);
+  RoundReplies(coding::TileLayout layout, uint32_t row_count, uint32_t device_count);
 
   // `tiles` must not repeat a tile in the same form.
-  void AddReceipt(uint32_t slot) { receipt_slots_ |= MakeSlotMask(slot); }
-  void AddRequest(uint32_t slot, TileSelection tiles);
+  void AddReceipt(uint32_t slot) { receipt_slots_ |= coding::MakeSlotMask(slot); }
+  void AddRequest(uint32_t slot, coding::TileSelection tiles);
   const TileAssignment& GetRequestedTiles() const { return requested_tiles_; }
-  SlotMask GetRequestedSlots() const { return requested_slots_; }
+  coding::SlotMask GetRequestedSlots() const { return requested_slots_; }
   // Returns the requested slots that have not sent all their cells.
-  SlotMask GetPendingSlots() const { return pending_slots_; }
+  coding::SlotMask GetPendingSlots() const { return pending_slots_; }
 
   // Stores the pieces of an untrusted reply. Returns false, and keeps the pieces before it, at one
   // that was not requested, repeats a cell or has an impossible size.
@@ -35,37 +35,38 @@ class RoundReplies {
   void RemoveSlot(uint32_t slot);
 
   // Returns whether every cell of `rows` has k shares and a quorum of replies.
-  bool HasQuorum(RowRange rows, const Code& code, SlotMask excluded_slots) const;
-  std::vector<SharePiece> ListPieces(RowRange rows) const;
+  bool HasQuorum(kernels::RowRange rows, const coding::Code& code,
+                 coding::SlotMask excluded_slots) const;
+  std::vector<coding::SharePiece> ListPieces(kernels::RowRange rows) const;
   // Returns the arrival number of the last piece of `rows`, or 0.
-  uint32_t GetLastArrival(RowRange rows) const;
+  uint32_t GetLastArrival(kernels::RowRange rows) const;
   size_t GetByteCount() const { return byte_count_; }
 
   // Returns the fraction of its cells that a requested slot has sent.
   double GetProgress(uint32_t slot) const;
   // Returns the progress that `slots` with half of their cells have reached, or 0.
-  double FindMedianProgress(SlotMask slots) const;
+  double FindMedianProgress(coding::SlotMask slots) const;
 
  private:
   struct Row {
-    std::vector<SharePiece> pieces;
-    std::array<SlotMask, kMaxTileCount> share_slots{};  // By tile.
-    std::array<SlotMask, kMaxTileCount> digest_slots{};
+    std::vector<coding::SharePiece> pieces;
+    std::array<coding::SlotMask, coding::kMaxTileCount> share_slots{};  // By tile.
+    std::array<coding::SlotMask, coding::kMaxTileCount> digest_slots{};
     uint32_t last_arrival = 0;
   };
 
-  bool AddPiece(SharePiece piece);
+  bool AddPiece(coding::SharePiece piece);
 
-  TileLayout layout_;
+  coding::TileLayout layout_;
   uint32_t device_count_;
   std::vector<Row> rows_;
   TileAssignment requested_tiles_{};
-  std::array<uint32_t, kMaxDeviceCount> received_cell_counts_{};
-  SlotMask requested_slots_ = 0;
-  SlotMask pending_slots_ = 0;
-  SlotMask receipt_slots_ = 0;
+  std::array<uint32_t, coding::kMaxDeviceCount> received_cell_counts_{};
+  coding::SlotMask requested_slots_ = 0;
+  coding::SlotMask pending_slots_ = 0;
+  coding::SlotMask receipt_slots_ = 0;
   uint32_t arrival_count_ = 0;
   size_t byte_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

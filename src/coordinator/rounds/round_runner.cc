@@ -6,7 +6,7 @@
 #include "kernels/checksum.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kAttemptTimeoutTicks = ConvertToTicks(std::chrono::seconds(10));
@@ -34,8 +34,8 @@ TimePoint GetDeadline(const Round& round) {
 
 void RecordProgress(RoundAttempt& attempt, uint32_t slot, TimePoint now) {
   attempt.lags.UpdateProgress(attempt.replies, now);
-  if (!attempt.median_end_time && !HasSlot(attempt.replies.GetPendingSlots(), slot) &&
-      attempt.replies.FindMedianProgress(~SlotMask{0}) == 1) {
+  if (!attempt.median_end_time && !coding::HasSlot(attempt.replies.GetPendingSlots(), slot) &&
+      attempt.replies.FindMedianProgress(~coding::SlotMask{0}) == 1) {
     attempt.median_end_time = now;
   }
 }
@@ -85,7 +85,7 @@ void RoundRunner::AddInput(uint64_t round_id, ByteView encoded_input, SharedByte
   if (round.input_group_count == round.groups.size()) {
     round.start_tick = devices_.GetTick();
     StartCollecting(round);
-    round.input_checksum = ComputeChecksum(round.encoded_input);
+    round.input_checksum = kernels::ComputeChecksum(round.encoded_input);
     if (on_idle_link_) on_idle_link_(round.spec.reply_bytes / 4);
   } else if (!timings_.IsNetworkSlow() &&
              round.encoded_input.size() - round.sent_input_bytes >= tuning_.min_input_frame_bytes) {
@@ -113,8 +113,8 @@ void RoundRunner::OnDeviceDisconnected(uint32_t slot) {
   timings_.ResetSlot(slot);
   const auto remove_slot = [&](RoundAttempt& attempt) {
     attempt.replies.RemoveSlot(slot);
-    attempt.lags.StopTracking(MakeSlotMask(slot));
-    attempt.failed_slots &= ~MakeSlotMask(slot);
+    attempt.lags.StopTracking(coding::MakeSlotMask(slot));
+    attempt.failed_slots &= ~coding::MakeSlotMask(slot);
   };
   for (const auto& [id, round] : active_rounds_) remove_slot(round->attempt);
   for (const RoundPointer& round : accepted_rounds_) remove_slot(round->attempt);
@@ -142,7 +142,7 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
       std::ranges::find(accepted_rounds_, reply.round_id(),
                         [](const RoundPointer& round) { return round->attempt.id; });
   if (accepted != accepted_rounds_.end() && AddReply(**accepted, slot, reply, payload) &&
-      !HasSlot((*accepted)->attempt.replies.GetPendingSlots(), slot)) {
+      !coding::HasSlot((*accepted)->attempt.replies.GetPendingSlots(), slot)) {
     StartVerifications(*accepted);
     TrimAcceptedRounds();
   }
@@ -162,9 +162,9 @@ Duration RoundRunner::EstimateBacklog(const Round& round) const {
         request.is_background() || request.is_bulk() > round.spec.request.is_bulk()) {
       continue;
     }
-    backlog +=
-        duration_cast<Duration>(dispatcher_.GetReplyTime(*other) *
-                                (1 - other->attempt.replies.FindMedianProgress(~SlotMask{0})));
+    backlog += duration_cast<Duration>(
+        dispatcher_.GetReplyTime(*other) *
+        (1 - other->attempt.replies.FindMedianProgress(~coding::SlotMask{0})));
   }
   return backlog;
 }
@@ -180,7 +180,7 @@ void RoundRunner::StartCollecting(Round& round) {
   attempt.input_time = now;
   attempt.timeout_time =
       now + attempt.reply_delay + timings_.GetRoundTimeout() + 2 * dispatcher_.GetReplyTime(round);
-  const SlotMask slots = attempt.replies.GetRequestedSlots();
+  const coding::SlotMask slots = attempt.replies.GetRequestedSlots();
   if (!round.spec.request.is_background()) {
     attempt.lags.StartTracking(slots, now, dispatcher_.ComputeLagTolerance(round));
   }
@@ -205,7 +205,8 @@ void RoundRunner::RepeatRound(const RoundPointer& round) {
 bool RoundRunner::AddReply(Round& round, uint32_t slot, const proto::RoundReply& reply,
                            const SharedBytes& payload) {
   RoundAttempt& attempt = round.attempt;
-  if (!HasSlot(attempt.replies.GetPendingSlots() & ~attempt.failed_slots, slot)) return false;
+  if (!coding::HasSlot(attempt.replies.GetPendingSlots() & ~attempt.failed_slots, slot))
+    return false;
   if (reply.is_receipt()) {
     attempt.replies.AddReceipt(slot);
     return round.state != RoundState::kSendingInput;
@@ -217,8 +218,8 @@ bool RoundRunner::AddReply(Round& round, uint32_t slot, const proto::RoundReply&
     }
     devices_.RecordMalformedMessage(slot);
   }
-  attempt.failed_slots |= MakeSlotMask(slot);
-  attempt.lags.StopTracking(MakeSlotMask(slot));
+  attempt.failed_slots |= coding::MakeSlotMask(slot);
+  attempt.lags.StopTracking(coding::MakeSlotMask(slot));
   if (round.spec.request.has_weights()) timings_.RecordTimeout(slot, loop_.GetTime());
   ScheduleReview();
   return false;
@@ -254,7 +255,7 @@ void RoundRunner::ReviewAllRounds() {
 // Makes sure that every tile has been requested from enough devices that can be counted on.
 void RoundRunner::CoverTiles(Round& round) {
   if (round.state == RoundState::kAskingAll) return AskAllDevices(round);
-  const std::optional<SlotMask> slots = dispatcher_.RequestMissingTiles(round);
+  const std::optional<coding::SlotMask> slots = dispatcher_.RequestMissingTiles(round);
   if (!slots) return AskAllDevices(round);
   if (*slots == 0) return;
   round.attempt.lags.StopTracking(*slots);
@@ -267,8 +268,8 @@ void RoundRunner::AskAllDevices(Round& round) {
   if (std::exchange(round.state, RoundState::kAskingAll) == RoundState::kCollecting) {
     ++counters_.hedged_rounds;
   }
-  round.attempt.lags.StopTracking(~SlotMask{0});
-  dispatcher_.RequestAllTiles(round, ~SlotMask{0});
+  round.attempt.lags.StopTracking(~coding::SlotMask{0});
+  dispatcher_.RequestAllTiles(round, ~coding::SlotMask{0});
 }
 
 // Repeats a weight round, or fails a cache round, if no further reply can give it a result.
@@ -276,10 +277,10 @@ void RoundRunner::EndHopelessAttempt(const RoundPointer& round) {
   const RoundAttempt& attempt = round->attempt;
   const uint64_t age = devices_.GetTick() - attempt.start_tick;
   const bool is_timed_out = age >= kAttemptTimeoutTicks;
-  const SlotMask complete_slots = attempt.replies.GetRequestedSlots() &
-                                  ~attempt.replies.GetPendingSlots() & ~attempt.failed_slots &
-                                  ~devices_.GetExcludedSlots();
-  const SlotMask unanswered_slots =
+  const coding::SlotMask complete_slots = attempt.replies.GetRequestedSlots() &
+                                          ~attempt.replies.GetPendingSlots() &
+                                          ~attempt.failed_slots & ~devices_.GetExcludedSlots();
+  const coding::SlotMask unanswered_slots =
       dispatcher_.GetEligibleSlots(*round) & ~complete_slots & ~attempt.failed_slots;
   if (round->spec.request.has_weights()) {
     if (is_timed_out || (unanswered_slots == 0 && age >= kRetryDelayTicks &&
@@ -288,13 +289,13 @@ void RoundRunner::EndHopelessAttempt(const RoundPointer& round) {
     }
   } else if (is_timed_out || unanswered_slots == 0 ||
              (attempt.has_rejection && age >= kRetryDelayTicks && !round->spec.verify_sources()) ||
-             CountSlots(complete_slots | unanswered_slots) < devices_.GetQuorumSize()) {
-    SlotMask failed_slots = attempt.failed_slots;
+             coding::CountSlots(complete_slots | unanswered_slots) < devices_.GetQuorumSize()) {
+    coding::SlotMask failed_slots = attempt.failed_slots;
     // Live traffic may legitimately starve a background round.
     if (is_timed_out && !round->spec.request.is_background()) failed_slots |= unanswered_slots;
     // Without an accepted result, the wrong replies cannot be told from the correct ones.
     if (attempt.has_rejection && unanswered_slots == 0 &&
-        CountSlots(complete_slots) >= devices_.GetQuorumSize()) {
+        coding::CountSlots(complete_slots) >= devices_.GetQuorumSize()) {
       failed_slots |= complete_slots;
     }
     verifications_.RenewDecoders();
@@ -319,13 +320,13 @@ void RoundRunner::SetTimer(const Round& round) {
 void RoundRunner::HandleDeadlines() {
   const TimePoint now = loop_.GetTime();
   const TimePoint due_time = std::min(now, std::exchange(timer_time_, TimePoint::max()));
-  SlotMask overdue_slots = 0;
+  coding::SlotMask overdue_slots = 0;
   for (const auto& [id, round] : active_rounds_) {
     if (GetDeadline(*round) <= due_time) {
       overdue_slots |= round->attempt.lags.FindOverdueSlots(due_time);
     }
   }
-  ForEachSlot(overdue_slots, [&](uint32_t slot) { timings_.RecordTimeout(slot, now); });
+  coding::ForEachSlot(overdue_slots, [&](uint32_t slot) { timings_.RecordTimeout(slot, now); });
   for (const auto& [id, round] : active_rounds_) {
     RoundAttempt& attempt = round->attempt;
     // A device that is late in one round would be late in those that it has queued behind it.
@@ -351,7 +352,7 @@ void RoundRunner::RecordTimings(Round& round) {
                        round.state != RoundState::kCollecting);
   if (attempt.lags.GetCompletedSlots() == 0) return;
   const Duration median_latency = attempt.lags.FindMedianLatency();
-  ForEachSlot(attempt.lags.GetCompletedSlots(), [&](uint32_t slot) {
+  coding::ForEachSlot(attempt.lags.GetCompletedSlots(), [&](uint32_t slot) {
     timings_.RecordCompletion(slot, attempt.lags.GetLatency(slot), median_latency);
   });
 }
@@ -360,7 +361,7 @@ void RoundRunner::RecordTimings(Round& round) {
 // acceptance any.
 void RoundRunner::StartVerifications(const RoundPointer& round) {
   const RoundReplies& replies = round->attempt.replies;
-  const SlotMask excluded_slots = devices_.GetExcludedSlots();
+  const coding::SlotMask excluded_slots = devices_.GetExcludedSlots();
   const bool is_late = round->state == RoundState::kAccepted;
   for (size_t index = 0; index < round->groups.size(); ++index) {
     const RoundGroup& group = round->groups[index];
@@ -379,17 +380,17 @@ void RoundRunner::EndVerification(const RoundPointer& round, size_t group_index,
                                   const GroupVerdict& verdict, const SlotGenerations& generations) {
   RoundAttempt& attempt = round->attempt;
   attempt.failed_slots |= verdict.malformed_slots;
-  ForEachSlot(verdict.malformed_slots, [&](uint32_t slot) {
+  coding::ForEachSlot(verdict.malformed_slots, [&](uint32_t slot) {
     devices_.RecordMalformedMessage(slot);
     timings_.RecordTimeout(slot, loop_.GetTime());
   });
   for (const GroupVerdict::WrongShare& wrong : verdict.wrong_shares) {
-    if (!HasSlot(attempt.reported_slots, wrong.slot)) ++counters_.wrong_shares;
-    attempt.reported_slots |= MakeSlotMask(wrong.slot);
-    const AccusedDevice device{wrong.slot, generations[wrong.slot]};
+    if (!coding::HasSlot(attempt.reported_slots, wrong.slot)) ++counters_.wrong_shares;
+    attempt.reported_slots |= coding::MakeSlotMask(wrong.slot);
+    const coding::AccusedDevice device{wrong.slot, generations[wrong.slot]};
     // After a bit flip in the input, a device that was asked later has multiplied other values.
     if (accuser_.NeedsEvidence(device) &&
-        ComputeChecksum(round->encoded_input) == round->input_checksum &&
+        kernels::ComputeChecksum(round->encoded_input) == round->input_checksum &&
         round->spec.verify_sources()) {
       verifications_.RenewDecoders();
       accuser_.AccuseDevice(wrong.make_evidence(device));
@@ -450,4 +451,4 @@ void RoundRunner::TrimAcceptedRounds() {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -13,7 +13,7 @@
 #include "coordinator/rounds/round_dispatcher.h"
 #include "coordinator/rounds/verification_scheduler.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 struct RoundCounters {
   uint64_t weight_rounds = 0;
@@ -102,4 +102,4 @@ class RoundRunner final : private DeviceObserver {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -8,14 +8,14 @@
 #include "coordinator/rounds/weight_round.h"
 #include "model/presets.h"
 #include "protocol/frames.h"
-#include "testing/simulation/simulated_task_runner.h"
+#include "testing/fakes/simulated_task_runner.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::ElementsAre;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
 // Records the requests, and lets a test send each reply by hand.
 class ScriptedDevices final : public Transport {
@@ -30,7 +30,7 @@ class ScriptedDevices final : public Transport {
   void CloseConnection(uint32_t /*slot*/) override {}
 
   void SendMessage(uint32_t slot, const proto::DeviceMessage& message, Bytes payload = {}) const {
-    handler->OnFrame(slot, MakeFrame(message, ShareBytes(std::move(payload))));
+    handler->OnFrame(slot, protocol::MakeFrame(message, MakeSharedBytes(std::move(payload))));
   }
   void ConnectDevice(PeerIdentity identity) const {
     handler->OnConnected(identity);
@@ -44,18 +44,18 @@ class ScriptedDevices final : public Transport {
 };
 
 // A round of the gate and up matrix of `tiny`, with six tiles and groups of one row.
-class RoundRunnerTest : public testing::Test {
+class RoundRunnerTest : public ::testing::Test {
  protected:
   static constexpr uint32_t kMatrixIndex = 2;
   static constexpr uint32_t kRowCount = 4;
   static constexpr uint32_t kColumnCount = 128;
-  static constexpr SlotMask kAllSlots = 0x3fff;
+  static constexpr coding::SlotMask kAllSlots = 0x3fff;
   static constexpr RoundTuning kTuning = {.min_tile_weight_count = 0, .min_input_frame_bytes = 0};
 
   RoundRunnerTest() {
     spdlog::set_level(spdlog::level::off);
-    MultiplyMatrix(model_.ReadMatrix(kMatrixIndex)->view, input_, product_,
-                   product_.size() / kRowCount);
+    kernels::MultiplyMatrix(model_.ReadMatrix(kMatrixIndex)->view, input_, product_,
+                            product_.size() / kRowCount);
     devices_.SetSlotRecords(records_);
     for (uint32_t slot = 0; slot < 14; ++slot) transport_.ConnectDevice({slot});
   }
@@ -75,8 +75,8 @@ class RoundRunnerTest : public testing::Test {
 
   void AddInput(uint32_t row) {
     const std::span values = std::span(input_).subspan(row * kColumnCount, kColumnCount);
-    runner_.AddInput(round_id_, EncodeInputRows(values, kColumnCount),
-                     ShareBytes(CopyBytes(ViewBytes(values))));
+    runner_.AddInput(round_id_, coding::EncodeInputRows(values, kColumnCount),
+                     MakeSharedBytes(CopyBytes(ViewBytes(values))));
   }
 
   std::span<const int32_t> GetProduct(size_t row) const {
@@ -85,12 +85,13 @@ class RoundRunnerTest : public testing::Test {
   }
 
   void SendPiece(uint32_t slot, const proto::RoundRequest& request, uint32_t row, int64_t error) {
-    ShareValues share =
-        EncodeNaively(code_, shape_, GetProduct(row), code_.GetRole(slot, shape_.rotation));
+    coding::ShareValues share =
+        coding::EncodeNaively(code_, shape_, GetProduct(row), code_.GetRole(slot, shape_.rotation));
     for (int64_t& value : share) value += error;
-    const TileSelection tiles{request.share_tiles(slot), request.digest_tiles(slot)};
+    const coding::TileSelection tiles{request.share_tiles(slot), request.digest_tiles(slot)};
     Bytes payload;
-    AppendPiece({shape_.segment_length, request.weights().tile_length()}, share, tiles, payload);
+    coding::AppendPiece({shape_.segment_length, request.weights().tile_length()}, share, tiles,
+                        payload);
     proto::DeviceMessage message;
     message.mutable_reply()->set_round_id(request.round_id());
     proto::RoundReply::Piece& piece = *message.mutable_reply()->add_pieces();
@@ -102,9 +103,9 @@ class RoundRunnerTest : public testing::Test {
   }
 
   // Makes `slots` answer each of their complete requests up to `end_row`, and runs the tasks.
-  void AnswerRequests(SlotMask slots, uint32_t end_row = kRowCount, int64_t error = 0) {
+  void AnswerRequests(coding::SlotMask slots, uint32_t end_row = kRowCount, int64_t error = 0) {
     for (const auto& [slot, requests] : std::map(transport_.requests)) {
-      for (size_t index = 0; index < requests.size() && HasSlot(slots, slot); ++index) {
+      for (size_t index = 0; index < requests.size() && coding::HasSlot(slots, slot); ++index) {
         if (requests[index].first_input_row() + requests[index].input_row_count() < kRowCount)
           continue;
         for (uint32_t& row = answered_counts_[{slot, index}]; row < end_row; ++row) {
@@ -128,27 +129,29 @@ class RoundRunnerTest : public testing::Test {
   uint32_t GetFirstSlot() const { return transport_.requests.begin()->first; }
 
   SplitMix64 random_{1};
-  const Code code_ = *Code::Create(14, 8, 2);
-  const GeneratedModel generated_model_{*GetPresetConfig("tiny")};
-  const Model& model_ = generated_model_.GetModel();
-  const RoundShape shape_ = GetWeightRoundShape(code_, model_.GetConfig(), kMatrixIndex, 1);
-  const std::vector<int8_t> input_ = DrawIntegers<int8_t>(random_, kRowCount* kColumnCount, 8);
+  const coding::Code code_ = *coding::Code::Create(14, 8, 2);
+  const model::GeneratedModel generated_model_{*model::GetPresetConfig("tiny")};
+  const model::Model& model_ = generated_model_.GetModel();
+  const coding::RoundShape shape_ =
+      coding::GetWeightRoundShape(code_, model_.GetConfig(), kMatrixIndex, 1);
+  const std::vector<int8_t> input_ =
+      coding::DrawIntegers<int8_t>(random_, kRowCount* kColumnCount, 8);
   std::vector<int32_t> product_ = std::vector<int32_t>(kRowCount * 8 * shape_.segment_length);
-  const WeightRoundFactory factory_{model_, code_, *WeightKeys::Derive(code_, model_, kTestSecret),
-                                    kTuning};
+  const WeightRoundFactory factory_{
+      model_, code_, *coding::WeightKeys::Derive(code_, model_, coding::kTestSecret), kTuning};
 
-  Scheduler scheduler_{1};
-  SimulatedLoop loop_{scheduler_, 0};
+  testing::Scheduler scheduler_{1};
+  testing::SimulatedLoop loop_{scheduler_, 0};
   ThreadPool pool_{1};
-  SimulatedTaskRunner tasks_{scheduler_, loop_, pool_, {1us, 1us}};
+  testing::SimulatedTaskRunner tasks_{scheduler_, loop_, pool_, {1us, 1us}};
   ScriptedDevices transport_;
   std::vector<SlotRecord> records_{14};
   DevicePool devices_{loop_, transport_, model_, code_, [](uint32_t, uint32_t) {}};
   std::vector<uint32_t> accused_slots_;
   Accuser accuser_{
       loop_, devices_,
-      [this](const Evidence& evidence) -> Result<std::string> {
-        EXPECT_TRUE(VerifyEvidence(evidence, model_).IsOk());
+      [this](const coding::Evidence& evidence) -> Result<std::string> {
+        EXPECT_TRUE(coding::VerifyEvidence(evidence, model_).IsOk());
         return std::string("evidence");
       },
       [this](const Accusation& accusation) { accused_slots_.push_back(accusation.slot); }};
@@ -189,11 +192,11 @@ TEST_F(RoundRunnerTest, GivesOnlyTheTilesOfASilentDeviceToOthersAndThenAvoidsIt)
   StartRound();
   const uint32_t silent = GetFirstSlot();
   const uint32_t tile_count = std::popcount(transport_.requests[silent][0].share_tiles(silent));
-  AnswerRequests(~MakeSlotMask(silent));
+  AnswerRequests(~coding::MakeSlotMask(silent));
   EXPECT_THAT(accepted_groups_, IsEmpty());
   scheduler_.RunFor(2ms);
   EXPECT_EQ(CountRequestedTiles(), 6 * 10 + tile_count);
-  AnswerRequests(~MakeSlotMask(silent));
+  AnswerRequests(~coding::MakeSlotMask(silent));
   EXPECT_EQ(accepted_groups_.size(), kRowCount);
   StartRound();
   EXPECT_FALSE(transport_.requests.contains(silent));
@@ -213,19 +216,19 @@ TEST_F(RoundRunnerTest, MissingReceiptIsHedgedBeforeAnyShareArrives) {
   message.mutable_reply()->set_round_id(round_id_);
   message.mutable_reply()->set_is_receipt(true);
   const uint64_t hedged_count = runner_.GetCounters().hedged_rounds;
-  ForEachSlot(kAllSlots & ~MakeSlotMask(silent), [&](uint32_t slot) {
-    transport_.handler->OnFrame(slot, MakeFrame(message, ShareBytes({})));
+  coding::ForEachSlot(kAllSlots & ~coding::MakeSlotMask(silent), [&](uint32_t slot) {
+    transport_.handler->OnFrame(slot, protocol::MakeFrame(message, MakeSharedBytes({})));
   });
   scheduler_.RunFor(10ms);
   EXPECT_EQ(runner_.GetCounters().hedged_rounds, hedged_count + 1);
   EXPECT_LT(CountRequestedTiles(), 6 * 14);
-  AnswerRequests(~MakeSlotMask(silent));
+  AnswerRequests(~coding::MakeSlotMask(silent));
   EXPECT_EQ(accepted_groups_.size(), kRowCount);
 }
 
 TEST_F(RoundRunnerTest, DeviceThatTricklesIsReplaced) {
   StartRound();
-  const SlotMask slow = MakeSlotMask(GetFirstSlot());
+  const coding::SlotMask slow = coding::MakeSlotMask(GetFirstSlot());
   AnswerRequests(slow, 1);
   AnswerRequests(~slow);
   for (uint32_t row = 2; row < kRowCount; ++row) {
@@ -237,7 +240,7 @@ TEST_F(RoundRunnerTest, DeviceThatTricklesIsReplaced) {
 }
 
 TEST_F(RoundRunnerTest, DeviceThatAnswersJustAfterItsDeadlinesCannotKeepExtendingThem) {
-  const SlotMask slow = MakeSlotMask(0);
+  const coding::SlotMask slow = coding::MakeSlotMask(0);
   for (int cycle = 0; cycle < 40; ++cycle) {
     StartRound();
     const uint64_t hedged_count = runner_.GetCounters().hedged_rounds;
@@ -276,7 +279,7 @@ TEST_F(RoundRunnerTest, ReplacesAtOnceADeviceThatIsNotReadyRepeatsAPieceOrDiscon
     const uint32_t slot = GetFirstSlot();
     fault(slot);
     scheduler_.RunFor(10us);
-    AnswerRequests(~MakeSlotMask(slot));
+    AnswerRequests(~coding::MakeSlotMask(slot));
     EXPECT_EQ(accepted_groups_.size(), kRowCount);
   }
   scheduler_.RunFor(1s);
@@ -286,10 +289,10 @@ TEST_F(RoundRunnerTest, ReplacesAtOnceADeviceThatIsNotReadyRepeatsAPieceOrDiscon
 TEST_F(RoundRunnerTest, LiarThatWithholdsItsOtherTilesIsAccused) {
   StartRound();
   const uint32_t liar = GetFirstSlot();
-  AnswerRequests(MakeSlotMask(liar), kRowCount, 1);
-  AnswerRequests(~MakeSlotMask(liar));
+  AnswerRequests(coding::MakeSlotMask(liar), kRowCount, 1);
+  AnswerRequests(~coding::MakeSlotMask(liar));
   EXPECT_THAT(accepted_groups_, IsEmpty());
-  AnswerRequests(~MakeSlotMask(liar));
+  AnswerRequests(~coding::MakeSlotMask(liar));
   scheduler_.RunFor(1s);
   EXPECT_EQ(accepted_groups_.size(), kRowCount);
   EXPECT_THAT(accused_slots_, ElementsAre(liar));
@@ -299,10 +302,10 @@ TEST_F(RoundRunnerTest, LiarThatWithholdsItsOtherTilesIsAccused) {
 TEST_F(RoundRunnerTest, LiarThatAnswersAfterAcceptanceIsAccused) {
   StartRound();
   const uint32_t liar = GetFirstSlot();
-  AnswerRequests(~MakeSlotMask(liar));
+  AnswerRequests(~coding::MakeSlotMask(liar));
   scheduler_.RunFor(2ms);
-  AnswerRequests(~MakeSlotMask(liar));
-  AnswerRequests(MakeSlotMask(liar), kRowCount, 1);
+  AnswerRequests(~coding::MakeSlotMask(liar));
+  AnswerRequests(coding::MakeSlotMask(liar), kRowCount, 1);
   scheduler_.RunFor(1s);
   EXPECT_THAT(accepted_groups_, ElementsAre(0, 1, 2, 3));
   EXPECT_THAT(accused_slots_, ElementsAre(liar));
@@ -311,7 +314,7 @@ TEST_F(RoundRunnerTest, LiarThatAnswersAfterAcceptanceIsAccused) {
 TEST_F(RoundRunnerTest, ReplacementIsNotAccusedOfItsPredecessorsShare) {
   StartRound();
   const uint32_t slot = GetFirstSlot();
-  AnswerRequests(MakeSlotMask(slot), kRowCount, 1);
+  AnswerRequests(coding::MakeSlotMask(slot), kRowCount, 1);
   transport_.handler->OnDisconnected(slot);
   records_[slot].generation = 1;
   devices_.SetSlotRecords(records_);
@@ -326,8 +329,8 @@ TEST_F(RoundRunnerTest, ReplacementIsNotAccusedOfItsPredecessorsShare) {
 TEST_F(RoundRunnerTest, NobodyIsAccusedIfTheInputChangedDuringTheRound) {
   StartRound(kRowCount - 1);
   const std::span values = std::span(input_).last(kColumnCount);
-  const SharedBytes input = ShareBytes(CopyBytes(ViewBytes(values)));
-  runner_.AddInput(round_id_, EncodeInputRows(values, kColumnCount), input);
+  const SharedBytes input = MakeSharedBytes(CopyBytes(ViewBytes(values)));
+  runner_.AddInput(round_id_, coding::EncodeInputRows(values, kColumnCount), input);
   const_cast<uint8_t&>(input->front()) ^= 1;
   for (int attempt = 0; attempt < 3; ++attempt) AnswerRequests(kAllSlots);
   scheduler_.RunFor(1s);
@@ -345,4 +348,4 @@ TEST_F(RoundRunnerTest, CancelledRoundRunsNoCallback) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

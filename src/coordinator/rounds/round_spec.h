@@ -12,7 +12,7 @@
 #include "coding/tile_collector.h"
 #include "protocol/device.pb.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // A verified result, int32[vector_count][stride]. Valid only during the callback that receives it.
 struct RoundResult {
@@ -22,10 +22,10 @@ struct RoundResult {
 
 // The scratch memory of one thread that verifies rounds.
 struct VerifierScratch {
-  explicit VerifierScratch(const Code& code) : decoder(code) {}
+  explicit VerifierScratch(const coding::Code& code) : decoder(code) {}
 
-  Decoder decoder;
-  TileCollector collector{decoder};
+  coding::Decoder decoder;
+  coding::TileCollector collector{decoder};
   Buffer<int32_t> result;
 };
 
@@ -36,8 +36,8 @@ struct GroupPieces {
   uint32_t first_row = 0;
   uint32_t row_count = 0;
   SharedBytes input;  // What RoundRunner::AddInput received as `values`.
-  std::vector<SharePiece> pieces;
-  SlotMask excluded_slots = 0;
+  std::vector<coding::SharePiece> pieces;
+  coding::SlotMask excluded_slots = 0;
   // If true, an earlier call accepted the group, and only its late pieces are to be judged.
   bool is_accepted = false;
 };
@@ -45,13 +45,13 @@ struct GroupPieces {
 struct GroupVerdict {
   struct WrongShare {
     uint32_t slot = 0;
-    std::function<Evidence(AccusedDevice)> make_evidence;  // Runs on the loop.
+    std::function<coding::Evidence(coding::AccusedDevice)> make_evidence;  // Runs on the loop.
   };
 
   bool is_accepted = false;
-  SlotMask malformed_slots = 0;
+  coding::SlotMask malformed_slots = 0;
   // These two are set only for an accepted group.
-  SlotMask wrong_digest_slots = 0;
+  coding::SlotMask wrong_digest_slots = 0;
   std::vector<WrongShare> wrong_shares;
 };
 
@@ -69,11 +69,11 @@ struct RoundSpec {
   // The lane, the stage, the flags and the work. The runner sets the rest.
   proto::RoundRequest request;
   // A cache round is one group of one row, and has one tile of all its share's values.
-  TileLayout tiles;
+  coding::TileLayout tiles;
   std::vector<uint32_t> group_row_counts;
   uint32_t rotation = 0;
   // The devices that store the round's data.
-  SlotMask candidate_slots = ~SlotMask{0};
+  coding::SlotMask candidate_slots = ~coding::SlotMask{0};
 
   // Estimates, which affect speed only: the bytes of k plain shares, the time that a device needs
   // for a whole plain share, and how many times longer a parity share takes.
@@ -89,7 +89,7 @@ struct RoundSpec {
   std::function<void(size_t group_index)> on_accepted;
   // Cache rounds only: the candidates cannot form a quorum, and `failed_slots` sent no usable
   // reply. A weight round is repeated until it is accepted.
-  std::function<void(SlotMask failed_slots)> on_failed;
+  std::function<void(coding::SlotMask failed_slots)> on_failed;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kWindowReplyCount = 50;
@@ -29,4 +29,4 @@ void RoundTripTracker::RecordReply(uint32_t slot, uint64_t sequence, TimePoint t
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

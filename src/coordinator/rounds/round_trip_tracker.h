@@ -7,7 +7,7 @@
 
 #include "base/event_loop.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Finds the shortest round trip in each window of 50 answered pings. Unlike an average, it shows
 // the delay of a device's link and not its stalls.
@@ -36,4 +36,4 @@ class RoundTripTracker {
   std::array<TimePoint, 32> send_times_{};  // Indexed by the sequence modulo the size.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <cstdint>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // The engine counts its timeouts in ticks of one timer. A coordinator that is itself paused does
 // not tick, so on waking it does not blame its peers for the lost time.
@@ -13,4 +13,4 @@ constexpr uint64_t ConvertToTicks(std::chrono::milliseconds duration) {
   return duration / kTickPeriod;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

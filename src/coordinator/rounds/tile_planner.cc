@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <span>
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
-using SlotCounts = std::array<int, kMaxDeviceCount>;
+using SlotCounts = std::array<int, coding::kMaxDeviceCount>;
 
 struct TileDeficit {
   uint32_t share_count = 0;
@@ -16,9 +16,9 @@ struct TileDeficit {
 TileDeficit FindDeficit(const TileDemand& demand, uint32_t tile) {
   uint32_t share_count = 0;
   uint32_t reply_count = 0;
-  ForEachSlot(demand.reliable_slots, [&](uint32_t slot) {
-    share_count += HasSlot(demand.requested[slot].shares, tile) ? 1 : 0;
-    reply_count += HasSlot(demand.requested[slot].GetTiles(), tile) ? 1 : 0;
+  coding::ForEachSlot(demand.reliable_slots, [&](uint32_t slot) {
+    share_count += coding::HasSlot(demand.requested[slot].shares, tile) ? 1 : 0;
+    reply_count += coding::HasSlot(demand.requested[slot].GetTiles(), tile) ? 1 : 0;
   });
   const uint32_t missing_shares = demand.share_count - std::min(demand.share_count, share_count);
   return {missing_shares,
@@ -51,9 +51,9 @@ size_t ChooseSlotCount(const TileDemand& demand, std::span<const uint32_t> slots
 // Divides `total_count` tiles among `slots`, which are in the order of their costs. A slot can take
 // those of `needed_tiles` that it has not been asked for.
 SlotCounts ComputeQuotas(const TileDemand& demand, std::span<const uint32_t> slots,
-                         TileMask needed_tiles, int total_count) {
+                         coding::TileMask needed_tiles, int total_count) {
   SlotCounts limits{};
-  std::array<double, kMaxDeviceCount> next_loads{};  // With one more tile.
+  std::array<double, coding::kMaxDeviceCount> next_loads{};  // With one more tile.
   for (const uint32_t slot : slots) {
     limits[slot] = std::popcount(needed_tiles & ~demand.requested[slot].GetTiles());
     next_loads[slot] = (demand.requested[slot].CountTiles() + 1) * demand.tile_costs[slot];
@@ -84,22 +84,22 @@ SlotCounts ComputeQuotas(const TileDemand& demand, std::span<const uint32_t> slo
 }  // namespace
 
 std::optional<TileAssignment> PlanTiles(const TileDemand& demand) {
-  std::array<TileDeficit, kMaxTileCount> deficits;
-  TileMask needed_tiles = 0;
+  std::array<TileDeficit, coding::kMaxTileCount> deficits;
+  coding::TileMask needed_tiles = 0;
   int total_count = 0;
   for (uint32_t tile = 0; tile < demand.tile_count; ++tile) {
     deficits[tile] = FindDeficit(demand, tile);
-    if (deficits[tile].reply_count > 0) needed_tiles |= MakeSlotMask(tile);
+    if (deficits[tile].reply_count > 0) needed_tiles |= coding::MakeSlotMask(tile);
     total_count += static_cast<int>(deficits[tile].reply_count);
   }
   TileAssignment assignment{};
   if (total_count == 0) return assignment;
   if (demand.candidate_slots == 0) return std::nullopt;
 
-  std::array<uint32_t, kMaxDeviceCount> slot_storage{};
-  std::span slots(slot_storage.data(), CountSlots(demand.candidate_slots));
-  ForEachSlot(demand.candidate_slots,
-              [next = slots.begin()](uint32_t slot) mutable { *next++ = slot; });
+  std::array<uint32_t, coding::kMaxDeviceCount> slot_storage{};
+  std::span slots(slot_storage.data(), coding::CountSlots(demand.candidate_slots));
+  coding::ForEachSlot(demand.candidate_slots,
+                      [next = slots.begin()](uint32_t slot) mutable { *next++ = slot; });
   std::ranges::sort(slots, {},
                     [&](uint32_t slot) { return std::pair(demand.tile_costs[slot], slot); });
   slots = slots.first(ChooseSlotCount(demand, slots));
@@ -107,27 +107,28 @@ std::optional<TileAssignment> PlanTiles(const TileDemand& demand) {
 
   for (uint32_t tile = 0; tile < demand.tile_count; ++tile) {
     // Serving the largest remaining quotas first lets every quota be met.
-    SlotMask chosen_slots = 0;
+    coding::SlotMask chosen_slots = 0;
     const auto is_available = [&](uint32_t slot) {
-      return !HasSlot(chosen_slots, slot) && !HasSlot(demand.requested[slot].GetTiles(), tile);
+      return !coding::HasSlot(chosen_slots, slot) &&
+             !coding::HasSlot(demand.requested[slot].GetTiles(), tile);
     };
     for (uint32_t count = 0; count < deficits[tile].reply_count; ++count) {
       const uint32_t slot = std::ranges::min(slots, {}, [&](uint32_t other) {
         return is_available(other) ? -quotas[other] : INT32_MAX;
       });
       if (!is_available(slot)) return std::nullopt;
-      chosen_slots |= MakeSlotMask(slot);
+      chosen_slots |= coding::MakeSlotMask(slot);
       --quotas[slot];
     }
     uint32_t share_count = 0;
     for (const uint32_t slot : slots) {
-      if (!HasSlot(chosen_slots, slot)) continue;
-      TileSelection& tiles = assignment[slot];
+      if (!coding::HasSlot(chosen_slots, slot)) continue;
+      coding::TileSelection& tiles = assignment[slot];
       (share_count++ < deficits[tile].share_count ? tiles.shares : tiles.digests) |=
-          MakeSlotMask(tile);
+          coding::MakeSlotMask(tile);
     }
   }
   return assignment;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

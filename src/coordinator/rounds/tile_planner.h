@@ -7,10 +7,10 @@
 #include "coding/code.h"
 #include "coding/tile_layout.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // By slot.
-using TileAssignment = std::array<TileSelection, kMaxDeviceCount>;
+using TileAssignment = std::array<coding::TileSelection, coding::kMaxDeviceCount>;
 
 struct TileDemand {
   uint32_t tile_count = 0;
@@ -19,10 +19,10 @@ struct TileDemand {
   uint32_t reply_count = 0;
   // What has been requested, and the slots of which the replies can be counted on.
   TileAssignment requested{};
-  SlotMask reliable_slots = 0;
+  coding::SlotMask reliable_slots = 0;
   // The slots that can be asked, and the relative time that each needs for one tile.
-  SlotMask candidate_slots = 0;
-  std::array<double, kMaxDeviceCount> tile_costs{};
+  coding::SlotMask candidate_slots = 0;
+  std::array<double, coding::kMaxDeviceCount> tile_costs{};
   // A load, in the unit of `tile_costs`, that does not delay the round because the link is slower.
   double free_load = 0;
   // By how much one more device must lower the largest load. It costs the coordinator its frames,
@@ -36,4 +36,4 @@ struct TileDemand {
 // and each device that stays out is one that cannot stall the round.
 std::optional<TileAssignment> PlanTiles(const TileDemand& demand);
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -4,7 +4,7 @@
 
 #include "base/random.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // 16 tiles of a (14, 8) code in which slots 0 and 9 are excluded.
@@ -17,7 +17,7 @@ TileDemand MakeDemand() {
 
 double FindLargestLoad(const TileDemand& demand, const TileAssignment& assignment) {
   double load = 0;
-  for (uint32_t slot = 0; slot < kMaxDeviceCount; ++slot) {
+  for (uint32_t slot = 0; slot < coding::kMaxDeviceCount; ++slot) {
     load = std::max(load, assignment[slot].CountTiles() * demand.tile_costs[slot]);
   }
   return load;
@@ -27,13 +27,16 @@ void ExpectExactCoverage(const TileDemand& demand, const TileAssignment& assignm
   for (uint32_t tile = 0; tile < demand.tile_count; ++tile) {
     uint32_t share_count = 0;
     uint32_t reply_count = 0;
-    for (uint32_t slot = 0; slot < kMaxDeviceCount; ++slot) {
-      const TileSelection old = demand.requested[slot];
-      const TileSelection counted = HasSlot(demand.reliable_slots, slot) ? old : TileSelection{};
+    for (uint32_t slot = 0; slot < coding::kMaxDeviceCount; ++slot) {
+      const coding::TileSelection old = demand.requested[slot];
+      const coding::TileSelection counted =
+          coding::HasSlot(demand.reliable_slots, slot) ? old : coding::TileSelection{};
       EXPECT_EQ(old.GetTiles() & assignment[slot].GetTiles(), 0);
-      EXPECT_TRUE(HasSlot(demand.candidate_slots, slot) || assignment[slot].GetTiles() == 0);
-      share_count += HasSlot(counted.shares | assignment[slot].shares, tile) ? 1 : 0;
-      reply_count += HasSlot(counted.GetTiles() | assignment[slot].GetTiles(), tile) ? 1 : 0;
+      EXPECT_TRUE(coding::HasSlot(demand.candidate_slots, slot) ||
+                  assignment[slot].GetTiles() == 0);
+      share_count += coding::HasSlot(counted.shares | assignment[slot].shares, tile) ? 1 : 0;
+      reply_count +=
+          coding::HasSlot(counted.GetTiles() | assignment[slot].GetTiles(), tile) ? 1 : 0;
     }
     EXPECT_EQ(share_count, demand.share_count) << "tile " << tile;
     EXPECT_EQ(reply_count, demand.reply_count) << "tile " << tile;
@@ -55,7 +58,7 @@ TEST(TilePlannerTest, UsesFewDevicesWhenTheLinkIsSlower) {
   const TileAssignment assignment = PlanTiles(demand).value();
   ExpectExactCoverage(demand, assignment);
   for (uint32_t slot = 1; slot < 8; ++slot) EXPECT_EQ(assignment[slot].shares, 0xffff);
-  EXPECT_EQ(std::ranges::count(assignment, TileSelection{}), kMaxDeviceCount - 9);
+  EXPECT_EQ(std::ranges::count(assignment, coding::TileSelection{}), coding::kMaxDeviceCount - 9);
 }
 
 TEST(TilePlannerTest, UsesAnotherDeviceOnlyIfThatRepaysItsCost) {
@@ -65,13 +68,14 @@ TEST(TilePlannerTest, UsesAnotherDeviceOnlyIfThatRepaysItsCost) {
     demand.device_cost = device_cost;
     const TileAssignment assignment = PlanTiles(demand).value();
     ExpectExactCoverage(demand, assignment);
-    EXPECT_EQ(std::ranges::count(assignment, TileSelection{}), kMaxDeviceCount - expected_count);
+    EXPECT_EQ(std::ranges::count(assignment, coding::TileSelection{}),
+              coding::kMaxDeviceCount - expected_count);
   }
 }
 
 TEST(TilePlannerTest, FailsWithTooFewCandidates) {
   TileDemand demand = MakeDemand();
-  for (const SlotMask slots : {0x0U, 0xfeU}) {
+  for (const coding::SlotMask slots : {0x0U, 0xfeU}) {
     demand.candidate_slots = slots;
     EXPECT_EQ(PlanTiles(demand), std::nullopt);
   }
@@ -81,7 +85,7 @@ TEST(TilePlannerTest, ReplacesExactlyTheTilesOfAnyLostDevice) {
   SplitMix64 random(1);
   for (int trial = 0; trial < 500; ++trial) {
     TileDemand demand = MakeDemand();
-    demand.tile_count = 1 + random.DrawBelow(kMaxTileCount);
+    demand.tile_count = 1 + random.DrawBelow(coding::kMaxTileCount);
     demand.reply_count = 8 + random.DrawBelow(3);
     demand.free_load = random.DrawFraction() * 30;
     for (double& cost : demand.tile_costs) cost *= 1 + 3 * random.DrawFraction();
@@ -89,11 +93,11 @@ TEST(TilePlannerTest, ReplacesExactlyTheTilesOfAnyLostDevice) {
     ExpectExactCoverage(demand, first);
 
     demand.requested = first;
-    demand.candidate_slots &= ~MakeSlotMask(random.DrawBelow(14));
+    demand.candidate_slots &= ~coding::MakeSlotMask(random.DrawBelow(14));
     demand.reliable_slots = demand.candidate_slots;
     ExpectExactCoverage(demand, PlanTiles(demand).value());
   }
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

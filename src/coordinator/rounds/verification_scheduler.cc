@@ -1,6 +1,6 @@
 #include "coordinator/rounds/verification_scheduler.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 void VerificationScheduler::StartVerification(const std::shared_ptr<Round>& round,
                                               size_t group_index) {
@@ -24,7 +24,7 @@ void VerificationScheduler::StartVerification(const std::shared_ptr<Round>& roun
                     .excluded_slots = group.verified_exclusions,
                     .is_accepted = is_late},
                    round->attempt.generations});
-  for (SharePiece& piece : verification->pieces.pieces)
+  for (coding::SharePiece& piece : verification->pieces.pieces)
     piece.is_late = is_late && piece.arrival_number > group.accepted_arrival;
   const size_t value_count =
       size_t{round->row_count} * devices_.GetCode().GetDataShardCount() * spec.tiles.segment_length;
@@ -48,9 +48,9 @@ VerifierScratch& VerificationScheduler::GetScratch(size_t thread_index, uint64_t
   ThreadScratch& thread = scratch_by_thread_[thread_index];
   if (thread.epoch >= epoch) return *thread.scratch;
   thread.epoch = epoch;
-  const Code& code = devices_.GetCode();
-  return thread.scratch.emplace(
-      *Code::Create(code.GetDeviceCount(), code.GetDataShardCount(), code.GetMaxLiarCount()));
+  const coding::Code& code = devices_.GetCode();
+  return thread.scratch.emplace(*coding::Code::Create(
+      code.GetDeviceCount(), code.GetDataShardCount(), code.GetMaxFaultyCount()));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

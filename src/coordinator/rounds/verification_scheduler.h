@@ -11,14 +11,14 @@
 #include "coordinator/rounds/round.h"
 #include "protocol/frames.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Turns the verification of one group of a round into a task, and owns each thread's scratch
 // memory.
 class VerificationScheduler {
  public:
   // The tasks that check late replies belong to no lane's pass.
-  static constexpr uint32_t kLateCheckLane = kMaxLaneCount;
+  static constexpr uint32_t kLateCheckLane = protocol::kMaxLaneCount;
 
   // Runs on the loop. `generations` are those of the devices that sent the pieces.
   using VerdictHandler =
@@ -56,4 +56,4 @@ class VerificationScheduler {
   uint64_t scratch_epoch_ = 1;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -6,7 +6,7 @@
 
 #include "coding/weight_shard.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 namespace {
 
 // The decoder and the kernels work on whole multiples of this many rows.
@@ -22,7 +22,7 @@ constexpr double kDeviceProductsPerNanosecond = 200;
 // A product's deviation is that of a weight, times that of an input, times the root of the column
 // count. Weights span about 7 deviations, and inputs 4 on each side. A coded Gaussian value takes
 // 2.2 bits more than its deviation.
-double EstimateProductBits(const ModelConfig& config, uint32_t matrix_index) {
+double EstimateProductBits(const model::ModelConfig& config, uint32_t matrix_index) {
   const double weight_deviation = (1 << config.GetWeightBits(matrix_index)) / 7.3;
   const double input_deviation = config.GetInputLimit(matrix_index) / 4.0;
   const double column_count = config.GetMatrixShape(matrix_index).column_count;
@@ -46,22 +46,22 @@ class WeightRoundFactory::Verifier final : public RoundVerifier {
     }
     const std::span result = std::span(scratch.result).first(group.row_count * stride);
     GroupVerdict verdict;
-    std::vector<const SharePiece*> pieces;
+    std::vector<const coding::SharePiece*> pieces;
     pieces.reserve(group.pieces.size());
     for (uint32_t row = 0; row < group.row_count; ++row) {
       pieces.clear();
-      for (const SharePiece& piece : group.pieces) {
+      for (const coding::SharePiece& piece : group.pieces) {
         if (piece.row == group.first_row + row) pieces.push_back(&piece);
       }
       const ByteView input = ByteView(*group.input).subspan(row * column_count, column_count);
-      RowVerdict row_verdict = scratch.collector.CollectRow(
+      coding::RowVerdict row_verdict = scratch.collector.CollectInputRow(
           tiles_, rotation_, pieces, group.excluded_slots,
           *factory_.keys_.MakeCheck(matrix_index_, ViewElements<int8_t>(input)),
           result.subspan(row * stride, stride));
       verdict.malformed_slots |= row_verdict.malformed_slots;
       if (!row_verdict.is_accepted) return {.malformed_slots = verdict.malformed_slots};
       verdict.wrong_digest_slots |= row_verdict.wrong_digest_slots;
-      for (WrongTile& tile : row_verdict.wrong_tiles)
+      for (coding::WrongTile& tile : row_verdict.wrong_tiles)
         AddWrongShare(std::move(tile), input, verdict);
     }
     verdict.is_accepted = true;
@@ -70,15 +70,15 @@ class WeightRoundFactory::Verifier final : public RoundVerifier {
   }
 
  private:
-  void AddWrongShare(WrongTile tile, ByteView input, GroupVerdict& verdict) const {
+  void AddWrongShare(coding::WrongTile tile, ByteView input, GroupVerdict& verdict) const {
     if (std::ranges::count(verdict.wrong_shares, tile.slot, &GroupVerdict::WrongShare::slot) > 0) {
       return;
     }
     const uint32_t slot = tile.slot;
-    Evidence evidence = MakeTileEvidence(factory_.code_, factory_.model_.GetDigest(), matrix_index_,
-                                         input, std::move(tile));
-    verdict.wrong_shares.push_back({slot, [evidence](AccusedDevice device) {
-                                      Evidence result = evidence;
+    coding::Evidence evidence = coding::MakeTileEvidence(
+        factory_.code_, factory_.model_.GetDigest(), matrix_index_, input, std::move(tile));
+    verdict.wrong_shares.push_back({slot, [evidence](coding::AccusedDevice device) {
+                                      coding::Evidence result = evidence;
                                       result.accused_generation = device.generation;
                                       return result;
                                     }});
@@ -86,7 +86,7 @@ class WeightRoundFactory::Verifier final : public RoundVerifier {
 
   const WeightRoundFactory& factory_;
   uint32_t matrix_index_;
-  TileLayout tiles_;
+  coding::TileLayout tiles_;
   uint32_t rotation_;
   Consumer consume_;
 };
@@ -94,13 +94,14 @@ class WeightRoundFactory::Verifier final : public RoundVerifier {
 RoundSpec WeightRoundFactory::MakeSpec(const proto::RoundRequest& request, uint32_t matrix_index,
                                        std::vector<uint32_t> group_row_counts,
                                        Consumer consume) const {
-  const ModelConfig& config = model_.GetConfig();
-  const MatrixShape shape = config.GetMatrixShape(matrix_index);
+  const model::ModelConfig& config = model_.GetConfig();
+  const model::MatrixShape shape = config.GetMatrixShape(matrix_index);
   const uint32_t row_count = std::reduce(group_row_counts.begin(), group_row_counts.end());
-  RoundSpec spec{.request = request,
-                 .tiles = ChooseTiles(matrix_index),
-                 .group_row_counts = std::move(group_row_counts),
-                 .rotation = GetWeightRoundShape(code_, config, matrix_index, row_count).rotation};
+  RoundSpec spec{
+      .request = request,
+      .tiles = ChooseTiles(matrix_index),
+      .group_row_counts = std::move(group_row_counts),
+      .rotation = coding::GetWeightRoundShape(code_, config, matrix_index, row_count).rotation};
   spec.request.set_needs_receipt(row_count >= kMinReceiptRowCount || request.is_bulk());
   proto::WeightRound& work = *spec.request.mutable_weights();
   work.set_matrix_index(matrix_index);
@@ -124,14 +125,15 @@ RoundSpec WeightRoundFactory::MakeSpec(const proto::RoundRequest& request, uint3
   return spec;
 }
 
-TileLayout WeightRoundFactory::ChooseTiles(uint32_t matrix_index) const {
-  const MatrixShape shape = model_.GetConfig().GetMatrixShape(matrix_index);
+coding::TileLayout WeightRoundFactory::ChooseTiles(uint32_t matrix_index) const {
+  const model::MatrixShape shape = model_.GetConfig().GetMatrixShape(matrix_index);
   const uint32_t segment_length = code_.GetSegmentLength(shape.row_count);
-  const uint64_t min_length = std::max<uint64_t>(DivideRoundingUp(segment_length, kMaxTileCount),
-                                                 min_tile_weight_count_ / shape.column_count);
-  const uint32_t step = segment_length >= 4 * kTileStep ? kTileStep : kPanelRows;
+  const uint64_t min_length =
+      std::max<uint64_t>(DivideRoundingUp(segment_length, coding::kMaxTileCount),
+                         min_tile_weight_count_ / shape.column_count);
+  const uint32_t step = segment_length >= 4 * kTileStep ? kTileStep : kernels::kPanelRows;
   return {segment_length,
           static_cast<uint32_t>(std::min<uint64_t>(segment_length, RoundUp(min_length, step)))};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

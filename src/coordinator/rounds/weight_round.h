@@ -9,10 +9,10 @@
 #include "coordinator/rounds/round_spec.h"
 #include "model/model.h"
 
-namespace codedlm {
+namespace codedlm::coordinator {
 
 // Returns the bits that one value of a matrix's plain share takes on the link.
-double EstimateProductBits(const ModelConfig& config, uint32_t matrix_index);
+double EstimateProductBits(const model::ModelConfig& config, uint32_t matrix_index);
 
 // Describes the rounds that multiply a model's weight matrices.
 class WeightRoundFactory {
@@ -21,7 +21,8 @@ class WeightRoundFactory {
   // that verified them, concurrently for different groups.
   using Consumer = std::function<void(size_t group_index, RoundResult result)>;
 
-  WeightRoundFactory(Model model, const Code& code, WeightKeys keys, const RoundTuning& tuning)
+  WeightRoundFactory(model::Model model, const coding::Code& code, coding::WeightKeys keys,
+                     const RoundTuning& tuning)
       : model_(std::move(model)),
         code_(code),
         keys_(std::move(keys)),
@@ -35,12 +36,12 @@ class WeightRoundFactory {
  private:
   class Verifier;
 
-  TileLayout ChooseTiles(uint32_t matrix_index) const;
+  coding::TileLayout ChooseTiles(uint32_t matrix_index) const;
 
-  Model model_;
-  Code code_;
-  WeightKeys keys_;
+  model::Model model_;
+  coding::Code code_;
+  coding::WeightKeys keys_;
   uint64_t min_tile_weight_count_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::coordinator

@@ -5,7 +5,7 @@
 #include "model/grammar/schema_compiler.h"
 #include "model/grammar/text_rules.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 constexpr size_t kMaxGrammarSize = 128 << 10;
@@ -124,4 +124,4 @@ Result<Network> CompileGrammar(std::string_view text, const TokenVocabulary& voc
   return network;
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

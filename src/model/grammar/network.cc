@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 constexpr int kMaxIndentationSize = 20;
@@ -115,4 +115,4 @@ bool Network::RemoveDeadEnds(const std::bitset<256>& single_byte_tokens) {
   return is_live[kStartNode];
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 
 using NodeId = uint32_t;
 
@@ -73,4 +73,4 @@ class Network {
   size_t step_count_ = 0;
 };
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -3,7 +3,7 @@
 #include <array>
 #include <map>
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 constexpr size_t kMaxIntegerDigitCount = 19;
@@ -30,6 +30,7 @@ struct DigitState {
   size_t digit_count = 0;
   // The sign of the difference from the digits of the lower and of the upper bound.
   std::array<int, 2> orders{};
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const DigitState&) const = default;
 };
 
@@ -138,4 +139,4 @@ NodeId AddNumberRule(Network& network, const NumberLimits& limits) {
   return rule;
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

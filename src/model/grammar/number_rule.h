@@ -6,12 +6,13 @@
 
 #include "model/grammar/network.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 
 struct NumberBound {
   long double value = 0;  // Holds any 64-bit integer or double exactly.
   std::string magnitude;  // In decimal digits, without an exponent.
   bool is_exclusive = false;
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const NumberBound&) const = default;
 };
 
@@ -19,6 +20,7 @@ struct NumberLimits {
   bool is_integer = false;
   std::optional<NumberBound> minimum;
   std::optional<NumberBound> maximum;
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const NumberLimits&) const = default;
 };
 
@@ -27,4 +29,4 @@ struct NumberLimits {
 // Only a number without bounds may have an exponent.
 NodeId AddNumberRule(Network& network, const NumberLimits& limits);
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

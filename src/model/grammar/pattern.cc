@@ -5,7 +5,7 @@
 
 #include "model/grammar/pattern_parser.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 constexpr size_t kMaxPatternStateCount = 2048;
@@ -108,4 +108,4 @@ std::string GetFormatPattern(std::string_view format) {
   return pattern == patterns.end() ? "" : "^" + pattern->second + "$";
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -7,7 +7,7 @@
 
 #include "model/grammar/network.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 
 // The symbols are the ASCII characters, and one that stands for every other character.
 inline constexpr size_t kNonAsciiSymbol = 128;
@@ -27,4 +27,4 @@ Result<PatternAutomaton> CompilePattern(std::string_view pattern, Network& netwo
 // Returns a pattern for strings of a JSON Schema `format`, or an empty string for another name.
 std::string GetFormatPattern(std::string_view format);
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -3,7 +3,7 @@
 #include <charconv>
 #include <optional>
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 constexpr size_t kMaxPatternSize = 1024;
@@ -266,4 +266,4 @@ Result<PatternGraph> ParsePattern(std::string_view pattern) {
   return PatternParser(pattern).ParseGraph();
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -6,7 +6,7 @@
 
 #include "model/grammar/pattern.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 
 using SymbolSet = std::bitset<kSymbolCount>;
 
@@ -28,4 +28,4 @@ struct PatternGraph {
 
 Result<PatternGraph> ParsePattern(std::string_view pattern);
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -6,7 +6,7 @@
 #include "model/grammar/schema_merging.h"
 #include "model/grammar/text_rules.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 constexpr size_t kMaxAlternativeCount = 256;
@@ -17,6 +17,7 @@ constexpr size_t kMaxPatternCount = 32;
 struct RuleKey {
   SchemaList schemas;
   SchemaList resolved_choices;  // Arrays of anyOf or oneOf, of which `schemas` has one alternative.
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const RuleKey&) const = default;
 };
 
@@ -292,4 +293,4 @@ Result<NodeId> AddSchemaRule(Network& network, const Schema& schema) {
   return SchemaCompiler(network, schema).CompileRules(schema);
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

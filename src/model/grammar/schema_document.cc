@@ -6,7 +6,7 @@
 #include <optional>
 #include <set>
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 constexpr int kMaxReferenceDepth = 64;
@@ -266,4 +266,4 @@ Result<const Schema*> SchemaDocument::ResolveReference(const Schema& schema) con
   }
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -7,7 +7,7 @@
 
 #include "model/grammar/network.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 
 using Schema = nlohmann::ordered_json;
 // Schemas that all apply to one value.
@@ -63,4 +63,4 @@ class SchemaDocument {
   std::map<const Schema*, CheckedSchema> checked_schemas_;
 };
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

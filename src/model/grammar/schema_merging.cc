@@ -6,7 +6,7 @@
 #include <cmath>
 #include <set>
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 uint32_t ReadCount(const Schema& value) {
@@ -163,4 +163,4 @@ SchemaList ListPropertySchemas(const SchemaList& schemas, const std::string* nam
   return property_schemas;
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

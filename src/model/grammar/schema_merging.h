@@ -9,7 +9,7 @@
 
 // Combines the keywords of expanded schemas that all apply to one value.
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 
 // Returns the values of an allowed type that every "enum" and "const" lists, or nullopt if
 // `schemas` have neither keyword.
@@ -36,4 +36,4 @@ std::vector<Property> ListProperties(const SchemaList& schemas);
 // Returns the schemas of the property `name`, or of an undeclared property if it is null.
 SchemaList ListPropertySchemas(const SchemaList& schemas, const std::string* name);
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

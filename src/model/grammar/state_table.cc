@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 constexpr size_t kStateOverheadBytes = 112;
@@ -141,4 +141,4 @@ StateId StateTable::CompactStates(StateId state) {
   return new_ids.at(state);
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

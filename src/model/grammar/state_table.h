@@ -6,10 +6,10 @@
 #include <span>
 #include <vector>
 
+#include "base/token_id.h"
 #include "model/grammar/network.h"
-#include "model/sampling_parameters.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 
 using StateId = uint32_t;
 
@@ -20,6 +20,7 @@ struct Item {
   NodeId node = 0;
   uint32_t count = 0;
   StateId callers = kDeadState;  // The items that continue when the node's rule returns.
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const Item&) const = default;
 };
 
@@ -68,4 +69,4 @@ class StateTable {
   size_t item_byte_count_ = 0;
 };
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

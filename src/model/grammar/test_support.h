@@ -8,7 +8,7 @@
 #include "base/random.h"
 #include "model/grammar/token_matcher.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 
 inline constexpr TokenId kTestEndToken = 256;
 inline constexpr TokenId kTestSpecialToken = 257;
@@ -74,4 +74,4 @@ inline TokenId DrawAllowedToken(std::span<const uint64_t> mask, uint64_t random_
   }
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 constexpr std::string_view kEscapedCharacters = "\"/\\\b\f\n\r\t";
@@ -189,4 +189,4 @@ NodeId AppendTextUntil(Network& network, NodeId source, std::string_view termina
   return first_node + terminator.size();
 }
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -6,11 +6,12 @@
 #include "model/grammar/network.h"
 #include "model/grammar/pattern.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 
 struct StringLimits {
   uint32_t min_length = 0;  // In code points.
   uint32_t max_length = kUnlimitedCount;
+  // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const StringLimits&) const = default;
 };
 
@@ -23,4 +24,4 @@ Result<NodeId> AddStringRule(Network& network, const PatternAutomaton* pattern,
 // not empty. Returns the node at its end.
 NodeId AppendTextUntil(Network& network, NodeId source, std::string_view terminator);
 
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

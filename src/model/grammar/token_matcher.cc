@@ -7,7 +7,7 @@
 #include "model/grammar/grammar_compiler.h"
 #include "model/grammar/state_table.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace grammar {
 namespace {
 
@@ -154,4 +154,4 @@ Result<std::unique_ptr<TokenMatcher>> TokenMatcher::Create(
       std::make_unique<grammar::NetworkMatcher>(std::move(network), std::move(vocabulary)));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -7,7 +7,7 @@
 #include "base/status.h"
 #include "model/grammar/token_vocabulary.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Constrains one answer to a grammar. The mask is a function of the grammar, the vocabulary and the
 // accepted tokens, so a new matcher that accepts the same tokens continues identically. Any thread
@@ -38,4 +38,4 @@ class TokenMatcher {
   [[nodiscard]] virtual bool AcceptToken(TokenId token) = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

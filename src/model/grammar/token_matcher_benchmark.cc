@@ -4,7 +4,7 @@
 
 #include "model/grammar/test_support.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
 // Random words stand in for a trained vocabulary. They share fewer prefixes, so walks are longer.
@@ -65,4 +65,4 @@ BENCHMARK_CAPTURE(MaskTokens, any_text_pattern,
                   R"({"type":"string","pattern":"^.*$","maxLength":1000})");
 
 }  // namespace
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

@@ -8,10 +8,10 @@
 #include "model/grammar/state_table.h"
 #include "model/grammar/test_support.h"
 
-namespace codedlm::grammar {
+namespace codedlm::model::grammar {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 using Texts = std::vector<std::string>;
 
 const auto kVocabulary = MakeBoundaryVocabulary();
@@ -274,7 +274,7 @@ TEST(TokenMatcherTest, AlternativeThatTheVocabularyCannotCompleteIsMasked) {
       std::vector<TokenId>{0});
   const auto matcher = *TokenMatcher::Create(R"({"json":{"enum":["az","b"]}})", vocabulary);
   ASSERT_TRUE(matcher->AcceptToken(1));
-  EXPECT_THAT(matcher->ComputeMask(), testing::ElementsAre(1 << 3));
+  EXPECT_THAT(matcher->ComputeMask(), ::testing::ElementsAre(1 << 3));
 }
 
 TEST(TokenMatcherTest, MaskFollowsAPatternsRemainingLengthForTokensOfEverySize) {
@@ -308,4 +308,4 @@ TEST(TokenMatcherTest, DeepAmbiguousNestingIsRemembered) {
 }
 
 }  // namespace
-}  // namespace codedlm::grammar
+}  // namespace codedlm::model::grammar

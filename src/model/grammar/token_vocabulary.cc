@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <optional>
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Returns nullopt unless `bytes` are a plain token.
@@ -110,4 +110,4 @@ TokenTrie TokenVocabulary::BuildTrie(std::vector<TokenId> tokens) const {
   return trie;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -8,9 +8,9 @@
 #include <string_view>
 #include <vector>
 
-#include "model/sampling_parameters.h"
+#include "base/token_id.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Token t is allowed if bit t % 64 of word t / 64 is set.
 using TokenMask = std::vector<uint64_t>;
@@ -88,4 +88,4 @@ class TokenVocabulary {
   std::vector<std::pair<uint32_t, TokenId>> long_tokens_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

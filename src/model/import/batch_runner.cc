@@ -5,7 +5,7 @@
 
 #include "kernels/matrix_multiply.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr ptrdiff_t kMaxResidentMatrixBytes = ptrdiff_t{2} << 30;
@@ -15,11 +15,12 @@ constexpr ptrdiff_t kMaxResidentMatrixBytes = ptrdiff_t{2} << 30;
 Result<std::unique_ptr<BatchRunner>> BatchRunner::Open(const std::filesystem::path& directory,
                                                        ThreadPool& pool) {
   CODEDLM_ASSIGN_OR_RETURN(const Model model, Model::Open(directory));
-  CODEDLM_ASSIGN_OR_RETURN(std::vector<PackedMatrixView> matrices, model.MapMatrices(pool));
+  CODEDLM_ASSIGN_OR_RETURN(std::vector<kernels::PackedMatrixView> matrices,
+                           model.MapMatrices(pool));
   return std::make_unique<BatchRunner>(model, std::move(matrices), pool);
 }
 
-BatchRunner::BatchRunner(const Model& model, std::vector<PackedMatrixView> matrices,
+BatchRunner::BatchRunner(const Model& model, std::vector<kernels::PackedMatrixView> matrices,
                          ThreadPool& pool)
     : model_(model),
       matrices_(std::move(matrices)),
@@ -64,11 +65,11 @@ Status BatchRunner::RunSequences(const TokenSequences& sequences, const LinearFu
 
 std::span<int32_t> BatchRunner::MultiplyInput(uint32_t matrix_index, std::span<const int8_t> input,
                                               size_t spare_token_count) {
-  const PackedMatrixView& matrix = matrices_[matrix_index];
+  const kernels::PackedMatrixView& matrix = matrices_[matrix_index];
   const size_t token_count = input.size() / matrix.GetColumnCount();
   products_.clear();
   products_.resize((token_count + spare_token_count) * matrix.GetRowCount());
-  MultiplyMatrix(matrix, input, products_, matrix.GetRowCount(), &pool_);
+  kernels::MultiplyMatrix(matrix, input, products_, matrix.GetRowCount(), &pool_);
   return products_;
 }
 
@@ -94,4 +95,4 @@ void BatchRunner::ReleaseMatrix(uint32_t matrix_index) const {
           MADV_DONTNEED);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -11,7 +11,7 @@
 #include "model/forward_pass.h"
 #include "model/model.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 using TokenSequences = std::vector<std::vector<TokenId>>;
 
@@ -28,10 +28,13 @@ class BatchRunner {
   // `pool` must outlive the runner.
   static Result<std::unique_ptr<BatchRunner>> Open(const std::filesystem::path& directory,
                                                    ThreadPool& pool);
-  BatchRunner(const Model& model, std::vector<PackedMatrixView> matrices, ThreadPool& pool);
+  BatchRunner(const Model& model, std::vector<kernels::PackedMatrixView> matrices,
+              ThreadPool& pool);
 
   const ModelConfig& GetConfig() const { return model_.GetConfig(); }
-  const PackedMatrixView& GetMatrix(uint32_t matrix_index) const { return matrices_[matrix_index]; }
+  const kernels::PackedMatrixView& GetMatrix(uint32_t matrix_index) const {
+    return matrices_[matrix_index];
+  }
 
   // Chunk i starts or continues sequence i. The default `linear` is MultiplyInput.
   Status RunChunks(std::span<const Chunk> chunks, const LinearFunction& linear = {});
@@ -55,7 +58,7 @@ class BatchRunner {
   void ReleaseMatrix(uint32_t matrix_index) const;
 
   Model model_;
-  std::vector<PackedMatrixView> matrices_;
+  std::vector<kernels::PackedMatrixView> matrices_;
   ThreadPool& pool_;
   KvLayout layout_;
   ForwardPass pass_;
@@ -63,4 +66,4 @@ class BatchRunner {
   Buffer<int32_t> products_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

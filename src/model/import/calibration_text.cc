@@ -4,10 +4,10 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/file.h"
+#include "base/utf8.h"
 #include "model/sampling/sampler.h"
-#include "model/text/utf8.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr size_t kSampledTokenCount = 64;
@@ -156,4 +156,4 @@ Result<CalibrationText> ReadCalibrationText(const std::filesystem::path& path,
   return SplitSequences(std::move(excerpts));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

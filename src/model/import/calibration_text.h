@@ -7,7 +7,7 @@
 #include "model/import/progress_reporter.h"
 #include "model/text/text_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Neither set is empty, and each sequence has from 2 to context_length tokens.
 struct CalibrationText {
@@ -23,4 +23,4 @@ Result<CalibrationText> SampleCalibrationText(const TextCodec& codec, BatchRunne
 Result<CalibrationText> ReadCalibrationText(const std::filesystem::path& path,
                                             const TextCodec& codec, size_t context_length);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "model/text/json_input.h"
+#include "base/json.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Removes tensors from a set, and remembers the first failure.
@@ -123,4 +123,4 @@ Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory,
   return checkpoint;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -7,7 +7,7 @@
 #include "model/import/safetensors_reader.h"
 #include "model/import/source_config.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Vectors that the configuration does not have are empty.
 struct SourceLayer {
@@ -29,4 +29,4 @@ struct Checkpoint {
 Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory,
                                   const SourceConfig& config);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

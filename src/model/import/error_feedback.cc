@@ -10,7 +10,7 @@
 #include "kernels/instruction_set.h"
 #include "model/import/float_vector.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr size_t kRank = ErrorFeedback::kRank;
@@ -35,7 +35,7 @@ Buffer<float> MultiplyByBasis(const StridedMatrix& left, std::span<const float> 
   pool.ParallelFor(DivideRoundingUp(left.row_count, kTileSize), [&](size_t tile, size_t) {
     const size_t first_row = tile * kTileSize;
     const size_t row_count = std::min(kTileSize, left.row_count - first_row);
-    RunVectorized([=, output = &product[first_row * kRank]] {
+    kernels::RunVectorized([=, output = &product[first_row * kRank]] {
       std::array<float, kTileSize * kRank> sums{};
       for (size_t column = 0; column < left.column_count; ++column) {
         for (size_t row = 0; row < row_count; ++row) {
@@ -128,7 +128,7 @@ Buffer<float> ErrorFeedback::FindInputDirections(std::span<const float> inputs, 
 // With u the row of U for a column, its gain is (I + sum of u u^T from this column on)^-1 u.
 ErrorFeedback::ErrorFeedback(std::span<const float> directions)
     : directions_(directions), gains_(directions.size()) {
-  RunVectorized([directions, gains = gains_.data()] {
+  kernels::RunVectorized([directions, gains = gains_.data()] {
     std::vector<std::array<double, kRank>> inverse(kRank);
     for (size_t i = 0; i < kRank; ++i) inverse[i][i] = 1;
     for (size_t column = directions.size() / kRank; column-- > 0;) {
@@ -152,7 +152,7 @@ void ErrorFeedback::RoundRows(std::span<const float> values, int32_t max_level,
                               std::span<int8_t> levels) const {
   const size_t column_count = directions_.size() / kRank;
   const size_t row_count = values.size() / column_count;
-  RunVectorized([=, directions = directions_.data(), gains = gains_.data()] {
+  kernels::RunVectorized([=, directions = directions_.data(), gains = gains_.data()] {
     RoundingState state;
     for (size_t first = 0; first < column_count; first += kTileSize) {
       const size_t count = std::min(kTileSize, column_count - first);
@@ -174,4 +174,4 @@ void ErrorFeedback::RoundRows(std::span<const float> values, int32_t max_level,
   });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/thread_pool.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Rounds weight rows so that their errors cancel in the directions that the inputs mostly have.
 //
@@ -38,4 +38,4 @@ class ErrorFeedback {
   Buffer<float> gains_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -7,13 +7,13 @@
 
 #include "base/random.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr size_t kColumnCount = 250;
 constexpr size_t kRowCount = 50;
 
-class ErrorFeedbackTest : public testing::Test {
+class ErrorFeedbackTest : public ::testing::Test {
  protected:
   std::vector<float> DrawValues(size_t count, double range) {
     std::vector<float> values(count);
@@ -80,4 +80,4 @@ TEST_F(ErrorFeedbackTest, ReducesTheProductErrorOnOtherInputs) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

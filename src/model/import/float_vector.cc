@@ -6,17 +6,17 @@
 #include "base/bytes.h"
 #include "kernels/fixed_point.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Calls run_pass(source, half size, destination) for each pass of the rotation.
 template <typename Function>
 void RunPasses(std::span<float> values, Function run_pass) {
   Buffer<float> scratch(values.size());
-  RunVectorized([=, other = scratch.data()] {
+  kernels::RunVectorized([=, other = scratch.data()] {
     float* source = values.data();
     float* destination = other;
-    for (int pass = GetRotationPassCount(values.size()); pass > 0; --pass) {
+    for (int pass = kernels::GetRotationPassCount(values.size()); pass > 0; --pass) {
       run_pass(source, values.size() / 2, destination);
       std::swap(source, destination);
     }
@@ -27,7 +27,7 @@ void RunPasses(std::span<float> values, Function run_pass) {
 }  // namespace
 
 void MultiplyVector(float factor, std::span<float> values) {
-  RunVectorized([=] {
+  kernels::RunVectorized([=] {
     for (float& value : values) value *= factor;
   });
 }
@@ -39,7 +39,7 @@ void NormalizeVector(std::span<float> values) {
 
 void RotateFloats(std::span<float> values) {
   RunPasses(values, [](const float* source, size_t half_size, float* destination) {
-    RunButterflyPass(source, half_size, destination, destination + half_size);
+    kernels::RunButterflyPass(source, half_size, destination, destination + half_size);
   });
 }
 
@@ -55,4 +55,4 @@ void UnrotateToUnitVector(std::span<const int8_t> rotated, std::span<float> valu
   NormalizeVector(values);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -11,12 +11,12 @@
 
 // Floating-point vector operations for the importer.
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Returns the sum of get_term(i). Separate lanes let the compiler vectorize a floating-point sum.
 template <typename Function>
 float SumTerms(size_t count, const Function& get_term) {
-  return RunVectorized([=] {
+  return kernels::RunVectorized([=] {
     constexpr size_t kLaneCount = 16;
     std::array<float, kLaneCount> sums{};
     size_t i = 0;
@@ -71,4 +71,4 @@ void RotateFloats(std::span<float> values);
 // Writes the unit vector that H maps to a multiple of `rotated`, or zeros.
 void UnrotateToUnitVector(std::span<const int8_t> rotated, std::span<float> values);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

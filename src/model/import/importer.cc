@@ -10,7 +10,7 @@
 #include "model/import/tensor_importer.h"
 #include "model/model_sections.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // The relative durations of the phases, measured on layers of a model of 14 billion weights.
@@ -171,4 +171,4 @@ Result<std::optional<QuantizationLoss>> ImportModel(const ImportOptions& options
       .ImportModel();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

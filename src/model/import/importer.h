@@ -10,7 +10,7 @@
 #include "base/thread_pool.h"
 #include "model/import/quantization_loss.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 struct ImportOptions {
   std::filesystem::path source_directory;
@@ -31,4 +31,4 @@ std::string GetDefaultModelName(const std::filesystem::path& source_directory);
 // until the new one is complete.
 Result<std::optional<QuantizationLoss>> ImportModel(const ImportOptions& options, ThreadPool& pool);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -7,7 +7,7 @@
 #include "model/import/error_feedback.h"
 #include "model/import/float_vector.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 using Energies = std::vector<float>;
@@ -34,7 +34,7 @@ Buffer<float> UnrotateRows(std::span<const int8_t> rotated, size_t column_count,
 
 Energies SumColumnEnergies(std::span<const float> rows, size_t column_count) {
   Energies energies(column_count);
-  RunVectorized([=, sums = energies.data()] {
+  kernels::RunVectorized([=, sums = energies.data()] {
     for (size_t offset = 0; offset < rows.size(); offset += column_count) {
       for (size_t i = 0; i < column_count; ++i) sums[i] += rows[offset + i] * rows[offset + i];
     }
@@ -42,12 +42,12 @@ Energies SumColumnEnergies(std::span<const float> rows, size_t column_count) {
   return energies;
 }
 
-Buffer<int8_t> SampleWeightRows(const PackedMatrixView& matrix) {
-  const size_t panel_count = DivideRoundingUp(matrix.GetRowCount(), kPanelRows);
-  const size_t stride = kPanelRows * DivideRoundingUp(panel_count, kMaxSampledPanelCount);
+Buffer<int8_t> SampleWeightRows(const kernels::PackedMatrixView& matrix) {
+  const size_t panel_count = DivideRoundingUp(matrix.GetRowCount(), kernels::kPanelRows);
+  const size_t stride = kernels::kPanelRows * DivideRoundingUp(panel_count, kMaxSampledPanelCount);
   Buffer<int8_t> rows;
   for (size_t first_row = 0; first_row < matrix.GetRowCount(); first_row += stride) {
-    const size_t row_count = std::min(kPanelRows, matrix.GetRowCount() - first_row);
+    const size_t row_count = std::min(kernels::kPanelRows, matrix.GetRowCount() - first_row);
     const size_t offset = rows.size();
     rows.resize(offset + row_count * matrix.GetColumnCount());
     matrix.UnpackRows(first_row, row_count, std::span(rows).subspan(offset));
@@ -136,4 +136,4 @@ Result<std::vector<MatrixCalibration>> CalibrateInputs(BatchRunner& runner,
   return calibrations;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -8,7 +8,7 @@
 #include "model/import/batch_runner.h"
 #include "model/import/progress_reporter.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // What calibration has learned about one matrix of the 8-bit model.
 struct MatrixCalibration {
@@ -27,4 +27,4 @@ Result<std::vector<MatrixCalibration>> CalibrateInputs(BatchRunner& runner,
                                                        ThreadPool& pool,
                                                        ProgressReporter& progress);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -4,7 +4,7 @@
 
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 Result<Json> ReadJsonFile(const std::filesystem::path& path) {
   CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForReading(path));
@@ -52,4 +52,4 @@ Result<bool> GetBoolean(const Json& object, std::string_view key, bool fallback)
   return MakeUnsupportedError(object, key, "true or false");
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

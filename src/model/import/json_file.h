@@ -5,12 +5,12 @@
 #include <optional>
 #include <string_view>
 
+#include "base/json.h"
 #include "base/status.h"
-#include "model/text/json_input.h"
 
 // Reads the JSON files of a Hugging Face directory. Errors name the key and its value.
 
-namespace codedlm {
+namespace codedlm::model {
 
 inline constexpr uint64_t kMaxJsonFileSize = 16 << 20;
 
@@ -26,4 +26,4 @@ Result<uint32_t> GetPositiveInteger(const Json& object, std::string_view key,
                                     std::optional<uint32_t> fallback = std::nullopt);
 Result<bool> GetBoolean(const Json& object, std::string_view key, bool fallback);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -6,7 +6,7 @@
 
 #include "kernels/fixed_point.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 using Factors = std::vector<float>;
@@ -79,8 +79,8 @@ void AppendQueryKeyFactors(const SourceConfig& config, std::span<const float> qu
                            std::span<const float> keys, QueryKeyFactors& factors) {
   const size_t head_size = keys.size();
   // Scores are in base 2 and unscaled, and rotating both vectors multiplies them by 2^passes.
-  const double score_factor =
-      std::ldexp(std::numbers::log2e / std::sqrt(head_size), -GetRotationPassCount(head_size));
+  const double score_factor = std::ldexp(std::numbers::log2e / std::sqrt(head_size),
+                                         -kernels::GetRotationPassCount(head_size));
   const auto common = static_cast<float>(std::sqrt(score_factor) * config.rope.attention_factor);
   const Factors balance = ComputeBalancingFactors(ComputePairMagnitudes(keys, head_size),
                                                   ComputePairMagnitudes(queries, head_size));
@@ -131,7 +131,7 @@ Result<std::vector<int32_t>> ConvertBias(const SourceLayer& layer, const Factors
   AppendFactors(bias, layer.value_bias);
   std::vector<int32_t> converted;
   for (size_t i = 0; i < bias.size(); ++i) {
-    const float value = std::ldexp(bias[i] * row_factors[i], kNarrowFractionBits);
+    const float value = std::ldexp(bias[i] * row_factors[i], kernels::kNarrowFractionBits);
     if (std::abs(value) > 0x1p30F) {
       return MakeError(StatusCode::kInvalidArgument, "QKV bias {} is too large for a narrow value",
                        bias[i]);
@@ -213,4 +213,4 @@ ScaledVector ConvertNorm(std::span<const float> weights, std::span<const float> 
   return QuantizeVector(DivideFactors(weights, matrix.column_factors));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

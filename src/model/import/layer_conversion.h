@@ -13,7 +13,7 @@
 // Rewrites a Hugging Face layer as an equivalent one for the graph of docs/arithmetic.md, moving
 // factors between tensors so that quantization loses less (docs/model-import.md).
 
-namespace codedlm {
+namespace codedlm::model {
 
 struct ConvertedLayer {
   LayerParameters parameters;
@@ -32,4 +32,4 @@ Result<ConvertedLayer> ConvertLayer(const SourceConfig& config, const SourceLaye
 ScaledVector ConvertNorm(std::span<const float> weights, std::span<const float> gains,
                          SplitMix64& random, MatrixRecipe& matrix);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

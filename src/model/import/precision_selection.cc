@@ -10,7 +10,7 @@
 #include "model/import/float_vector.h"
 #include "model/import/quantization_loss.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr size_t kProbeLength = 32;
@@ -153,4 +153,4 @@ Status RefinePrecisions(BatchRunner& runner, const TokenSequences& sequences,
   return {};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

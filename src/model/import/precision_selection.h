@@ -9,7 +9,7 @@
 #include "model/import/input_calibration.h"
 #include "model/import/progress_reporter.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Gives finer steps to the matrices that would lose far more than the others with `precisions`.
 // The loss of each matrix is measured by adding its quantization noise to the 8-bit model of
@@ -18,4 +18,4 @@ Status RefinePrecisions(BatchRunner& runner, const TokenSequences& sequences,
                         std::span<const MatrixCalibration> calibrations, ThreadPool& pool,
                         ProgressReporter& progress, std::vector<MatrixPrecision>& precisions);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-namespace codedlm {
+namespace codedlm::model {
 
 void ProgressReporter::BeginPhase(std::string description, double cost) {
   previous_phases_cost_ += std::exchange(phase_cost_, cost);
@@ -34,4 +34,4 @@ void ProgressReporter::ReportCost(double finished_cost) {
   ReportMessage(message);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -5,7 +5,7 @@
 #include <string>
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Reports the progress of consecutive phases, with an estimate of the time left.
 class ProgressReporter {
@@ -36,4 +36,4 @@ class ProgressReporter {
   Clock::time_point report_time_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // The softmax of narrow logits.
@@ -66,4 +66,4 @@ double QuantizationLoss::ComputeMean(double Comparison::*member) const {
   return sum / static_cast<double>(std::max<size_t>(comparisons_.size(), 1));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

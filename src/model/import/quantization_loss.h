@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "base/thread_pool.h"
-#include "model/sampling_parameters.h"
+#include "base/token_id.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Compares a model's predictions with those of a reference model. Means are over tokens.
 class QuantizationLoss {
@@ -37,4 +37,4 @@ class QuantizationLoss {
   std::vector<Comparison> comparisons_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

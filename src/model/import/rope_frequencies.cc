@@ -6,7 +6,7 @@
 
 #include "model/import/json_file.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr double kTurn = 2 * std::numbers::pi;
@@ -129,4 +129,4 @@ Result<RopeSettings> ParseRopeSettings(const Json& config, uint32_t head_size,
   return settings;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

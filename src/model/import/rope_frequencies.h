@@ -3,10 +3,10 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/json.h"
 #include "base/status.h"
-#include "model/text/json_input.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 struct RopeSettings {
   std::vector<uint64_t> frequencies;  // As in ModelParameters.
@@ -18,4 +18,4 @@ struct RopeSettings {
 Result<RopeSettings> ParseRopeSettings(const Json& config, uint32_t head_size,
                                        uint32_t max_position_count);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -8,7 +8,7 @@
 #include "kernels/instruction_set.h"
 #include "model/import/json_file.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr std::string_view kSingleFileName = "model.safetensors";
@@ -135,8 +135,8 @@ Status SourceTensor::ReadValues(uint64_t first_element, std::span<float> output)
                                        : reinterpret_cast<uint8_t*>(storage.data());
   CODEDLM_RETURN_IF_ERROR(file->ReadBytes(offset + first_element * element_size,
                                           {bytes, output.size() * element_size}));
-  const uint32_t invalid_count =
-      RunVectorized([output, halves = std::span(storage), is_float16 = type == Type::kFloat16] {
+  const uint32_t invalid_count = kernels::RunVectorized(
+      [output, halves = std::span(storage), is_float16 = type == Type::kFloat16] {
         for (size_t i = 0; i < halves.size(); ++i) {
           output[i] = is_float16 ? ConvertFloat16(halves[i])
                                  : std::bit_cast<float>(uint32_t{halves[i]} << 16);
@@ -169,4 +169,4 @@ Result<SourceTensors> OpenSourceTensors(const std::filesystem::path& directory) 
   return tensors;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -11,7 +11,7 @@
 #include "base/file.h"
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // One tensor of a safetensors file. Cheap to copy, and thread-safe.
 struct SourceTensor {
@@ -38,4 +38,4 @@ using SourceTensors = std::map<std::string, SourceTensor>;
 // model.safetensors.index.json names.
 Result<SourceTensors> OpenSourceTensors(const std::filesystem::path& directory);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

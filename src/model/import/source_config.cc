@@ -7,7 +7,7 @@
 #include "model/default_precision.h"
 #include "model/import/json_file.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // The defaults are those of the family's configuration class in transformers.
@@ -135,4 +135,4 @@ Result<SourceConfig> ReadSourceConfig(const std::filesystem::path& directory,
   return source;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -7,7 +7,7 @@
 #include "model/import/rope_frequencies.h"
 #include "model/model_config.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 struct SourceConfig {
   ModelConfig model;  // Valid.
@@ -20,4 +20,4 @@ struct SourceConfig {
 // output and is not implemented is an error that names it.
 Result<SourceConfig> ReadSourceConfig(const std::filesystem::path& directory, uint32_t weight_bits);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

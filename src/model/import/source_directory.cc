@@ -7,7 +7,7 @@
 
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 namespace fs = std::filesystem;
@@ -120,4 +120,4 @@ Status CheckSourceDirectory(const fs::path& directory) {
       directory.string(), fmt::join(snapshots, ", "));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

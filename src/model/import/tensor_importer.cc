@@ -5,7 +5,7 @@
 #include "model/import/layer_conversion.h"
 #include "model/model_sections.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 class TensorImporter {
@@ -73,10 +73,11 @@ class TensorImporter {
     CODEDLM_ASSIGN_OR_RETURN(QuantizedMatrix matrix, QuantizeMatrix(recipe, rule, pool_));
     parameters_.row_scales.push_back(std::move(matrix.row_scales));
     const MatrixShape shape = model.GetMatrixShape(index);
-    return writer_.AddSection(GetMatrixSectionName(index),
-                              PackMatrix<int8_t>(shape.row_count, shape.column_count,
-                                                 std::span<const int8_t>(matrix.weights),
-                                                 {.min_value_bits = model.GetMinValueBits()}));
+    return writer_.AddSection(
+        GetMatrixSectionName(index),
+        kernels::PackMatrix<int8_t>(shape.row_count, shape.column_count,
+                                    std::span<const int8_t>(matrix.weights),
+                                    {.min_value_bits = model.GetMinValueBits()}));
   }
 
   const SourceConfig& config_;
@@ -97,4 +98,4 @@ Status ImportTensors(const SourceConfig& config, const Checkpoint& checkpoint,
   return TensorImporter(config, calibrations, pool, progress, writer).ImportTensors(checkpoint);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

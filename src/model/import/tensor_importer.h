@@ -9,7 +9,7 @@
 #include "model/import/progress_reporter.h"
 #include "model/model_file.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Quantizes and writes every tensor at the precision of `config`, holding about two copies of one
 // integer matrix in memory. `calibrations` is empty or has an element for each matrix.
@@ -17,4 +17,4 @@ Status ImportTensors(const SourceConfig& config, const Checkpoint& checkpoint,
                      std::span<const MatrixCalibration> calibrations, ThreadPool& pool,
                      ProgressReporter& progress, ModelFileWriter& writer);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

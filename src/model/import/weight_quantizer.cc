@@ -11,7 +11,7 @@
 #include "model/import/error_feedback.h"
 #include "model/import/float_vector.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr size_t kRowsPerRead = 16;
@@ -55,7 +55,7 @@ Status VisitRows(std::span<const SourceTensor> tensors, ThreadPool& pool, const 
 }
 
 float FindMaxMagnitude(std::span<const float> values) {
-  return RunVectorized([=] {
+  return kernels::RunVectorized([=] {
     // Finite magnitudes order as their bit patterns do, and integer maxima vectorize.
     auto maximum = std::bit_cast<int32_t>(kMinMagnitude);
     for (const float value : values) {
@@ -67,9 +67,10 @@ float FindMaxMagnitude(std::span<const float> values) {
 
 // With H the rotation of `passes` passes, W x = (W H^T / 2^passes) (H x).
 void TransformRow(const MatrixRecipe& recipe, size_t row, std::span<float> values) {
-  const int pass_count = recipe.has_rotated_input ? GetRotationPassCount(values.size()) : 0;
+  const int pass_count =
+      recipe.has_rotated_input ? kernels::GetRotationPassCount(values.size()) : 0;
   const float row_factor = std::ldexp(recipe.row_factors[row], -pass_count);
-  RunVectorized([=, factors = recipe.column_factors.data()] {
+  kernels::RunVectorized([=, factors = recipe.column_factors.data()] {
     for (size_t i = 0; i < values.size(); ++i) values[i] = values[i] * factors[i] * row_factor;
   });
   if (recipe.has_rotated_input) RotateFloats(values);
@@ -132,7 +133,7 @@ Result<QuantizedMatrix> QuantizeMatrix(const MatrixRecipe& recipe, const Roundin
     }
     const std::span levels(&matrix.weights[first_row * column_count], values.size());
     if (feedback) return feedback->RoundRows(values, rule.max_level, levels);
-    RunVectorized([values, levels, max_level = rule.max_level] {
+    kernels::RunVectorized([values, levels, max_level = rule.max_level] {
       for (size_t i = 0; i < values.size(); ++i) {
         levels[i] = static_cast<int8_t>(RoundToLevel(values[i], max_level));
       }
@@ -171,8 +172,8 @@ Result<std::vector<float>> ComputeColumnNorms(const SourceTensor& matrix, Thread
   std::vector<int64_t> sums_by_thread(pool.GetThreadCount() * column_count);
   const auto add_row = [&](size_t /*row*/, std::span<float> values, size_t thread_index) {
     const float square_sum = SumSquares(values);
-    RunVectorized([values, factor = kUnitsPerOne / std::max(square_sum, kMinMagnitude),
-                   sums = &sums_by_thread[thread_index * column_count]] {
+    kernels::RunVectorized([values, factor = kUnitsPerOne / std::max(square_sum, kMinMagnitude),
+                            sums = &sums_by_thread[thread_index * column_count]] {
       for (size_t i = 0; i < values.size(); ++i) {
         sums[i] += static_cast<int32_t>(values[i] * values[i] * factor);
       }
@@ -188,4 +189,4 @@ Result<std::vector<float>> ComputeColumnNorms(const SourceTensor& matrix, Thread
   return norms;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -12,7 +12,7 @@
 
 // Streams floating-point matrices a few rows at a time. No result depends on the thread count.
 
-namespace codedlm {
+namespace codedlm::model {
 
 // The rows of `tensors`, stacked, times a factor for each row and each column.
 struct MatrixRecipe {
@@ -48,4 +48,4 @@ Result<std::vector<float>> ComputeRowNorms(const SourceTensor& matrix,
 // Returns the Euclidean norm of each column after scaling every row to norm 1.
 Result<std::vector<float>> ComputeColumnNorms(const SourceTensor& matrix, ThreadPool& pool);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

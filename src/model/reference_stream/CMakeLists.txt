@@ -1,1 +1,1 @@
-codedlm_add_module(reference_stream DEPENDS codedlm_model codedlm_text)
+codedlm_add_module(reference_stream DEPENDS codedlm_kernels codedlm_model codedlm_request)

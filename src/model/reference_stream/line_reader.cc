@@ -10,7 +10,7 @@
 
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 Result<std::optional<std::string>> LineReader::ReadLine(bool may_block) {
   while (!has_ended_) {
@@ -43,4 +43,4 @@ Result<bool> LineReader::FillBuffer(bool may_block) {
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

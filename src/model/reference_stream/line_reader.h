@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Splits the input of a file descriptor into lines, optionally without blocking.
 class LineReader {
@@ -32,4 +32,4 @@ class LineReader {
   bool has_ended_ = false;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -8,12 +8,12 @@
 #include <numeric>
 
 #include "base/file.h"
+#include "base/json.h"
 #include "kernels/fixed_point_softmax.h"
 #include "model/reference_stream/line_reader.h"
 #include "model/request/completion_request.h"
-#include "model/text/json_input.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // How far reading may run ahead of writing.
@@ -30,8 +30,8 @@ struct PendingLine {
 
 // A diagnostic in floating point; no token depends on it.
 double ComputeLogProbability(std::span<const int32_t> logits, TokenId token) {
-  constexpr double kUnit = 1.0 / (1 << kNarrowFractionBits);
-  const double maximum = FindMaximum(logits);
+  constexpr double kUnit = 1.0 / (1 << kernels::kNarrowFractionBits);
+  const double maximum = kernels::FindMaximum(logits);
   double sum = 0;
   for (const int32_t logit : logits) sum += std::exp((logit - maximum) * kUnit);
   return (logits[token] - maximum) * kUnit - std::log(sum);
@@ -163,4 +163,4 @@ Status RunReferenceStream(const Model& model, const ReferenceStreamOptions& opti
   return ReferenceStream(options, std::move(generator), input_descriptor, output).AnswerLines();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

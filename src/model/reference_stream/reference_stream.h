@@ -8,7 +8,7 @@
 #include "model/model.h"
 #include "model/reference_generator.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 struct ReferenceStreamOptions {
   uint64_t cache_bytes = ReferenceGenerator::kDefaultCacheBytes;
@@ -22,4 +22,4 @@ struct ReferenceStreamOptions {
 Status RunReferenceStream(const Model& model, const ReferenceStreamOptions& options,
                           ThreadPool& pool, int input_descriptor, std::FILE* output);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

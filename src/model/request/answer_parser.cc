@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr std::string_view kWhitespace = " \t\r\n";
@@ -38,7 +38,7 @@ std::optional<ToolCall> ConvertToToolCall(const OrderedJson& value, bool is_tagg
 
 }  // namespace
 
-AnswerParser::AnswerParser(const TextCodec& codec, const GenerationParameters& parameters,
+AnswerParser::AnswerParser(const TextCodec& codec, const InferenceParameters& parameters,
                            const ResponseOptions& response)
     : codec_(codec),
       response_(response),
@@ -182,4 +182,4 @@ bool AnswerParser::TryAddToolCalls(std::string_view text, AnswerDelta& delta) {
   return true;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

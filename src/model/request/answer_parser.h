@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "model/request/response_options.h"
-#include "model/sampling/generation_parameters.h"
+#include "model/sampling/inference_parameters.h"
 #include "model/text/answer_decoder.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // What some tokens add to an answer.
 struct AnswerDelta {
@@ -22,7 +22,7 @@ struct AnswerDelta {
 class AnswerParser {
  public:
   // `codec` must outlive this object.
-  AnswerParser(const TextCodec& codec, const GenerationParameters& parameters,
+  AnswerParser(const TextCodec& codec, const InferenceParameters& parameters,
                const ResponseOptions& response);
 
   // Appends what `token` releases to `delta`. The last token releases everything.
@@ -59,4 +59,4 @@ class AnswerParser {
   size_t tool_call_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -1,22 +1,22 @@
+#include "base/utf8.h"
 #include "model/request/answer_parser.h"
-#include "model/text/utf8.h"
 
 // The first byte selects the options, and the others are the answer. All text must be valid UTF-8.
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer fixes the name.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  static const auto kCodec = codedlm::TextCodec::CreateByteLevel(512, 256);
+  static const auto kCodec = codedlm::model::TextCodec::CreateByteLevel(512, 256);
   if (size == 0) return 0;
-  codedlm::AnswerParser parser(
+  codedlm::model::AnswerParser parser(
       kCodec, {},
       {.may_start_reasoning = (data[0] & 4) != 0,
        .is_in_reasoning = (data[0] & 8) != 0,
-       .tool_call_format = static_cast<codedlm::ToolCallFormat>(data[0] & 3)});
+       .tool_call_format = static_cast<codedlm::model::ToolCallFormat>(data[0] & 3)});
   for (size_t index = 1; index < size; ++index) {
-    codedlm::AnswerDelta delta;
+    codedlm::model::AnswerDelta delta;
     parser.ParseToken(data[index], index + 1 == size, delta);
     CODEDLM_CHECK(codedlm::IsValidUtf8(delta.content) && codedlm::IsValidUtf8(delta.reasoning));
-    for (const codedlm::ToolCall& call : delta.tool_calls)
-      codedlm::FormatSpacedJson(call.arguments);
+    for (const codedlm::model::ToolCall& call : delta.tool_calls)
+      codedlm::model::FormatSpacedJson(call.arguments);
   }
   return 0;
 }

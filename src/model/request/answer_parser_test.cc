@@ -4,7 +4,7 @@
 
 #include "model/text/test_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr ResponseOptions kReasoning = {.may_start_reasoning = true};
@@ -85,4 +85,4 @@ TEST(AnswerParserTest, TagsMayBeSpecialTokens) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

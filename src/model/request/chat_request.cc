@@ -6,7 +6,7 @@
 
 #include "base/digest.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 using Ending = ChatOptions::Ending;
@@ -234,4 +234,4 @@ Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const TextCodec& 
   return prompt;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

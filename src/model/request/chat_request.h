@@ -5,11 +5,11 @@
 #include "model/request/response_options.h"
 #include "model/request/tool_offer.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Reads the messages and the parameters of the chat template, and returns the prompt. Sets the
 // members of `response` that say how to split the answer. The model must support chats.
 Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const TextCodec& codec,
                                       const ToolOffer& offer, ResponseOptions& response);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -1,19 +1,19 @@
 #include <gmock/gmock.h>
 
+#include "base/parameter_error.h"
 #include "base/random.h"
 #include "model/request/answer_parser.h"
 #include "model/request/completion_request.h"
 #include "model/sampling/token_sampler.h"
-#include "model/text/request_parameters.h"
 #include "model/text/test_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
-using testing::EndsWith;
-using testing::HasSubstr;
-using testing::MatchesRegex;
-using testing::Not;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
+using ::testing::MatchesRegex;
+using ::testing::Not;
 
 // Writes tool calls as `call`, an expression of the call `c`; without tools if that is empty.
 TextCodec CreateChatCodec(const std::string& call, const std::string& reply_start = "") {
@@ -144,7 +144,7 @@ TEST(ChatRequestTest, ToolsAndVariablesCannotWriteSpecialTokens) {
   const CompletionRequest request =
       *ParseChat(codec, R"("chat_template_kwargs": {"note": "<s>", "notes": {"<s>": 1}},
       "tools": [{"function": {"name": "f", "description": "<s>"}}])");
-  EXPECT_THAT(request.prompt_tokens, Not(testing::Contains(128)));
+  EXPECT_THAT(request.prompt_tokens, Not(::testing::Contains(128)));
 }
 
 TEST(ChatRequestTest, RequestOverridesTheOperatorsThinkingSwitch) {
@@ -196,4 +196,4 @@ TEST(ChatRequestTest, ErrorNamesTheParameter) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

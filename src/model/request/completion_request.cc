@@ -6,12 +6,12 @@
 #include <array>
 
 #include "model/request/chat_request.h"
-#include "model/request/generation_request.h"
+#include "model/request/inference_request.h"
 #include "model/request/output_grammar.h"
+#include "model/request/parameter_reader.h"
 #include "model/request/system_prompt.h"
-#include "model/text/request_parameters.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr uint32_t kDefaultCompletionMaxTokens = 16;
@@ -131,7 +131,7 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const Te
   }
   CompletionRequest request;
   CODEDLM_ASSIGN_OR_RETURN(request.parameters,
-                           ReadGenerationParameters(reader, codec, is_chat, options.default_seed));
+                           ReadInferenceParameters(reader, codec, is_chat, options.default_seed));
   CODEDLM_ASSIGN_OR_RETURN(request.response, ReadResponseOptions(reader, is_chat));
   ToolOffer offer;
   if (is_chat) {
@@ -155,4 +155,4 @@ Status CheckRequestDefaults(const TextCodec& codec, std::string_view request_def
   return ParseCompletionRequest(body, codec, {.request_defaults = request_defaults}).GetStatus();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

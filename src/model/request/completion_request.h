@@ -7,16 +7,16 @@
 
 #include "base/status.h"
 #include "model/request/response_options.h"
-#include "model/sampling/generation_parameters.h"
+#include "model/sampling/inference_parameters.h"
 #include "model/text/text_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // A request that is valid for the model: every token is in the vocabulary, the prompt is not empty,
 // max_token_count is at least 1, and the prompt and max_token_count together fit the context.
 struct CompletionRequest {
   std::vector<TokenId> prompt_tokens;
-  GenerationParameters parameters;
+  InferenceParameters parameters;
   ResponseOptions response;
   // Whether the client left max_token_count to the server, which may then lower it further.
   bool has_flexible_limit = false;
@@ -48,4 +48,4 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const Te
 // Fails if `request_defaults`, or a default of the model that it leaves, would make requests fail.
 Status CheckRequestDefaults(const TextCodec& codec, std::string_view request_defaults);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

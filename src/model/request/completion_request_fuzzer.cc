@@ -1,12 +1,13 @@
+#include "base/utf8.h"
 #include "model/request/completion_request.h"
-#include "model/text/utf8.h"
 
 // An accepted request must hold the invariants of CompletionRequest.
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer fixes the name.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using codedlm::TextCodec;
+  using codedlm::model::TextCodec;
   static const TextCodec kCodec = *TextCodec::Load({}, 512, 256);
-  const auto request = codedlm::ParseCompletionRequest(codedlm::ViewText({data, size}), kCodec);
+  const auto request =
+      codedlm::model::ParseCompletionRequest(codedlm::ViewText({data, size}), kCodec);
   if (!request.IsOk()) {
     CODEDLM_CHECK(codedlm::IsValidUtf8(request.GetStatus().GetMessage()));
     return 0;

@@ -2,17 +2,17 @@
 
 #include <gmock/gmock.h>
 
-#include "model/request/generation_request.h"
+#include "model/request/inference_request.h"
 #include "model/text/test_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
-class CompletionRequestTest : public testing::Test {
+class CompletionRequestTest : public ::testing::Test {
  protected:
   // Parses `members` after those of a valid request, which they may replace.
   Result<CompletionRequest> ParseMembers(std::string_view members) const {
@@ -107,7 +107,7 @@ TEST_F(CompletionRequestTest, ParametersSurviveStorageAndReplay) {
     const CompletionRequest request =
         *ParseCompletionRequest(R"({"prompt": "a", )" + members + "}", codec);
     EXPECT_EQ(HasExtendedParameters(request.parameters), is_extended) << members;
-    EXPECT_EQ(*DecodeGenerationParameters(EncodeGenerationParameters(request.parameters)),
+    EXPECT_EQ(*DecodeInferenceParameters(EncodeInferenceParameters(request.parameters)),
               request.parameters)
         << members;
     const CompletionRequest replay = *ParseCompletionRequest(
@@ -195,4 +195,4 @@ TEST_F(CompletionRequestTest, NestingLimitIgnoresBracketsInStrings) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -2,7 +2,7 @@
 
 #include "model/grammar/token_matcher.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 using Expression = OrderedJson;
@@ -120,4 +120,4 @@ Result<std::string> ReadOutputGrammar(ParameterReader& reader, const TextCodec& 
                       AllowReasoning(codec, response, text).dump());
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

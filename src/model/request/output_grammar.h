@@ -5,11 +5,11 @@
 #include "model/request/response_options.h"
 #include "model/request/tool_offer.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Reads response_format and token_grammar. Returns the grammar (token_matcher.h) that enforces them
 // and a required tool call, or an empty string if the answer is unconstrained.
 Result<std::string> ReadOutputGrammar(ParameterReader& reader, const TextCodec& codec,
                                       const ToolOffer& offer, const ResponseOptions& response);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -2,7 +2,7 @@
 
 #include <array>
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Each option is one letter, so that other versions ignore the ones that they do not know.
@@ -44,4 +44,4 @@ ResponseOptions DecodeResponseOptions(std::string_view bytes) {
   return options;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

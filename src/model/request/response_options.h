@@ -5,7 +5,7 @@
 
 #include "model/text/chat_format.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Options that change how an answer is presented, never its tokens.
 struct ResponseOptions {
@@ -26,4 +26,4 @@ struct ResponseOptions {
 std::string EncodeResponseOptions(const ResponseOptions& options);
 ResponseOptions DecodeResponseOptions(std::string_view bytes);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

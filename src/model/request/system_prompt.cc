@@ -4,7 +4,7 @@
 
 #include "model/request/completion_request.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 Result<std::vector<TokenId>> EncodeQuestion(const TextCodec& codec, std::string_view system_prompt,
@@ -83,4 +83,4 @@ Result<std::vector<std::vector<TokenId>>> EncodeSharedPrefixes(const TextCodec& 
   return prefixes;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

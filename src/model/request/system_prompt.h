@@ -5,10 +5,10 @@
 #include <string_view>
 #include <vector>
 
-#include "model/text/json_input.h"
+#include "base/json.h"
 #include "model/text/text_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Puts the operator's `system_prompt`, unless it is empty, at the start of the chat request `body`.
 // Many templates accept one system message only, so the request's own follows in the same message,
@@ -27,4 +27,4 @@ Result<std::vector<std::vector<TokenId>>> EncodeSharedPrefixes(const TextCodec& 
                                                                std::string_view system_prompt,
                                                                std::span<const std::string> texts);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -4,7 +4,7 @@
 
 #include "model/request/completion_request.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 std::vector<TokenId> EncodeMessages(std::string_view messages, std::string_view system_prompt) {
@@ -30,22 +30,22 @@ TEST(SystemPromptTest, PrefixEndsBeforeTheQuestionAndMustFitTheContext) {
   std::vector<TokenId> expected = EncodeMessages(R"({"role": "user", "content": "?"})", "Rules");
   expected.erase(std::ranges::find(expected, '?'), expected.end());
   EXPECT_EQ(*EncodeSystemPromptPrefix(codec, "Rules"), expected);
-  EXPECT_THAT(*EncodeSystemPromptPrefix(codec, ""), testing::IsEmpty());
+  EXPECT_THAT(*EncodeSystemPromptPrefix(codec, ""), ::testing::IsEmpty());
   EXPECT_FALSE(EncodeSystemPromptPrefix(codec, std::string(200, 'x')).IsOk());
 }
 
 TEST(SystemPromptTest, SharedPrefixesStartChatsAndCompletions) {
   const TextCodec codec = *TextCodec::Load({}, 512, 200);
   const std::vector<std::string> texts = {"Label"};
-  EXPECT_THAT(
-      *EncodeSharedPrefixes(codec, "Rules", texts),
-      testing::ElementsAre(*EncodeSystemPromptPrefix(codec, "Rules"), *codec.EncodePrompt("Label"),
-                           *EncodeSystemPromptPrefix(codec, "Rules\n\nLabel")));
-  EXPECT_THAT(*EncodeSharedPrefixes(codec, "", {}), testing::IsEmpty());
+  EXPECT_THAT(*EncodeSharedPrefixes(codec, "Rules", texts),
+              ::testing::ElementsAre(*EncodeSystemPromptPrefix(codec, "Rules"),
+                                     *codec.EncodePrompt("Label"),
+                                     *EncodeSystemPromptPrefix(codec, "Rules\n\nLabel")));
+  EXPECT_THAT(*EncodeSharedPrefixes(codec, "", {}), ::testing::IsEmpty());
   const std::vector<std::string> long_texts = {"Label", std::string(200, 'x')};
   EXPECT_THAT(EncodeSharedPrefixes(codec, "", long_texts).GetStatus().GetMessage(),
-              testing::HasSubstr("shared_prefixes[1]"));
+              ::testing::HasSubstr("shared_prefixes[1]"));
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cctype>
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr size_t kMaxToolCount = 128;
@@ -146,4 +146,4 @@ void WriteToolsAsText(const OrderedJson& tools, bool has_system_role,
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -3,10 +3,10 @@
 #include <string>
 #include <vector>
 
-#include "model/text/request_parameters.h"
+#include "model/request/parameter_reader.h"
 #include "model/text/text_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // The tools that a chat request lets the model call.
 struct ToolOffer {
@@ -31,4 +31,4 @@ Result<ToolOffer> ReadToolOffer(ParameterReader& reader, const TextCodec& codec)
 void WriteToolsAsText(const OrderedJson& tools, bool has_system_role,
                       std::vector<ChatMessage>& messages);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

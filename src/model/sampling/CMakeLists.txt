@@ -1,1 +1,3 @@
-codedlm_add_module(sampling DEPENDS codedlm_kernels codedlm_text TEST_DEPENDS codedlm_request)
+codedlm_add_module(sampling
+  DEPENDS codedlm_grammar codedlm_kernels codedlm_text
+  TEST_DEPENDS codedlm_request)

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "model/sampling_parameters.h"
+#include "base/token_id.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 enum class FinishReason {
   kStop,    // A stop token or a stop string.
@@ -29,4 +29,4 @@ struct SampledToken {
   TokenLogprobs logprobs;                     // Empty unless the parameters ask for them.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

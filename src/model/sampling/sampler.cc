@@ -7,7 +7,7 @@
 #include "base/random.h"
 #include "kernels/fixed_point_softmax.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 __extension__ using Uint128 = unsigned __int128;
@@ -56,11 +56,11 @@ void ApplyMask(std::span<const uint64_t> mask, std::span<int32_t> logits) {
 // A search over the bits of the threshold vectorizes, and a sort would not.
 uint32_t FindNucleusThreshold(std::span<const uint32_t> weights, uint32_t top_p) {
   if (top_p >= SamplingParameters::kOne) return 0;
-  const Uint128 scaled_mass = Uint128{SumWeightsAtLeast(weights, 0)} * top_p;
+  const Uint128 scaled_mass = Uint128{kernels::SumWeightsAtLeast(weights, 0)} * top_p;
   const uint64_t required_mass = static_cast<uint64_t>(scaled_mass / SamplingParameters::kOne) + 1;
   uint32_t threshold = 0;
   for (uint32_t bit = 1U << 30; bit != 0; bit >>= 1) {
-    if (SumWeightsAtLeast(weights, threshold | bit) >= required_mass) threshold |= bit;
+    if (kernels::SumWeightsAtLeast(weights, threshold | bit) >= required_mass) threshold |= bit;
   }
   return threshold;
 }
@@ -143,9 +143,9 @@ TokenLogprobs Sampler::ComputeLogprobs(std::span<const int32_t> logits, TokenId 
     logprobs.resize(top_count + 1);
   }
   weights_.resize(logits.size());
-  ComputeSamplingWeights(logits, kOne, weights_);
+  kernels::ComputeSamplingWeights(logits, kOne, weights_);
   const int64_t normalizer =
-      FindMaximum(logits) + ComputeLogOfWeightSum(SumWeightsAtLeast(weights_, 0));
+      kernels::FindMaximum(logits) + ComputeLogOfWeightSum(kernels::SumWeightsAtLeast(weights_, 0));
   for (TokenLogprob& entry : logprobs)
     entry.logprob = SaturateLogit(logits[entry.token] - normalizer);
   return logprobs;
@@ -154,11 +154,11 @@ TokenLogprobs Sampler::ComputeLogprobs(std::span<const int32_t> logits, TokenId 
 TokenId Sampler::SampleToken(std::span<const int32_t> logits, const SamplingParameters& sampling,
                              uint32_t position) {
   if (sampling.temperature == 0) {
-    return static_cast<TokenId>(std::find(logits.begin(), logits.end(), FindMaximum(logits)) -
-                                logits.begin());
+    return static_cast<TokenId>(
+        std::find(logits.begin(), logits.end(), kernels::FindMaximum(logits)) - logits.begin());
   }
   weights_.resize(logits.size());
-  ComputeSamplingWeights(logits, sampling.temperature, weights_);
+  kernels::ComputeSamplingWeights(logits, sampling.temperature, weights_);
   if (sampling.top_k > 0 || sampling.min_p > 0) {
     const int32_t min_logit =
         sampling.top_k > 0 ? FindRankedLogit(logits, sampling.top_k) : kMaskedLogit;
@@ -173,7 +173,7 @@ TokenId Sampler::SampleToken(std::span<const int32_t> logits, const SamplingPara
   const uint32_t threshold = FindNucleusThreshold(weights_, sampling.top_p);
   const Uint128 random_bits = SplitMix64::ComputeOutput(sampling.seed, position);
   const auto target =
-      static_cast<uint64_t>((random_bits * SumWeightsAtLeast(weights_, threshold)) >> 64);
+      static_cast<uint64_t>((random_bits * kernels::SumWeightsAtLeast(weights_, threshold)) >> 64);
   uint64_t mass = 0;
   for (TokenId token = 0;; ++token) {
     mass += weights_[token] >= threshold ? weights_[token] : 0;
@@ -181,4 +181,4 @@ TokenId Sampler::SampleToken(std::span<const int32_t> logits, const SamplingPara
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -5,9 +5,9 @@
 
 #include "base/bytes.h"
 #include "model/sampling/sampled_token.h"
-#include "model/sampling_parameters.h"
+#include "model/sampling/sampling_parameters.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // The integer sampler of docs/arithmetic.md. It holds only scratch memory: each result is a
 // function of the arguments. All logits are narrow values, except that kMaskedLogit may stand for
@@ -43,4 +43,4 @@ class Sampler {
   std::vector<uint32_t> counts_;  // By token.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

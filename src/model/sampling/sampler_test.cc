@@ -4,13 +4,13 @@
 
 #include <cmath>
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
-using testing::DoubleNear;
-using testing::Pointwise;
+using ::testing::DoubleNear;
+using ::testing::Pointwise;
 
-using testing::ElementsAre;
+using ::testing::ElementsAre;
 
 constexpr uint32_t kOne = SamplingParameters::kOne;
 
@@ -117,4 +117,4 @@ TEST(SamplerTest, LogprobsMatchFloatingPoint) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "model/text/utf8.h"
+#include "base/utf8.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr size_t kMaxContinuationBytes = 3;
@@ -32,7 +32,7 @@ std::string DecodeTail(const TextCodec& codec, bool spells_special_tokens,
   return Utf8Decoder().DecodeBytes(bytes.substr(offset));
 }
 
-bool CompletesStopString(const TextCodec& codec, const GenerationParameters& parameters,
+bool CompletesStopString(const TextCodec& codec, const InferenceParameters& parameters,
                          std::span<const TokenId> answer, TokenId last_token) {
   const std::vector<std::string>& stop_strings = parameters.stop_strings;
   if (stop_strings.empty()) return false;
@@ -47,7 +47,7 @@ bool CompletesStopString(const TextCodec& codec, const GenerationParameters& par
 }  // namespace
 
 std::optional<FinishReason> FindFinishReason(const TextCodec& codec,
-                                             const GenerationParameters& parameters,
+                                             const InferenceParameters& parameters,
                                              std::span<const TokenId> answer, TokenId token) {
   if (std::ranges::count(parameters.stop_token_ids, token) > 0 ||
       CompletesStopString(codec, parameters, answer, token)) {
@@ -57,4 +57,4 @@ std::optional<FinishReason> FindFinishReason(const TextCodec& codec,
   return std::nullopt;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -9,13 +9,13 @@
 #include "model/text/answer_decoder.h"
 #include "model/text/test_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
-using testing::ElementsAre;
-using testing::Pair;
+using ::testing::ElementsAre;
+using ::testing::Pair;
 
-class AnswerDecoderTest : public testing::Test {
+class AnswerDecoderTest : public ::testing::Test {
  protected:
   // Returns the text of each token, for an answer that ends with the last of `bytes`.
   std::vector<std::string> DecodeBytes(std::string_view bytes, std::vector<std::string> stops) {
@@ -47,7 +47,7 @@ TEST_F(AnswerDecoderTest, EachPresetTokenHasItsOwnText) {
 }
 
 TEST_F(AnswerDecoderTest, StopTokenTakesPrecedenceOverLength) {
-  const GenerationParameters parameters{.max_token_count = 2, .stop_token_ids = {9}};
+  const InferenceParameters parameters{.max_token_count = 2, .stop_token_ids = {9}};
   EXPECT_EQ(FindFinishReason(codec_, parameters, {}, 1), std::nullopt);
   EXPECT_EQ(FindFinishReason(codec_, parameters, std::vector<TokenId>{1}, 2),
             FinishReason::kLength);
@@ -60,8 +60,8 @@ TEST_F(AnswerDecoderTest, StopStringMatchesTheNameOfASpecialToken) {
   const auto generate_answer = [&](const std::string& stop) {
     const std::vector<TokenId> tokens = {'a', 130, 'b', '\n', 130, 'u', 'c'};
     const Json body = {{"prompt", "a"}, {"max_tokens", tokens.size()}, {"stop", stop}};
-    const GenerationParameters parameters = *DecodeGenerationParameters(
-        EncodeGenerationParameters(ParseCompletionRequest(FormatJson(body), codec)->parameters));
+    const InferenceParameters parameters = *DecodeInferenceParameters(
+        EncodeInferenceParameters(ParseCompletionRequest(FormatJson(body), codec)->parameters));
     AnswerDecoder decoder(codec, parameters.stop_strings, false, parameters.spells_special_tokens);
     std::string text;
     size_t count = 0;
@@ -85,7 +85,7 @@ TEST_F(AnswerDecoderTest, MatchesASearchOfTheWholeTextOnRandomAnswers) {
   SplitMix64 random(1);
   int stop_count = 0;
   for (int trial = 0; trial < 2000; ++trial) {
-    GenerationParameters parameters{.max_token_count = 60, .stop_strings = {"", ""}};
+    InferenceParameters parameters{.max_token_count = 60, .stop_strings = {"", ""}};
     for (int count = 0; count < 7; ++count) {
       parameters.stop_strings[count % 2] += characters[random.DrawBelow(characters.size())];
     }
@@ -112,4 +112,4 @@ TEST_F(AnswerDecoderTest, MatchesASearchOfTheWholeTextOnRandomAnswers) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

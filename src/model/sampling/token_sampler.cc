@@ -6,7 +6,7 @@
 #include "model/sampling/sampler.h"
 #include "model/sampling/stop_rule.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // These bound the work per token. They exceed the limits of the request parser, which adds the
@@ -30,7 +30,7 @@ bool IsInRange(const SamplingParameters& sampling, uint32_t vocabulary_size) {
 
 }  // namespace
 
-TokenSampler::TokenSampler(TextCodec codec, GenerationParameters parameters,
+TokenSampler::TokenSampler(TextCodec codec, InferenceParameters parameters,
                            uint32_t prompt_token_count)
     : codec_(std::move(codec)),
       parameters_(std::move(parameters)),
@@ -82,7 +82,7 @@ SampledToken TokenSampler::SampleToken(std::span<const int32_t> logits,
   return sampled;
 }
 
-Status CheckGenerationParameters(const TextCodec& codec, const GenerationParameters& parameters) {
+Status CheckInferenceParameters(const TextCodec& codec, const InferenceParameters& parameters) {
   const bool is_valid =
       parameters.max_token_count >= 1 && parameters.max_token_count < codec.GetContextLength() &&
       parameters.stop_token_ids.size() + parameters.stop_strings.size() <= kMaxStopCount &&
@@ -91,11 +91,11 @@ Status CheckGenerationParameters(const TextCodec& codec, const GenerationParamet
                             return !stop.empty() && stop.size() <= kMaxStopStringSize;
                           }) &&
       IsInRange(parameters.sampling, codec.GetVocabularySize()) &&
-      parameters.top_logprob_count <= GenerationParameters::kMaxTopLogprobCount;
+      parameters.top_logprob_count <= InferenceParameters::kMaxTopLogprobCount;
   if (!is_valid)
     return MakeError(StatusCode::kInvalidArgument, "a generation parameter is out of range");
   if (parameters.grammar.empty()) return {};
   return TokenMatcher::Create(parameters.grammar, codec.GetTokenVocabulary()).GetStatus();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

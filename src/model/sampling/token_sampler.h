@@ -6,25 +6,25 @@
 #include <utility>
 
 #include "model/grammar/token_matcher.h"
-#include "model/sampling/generation_parameters.h"
+#include "model/sampling/inference_parameters.h"
 #include "model/sampling/sampled_token.h"
 #include "model/text/text_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Chooses the tokens of one answer, for the engine and the reference alike. Each result is a
 // function of the constructor's and the call's arguments alone, so a new sampler continues a
 // partial answer identically. Any thread may call it, one call at a time.
 class TokenSampler {
  public:
-  // `parameters` passed CheckGenerationParameters. Construction is cheap.
-  TokenSampler(TextCodec codec, GenerationParameters parameters, uint32_t prompt_token_count);
+  // `parameters` passed CheckInferenceParameters. Construction is cheap.
+  TokenSampler(TextCodec codec, InferenceParameters parameters, uint32_t prompt_token_count);
 
   // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token.
   SampledToken SampleToken(std::span<const int32_t> logits, std::span<const TokenId> tokens);
 
   // Returns whether the sampler's copies of the constructor's arguments equal these.
-  bool HasArguments(const GenerationParameters& parameters, uint32_t prompt_token_count) const {
+  bool HasArguments(const InferenceParameters& parameters, uint32_t prompt_token_count) const {
     return parameters_ == parameters && prompt_token_count_ == prompt_token_count;
   }
   // Returns whether a damaged matcher was created again since the last call. No token was affected.
@@ -41,7 +41,7 @@ class TokenSampler {
   std::span<const uint64_t> AdvanceMatcher(size_t index, std::span<const TokenId> answer);
 
   TextCodec codec_;
-  GenerationParameters parameters_;
+  InferenceParameters parameters_;
   uint32_t prompt_token_count_;
   // They share no memory, so a bit flip that matters makes their masks differ.
   std::array<AnswerMatcher, 2> matchers_;
@@ -49,6 +49,6 @@ class TokenSampler {
 };
 
 // Checks parameters from an untrusted source against the limits of the sampler.
-Status CheckGenerationParameters(const TextCodec& codec, const GenerationParameters& parameters);
+Status CheckInferenceParameters(const TextCodec& codec, const InferenceParameters& parameters);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

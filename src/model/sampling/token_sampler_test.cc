@@ -4,10 +4,10 @@
 
 #include "model/text/test_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
-class TokenSamplerTest : public testing::Test {
+class TokenSamplerTest : public ::testing::Test {
  protected:
   TokenSampler CreateSampler(std::string grammar) const {
     return {codec_,
@@ -52,4 +52,4 @@ TEST_F(TokenSamplerTest, DamagedTokenTextEndsTheProcess) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace codedlm {
+namespace codedlm::model {
 
 std::string AnswerDecoder::DecodeToken(TokenId token, bool is_last) {
   const bool is_spelled = spells_special_tokens_ && codec_.GetSpecialTokens().contains(token);
@@ -39,4 +39,4 @@ size_t AnswerDecoder::FindStopOffset(bool includes_partial_matches) const {
   return held_text_.size();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -3,10 +3,10 @@
 #include <string>
 #include <vector>
 
+#include "base/utf8.h"
 #include "model/text/text_codec.h"
-#include "model/text/utf8.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Turns an answer's tokens into text that never has to be retracted. The text of each token depends
 // only on the stop strings and the tokens up to it, so a resumed stream repeats it exactly.
@@ -39,4 +39,4 @@ class AnswerDecoder {
   std::vector<bool> is_name_byte_;  // By byte of held_text_: whether a special token's name has it.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -5,9 +5,10 @@
 #include <queue>
 
 #include "base/bytes.h"
-#include "model/text/utf8.h"
+#include "base/utf8.h"
+#include "model/text/token_id_reader.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 constexpr TokenId kRemovedToken = ~TokenId{0};
@@ -148,4 +149,4 @@ void BpeModel::ApplyMerges(std::vector<TokenId>& tokens) const {
   std::erase(tokens, kRemovedToken);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -6,11 +6,11 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/json.h"
 #include "base/status.h"
-#include "model/sampling_parameters.h"
-#include "model/text/json_input.h"
+#include "base/token_id.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Returns how a vocabulary with byte fallback spells `byte`, such as "<0x0A>".
 std::string SpellFallbackByte(uint8_t byte);
@@ -49,4 +49,4 @@ class BpeModel {
   bool prefers_whole_words_ = false;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -4,9 +4,10 @@
 #include <map>
 
 #include "model/text/bpe_model.h"
+#include "model/text/token_id_reader.h"
 #include "model/text/word_splitter.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // A token that is matched in the raw text, before the text is split into words.
@@ -206,4 +207,4 @@ Result<std::shared_ptr<const Tokenizer>> CreateBpeTokenizer(const Json& descript
   return std::shared_ptr<const Tokenizer>(std::move(tokenizer));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -3,10 +3,10 @@
 #include <functional>
 #include <memory>
 
-#include "model/text/json_input.h"
+#include "base/json.h"
 #include "model/text/tokenizer.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Returns whether the added token `name` delimits the turns of a chat.
 using TurnMarkerTest = std::function<bool(std::string_view name)>;
@@ -18,4 +18,4 @@ Result<std::shared_ptr<const Tokenizer>> CreateBpeTokenizer(const Json& descript
                                                             uint32_t vocabulary_size,
                                                             const TurnMarkerTest& is_turn_marker);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Writes `number` with one syllable per digit, after a space.
@@ -35,4 +35,4 @@ std::string_view ByteTokenizer::GetTokenBytes(TokenId token) const {
   return token < token_bytes_.size() ? token_bytes_[token] : std::string_view();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -5,7 +5,7 @@
 
 #include "model/text/tokenizer.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // The tokenizer of the presets. Ids 0 to 255 are bytes, and text is encoded with these alone. Id
 // 256 ends an answer. Each higher id decodes to its own made-up word, so that the answers of random
@@ -25,4 +25,4 @@ class ByteTokenizer : public Tokenizer {
   std::vector<std::string> token_bytes_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

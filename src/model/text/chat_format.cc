@@ -6,7 +6,7 @@
 
 #include "model/text/jinja/serialization.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 using jinja::Value;
@@ -164,4 +164,4 @@ Result<MarkedText> ChatFormat::RenderMessages(std::span<const ChatMessage> messa
   return is_continued ? CutAtContinuationMark(prompt) : prompt;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

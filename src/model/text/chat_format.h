@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "base/json.h"
 #include "base/status.h"
 #include "model/text/jinja/template.h"
-#include "model/text/json_input.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // How a model writes its calls of tools.
 enum class ToolCallFormat {
@@ -96,4 +96,4 @@ class ChatFormat {
   bool has_system_role_ = false;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

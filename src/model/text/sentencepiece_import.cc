@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/token_id.h"
+#include "base/utf8.h"
 #include "model/text/sentencepiece_file.pb.h"
-#include "model/text/utf8.h"
 #include "model/text/word_splitter.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 using sentencepiece::ModelFile;
@@ -103,4 +104,4 @@ Result<Json> ConvertSentencePieceModel(ByteView file, const Json& config) {
   return description;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Hugging Face uses Oniguruma, whose \s is White_Space. PCRE2's \s also matches U+180E.
@@ -65,4 +65,4 @@ Status SplitPattern::SplitText(std::string_view text, std::vector<std::string>& 
   return {};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

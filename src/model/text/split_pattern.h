@@ -9,7 +9,7 @@
 
 struct pcre2_real_code_8;
 
-namespace codedlm {
+namespace codedlm::model {
 
 // A pre-tokenizer's regular expression. Immutable; copies are cheap.
 class SplitPattern {
@@ -28,4 +28,4 @@ class SplitPattern {
   bool keeps_gaps_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

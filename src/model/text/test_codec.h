@@ -1,9 +1,9 @@
 #pragma once
 
-#include "model/text/json_input.h"
+#include "base/json.h"
 #include "model/text/text_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // For tests. Ids below 128 are ASCII, `special_names` follow from id 128, and `added_names` after
 // those. The first special token starts a prompt and the second ends an answer.
@@ -32,4 +32,4 @@ inline TextCodec CreateTestCodec(const std::vector<std::string>& special_names,
   return *TextCodec::Load(ViewBytes(FormatJson(bundle)), token, 4096);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

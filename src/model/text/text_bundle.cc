@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "base/file.h"
+#include "base/utf8.h"
 #include "model/text/sentencepiece_import.h"
 #include "model/text/text_codec.h"
-#include "model/text/utf8.h"
+#include "model/text/token_id_reader.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 namespace fs = std::filesystem;
@@ -189,4 +190,4 @@ Result<TextBundle> ParseTextBundle(ByteView bytes) {
   return bundle;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -5,11 +5,11 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/json.h"
 #include "base/status.h"
-#include "model/sampling_parameters.h"
-#include "model/text/json_input.h"
+#include "base/token_id.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // What a model file stores about text. The stored form is a JSON object with these members and a
 // version.
@@ -27,4 +27,4 @@ struct TextBundle {
 // May throw Json::exception.
 Result<TextBundle> ParseTextBundle(ByteView bytes);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "base/parameter_error.h"
 #include "model/grammar/token_vocabulary.h"
 #include "model/text/bpe_tokenizer.h"
 #include "model/text/byte_tokenizer.h"
-#include "model/text/request_parameters.h"
 #include "model/text/text_bundle.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // Tokenizing takes up to 85 bytes of memory per byte, so a text that cannot fit is refused first.
@@ -137,4 +137,4 @@ Result<std::vector<TokenId>> TextCodec::EncodeText(const MarkedText& text,
   return tokens;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -13,11 +13,11 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
-#include "model/sampling_parameters.h"
+#include "base/token_id.h"
 #include "model/text/chat_format.h"
 #include "model/text/tokenizer.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 class TokenVocabulary;
 
@@ -90,4 +90,4 @@ class TextCodec {
 // versioned byte string. TextCodec::Load checks that the tokenizer is supported.
 Result<Bytes> ImportTextBundle(const std::filesystem::path& source_directory);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -5,8 +5,8 @@
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer fixes the name.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   constexpr uint32_t kVocabularySize = 300;
-  static_cast<void>(codedlm::ConvertSentencePieceModel({data, size}, nullptr));
-  const auto codec = codedlm::TextCodec::Load({data, size}, kVocabularySize, 256);
+  static_cast<void>(codedlm::model::ConvertSentencePieceModel({data, size}, nullptr));
+  const auto codec = codedlm::model::TextCodec::Load({data, size}, kVocabularySize, 256);
   if (!codec.IsOk()) return 0;
   const auto tokens = codec->EncodePrompt("<s> ab  abab 12\ne\u0301 \U0001f33e</s>");
   if (!tokens.IsOk()) return 0;

@@ -4,11 +4,11 @@
 
 #include "model/text/test_codec.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
-using testing::Contains;
-using testing::ElementsAre;
+using ::testing::Contains;
+using ::testing::ElementsAre;
 
 TEST(TextCodecTest, PromptGetsOneStartToken) {
   const TextCodec codec = CreateTestCodec({"<s>", "</s>"});
@@ -35,4 +35,4 @@ TEST(TextCodecTest, TurnMarkersInAMessageStayTextAndOtherAddedTokensDoNot) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "base/status.h"
-#include "model/sampling_parameters.h"
+#include "base/token_id.h"
 #include "model/text/jinja/marked_text.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Converts between text and token ids. Immutable, so any thread may call it.
 class Tokenizer {
@@ -30,4 +30,4 @@ class Tokenizer {
   virtual bool AddsLeadingSpace() const = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

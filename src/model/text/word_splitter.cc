@@ -7,11 +7,11 @@
 #include <map>
 
 #include "base/bytes.h"
+#include "base/utf8.h"
 #include "model/text/jinja/marked_text.h"
 #include "model/text/split_pattern.h"
-#include "model/text/utf8.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 // What the ByteLevel pre-tokenizer's use_regex selects.
@@ -208,4 +208,4 @@ void WordSplitter::AddRewriteStep(std::function<void(std::string& piece, bool is
   });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -6,10 +6,10 @@
 #include <string_view>
 #include <vector>
 
+#include "base/json.h"
 #include "base/status.h"
-#include "model/text/json_input.h"
 
-namespace codedlm {
+namespace codedlm::model {
 
 // What SentencePiece vocabularies have in place of a space: U+2581.
 inline constexpr std::string_view kSpaceSymbol = "\xe2\x96\x81";
@@ -44,4 +44,4 @@ class WordSplitter {
   std::vector<Step> steps_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::model

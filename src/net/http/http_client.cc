@@ -9,7 +9,7 @@
 
 #include "net/tls_context.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 namespace asio = boost::asio;
@@ -190,4 +190,4 @@ Result<std::string> HttpCall::ReadBody(size_t max_size) {
   return MakeError(StatusCode::kResourceExhausted, "the response exceeds {} bytes", max_size);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -12,7 +12,7 @@
 
 struct ssl_ctx_st;
 
-namespace codedlm {
+namespace codedlm::net {
 
 struct ServerUrl {
   bool is_https = false;
@@ -50,4 +50,4 @@ class HttpCall {
   Result<std::string> ReadBody(size_t max_size);
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -9,7 +9,7 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 namespace asio = boost::asio;
@@ -394,4 +394,4 @@ std::shared_ptr<HttpConnection> HttpConnection::Start(Socket socket, HttpServerC
   return connection;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -7,7 +7,7 @@
 
 #include "net/http/http_server.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // What the connections of one server share.
 struct HttpServerContext {
@@ -35,4 +35,4 @@ class HttpConnection {
   virtual std::optional<TimePoint> GetIdleStartTime() const = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

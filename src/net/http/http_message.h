@@ -7,7 +7,7 @@
 
 struct x509_st;
 
-namespace codedlm {
+namespace codedlm::net {
 
 // Header values by lower-case name.
 using HttpHeaders = std::map<std::string, std::string, std::less<>>;
@@ -34,4 +34,4 @@ struct HttpResponse {
   std::string body;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -9,7 +9,7 @@
 #include "net/asio_event_loop.h"
 #include "net/http/http_connection.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 namespace asio = boost::asio;
@@ -112,4 +112,4 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Start(AsioEventLoop& loop,
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

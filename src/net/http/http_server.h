@@ -12,7 +12,7 @@
 #include "net/http/http_message.h"
 #include "net/tls_context.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 class AsioEventLoop;
 
@@ -84,4 +84,4 @@ class HttpServer {
   virtual size_t GetConnectionCount() const = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -8,14 +8,14 @@
 
 #include "net/asio_event_loop.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 namespace asio = boost::asio;
 using std::chrono::milliseconds;
-using testing::EndsWith;
-using testing::HasSubstr;
-using testing::StartsWith;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
 
 // Echoes each body, except that "/held" leaves the response to the test.
 class EchoHandler : public HttpHandler {
@@ -38,7 +38,7 @@ class EchoHandler : public HttpHandler {
 };
 
 // The server and the clients all run on the test's thread.
-class HttpServerTest : public testing::Test {
+class HttpServerTest : public ::testing::Test {
  protected:
   using Socket = asio::ip::tcp::socket;
 
@@ -201,4 +201,4 @@ TEST_F(HttpServerTest, PortInUseIsAnError) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -3,7 +3,7 @@
 #include <charconv>
 #include <cstdint>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 // A "%" that starts no valid escape stays as it is.
@@ -36,4 +36,4 @@ std::optional<std::string> MatchPath(std::string_view pattern, std::string_view 
   return DecodePercentEscapes(argument);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

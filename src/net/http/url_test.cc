@@ -3,7 +3,7 @@
 #include "net/http/http_client.h"
 #include "net/http/path_pattern.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 TEST(ServerUrlTest, ParsesHostsAndPorts) {
@@ -26,4 +26,4 @@ TEST(PathPatternTest, WildcardMatchesOneSegmentOrTheRest) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 // Several relays deliver their messages at the same time.
@@ -86,4 +86,4 @@ std::vector<Datagram> ParityDecoder::AddDatagram(const Datagram& datagram) {
   return datagrams;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -5,7 +5,7 @@
 
 #include "net/multicast/multicast_message.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // Forward error correction for a message's datagrams. Each group of up to kParityGroupSize has a
 // parity datagram, the XOR of their zero-padded bodies, which recovers any one of them. Its index
@@ -43,4 +43,4 @@ class ParityDecoder {
   uint32_t remaining_copy_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

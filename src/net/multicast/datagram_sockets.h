@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // The sockets of multicast fan-out. They may lose, duplicate, reorder or forge datagrams.
 
@@ -57,4 +57,4 @@ class ReceiverSocket {
 using ReceiverSocketOpener = std::function<Result<std::unique_ptr<ReceiverSocket>>(
     uint32_t peer_index, std::optional<UdpAddress> group, ReceiverSocket::Callback callback)>;
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -10,7 +10,7 @@
 #include "net/multicast/multicast_transport.h"
 #include "testing/tls/test_network.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 class ReplyingDevice : public TransportHandler {
@@ -58,9 +58,9 @@ double CountPageFaults() {
 }
 
 void RunRounds(benchmark::State& state) {
-  const SharedBytes request = MakeRandomPayload(state.range(0), 1);
-  const SharedBytes reply = MakeRandomPayload(state.range(1), 2);
-  TestNetwork network;
+  const SharedBytes request = testing::MakeRandomPayload(state.range(0), 1);
+  const SharedBytes reply = testing::MakeRandomPayload(state.range(1), 2);
+  testing::TestNetwork network;
   AsioEventLoop loop;
   ReplyCollector collector;
   FanOutOptions options;
@@ -70,11 +70,12 @@ void RunRounds(benchmark::State& state) {
       loop, *CreateTlsTransport(loop, network.MakeCoordinatorOptions()), options);
   transport->SetHandler(collector);
   std::list<ReplyingDevice> devices;
-  for (uint32_t slot = 0; slot < TestNetwork::kDeviceCount; ++slot) {
+  for (uint32_t slot = 0; slot < testing::TestNetwork::kDeviceCount; ++slot) {
     devices.emplace_back(network.MakeDeviceOptions({slot, 0}), reply);
   }
-  CODEDLM_CHECK(RunLoopUntil(loop, [&] { return collector.connected_count == devices.size(); }));
-  RunLoopFor(loop, std::chrono::milliseconds(50));  // For the probes.
+  CODEDLM_CHECK(
+      testing::RunLoopUntil(loop, [&] { return collector.connected_count == devices.size(); }));
+  testing::RunLoopFor(loop, std::chrono::milliseconds(50));  // For the probes.
 
   double copy_count = 0;
   const double initial_fault_count = CountPageFaults();
@@ -105,4 +106,4 @@ BENCHMARK(RunRounds)
     ->Unit(benchmark::kMicrosecond);
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net

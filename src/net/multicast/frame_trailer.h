@@ -6,7 +6,7 @@
 
 #include "base/transport.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // Ends the header of each frame on the connection between a MulticastSender and its receiver.
 struct FrameTrailer {
@@ -35,4 +35,4 @@ inline std::optional<FrameTrailer> RemoveTrailer(Frame& frame) {
   return FrameTrailer{word >> 1, (word & 1) != 0};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -6,13 +6,13 @@
 
 #include "testing/tls/simulated_fan_out.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 constexpr int kMaxStepCount = 40;
 
 // Returns whether the datagram arrives.
-bool TamperWithDatagram(FuzzedDataProvider& input, SimulatedGroup& group, uint32_t index,
+bool TamperWithDatagram(FuzzedDataProvider& input, testing::SimulatedGroup& group, uint32_t index,
                         Bytes& datagram) {
   switch (input.ConsumeIntegral<uint8_t>()) {
     case 1:
@@ -35,29 +35,29 @@ bool TamperWithDatagram(FuzzedDataProvider& input, SimulatedGroup& group, uint32
 void RunScenario(FuzzedDataProvider input) {
   spdlog::set_level(spdlog::level::off);
   const auto seed = input.ConsumeIntegral<uint8_t>();
-  SimulatedFanOut fan_out(seed, /*carries_multicast=*/seed % 2 == 0);
+  testing::SimulatedFanOut fan_out(seed, /*carries_multicast=*/seed % 2 == 0);
   fan_out.group.delay.max += std::chrono::microseconds(input.ConsumeIntegral<uint8_t>() * 10);
   fan_out.group.filter = [&](uint32_t index, Bytes& datagram) {
     return TamperWithDatagram(input, fan_out.group, index, datagram);
   };
   for (int step = 0; step < kMaxStepCount && input.remaining_bytes() > 0; ++step) {
     if (input.ConsumeBool()) {
-      const auto mask = input.ConsumeIntegralInRange<uint32_t>(0, kAllReceivers);
+      const auto mask = input.ConsumeIntegralInRange<uint32_t>(0, testing::kAllReceivers);
       fan_out.SendToMany(mask, input.ConsumeIntegralInRange<size_t>(0, 6000));
     } else {
       fan_out.receivers[0]->connections->SendFrame(0, {input.ConsumeRandomLengthString(), nullptr});
     }
     fan_out.scheduler.RunFor(std::chrono::microseconds(input.ConsumeIntegral<uint8_t>() * 50));
   }
-  for (uint32_t index = 1; index < kReceiverCount; ++index) {
+  for (uint32_t index = 1; index < testing::kReceiverCount; ++index) {
     CODEDLM_CHECK(fan_out.HasExactDelivery(index));
   }
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  codedlm::RunScenario({data, size});
+  codedlm::net::RunScenario({data, size});
   return 0;
 }

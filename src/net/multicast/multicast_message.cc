@@ -6,7 +6,7 @@
 #include "base/status.h"
 #include "net/frame_codec.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 struct Descriptor {
@@ -247,7 +247,7 @@ std::vector<uint32_t> MessageAssembler::ListMissingIndexes() const {
 
 std::optional<Frame> MessageAssembler::FinishFrame() {
   if (hasher_.FinishDigest() != digest_) return std::nullopt;
-  return Frame{std::move(header_), ShareBytes(std::move(payload_))};
+  return Frame{std::move(header_), MakeSharedBytes(std::move(payload_))};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -10,7 +10,7 @@
 #include "base/transport.h"
 #include "net/openssl_pointer.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // One frame for several recipients, as datagrams. The datagrams' bodies concatenate to:
 //
@@ -130,4 +130,4 @@ class MessageAssembler {
   size_t plaintext_offset_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

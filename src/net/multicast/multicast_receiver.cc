@@ -5,7 +5,7 @@
 #include "net/multicast/frame_trailer.h"
 #include "net/multicast/multicast_sender.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 // Without a message for this long, losses mean that UDP does not work.
@@ -214,7 +214,7 @@ void MulticastReceiver::ForwardBatch(Peer& peer) {
   }
   if (peer.relay_socket && !destinations.empty() &&
       peer.relay_socket->GetWriter().GetQueuedBytes() < kMaxMulticastFrameBytes) {
-    peer.relay_socket->GetWriter().SendDatagrams(ShareBytes(CopyBytes(peer.forward_batch)),
+    peer.relay_socket->GetWriter().SendDatagrams(MakeSharedBytes(CopyBytes(peer.forward_batch)),
                                                  std::move(destinations));
   }
   peer.forward_batch.clear();
@@ -292,4 +292,4 @@ bool MulticastReceiver::RequestRepair(Peer& peer, uint64_t sequence) {
   return true;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -12,7 +12,7 @@
 #include "net/multicast/multicast_message.h"
 #include "net/multicast/repair_timeout.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // A Transport whose peers are MulticastSenders. It merges each peer's multicast and unicast frames
 // into the order in which they were sent. It relays datagrams as a peer directs. It trusts the
@@ -105,4 +105,4 @@ class MulticastReceiver final : public Transport, private TransportHandler {
   std::map<uint32_t, Peer> peers_;  // The connected ones.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -10,7 +10,7 @@
 #include "net/multicast/datagram_parity.h"
 #include "net/multicast/frame_trailer.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 using std::chrono::milliseconds;
@@ -137,10 +137,10 @@ void MulticastSender::SendMessage(const Frame& frame, std::vector<Recipient> rec
   const auto message = std::make_shared<Message>();
   message->frame = frame;
   message->datagrams =
-      ShareBytes(EncodeMessage(stream_id_, ++last_message_number_, frame, recipients));
+      MakeSharedBytes(EncodeMessage(stream_id_, ++last_message_number_, frame, recipients));
   message->send_time = loop_.GetTime();
   SubmitDatagrams(last_message_number_ < parity_end_
-                      ? ShareBytes(InsertParityDatagrams(*message->datagrams))
+                      ? MakeSharedBytes(InsertParityDatagrams(*message->datagrams))
                       : message->datagrams,
                   std::move(destinations));
   message->stream_end = submitted_bytes_;
@@ -245,7 +245,7 @@ void MulticastSender::ScheduleProbe(Duration delay) {
     const auto is_probing = [](const auto& peer) { return peer && peer->mode == Mode::kProbing; };
     if (std::ranges::none_of(peers_, is_probing)) return;
     if (writer_.GetQueuedBytes() <= kMaxWriterQueueBytes) {
-      SubmitDatagrams(ShareBytes(EncodeProbe(stream_id_)), {*options_.group});
+      SubmitDatagrams(MakeSharedBytes(EncodeProbe(stream_id_)), {*options_.group});
     }
     ScheduleProbe(IncreaseBackoff(delay, /*min_delay=*/{}, kMaxProbeDelay));
   }));
@@ -357,8 +357,8 @@ bool MulticastSender::RepairFrame(uint32_t peer_index,
   }
   proto::MulticastControl control;
   control.set_is_repair(true);
-  SendControl(peer_index, control, ShareBytes(std::move(payload)));
+  SendControl(peer_index, control, MakeSharedBytes(std::move(payload)));
   return true;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

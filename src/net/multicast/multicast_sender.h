@@ -11,7 +11,7 @@
 #include "net/multicast/multicast.pb.h"
 #include "net/multicast/multicast_message.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 struct FanOutOptions {
   std::optional<UdpAddress> group;  // Without it, there is no multicast.
@@ -129,4 +129,4 @@ class MulticastSender final : public Transport, private TransportHandler {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -6,15 +6,15 @@
 #include "net/multicast/multicast_transport.h"
 #include "testing/tls/simulated_fan_out.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-struct Station : SimulatedFanOut {
-  using SimulatedFanOut::SimulatedFanOut;
+struct Station : testing::SimulatedFanOut {
+  using testing::SimulatedFanOut::SimulatedFanOut;
 
   void ExpectExactDelivery() {
     for (uint32_t index = 0; index < receivers.size(); ++index) {
@@ -26,7 +26,7 @@ struct Station : SimulatedFanOut {
   uint32_t SendFrames(int count) {
     uint32_t copy_count = 0;
     for (int index = 0; index < count; ++index) {
-      copy_count += SendToMany(kAllReceivers, 4100);
+      copy_count += SendToMany(testing::kAllReceivers, 4100);
       scheduler.RunFor(milliseconds(1));
     }
     return copy_count;
@@ -47,7 +47,7 @@ TEST(MulticastTest, SendsOneCopyOfFramesOfEverySize) {
   Station station(1);
   for (const size_t header_size : {0, 1252, 1253, 5000}) {
     for (const size_t payload_size : {0, 1, 1251, 1252, 1253, 2708, 100'000}) {
-      EXPECT_EQ(station.SendToMany(kAllReceivers, payload_size, header_size), 1);
+      EXPECT_EQ(station.SendToMany(testing::kAllReceivers, payload_size, header_size), 1);
     }
   }
   station.ExpectExactDelivery();
@@ -69,7 +69,7 @@ TEST(MulticastTest, KeepsOrderAndContentUnderLossReorderingReplayAndForgery) {
       return random.DrawFraction() >= fault_fraction;
     };
     for (int count = 0; count < 60; ++count) {
-      station.SendToMany(random.DrawBelow(kAllReceivers + 1), random.DrawBelow(12'000));
+      station.SendToMany(random.DrawBelow(testing::kAllReceivers + 1), random.DrawBelow(12'000));
       station.scheduler.RunFor(station.scheduler.DrawDuration({{}, milliseconds(8)}));
     }
     station.ExpectExactDelivery();
@@ -81,9 +81,9 @@ TEST(MulticastTest, RepairsALossThatNoLaterDatagramReveals) {
   station.group.filter = [](uint32_t, Bytes& datagram) {
     return datagram.size() == kMaxDatagramBytes;
   };
-  station.SendToMany(kAllReceivers, 5000);
+  station.SendToMany(testing::kAllReceivers, 5000);
   station.ExpectExactDelivery();
-  station.SendToMany(kAllReceivers, 10);
+  station.SendToMany(testing::kAllReceivers, 10);
   station.ExpectExactDelivery();
 }
 
@@ -91,12 +91,13 @@ TEST(MulticastTest, FallsBackToUnicastAndReturnsWhenTheNetworkDoes) {
   Station station(1);
   bool is_blocked = true;
   station.group.filter = [&](uint32_t index, Bytes&) { return !is_blocked || index != 2; };
-  for (int count = 0; count < 3; ++count) EXPECT_EQ(station.SendToMany(kAllReceivers, 3000), 1);
+  for (int count = 0; count < 3; ++count)
+    EXPECT_EQ(station.SendToMany(testing::kAllReceivers, 3000), 1);
   station.ExpectExactDelivery();
-  EXPECT_EQ(station.SendToMany(kAllReceivers, 3000), 2);
+  EXPECT_EQ(station.SendToMany(testing::kAllReceivers, 3000), 2);
   is_blocked = false;
   station.scheduler.RunFor(seconds(2));
-  EXPECT_EQ(station.SendToMany(kAllReceivers, 3000), 1);
+  EXPECT_EQ(station.SendToMany(testing::kAllReceivers, 3000), 1);
   station.ExpectExactDelivery();
 }
 
@@ -125,11 +126,12 @@ TEST(MulticastTest, ParityRecoversAnyOneDatagramOfAGroupWithoutARepair) {
     };
     station.SendFrames(10);
     station.ExpectExactDelivery();
-    for (uint32_t node = 1; node <= kReceiverCount; ++node) station.network.BlockLink(node, 0);
+    for (uint32_t node = 1; node <= testing::kReceiverCount; ++node)
+      station.network.BlockLink(node, 0);
     for (lost_index = 0; lost_index < 18; ++lost_index) {
       for (const size_t size : {4100, 11'418, 11'419, 25'000})
-        station.SendToMany(kAllReceivers, size);
-      if (carries_multicast) station.SendToMany(kAllReceivers, 1);
+        station.SendToMany(testing::kAllReceivers, size);
+      if (carries_multicast) station.SendToMany(testing::kAllReceivers, 1);
       station.scheduler.RunFor(milliseconds(1));
     }
     station.ExpectExactDelivery();
@@ -155,16 +157,16 @@ TEST(RelayTest, RelaysBehindLongQueuesCauseNoFallbackToUnicast) {
 
 TEST(RelayTest, HalvesTheCopiesOfLargeFramesUntilMulticastWorks) {
   Station station(1, /*carries_multicast=*/false);
-  EXPECT_EQ(station.SendToMany(kAllReceivers, 100), 4);
+  EXPECT_EQ(station.SendToMany(testing::kAllReceivers, 100), 4);
   for (int count = 0; count < 20; ++count) {
-    EXPECT_EQ(station.SendToMany(kAllReceivers, 20'000), 2);
+    EXPECT_EQ(station.SendToMany(testing::kAllReceivers, 20'000), 2);
     // Too short for any repair.
     station.scheduler.RunFor(milliseconds(1));
     for (const auto& receiver : station.receivers) ASSERT_EQ(receiver->frames.size(), count + 2);
   }
   station.group.carries_multicast = true;
   station.scheduler.RunFor(seconds(2));
-  EXPECT_EQ(station.SendToMany(kAllReceivers, 20'000), 1);
+  EXPECT_EQ(station.SendToMany(testing::kAllReceivers, 20'000), 1);
   station.ExpectExactDelivery();
 }
 
@@ -186,7 +188,7 @@ TEST(RelayTest, ARelayThatForwardsNothingDelaysOneFrameAndIsThenAvoided) {
   station.group.silent_relay = 0;
   int delayed_count = 0;
   for (size_t count = 1; count <= 20; ++count) {
-    station.SendToMany(kAllReceivers, 20'000);
+    station.SendToMany(testing::kAllReceivers, 20'000);
     station.scheduler.RunFor(milliseconds(1));
     delayed_count += std::ranges::any_of(
         station.receivers, [&](const auto& receiver) { return receiver->frames.size() < count; });
@@ -203,7 +205,7 @@ TEST(MulticastTest, DatagramsDoNotHoldThePlaintext) {
     traffic += ViewText(datagram);
     return true;
   };
-  station.SendToMany(kAllReceivers, 16);
+  station.SendToMany(testing::kAllReceivers, 16);
   const Frame& frame = station.receivers[0]->expected_frames[0];
   EXPECT_FALSE(traffic.empty());
   EXPECT_EQ(traffic.find(frame.header), std::string::npos);
@@ -214,10 +216,10 @@ TEST(MulticastTest, APeerThatDoesNotAcknowledgeGetsUnicastPastTheLimit) {
   Station station(1);
   station.network.BlockLink(/*source=*/1, /*destination=*/0);
   for (size_t count = 0; count < MulticastSender::kMaxUnacknowledgedFrames; ++count) {
-    ASSERT_EQ(station.SendToMany(kAllReceivers, 0), 1);
+    ASSERT_EQ(station.SendToMany(testing::kAllReceivers, 0), 1);
     station.scheduler.RunFor(microseconds(10));
   }
-  EXPECT_EQ(station.SendToMany(kAllReceivers, 0), 2);
+  EXPECT_EQ(station.SendToMany(testing::kAllReceivers, 0), 2);
   station.network.HealPartitions();
   station.ExpectExactDelivery();
 }
@@ -229,14 +231,14 @@ TEST(MulticastTest, ANewConnectionIgnoresTheDatagramsOfTheOldOne) {
     if (index == 0) recorded.push_back(datagram);
     return true;
   };
-  station.SendToMany(kAllReceivers, 100);
+  station.SendToMany(testing::kAllReceivers, 100);
   station.ExpectExactDelivery();
   station.network.ResetConnections(0, 1);
   station.scheduler.RunFor(seconds(1));
   ASSERT_EQ(std::exchange(station.receivers[0]->disconnect_count, 0), 1);
   station.group.DeliverLater(0, recorded.front());
   station.scheduler.RunFor(milliseconds(1));
-  EXPECT_EQ(station.SendToMany(kAllReceivers, 100), 1);
+  EXPECT_EQ(station.SendToMany(testing::kAllReceivers, 100), 1);
   station.ExpectExactDelivery();
 }
 
@@ -245,7 +247,7 @@ TEST(MulticastTest, ClosesAPeerThatAsksForMoreRepairThanAnyLossExplains) {
   for (const Requests& requests :
        {Requests{{}, {}}, Requests{{1}, {2}}, Requests{{1, 1}}, Requests{{4000000000}}}) {
     Station station(1);
-    station.SendToMany(kAllReceivers, 5000);
+    station.SendToMany(testing::kAllReceivers, 5000);
     for (const std::vector<uint32_t>& indexes : requests) {
       EXPECT_EQ(station.sender_events.disconnect_count, 0);
       station.SendRepairRequest(0, indexes);
@@ -265,7 +267,7 @@ TEST(MulticastMessageTest, ARecipientCannotForgeAFrameForAnother) {
     assembler->AddDatagram(datagram);
     return assembler->IsComplete() ? assembler->FinishFrame() : std::nullopt;
   };
-  const Frame frame{"header", MakeRandomPayload(20, 1)};
+  const Frame frame{"header", testing::MakeRandomPayload(20, 1)};
   const Bytes authentic = EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &victim}});
   EXPECT_EQ(open(authentic)->header, "header");
   EXPECT_FALSE(open(EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &forger}})));
@@ -277,43 +279,44 @@ TEST(MulticastMessageTest, ARecipientCannotForgeAFrameForAnother) {
 }
 
 // The parameter is the expected number of copies: 1 by multicast, 2 by relays.
-class FanOutSocketTest : public testing::TestWithParam<uint32_t> {};
-INSTANTIATE_TEST_SUITE_P(Loopback, FanOutSocketTest, testing::Values(1, 2));
+class FanOutSocketTest : public ::testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Loopback, FanOutSocketTest, ::testing::Values(1, 2));
 
 TEST_P(FanOutSocketTest, SavesCopiesAndCarriesReplies) {
-  TestNetwork network;
+  testing::TestNetwork network;
   AsioEventLoop loop;
-  RecordingHandler sender_events;
+  testing::RecordingHandler sender_events;
   FanOutOptions options{.uses_relays = true};
   if (GetParam() == 1) options.group = DrawMulticastGroup(network.GetCoordinatorEndpoint().port);
   const auto sender = AddMulticastSender(
       loop, *CreateTlsTransport(loop, network.MakeCoordinatorOptions()), options);
   sender->SetHandler(sender_events);
-  std::array<RecordingHandler, kReceiverCount> events;
+  std::array<testing::RecordingHandler, testing::kReceiverCount> events;
   std::vector<std::unique_ptr<Transport>> receivers;
-  for (uint32_t index = 0; index < kReceiverCount; ++index) {
+  for (uint32_t index = 0; index < testing::kReceiverCount; ++index) {
     receivers.push_back(AddMulticastReceiver(
         loop, *CreateTlsTransport(loop, network.MakeDeviceOptions({index, 0}))));
     receivers.back()->SetHandler(events[index]);
   }
-  ASSERT_TRUE(RunLoopUntil(loop, [&] {
-    RunLoopFor(loop, milliseconds(1));
-    return sender_events.connected_peers.size() == kReceiverCount &&
-           sender->SendToMany(kAllReceivers, {"", MakeRandomPayload(5000, 1)}) == GetParam();
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] {
+    testing::RunLoopFor(loop, milliseconds(1));
+    return sender_events.connected_peers.size() == testing::kReceiverCount &&
+           sender->SendToMany(testing::kAllReceivers, {"", testing::MakeRandomPayload(5000, 1)}) ==
+               GetParam();
   }));
 
-  const Frame frame{"request", MakeRandomPayload(1'000'000, 1)};
-  EXPECT_EQ(sender->SendToMany(kAllReceivers, frame), GetParam());
-  for (const RecordingHandler& handler : events) {
-    ASSERT_TRUE(RunLoopUntil(loop, [&] {
+  const Frame frame{"request", testing::MakeRandomPayload(1'000'000, 1)};
+  EXPECT_EQ(sender->SendToMany(testing::kAllReceivers, frame), GetParam());
+  for (const testing::RecordingHandler& handler : events) {
+    ASSERT_TRUE(testing::RunLoopUntil(loop, [&] {
       return !handler.frames.empty() && handler.frames.back().header == "request";
     }));
     EXPECT_TRUE(*handler.frames.back().payload == *frame.payload);
   }
   receivers[1]->SendFrame(0, {"reply", nullptr});
-  ASSERT_TRUE(RunLoopUntil(loop, [&] { return !sender_events.frames.empty(); }));
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return !sender_events.frames.empty(); }));
   EXPECT_EQ(sender_events.frames[0].header, "reply");
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net

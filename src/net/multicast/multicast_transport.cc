@@ -11,7 +11,7 @@
 
 #include "net/multicast/multicast_receiver.h"
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 namespace asio = boost::asio;
@@ -227,4 +227,4 @@ std::unique_ptr<Transport> AddMulticastReceiver(AsioEventLoop& loop,
   return std::make_unique<MulticastReceiver>(loop, std::move(connections), std::move(open_socket));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

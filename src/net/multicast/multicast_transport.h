@@ -5,7 +5,7 @@
 #include "net/multicast/multicast_sender.h"
 #include "net/tls_transport.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // Returns a random group in 239.255.0.0/16.
 UdpAddress DrawMulticastGroup(uint16_t port);
@@ -18,4 +18,4 @@ std::unique_ptr<Transport> AddMulticastSender(AsioEventLoop& loop,
 std::unique_ptr<Transport> AddMulticastReceiver(AsioEventLoop& loop,
                                                 std::unique_ptr<SocketTransport> connections);
 
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 constexpr Duration kMinRepairTimeout = std::chrono::microseconds(50);
@@ -53,4 +53,4 @@ void RepairTimeout::RecordSpuriousRequest(const Request& request) {
   timeout_ = std::min(std::max(timeout_, 2 * request.timeout), GetMaxTimeout());
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::net

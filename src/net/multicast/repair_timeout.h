@@ -6,7 +6,7 @@
 
 #include "base/event_loop.h"
 
-namespace codedlm {
+namespace codedlm::net {
 
 // How long a receiver waits for datagrams that later ones have overtaken, before it requests a
 // repair. It doubles when the datagrams arrive after all, and shrinks with every request. Its upper
@@ -41,4 +41,4 @@ class RepairTimeout {
   std::deque<Request> requests_;  // The oldest is first.
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::net

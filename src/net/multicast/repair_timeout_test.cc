@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace codedlm {
+namespace codedlm::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -42,4 +42,4 @@ TEST(RepairTimeoutTest, StaysShortOnAFastNetworkHoweverLateARelayIs) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::net

@@ -3,7 +3,7 @@
 #include "station/boards/enrollment_protocol.h"
 #include "station/boards/host_addresses.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 using boost::asio::ip::udp;
@@ -13,7 +13,7 @@ constexpr int kMaxDatagramsPerCall = 256;
 
 }  // namespace
 
-Announcer::Announcer(AsioEventLoop& loop, std::string station_host,
+Announcer::Announcer(net::AsioEventLoop& loop, std::string station_host,
                      std::vector<std::string> board_addresses)
     : station_host_(std::move(station_host)),
       board_addresses_(std::move(board_addresses)),
@@ -34,7 +34,7 @@ void Announcer::SendAnnouncements() {
   }
 }
 
-AnnouncementReceiver::AnnouncementReceiver(AsioEventLoop& loop)
+AnnouncementReceiver::AnnouncementReceiver(net::AsioEventLoop& loop)
     : socket_(loop.GetIoContext(), udp::v4()) {
   socket_.non_blocking(true);
 }
@@ -62,4 +62,4 @@ std::set<std::string> AnnouncementReceiver::ReceiveAnnouncements() {
   return senders;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

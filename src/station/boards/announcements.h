@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "net/asio_event_loop.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // An announcement is a datagram that says that its sender is an enrollment server. It is only a
 // hint: the board then authenticates the server by TLS.
@@ -17,7 +17,7 @@ namespace codedlm {
 // `board_addresses`.
 class Announcer {
  public:
-  Announcer(AsioEventLoop& loop, std::string station_host,
+  Announcer(net::AsioEventLoop& loop, std::string station_host,
             std::vector<std::string> board_addresses);
 
  private:
@@ -31,7 +31,7 @@ class Announcer {
 
 class AnnouncementReceiver {
  public:
-  explicit AnnouncementReceiver(AsioEventLoop& loop);
+  explicit AnnouncementReceiver(net::AsioEventLoop& loop);
 
   Status BindPort();
   // Returns the senders' addresses of the announcements that have arrived. Does not block.
@@ -41,4 +41,4 @@ class AnnouncementReceiver {
   boost::asio::ip::udp::socket socket_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::station

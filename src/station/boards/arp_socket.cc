@@ -10,7 +10,7 @@
 
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 constexpr auto kProbeTimeout = std::chrono::milliseconds(300);
@@ -73,4 +73,4 @@ Status AnnounceAddress(uint32_t interface_index, in_addr_t address) {
   return ArpSocket().BroadcastRequest(interface_index, address, address);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

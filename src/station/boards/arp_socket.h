@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // The two ARP messages of RFC 5227, on an Ethernet interface. `address` is in network byte order.
 
@@ -15,4 +15,4 @@ Status ProbeAddress(uint32_t interface_index, in_addr_t address);
 // Updates the other machines' ARP caches, which would name a replaced board for up to a minute.
 Status AnnounceAddress(uint32_t interface_index, in_addr_t address);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

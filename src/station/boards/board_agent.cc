@@ -13,9 +13,9 @@
 #include "station/boards/host_addresses.h"
 #include "station/boards/join_file.h"
 #include "station/config_parser.h"
-#include "station/local/node_supervisor.h"
+#include "station/node_supervisor.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 constexpr Duration kAgentTickPeriod = std::chrono::milliseconds(200);
@@ -38,15 +38,15 @@ Result<std::string> ReadBoardSerial() {
 }
 
 Result<proto::EnrollmentReply> SendReport(const std::string& host,
-                                          const TlsCredentials& credentials,
+                                          const net::TlsCredentials& credentials,
                                           const proto::BoardReport& report) {
-  HttpClientOptions options{.timeout = kReportTimeout};
-  CODEDLM_ASSIGN_OR_RETURN(options.tls_context,
-                           CreateMutualTlsContext(credentials, credentials.coordinator_ca_file));
+  net::HttpClientOptions options{.timeout = kReportTimeout};
+  CODEDLM_ASSIGN_OR_RETURN(options.tls_context, net::CreateMutualTlsContext(
+                                                    credentials, credentials.coordinator_ca_file));
   SSL_CTX_set_verify_depth(options.tls_context.get(), 1);
-  const HttpRequest request{"POST", kEnrollmentPath, {}, report.SerializeAsString()};
+  const net::HttpRequest request{"POST", kEnrollmentPath, {}, report.SerializeAsString()};
   CODEDLM_ASSIGN_OR_RETURN(const auto call,
-                           HttpCall::Start({true, {host, kEnrollmentPort}}, request, options));
+                           net::HttpCall::Start({true, {host, kEnrollmentPort}}, request, options));
   CODEDLM_ASSIGN_OR_RETURN(const std::string body, call->ReadBody(kMaxReplyBytes));
   proto::EnrollmentReply reply;
   if (call->GetResponse().status == 200 && reply.ParseFromString(body)) return reply;
@@ -63,7 +63,8 @@ void LogChange(std::string_view subject, std::string message, std::string& last_
 
 class BoardAgent {
  public:
-  BoardAgent(AsioEventLoop& loop, BoardDirectory directory, std::vector<std::string> join_addresses)
+  BoardAgent(net::AsioEventLoop& loop, BoardDirectory directory,
+             std::vector<std::string> join_addresses)
       : loop_(loop),
         directory_(std::move(directory)),
         join_addresses_(std::move(join_addresses)),
@@ -102,9 +103,9 @@ class BoardAgent {
     fixed_hosts_ = {join_addresses_.begin(), join_addresses_.end()};
     coordinator_host_.clear();
     std::vector<NodeProcess> processes;
-    for (const NodeRole role : directory_.ListRoles()) {
+    for (const net::NodeRole role : directory_.ListRoles()) {
       CODEDLM_RETURN_IF_ERROR(ReadStationHosts(role));
-      const std::string name(GetRoleName(role));
+      const std::string name(net::GetRoleName(role));
       processes.push_back({name, {executable_, name, "--config", directory_.GetConfigFile(role)}});
     }
     supervisor_.emplace(std::move(processes));
@@ -115,7 +116,7 @@ class BoardAgent {
     return {};
   }
 
-  Status ReadStationHosts(NodeRole role) {
+  Status ReadStationHosts(net::NodeRole role) {
     CODEDLM_ASSIGN_OR_RETURN(const toml::table config,
                              ReadTomlFile(directory_.GetConfigFile(role)));
     // The node's own parser is not used: a board whose node refuses its configuration must still
@@ -123,7 +124,7 @@ class BoardAgent {
     for (size_t id = 0; config["coordinators"][id]; ++id) {
       const std::string host = config["coordinators"][id]["host"].value_or("");
       fixed_hosts_.insert(host);
-      if (role == NodeRole::kCoordinator && config["id"].value<size_t>() == id) {
+      if (role == net::NodeRole::kCoordinator && config["id"].value<size_t>() == id) {
         coordinator_host_ = host;
       }
     }
@@ -176,11 +177,11 @@ class BoardAgent {
     }
     supervisor_.reset();
     if (reply.is_device_replaced()) {
-      CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(NodeRole::kDevice));
+      CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kDevice));
     }
     if (reply.is_coordinator_replaced()) {
       CODEDLM_RETURN_IF_ERROR(RemoveHostAddress(coordinator_host_));
-      CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(NodeRole::kCoordinator));
+      CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kCoordinator));
     }
     for (const proto::NodeFiles& files : reply.nodes_to_install()) {
       CODEDLM_RETURN_IF_ERROR(directory_.InstallNode(files));
@@ -188,7 +189,7 @@ class BoardAgent {
     return LoadNodes();
   }
 
-  AsioEventLoop& loop_;
+  net::AsioEventLoop& loop_;
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   BoardDirectory directory_;
   std::vector<std::string> join_addresses_;
@@ -212,7 +213,7 @@ Status RunBoardAgent(const BoardAgentOptions& options) {
                            options.serial.empty() ? ReadBoardSerial() : options.serial);
   CODEDLM_ASSIGN_OR_RETURN(BoardDirectory directory,
                            BoardDirectory::Open(options.state_directory, serial, *join_file.root));
-  AsioEventLoop loop;
+  net::AsioEventLoop loop;
   loop.StopOnTerminationSignals();
   BoardAgent agent(loop, std::move(directory), join_file.addresses);
   CODEDLM_RETURN_IF_ERROR(agent.StartAgent());
@@ -225,4 +226,4 @@ Status RunBoardAgent(const BoardAgentOptions& options) {
   return status;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 struct BoardAgentOptions {
   std::filesystem::path join_file = "/etc/codedlm/join.toml";
@@ -17,4 +17,4 @@ struct BoardAgentOptions {
 // gives it as child processes, until SIGINT or SIGTERM.
 Status RunBoardAgent(const BoardAgentOptions& options);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

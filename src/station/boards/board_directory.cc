@@ -10,7 +10,7 @@
 #include "station/cooperative_certificates.h"
 #include "station/enrollment.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 namespace fs = std::filesystem;
@@ -41,7 +41,7 @@ Result<BoardDirectory> BoardDirectory::Open(const fs::path& path, const std::str
     CODEDLM_RETURN_IF_ERROR(WriteCertificate(root, directory.GetRootCaFile()));
   }
   if (!directory.ListRoles().empty()) return directory;
-  const TlsCredentials credentials = directory.GetCredentials();
+  const net::TlsCredentials credentials = directory.GetCredentials();
   const auto key = ReadCertifiedKey(credentials.certificate_file, credentials.key_file);
   // With another serial number, the key is from the board on which the image was made.
   if (!key.IsOk() || GetSubjectAttribute(*key->certificate, NID_serialNumber) != serial) {
@@ -56,18 +56,18 @@ Status BoardDirectory::CreateKey() const {
   return WriteCertifiedKey(key, path_ / kCertificateFileName, path_ / kKeyFileName);
 }
 
-std::vector<NodeRole> BoardDirectory::ListRoles() const {
-  std::vector<NodeRole> roles = {NodeRole::kCoordinator, NodeRole::kDevice};
-  std::erase_if(roles, [&](NodeRole role) { return !fs::exists(GetConfigFile(role)); });
+std::vector<net::NodeRole> BoardDirectory::ListRoles() const {
+  std::vector<net::NodeRole> roles = {net::NodeRole::kCoordinator, net::NodeRole::kDevice};
+  std::erase_if(roles, [&](net::NodeRole role) { return !fs::exists(GetConfigFile(role)); });
   return roles;
 }
 
-fs::path BoardDirectory::GetConfigFile(NodeRole role) const {
-  return GetNodeDirectory(role) / fmt::format("{}.toml", GetRoleName(role));
+fs::path BoardDirectory::GetConfigFile(net::NodeRole role) const {
+  return GetNodeDirectory(role) / fmt::format("{}.toml", net::GetRoleName(role));
 }
 
-TlsCredentials BoardDirectory::GetCredentials() const {
-  const std::vector<NodeRole> roles = ListRoles();
+net::TlsCredentials BoardDirectory::GetCredentials() const {
+  const std::vector<net::NodeRole> roles = ListRoles();
   return {path_ / kCertificateFileName, path_ / kKeyFileName,
           roles.empty() ? GetRootCaFile() : GetNodeDirectory(roles[0]) / kCoordinatorCaFileName};
 }
@@ -75,14 +75,14 @@ TlsCredentials BoardDirectory::GetCredentials() const {
 Result<proto::BoardReport> BoardDirectory::MakeReport() const {
   proto::BoardReport report;
   report.set_serial(serial_);
-  for (const NodeRole role : ListRoles()) {
+  for (const net::NodeRole role : ListRoles()) {
     const fs::path directory = GetNodeDirectory(role);
     proto::BoardReport::InstalledNode& node = *report.add_nodes();
     CODEDLM_ASSIGN_OR_RETURN(*node.mutable_certificate(),
                              ReadNodeFile(directory / kCertificateFileName));
     CODEDLM_ASSIGN_OR_RETURN(*node.mutable_files_digest(),
                              ReadNodeFile(directory / kFilesDigestFileName));
-    if (role == NodeRole::kDevice) continue;
+    if (role == net::NodeRole::kDevice) continue;
     CODEDLM_ASSIGN_OR_RETURN(*node.mutable_https_chain(),
                              ReadNodeFile(directory / kHttpsChainFileName));
   }
@@ -120,7 +120,8 @@ Result<std::string> BoardDirectory::RelocateConfig(const proto::NodeFiles::File&
 
 Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
   CODEDLM_RETURN_IF_ERROR(CheckNodeFiles(files));
-  const NodeRole role = files.is_coordinator() ? NodeRole::kCoordinator : NodeRole::kDevice;
+  const net::NodeRole role =
+      files.is_coordinator() ? net::NodeRole::kCoordinator : net::NodeRole::kDevice;
   const fs::path staging = GetStagingDirectory();
   CODEDLM_RETURN_IF_ERROR(RemoveTree(staging));
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(staging));
@@ -139,7 +140,7 @@ Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
 
   const fs::path directory = GetNodeDirectory(role);
   if (!fs::exists(directory)) {
-    CODEDLM_RETURN_IF_ERROR(RemoveTree(path_ / "data" / GetRoleName(role)));
+    CODEDLM_RETURN_IF_ERROR(RemoveTree(path_ / "data" / net::GetRoleName(role)));
     return RenameDurably(staging, directory);
   }
   if (renameat2(AT_FDCWD, staging.c_str(), AT_FDCWD, directory.c_str(), RENAME_EXCHANGE) != 0) {
@@ -150,11 +151,11 @@ Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
   return RemoveTree(staging);
 }
 
-Status BoardDirectory::RemoveNode(NodeRole role) const {
+Status BoardDirectory::RemoveNode(net::NodeRole role) const {
   CODEDLM_RETURN_IF_ERROR(RemoveTree(GetStagingDirectory()));
   CODEDLM_RETURN_IF_ERROR(RenameDurably(GetNodeDirectory(role), GetStagingDirectory()));
   CODEDLM_RETURN_IF_ERROR(RemoveTree(GetStagingDirectory()));
   return ListRoles().empty() ? CreateKey() : Status();
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

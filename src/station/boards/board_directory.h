@@ -7,7 +7,7 @@
 #include "net/tls_context.h"
 #include "station/boards/enrollment.pb.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // The state of a board that runs `codedlm board run`:
 //
@@ -21,10 +21,10 @@ class BoardDirectory {
   static Result<BoardDirectory> Open(const std::filesystem::path& path, const std::string& serial,
                                      const X509& root);
 
-  std::vector<NodeRole> ListRoles() const;  // Empty for a blank board.
-  std::filesystem::path GetConfigFile(NodeRole role) const;
+  std::vector<net::NodeRole> ListRoles() const;  // Empty for a blank board.
+  std::filesystem::path GetConfigFile(net::NodeRole role) const;
   // The CA is the cooperative's root while the board is blank, and afterwards its own station's.
-  TlsCredentials GetCredentials() const;
+  net::TlsCredentials GetCredentials() const;
   Result<proto::BoardReport> MakeReport() const;
 
   // Refuses files that no station of the cooperative can have made for this board.
@@ -32,13 +32,15 @@ class BoardDirectory {
   // Each of these takes full effect or none, also after a power loss. The node must not be running.
   // A node that is new on this board starts with an empty data directory.
   Status InstallNode(const proto::NodeFiles& files) const;
-  Status RemoveNode(NodeRole role) const;
+  Status RemoveNode(net::NodeRole role) const;
 
  private:
   BoardDirectory(std::filesystem::path path, std::string serial)
       : path_(std::move(path)), serial_(std::move(serial)) {}
 
-  std::filesystem::path GetNodeDirectory(NodeRole role) const { return path_ / GetRoleName(role); }
+  std::filesystem::path GetNodeDirectory(net::NodeRole role) const {
+    return path_ / net::GetRoleName(role);
+  }
   std::filesystem::path GetRootCaFile() const { return path_ / "root-ca.pem"; }
   std::filesystem::path GetStagingDirectory() const { return path_ / "staging"; }
   Status CreateKey() const;
@@ -48,4 +50,4 @@ class BoardDirectory {
   std::string serial_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -2,7 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
-namespace codedlm {
+namespace codedlm::station {
 
 Status BoardRoster::AddBoard(const ReportingBoard& board) {
   std::erase_if(boards_, [&](const ReportingBoard& other) {
@@ -45,4 +45,4 @@ Result<ReportingBoard> FindBoard(const std::vector<ReportingBoard>& boards, std:
                    matches.size(), name, matches[0].address, matches[1].address);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -7,7 +7,7 @@
 #include "base/event_loop.h"
 #include "station/boards/node_files.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // A node whose certificate this station's CA has issued for the reporting board's key.
 struct ReportedNode {
@@ -50,4 +50,4 @@ bool HasBoardName(const ReportingBoard& board, std::string_view name);
 // Fails unless exactly one of `boards` has `name`.
 Result<ReportingBoard> FindBoard(const std::vector<ReportingBoard>& boards, std::string_view name);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -8,12 +8,12 @@
 #include "station/cooperative_directory.h"
 #include "station/enrollment.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::ElementsAre;
-using testing::HasSubstr;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 
 // Board i has the address 10.0.0.i.
 std::vector<ReportingBoard> MakeBoards(const std::vector<std::string>& serials) {
@@ -67,7 +67,7 @@ TEST(BoardRosterTest, IsBoundedAndKeepsOneRecentBoardPerAddress) {
   EXPECT_EQ(roster.ListBoards(boards.back().report_time + Duration(1)).size(), 1);
 }
 
-class BoardDirectoryTest : public testing::Test {
+class BoardDirectoryTest : public ::testing::Test {
  protected:
   BoardDirectoryTest() {
     InitOptions options;
@@ -79,11 +79,11 @@ class BoardDirectoryTest : public testing::Test {
     return *BoardDirectory::Open(path_ / "board", serial,
                                  *ReadJoinFile(cooperative_.GetJoinFile())->root);
   }
-  OpenSslPointer<X509> ReadBoardCertificate(const std::string& serial) const {
+  net::OpenSslPointer<X509> ReadBoardCertificate(const std::string& serial) const {
     return *ReadCertificate(OpenBoard(serial).GetCredentials().certificate_file);
   }
   proto::NodeFiles MakeFiles(const NodeName& node, const std::string& serial) const {
-    return *MakeNodeFiles(station_.GetNodeDirectory({NodeRole::kCoordinator, 0}), node,
+    return *MakeNodeFiles(station_.GetNodeDirectory({net::NodeRole::kCoordinator, 0}), node,
                           *CertifyBoard(station_, node, 0, *ReadBoardCertificate(serial), serial));
   }
 
@@ -100,9 +100,9 @@ TEST_F(BoardDirectoryTest, DeviceGetsNoSecretAndCoordinatorNoOtherNodeKey) {
     for (const auto& file : files.files()) names.push_back(file.name());
     return names;
   };
-  EXPECT_THAT(list_names({NodeRole::kDevice, 3}),
+  EXPECT_THAT(list_names({net::NodeRole::kDevice, 3}),
               ElementsAre("certificate.pem", "coordinator-ca.pem", "device.toml"));
-  EXPECT_THAT(list_names({NodeRole::kCoordinator, 1}),
+  EXPECT_THAT(list_names({net::NodeRole::kCoordinator, 1}),
               ElementsAre("api-key", "certificate.pem", "cooperative-key.pem", "coordinator-ca.pem",
                           "coordinator.toml", "device-ca-key.pem", "device-ca.pem",
                           "https-chain.pem", "registry", "station-secret", "station.toml"));
@@ -115,34 +115,34 @@ TEST_F(BoardDirectoryTest, KeyChangesOnlyForAClonedOrReplacedBoard) {
   const std::string image_fingerprint = get_fingerprint("a");
   const std::string fingerprint = get_fingerprint("b");
   EXPECT_NE(fingerprint, image_fingerprint);
-  ASSERT_TRUE(OpenBoard("b").InstallNode(MakeFiles({NodeRole::kDevice, 3}, "b")).IsOk());
+  ASSERT_TRUE(OpenBoard("b").InstallNode(MakeFiles({net::NodeRole::kDevice, 3}, "b")).IsOk());
   EXPECT_EQ(get_fingerprint("c"), fingerprint);  // Its card has moved to another board.
-  ASSERT_TRUE(OpenBoard("b").RemoveNode(NodeRole::kDevice).IsOk());
+  ASSERT_TRUE(OpenBoard("b").RemoveNode(net::NodeRole::kDevice).IsOk());
   EXPECT_NE(get_fingerprint("b"), fingerprint);
 }
 
 TEST_F(BoardDirectoryTest, UpdateKeepsTheDataAndANewNodeDoesNot) {
   const BoardDirectory board = OpenBoard("a");
   const auto install = [&] {
-    return board.InstallNode(MakeFiles({NodeRole::kCoordinator, 1}, "a"));
+    return board.InstallNode(MakeFiles({net::NodeRole::kCoordinator, 1}, "a"));
   };
   ASSERT_TRUE(install().IsOk());
   const fs::path data_directory =
-      LoadCoordinatorConfig(board.GetConfigFile(NodeRole::kCoordinator))->data_directory;
+      LoadCoordinatorConfig(board.GetConfigFile(net::NodeRole::kCoordinator))->data_directory;
   ASSERT_EQ(data_directory, path_ / "board/data/coordinator");
   fs::create_directories(data_directory / "store");
   ASSERT_TRUE(install().IsOk());
-  ASSERT_TRUE(board.RemoveNode(NodeRole::kCoordinator).IsOk());
+  ASSERT_TRUE(board.RemoveNode(net::NodeRole::kCoordinator).IsOk());
   EXPECT_TRUE(fs::exists(data_directory / "store"));
   ASSERT_TRUE(install().IsOk());
   EXPECT_FALSE(fs::exists(data_directory / "store"));
 }
 
 TEST_F(BoardDirectoryTest, RefusesPathsAndAnotherBoardsCoordinatorFiles) {
-  const proto::NodeFiles other_files = MakeFiles({NodeRole::kCoordinator, 1}, "a");
+  const proto::NodeFiles other_files = MakeFiles({net::NodeRole::kCoordinator, 1}, "a");
   const BoardDirectory board = OpenBoard("b");
   EXPECT_THAT(board.InstallNode(other_files).GetMessage(), HasSubstr("for another key"));
-  proto::NodeFiles files = MakeFiles({NodeRole::kDevice, 3}, "b");
+  proto::NodeFiles files = MakeFiles({net::NodeRole::kDevice, 3}, "b");
   files.add_files()->set_name("../root-ca.pem");
   EXPECT_THAT(board.InstallNode(files).GetMessage(), HasSubstr("file name"));
   EXPECT_TRUE(board.ListRoles().empty());
@@ -159,4 +159,4 @@ TEST_F(BoardDirectoryTest, JoinFileErrorsNameTheKey) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::station

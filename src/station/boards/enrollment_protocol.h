@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
-namespace codedlm {
+namespace codedlm::station {
 
 // Enrollment servers listen on this TCP port, and send their announcements to this UDP port.
 inline constexpr uint16_t kEnrollmentPort = 7400;
@@ -19,4 +19,4 @@ inline bool IsValidSerial(std::string_view serial) {
              serial, [](unsigned char byte) { return std::isalnum(byte) != 0 || byte == '-'; });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

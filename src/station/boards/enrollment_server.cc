@@ -6,14 +6,14 @@
 #include "station/certificates.h"
 #include "station/config_parser.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 constexpr int kMaxReportedNodeCount = 2;
 
-class HttpEnrollmentServer final : public EnrollmentServer, private HttpHandler {
+class HttpEnrollmentServer final : public EnrollmentServer, private net::HttpHandler {
  public:
-  HttpEnrollmentServer(AsioEventLoop& loop, EnrollmentServerOptions options)
+  HttpEnrollmentServer(net::AsioEventLoop& loop, EnrollmentServerOptions options)
       : loop_(loop),
         options_(std::move(options)),
         announcer_(loop, options_.station_host, options_.board_addresses) {}
@@ -22,17 +22,18 @@ class HttpEnrollmentServer final : public EnrollmentServer, private HttpHandler 
     const std::filesystem::path& directory = options_.coordinator_directory;
     CODEDLM_ASSIGN_OR_RETURN(coordinator_ca_, ReadCertificate(directory / kCoordinatorCaFileName));
     CODEDLM_ASSIGN_OR_RETURN(device_ca_, ReadCertificate(directory / kDeviceCaFileName));
-    HttpServerOptions http{.endpoint = {options_.listen_address, kEnrollmentPort},
-                           .limits = {.max_connection_count = 128, .max_body_bytes = 16 << 10}};
+    net::HttpServerOptions http{
+        .endpoint = {options_.listen_address, kEnrollmentPort},
+        .limits = {.max_connection_count = 128, .max_body_bytes = 16 << 10}};
     CODEDLM_ASSIGN_OR_RETURN(
         http.tls_context,
-        CreateHttpsServerContext(directory / kHttpsChainFileName, directory / kKeyFileName));
+        net::CreateHttpsServerContext(directory / kHttpsChainFileName, directory / kKeyFileName));
     // A board's certificate is self-signed. The handshake only proves that the board has its key.
     SSL_CTX_set_verify(http.tls_context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
                        [](int, X509_STORE_CTX*) { return 1; });
     SSL_CTX_set_min_proto_version(http.tls_context.get(), TLS1_3_VERSION);
     SSL_CTX_set_num_tickets(http.tls_context.get(), 0);
-    CODEDLM_ASSIGN_OR_RETURN(server_, HttpServer::Start(loop_, std::move(http), *this));
+    CODEDLM_ASSIGN_OR_RETURN(server_, net::HttpServer::Start(loop_, std::move(http), *this));
     return {};
   }
 
@@ -41,28 +42,29 @@ class HttpEnrollmentServer final : public EnrollmentServer, private HttpHandler 
   }
 
  private:
-  void CheckHeaders(const HttpRequest& request, bool /*has_body*/,
+  void CheckHeaders(const net::HttpRequest& request, bool /*has_body*/,
                     const std::string& /*client_address*/, CheckCallback on_checked) override {
     if (request.method == "POST" && request.path == kEnrollmentPath) return on_checked({});
     on_checked(MakeProtocolError(404, fmt::format("expected POST {}", kEnrollmentPath)));
   }
 
-  void HandleRequest(HttpRequest request, std::shared_ptr<HttpResponder> responder) override {
+  void HandleRequest(net::HttpRequest request,
+                     std::shared_ptr<net::HttpResponder> responder) override {
     const Result<ReportingBoard> board = ParseReport(request);
     if (!board.IsOk()) {
       return responder->SendResponse(MakeProtocolError(400, board.GetStatus().GetMessage()));
     }
     const Status added = roster_.AddBoard(*board);
     const Result<proto::EnrollmentReply> reply = added.IsOk() ? options_.make_reply(*board) : added;
-    responder->SendResponse(reply.IsOk() ? HttpResponse{.body = reply->SerializeAsString()}
+    responder->SendResponse(reply.IsOk() ? net::HttpResponse{.body = reply->SerializeAsString()}
                                          : MakeProtocolError(503, reply.GetStatus().GetMessage()));
   }
 
-  HttpResponse MakeProtocolError(unsigned status, std::string message) override {
+  net::HttpResponse MakeProtocolError(unsigned status, std::string message) override {
     return {status, {{"content-type", "text/plain"}}, std::move(message)};
   }
 
-  Result<ReportingBoard> ParseReport(const HttpRequest& request) const {
+  Result<ReportingBoard> ParseReport(const net::HttpRequest& request) const {
     proto::BoardReport report;
     if (!report.ParseFromString(request.body) || !IsValidSerial(report.serial()) ||
         report.nodes_size() > kMaxReportedNodeCount) {
@@ -89,10 +91,11 @@ class HttpEnrollmentServer final : public EnrollmentServer, private HttpHandler 
                                   const ReportingBoard& board) const {
     CODEDLM_ASSIGN_OR_RETURN(const CertificateChain chain, ParseCertificates(node.certificate()));
     X509& certificate = *chain[0];
-    for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kDevice}) {
-      const std::optional<PeerIdentity> identity = ReadPeerIdentity(certificate, role);
+    for (const net::NodeRole role : {net::NodeRole::kCoordinator, net::NodeRole::kDevice}) {
+      const std::optional<PeerIdentity> identity = net::ReadPeerIdentity(certificate, role);
       if (identity &&
-          IsSignedBy(certificate, role == NodeRole::kDevice ? *device_ca_ : *coordinator_ca_) &&
+          IsSignedBy(certificate,
+                     role == net::NodeRole::kDevice ? *device_ca_ : *coordinator_ca_) &&
           GetKeyFingerprint(certificate) == board.key_fingerprint) {
         return ReportedNode{{role, identity->index},
                             identity->generation,
@@ -105,18 +108,18 @@ class HttpEnrollmentServer final : public EnrollmentServer, private HttpHandler 
                      "this station did not issue the reported certificate for the board's key");
   }
 
-  AsioEventLoop& loop_;
+  net::AsioEventLoop& loop_;
   EnrollmentServerOptions options_;
   Announcer announcer_;
-  OpenSslPointer<X509> coordinator_ca_;
-  OpenSslPointer<X509> device_ca_;
+  net::OpenSslPointer<X509> coordinator_ca_;
+  net::OpenSslPointer<X509> device_ca_;
   BoardRoster roster_;
-  std::unique_ptr<HttpServer> server_;
+  std::unique_ptr<net::HttpServer> server_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<EnrollmentServer>> EnrollmentServer::Start(AsioEventLoop& loop,
+Result<std::unique_ptr<EnrollmentServer>> EnrollmentServer::Start(net::AsioEventLoop& loop,
                                                                   EnrollmentServerOptions options) {
   auto server = std::make_unique<HttpEnrollmentServer>(loop, std::move(options));
   CODEDLM_RETURN_IF_ERROR(server->StartListening());
@@ -129,4 +132,4 @@ std::vector<ReportingBoard> EnrollmentServer::ListBlankBoards() const {
   return boards;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -8,9 +8,11 @@
 #include "net/tls_context.h"
 #include "station/boards/board_roster.h"
 
-namespace codedlm {
-
+namespace codedlm::net {
 class AsioEventLoop;
+}  // namespace codedlm::net
+
+namespace codedlm::station {
 
 struct EnrollmentServerOptions {
   std::string listen_address = "0.0.0.0";
@@ -26,7 +28,7 @@ struct EnrollmentServerOptions {
 // operator's computer during `codedlm station setup` and `update`.
 class EnrollmentServer {
  public:
-  static Result<std::unique_ptr<EnrollmentServer>> Start(AsioEventLoop& loop,
+  static Result<std::unique_ptr<EnrollmentServer>> Start(net::AsioEventLoop& loop,
                                                          EnrollmentServerOptions options);
   virtual ~EnrollmentServer() = default;
 
@@ -34,4 +36,4 @@ class EnrollmentServer {
   std::vector<ReportingBoard> ListBlankBoards() const;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -14,7 +14,7 @@
 #include "net/endpoint.h"
 #include "station/boards/arp_socket.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 // An added address has the prefix length 32. So it never becomes the source of other traffic, and
@@ -81,7 +81,7 @@ Status ChangeAddress(uint16_t type, uint32_t interface_index, const std::string&
 
 std::set<std::string> ListBroadcastAddresses(const std::string& host) {
   std::set<std::string> addresses;
-  if (IsLoopbackHost(host)) return addresses;
+  if (net::IsLoopbackHost(host)) return addresses;
   const std::optional<in_addr_t> address = ParseIpv4Address(host);
   for (const InterfaceAddress& entry : ListInterfaceAddresses()) {
     if (!entry.can_broadcast || entry.mask == kHostMask) continue;
@@ -95,7 +95,7 @@ std::set<std::string> ListBroadcastAddresses(const std::string& host) {
 
 Status AddHostAddress(const std::string& host) {
   const std::optional<in_addr_t> address = ParseIpv4Address(host);
-  if (!address || IsLoopbackHost(host)) return {};
+  if (!address || net::IsLoopbackHost(host)) return {};
   std::optional<uint32_t> interface_index;
   for (const InterfaceAddress& entry : ListInterfaceAddresses()) {
     if (entry.address == *address) {
@@ -123,4 +123,4 @@ Status RemoveHostAddress(const std::string& host) {
   return {};
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // Returns the IPv4 broadcast addresses of this machine's networks on which `host` can be: the one
 // that contains an IPv4 address, none for a loopback host, and all for any other.
@@ -18,4 +18,4 @@ Status AddHostAddress(const std::string& host);
 // Removes what AddHostAddress added, also in an earlier process.
 Status RemoveHostAddress(const std::string& host);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

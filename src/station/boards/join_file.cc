@@ -3,7 +3,7 @@
 #include "station/certificates.h"
 #include "station/config_parser.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 Result<JoinFile> ReadJoinFile(const std::filesystem::path& path) {
   CODEDLM_ASSIGN_OR_RETURN(const toml::table table, ReadTomlFile(path));
@@ -12,7 +12,7 @@ Result<JoinFile> ReadJoinFile(const std::filesystem::path& path) {
   std::string root_text;
   ReadVersion(reader);
   reader.ReadStringArray("addresses", kMaxJoinAddressCount, file.addresses);
-  if (!std::ranges::all_of(file.addresses, IsValidHost)) {
+  if (!std::ranges::all_of(file.addresses, net::IsValidHost)) {
     reader.RejectValue("addresses", "expected DNS names or IP addresses, without ports");
   }
   reader.ReadString("root_certificate", root_text, Presence::kRequired);
@@ -23,4 +23,4 @@ Result<JoinFile> ReadJoinFile(const std::filesystem::path& path) {
   return file;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -6,11 +6,11 @@
 #include "station/certificates.h"
 #include "station/config_parser.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 Result<proto::NodeFiles> MakeNodeFiles(const std::filesystem::path& coordinator_directory,
                                        const NodeName& node, const NodeCertificates& certificates) {
-  const bool is_coordinator = node.role == NodeRole::kCoordinator;
+  const bool is_coordinator = node.role == net::NodeRole::kCoordinator;
   const StationDirectory source(coordinator_directory);
   CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, source.ReadSpec());
   std::map<std::string, std::string> contents;  // By name.
@@ -52,7 +52,7 @@ Result<NodeCertificates> CertifyBoard(const StationDirectory& station, const Nod
   CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, station.ReadSpec());
   CODEDLM_RETURN_IF_ERROR(station.CheckNodeExists(spec, node));
   CODEDLM_ASSIGN_OR_RETURN(const CertifiedKey authority, station.ReadAuthority(node.role));
-  const bool is_coordinator = node.role == NodeRole::kCoordinator;
+  const bool is_coordinator = node.role == net::NodeRole::kCoordinator;
   const std::string host = is_coordinator ? spec.coordinators[node.id].host : "";
   EVP_PKEY& key = *X509_get0_pubkey(&board_certificate);
   NodeCertificates certificates{FormatCertificate(
@@ -63,4 +63,4 @@ Result<NodeCertificates> CertifyBoard(const StationDirectory& station, const Nod
   return certificates;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -6,7 +6,7 @@
 #include "station/boards/enrollment.pb.h"
 #include "station/station_directory.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // As PEM. Only a coordinator has an HTTPS chain.
 struct NodeCertificates {
@@ -26,4 +26,4 @@ Result<NodeCertificates> CertifyBoard(const StationDirectory& station, const Nod
                                       uint32_t generation, const X509& board_certificate,
                                       const std::string& serial);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

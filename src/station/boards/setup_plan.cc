@@ -4,7 +4,7 @@
 #include "station/boards/enrollment_protocol.h"
 #include "station/config_parser.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 // Moves the board `name` from `boards` to `plan`.
@@ -128,4 +128,4 @@ Result<SetupPlan> ReadSetupPlan(const StationSpec& spec, const std::filesystem::
   return plan;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -6,7 +6,7 @@
 
 #include "station/boards/board_roster.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // Which of the pending boards a new station uses. Each entry is a serial number or an id.
 struct BoardSelection {
@@ -33,4 +33,4 @@ Result<SetupPlan> MakeSetupPlan(const StationSpec& spec, const BoardSelection& s
 Status WriteSetupPlan(const SetupPlan& plan, const std::filesystem::path& path);
 Result<SetupPlan> ReadSetupPlan(const StationSpec& spec, const std::filesystem::path& path);
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -5,7 +5,7 @@
 #include "station/config_parser.h"
 #include "station/enrollment.h"
 
-namespace codedlm {
+namespace codedlm::station {
 namespace {
 
 // Every board that is running has had two announcements, and time to report, after this long.
@@ -15,7 +15,7 @@ constexpr Duration kInstallerCheckPeriod = std::chrono::milliseconds(250);
 }  // namespace
 
 std::filesystem::path StationInstaller::GetTemplateDirectory() const {
-  return station_.GetNodeDirectory({NodeRole::kCoordinator, 0});
+  return station_.GetNodeDirectory({net::NodeRole::kCoordinator, 0});
 }
 
 Status StationInstaller::StartServer(std::vector<std::string> board_addresses) {
@@ -155,4 +155,4 @@ Result<proto::EnrollmentReply> StationInstaller::MakeReply(const ReportingBoard&
   return reply;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -10,7 +10,7 @@
 #include "station/boards/enrollment_server.h"
 #include "station/boards/setup_plan.h"
 
-namespace codedlm {
+namespace codedlm::station {
 
 // The enrollment server on the operator's computer. It answers boards only while one of its methods
 // runs, and each method gives up after `timeout`.
@@ -53,8 +53,8 @@ class StationInstaller {
   SetupPlan plan_;
   // The serial numbers, by key fingerprint, of the boards that may get files and still lack them.
   std::map<std::string, std::string> awaited_boards_;
-  AsioEventLoop loop_;
+  net::AsioEventLoop loop_;
   std::unique_ptr<EnrollmentServer> server_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::station

@@ -1,6 +1,6 @@
 #include "testing/bit_flips/coordinator_memory.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 template <typename T>
@@ -8,8 +8,8 @@ ByteView ViewObject(const T& object) {
   return ViewBytes(std::span(&object, 1));
 }
 
-void AddBlockMemory(const BlockCache& cache, const CacheBlock& block, EngineMemory kind,
-                    std::vector<ByteView>& ranges) {
+void AddBlockMemory(const coordinator::BlockCache& cache, const coordinator::CacheBlock& block,
+                    EngineMemory kind, std::vector<ByteView>& ranges) {
   const ByteView metadata = *block.metadata;
   const ByteView sketch = cache.GetMetadataLayout().GetSketch(metadata);
   const ByteView scales = metadata.subspan(sketch.size(), cache.GetLayout().GetBlockScaleSize());
@@ -24,12 +24,13 @@ void AddBlockMemory(const BlockCache& cache, const CacheBlock& block, EngineMemo
   }
 }
 
-void AddOpenBlockMemory(const OpenBlock& block, std::vector<ByteView>& ranges) {
+void AddOpenBlockMemory(const coordinator::OpenBlock& block, std::vector<ByteView>& ranges) {
   ranges.insert(ranges.end(), {block.GetValues(), block.GetScales(), block.ViewChecksums()});
 }
 
-void AddSessionMemory(const Session& session, EngineMemory kind, std::vector<ByteView>& ranges) {
-  const GenerationJob& job = session.job;
+void AddSessionMemory(const coordinator::Session& session, EngineMemory kind,
+                      std::vector<ByteView>& ranges) {
+  const coordinator::InferenceJob& job = session.job;
   if (kind == EngineMemory::kOpenBlocks && session.sequence->GetOpenBlockCount() > 0) {
     AddOpenBlockMemory(session.sequence->GetOpenBlock(), ranges);
   }
@@ -37,7 +38,7 @@ void AddSessionMemory(const Session& session, EngineMemory kind, std::vector<Byt
     ranges.insert(ranges.end(), {ViewBytes(session.sequence->GetTokens()), ViewBytes(job.tokens)});
   }
   if (kind == EngineMemory::kJobParameters) {
-    const GenerationParameters& parameters = job.parameters;
+    const model::InferenceParameters& parameters = job.parameters;
     ranges.insert(ranges.end(),
                   {ViewObject(job.prompt_token_count), ViewObject(parameters.max_token_count),
                    ViewBytes(parameters.stop_token_ids), ViewObject(parameters.sampling.seed),
@@ -47,22 +48,24 @@ void AddSessionMemory(const Session& session, EngineMemory kind, std::vector<Byt
 
 }  // namespace
 
-std::vector<ByteView> ListEngineMemory(const Engine& engine, EngineMemory kind) {
-  const BlockCache& cache = engine.GetCache();
+std::vector<ByteView> ListEngineMemory(const coordinator::Engine& engine, EngineMemory kind) {
+  const coordinator::BlockCache& cache = engine.GetCache();
   if (kind == EngineMemory::kCacheKeys) return cache.GetSealer().GetKeys().ListMemory();
   std::vector<ByteView> ranges;
   for (const auto& [name, block] : cache.GetBlocks()) AddBlockMemory(cache, block, kind, ranges);
   for (const auto& session : engine.GetSessions().GetAdmittedSessions()) {
     AddSessionMemory(*session, kind, ranges);
   }
-  if (const Session* session = engine.GetSliceServer().GetSession()) {
+  if (const coordinator::Session* session = engine.GetSliceServer().GetSession()) {
     AddSessionMemory(*session, kind, ranges);
   }
   if (kind == EngineMemory::kStandbyBlocks) {
-    const SessionTable& sessions = engine.GetSessions();
-    std::vector<const PartialBlock*> blocks = sessions.GetStandbyStore().ListOpenBlocks();
-    for (const PartialBlock& tail : sessions.GetTailStore().GetTails()) blocks.push_back(&tail);
-    for (const PartialBlock* block : blocks) {
+    const coordinator::SessionTable& sessions = engine.GetSessions();
+    std::vector<const coordinator::PartialBlock*> blocks =
+        sessions.GetStandbyStore().ListOpenBlocks();
+    for (const coordinator::PartialBlock& tail : sessions.GetTailStore().GetTails())
+      blocks.push_back(&tail);
+    for (const coordinator::PartialBlock* block : blocks) {
       AddOpenBlockMemory(block->GetBlock(), ranges);
       ranges.push_back(ViewBytes(block->GetTokens()));
     }
@@ -70,10 +73,10 @@ std::vector<ByteView> ListEngineMemory(const Engine& engine, EngineMemory kind) 
   return ranges;
 }
 
-std::vector<ByteView> ListLogMemory(const RequestLog& log) {
+std::vector<ByteView> ListLogMemory(const coordinator::RequestLog& log) {
   std::vector<ByteView> ranges;
-  for (const ListedRequest& listed : log.ListRequests()) {
-    const RequestRecord& request = *listed.request;
+  for (const coordinator::ListedRequest& listed : log.ListRequests()) {
+    const coordinator::RequestRecord& request = *listed.request;
     ranges.insert(ranges.end(), {ViewBytes(request.spec.prompt), ViewBytes(request.answer),
                                  ViewObject(request.spec.parameters.sampling.seed)});
   }
@@ -91,4 +94,4 @@ bool FlipRandomBit(const std::vector<ByteView>& ranges, SplitMix64& random) {
   return true;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -1,2 +1,3 @@
-codedlm_add_module(device_fixtures DEPENDS codedlm_faulty_device codedlm_provisioning
-                   codedlm_simulation)
+codedlm_add_module(device_fixtures
+  DEPENDS codedlm_coding codedlm_device codedlm_fakes codedlm_faulty_device codedlm_model
+          codedlm_protocol codedlm_provisioning)

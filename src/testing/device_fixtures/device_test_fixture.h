@@ -11,15 +11,15 @@
 #include "testing/device_fixtures/scripted_coordinator.h"
 #include "testing/device_fixtures/simulated_device.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // One device in slot kSlot of a (14, 8) code, and up to three coordinators.
-class DeviceTestFixture : public testing::Test {
+class DeviceTestFixture : public ::testing::Test {
  protected:
   static constexpr uint32_t kSlot = 9;
   static constexpr NodeId kDeviceNode = 100;
 
-  explicit DeviceTestFixture(const ModelConfig& config = kMicroModelConfig,
+  explicit DeviceTestFixture(const model::ModelConfig& config = model::kMicroModelConfig,
                              uint64_t memory_bytes = 100'000'000)
       : generated_model_(config),
         device_(
@@ -27,7 +27,7 @@ class DeviceTestFixture : public testing::Test {
             {.slot = kSlot, .coordinator_count = 3, .memory_bytes = memory_bytes, .pool = &pool_}) {
   }
 
-  void StartCoordinator(uint32_t id, const Model& model, const Code& code) {
+  void StartCoordinator(uint32_t id, const model::Model& model, const coding::Code& code) {
     coordinators_[id].emplace(scheduler_, network_, id, model, code);
   }
   void StartCoordinators(uint32_t count) {
@@ -56,12 +56,13 @@ class DeviceTestFixture : public testing::Test {
     return replies.empty() ? std::nullopt : replies.front().share;
   }
 
-  static Bytes ComputeExpectedShare(const Model& model, const Code& code, uint32_t matrix_index,
-                                    ByteView input) {
-    const Bytes shard = *EncodeWeightShard(code, model, matrix_index, kSlot);
-    return ComputeWeightShare(*WeightShardView::Parse(shard), ViewElements<int8_t>(input));
+  static Bytes ComputeExpectedShare(const model::Model& model, const coding::Code& code,
+                                    uint32_t matrix_index, ByteView input) {
+    const Bytes shard = *coding::EncodeWeightShard(code, model, matrix_index, kSlot);
+    return coding::ComputeWeightShare(*coding::WeightShardView::Parse(shard),
+                                      ViewElements<int8_t>(input));
   }
-  void ExpectCorrectShares(const Model& model, const Code& code, uint32_t id = 0) {
+  void ExpectCorrectShares(const model::Model& model, const coding::Code& code, uint32_t id = 0) {
     for (uint32_t index = 0; index < model.GetConfig().GetMatrixCount(); ++index) {
       const Bytes input =
           MakeRandomBytes(2 * model.GetConfig().GetMatrixShape(index).column_count, index);
@@ -71,9 +72,9 @@ class DeviceTestFixture : public testing::Test {
     }
   }
 
-  GeneratedModel generated_model_;
-  const Model& model_ = generated_model_.GetModel();
-  const Code code_ = *Code::Create(14, 8, 2);
+  model::GeneratedModel generated_model_;
+  const model::Model& model_ = generated_model_.GetModel();
+  const coding::Code code_ = *coding::Code::Create(14, 8, 2);
   Scheduler scheduler_{1};
   SimulatedNetwork network_{scheduler_};
   ThreadPool pool_{4};  // The default on a board.
@@ -81,4 +82,4 @@ class DeviceTestFixture : public testing::Test {
   std::array<std::optional<ScriptedCoordinator>, 3> coordinators_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -6,10 +6,11 @@
 #include "protocol/frames.h"
 #include "testing/device_fixtures/simulated_device.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 ScriptedCoordinator::ScriptedCoordinator(Scheduler& scheduler, SimulatedNetwork& network,
-                                         uint32_t coordinator_id, Model model, const Code& code)
+                                         uint32_t coordinator_id, model::Model model,
+                                         const coding::Code& code)
     : model_(std::move(model)),
       code_(code),
       loop_(scheduler, coordinator_id),
@@ -21,7 +22,7 @@ ScriptedCoordinator::ScriptedCoordinator(Scheduler& scheduler, SimulatedNetwork&
 
 void ScriptedCoordinator::SendMessage(uint32_t slot, const proto::CoordinatorMessage& message,
                                       ByteView payload) {
-  transport_->SendFrame(slot, MakeFrame(message, ShareBytes(CopyBytes(payload))));
+  transport_->SendFrame(slot, protocol::MakeFrame(message, MakeSharedBytes(CopyBytes(payload))));
 }
 
 uint64_t ScriptedCoordinator::SendRound(uint32_t slot, proto::RoundRequest request, ByteView input,
@@ -29,19 +30,19 @@ uint64_t ScriptedCoordinator::SendRound(uint32_t slot, proto::RoundRequest reque
   if (request.round_id() == 0) request.set_round_id(next_round_id_++);
   if (request.share_tiles().empty()) {
     (form == ReplyForm::kShare ? request.mutable_share_tiles() : request.mutable_digest_tiles())
-        ->Resize(kMaxDeviceCount, 1);
+        ->Resize(coding::kMaxDeviceCount, 1);
   }
   if (request.input_row_count() == 0)
     request.set_input_row_count(std::max(1U, request.weights().row_count()));
-  const ModelConfig& config = model_.GetConfig();
+  const model::ModelConfig& config = model_.GetConfig();
   Bytes payload = CopyBytes(input);
   if (request.has_weights() && request.weights().matrix_index() < config.GetMatrixCount()) {
-    const MatrixShape shape = config.GetMatrixShape(request.weights().matrix_index());
+    const model::MatrixShape shape = config.GetMatrixShape(request.weights().matrix_index());
     if (request.weights().tile_length() == 0) {
       request.mutable_weights()->set_tile_length(code_.GetSegmentLength(shape.row_count));
     }
     if (input.size() % shape.column_count == 0) {
-      payload = EncodeInputRows(ViewElements<int8_t>(input), shape.column_count);
+      payload = coding::EncodeInputRows(ViewElements<int8_t>(input), shape.column_count);
     }
   }
   if (const auto format = ReplyFormat::Create({.config = config, .code = code_}, request)) {
@@ -67,16 +68,16 @@ ScriptedCoordinator::Reply ScriptedCoordinator::DecodeReply(const proto::RoundRe
     if (piece.tiles.shares != 0)
       values.insert(values.end(), piece.values.begin(), piece.values.end());
   }
-  reply.share = PackIntegers(values);
+  reply.share = coding::PackIntegers(values);
   return reply;
 }
 
 void ScriptedCoordinator::OnConnected(const PeerIdentity& peer) {
   proto::CoordinatorMessage message;
   proto::StationHello& hello = *message.mutable_hello();
-  hello.set_protocol_version(kProtocolVersion);
+  hello.set_protocol_version(protocol::kProtocolVersion);
   hello.set_model_digest(std::string(ViewText(model_.GetDigest())));
-  hello.set_model_config(SerializeModelConfig(model_.GetConfig()));
+  hello.set_model_config(model::SerializeModelConfig(model_.GetConfig()));
   hello.set_device_count(code_.GetDeviceCount());
   hello.set_data_shard_count(code_.GetDataShardCount());
   SendMessage(peer.index, message);
@@ -115,4 +116,4 @@ Bytes MakeRandomBytes(size_t size, uint64_t seed) {
   return bytes;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -11,10 +11,10 @@
 #include "coordinator/provisioning/shard_server.h"
 #include "model/model.h"
 #include "protocol/device.pb.h"
+#include "testing/fakes/simulated_network.h"
 #include "testing/faulty_device/reply_format.h"
-#include "testing/simulation/simulated_network.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 enum class ReplyForm { kShare, kDigest };
 
@@ -42,7 +42,7 @@ class ScriptedCoordinator final : private TransportHandler {
 
   // Runs on the node whose id is `coordinator_id`.
   ScriptedCoordinator(Scheduler& scheduler, SimulatedNetwork& network, uint32_t coordinator_id,
-                      Model model, const Code& code);
+                      model::Model model, const coding::Code& code);
 
   void SendMessage(uint32_t slot, const proto::CoordinatorMessage& message, ByteView payload = {});
   // Returns the round id, which it chooses unless `request` has one. Also fills in a single tile
@@ -52,7 +52,7 @@ class ScriptedCoordinator final : private TransportHandler {
 
   DeviceRecord& GetRecord(uint32_t slot) { return records_[slot]; }
   SimulatedLoop& GetLoop() { return loop_; }
-  ShardServer& GetShardServer() { return shard_server_; }
+  coordinator::ShardServer& GetShardServer() { return shard_server_; }
 
  private:
   Reply DecodeReply(const proto::RoundReply& message, SharedBytes payload) const;
@@ -60,11 +60,11 @@ class ScriptedCoordinator final : private TransportHandler {
   void OnFrame(uint32_t slot, Frame frame) override;
   void OnDisconnected(uint32_t slot) override;
 
-  const Model model_;
-  const Code code_;
+  const model::Model model_;
+  const coding::Code code_;
   SimulatedLoop loop_;
   std::unique_ptr<Transport> transport_;
-  ShardServer shard_server_;
+  coordinator::ShardServer shard_server_;
   std::map<uint32_t, DeviceRecord> records_;  // By slot.
   std::map<uint64_t, ReplyFormat> formats_;   // By round id.
   uint64_t next_round_id_ = 1;
@@ -73,4 +73,4 @@ class ScriptedCoordinator final : private TransportHandler {
 proto::RoundRequest MakeWeightRound(uint32_t matrix_index, uint32_t row_count);
 Bytes MakeRandomBytes(size_t size, uint64_t seed);
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -1,6 +1,6 @@
 #include "testing/device_fixtures/simulated_device.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 SimulatedDevice::Process::Process(SimulatedDevice& board)
     : transport(board.network_.CreateTransport(
@@ -11,7 +11,7 @@ SimulatedDevice::Process::Process(SimulatedDevice& board)
 }
 
 SimulatedDevice::SimulatedDevice(Scheduler& scheduler, SimulatedNetwork& network, NodeId node,
-                                 const ShareService::Options& options)
+                                 const device::ShareService::Options& options)
     : network_(network), options_(options), loop_(scheduler, node) {
   StartProcess();
 }
@@ -46,4 +46,4 @@ uint64_t SimulatedDevice::GetWrongShareCount() const {
          (process_ ? process_->injector.GetTransport().GetWrongShareCount() : 0);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -4,11 +4,11 @@
 #include <memory>
 
 #include "device/device.h"
+#include "testing/fakes/memory_device_storage.h"
+#include "testing/fakes/simulated_network.h"
 #include "testing/faulty_device/fault_injector.h"
-#include "testing/simulation/memory_device_storage.h"
-#include "testing/simulation/simulated_network.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // Endpoint groups of the connections between devices and coordinators.
 inline constexpr const char* kDeviceGroup = "devices";
@@ -19,7 +19,7 @@ inline constexpr const char* kDevicePortGroup = "device-port";
 class SimulatedDevice {
  public:
   SimulatedDevice(Scheduler& scheduler, SimulatedNetwork& network, NodeId node,
-                  const ShareService::Options& options);
+                  const device::ShareService::Options& options);
 
   // Kills the process first if it is running.
   void StartProcess();
@@ -42,11 +42,11 @@ class SimulatedDevice {
 
     std::unique_ptr<Transport> transport;
     FaultInjector injector;
-    Device device;
+    device::Device device;
   };
 
   SimulatedNetwork& network_;
-  const ShareService::Options options_;
+  const device::ShareService::Options options_;
   SimulatedLoop loop_;
   MemoryDeviceStorage storage_;
   FaultConfig faults_;
@@ -55,4 +55,4 @@ class SimulatedDevice {
   std::unique_ptr<Process> process_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

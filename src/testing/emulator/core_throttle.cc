@@ -10,7 +10,7 @@
 #include "base/event_loop.h"
 #include "testing/emulator/pinned_thread.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -70,4 +70,4 @@ Result<std::vector<std::jthread>> StartCoreThrottle(double speed_fraction,
   return threads;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // Leaves other threads `speed_fraction` of the time of each of `cores`, in slices of about 50 us,
 // until the returned real-time threads are destroyed. The cores must be idle during the call,
@@ -13,4 +13,4 @@ namespace codedlm {
 Result<std::vector<std::jthread>> StartCoreThrottle(double speed_fraction,
                                                     const std::vector<uint32_t>& cores);
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -1,6 +1,6 @@
 #include "testing/emulator/link_model.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 Duration ComputeTransmissionTime(size_t byte_count, const LinkOptions& options) {
@@ -58,4 +58,4 @@ void Downlink::AppendSurvivingFrames(const OffloadPacket& packet,
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -8,7 +8,7 @@
 #include "base/random.h"
 #include "testing/emulator/offload_packet.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // The two directions of a node's link to a store-and-forward switch. There is no token bucket:
 // every byte takes its transmission time.
@@ -60,4 +60,4 @@ class Downlink {
   std::deque<TimedPacket> deliveries_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -6,7 +6,7 @@
 
 #include <cstring>
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 constexpr size_t kSegmentBytes = 1460;
@@ -79,4 +79,4 @@ TEST(LinkModelTest, LosesSingleFramesAndKeepsTheSequenceNumbersOfTheOthers) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::testing

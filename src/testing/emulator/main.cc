@@ -7,7 +7,7 @@
 #include "testing/emulator/core_throttle.h"
 #include "testing/emulator/packet_switch.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 Result<int> RunEmulator(int argument_count, char** arguments) {
@@ -44,8 +44,9 @@ Result<int> RunEmulator(int argument_count, char** arguments) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::testing
 
 int main(int argument_count, char** arguments) {
-  return codedlm::RunProgram([=] { return codedlm::RunEmulator(argument_count, arguments); });
+  return codedlm::RunProgram(
+      [=] { return codedlm::testing::RunEmulator(argument_count, arguments); });
 }

@@ -7,7 +7,7 @@
 
 #include <cstring>
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 constexpr size_t kIpOffset = sizeof(OffloadHeader) + ETHER_HDR_LEN;
@@ -58,7 +58,7 @@ std::optional<OffloadPacket> OffloadPacket::Parse(ByteView bytes) {
     packet.frame_count_ =
         DivideRoundingUp(bytes.size() - packet.payload_offset_, offload.segment_bytes);
   }
-  packet.bytes_ = ShareBytes(CopyBytes(bytes));
+  packet.bytes_ = MakeSharedBytes(CopyBytes(bytes));
   return packet;
 }
 
@@ -105,8 +105,8 @@ OffloadPacket OffloadPacket::SliceFrames(size_t first_index, size_t end_index) c
       if (end_index < frame_count_) tcp.psh = tcp.fin = 0;
     });
   }
-  slice.bytes_ = ShareBytes(std::move(bytes));
+  slice.bytes_ = MakeSharedBytes(std::move(bytes));
   return slice;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // struct virtio_net_hdr, whose Linux header does not compile as C++.
 struct OffloadHeader {
@@ -42,4 +42,4 @@ class OffloadPacket {
   size_t payload_offset_ = sizeof(OffloadHeader);
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -13,7 +13,7 @@
 #include "base/file.h"
 #include "testing/emulator/pinned_thread.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 constexpr uint64_t kBroadcastAddress = 0xffff'ffff'ffff;
@@ -123,4 +123,4 @@ Result<std::vector<std::jthread>> StartPacketSwitch(const PacketSwitchOptions& o
   return threads;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -7,7 +7,7 @@
 #include "base/status.h"
 #include "testing/emulator/link_model.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 struct PacketSwitchOptions {
   LinkOptions link;
@@ -21,4 +21,4 @@ struct PacketSwitchOptions {
 Result<std::vector<std::jthread>> StartPacketSwitch(const PacketSwitchOptions& options,
                                                     const std::vector<uint32_t>& cores);
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 inline Status PinCallingThread(uint32_t core) {
   cpu_set_t mask;
@@ -16,4 +16,4 @@ inline Status PinCallingThread(uint32_t core) {
   return MakeError(StatusCode::kInvalidArgument, "core {} is not available", core);
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

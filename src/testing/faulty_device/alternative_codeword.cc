@@ -9,7 +9,7 @@
 
 #include "base/random.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 using Vector = std::vector<int64_t>;
@@ -47,7 +47,7 @@ bool RestrictBasis(std::span<const int8_t> row, std::vector<Vector>& basis) {
 }
 
 // Returns an empty vector if the result is too large.
-Vector FindOrthogonalVector(const Code& code, std::vector<uint32_t> roles) {
+Vector FindOrthogonalVector(const coding::Code& code, std::vector<uint32_t> roles) {
   const uint32_t size = code.GetDataShardCount();
   std::vector<Vector> basis(size, Vector(size));
   for (uint32_t index = 0; index < size; ++index) basis[index][index] = 1;
@@ -61,12 +61,12 @@ Vector FindOrthogonalVector(const Code& code, std::vector<uint32_t> roles) {
 
 }  // namespace
 
-std::vector<int64_t> ComputeAlternativeCodeword(const Code& code, uint32_t rotation,
-                                                SlotMask colluders, uint64_t seed) {
+std::vector<int64_t> ComputeAlternativeCodeword(const coding::Code& code, uint32_t rotation,
+                                                coding::SlotMask colluders, uint64_t seed) {
   std::vector<uint32_t> roles(code.GetDeviceCount());
   std::iota(roles.begin(), roles.end(), 0);
   const auto get_rank = [&](uint32_t role, bool prefers_systematic) {
-    return std::tuple(HasSlot(colluders, code.GetSlot(role, rotation)),
+    return std::tuple(coding::HasSlot(colluders, code.GetSlot(role, rotation)),
                       prefers_systematic && code.IsParityRole(role),
                       SplitMix64::ComputeOutput(seed, role));
   };
@@ -88,4 +88,4 @@ std::vector<int64_t> ComputeAlternativeCodeword(const Code& code, uint32_t rotat
   return shares;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

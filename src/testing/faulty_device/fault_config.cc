@@ -10,7 +10,7 @@
 
 #include "base/file.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 using Json = nlohmann::json;
@@ -62,14 +62,14 @@ Status ReadEnum(const Json& value, std::span<const std::string_view> names, Enum
   return {};
 }
 
-Status ReadSlots(const Json& value, SlotMask& output) {
+Status ReadSlots(const Json& value, coding::SlotMask& output) {
   const auto is_slot = [](const Json& slot) {
-    return slot.is_number_unsigned() && slot.get<uint64_t>() < kMaxDeviceCount;
+    return slot.is_number_unsigned() && slot.get<uint64_t>() < coding::kMaxDeviceCount;
   };
   if (!value.is_array() || !std::all_of(value.begin(), value.end(), is_slot)) {
-    return MakeValueError(value, fmt::format("a list of slots below {}", kMaxDeviceCount));
+    return MakeValueError(value, fmt::format("a list of slots below {}", coding::kMaxDeviceCount));
   }
-  for (const Json& slot : value) output |= MakeSlotMask(slot.get<uint32_t>());
+  for (const Json& slot : value) output |= coding::MakeSlotMask(slot.get<uint32_t>());
   return {};
 }
 
@@ -162,4 +162,4 @@ Result<FaultConfig> LoadFaultConfig(const std::filesystem::path& path) {
   return config;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -11,7 +11,7 @@
 // The content of fault.json. Each member has the name of its key; docs/fault-injection.md describes
 // them.
 
-namespace codedlm {
+namespace codedlm::testing {
 
 enum class LieMode {
   kNone,
@@ -35,7 +35,7 @@ struct LieConfig {
   double probability = 1;
   uint64_t seed = 0;
   bool respond_first = false;
-  SlotMask colluders = 0;
+  coding::SlotMask colluders = 0;
 };
 
 struct ThrottleConfig {
@@ -61,4 +61,4 @@ Result<FaultConfig> ParseFaultConfig(std::string_view text);
 // A missing file means no faults.
 Result<FaultConfig> LoadFaultConfig(const std::filesystem::path& path);
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

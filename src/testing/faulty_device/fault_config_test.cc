@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 TEST(FaultConfigTest, ParsesEveryKeyAfterByteOrderMark) {
@@ -14,14 +14,14 @@ TEST(FaultConfigTest, ParsesEveryKeyAfterByteOrderMark) {
                        "cpu_fraction": 0.25, "link_mbit_per_s": 100, "packet_loss_fraction": 0.01,
                        "seed": 7}})");
   ASSERT_TRUE(config.IsOk()) << config.GetStatus().GetMessage();
-  EXPECT_THAT(config->lie, testing::FieldsAre(LieMode::kAlternativeCodeword, LieScope::kRebuild,
-                                              0.5, UINT64_MAX, true, 0b1001));
-  EXPECT_THAT(config->throttle, testing::FieldsAre(0.001, 5, 50.5, 0.25, 100, 0.01, 7));
+  EXPECT_THAT(config->lie, ::testing::FieldsAre(LieMode::kAlternativeCodeword, LieScope::kRebuild,
+                                                0.5, UINT64_MAX, true, 0b1001));
+  EXPECT_THAT(config->throttle, ::testing::FieldsAre(0.001, 5, 50.5, 0.25, 100, 0.01, 7));
 }
 
 TEST(FaultConfigTest, NullAndMissingFileMeanNoFaults) {
   EXPECT_EQ(ParseFaultConfig(R"({"lie": null})")->lie.mode, LieMode::kNone);
-  EXPECT_EQ(LoadFaultConfig(testing::TempDir() + "missing/fault.json")->lie.mode, LieMode::kNone);
+  EXPECT_EQ(LoadFaultConfig(::testing::TempDir() + "missing/fault.json")->lie.mode, LieMode::kNone);
 }
 
 TEST(FaultConfigTest, ErrorsNameKeyAndValue) {
@@ -39,9 +39,9 @@ TEST(FaultConfigTest, ErrorsNameKeyAndValue) {
       {R"({"throttle": {"stall_min_ms": 9, "stall_max_ms": 8}})", "9 exceeds stall_max_ms 8"},
       {std::string(100'000, '[') + std::string(100'000, ']'), "nest deeper"}};
   for (const auto& [text, expected] : cases) {
-    EXPECT_THAT(ParseFaultConfig(text).GetStatus().GetMessage(), testing::HasSubstr(expected));
+    EXPECT_THAT(ParseFaultConfig(text).GetStatus().GetMessage(), ::testing::HasSubstr(expected));
   }
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::testing

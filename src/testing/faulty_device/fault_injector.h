@@ -4,7 +4,7 @@
 #include "testing/faulty_device/lying_transport.h"
 #include "testing/faulty_device/throttled_transport.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // Injects all faults of a FaultConfig between an honest device and its transport.
 class FaultInjector {
@@ -26,4 +26,4 @@ class FaultInjector {
   LyingTransport lying_transport_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -9,13 +9,13 @@
 #include "model/kv_block.h"
 #include "testing/device_fixtures/device_test_fixture.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::ElementsAre;
-using testing::IsEmpty;
-using testing::UnorderedElementsAre;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
 
 class FaultInjectorTest : public DeviceTestFixture {
  protected:
@@ -27,7 +27,7 @@ class FaultInjectorTest : public DeviceTestFixture {
   }
 
   Buffer<int64_t> UnpackShare(const Bytes& share) const {
-    return *UnpackIntegers(share, value_count_);
+    return *coding::UnpackIntegers(share, value_count_);
   }
   Buffer<int64_t> RunLyingRound(const LieConfig& lie) {
     device_.SetFaults({.lie = lie});
@@ -49,16 +49,18 @@ class FaultInjectorTest : public DeviceTestFixture {
   }
 
   const proto::RoundRequest request_ = MakeWeightRound(0, kRowCount);
-  const Bytes input_ = MakeRandomBytes(kRowCount * kMicroModelConfig.hidden_size, 1);
+  const Bytes input_ = MakeRandomBytes(kRowCount * model::kMicroModelConfig.hidden_size, 1);
   const size_t value_count_ =
-      GetWeightRoundShape(code_, kMicroModelConfig, 0, kRowCount).GetShareValueCount();
+      coding::GetWeightRoundShape(code_, model::kMicroModelConfig, 0, kRowCount)
+          .GetShareValueCount();
   const Buffer<int64_t> correct_ = UnpackShare(ComputeExpectedShare(model_, code_, 0, input_));
 };
 
 TEST_F(FaultInjectorTest, ModesAlterValuesAsNamed) {
   EXPECT_THAT(FindErrors(RunLyingRound({})), IsEmpty());
   EXPECT_EQ(device_.GetWrongShareCount(), 0);
-  EXPECT_THAT(FindErrors(RunLyingRound({LieMode::kOffByOne})), ElementsAre(testing::AnyOf(1, -1)));
+  EXPECT_THAT(FindErrors(RunLyingRound({LieMode::kOffByOne})),
+              ElementsAre(::testing::AnyOf(1, -1)));
   EXPECT_THAT(FindErrors(RunLyingRound({LieMode::kZeroSum})), UnorderedElementsAre(1, -1));
   EXPECT_GT(FindErrors(RunLyingRound({LieMode::kRandomInRange})).size(), value_count_ / 2);
 
@@ -90,8 +92,9 @@ class DigestFaultTest : public FaultInjectorTest {
     const std::vector<PieceValues>& pieces = GetRecord().replies.at(0).pieces;
     const size_t length = share.size() / kRowCount;
     return pieces.size() == kRowCount && std::ranges::all_of(pieces, [&](const PieceValues& piece) {
-             return ReadPieceDigest(piece.bytes, piece.tiles, 0) ==
-                    ComputeShareDigest(PackIntegers(share.subspan(piece.row * length, length)));
+             return coding::ReadPieceDigest(piece.bytes, piece.tiles, 0) ==
+                    coding::ComputeShareDigest(
+                        coding::PackIntegers(share.subspan(piece.row * length, length)));
            });
   }
 };
@@ -113,14 +116,14 @@ TEST_F(DigestFaultTest, WithholdingDeviceSendsCorrectDigestsOnly) {
 TEST_F(DigestFaultTest, WrongDigestComesWithCorrectShare) {
   RequestDigestsAndShare(LieMode::kWrongDigest);
   ASSERT_EQ(GetRecord().replies.size(), 2);
-  EXPECT_EQ(GetRecord().replies[0].payload->size(), kRowCount * sizeof(ShareDigest));
+  EXPECT_EQ(GetRecord().replies[0].payload->size(), kRowCount * sizeof(coding::ShareDigest));
   EXPECT_FALSE(HasDigestsOf(correct_));
-  EXPECT_EQ(GetRecord().replies[1].share, PackIntegers(correct_));
+  EXPECT_EQ(GetRecord().replies[1].share, coding::PackIntegers(correct_));
   EXPECT_EQ(device_.GetWrongShareCount(), 0);
 }
 
 TEST_F(FaultInjectorTest, ReplaySendsPreviousCorrectShare) {
-  EXPECT_THAT(RunLyingRound({LieMode::kReplayPrevious}), testing::Each(0));
+  EXPECT_THAT(RunLyingRound({LieMode::kReplayPrevious}), ::testing::Each(0));
   EXPECT_EQ(UnpackShare(RunRound(request_, MakeRandomBytes(input_.size(), 2)).value()), correct_);
 }
 
@@ -136,7 +139,8 @@ TEST_F(FaultInjectorTest, MalformedRepliesNeverParse) {
 }
 
 TEST_F(FaultInjectorTest, AlternativeCodewordDependsOnlyOnSeedAndRequest) {
-  const LieConfig lie{.mode = LieMode::kAlternativeCodeword, .colluders = MakeSlotMask(kSlot)};
+  const LieConfig lie{.mode = LieMode::kAlternativeCodeword,
+                      .colluders = coding::MakeSlotMask(kSlot)};
   const Buffer<int64_t> first = RunLyingRound(lie);
   EXPECT_EQ(FindErrors(first).size(), 1);
   RunRound(request_, MakeRandomBytes(input_.size(), 2));
@@ -150,11 +154,12 @@ TEST_F(FaultInjectorTest, ProbabilitySelectsFractionOfRounds) {
 }
 
 TEST_F(FaultInjectorTest, ScopesSelectRounds) {
-  const Bytes layer = MakeRandomBytes(KvLayout(kMicroModelConfig).GetLayerValueSize(), 1);
+  const Bytes layer =
+      MakeRandomBytes(model::KvLayout(model::kMicroModelConfig).GetLayerValueSize(), 1);
   proto::CoordinatorMessage store;
   store.mutable_store_block()->set_names(std::string(sizeof(Digest), 'a'));
   coordinators_[0]->SendMessage(kSlot, store,
-                                CacheCodec(code_, kMicroModelConfig)
+                                coding::CacheCodec(code_, model::kMicroModelConfig)
                                     .EncodeBlockShare(std::vector<ByteView>(2, layer), kSlot));
 
   std::vector<proto::RoundRequest> requests = {
@@ -192,7 +197,7 @@ TEST_F(FaultInjectorTest, StallsAreLogUniform) {
     const Duration duration = MeasureRound(
         {.throttle = {
              .stall_probability = 1, .stall_min_ms = 10, .stall_max_ms = 1000, .seed = seed}});
-    EXPECT_THAT(duration, testing::AllOf(testing::Ge(10ms), testing::Le(1001ms)));
+    EXPECT_THAT(duration, ::testing::AllOf(::testing::Ge(10ms), ::testing::Le(1001ms)));
     if (duration < 100ms) ++short_count;
   }
   EXPECT_NEAR(short_count, 100, 25);
@@ -211,7 +216,8 @@ TEST_F(FaultInjectorTest, LinkRateDelaysBothDirections) {
   // At 8 kbit/s a byte takes 1 ms. Each direction has one packet with 90 bytes of overhead.
   const Duration duration = MeasureRound({.throttle = {.link_mbit_per_s = 0.008}});
   const size_t payload_bytes =
-      EncodeInputRows(ViewElements<int8_t>(input_), kMicroModelConfig.hidden_size).size() +
+      coding::EncodeInputRows(ViewElements<int8_t>(input_), model::kMicroModelConfig.hidden_size)
+          .size() +
       GetRecord().replies[0].payload->size();
   constexpr size_t kHeaderBytes = 70;
   EXPECT_NEAR(duration / 1ms, payload_bytes + 2 * 90 + kHeaderBytes, 10);
@@ -244,4 +250,4 @@ TEST_F(FaultInjectorTest, CpuFractionStretchesComputeTime) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::testing

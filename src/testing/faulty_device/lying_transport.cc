@@ -9,7 +9,7 @@
 #include "protocol/frames.h"
 #include "testing/faulty_device/alternative_codeword.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 // A round can be requested again, so only the oldest entries are dropped.
@@ -18,7 +18,8 @@ constexpr size_t kMaxPreviousShareCount = 16;
 // The range of a share that is sent without computing the correct one; typical of 4-bit weights.
 constexpr int64_t kTypicalMagnitude = 1 << 14;
 
-bool IsInScope(LieScope scope, const ModelConfig& config, const proto::RoundRequest& request) {
+bool IsInScope(LieScope scope, const model::ModelConfig& config,
+               const proto::RoundRequest& request) {
   const bool is_rebuild = request.is_background() && request.has_cache() &&
                           request.cache().operation() == proto::CacheRound::FETCH;
   switch (scope) {
@@ -32,9 +33,9 @@ bool IsInScope(LieScope scope, const ModelConfig& config, const proto::RoundRequ
       return request.has_cache() && !is_rebuild;
     case LieScope::kOutputProjection:
       return request.has_weights() && (config.GetMatrixKind(request.weights().matrix_index()) ==
-                                           MatrixKind::kAttentionOutput ||
+                                           model::MatrixKind::kAttentionOutput ||
                                        config.GetMatrixKind(request.weights().matrix_index()) ==
-                                           MatrixKind::kLanguageModelHead);
+                                           model::MatrixKind::kLanguageModelHead);
     case LieScope::kRebuild:
       return is_rebuild;
   }
@@ -108,11 +109,11 @@ void LyingTransport::SendFrame(uint32_t peer_index, Frame frame) {
 }
 
 void LyingTransport::OnFrame(uint32_t peer_index, Frame frame) {
-  std::optional<ServiceSpec>& spec = connections_[peer_index].spec;
+  std::optional<device::ServiceSpec>& spec = connections_[peer_index].spec;
   proto::CoordinatorMessage message;
   if ((!spec || has_lie_config_) && message.ParseFromString(frame.header)) {
     if (message.has_hello()) {
-      const Result<ServiceSpec> parsed = ParseStationHello(message.hello(), slot_);
+      const Result<device::ServiceSpec> parsed = device::ParseStationHello(message.hello(), slot_);
       if (parsed.IsOk()) spec = *parsed;
     } else if (message.has_round() && spec) {
       PlanLie(peer_index, *message.mutable_round());
@@ -129,7 +130,7 @@ void LyingTransport::OnDisconnected(uint32_t peer_index) {
 
 void LyingTransport::PlanLie(uint32_t peer_index, proto::RoundRequest& request) {
   Connection& connection = connections_[peer_index];
-  const TileSelection tiles = GetRequestedTiles(request, slot_);
+  const coding::TileSelection tiles = device::GetRequestedTiles(request, slot_);
   const std::optional<ReplyFormat> format = ReplyFormat::Create(*connection.spec, request);
   if (tiles.GetTiles() == 0 || !format) return;
   if (request.first_input_row() == 0 && !connection.lies.contains(request.round_id())) {
@@ -153,7 +154,7 @@ void LyingTransport::PlanLie(uint32_t peer_index, proto::RoundRequest& request) 
   const bool needs_no_share = config_.respond_first && (lie.mode == LieMode::kRandomInRange ||
                                                         lie.mode == LieMode::kMalformedMessage);
   request.clear_digest_tiles();
-  request.mutable_share_tiles()->Resize(kMaxDeviceCount, 0);
+  request.mutable_share_tiles()->Resize(coding::kMaxDeviceCount, 0);
   request.set_share_tiles(static_cast<int>(slot_), needs_no_share ? 0 : tiles.GetTiles());
   if (!needs_no_share ||
       request.first_input_row() + request.input_row_count() < format->row_count) {
@@ -187,14 +188,16 @@ void LyingTransport::SendLie(uint32_t peer_index, uint64_t round_id, Lie& lie,
     if (lie.mode == LieMode::kMalformedMessage) bytes = MakeMalformedShare(random, bytes);
     // A piece starts with its digests.
     if (lie.mode == LieMode::kWrongDigest && piece.tiles.digests != 0) bytes[0] ^= 1;
-    AddReplyPiece(*message.mutable_reply(), piece.row, piece.tiles, bytes.size());
+    device::AddReplyPiece(*message.mutable_reply(), piece.row, piece.tiles, bytes.size());
     AppendBytes(payload, bytes);
   }
   if (message.reply().pieces().empty()) return;
-  TransportDecorator::SendFrame(peer_index, MakeFrame(message, ShareBytes(std::move(payload))));
+  TransportDecorator::SendFrame(peer_index,
+                                protocol::MakeFrame(message, MakeSharedBytes(std::move(payload))));
 }
 
-bool LyingTransport::AlterPieces(const Lie& lie, const Code& code, std::span<PieceValues> pieces) {
+bool LyingTransport::AlterPieces(const Lie& lie, const coding::Code& code,
+                                 std::span<PieceValues> pieces) {
   // Colluders have different tiles and frames, so each alters the same value of every tile.
   SplitMix64 random(lie.seed);
   const uint64_t colluded_row = random.DrawBelow(lie.format.row_count);
@@ -208,8 +211,8 @@ bool LyingTransport::AlterPieces(const Lie& lie, const Code& code, std::span<Pie
   Buffer<int64_t> values;
   bool is_altered = false;
   for (PieceValues& piece : pieces) {
-    ForEachSlot(piece.tiles.shares, [&](uint32_t tile) {
-      const RowRange rows = lie.format.layout.GetRange(tile);
+    coding::ForEachSlot(piece.tiles.shares, [&](uint32_t tile) {
+      const kernels::RowRange rows = lie.format.layout.GetRange(tile);
       const std::span cell = cells.emplace_back(&piece.values[rows.first_row], rows.row_count);
       if (piece.row == colluded_row && colluded_error != 0) {
         cell[colluded_index % cell.size()] += colluded_error;
@@ -273,4 +276,4 @@ void LyingTransport::AlterValues(const Lie& lie, size_t row_size, std::span<int6
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -12,7 +12,7 @@
 #include "testing/faulty_device/reply_format.h"
 #include "testing/faulty_device/transport_decorator.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // Alters the round replies of an honest device, before the inner transport authenticates them.
 class LyingTransport final : public TransportDecorator {
@@ -33,10 +33,10 @@ class LyingTransport final : public TransportDecorator {
     ReplyFormat format;
     uint64_t seed = 0;
     // By row: the tiles whose next share is sent as its digest.
-    std::vector<TileMask> digest_tiles;
+    std::vector<coding::TileMask> digest_tiles;
   };
   struct Connection {
-    std::optional<ServiceSpec> spec;
+    std::optional<device::ServiceSpec> spec;
     std::map<uint64_t, Lie> lies;  // By round id.
   };
 
@@ -48,7 +48,7 @@ class LyingTransport final : public TransportDecorator {
   void PlanLie(uint32_t peer_index, proto::RoundRequest& request);
   void SendLie(uint32_t peer_index, uint64_t round_id, Lie& lie, std::vector<PieceValues> pieces);
   // Returns whether any value has changed.
-  bool AlterPieces(const Lie& lie, const Code& code, std::span<PieceValues> pieces);
+  bool AlterPieces(const Lie& lie, const coding::Code& code, std::span<PieceValues> pieces);
   void AlterValues(const Lie& lie, size_t row_size, std::span<int64_t> values);
 
   const uint32_t slot_;
@@ -61,4 +61,4 @@ class LyingTransport final : public TransportDecorator {
   uint64_t wrong_share_count_ = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

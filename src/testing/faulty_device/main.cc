@@ -8,7 +8,7 @@
 #include "station/transports.h"
 #include "testing/faulty_device/fault_injector.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 Status ApplyFaultFile(const std::filesystem::path& path, FaultInjector& injector) {
@@ -20,9 +20,10 @@ Status ApplyFaultFile(const std::filesystem::path& path, FaultInjector& injector
 }
 
 Status RunFaultyDevice(const std::filesystem::path& config_file) {
-  CODEDLM_ASSIGN_OR_RETURN(const DeviceConfig config, LoadDeviceConfig(config_file));
-  AsioEventLoop loop;
-  CODEDLM_ASSIGN_OR_RETURN(const auto transport, ConnectToCoordinators(loop, config));
+  CODEDLM_ASSIGN_OR_RETURN(const station::DeviceConfig config,
+                           station::LoadDeviceConfig(config_file));
+  net::AsioEventLoop loop;
+  CODEDLM_ASSIGN_OR_RETURN(const auto transport, station::ConnectToCoordinators(loop, config));
   FaultInjector injector(loop, *transport, config.id);
   const std::filesystem::path fault_file = config.data_directory / "fault.json";
   loop.HandleSignal(SIGHUP, [&] {
@@ -30,7 +31,7 @@ Status RunFaultyDevice(const std::filesystem::path& config_file) {
     if (!status.IsOk()) spdlog::error("keeping the previous faults: {}", status.GetMessage());
   });
   CODEDLM_RETURN_IF_ERROR(ApplyFaultFile(fault_file, injector));
-  return RunDevice(config, loop, injector.GetTransport());
+  return device::RunDevice(config, loop, injector.GetTransport());
 }
 
 Result<int> RunCommandLine(int argument_count, char** arguments) {
@@ -45,10 +46,11 @@ Result<int> RunCommandLine(int argument_count, char** arguments) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::testing
 
 int main(int argument_count, char** arguments) {
   // Until the handler is installed. The file is read after that, so no change is missed.
   std::signal(SIGHUP, SIG_IGN);
-  return codedlm::RunProgram([=] { return codedlm::RunCommandLine(argument_count, arguments); });
+  return codedlm::RunProgram(
+      [=] { return codedlm::testing::RunCommandLine(argument_count, arguments); });
 }

@@ -6,7 +6,7 @@
 
 #include "device/device_round.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 // TCP over Ethernet with an MTU of 1,500 bytes.
@@ -26,7 +26,7 @@ size_t GetFrameBytes(const Frame& frame) {
 }
 
 bool StartsRoundForSlot(const proto::RoundRequest& request, uint32_t slot) {
-  return request.first_input_row() == 0 && GetRequestedTiles(request, slot).GetTiles() != 0;
+  return request.first_input_row() == 0 && device::GetRequestedTiles(request, slot).GetTiles() != 0;
 }
 
 Duration ConvertMilliseconds(double milliseconds) {
@@ -173,4 +173,4 @@ Duration ThrottledTransport::DrawRetransmissionDelay(size_t packet_count) {
   return delay;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

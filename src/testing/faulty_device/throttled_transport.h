@@ -8,7 +8,7 @@
 #include "testing/faulty_device/fault_config.h"
 #include "testing/faulty_device/transport_decorator.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // Makes a device slow by delaying its frames; it never blocks the loop. Frames of one connection
 // stay in order, and a frame that is not delayed passes at once.
@@ -66,4 +66,4 @@ class ThrottledTransport final : public TransportDecorator {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -4,7 +4,7 @@
 
 #include "base/transport.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // Forwards every call to an inner transport, and every event of that transport to the handler.
 class TransportDecorator : public Transport, protected TransportHandler {
@@ -36,4 +36,4 @@ class TransportDecorator : public Transport, protected TransportHandler {
   TransportHandler* handler_ = nullptr;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 using namespace std::chrono_literals;
@@ -15,7 +15,7 @@ constexpr Duration kRecoveryTime = 1500ms;
 
 class FaultGenerator {
  public:
-  FaultGenerator(const Code& code, ScenarioRandom& random)
+  FaultGenerator(const coding::Code& code, ScenarioRandom& random)
       : code_(code),
         random_(random),
         device_nodes_(NodeMask{code.GetAllSlots()} << kSimulatedCoordinatorCount) {}
@@ -64,13 +64,13 @@ class FaultGenerator {
     return {.start_time = random_.DrawTime(kActivePeriod / 2),
             .kind = FaultKind::kLie,
             .targets = liars,
-            .config = {
-                .lie = {.mode = static_cast<LieMode>(random_.DrawInteger(1, last_mode)),
-                        .scope = DrawScope(),
-                        .probability = random_.DrawChoice({1.0, 1.0, 0.1, 0.005}),
-                        .seed = random_.DrawBits(),
-                        .respond_first = random_.DrawBoolean(0.5),
-                        .colluders = static_cast<SlotMask>(liars >> kSimulatedCoordinatorCount)}}};
+            .config = {.lie = {.mode = static_cast<LieMode>(random_.DrawInteger(1, last_mode)),
+                               .scope = DrawScope(),
+                               .probability = random_.DrawChoice({1.0, 1.0, 0.1, 0.005}),
+                               .seed = random_.DrawBits(),
+                               .respond_first = random_.DrawBoolean(0.5),
+                               .colluders = static_cast<coding::SlotMask>(
+                                   liars >> kSimulatedCoordinatorCount)}}};
   }
 
   // Returns a fault that makes `targets` slow or absent.
@@ -111,7 +111,7 @@ class FaultGenerator {
   }
 
   void AddDeviceFaultsWithinBudget() {
-    const uint32_t liar_count = random_.DrawInteger(0, code_.GetMaxLiarCount());
+    const uint32_t liar_count = random_.DrawInteger(0, code_.GetMaxFaultyCount());
     const NodeMask liars = random_.DrawSubset(device_nodes_, liar_count);
     if (liar_count > 0 && random_.DrawBoolean(0.5)) {
       faults_.push_back(DrawLie(liars));
@@ -120,7 +120,7 @@ class FaultGenerator {
         faults_.push_back(DrawLie(rest & -rest));
     }
     const uint32_t spare_count =
-        code_.GetDeviceCount() - code_.GetDataShardCount() - 2 * code_.GetMaxLiarCount();
+        code_.GetDeviceCount() - code_.GetDataShardCount() - 2 * code_.GetMaxFaultyCount();
     NodeMask candidates = device_nodes_;
     for (uint32_t remaining = spare_count; remaining > 0; --remaining) {
       const NodeMask subset = random_.DrawSubset(candidates, std::popcount(candidates) / remaining);
@@ -148,7 +148,7 @@ class FaultGenerator {
 
   // Returns the colluders. Every honest device is slower than they are.
   NodeMask AddCollusion(LieScope scope, uint32_t max_count) {
-    const uint32_t min_count = code_.GetMaxLiarCount() + 1;
+    const uint32_t min_count = code_.GetMaxFaultyCount() + 1;
     const uint32_t count =
         random_.DrawBoolean(0.5) ? min_count : random_.DrawInteger(min_count, max_count);
     const NodeMask colluders = random_.DrawSubset(device_nodes_, count);
@@ -190,7 +190,7 @@ class FaultGenerator {
     faults_.push_back(fault);
   }
 
-  const Code& code_;
+  const coding::Code& code_;
   ScenarioRandom& random_;
   const NodeMask device_nodes_;
   std::vector<Fault> faults_;
@@ -198,7 +198,8 @@ class FaultGenerator {
 
 }  // namespace
 
-std::vector<Fault> GenerateFaults(Profile profile, const Code& code, ScenarioRandom& random) {
+std::vector<Fault> GenerateFaults(Profile profile, const coding::Code& code,
+                                  ScenarioRandom& random) {
   return FaultGenerator(code, random).GenerateFaults(profile);
 }
 
@@ -213,4 +214,4 @@ void AddBitFlips(const std::vector<PlannedRequest>& requests, ScenarioRandom& ra
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

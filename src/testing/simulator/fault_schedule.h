@@ -5,15 +5,16 @@
 #include "testing/simulator/scenario.h"
 #include "testing/simulator/scenario_random.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // Requests are submitted, and faults start, within this time.
 inline constexpr Duration kActivePeriod = std::chrono::seconds(3);
 
-std::vector<Fault> GenerateFaults(Profile profile, const Code& code, ScenarioRandom& random);
+std::vector<Fault> GenerateFaults(Profile profile, const coding::Code& code,
+                                  ScenarioRandom& random);
 
 // Appends bit flips at times when `requests` are likely to run.
 void AddBitFlips(const std::vector<PlannedRequest>& requests, ScenarioRandom& random,
                  std::vector<Fault>& faults);
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

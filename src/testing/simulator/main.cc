@@ -6,7 +6,7 @@
 
 #include "testing/simulator/simulator.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 void PrintCounts(const EventCounts& counts) {
@@ -56,8 +56,8 @@ int RunCommandLine(int argument_count, char** arguments) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::testing
 
 int main(int argument_count, char** arguments) {
-  return codedlm::RunCommandLine(argument_count, arguments);
+  return codedlm::testing::RunCommandLine(argument_count, arguments);
 }

@@ -6,11 +6,12 @@
 
 #include "model/reference_generator.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
-std::vector<ExpectedRequest> ComputeExpectedRequests(const Scenario& scenario, const Model& model) {
+std::vector<ExpectedRequest> ComputeExpectedRequests(const Scenario& scenario,
+                                                     const model::Model& model) {
   ThreadPool pool(1);
-  ReferenceGenerator reference = *ReferenceGenerator::Create(model, pool);
+  model::ReferenceGenerator reference = *model::ReferenceGenerator::Create(model, pool);
   std::vector<ExpectedRequest> requests;
   for (const PlannedRequest& plan : scenario.requests) {
     ExpectedRequest request{.spec = {.user = "user",
@@ -29,7 +30,7 @@ std::vector<ExpectedRequest> ComputeExpectedRequests(const Scenario& scenario, c
                                          plan.stop_token_ids.begin(), plan.stop_token_ids.end());
     if (stop != request.answer.end()) {
       request.answer.erase(stop + 1, request.answer.end());
-      request.final_state = RequestState::kStopped;
+      request.final_state = coordinator::RequestState::kStopped;
     }
     requests.push_back(std::move(request));
   }
@@ -37,7 +38,7 @@ std::vector<ExpectedRequest> ComputeExpectedRequests(const Scenario& scenario, c
 }
 
 PromiseChecker::PromiseChecker(const Scheduler& scheduler, TimePoint start_time,
-                               const Scenario& scenario, const Model& model,
+                               const Scenario& scenario, const model::Model& model,
                                std::vector<ExpectedRequest> expected)
     : scheduler_(scheduler), start_time_(start_time), profile_(scenario.profile), model_(model) {
   for (ExpectedRequest& request : expected) AddRequest(std::move(request));
@@ -56,7 +57,7 @@ void PromiseChecker::ReportViolation(std::string_view promise, std::string_view 
   spdlog::critical(violation_);
 }
 
-void PromiseChecker::CheckAcknowledgement(size_t index, const RequestRecord& record) {
+void PromiseChecker::CheckAcknowledgement(size_t index, const coordinator::RequestRecord& record) {
   std::string& id = requests_[index].id;
   if (!id.empty() && id != record.id) {
     ReportViolation("P3", fmt::format("one idempotency key gave request {} two ids", index));
@@ -85,12 +86,12 @@ void PromiseChecker::CheckStreamedTokens(size_t index, size_t offset,
   }
 }
 
-void PromiseChecker::CheckRecord(size_t index, const RequestRecord& record) {
+void PromiseChecker::CheckRecord(size_t index, const coordinator::RequestRecord& record) {
   CheckStreamedTokens(index, 0, record.answer);
   if (record.IsFinished()) CheckOutcome(index, record);
 }
 
-void PromiseChecker::CheckOutcome(size_t index, const RequestRecord& record) {
+void PromiseChecker::CheckOutcome(size_t index, const coordinator::RequestRecord& record) {
   RequestHistory& request = requests_[index];
   if (record.answer.size() < request.exposed_tokens.size()) {
     ReportViolation("P2", fmt::format("request {} ended with {} tokens after {} were exposed",
@@ -101,11 +102,11 @@ void PromiseChecker::CheckOutcome(size_t index, const RequestRecord& record) {
   }
   request.outcome = record.state;
 
-  if (record.state == RequestState::kCancelled) {
+  if (record.state == coordinator::RequestState::kCancelled) {
     if (!request.may_be_cancelled) {
       ReportViolation("P3", fmt::format("request {} was cancelled, but not by its client", index));
     }
-  } else if (record.state == RequestState::kRefused) {
+  } else if (record.state == coordinator::RequestState::kRefused) {
     const bool is_within_budget =
         IsWithinBudget(profile_) || (healed_request_count_ && index >= *healed_request_count_);
     if (is_within_budget || record.outcome_reason.empty()) {
@@ -121,7 +122,8 @@ void PromiseChecker::CheckOutcome(size_t index, const RequestRecord& record) {
   }
 }
 
-void PromiseChecker::CheckRead(size_t index, size_t exposed_count, const RequestRecord& record) {
+void PromiseChecker::CheckRead(size_t index, size_t exposed_count,
+                               const coordinator::RequestRecord& record) {
   if (record.answer.size() < exposed_count) {
     ReportViolation("P2", fmt::format("a read of request {} has {} tokens after {} were exposed",
                                       index, record.answer.size(), exposed_count));
@@ -135,10 +137,10 @@ void PromiseChecker::CheckError(size_t index, const Status& status) {
   }
 }
 
-void PromiseChecker::RecordJob(uint32_t coordinator_id, const GenerationJob& job) {
+void PromiseChecker::RecordJob(uint32_t coordinator_id, const coordinator::InferenceJob& job) {
   // A job may start before its request is acknowledged, so its id is not known yet.
   const auto request = std::find_if(requests_.begin(), requests_.end(), [&](const auto& candidate) {
-    const RequestSpec& spec = candidate.expected.spec;
+    const coordinator::RequestSpec& spec = candidate.expected.spec;
     return spec.parameters == job.parameters && spec.prompt.size() == job.prompt_token_count;
   });
   CODEDLM_CHECK(request != requests_.end());
@@ -146,7 +148,8 @@ void PromiseChecker::RecordJob(uint32_t coordinator_id, const GenerationJob& job
   jobs_[{coordinator_id, job.request_id}] = {static_cast<size_t>(request - requests_.begin())};
 }
 
-void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id, const GeneratedToken& token) {
+void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id,
+                                         const coordinator::GeneratedToken& token) {
   JobHistory& job = jobs_.at({coordinator_id, token.request_id});
   const std::vector<TokenId>& answer = requests_[job.request_index].expected.answer;
   if (token.answer_index >= answer.size() || token.token != answer[token.answer_index]) {
@@ -161,25 +164,26 @@ void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id, const Generate
   }
 }
 
-void PromiseChecker::CheckEngineStatus(uint32_t coordinator_id, const GeneratorStatus& status) {
+void PromiseChecker::CheckEngineStatus(uint32_t coordinator_id,
+                                       const coordinator::GeneratorStatus& status) {
   if (profile_ == Profile::kDeviceFaults && status.counters.recomputed_tokens > 0) {
     ReportViolation("P6", fmt::format("coordinator {} recomputed {} tokens within the fault budget",
                                       coordinator_id, status.counters.recomputed_tokens));
   }
 }
 
-void PromiseChecker::CheckEvidence(const Evidence& evidence, bool has_device_lied) {
-  const std::string summary = SummarizeEvidence(evidence);
+void PromiseChecker::CheckEvidence(const coding::Evidence& evidence, bool has_device_lied) {
+  const std::string summary = coding::SummarizeEvidence(evidence);
   if (!has_device_lied) ReportViolation("P5", "an honest device is accused: " + summary);
-  const Status verdict = VerifyEvidence(evidence, model_).GetStatus();
+  const Status verdict = coding::VerifyEvidence(evidence, model_).GetStatus();
   if (!verdict.IsOk()) ReportViolation("P5", verdict.AddContext(summary).GetMessage());
   accused_devices_.emplace(evidence.accused_slot, evidence.accused_generation);
 }
 
-void PromiseChecker::CheckExclusions(const StationStatus& status,
+void PromiseChecker::CheckExclusions(const coordinator::StationStatus& status,
                                      const DeviceSet& required_devices) {
   DeviceSet listed_devices;
-  for (const ExclusionRecord& exclusion : status.exclusions) {
+  for (const coordinator::ExclusionRecord& exclusion : status.exclusions) {
     listed_devices.emplace(exclusion.accusation.slot, exclusion.accusation.generation);
   }
   for (uint32_t slot = 0; slot < status.slots.size(); ++slot) {
@@ -197,4 +201,4 @@ void PromiseChecker::CheckExclusions(const StationStatus& status,
   }
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -11,20 +11,21 @@
 #include <vector>
 
 #include "coding/evidence.h"
-#include "coordinator/log/records.h"
-#include "testing/simulation/scheduler.h"
+#include "coordinator/control/state/records.h"
+#include "testing/fakes/scheduler.h"
 #include "testing/simulator/scenario.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // A request as submitted, and what the single-machine reference answers.
 struct ExpectedRequest {
-  RequestSpec spec;
+  coordinator::RequestSpec spec;
   std::vector<TokenId> answer;
-  RequestState final_state = RequestState::kLengthReached;
+  coordinator::RequestState final_state = coordinator::RequestState::kLengthReached;
 };
 
-std::vector<ExpectedRequest> ComputeExpectedRequests(const Scenario& scenario, const Model& model);
+std::vector<ExpectedRequest> ComputeExpectedRequests(const Scenario& scenario,
+                                                     const model::Model& model);
 
 // Compares what clients and engines are observed to do with the promises. It keeps the first
 // violation, because later ones usually follow from it. Requests are named by their index.
@@ -38,7 +39,7 @@ class PromiseChecker {
 
   // Messages give times from `start_time`.
   PromiseChecker(const Scheduler& scheduler, TimePoint start_time, const Scenario& scenario,
-                 const Model& model, std::vector<ExpectedRequest> expected);
+                 const model::Model& model, std::vector<ExpectedRequest> expected);
 
   const ExpectedRequest& GetExpectedRequest(size_t index) const {
     return requests_[index].expected;
@@ -52,25 +53,28 @@ class PromiseChecker {
   const std::string& GetViolation() const { return violation_; }
 
   // What clients see.
-  void CheckAcknowledgement(size_t index, const RequestRecord& record);
+  void CheckAcknowledgement(size_t index, const coordinator::RequestRecord& record);
   void RecordCancellation(size_t index) { requests_[index].may_be_cancelled = true; }
   void CheckStreamedTokens(size_t index, size_t offset, std::span<const TokenId> tokens);
-  void CheckRecord(size_t index, const RequestRecord& record);
+  void CheckRecord(size_t index, const coordinator::RequestRecord& record);
   // `exposed_count` is GetExposedTokenCount from before the read began.
-  void CheckRead(size_t index, size_t exposed_count, const RequestRecord& record);
+  void CheckRead(size_t index, size_t exposed_count, const coordinator::RequestRecord& record);
   void CheckError(size_t index, const Status& status);
   size_t GetExposedTokenCount(size_t index) const { return requests_[index].exposed_tokens.size(); }
-  std::optional<RequestState> GetOutcome(size_t index) const { return requests_[index].outcome; }
+  std::optional<coordinator::RequestState> GetOutcome(size_t index) const {
+    return requests_[index].outcome;
+  }
   // Allows refusals only of requests that exist now.
   void RecordHealing() { healed_request_count_ = requests_.size(); }
 
   // What engines do.
-  void RecordJob(uint32_t coordinator_id, const GenerationJob& job);
-  void CheckGeneratedToken(uint32_t coordinator_id, const GeneratedToken& token);
-  void CheckEngineStatus(uint32_t coordinator_id, const GeneratorStatus& status);
-  void CheckEvidence(const Evidence& evidence, bool has_device_lied);
+  void RecordJob(uint32_t coordinator_id, const coordinator::InferenceJob& job);
+  void CheckGeneratedToken(uint32_t coordinator_id, const coordinator::GeneratedToken& token);
+  void CheckEngineStatus(uint32_t coordinator_id, const coordinator::GeneratorStatus& status);
+  void CheckEvidence(const coding::Evidence& evidence, bool has_device_lied);
   // Each exclusion must have evidence, and `required_devices` must be among them.
-  void CheckExclusions(const StationStatus& status, const DeviceSet& required_devices = {});
+  void CheckExclusions(const coordinator::StationStatus& status,
+                       const DeviceSet& required_devices = {});
   // Those that any replica has shown.
   const DeviceSet& GetExcludedDevices() const { return excluded_devices_; }
   uint64_t GetResumedJobCount() const { return resumed_job_count_; }
@@ -81,19 +85,19 @@ class PromiseChecker {
     std::string id;  // Once acknowledged.
     bool may_be_cancelled = false;
     std::vector<TokenId> exposed_tokens;
-    std::optional<RequestState> outcome;
+    std::optional<coordinator::RequestState> outcome;
   };
   struct JobHistory {
     size_t request_index = 0;
     std::optional<TimePoint> token_time;
   };
 
-  void CheckOutcome(size_t index, const RequestRecord& record);
+  void CheckOutcome(size_t index, const coordinator::RequestRecord& record);
 
   const Scheduler& scheduler_;
   const TimePoint start_time_;
   const Profile profile_;
-  const Model& model_;
+  const model::Model& model_;
   std::vector<RequestHistory> requests_;
   std::optional<size_t> healed_request_count_;
   std::map<std::pair<uint32_t, std::string>, JobHistory> jobs_;  // By coordinator and request id.
@@ -103,4 +107,4 @@ class PromiseChecker {
   std::string violation_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -4,20 +4,20 @@
 
 #include "model/generated_model.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
-using testing::StartsWith;
+using ::testing::StartsWith;
 
 // One request whose correct answer is 1, 2, 3, of which a client has seen 1, 2.
-class PromiseCheckerTest : public testing::Test {
+class PromiseCheckerTest : public ::testing::Test {
  protected:
   PromiseCheckerTest() {
     checker_.CheckAcknowledgement(0, {.id = "id", .answer = {1, 2}});
     checker_.RecordJob(0, {.request_id = "id", .parameters = {.max_token_count = 3}});
   }
 
-  const GeneratedModel model_;
+  const model::GeneratedModel model_;
   Scheduler scheduler_{1};
   PromiseChecker checker_{scheduler_,
                           scheduler_.GetTime(),
@@ -27,7 +27,8 @@ class PromiseCheckerTest : public testing::Test {
 };
 
 TEST_F(PromiseCheckerTest, AcceptsCorrectAnswer) {
-  checker_.CheckRead(0, 2, {.state = RequestState::kLengthReached, .answer = {1, 2, 3}});
+  checker_.CheckRead(0, 2,
+                     {.state = coordinator::RequestState::kLengthReached, .answer = {1, 2, 3}});
   EXPECT_EQ(checker_.GetViolation(), "");
 }
 
@@ -47,7 +48,7 @@ TEST_F(PromiseCheckerTest, ReportsRetractedToken) {
 }
 
 TEST_F(PromiseCheckerTest, ReportsTruncatedAnswer) {
-  checker_.CheckRecord(0, {.state = RequestState::kLengthReached, .answer = {1, 2}});
+  checker_.CheckRecord(0, {.state = coordinator::RequestState::kLengthReached, .answer = {1, 2}});
   EXPECT_THAT(checker_.GetViolation(), StartsWith("P3"));
 }
 
@@ -69,4 +70,4 @@ TEST_F(PromiseCheckerTest, ReportsTokenGap) {
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::testing

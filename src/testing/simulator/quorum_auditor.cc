@@ -6,12 +6,12 @@
 #include "coding/packed_integers.h"
 #include "coding/weight_shard.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
-void QuorumAuditor::SetSlotRecords(const std::vector<SlotRecord>& records) {
+void QuorumAuditor::SetSlotRecords(const std::vector<coordinator::SlotRecord>& records) {
   excluded_slots_ = 0;
   for (uint32_t slot = 0; slot < records.size(); ++slot) {
-    if (records[slot].is_excluded) excluded_slots_ |= MakeSlotMask(slot);
+    if (records[slot].is_excluded) excluded_slots_ |= coding::MakeSlotMask(slot);
   }
   for (auto& [lane, stage] : stages_) {
     for (HeadRow& row : stage.rows) UpdateQuorum(row);
@@ -30,12 +30,13 @@ bool QuorumAuditor::ConsumeVerifiedRows(size_t token_count) {
 
 void QuorumAuditor::UpdateQuorum(HeadRow& row) const {
   // Written out, so that a defect in Code::GetQuorumSize cannot hide itself.
-  const uint32_t max_liar_count = spec_.code.GetMaxLiarCount();
-  const uint32_t quorum_size = spec_.code.GetDataShardCount() + max_liar_count -
-                               std::min(max_liar_count, CountSlots(excluded_slots_));
+  const uint32_t max_faulty_count = spec_.code.GetMaxFaultyCount();
+  const uint32_t quorum_size = spec_.code.GetDataShardCount() + max_faulty_count -
+                               std::min(max_faulty_count, coding::CountSlots(excluded_slots_));
   for (const auto& [round_id, tiles] : row.correct_slots) {
-    row.has_had_quorum |= std::ranges::all_of(
-        tiles, [&](SlotMask slots) { return CountSlots(slots & ~excluded_slots_) >= quorum_size; });
+    row.has_had_quorum |= std::ranges::all_of(tiles, [&](coding::SlotMask slots) {
+      return coding::CountSlots(slots & ~excluded_slots_) >= quorum_size;
+    });
   }
 }
 
@@ -63,7 +64,7 @@ void QuorumAuditor::RecordRequest(const proto::RoundRequest& request, ByteView i
           .first->second;
   const size_t column_count = spec_.config.hidden_size;
   std::vector<int8_t> values(request.input_row_count() * column_count);
-  CODEDLM_CHECK(DecodeInputRows(input, column_count, values));
+  CODEDLM_CHECK(coding::DecodeInputRows(input, column_count, values));
   for (uint32_t i = 0; i < request.input_row_count(); ++i) {
     HeadRow& row = stage.rows.at(request.first_input_row() + i);
     row.input.assign(&values[i * column_count], &values[i * column_count] + column_count);
@@ -76,16 +77,17 @@ void QuorumAuditor::RecordPiece(HeadStage& stage, uint64_t round_id, uint32_t sl
   HeadRow& row = stage.rows[piece.row];
   const auto tiles = row.correct_slots.find(round_id);
   if (tiles == row.correct_slots.end()) return;
-  const WeightShardView shard = *WeightShardView::Parse(head_shards_[slot]);
-  ForEachSlot(piece.tiles.GetTiles(), [&](uint32_t tile) {
-    const RowRange rows = stage.format.layout.GetRange(tile);
-    const Bytes expected = ComputeWeightShare(shard, row.input, rows);
+  const coding::WeightShardView shard = *coding::WeightShardView::Parse(head_shards_[slot]);
+  coding::ForEachSlot(piece.tiles.GetTiles(), [&](uint32_t tile) {
+    const kernels::RowRange rows = stage.format.layout.GetRange(tile);
+    const Bytes expected = coding::ComputeWeightShare(shard, row.input, rows);
     const bool is_correct =
-        HasSlot(piece.tiles.shares, tile)
-            ? PackIntegers(std::span(piece.values).subspan(rows.first_row, rows.row_count)) ==
-                  expected
-            : ReadPieceDigest(piece.bytes, piece.tiles, tile) == ComputeShareDigest(expected);
-    if (is_correct) tiles->second[tile] |= MakeSlotMask(slot);
+        coding::HasSlot(piece.tiles.shares, tile)
+            ? coding::PackIntegers(
+                  std::span(piece.values).subspan(rows.first_row, rows.row_count)) == expected
+            : coding::ReadPieceDigest(piece.bytes, piece.tiles, tile) ==
+                  coding::ComputeShareDigest(expected);
+    if (is_correct) tiles->second[tile] |= coding::MakeSlotMask(slot);
   });
   UpdateQuorum(row);
 }
@@ -104,4 +106,4 @@ void QuorumAuditor::OnFrame(uint32_t slot, Frame frame) {
   TransportDecorator::OnFrame(slot, std::move(frame));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

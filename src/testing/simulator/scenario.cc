@@ -7,7 +7,7 @@
 #include "model/generated_model.h"
 #include "testing/simulator/fault_schedule.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 using namespace std::chrono_literals;
@@ -38,18 +38,18 @@ constexpr uint32_t kMaxPrefixLength = 200;
 constexpr uint32_t kMaxQuestionLength = 70;
 constexpr uint32_t kMaxAnswerLength = 70;
 static_assert(kMaxPrefixLength + 2 * (kMaxQuestionLength + kMaxAnswerLength) <=
-              kMicroModelConfig.context_length);
+              model::kMicroModelConfig.context_length);
 
-Code DrawCode(ScenarioRandom& random) {
-  const auto [device_count, data_shard_count, max_liar_count] =
+coding::Code DrawCode(ScenarioRandom& random) {
+  const auto [device_count, data_shard_count, max_faulty_count] =
       random.DrawChoice<std::array<uint32_t, 3>>(
           {{14, 8, 2}, {14, 8, 2}, {9, 3, 2}, {7, 3, 1}, {6, 3, 1}, {5, 2, 1}, {4, 1, 1}});
-  return *Code::Create(device_count, data_shard_count, max_liar_count);
+  return *coding::Code::Create(device_count, data_shard_count, max_faulty_count);
 }
 
 void AppendRandomTokens(ScenarioRandom& random, uint32_t count, std::vector<TokenId>& tokens) {
   for (; count > 0; --count) {
-    tokens.push_back(random.DrawInteger(0, kMicroModelConfig.vocabulary_size - 1));
+    tokens.push_back(random.DrawInteger(0, model::kMicroModelConfig.vocabulary_size - 1));
   }
 }
 
@@ -142,7 +142,7 @@ Scenario GenerateScenario(uint64_t seed) {
                             .min_digest_value_count = random.DrawChoice({0U, 2048U}),
                             .min_tile_weight_count = random.DrawChoice({0U, 1U << 20}),
                             .min_input_frame_bytes = random.DrawChoice({0U, 1U << 20})},
-                 .max_pass_row_count = random.DrawChoice({16U, 50U, kMaxRoundRows})},
+                 .max_pass_row_count = random.DrawChoice({16U, 50U, protocol::kMaxRoundInputRows})},
       .max_task_delay = random.DrawChoice<Duration>({0us, 100us, 500us}),
       .network = {.delay = {100us, random.DrawChoice<Duration>({1ms, 2ms, 3ms})}}};
   if (scenario.profile == Profile::kRepairCollusion) scenario.resident_block_count = 0;
@@ -171,7 +171,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       "  resident blocks {}, device blocks {}, jobs per owner {}, lanes {}, group rows {}, "
       "pass rows {}, delay up to {} ms, loss {}\n",
       scenario.seed, GetProfileName(scenario.profile), scenario.code.GetDeviceCount(),
-      scenario.code.GetDataShardCount(), scenario.code.GetMaxLiarCount(), scenario.weight_bits,
+      scenario.code.GetDataShardCount(), scenario.code.GetMaxFaultyCount(), scenario.weight_bits,
       scenario.resident_block_count ? std::to_string(*scenario.resident_block_count) : "unlimited",
       scenario.device_block_count, scenario.max_jobs_per_owner,
       scenario.tuning.lanes.max_lane_count, scenario.tuning.lanes.group_row_count,
@@ -189,4 +189,4 @@ std::string DescribeScenario(const Scenario& scenario) {
   return text;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -8,13 +8,13 @@
 
 #include "coding/code.h"
 #include "coordinator/engine/engine.h"
+#include "testing/fakes/simulated_network.h"
+#include "testing/fakes/simulated_store.h"
 #include "testing/faulty_device/fault_config.h"
-#include "testing/simulation/simulated_network.h"
-#include "testing/simulation/simulated_store.h"
 
 // Everything that one seed decides before the simulation starts.
 
-namespace codedlm {
+namespace codedlm::testing {
 
 inline constexpr uint32_t kSimulatedCoordinatorCount = 3;
 inline constexpr Duration kSimulatedRefusalTimeout = std::chrono::seconds(12);
@@ -88,18 +88,18 @@ struct PlannedRequest {
   std::vector<TokenId> prompt;
   uint32_t max_token_count = 0;
   std::vector<TokenId> stop_token_ids;
-  SamplingParameters sampling;
+  model::SamplingParameters sampling;
 };
 
 struct Scenario {
   uint64_t seed = 0;
   Profile profile = Profile::kDeviceFaults;
-  Code code;
+  coding::Code code;
   uint32_t weight_bits = 4;
   std::optional<uint32_t> resident_block_count;  // Unlimited if empty.
   uint32_t device_block_count = 0;               // What a device's memory holds.
   uint32_t max_jobs_per_owner = 0;
-  EngineTuning tuning;
+  coordinator::EngineTuning tuning;
   Duration max_task_delay{};
   NetworkOptions network;
   SimulatedStoreOptions store;
@@ -117,4 +117,4 @@ std::string_view GetProfileName(Profile profile);
 // Returns several lines, for reading a failure.
 std::string DescribeScenario(const Scenario& scenario);
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -8,7 +8,7 @@
 #include "base/event_loop.h"
 #include "base/random.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // The distributions that scenarios are drawn from. Ranges are inclusive.
 class ScenarioRandom : public SplitMix64 {
@@ -41,4 +41,4 @@ class ScenarioRandom : public SplitMix64 {
   }
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

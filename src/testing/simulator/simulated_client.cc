@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 using namespace std::chrono_literals;
@@ -44,7 +44,7 @@ void SimulatedClient::ScheduleAttempt(Duration delay) {
 
 void SimulatedClient::SubmitRequest(uint32_t coordinator_id) {
   const auto on_done = [this, coordinator_id,
-                        attempt = attempt_number_](Result<SharedRequest> result) {
+                        attempt = attempt_number_](Result<coordinator::SharedRequest> result) {
     if (result.IsOk()) {
       HandleAcknowledgement(coordinator_id, **result);
       return;
@@ -58,7 +58,8 @@ void SimulatedClient::SubmitRequest(uint32_t coordinator_id) {
   });
 }
 
-void SimulatedClient::HandleAcknowledgement(uint32_t coordinator_id, const RequestRecord& record) {
+void SimulatedClient::HandleAcknowledgement(uint32_t coordinator_id,
+                                            const coordinator::RequestRecord& record) {
   checker_.CheckAcknowledgement(index_, record);
   if (!request_id_.empty()) return;
   request_id_ = record.id;
@@ -78,7 +79,7 @@ void SimulatedClient::OpenStream(uint32_t coordinator_id) {
   const auto subscribe = [this, attempt = attempt_number_](Api& api, size_t read_count) {
     if (attempt != attempt_number_) return;
     api.subscriptions[this] = api.log.SubscribeToRequest(
-        request_id_, [this, attempt, read_count](const RequestUpdate& update) mutable {
+        request_id_, [this, attempt, read_count](const coordinator::RequestUpdate& update) mutable {
           if (update.status.IsOk()) {
             checker_.CheckRead(index_, read_count, *update.request);
             read_count = update.request->answer.size();
@@ -89,7 +90,7 @@ void SimulatedClient::OpenStream(uint32_t coordinator_id) {
   station_.GetCoordinator(coordinator_id).PostCall([this, subscribe](Api& api) {
     api.log.GetRequest(
         request_id_, [this, &api, subscribe, exposed_count = checker_.GetExposedTokenCount(index_)](
-                         Result<SharedRequest> result) {
+                         Result<coordinator::SharedRequest> result) {
           if (!result.IsOk()) return checker_.CheckError(index_, result.GetStatus());
           checker_.CheckRead(index_, exposed_count, **result);
           subscribe(api, (*result)->answer.size());
@@ -104,7 +105,7 @@ void SimulatedClient::CloseStream() {
   });
 }
 
-void SimulatedClient::HandleUpdate(const RequestUpdate& update) {
+void SimulatedClient::HandleUpdate(const coordinator::RequestUpdate& update) {
   if (!update.status.IsOk()) {
     checker_.CheckError(index_, update.status);
     ScheduleAttempt(kRetryDelay);
@@ -134,7 +135,7 @@ void SimulatedClient::CancelRequest() {
   const auto id =
       static_cast<uint32_t>(scheduler_.GetRandom().DrawBelow(kSimulatedCoordinatorCount));
   station_.GetCoordinator(id).PostCall([this](Api& api) {
-    api.log.CancelRequest(request_id_, [this](Result<SharedRequest> result) {
+    api.log.CancelRequest(request_id_, [this](Result<coordinator::SharedRequest> result) {
       if (!result.IsOk()) return checker_.CheckError(index_, result.GetStatus());
       checker_.CheckRecord(index_, **result);
       if (!(*result)->IsFinished()) {
@@ -145,4 +146,4 @@ void SimulatedClient::CancelRequest() {
   });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -7,7 +7,7 @@
 #include "testing/simulator/promise_checker.h"
 #include "testing/simulator/simulated_station.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // Submits one request with an idempotency key and streams its answer, moving to another coordinator
 // after an error or a timeout. It shows the checker everything that it receives, including late
@@ -31,10 +31,10 @@ class SimulatedClient {
   // Starts another attempt after `delay`, unless this is called again first.
   void ScheduleAttempt(Duration delay);
   void SubmitRequest(uint32_t coordinator_id);
-  void HandleAcknowledgement(uint32_t coordinator_id, const RequestRecord& record);
+  void HandleAcknowledgement(uint32_t coordinator_id, const coordinator::RequestRecord& record);
   void OpenStream(uint32_t coordinator_id);
   void CloseStream();
-  void HandleUpdate(const RequestUpdate& update);
+  void HandleUpdate(const coordinator::RequestUpdate& update);
   void CancelRequest();
 
   Scheduler& scheduler_;
@@ -51,4 +51,4 @@ class SimulatedClient {
   bool is_finished_ = false;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

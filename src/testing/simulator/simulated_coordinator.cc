@@ -2,16 +2,17 @@
 
 #include <utility>
 
-#include "coordinator/node/generator_bridge.h"
+#include "coordinator_node/generator_bridge.h"
 #include "testing/bit_flips/coordinator_memory.h"
 #include "testing/device_fixtures/simulated_device.h"
-#include "testing/simulation/simulated_task_runner.h"
+#include "testing/fakes/simulated_task_runner.h"
 #include "testing/simulator/quorum_auditor.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // Passes on the calls and events between the request log and the engine.
-class SimulatedCoordinator::Process final : private Generator, private GeneratorListener {
+class SimulatedCoordinator::Process final : private coordinator::Generator,
+                                            private coordinator::GeneratorListener {
  public:
   explicit Process(SimulatedCoordinator& machine)
       : machine_(machine),
@@ -26,8 +27,8 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
                {{}, environment_.max_task_delay}),
         engine_(MakeEngineOptions(), machine.engine_loop_, auditor_, *cache_transport_, tasks_),
         generator_bridge_(machine.engine_loop_, *this),
-        log_(RequestLog::Create(MakeLogOptions(), machine.control_loop_, *store_,
-                                *control_transport_, generator_bridge_)),
+        log_(coordinator::RequestLog::Create(MakeLogOptions(), machine.control_loop_, *store_,
+                                             *control_transport_, generator_bridge_)),
         api_{*log_} {
     engine_.SetListener(*this);
   }
@@ -49,27 +50,27 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
     return environment_.network.CreateTransport(loop, {group, peer_group, {machine_.id_}});
   }
 
-  EngineOptions MakeEngineOptions() const {
-    EngineOptions options = environment_.engine_options;
+  coordinator::EngineOptions MakeEngineOptions() const {
+    coordinator::EngineOptions options = environment_.engine_options;
     options.coordinator_id = machine_.id_;
     options.damage = damage_;
     return options;
   }
 
-  RequestLogOptions MakeLogOptions() const {
+  coordinator::RequestLogOptions MakeLogOptions() const {
     return {.coordinator_id = machine_.id_,
             .coordinator_count = kSimulatedCoordinatorCount,
-            .slot_count = environment_.engine_options.code.GetDeviceCount(),
+            .device_count = environment_.engine_options.code.GetDeviceCount(),
             .model_digest = environment_.engine_options.model.GetDigest(),
             .random_seed =
                 Hasher().AddInteger(environment_.scheduler.GetRandom().DrawBits()).FinishDigest(),
-            .capacity = GetCacheCapacity(environment_.engine_options.memory_plan),
+            .capacity = coordinator::GetCacheCapacity(environment_.engine_options.memory_plan),
             .damage = damage_,
             .max_jobs_per_owner = environment_.max_jobs_per_owner,
             .refusal_timeout = kSimulatedRefusalTimeout};
   }
 
-  void StartJob(GenerationJob job) override {
+  void StartJob(coordinator::InferenceJob job) override {
     environment_.checker.RecordJob(machine_.id_, job);
     engine_.StartJob(std::move(job));
   }
@@ -77,13 +78,13 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override {
     engine_.SetStandby(std::move(request_id), coordinator_id);
   }
-  void SetSlotRecords(std::vector<SlotRecord> records) override {
+  void SetSlotRecords(std::vector<coordinator::SlotRecord> records) override {
     auditor_.SetSlotRecords(records);
     engine_.SetSlotRecords(std::move(records));
   }
 
-  void OnTokens(std::vector<GeneratedToken> tokens) override {
-    for (const GeneratedToken& token : tokens) {
+  void OnTokens(std::vector<coordinator::GeneratedToken> tokens) override {
+    for (const coordinator::GeneratedToken& token : tokens) {
       environment_.checker.CheckGeneratedToken(machine_.id_, token);
     }
     if (!auditor_.ConsumeVerifiedRows(tokens.size())) {
@@ -93,12 +94,12 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
     }
     machine_.PostCall([tokens](Api& api) { api.log.OnTokens(tokens); });
   }
-  void OnStatus(GeneratorStatus status) override {
+  void OnStatus(coordinator::GeneratorStatus status) override {
     environment_.checker.CheckEngineStatus(machine_.id_, status);
     machine_.engine_status_ = status;
     machine_.PostCall([status](Api& api) { api.log.OnStatus(status); });
   }
-  void OnAccusation(Accusation accusation) override {
+  void OnAccusation(coordinator::Accusation accusation) override {
     machine_.PostCall([accusation](Api& api) { api.log.OnAccusation(accusation); });
   }
   void OnReplacementConnected(uint32_t slot, uint32_t generation) override {
@@ -111,13 +112,13 @@ class SimulatedCoordinator::Process final : private Generator, private Generator
   std::unique_ptr<Transport> device_transport_;
   std::unique_ptr<Transport> cache_transport_;
   std::unique_ptr<Transport> control_transport_;
-  std::unique_ptr<KeyValueStore> store_;
+  std::unique_ptr<store::KeyValueStore> store_;
   QuorumAuditor auditor_;
   ThreadPool pool_{1};
   SimulatedTaskRunner tasks_;
-  Engine engine_;
-  GeneratorBridge generator_bridge_;
-  std::unique_ptr<RequestLog> log_;
+  coordinator::Engine engine_;
+  coordinator_node::GeneratorBridge generator_bridge_;
+  std::unique_ptr<coordinator::RequestLog> log_;
   Api api_;
 };
 
@@ -160,4 +161,4 @@ void SimulatedCoordinator::PostCall(std::function<void(Api&)> call) {
   control_loop_.PostTask([this, call = std::move(call)] { call(process_->GetApi()); });
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -6,12 +6,12 @@
 #include <memory>
 #include <vector>
 
+#include "coordinator/control/log/request_log.h"
 #include "coordinator/engine/engine.h"
-#include "coordinator/log/request_log.h"
-#include "testing/simulation/simulated_store.h"
+#include "testing/fakes/simulated_store.h"
 #include "testing/simulator/promise_checker.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // What the coordinators of one simulation share.
 struct CoordinatorEnvironment {
@@ -19,7 +19,7 @@ struct CoordinatorEnvironment {
   SimulatedNetwork& network;
   SimulatedStore& store;
   PromiseChecker& checker;
-  EngineOptions engine_options;  // Except the coordinator id.
+  coordinator::EngineOptions engine_options;  // Except the coordinator id.
   uint32_t max_jobs_per_owner = 0;
   Duration max_task_delay{};
   std::vector<Bytes> head_shards;  // See QuorumAuditor.
@@ -31,8 +31,8 @@ class SimulatedCoordinator {
  public:
   // What an HTTP server would hold: it ends with the process.
   struct Api {
-    RequestLog& log;
-    std::map<const void*, Subscription> subscriptions;  // By client; never iterated.
+    coordinator::RequestLog& log;
+    std::map<const void*, coordinator::Subscription> subscriptions;  // By client; never iterated.
   };
 
   SimulatedCoordinator(const CoordinatorEnvironment& environment, uint32_t id);
@@ -50,7 +50,7 @@ class SimulatedCoordinator {
   void PostCall(std::function<void(Api&)> call);
 
   // The engine's last report.
-  const GeneratorStatus& GetEngineStatus() const { return engine_status_; }
+  const coordinator::GeneratorStatus& GetEngineStatus() const { return engine_status_; }
 
  private:
   class Process;
@@ -59,8 +59,8 @@ class SimulatedCoordinator {
   const uint32_t id_;
   SimulatedLoop engine_loop_;
   SimulatedLoop control_loop_;
-  GeneratorStatus engine_status_;
+  coordinator::GeneratorStatus engine_status_;
   std::unique_ptr<Process> process_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

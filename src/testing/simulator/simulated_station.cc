@@ -7,7 +7,7 @@
 #include "model/model_text.h"
 #include "protocol/device_memory.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 bool HasNode(NodeMask nodes, NodeId node) { return (nodes >> node & 1) != 0; }
@@ -29,23 +29,24 @@ bool DoesFaultBlockLink(const Fault& fault, NodeId source, NodeId destination) {
   }
 }
 
-MemoryPlan MakeScenarioMemoryPlan(const Scenario& scenario, const ModelConfig& config) {
-  MemoryLimits limits{.coordinator_count = kSimulatedCoordinatorCount,
-                      .coordinator_bytes = 1'000'000'000,
-                      .device_bytes = 1'000'000'000};
-  const MemoryPlan sizes = *MakeMemoryPlan(config, scenario.code, limits);
-  limits.device_bytes = kDeviceOverheadBytes + sizes.shard_bytes +
+coordinator::MemoryPlan MakeScenarioMemoryPlan(const Scenario& scenario,
+                                               const model::ModelConfig& config) {
+  coordinator::MemoryLimits limits{.coordinator_count = kSimulatedCoordinatorCount,
+                                   .coordinator_bytes = 1'000'000'000,
+                                   .device_bytes = 1'000'000'000};
+  const coordinator::MemoryPlan sizes = *coordinator::MakeMemoryPlan(config, scenario.code, limits);
+  limits.device_bytes = protocol::kDeviceOverheadBytes + sizes.shard_bytes +
                         scenario.device_block_count * sizes.block_share_bytes;
   if (scenario.resident_block_count) {
     limits.resident_cache_bytes = *scenario.resident_block_count * sizes.block_value_bytes;
   }
-  return *MakeMemoryPlan(config, scenario.code, limits);
+  return *coordinator::MakeMemoryPlan(config, scenario.code, limits);
 }
 
 }  // namespace
 
 SimulatedStation::SimulatedStation(Scheduler& scheduler, const Scenario& scenario,
-                                   const Model& model, PromiseChecker& checker)
+                                   const model::Model& model, PromiseChecker& checker)
     : scheduler_(scheduler),
       network_(scheduler, scenario.network),
       store_(scheduler, network_, scenario.store),
@@ -53,21 +54,22 @@ SimulatedStation::SimulatedStation(Scheduler& scheduler, const Scenario& scenari
   for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) {
     coordinators_.emplace_back(environment_, id);
   }
-  const MemoryPlan& plan = environment_.engine_options.memory_plan;
+  const coordinator::MemoryPlan& plan = environment_.engine_options.memory_plan;
   for (uint32_t slot = 0; slot < scenario.code.GetDeviceCount(); ++slot) {
     devices_.emplace_back(
         scheduler, network_, GetDeviceNode(slot),
-        ShareService::Options{.slot = slot,
-                              .coordinator_count = kSimulatedCoordinatorCount,
-                              .memory_bytes = plan.shard_bytes + plan.device_cache_bytes});
+        device::ShareService::Options{.slot = slot,
+                                      .coordinator_count = kSimulatedCoordinatorCount,
+                                      .memory_bytes = plan.shard_bytes + plan.device_cache_bytes});
   }
 }
 
 CoordinatorEnvironment SimulatedStation::MakeEnvironment(const Scenario& scenario,
-                                                         const Model& model,
+                                                         const model::Model& model,
                                                          PromiseChecker& checker) {
-  const StationSecret secret = Hasher().AddInteger(scenario.seed).FinishDigest();
-  const auto write_evidence = [this, &checker](const Evidence& evidence) -> Result<std::string> {
+  const coding::StationSecret secret = Hasher().AddInteger(scenario.seed).FinishDigest();
+  const auto write_evidence = [this,
+                               &checker](const coding::Evidence& evidence) -> Result<std::string> {
     const SimulatedDevice& device = devices_[evidence.accused_slot];
     checker.CheckEvidence(evidence, evidence.accused_generation == device.GetGeneration()
                                         ? device.GetWrongShareCount() > 0
@@ -81,11 +83,11 @@ CoordinatorEnvironment SimulatedStation::MakeEnvironment(const Scenario& scenari
       .store = store_,
       .checker = checker,
       .engine_options = {.model = model,
-                         .codec = *LoadTextCodec(model),
+                         .codec = *model::LoadTextCodec(model),
                          .code = scenario.code,
-                         .weight_keys = *WeightKeys::Derive(scenario.code, model, secret),
-                         .load_weight_keys =
-                             std::bind_front(WeightKeys::Derive, scenario.code, model, secret),
+                         .weight_keys = *coding::WeightKeys::Derive(scenario.code, model, secret),
+                         .load_weight_keys = std::bind_front(coding::WeightKeys::Derive,
+                                                             scenario.code, model, secret),
                          .secret = secret,
                          .memory_plan = MakeScenarioMemoryPlan(scenario, model.GetConfig()),
                          .write_evidence = write_evidence,
@@ -93,24 +95,24 @@ CoordinatorEnvironment SimulatedStation::MakeEnvironment(const Scenario& scenari
       .max_jobs_per_owner = scenario.max_jobs_per_owner,
       .max_task_delay = scenario.max_task_delay};
   for (uint32_t slot = 0; slot < scenario.code.GetDeviceCount(); ++slot) {
-    environment.head_shards.push_back(
-        *EncodeWeightShard(scenario.code, model, model.GetConfig().GetMatrixCount() - 1, slot));
+    environment.head_shards.push_back(*coding::EncodeWeightShard(
+        scenario.code, model, model.GetConfig().GetMatrixCount() - 1, slot));
   }
   return environment;
 }
 
 bool SimulatedStation::AreAllDevicesReady() const {
   return std::all_of(coordinators_.begin(), coordinators_.end(), [](const auto& coordinator) {
-    const std::vector<DeviceReport>& reports = coordinator.GetEngineStatus().devices;
+    const std::vector<coordinator::DeviceReport>& reports = coordinator.GetEngineStatus().devices;
     return !reports.empty() && std::all_of(reports.begin(), reports.end(), [](const auto& report) {
-      return report.state == DeviceState::kReady;
+      return report.state == coordinator::DeviceState::kReady;
     });
   });
 }
 
 bool SimulatedStation::AreAllEnginesIdle() const {
   return std::all_of(coordinators_.begin(), coordinators_.end(), [](const auto& coordinator) {
-    const GeneratorStatus& status = coordinator.GetEngineStatus();
+    const coordinator::GeneratorStatus& status = coordinator.GetEngineStatus();
     return status.running_job_count + status.waiting_job_count + status.session_block_count == 0;
   });
 }
@@ -136,7 +138,7 @@ void SimulatedStation::HealFaults() {
   ApplyActiveFaults();
 }
 
-void SimulatedStation::ReplaceExcludedBoards(const std::vector<SlotRecord>& records) {
+void SimulatedStation::ReplaceExcludedBoards(const std::vector<coordinator::SlotRecord>& records) {
   for (uint32_t slot = 0; slot < records.size(); ++slot) {
     if (records[slot].is_excluded && records[slot].generation == devices_[slot].GetGeneration()) {
       ReplaceBoard(slot);
@@ -225,4 +227,4 @@ bool SimulatedStation::IsNodeDown(NodeId node) const {
                                FaultKind::kDamageDisk, FaultKind::kReplaceBoard});
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

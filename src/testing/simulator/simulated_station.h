@@ -11,12 +11,12 @@
 #include "testing/simulator/scenario.h"
 #include "testing/simulator/simulated_coordinator.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // The machines of one scenario, and the faults that act on them. Faults may overlap.
 class SimulatedStation {
  public:
-  SimulatedStation(Scheduler& scheduler, const Scenario& scenario, const Model& model,
+  SimulatedStation(Scheduler& scheduler, const Scenario& scenario, const model::Model& model,
                    PromiseChecker& checker);
 
   SimulatedCoordinator& GetCoordinator(uint32_t id) { return coordinators_[id]; }
@@ -31,10 +31,10 @@ class SimulatedStation {
   // Ends all faults, and ignores later ones.
   void HealFaults();
   // Does what an operator does about an exclusion.
-  void ReplaceExcludedBoards(const std::vector<SlotRecord>& records);
+  void ReplaceExcludedBoards(const std::vector<coordinator::SlotRecord>& records);
 
  private:
-  CoordinatorEnvironment MakeEnvironment(const Scenario& scenario, const Model& model,
+  CoordinatorEnvironment MakeEnvironment(const Scenario& scenario, const model::Model& model,
                                          PromiseChecker& checker);
   void ReplaceBoard(uint32_t slot);
   void ApplyOneTimeEffect(const Fault& fault, NodeId node);
@@ -58,4 +58,4 @@ class SimulatedStation {
   bool is_healed_ = false;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

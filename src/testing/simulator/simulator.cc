@@ -10,7 +10,7 @@
 #include "testing/simulator/fault_schedule.h"
 #include "testing/simulator/simulated_client.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 using namespace std::chrono_literals;
@@ -25,8 +25,8 @@ constexpr Duration kRefusalMargin = 30s;
 constexpr uint32_t kAmpleBlockCount = 1000;
 constexpr Duration kPollPeriod = 100ms;
 
-ModelConfig MakeModelConfig(uint32_t weight_bits) {
-  ModelConfig config = kMicroModelConfig;
+model::ModelConfig MakeModelConfig(uint32_t weight_bits) {
+  model::ModelConfig config = model::kMicroModelConfig;
   config.weight_bits = weight_bits;
   config.vocabulary_size = 150;  // Enough for the LM head's shards to have two halves at k = 8.
   return config;
@@ -55,7 +55,7 @@ class VirtualTimeFlag final : public spdlog::custom_flag_formatter {
 // in the scenario and in messages count from kWarmUpTime after the machines start.
 class Simulation {
  public:
-  Simulation(const Scenario& scenario, const Model& model)
+  Simulation(const Scenario& scenario, const model::Model& model)
       : scenario_(scenario),
         scheduler_(SplitMix64::ComputeOutput(~scenario.seed, 0)),
         start_time_(scheduler_.GetTime() + kWarmUpTime),
@@ -103,7 +103,7 @@ class Simulation {
                                  checker_.GetExposedTokenCount(client.GetRequestIndex()));
     }
     for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) {
-      const GeneratorStatus& status = station_.GetCoordinator(id).GetEngineStatus();
+      const coordinator::GeneratorStatus& status = station_.GetCoordinator(id).GetEngineStatus();
       description +=
           fmt::format("; c{} runs {} and queues {} jobs '{}'", id, status.running_job_count,
                       status.waiting_job_count, status.pause_reason);
@@ -115,7 +115,7 @@ class Simulation {
   void InspectReplicas() {
     inspected_id_ = (inspected_id_ + 1) % kSimulatedCoordinatorCount;
     station_.GetCoordinator(inspected_id_).PostCall([this](SimulatedCoordinator::Api& api) {
-      const StationStatus status = api.log.GetStationStatus();
+      const coordinator::StationStatus status = api.log.GetStationStatus();
       checker_.CheckExclusions(status);
       if (is_healed_) station_.ReplaceExcludedBoards(status.slots);
     });
@@ -206,7 +206,7 @@ class Simulation {
         std::min(request.spec.parameters.max_token_count, kMaxTokenCount);
     if (request.answer.size() > kMaxTokenCount) {
       request.answer.resize(kMaxTokenCount);
-      request.final_state = RequestState::kLengthReached;
+      request.final_state = coordinator::RequestState::kLengthReached;
     }
     return request;
   }
@@ -244,10 +244,10 @@ class Simulation {
     });
   }
 
-  void ReadRequest(RequestLog& log, const SimulatedClient& client,
+  void ReadRequest(coordinator::RequestLog& log, const SimulatedClient& client,
                    const std::shared_ptr<size_t>& pending_count) {
     const size_t index = client.GetRequestIndex();
-    log.GetRequest(client.GetRequestId(), [=, this](Result<SharedRequest> result) {
+    log.GetRequest(client.GetRequestId(), [=, this](Result<coordinator::SharedRequest> result) {
       --*pending_count;
       if (!result.IsOk() || !(*result)->IsFinished()) {
         checker_.ReportViolation("P3",
@@ -261,7 +261,8 @@ class Simulation {
   EventCounts CountEngineEvents() {
     EventCounts counts;
     for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) {
-      const GeneratorCounters& counters = station_.GetCoordinator(id).GetEngineStatus().counters;
+      const coordinator::GeneratorCounters& counters =
+          station_.GetCoordinator(id).GetEngineStatus().counters;
       counts["weight rounds"] += counters.weight_rounds;
       counts["cache rounds"] += counters.cache_rounds;
       counts["wrong shares"] += counters.wrong_shares;
@@ -280,10 +281,11 @@ class Simulation {
   EventCounts CountEvents() const {
     EventCounts counts = engine_counts_;
     for (const SimulatedClient& client : clients_) {
-      const std::optional<RequestState> outcome = checker_.GetOutcome(client.GetRequestIndex());
-      ++counts[outcome == RequestState::kRefused     ? "refused requests"
-               : outcome == RequestState::kCancelled ? "cancelled requests"
-                                                     : "completed requests"];
+      const std::optional<coordinator::RequestState> outcome =
+          checker_.GetOutcome(client.GetRequestIndex());
+      ++counts[outcome == coordinator::RequestState::kRefused     ? "refused requests"
+               : outcome == coordinator::RequestState::kCancelled ? "cancelled requests"
+                                                                  : "completed requests"];
       counts["paused requests"] += client.HasSeenPause() ? 1 : 0;
       counts["checked tokens"] += checker_.GetExposedTokenCount(client.GetRequestIndex());
     }
@@ -330,4 +332,4 @@ SeedRangeResult Simulator::RunSeeds(const std::vector<uint64_t>& seeds, size_t t
   return total;
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

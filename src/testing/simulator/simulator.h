@@ -9,7 +9,7 @@
 #include "model/generated_model.h"
 #include "testing/simulator/scenario.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 // How often notable things happened, by name. Tests use them to show that scenarios reach the paths
 // that they are meant to reach.
@@ -37,8 +37,8 @@ class Simulator {
   SeedRangeResult RunSeeds(const std::vector<uint64_t>& seeds, size_t thread_count) const;
 
  private:
-  GeneratedModel four_bit_model_;
-  GeneratedModel eight_bit_model_;
+  model::GeneratedModel four_bit_model_;
+  model::GeneratedModel eight_bit_model_;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -7,7 +7,7 @@
 #include <set>
 #include <thread>
 
-namespace codedlm {
+namespace codedlm::testing {
 namespace {
 
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
@@ -16,7 +16,7 @@ constexpr uint64_t kSeedsPerProfile = 15;
 constexpr uint64_t kSeedsPerProfile = 170;
 #endif
 
-class SimulatorTest : public testing::Test {
+class SimulatorTest : public ::testing::Test {
  protected:
   SimulatorTest() { spdlog::set_level(spdlog::level::off); }
 
@@ -97,10 +97,10 @@ TEST_F(SimulatorTest, ViolationReplaysExactly) {
                       .targets = NodeMask{scenario.code.GetAllSlots()} << GetDeviceNode(0)}};
   const SimulationResult first = simulator_.RunScenario(scenario);
   const SimulationResult second = simulator_.RunScenario(scenario);
-  EXPECT_THAT(first.violation, testing::HasSubstr("refused within the fault budget"));
+  EXPECT_THAT(first.violation, ::testing::HasSubstr("refused within the fault budget"));
   EXPECT_EQ(first.violation, second.violation);
   EXPECT_EQ(first.trace_hash, second.trace_hash);
 }
 
 }  // namespace
-}  // namespace codedlm
+}  // namespace codedlm::testing

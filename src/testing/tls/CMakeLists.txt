@@ -1,1 +1,2 @@
-codedlm_add_module(tls DEPENDS codedlm_local codedlm_simulation)
+codedlm_add_module(tls
+  DEPENDS codedlm_fakes codedlm_launcher codedlm_multicast codedlm_net codedlm_station)

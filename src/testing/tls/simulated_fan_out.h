@@ -6,41 +6,42 @@
 
 #include "net/multicast/multicast_receiver.h"
 #include "net/multicast/multicast_sender.h"
-#include "testing/simulation/recording_handler.h"
-#include "testing/simulation/simulated_network.h"
+#include "testing/fakes/recording_handler.h"
+#include "testing/fakes/simulated_network.h"
 #include "testing/tls/test_network.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 inline constexpr uint32_t kReceiverCount = 4;
 inline constexpr uint32_t kAllReceivers = (1 << kReceiverCount) - 1;
 
-inline constexpr UdpAddress kSimulatedGroup{0xefff0101, 7401};
+inline constexpr net::UdpAddress kSimulatedGroup{0xefff0101, 7401};
 
 // Delivers each datagram to each receiver separately, through `filter`. A receiver's address is its
 // index.
 struct SimulatedGroup {
-  static constexpr uint32_t kSenderIndex = kMaxRecipientCount;
+  static constexpr uint32_t kSenderIndex = net::kMaxRecipientCount;
 
-  struct Socket : SenderSocket, ReceiverSocket, DatagramWriter {
+  struct Socket : net::SenderSocket, net::ReceiverSocket, net::DatagramWriter {
     Socket(SimulatedGroup& owner, uint32_t source) : group(owner), index(source) {}
     bool SelectInterface() override { return true; }
     std::optional<uint32_t> FindPeerAddress(uint32_t peer) const override { return peer; }
     uint16_t GetPort() const override { return 40'000; }
     void DeliverPendingDatagrams() override {}
-    DatagramWriter& GetWriter() override { return *this; }
+    net::DatagramWriter& GetWriter() override { return *this; }
     size_t GetQueuedBytes() const override { return 0; }
-    void SendDatagrams(SharedBytes datagrams, std::vector<UdpAddress> destinations) override {
+    void SendDatagrams(SharedBytes datagrams, std::vector<net::UdpAddress> destinations) override {
       if (index == group.silent_relay) return;
       if (!group.relay_delays.contains(index)) return RouteDatagrams(datagrams, destinations);
       group.scheduler.ScheduleEvent(group.relay_delays[index], guard.WrapCallback([=, this] {
         RouteDatagrams(datagrams, destinations);
       }));
     }
-    void RouteDatagrams(const SharedBytes& datagrams, const std::vector<UdpAddress>& destinations) {
-      for (size_t offset = 0; offset < datagrams->size(); offset += kMaxDatagramBytes) {
-        const size_t size = std::min(kMaxDatagramBytes, datagrams->size() - offset);
-        for (const UdpAddress& destination : destinations) {
+    void RouteDatagrams(const SharedBytes& datagrams,
+                        const std::vector<net::UdpAddress>& destinations) {
+      for (size_t offset = 0; offset < datagrams->size(); offset += net::kMaxDatagramBytes) {
+        const size_t size = std::min(net::kMaxDatagramBytes, datagrams->size() - offset);
+        for (const net::UdpAddress& destination : destinations) {
           group.RouteDatagram(destination.address, ByteView(*datagrams).subspan(offset, size));
         }
       }
@@ -72,7 +73,7 @@ struct SimulatedGroup {
   DurationRange delay{std::chrono::microseconds(100), std::chrono::microseconds(100)};
   // May alter the datagram. Returns whether it arrives.
   std::function<bool(uint32_t, Bytes&)> filter = [](uint32_t, Bytes&) { return true; };
-  std::map<uint32_t, ReceiverSocket::Callback> members;
+  std::map<uint32_t, net::ReceiverSocket::Callback> members;
 };
 
 struct SimulatedReceiver : RecordingHandler {
@@ -80,19 +81,19 @@ struct SimulatedReceiver : RecordingHandler {
       : loop(group.scheduler, index + 1) {
     auto owned = network.CreateTransport(loop, {"devices", "coordinator", {index, 0}});
     connections = owned.get();
-    transport.emplace(
-        loop, std::move(owned),
-        [&group, index](uint32_t, std::optional<UdpAddress>, ReceiverSocket::Callback callback) {
-          auto socket = std::make_unique<SimulatedGroup::Socket>(group, index);
-          group.members[index] = socket->guard.WrapCallback(std::move(callback));
-          return std::unique_ptr<ReceiverSocket>(std::move(socket));
-        });
+    transport.emplace(loop, std::move(owned),
+                      [&group, index](uint32_t, std::optional<net::UdpAddress>,
+                                      net::ReceiverSocket::Callback callback) {
+                        auto socket = std::make_unique<SimulatedGroup::Socket>(group, index);
+                        group.members[index] = socket->guard.WrapCallback(std::move(callback));
+                        return std::unique_ptr<net::ReceiverSocket>(std::move(socket));
+                      });
     transport->SetHandler(*this);
   }
 
   SimulatedLoop loop;
   Transport* connections;  // Bypasses the receiver, as a tampered device can.
-  std::optional<MulticastReceiver> transport;
+  std::optional<net::MulticastReceiver> transport;
   std::vector<Frame> expected_frames;
 };
 
@@ -138,7 +139,7 @@ struct SimulatedFanOut {
   SimulatedGroup group{scheduler};
   SimulatedLoop loop{scheduler, 0};
   RecordingHandler sender_events;
-  MulticastSender sender{
+  net::MulticastSender sender{
       loop,
       network.CreateTransport(loop, {"coordinator", "devices", {}}),
       std::make_unique<SimulatedGroup::Socket>(group, SimulatedGroup::kSenderIndex),
@@ -147,4 +148,4 @@ struct SimulatedFanOut {
   uint64_t frame_count = 0;
 };
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

@@ -3,47 +3,53 @@
 #include "base/random.h"
 #include "station/config_parser.h"
 
-namespace codedlm {
+namespace codedlm::testing {
 
 TestNetwork::TestNetwork() {
   const std::filesystem::path& path = directory_.GetPath();
+  CODEDLM_CHECK(station::WriteCertificate(*coordinator_authority_.certificate,
+                                          path / station::kCoordinatorCaFileName)
+                    .IsOk());
   CODEDLM_CHECK(
-      WriteCertificate(*coordinator_authority_.certificate, path / kCoordinatorCaFileName).IsOk());
-  CODEDLM_CHECK(WriteCertificate(*device_authority_.certificate, path / kDeviceCaFileName).IsOk());
+      station::WriteCertificate(*device_authority_.certificate, path / station::kDeviceCaFileName)
+          .IsOk());
 }
 
-TlsCredentials TestNetwork::IssueCredentials(NodeRole role, const PeerIdentity& identity) {
+net::TlsCredentials TestNetwork::IssueCredentials(net::NodeRole role,
+                                                  const PeerIdentity& identity) {
   const std::filesystem::path& path = directory_.GetPath();
   ++issued_count_;
-  TlsCredentials credentials{path / fmt::format("certificate-{}.pem", issued_count_),
-                             path / fmt::format("key-{}.pem", issued_count_),
-                             path / kCoordinatorCaFileName, path / kDeviceCaFileName};
-  const CertifiedKey issued =
-      IssueCertificate(role == NodeRole::kDevice ? device_authority_ : coordinator_authority_, role,
-                       identity, "127.0.0.1");
+  net::TlsCredentials credentials{path / fmt::format("certificate-{}.pem", issued_count_),
+                                  path / fmt::format("key-{}.pem", issued_count_),
+                                  path / station::kCoordinatorCaFileName,
+                                  path / station::kDeviceCaFileName};
+  const station::CertifiedKey issued = station::IssueCertificate(
+      role == net::NodeRole::kDevice ? device_authority_ : coordinator_authority_, role, identity,
+      "127.0.0.1");
   CODEDLM_CHECK(
-      WriteCertifiedKey(issued, credentials.certificate_file, credentials.key_file).IsOk());
+      station::WriteCertifiedKey(issued, credentials.certificate_file, credentials.key_file)
+          .IsOk());
   return credentials;
 }
 
-Endpoint TestNetwork::ReserveEndpoint() { return {"127.0.0.1", *ports_.ReserveFreePort()}; }
+net::Endpoint TestNetwork::ReserveEndpoint() { return {"127.0.0.1", *ports_.ReserveFreePort()}; }
 
-TlsTransportOptions TestNetwork::MakeCoordinatorOptions() {
+net::TlsTransportOptions TestNetwork::MakeCoordinatorOptions() {
   return {.channel_name = "devices",
-          .credentials = IssueCredentials(NodeRole::kCoordinator, {}),
-          .peer_role = NodeRole::kDevice,
+          .credentials = IssueCredentials(net::NodeRole::kCoordinator, {}),
+          .peer_role = net::NodeRole::kDevice,
           .peer_count = kDeviceCount,
           .listen_endpoint = coordinator_endpoint_};
 }
 
-TlsTransportOptions TestNetwork::MakeDeviceOptions(const PeerIdentity& identity) {
+net::TlsTransportOptions TestNetwork::MakeDeviceOptions(const PeerIdentity& identity) {
   return {.channel_name = "devices",
-          .credentials = IssueCredentials(NodeRole::kDevice, identity),
+          .credentials = IssueCredentials(net::NodeRole::kDevice, identity),
           .peer_count = 1,
           .dial_endpoints = {{0, coordinator_endpoint_}}};
 }
 
-bool RunLoopUntil(AsioEventLoop& loop, const std::function<bool()>& condition) {
+bool RunLoopUntil(net::AsioEventLoop& loop, const std::function<bool()>& condition) {
   const TimePoint deadline = loop.GetTime() + std::chrono::minutes(1);
   while (!condition()) {
     if (loop.GetTime() > deadline) return false;
@@ -53,7 +59,7 @@ bool RunLoopUntil(AsioEventLoop& loop, const std::function<bool()>& condition) {
   return true;
 }
 
-void RunLoopFor(AsioEventLoop& loop, Duration duration) {
+void RunLoopFor(net::AsioEventLoop& loop, Duration duration) {
   const TimePoint end = loop.GetTime() + duration;
   CODEDLM_CHECK(RunLoopUntil(loop, [&] { return loop.GetTime() >= end; }));
 }
@@ -62,7 +68,7 @@ SharedBytes MakeRandomPayload(size_t size, uint64_t seed) {
   SplitMix64 generator(seed);
   Bytes payload(size);
   for (uint8_t& byte : payload) byte = static_cast<uint8_t>(generator.DrawBits());
-  return ShareBytes(std::move(payload));
+  return MakeSharedBytes(std::move(payload));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::testing

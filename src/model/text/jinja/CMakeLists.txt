@@ -1,1 +1,1 @@
-codedlm_add_module(jinja DEPENDS codedlm_base PkgConfig::utf8proc)
+codedlm_add_module(jinja DEPENDS PkgConfig::utf8proc)

@@ -5,7 +5,7 @@
 
 #include "model/text/jinja/serialization.h"
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 namespace {
 
 using Type = Value::Type;
@@ -263,4 +263,4 @@ bool ApplyTest(std::string_view name, const List& arguments) {
   throw TemplateError("unsupported use of the test '{}'", name);
 }
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

@@ -7,7 +7,7 @@
 // The operations of the template language. Each throws TemplateError for a name or an argument that
 // is not supported, so a template never renders differently from Jinja without an error.
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 
 // Does not handle "and" and "or", which evaluate lazily.
 Value ApplyOperator(std::string_view name, const Value& left, const Value& right);
@@ -22,4 +22,4 @@ Value CallMethod(std::string_view name, const List& arguments);
 Value ApplyFilter(std::string_view name, const List& arguments, const Mapping& keywords);
 bool ApplyTest(std::string_view name, const List& arguments);
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

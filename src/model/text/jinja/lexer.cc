@@ -6,7 +6,7 @@
 
 #include "model/text/jinja/value.h"
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 namespace {
 
 constexpr std::string_view kWhitespace = " \t\n\v\f";
@@ -145,4 +145,4 @@ std::vector<Token> SplitTemplate(std::string_view source) {
   return Lexer(text).ReadTokens();
 }
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 
 struct Token {
   enum class Kind {
@@ -24,4 +24,4 @@ struct Token {
 // The last token is kEnd. Throws TemplateError.
 std::vector<Token> SplitTemplate(std::string_view source);
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

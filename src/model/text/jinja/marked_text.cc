@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 
-namespace codedlm {
+namespace codedlm::model {
 namespace {
 
 struct Character {
@@ -91,4 +91,4 @@ std::optional<std::string> EncodeCodePoint(int32_t code_point) {
   return std::string(ViewText(bytes).substr(0, size));
 }
 
-}  // namespace codedlm
+}  // namespace codedlm::model

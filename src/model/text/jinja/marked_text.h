@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-namespace codedlm {
+namespace codedlm::model {
 
 // Valid UTF-8 text in which each byte is either markup, written by a model's author, or content,
 // written by a user. Every operation keeps each byte's mark.
@@ -46,4 +46,4 @@ class MarkedText {
 // Returns the UTF-8 form of `code_point`, or nullopt if it is not a Unicode scalar value.
 std::optional<std::string> EncodeCodePoint(int32_t code_point);
 
-}  // namespace codedlm
+}  // namespace codedlm::model

@@ -2,7 +2,7 @@
 
 #include "model/text/jinja/builtins.h"
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 namespace {
 
 using Type = Value::Type;
@@ -113,4 +113,4 @@ Value SliceSequence(const Value& sequence, const Value& start, const Value& stop
   return Value::MakeList(std::move(elements));
 }
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

@@ -7,7 +7,7 @@
 
 #include "model/text/jinja/lexer.h"
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 namespace {
 
 using Kind = SyntaxNode::Kind;
@@ -348,4 +348,4 @@ SyntaxNode ParseTemplate(std::string_view source) {
   return Parser(SplitTemplate(source)).ParseRoot();
 }
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

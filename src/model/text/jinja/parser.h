@@ -6,7 +6,7 @@
 
 #include "model/text/jinja/value.h"
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 
 // A node of the syntax tree. Each kind's comment lists its children.
 struct SyntaxNode {
@@ -44,4 +44,4 @@ struct SyntaxNode {
 // Returns the template's kBlock. Throws TemplateError for invalid or unsupported syntax.
 SyntaxNode ParseTemplate(std::string_view source);
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

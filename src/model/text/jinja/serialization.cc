@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 namespace {
 
 using Type = Value::Type;
@@ -107,4 +107,4 @@ MarkedText SerializeAsPython(const Value& value) {
   return Serializer(/*is_json=*/false, std::nullopt).SerializeValue(value);
 }
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

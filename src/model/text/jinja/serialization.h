@@ -6,7 +6,7 @@
 
 // Both functions mark all their output as content, because it holds users' strings.
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 
 // As Python's json.dumps with ensure_ascii=False, which is the tojson filter of `transformers`.
 MarkedText SerializeAsJson(const Value& value, std::optional<int64_t> indent = std::nullopt);
@@ -14,4 +14,4 @@ MarkedText SerializeAsJson(const Value& value, std::optional<int64_t> indent = s
 // As Python's repr, except that all characters above U+007F count as printable.
 MarkedText SerializeAsPython(const Value& value);
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

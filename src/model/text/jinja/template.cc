@@ -5,7 +5,7 @@
 #include "model/text/jinja/builtins.h"
 #include "model/text/jinja/parser.h"
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 namespace {
 
 using Kind = SyntaxNode::Kind;
@@ -259,4 +259,4 @@ Result<MarkedText> Template::RenderText(Mapping variables) const {
   }
 }
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

@@ -6,7 +6,7 @@
 #include "base/status.h"
 #include "model/text/jinja/value.h"
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 
 struct SyntaxNode;
 
@@ -30,4 +30,4 @@ class Template {
   std::shared_ptr<const SyntaxNode> root_;
 };
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

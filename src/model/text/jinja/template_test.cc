@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
 Result<MarkedText> RenderSource(std::string_view source) {
   CODEDLM_ASSIGN_OR_RETURN(const Template parsed_template, Template::Parse(source));
@@ -114,4 +114,4 @@ TEST(TemplateTest, BoundsDepthTimeAndMemory) {
 }
 
 }  // namespace
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

@@ -7,7 +7,7 @@
 
 #include "model/text/jinja/serialization.h"
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 namespace {
 
 constexpr std::array<std::string_view, 9> kTypeNames = {
@@ -174,4 +174,4 @@ List Value::ListElements() const {
   return elements;
 }
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

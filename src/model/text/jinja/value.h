@@ -11,7 +11,7 @@
 #include "base/status.h"
 #include "model/text/jinja/marked_text.h"
 
-namespace codedlm::jinja {
+namespace codedlm::model::jinja {
 
 // Thrown inside this module only; Template converts it to a Status.
 class TemplateError : public std::runtime_error {
@@ -118,4 +118,4 @@ class Mapping {
   std::map<std::string, size_t, std::less<>> index_by_name_;
 };
 
-}  // namespace codedlm::jinja
+}  // namespace codedlm::model::jinja

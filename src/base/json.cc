@@ -1,0 +1,130 @@
+#include "base/json.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+#include "base/utf8.h"
+
+namespace codedlm {
+namespace {
+
+constexpr size_t kMaxAbbreviationSize = 80;
+constexpr size_t kMaxParseErrorSize = 240;
+constexpr size_t kEscapeSize = 6;
+
+bool IsNestedTooDeeply(std::string_view text) {
+  int depth = 0;
+  bool is_in_string = false;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char byte = text[index];
+    if (byte == '"') {
+      is_in_string = !is_in_string;
+    } else if (is_in_string) {
+      if (byte == '\\') ++index;
+    } else if (byte == '[' || byte == '{') {
+      if (++depth > kMaxJsonDepth) return true;
+    } else if (byte == ']' || byte == '}') {
+      --depth;
+    }
+  }
+  return false;
+}
+
+// Returns the code unit of the escape \uXXXX at `offset`, or 0 if there is none.
+uint16_t ReadCodeUnit(std::string_view text, size_t offset) {
+  const std::string_view escape = text.substr(std::min(offset, text.size()), kEscapeSize);
+  uint16_t unit = 0;
+  const bool is_valid =
+      escape.size() == kEscapeSize && escape.starts_with("\\u") &&
+      std::from_chars(escape.begin() + 2, escape.end(), unit, 16).ptr == escape.end();
+  return is_valid ? unit : 0;
+}
+
+// JavaScript writes half of a surrogate pair when a string was cut inside an emoji.
+std::string ReplaceUnpairedSurrogates(std::string text) {
+  for (size_t offset = text.find('\\'); offset != std::string::npos;
+       offset = text.find('\\', offset + 2)) {
+    const uint16_t unit = ReadCodeUnit(text, offset);
+    if (unit < 0xd800 || unit > 0xdfff) continue;
+    if (unit < 0xdc00 && (ReadCodeUnit(text, offset + kEscapeSize) & 0xfc00) == 0xdc00) {
+      offset += kEscapeSize;
+    } else {
+      text.replace(offset, kEscapeSize, "\\ufffd");
+    }
+  }
+  return text;
+}
+
+bool HasLargeObject(const Json& value) {
+  return (value.is_object() && value.size() > kMaxOrderedMemberCount) ||
+         (value.is_structured() && std::any_of(value.begin(), value.end(), HasLargeObject));
+}
+
+template <typename Value>
+Result<Value> ParseValue(std::string_view text) {
+  if (IsNestedTooDeeply(text)) {
+    return MakeError(StatusCode::kInvalidArgument, "invalid JSON: nested more than {} levels deep",
+                     kMaxJsonDepth);
+  }
+  try {
+    return Value::parse(ReplaceUnpairedSurrogates(std::string(text)));
+  } catch (const Json::exception& error) {
+    // The library's message starts with "[json.exception.NAME] " and quotes raw input bytes.
+    const std::string_view message = error.what();
+    const std::string reason = Utf8Decoder().DecodeBytes(message.substr(message.find(' ') + 1));
+    return MakeError(StatusCode::kInvalidArgument, "invalid JSON: {}",
+                     TruncateUtf8(reason, kMaxParseErrorSize));
+  }
+}
+
+}  // namespace
+
+Result<Json> ParseJsonObject(std::string_view text) {
+  if (text.starts_with("\x1f\x8b")) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "invalid JSON: the text is compressed with gzip");
+  }
+  CODEDLM_ASSIGN_OR_RETURN(Json value, ParseValue<Json>(text));
+  if (value.is_object()) return value;
+  return MakeError(StatusCode::kInvalidArgument, "expected a JSON object, got {}",
+                   AbbreviateJson(value));
+}
+
+Result<OrderedJson> ParseOrderedJson(std::string_view text) {
+  // An ordered object finds a member by linear search, so parsing a large one takes quadratic time.
+  CODEDLM_ASSIGN_OR_RETURN(const Json value, ParseValue<Json>(text));
+  if (HasLargeObject(value)) {
+    return MakeError(StatusCode::kInvalidArgument, "a JSON object has more than {} members",
+                     kMaxOrderedMemberCount);
+  }
+  return ParseValue<OrderedJson>(text);
+}
+
+std::optional<int64_t> ConvertToInteger(const Json& value) {
+  if (value.is_number_unsigned()) return std::min<uint64_t>(value.get<uint64_t>(), INT64_MAX);
+  if (value.is_number_integer()) return value.get<int64_t>();
+  if (!value.is_number_float()) return std::nullopt;
+  // Above 2^53, the digits that the client wrote are lost.
+  const auto number = value.get<double>();
+  if (number != std::trunc(number) || std::abs(number) > 0x1p53) return std::nullopt;
+  return static_cast<int64_t>(number);
+}
+
+std::string FormatJson(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string AbbreviateJson(const Json& value) {
+  std::string text = FormatJson(value);
+  if (text.size() <= kMaxAbbreviationSize) return text;
+  return fmt::format("{}...", TruncateUtf8(text, kMaxAbbreviationSize));
+}
+
+const Json& GetMember(const Json& value, std::string_view key) {
+  static const Json kNull;
+  const auto member = value.find(key);
+  return member == value.end() ? kNull : *member;
+}
+
+}  // namespace codedlm

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace codedlm {
+
+using Json = nlohmann::json;
+// Keeps the order of members, which matters in schemas and in whatever a prompt quotes.
+using OrderedJson = nlohmann::ordered_json;
+
+inline constexpr int kMaxJsonDepth = 32;
+inline constexpr size_t kMaxOrderedMemberCount = 1024;
+
+// Parses untrusted `text`, which must be one object nested at most kMaxJsonDepth deep. Accepts a
+// byte order mark. All strings of the result are valid UTF-8: the escape of an unpaired surrogate
+// becomes U+FFFD.
+Result<Json> ParseJsonObject(std::string_view text);
+
+// As ParseJsonObject, for any value whose objects have at most kMaxOrderedMemberCount members.
+Result<OrderedJson> ParseOrderedJson(std::string_view text);
+
+// Returns the value of an integer, or of a whole number such as 8.0. A value above INT64_MAX
+// saturates.
+std::optional<int64_t> ConvertToInteger(const Json& value);
+
+// Serializes `value` on one line. Invalid UTF-8 becomes U+FFFD.
+std::string FormatJson(const Json& value);
+
+// Returns the start of FormatJson(value), short enough for an error message.
+std::string AbbreviateJson(const Json& value);
+
+// Returns the member `key` of `value`, or null if `value` is not an object that has it.
+const Json& GetMember(const Json& value, std::string_view key);
+
+}  // namespace codedlm

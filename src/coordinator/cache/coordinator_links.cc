@@ -1,0 +1,92 @@
+#include "coordinator/cache/coordinator_links.h"
+
+#include "coordinator/rounds/tick.h"
+#include "protocol/frames.h"
+
+namespace codedlm::coordinator {
+
+CoordinatorLinks::CoordinatorLinks(Transport& transport, uint32_t own_id,
+                                   uint32_t coordinator_count)
+    : transport_(transport),
+      own_id_(own_id),
+      peers_(coordinator_count),
+      liveness_(coordinator_count, kCoordinatorSilenceTimeout) {
+  transport_.SetHandler(*this);
+}
+
+void CoordinatorLinks::HandleTick(const proto::CoordinatorLoad& own_load) {
+  ++tick_;
+  proto::CacheExchangeMessage message;
+  *message.mutable_load() = own_load;
+  for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
+    if (CanSend(peer)) SendMessage(peer, message);
+  }
+}
+
+void CoordinatorLinks::SendMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                                   SharedBytes payload) {
+  if (peers_[peer].is_connected)
+    transport_.SendFrame(peer, protocol::MakeFrame(message, std::move(payload)));
+}
+
+TimePoint CoordinatorLinks::GetTickTime() const { return TimePoint(kTickPeriod * tick_); }
+
+bool CoordinatorLinks::IsResponsive(uint32_t peer) const {
+  return liveness_.IsAlive(peer, GetTickTime());
+}
+
+bool CoordinatorLinks::CanSend(uint32_t peer, size_t max_queued_bytes) const {
+  return peers_[peer].is_connected && transport_.GetQueuedBytes(peer) < max_queued_bytes;
+}
+
+proto::CoordinatorLoad CoordinatorLinks::SumCoordinatorLoads() const {
+  proto::CoordinatorLoad sum;
+  for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
+    if (!IsResponsive(peer)) continue;
+    const proto::CoordinatorLoad& load = peers_[peer].load;
+    sum.set_reserved_block_count(sum.reserved_block_count() + load.reserved_block_count());
+    sum.set_session_count(sum.session_count() + load.session_count());
+    sum.set_decoding_session_count(sum.decoding_session_count() + load.decoding_session_count());
+  }
+  return sum;
+}
+
+bool CoordinatorLinks::IsPeerAllowed(const PeerIdentity& peer) {
+  return peer.index < peers_.size() && peer.index != own_id_;
+}
+
+void CoordinatorLinks::OnConnected(const PeerIdentity& peer) {
+  peers_[peer.index] = {.is_connected = true};
+  liveness_.RecordMessage(peer.index, GetTickTime());
+}
+
+void CoordinatorLinks::OnFrame(uint32_t peer, Frame frame) {
+  proto::CacheExchangeMessage message;
+  if (!message.ParseFromString(frame.header)) return;
+  liveness_.RecordMessage(peer, GetTickTime());
+  if (message.has_load()) peers_[peer].load = message.load();
+  for (CoordinatorObserver* observer : observers_)
+    observer->OnCoordinatorMessage(peer, message, frame.payload);
+}
+
+void CoordinatorLinks::OnDisconnected(uint32_t peer) {
+  peers_[peer] = {};
+  liveness_.RecordDisconnection(peer);
+  for (CoordinatorObserver* observer : observers_) observer->OnCoordinatorDisconnected(peer);
+}
+
+void DescribeBlock(const CacheBlock& block, proto::BlockMetadata& description) {
+  protocol::AppendBlockName(*description.mutable_name(), block.name);
+  description.set_index(block.index);
+}
+
+CacheBlock* AddRemoteBlock(BlockCache& cache, const proto::BlockMetadata& description,
+                           const SharedBytes& metadata) {
+  const std::optional<Digest> name = ReadDigest(description.name());
+  if (!name || !cache.GetMetadataLayout().IsMetadataIntact(*name, description.index(), *metadata)) {
+    return nullptr;
+  }
+  return &cache.AddBlock(*name, description.index(), metadata);
+}
+
+}  // namespace codedlm::coordinator

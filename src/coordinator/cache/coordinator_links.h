@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/liveness_detector.h"
+#include "base/transport.h"
+#include "coordinator/cache/block_cache.h"
+#include "protocol/cache_exchange.pb.h"
+
+namespace codedlm::coordinator {
+
+// Receives the events of CoordinatorLinks.
+class CoordinatorObserver {
+ public:
+  virtual ~CoordinatorObserver() = default;
+
+  virtual void OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                                    const SharedBytes& payload) = 0;
+  virtual void OnCoordinatorDisconnected(uint32_t /*peer*/) {}
+};
+
+// The connections to the other coordinators' caches, and the load that each has reported.
+class CoordinatorLinks final : private TransportHandler {
+ public:
+  static constexpr size_t kCongestedQueueBytes = 4 << 20;
+
+  CoordinatorLinks(Transport& transport, uint32_t own_id, uint32_t coordinator_count);
+
+  // `observer` must outlive the transport's last event.
+  void AddObserver(CoordinatorObserver& observer) { observers_.push_back(&observer); }
+  // Reports `own_load` to every peer.
+  void HandleTick(const proto::CoordinatorLoad& own_load);
+  void SendMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
+                   SharedBytes payload = nullptr);
+
+  uint32_t GetOwnId() const { return own_id_; }
+  uint32_t GetCoordinatorCount() const { return peers_.size(); }
+  uint64_t GetTick() const { return tick_; }
+  // Returns whether the peer is connected and has sent something within the last second.
+  bool IsResponsive(uint32_t peer) const;
+  // Returns whether the peer is connected and its send queue has room for bulk data.
+  bool CanSend(uint32_t peer, size_t max_queued_bytes = kCongestedQueueBytes) const;
+  const proto::CoordinatorLoad& GetCoordinatorLoad(uint32_t peer) const {
+    return peers_[peer].load;
+  }
+  // Returns the sum of the loads of the responsive peers.
+  proto::CoordinatorLoad SumCoordinatorLoads() const;
+
+ private:
+  struct Peer {
+    bool is_connected = false;
+    proto::CoordinatorLoad load;
+  };
+
+  TimePoint GetTickTime() const;
+
+  bool IsPeerAllowed(const PeerIdentity& peer) override;
+  void OnConnected(const PeerIdentity& peer) override;
+  void OnFrame(uint32_t peer, Frame frame) override;
+  void OnDisconnected(uint32_t peer) override;
+
+  Transport& transport_;
+  uint32_t own_id_;
+  std::vector<Peer> peers_;
+  LivenessDetector liveness_;
+  std::vector<CoordinatorObserver*> observers_;
+  uint64_t tick_ = 0;
+};
+
+void DescribeBlock(const CacheBlock& block, proto::BlockMetadata& description);
+// Adds a block that a peer sent. Returns null if its metadata is damaged or has another format.
+CacheBlock* AddRemoteBlock(BlockCache& cache, const proto::BlockMetadata& description,
+                           const SharedBytes& metadata);
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,271 @@
+#include "coordinator/control/heartbeats/coordinator_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/control/heartbeats/heartbeat_codec.h"
+#include "coordinator/control/state/other_models.h"
+#include "protocol/board_codec.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+constexpr Duration kHandoverDelay = std::chrono::seconds(1);
+// After this much silence on a link, the other coordinators are asked to relay.
+constexpr Duration kRelayDelay = 3 * kHeartbeatInterval;
+constexpr Duration kGeneratorTimeout = std::chrono::seconds(30);
+// A peer that does not read gets no backlog of old heartbeats.
+constexpr size_t kMaxQueuedBytes = 16 << 10;
+
+bool HasBit(uint32_t mask, uint32_t index) { return ((mask >> index) & 1) != 0; }
+
+CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
+  CoordinatorReport report{.state = CoordinatorState::kReady,
+                           .is_leader = heartbeat.is_leader(),
+                           .model_digest = ReadDigest(heartbeat.model_digest()).value_or(Digest()),
+                           .generator = DecodeGeneratorStatus(heartbeat.generator()),
+                           .board = protocol::DecodeBoardReadings(heartbeat.board())};
+  if (!heartbeat.store_error().empty()) {
+    report.state = CoordinatorState::kRecovering;
+    report.reason = heartbeat.store_error();
+  } else if (!report.generator.pause_reason.empty()) {
+    report.state = CoordinatorState::kPaused;
+    report.reason = report.generator.pause_reason;
+  } else if (!report.generator.impairment_reason.empty()) {
+    report.state = CoordinatorState::kImpaired;
+    report.reason = report.generator.impairment_reason;
+  }
+  return report;
+}
+
+void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
+  view.can_assign = heartbeat.can_assign();
+  view.supports_extended_parameters = heartbeat.has_capacity();
+  if (heartbeat.has_capacity()) {
+    const proto::HeartbeatCapacity& capacity = heartbeat.capacity();
+    view.capacity = {capacity.block_count(), capacity.session_count(),
+                     capacity.max_request_token_count()};
+  }
+  const auto& hashes = heartbeat.readers().request_hashes();
+  view.read_request_hashes.emplace(hashes.begin(), hashes.end());
+  if (!heartbeat.has_readers()) view.read_request_hashes.reset();
+}
+
+}  // namespace
+
+CoordinatorMonitor::CoordinatorMonitor(const RequestLogOptions& options, EventLoop& loop,
+                                       Transport& transport, store::KeyValueStore& store,
+                                       Mirror& mirror, EventLoop::Task on_peer_lost)
+    : options_(options),
+      loop_(loop),
+      transport_(transport),
+      store_(store),
+      mirror_(mirror),
+      on_peer_lost_(std::move(on_peer_lost)),
+      peers_(options.coordinator_count),
+      liveness_(options.coordinator_count, kCoordinatorSilenceTimeout),
+      direct_links_(options.coordinator_count, kRelayDelay),
+      views_(options.coordinator_count),
+      generator_status_time_(loop.GetTime()),
+      stalls_(loop) {
+  transport_.SetHandler(*this);
+  SendHeartbeats();
+}
+
+void CoordinatorMonitor::SetGeneratorStatus(GeneratorStatus status) {
+  generator_status_ = std::move(status);
+  generator_status_time_ = loop_.GetTime();
+}
+
+void CoordinatorMonitor::SetReadRequests(std::vector<uint32_t> request_hashes) {
+  std::ranges::sort(request_hashes);
+  request_hashes.erase(std::unique(request_hashes.begin(), request_hashes.end()),
+                       request_hashes.end());
+  read_request_hashes_ = std::move(request_hashes);
+}
+
+bool CoordinatorMonitor::IsAlive(uint32_t id) const {
+  return id == options_.coordinator_id || liveness_.IsAlive(id, loop_.GetTime());
+}
+
+bool CoordinatorMonitor::CanAssign() const {
+  const uint32_t voter_count = store::GetVoterCount(options_.coordinator_count);
+  uint32_t alive_count = 0;
+  uint32_t alive_voter_count = 0;
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    alive_count += IsAlive(id) ? 1 : 0;
+    alive_voter_count += IsAlive(id) && id < voter_count ? 1 : 0;
+  }
+  // Silence means nothing to a coordinator that has not been listening, or that is itself cut off.
+  const bool has_listened = loop_.GetTime() - listening_since_ >= kCoordinatorSilenceTimeout;
+  return (has_listened || alive_count == peers_.size()) && alive_voter_count > voter_count / 2 &&
+         mirror_.CheckFreshness(kMaxMirrorAge).IsOk();
+}
+
+bool CoordinatorMonitor::IsAssigner() const {
+  const auto first = std::find_if(views_.begin(), views_.end(),
+                                  [](const CoordinatorView& view) { return view.can_assign; });
+  return first - views_.begin() == options_.coordinator_id &&
+         loop_.GetTime() - last_send_time_ < kCoordinatorSilenceTimeout / 2;
+}
+
+proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
+  const TimePoint time = loop_.GetTime();
+  proto::Heartbeat heartbeat;
+  heartbeat.set_coordinator_id(options_.coordinator_id);
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    if (direct_links_.IsAlive(id, time)) {
+      heartbeat.set_heard_mask(heartbeat.heard_mask() | 1U << id);
+    }
+  }
+  heartbeat.set_model_digest(std::string(ViewText(options_.model_digest)));
+  heartbeat.set_store_error(mirror_.CheckFreshness(kMaxMirrorAge).GetMessage());
+  heartbeat.set_is_leader(store_.IsLeader());
+  if (options_.read_board)
+    *heartbeat.mutable_board() = protocol::EncodeBoardReadings(options_.read_board());
+  *heartbeat.mutable_generator() = EncodeGeneratorStatus(generator_status_);
+  if (std::string reason = stalls_.DescribeImpairment(); !reason.empty()) {
+    heartbeat.mutable_generator()->set_impairment_reason(std::move(reason));
+  }
+  if (is_drained_) heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);
+  const bool defers_assignment = !heartbeat.generator().impairment_reason().empty() &&
+                                 std::ranges::any_of(views_, [](const auto& view) {
+                                   return view.can_assign && view.IsReady();
+                                 });
+  heartbeat.set_can_assign(!defers_assignment && CanAssign());
+  if (time - generator_status_time_ > kGeneratorTimeout) {
+    heartbeat.mutable_generator()->set_pause_reason("the coordinator's engine does not respond");
+  }
+  if (mirror_.IsLoaded()) {
+    heartbeat.set_revision(mirror_.GetRevision());
+    heartbeat.set_checksum(mirror_.GetChecksum().FindChecksum(mirror_.GetRevision()).value_or(0));
+  }
+  heartbeat.set_differing_mask(differing_mask_);
+  proto::HeartbeatCapacity& capacity = *heartbeat.mutable_capacity();
+  capacity.set_block_count(options_.capacity.block_count);
+  capacity.set_session_count(options_.capacity.session_count);
+  capacity.set_max_request_token_count(options_.capacity.max_request_token_count);
+  heartbeat.mutable_readers()->mutable_request_hashes()->Add(read_request_hashes_.begin(),
+                                                             read_request_hashes_.end());
+  return heartbeat;
+}
+
+void CoordinatorMonitor::SendHeartbeats() {
+  const TimePoint time = loop_.GetTime();
+  if (time - last_send_time_ >= kCoordinatorSilenceTimeout / 2) {
+    listening_since_ = time;
+    for (Peer& peer : peers_) peer.state_time = time;
+  }
+  last_send_time_ = time;
+  CompareChecksums();
+  Peer& self = peers_[options_.coordinator_id];
+  self.heartbeat = MakeHeartbeat();
+  self.heartbeat_time = time;
+  const std::string header = self.heartbeat.SerializeAsString();
+  for (uint32_t id = 0; id < peers_.size(); ++id) SendFrame(id, header);
+  UpdateViews();
+}
+
+void CoordinatorMonitor::SendFrame(uint32_t id, const std::string& header) {
+  if (id == options_.coordinator_id || transport_.GetQueuedBytes(id) > kMaxQueuedBytes) return;
+  transport_.SendFrame(id, {.header = header});
+}
+
+void CoordinatorMonitor::UpdateViews() {
+  std::vector<CoordinatorReport> reports(peers_.size());
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    if (IsAlive(id)) reports[id] = MakeReport(peers_[id].heartbeat);
+  }
+  MarkOtherModels(mirror_.GetState().GetMaintenance(), reports);
+  for (uint32_t id = 0; id < peers_.size(); ++id) UpdateView(id, std::move(reports[id]));
+}
+
+void CoordinatorMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
+  const TimePoint time = loop_.GetTime();
+  Peer& peer = peers_[id];
+  CoordinatorView view{.report = std::move(report)};
+  if (peer.heartbeat_time) view.report.silence_time = time - *peer.heartbeat_time;
+  if (view.IsAlive()) ReadPlanningFields(peer.heartbeat, view);
+  if (view.IsReady()) peer.last_ready_time = time;
+  if (!view.IsAlive() || view.IsImpaired()) peer.last_ready_time.reset();
+  if (view.report.state != views_[id].report.state) peer.state_time = time;
+  view.is_usable = peer.last_ready_time && time - *peer.last_ready_time < kHandoverDelay;
+  view.is_stable =
+      (view.IsReady() || view.IsImpaired()) && time - peer.state_time >= kHandoverDelay;
+  if (view.IsImpaired() && !views_[id].IsImpaired()) {
+    spdlog::warn("coordinator {} is impaired: {}", id, view.report.reason);
+  }
+  if (view.IsAlive() != views_[id].IsAlive() && id != options_.coordinator_id) {
+    spdlog::info("coordinator {} is {}", id, view.IsAlive() ? "reachable" : "unreachable");
+  }
+  views_[id] = std::move(view);
+}
+
+void CoordinatorMonitor::CompareChecksums() {
+  std::vector<uint32_t> differing_voters;
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    Peer& peer = peers_[id];
+    if (!mirror_.IsLoaded() || !IsAlive(id) || peer.heartbeat.revision() == 0) {
+      peer.sample.reset();
+      differing_mask_ &= ~(1U << id);
+    } else if (peer.sample && peer.sample->revision <= mirror_.GetRevision()) {
+      if (const auto checksum = mirror_.GetChecksum().FindChecksum(peer.sample->revision)) {
+        differing_mask_ &= ~(1U << id);
+        if (*checksum != peer.sample->checksum) differing_mask_ |= 1U << id;
+      }
+      peer.sample.reset();
+    }
+    if (HasBit(differing_mask_, id) && id < store::GetVoterCount(peers_.size())) {
+      differing_voters.push_back(id);
+    }
+  }
+  if (differing_voters.size() < 2) return;
+  const uint32_t first = differing_voters[0];
+  const uint32_t second = differing_voters[1];
+  if (HasBit(peers_[first].heartbeat.differing_mask(), second) ||
+      HasBit(peers_[second].heartbeat.differing_mask(), first)) {
+    return;
+  }
+  mirror_.RepairDivergence(MakeError(StatusCode::kCorruption,
+                                     "its content differs from that of coordinators {} and {}",
+                                     first, second));
+}
+
+void CoordinatorMonitor::OnConnected(const PeerIdentity& peer) {
+  SendFrame(peer.index, MakeHeartbeat().SerializeAsString());
+}
+
+void CoordinatorMonitor::OnFrame(uint32_t peer_index, Frame frame) {
+  proto::Heartbeat heartbeat;
+  if (!heartbeat.ParseFromString(frame.header)) return;
+  const uint32_t sender_id = heartbeat.coordinator_id();
+  if (sender_id >= peers_.size() || sender_id == options_.coordinator_id) return;
+  Peer& sender = peers_[sender_id];
+  liveness_.RecordMessage(sender_id, loop_.GetTime());
+  if (!sender.sample && heartbeat.revision() != 0) {
+    sender.sample = {heartbeat.revision(), heartbeat.checksum()};
+  }
+  sender.heartbeat = std::move(heartbeat);
+  sender.heartbeat_time = loop_.GetTime();
+  sender.is_relayed = sender_id != peer_index;
+  if (sender.is_relayed) return;
+  direct_links_.RecordMessage(sender_id, loop_.GetTime());
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    if (id != sender_id && IsAlive(id) && !HasBit(peers_[id].heartbeat.heard_mask(), sender_id)) {
+      SendFrame(id, frame.header);
+    }
+  }
+}
+
+void CoordinatorMonitor::OnDisconnected(uint32_t peer_index) {
+  if (peer_index >= peers_.size()) return;
+  // A link that times out while the peer's heartbeats are being relayed says nothing new.
+  if (!peers_[peer_index].is_relayed) liveness_.RecordDisconnection(peer_index);
+  direct_links_.RecordDisconnection(peer_index);
+  SendHeartbeats();
+  on_peer_lost_();
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,3 @@
+codedlm_add_module(log
+  DEPENDS codedlm_generator codedlm_heartbeats codedlm_scheduling codedlm_state codedlm_store
+  TEST_DEPENDS codedlm_fakes codedlm_sampling)

@@ -1,0 +1,172 @@
+#include "coordinator/control/log/job_runner.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace codedlm::coordinator {
+namespace {
+
+// A job adds at most three conditions, and at most this many token records and an outcome.
+constexpr size_t kMaxTokenRecordsPerCommit = 3;
+constexpr size_t kMaxJobsPerCommit =
+    store::kMaxTransactionOperations / (kMaxTokenRecordsPerCommit + 1);
+
+}  // namespace
+
+JobRunner::JobRunner(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
+                     Mirror& mirror, Generator& generator, LogCounters& counters)
+    : options_(options),
+      loop_(loop),
+      mirror_(mirror),
+      generator_(generator),
+      counters_(counters),
+      committer_(loop, store, mirror, counters, [this] { CommitTokens(); }) {}
+
+void JobRunner::OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
+  std::vector<std::string> ids(summary.request_ids.begin(), summary.request_ids.end());
+  if (is_reload) {
+    for (const auto& [id, job] : jobs_) ids.push_back(id);
+  }
+  // The generator admits a job as soon as it fits: first the stops, which free memory, then the
+  // started answers, and then the oldest requests.
+  const auto get_order = [this](const std::string& id) {
+    const RequestEntry* entry = mirror_.GetState().FindRequest(id);
+    if (!IsOwned(entry)) return std::tuple(false, false, store::Revision{0});
+    return std::tuple(true, entry->record->answer.empty(), entry->spec_revision);
+  };
+  std::ranges::stable_sort(ids, {}, get_order);
+  for (const std::string& id : ids) ReconcileJob(id);
+  if (is_reload) CommitTokens();
+}
+
+bool JobRunner::IsOwned(const RequestEntry* entry) const {
+  return entry != nullptr && !entry->record->IsFinished() &&
+         entry->assignment.owner_id == options_.coordinator_id &&
+         entry->record->model_digest == options_.model_digest;
+}
+
+void JobRunner::ReconcileJob(const std::string& id) {
+  const RequestEntry* entry = mirror_.GetState().FindRequest(id);
+  const auto position = jobs_.find(id);
+  if (!IsOwned(entry)) {
+    if (position == jobs_.end()) return;
+    generator_.StopJob(id);
+    jobs_.erase(position);
+    return;
+  }
+  // The answer is ahead of the job if another owner had the request in between.
+  if (position == jobs_.end() || position->second.spec_revision != entry->spec_revision ||
+      position->second.output.answer.size() < entry->record->answer.size()) {
+    StartJob(*entry);
+  }
+  Job& job = jobs_.at(id);
+  job.request = entry->record;
+  if (job.standby_id != entry->assignment.standby_id && !job.output.outcome) {
+    job.standby_id = entry->assignment.standby_id;
+    generator_.SetStandby(id, job.standby_id);
+  }
+}
+
+void JobRunner::StartJob(const RequestEntry& entry) {
+  const RequestRecord& request = *entry.record;
+  const RequestSpec& spec = request.spec;
+  if (!request.answer.empty()) {
+    ++counters_.takeovers;
+    next_commit_time_ = std::min(next_commit_time_, loop_.GetTime() + options_.commit_interval);
+  }
+  jobs_.insert_or_assign(
+      request.id, Job{.spec_revision = entry.spec_revision,
+                      .output = {.answer = request.answer,
+                                 .logprobs = request.logprobs,
+                                 .cached_prompt_token_count = request.cached_prompt_token_count}});
+  InferenceJob job{.request_id = request.id,
+                   .tokens = spec.prompt,
+                   .prompt_token_count = static_cast<uint32_t>(spec.prompt.size()),
+                   .parameters = spec.parameters,
+                   .submission_order = static_cast<uint64_t>(entry.spec_revision),
+                   .cache_scope = "user " + spec.user};
+  job.tokens.insert(job.tokens.end(), request.answer.begin(), request.answer.end());
+  generator_.StartJob(std::move(job));
+}
+
+void JobRunner::OnTokens(const std::vector<GeneratedToken>& tokens) {
+  for (const GeneratedToken& token : tokens) {
+    const auto position = jobs_.find(token.request_id);
+    if (position == jobs_.end()) continue;
+    Job& job = position->second;
+    // A stopped job's late tokens are the same as its successor's, so only the index matters.
+    if (!job.output.outcome && token.answer_index == job.output.answer.size() &&
+        token.logprobs.size() == job.request->spec.parameters.GetLogprobCount())
+      AppendToken(job, token);
+  }
+  CommitTokens();
+}
+
+void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
+  job.output_copies.ApplyChange(job.output, [&](Output& output) {
+    if (output.answer.empty()) output.cached_prompt_token_count = token.cached_prompt_token_count;
+    output.answer.push_back(token.token);
+    output.logprobs.insert(output.logprobs.end(), token.logprobs.begin(), token.logprobs.end());
+    if (token.finish_reason) {
+      output.outcome = token.finish_reason == model::FinishReason::kStop
+                           ? RequestState::kStopped
+                           : RequestState::kLengthReached;
+    }
+  });
+  if (job.output.outcome || job.output.answer.size() == 1) next_commit_time_ = {};
+}
+
+void JobRunner::CommitTokens() {
+  if (!committer_.IsIdle()) return;
+  std::vector<Job*> jobs;
+  for (auto& [id, job] : jobs_) {
+    if (job.output.answer.size() > job.request->answer.size()) jobs.push_back(&job);
+  }
+  if (jobs.empty()) return;
+  const TimePoint time = loop_.GetTime();
+  if (time < next_commit_time_) {
+    if (std::exchange(is_commit_scheduled_, true)) return;
+    loop_.ScheduleTask(next_commit_time_ - time, guard_.WrapCallback([this] {
+      is_commit_scheduled_ = false;
+      CommitTokens();
+    }));
+    return;
+  }
+  std::stable_sort(jobs.begin(), jobs.end(), [](const Job* left, const Job* right) {
+    return left->last_commit_number < right->last_commit_number;
+  });
+  jobs.resize(std::min(jobs.size(), kMaxJobsPerCommit));
+  store::Transaction transaction;
+  ++commit_count_;
+  for (Job* job : jobs) {
+    job->last_commit_number = commit_count_;
+    PlanJobCommit(*job, transaction);
+  }
+  next_commit_time_ = std::max(time + options_.commit_interval,
+                               budget_.RecordCommit(time, std::ssize(transaction.puts)));
+  committer_.CommitTransaction(std::move(transaction));
+}
+
+void JobRunner::PlanJobCommit(Job& job, store::Transaction& transaction) const {
+  if (!job.output_copies.VerifyAndRepair(job.output)) {
+    options_.damage->ReportDamage(DamageKind::kJob, "an answer is restored from a copy");
+  }
+  const std::string& id = job.request->id;
+  const RequestEntry& entry = *mirror_.GetState().FindRequest(id);
+  entry.RequireSameAssignment(transaction);
+  entry.RequireSameAnswer(transaction);
+  size_t token_index = entry.record->answer.size();
+  for (size_t count = 0;
+       count < kMaxTokenRecordsPerCommit && token_index < job.output.answer.size(); ++count) {
+    transaction.puts.push_back(EncodeTokenRecord(*entry.record, job.output.answer,
+                                                 job.output.logprobs, token_index,
+                                                 job.output.cached_prompt_token_count));
+    token_index = RoundUp(token_index + 1, GetTokensPerRecord(*entry.record));
+  }
+  if (job.output.outcome && token_index >= job.output.answer.size()) {
+    transaction.puts.push_back(EncodeOutcome(id, *job.output.outcome));
+  }
+}
+
+}  // namespace codedlm::coordinator

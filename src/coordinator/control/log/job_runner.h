@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/redundant_copies.h"
+#include "coordinator/control/log/commit_budget.h"
+#include "coordinator/control/state/committer.h"
+#include "coordinator/control/state/log_options.h"
+#include "coordinator/generator/generator.h"
+
+namespace codedlm::coordinator {
+
+// Runs the requests that the mirror assigns to this coordinator, and commits their tokens in
+// groups. The generator never waits for a commit.
+class JobRunner {
+ public:
+  JobRunner(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
+            Mirror& mirror, Generator& generator, LogCounters& counters);
+
+  void OnMirrorChanged(const ChangeSummary& summary, bool is_reload);
+  void OnTokens(const std::vector<GeneratedToken>& tokens);
+
+ private:
+  struct Output {
+    bool operator==(const Output&) const = default;
+
+    std::vector<TokenId> answer;  // The committed tokens, and then the uncommitted ones.
+    std::vector<model::TokenLogprob> logprobs;  // Of `answer`.
+    std::optional<RequestState> outcome;
+    uint32_t cached_prompt_token_count = 0;
+  };
+  struct Job {
+    std::shared_ptr<const RequestRecord> request;
+    store::Revision spec_revision = 0;
+    Output output;
+    RedundantCopies<Output> output_copies{output};
+    std::optional<uint32_t> standby_id;
+    uint64_t last_commit_number = 0;
+  };
+
+  bool IsOwned(const RequestEntry* entry) const;
+  void ReconcileJob(const std::string& id);
+  void StartJob(const RequestEntry& entry);
+  void AppendToken(Job& job, const GeneratedToken& token);
+  void CommitTokens();
+  void PlanJobCommit(Job& job, store::Transaction& transaction) const;
+
+  const RequestLogOptions& options_;
+  EventLoop& loop_;
+  Mirror& mirror_;
+  Generator& generator_;
+  LogCounters& counters_;
+  Committer committer_;
+  std::map<std::string, Job> jobs_;
+  uint64_t commit_count_ = 0;
+  CommitBudget budget_;
+  TimePoint next_commit_time_;
+  bool is_commit_scheduled_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include "coordinator/control/log/log_fixture.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+constexpr Digest kFormerModel{1};
+constexpr Digest kNextModel{2};
+
+class MaintenanceTest : public RequestLogTest {
+ protected:
+  MaintenanceTest() {
+    options_.model_digest = kFormerModel;
+    options_.refusal_timeout = std::chrono::seconds(5);
+    options_.max_drain_time = std::chrono::seconds(40);
+    options_.max_maintenance_wait = std::chrono::seconds(60);
+    StartStation();
+  }
+
+  void SetRecord(const MaintenanceRecord& record) {
+    const auto status = AwaitResult<Status>([&](auto on_done) {
+      GetLog(0).UpdateMaintenanceRecord([&](auto& stored) { stored = record; }, on_done);
+    });
+    ASSERT_TRUE(status.IsOk()) << status.GetMessage();
+  }
+
+  void StartSwitch() { SetRecord({.model_digest = kNextModel, .is_switching_model = true}); }
+
+  RequestSpec MakeNextModelSpec() {
+    RequestSpec spec = MakeSpec(10);
+    spec.prompt_model_digest = kNextModel;
+    return spec;
+  }
+};
+
+TEST_F(MaintenanceTest, DelayedSubmissionForTheFormerModelIsNeverCommitted) {
+  GetStore(1).holds_commits = true;
+  const PendingReply reply = StartSubmission(1, MakeSpec(10));
+  RunFor(0.01);
+  StartSwitch();
+  GetStore(1).holds_commits = false;
+  GetStore(1).RunHeldCalls();
+  EXPECT_EQ(AwaitReply(reply).GetStatus().GetCode(), StatusCode::kNotFound);
+  EXPECT_TRUE(GetLog(0).ListRequests().empty());
+}
+
+TEST_F(MaintenanceTest, UnreadRequestFinishesWhileTheNextModelsRequestWaits) {
+  const std::string unread_id = SubmitRequest(0, MakeSpec(3000));
+  StartSwitch();
+  const RequestSpec spec = MakeNextModelSpec();
+  const Stream& stream = OpenStream(1, SubmitRequest(1, spec));
+  RunFor(35);
+  EXPECT_EQ((*GetRequest(0, unread_id))->state, RequestState::kLengthReached);
+  EXPECT_EQ(stream.pause_reason, "the station is changing its model");
+
+  for (uint32_t id = 0; id < 3; ++id) GetLog(id).SetGeneratorModel(kNextModel, {});
+  RunFor(1);
+  SetRecord({.model_digest = kNextModel});
+  ExpectFullAnswer(stream, spec);
+}
+
+TEST_F(MaintenanceTest, RequestIsRefusedIfTheSwitchNeverEnds) {
+  StartSwitch();
+  const Stream& stream = OpenStream(1, SubmitRequest(1, MakeNextModelSpec()));
+  RunFor(58);
+  EXPECT_FALSE(stream.outcome);
+  RunFor(4);
+  EXPECT_EQ(stream.outcome, RequestState::kRefused);
+}
+
+TEST_F(MaintenanceTest, StationDrainFinishesRunningAnswersAndExpires) {
+  const RequestSpec running_spec = MakeSpec(200);
+  const Stream& running = OpenStream(0, SubmitRequest(0, running_spec));
+  RunFor(0.5);
+  SetRecord({.is_drained = true});
+  const RequestSpec held_spec = MakeSpec(10);
+  const Stream& held = OpenStream(0, SubmitRequest(0, held_spec));
+  ExpectFullAnswer(running, running_spec);
+  SetPauseReason("the devices restart");
+  RunFor(20);
+  SetPauseReason("");
+  RunFor(10);
+  EXPECT_TRUE(held.tokens.empty());
+  ExpectFullAnswer(held, held_spec);
+}
+
+TEST_F(MaintenanceTest, DrainedCoordinatorHandsOverAndAcceptsNothingUntilTheDrainExpires) {
+  for (int index = 0; index < 6; ++index) OpenStream(1, SubmitRequest(1, MakeSpec(1000)));
+  RunFor(1);
+  ASSERT_EQ(CountJobs()[0], 2);
+  GetLog(0).SetCoordinatorDrained(true);
+  RunFor(2);
+  EXPECT_THAT(CountJobs(), ::testing::ElementsAre(0, 3, 3));
+  EXPECT_EQ(AwaitReply(StartSubmission(0, MakeSpec(1))).GetStatus().GetCode(),
+            StatusCode::kUnavailable);
+  RunFor(40);
+  EXPECT_TRUE(AwaitReply(StartSubmission(0, MakeSpec(1))).IsOk());
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator

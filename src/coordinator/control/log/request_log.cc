@@ -1,0 +1,391 @@
+#include "coordinator/control/log/request_log.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "coordinator/control/heartbeats/coordinator_monitor.h"
+#include "coordinator/control/log/drain_timer.h"
+#include "coordinator/control/log/job_runner.h"
+#include "coordinator/control/log/queue_limits.h"
+#include "coordinator/control/log/station_status.h"
+#include "coordinator/control/log/subscription_set.h"
+#include "coordinator/control/scheduling/assigner.h"
+#include "coordinator/control/state/mirror.h"
+#include "coordinator/control/state/mutations.h"
+#include "coordinator/control/state/write_queue.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+constexpr size_t kRequestIdBytes = 16;
+
+class ReplicatedRequestLog final : public RequestLog {
+ public:
+  ReplicatedRequestLog(RequestLogOptions options, EventLoop& loop, store::KeyValueStore& store,
+                       Transport& peers, Generator& generator)
+      : options_(std::move(options)),
+        loop_(loop),
+        store_(store),
+        generator_(generator),
+        mirror_(loop, store, options_.store_timeout, *options_.damage,
+                [this](const ChangeSummary& summary, bool is_reload) {
+                  OnMirrorChanged(summary, is_reload);
+                }),
+        peers_(options_, loop, peers, store, mirror_, [this] { assigner_.CommitDecisions(); }),
+        writes_(loop, store, mirror_, counters_),
+        jobs_(options_, loop, store, mirror_, generator, counters_),
+        readers_(options_.unread_timeout),
+        assigner_(options_, loop, store, mirror_, peers_, readers_, counters_),
+        progress_(mirror_, peers_, readers_),
+        subscriptions_(options_, loop, mirror_, peers_, progress_),
+        timer_(loop, kHeartbeatInterval, [this] { RunTick(); }) {}
+
+  void SubmitRequest(RequestSpec spec, std::string idempotency_key,
+                     RequestCallback on_done) override {
+    const std::string id = MakeRequestId(spec.user, idempotency_key);
+    if (Status access = mirror_.CheckRecentAccess(); !access.IsOk()) {
+      return PostResult(std::move(on_done), std::move(access));
+    }
+    if (const CoordinatorReport& own = peers_.GetViews()[options_.coordinator_id].report;
+        own.state == CoordinatorState::kOtherModel &&
+        mirror_.GetState().GetMaintenance().model_digest == kNoModel) {
+      return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, own.reason));
+    }
+    if (peers_.IsDrained()) {
+      return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
+    }
+    const std::string user = spec.user;
+    const Digest model_digest = spec.prompt_model_digest.value_or(options_.model_digest);
+    Mutation submission = MakeSubmission({.id = id,
+                                          .spec = std::move(spec),
+                                          .model_digest = model_digest,
+                                          .created_unix_seconds = GetUnixSeconds()});
+    const Status admission = CheckAdmission(user);
+    if (admission.IsOk())
+      return StartSubmission(id, user, std::move(submission), std::move(on_done));
+    if (idempotency_key.empty()) {
+      ++counters_.rejected_requests;
+      return PostResult(std::move(on_done), admission);
+    }
+    // A repeated submission needs no room, and another replica may have accepted the first.
+    mirror_.WaitUntilCurrent([=, this](const Status& status) {
+      if (!status.IsOk()) return on_done(status);
+      if (mirror_.GetState().FindRequest(id) != nullptr || writes_.HasSubject(submission.subject)) {
+        return StartSubmission(id, user, submission, on_done);
+      }
+      ++counters_.rejected_requests;
+      on_done(admission);
+    });
+  }
+
+  void GetRequest(std::string id, RequestCallback on_done) override {
+    const RequestEntry* entry = mirror_.IsLoaded() ? mirror_.GetState().FindRequest(id) : nullptr;
+    if (entry != nullptr && entry->record->IsFinished() && mirror_.VerifyRequest(*entry)) {
+      return PostResult(std::move(on_done), SharedRequest(entry->record));
+    }
+    if (entry != nullptr) subscriptions_.RecordRead(id);
+    SynchronizeMirror(MakeRequestReply(std::move(id), std::move(on_done)));
+  }
+
+  void CancelRequest(std::string id, RequestCallback on_done) override {
+    CommitUserMutation(MakeCancellation(id, /*reason=*/""),
+                       MakeRequestReply(id, std::move(on_done)));
+  }
+
+  Subscription SubscribeToRequest(std::string id, UpdateListener listener) override {
+    return subscriptions_.AddSubscriber(std::move(id), std::move(listener));
+  }
+
+  std::vector<ListedRequest> ListRequests() const override {
+    std::vector<ListedRequest> requests;
+    for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
+      const RequestRecord& request = *entry->record;
+      requests.push_back({entry->record, GetProgress(request), readers_.IsUnread(request.id)});
+    }
+    const StationState::RequestOrder& finished = mirror_.GetState().GetFinishedRequests();
+    for (auto position = finished.rbegin(); position != finished.rend(); ++position) {
+      requests.push_back({position->second->record});
+    }
+    return requests;
+  }
+
+  RequestProgress GetProgress(const RequestRecord& request) const override {
+    return progress_.GetProgress(request);
+  }
+
+  void PutRegistryEntry(RegistryEntry entry, StatusCallback on_done) override {
+    CommitMutation(MakeRegistryUpdate(entry), std::move(on_done));
+  }
+
+  const RegistryEntries& GetRegistryEntries() const override {
+    return mirror_.GetState().GetRegistryEntries();
+  }
+
+  void AddApiKey(std::string user, const Digest& key_digest, StatusCallback on_done) override {
+    CommitUserMutation(MakeApiKeyAddition({std::move(user), key_digest, GetUnixSeconds()}),
+                       std::move(on_done));
+  }
+
+  void RevokeApiKey(std::string user, StatusCallback on_done) override {
+    CommitUserMutation(MakeApiKeyRevocation(user), [this, user, on_done](const Status& status) {
+      status.IsOk() ? CancelUserRequests(user, on_done) : on_done(status);
+    });
+  }
+
+  std::optional<ApiKeyRecord> FindApiKey(const Digest& key_digest) const override {
+    for (const auto& [user, api_key] : mirror_.GetState().GetApiKeys()) {
+      if (api_key.key_digest == key_digest) return api_key;
+    }
+    return std::nullopt;
+  }
+
+  std::vector<ApiKeyRecord> ListApiKeys() const override {
+    std::vector<ApiKeyRecord> api_keys;
+    for (const auto& [user, api_key] : mirror_.GetState().GetApiKeys()) api_keys.push_back(api_key);
+    return api_keys;
+  }
+
+  void AddAdmission(AdmissionRecord admission, StatusCallback on_done) override {
+    admission.created_unix_seconds = GetUnixSeconds();
+    CommitUserMutation(MakeAdmission(admission), std::move(on_done));
+  }
+
+  const std::vector<AdmissionRecord>& GetAdmissions() const override {
+    return mirror_.GetState().GetAdmissions();
+  }
+
+  void SynchronizeMirror(StatusCallback on_done) override {
+    Status access = mirror_.CheckRecentAccess();
+    if (!access.IsOk()) return PostResult(std::move(on_done), std::move(access));
+    mirror_.WaitUntilCurrent(std::move(on_done));
+  }
+
+  Status CheckStoreAccess() const override { return mirror_.CheckFreshness(kMaxMirrorAge); }
+
+  StationStatus GetStationStatus() const override {
+    StationStatus status = BuildStationStatus(options_, mirror_.GetState(), peers_.GetViews());
+    status.counters = counters_;
+    status.space_error = store_.CheckFreeSpace().GetMessage();
+    for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
+      status.unread_request_count += readers_.IsUnread(entry->record->id) ? 1 : 0;
+    }
+    status.is_coordinator_drained = peers_.IsDrained();
+    status.open_answer_count = subscriptions_.GetSubscriberCount() + pending_submissions_.size();
+    return status;
+  }
+
+  std::optional<MaintenanceRecord> GetMaintenanceRecord() const override {
+    return mirror_.IsLoaded() ? std::optional(mirror_.GetState().GetMaintenance()) : std::nullopt;
+  }
+
+  void UpdateMaintenanceRecord(RecordUpdate update, StatusCallback on_done) override {
+    CommitUserMutation(MakeMaintenanceUpdate(std::move(update)), std::move(on_done));
+  }
+
+  void SetGeneratorModel(const Digest& model_digest, const CacheCapacity& capacity) override {
+    options_.model_digest = model_digest;
+    options_.capacity = capacity;
+    peers_.SetGeneratorStatus({.pause_reason = "the coordinator is loading its model"});
+    if (!mirror_.IsLoaded()) return;
+    ChangeSummary summary;
+    for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
+      summary.request_ids.insert(entry->record->id);
+    }
+    OnMirrorChanged(summary, /*is_reload=*/true);
+  }
+
+  void SetCoordinatorDrained(bool is_drained) override { peers_.SetDrained(is_drained); }
+
+  void OnTokens(std::vector<GeneratedToken> tokens) override { jobs_.OnTokens(tokens); }
+
+  void OnStatus(GeneratorStatus status) override { peers_.SetGeneratorStatus(std::move(status)); }
+
+  void OnAccusation(Accusation accusation) override {
+    CommitSlotMutation(
+        MakeExclusion({std::move(accusation), options_.coordinator_id, GetUnixSeconds()}));
+  }
+
+  void OnReplacementConnected(uint32_t slot, uint32_t generation) override {
+    uint32_t& reported_generation = reported_generations_[slot];
+    Mutation replacement = MakeReplacement(slot, generation);
+    if (generation <= reported_generation) return CommitSlotMutation(std::move(replacement));
+    reported_generation = generation;
+    writes_.AddMutation(std::move(replacement));
+  }
+
+ private:
+  void RunTick() {
+    std::vector<uint32_t> read_hashes = subscriptions_.ListReadRequests();
+    for (const auto& [id, user] : pending_submissions_) read_hashes.push_back(HashRequestId(id));
+    peers_.SetReadRequests(std::move(read_hashes));
+    peers_.SendHeartbeats();
+    assigner_.RunTick();
+    progress_.InvalidateQueue();
+    writes_.RunMutations();
+    subscriptions_.SendUpdates(nullptr);
+    EndExpiredDrains();
+  }
+
+  void EndExpiredDrains() {
+    const TimePoint time = loop_.GetTime();
+    if (coordinator_drain_timer_.CheckExpiry(peers_.IsDrained(), time)) peers_.SetDrained(false);
+    if (station_drain_timer_.CheckExpiry(mirror_.GetState().GetMaintenance().is_drained, time)) {
+      writes_.AddMutation(MakeMaintenanceUpdate([](auto& record) { record.is_drained = false; }));
+    }
+  }
+
+  void OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
+    if (is_reload || summary.has_slot_changes) {
+      generator_.SetSlotRecords(mirror_.GetState().GetSlotRecords(options_.device_count));
+    }
+    if (!is_reload) CountOutcomes(summary.outcomes);
+    jobs_.OnMirrorChanged(summary, is_reload);
+    if (is_reload || summary.has_assignment_changes) progress_.InvalidateQueue();
+    if (summary.has_assignment_changes) assigner_.CommitDecisions();
+    subscriptions_.SendUpdates(is_reload ? nullptr : &summary);
+  }
+
+  void CountOutcomes(const std::vector<RequestState>& outcomes) {
+    for (const RequestState outcome : outcomes) {
+      if (outcome == RequestState::kCancelled) {
+        ++counters_.cancelled_requests;
+      } else if (outcome == RequestState::kRefused) {
+        ++counters_.refused_requests;
+      } else {
+        ++counters_.completed_requests;
+      }
+    }
+  }
+
+  // An idempotency key determines the id, so the store needs no index of keys.
+  std::string MakeRequestId(const std::string& user, const std::string& idempotency_key) {
+    Hasher hasher;
+    if (idempotency_key.empty()) {
+      hasher.AddText("random").AddBytes(options_.random_seed).AddInteger(options_.coordinator_id);
+      hasher.AddInteger(++generated_id_count_);
+    } else {
+      hasher.AddText("keyed").AddInteger(user.size()).AddText(user).AddText(idempotency_key);
+    }
+    const Digest digest = hasher.FinishDigest();
+    return FormatHex(ByteView(digest).first(kRequestIdBytes));
+  }
+
+  Status CheckAdmission(const std::string& user) const {
+    CODEDLM_RETURN_IF_ERROR(store_.CheckFreeSpace());
+    return CheckQueueLimits(options_, mirror_.GetState(), peers_.GetViews(), readers_,
+                            pending_submissions_, user);
+  }
+
+  void StartSubmission(const std::string& id, const std::string& user, Mutation submission,
+                       RequestCallback on_done) {
+    const bool is_new = mirror_.GetState().FindRequest(id) == nullptr;
+    const bool is_first = pending_submissions_.emplace(id, user).second;
+    CommitMutation(
+        std::move(submission),
+        [=, this, reply = MakeRequestReply(id, std::move(on_done))](const Status& status) {
+          if (is_first) pending_submissions_.erase(id);
+          if (is_first && is_new && status.IsOk()) ++counters_.accepted_requests;
+          reply(status);
+        });
+  }
+
+  // Reports success only when the change is committed, and protected against a rollback.
+  void CommitMutation(Mutation mutation, StatusCallback on_done) {
+    mutation.deadline = loop_.GetTime() + options_.store_timeout;
+    mutation.on_done = [this, on_done = std::move(on_done)](const Status& status) {
+      if (!status.IsOk()) return on_done(status);
+      store_.ProtectRevision(mirror_.GetRevision(), guard_.WrapCallback(on_done));
+    };
+    writes_.AddMutation(std::move(mutation));
+  }
+
+  // For a mutation whose result depends on the state, which must therefore be current.
+  void CommitUserMutation(Mutation mutation, StatusCallback on_done) {
+    SynchronizeMirror(
+        [this, mutation = std::move(mutation), on_done = std::move(on_done)](const Status& status) {
+          status.IsOk() ? CommitMutation(mutation, on_done) : on_done(status);
+        });
+  }
+
+  // Waits for the cancellations, so that a new key of `user` cannot revive its requests. The
+  // assigner cancels those that are committed later, or that a crash of this replica leaves.
+  void CancelUserRequests(const std::string& user, const StatusCallback& on_done) {
+    std::vector<std::string> ids;
+    for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
+      if (entry->record->spec.user == user) ids.push_back(entry->record->id);
+    }
+    if (ids.empty()) return on_done({});
+    const auto result = std::make_shared<std::pair<size_t, Status>>(ids.size(), Status());
+    for (const std::string& id : ids) {
+      CommitMutation(MakeCancellation(id, kRevocationReason), [=](const Status& status) {
+        auto& [pending_count, error] = *result;
+        if (!status.IsOk()) error = status;
+        if (--pending_count == 0) on_done(error);
+      });
+    }
+  }
+
+  // Retries without a deadline. One pending mutation per subject bounds their number.
+  void CommitSlotMutation(Mutation mutation) {
+    mutation.on_done = [this](const Status&) {
+      store_.ProtectRevision(mirror_.GetRevision(), [](const Status&) {});
+    };
+    if (!writes_.HasSubject(mutation.subject)) writes_.AddMutation(std::move(mutation));
+  }
+
+  // Returns a callback that answers with its error, or else with the mirror's request.
+  StatusCallback MakeRequestReply(std::string id, RequestCallback on_done) {
+    return [this, id = std::move(id), on_done = std::move(on_done)](const Status& status) {
+      if (!status.IsOk()) return on_done(status);
+      const RequestEntry* entry = mirror_.GetState().FindRequest(id);
+      if (entry == nullptr) return on_done(MakeUnknownRequestError(id));
+      if (!mirror_.VerifyRequest(*entry)) return SynchronizeMirror(MakeRequestReply(id, on_done));
+      on_done(SharedRequest(entry->record));
+    };
+  }
+
+  template <typename Callback, typename Value>
+  void PostResult(Callback on_done, Value value) {
+    loop_.PostTask(guard_.WrapCallback(
+        [on_done = std::move(on_done), value = std::move(value)] { on_done(value); }));
+  }
+
+  int64_t GetUnixSeconds() const {
+    return std::chrono::system_clock::to_time_t(loop_.GetCalendarTime());
+  }
+
+  RequestLogOptions options_;
+  EventLoop& loop_;
+  store::KeyValueStore& store_;
+  Generator& generator_;
+  LogCounters counters_;
+  uint64_t generated_id_count_ = 0;
+  std::map<std::string, std::string> pending_submissions_;  // The user, by request id.
+  std::map<uint32_t, uint32_t> reported_generations_;       // By slot.
+  DrainTimer coordinator_drain_timer_{options_.max_drain_time};
+  DrainTimer station_drain_timer_{options_.max_drain_time};
+
+  Mirror mirror_;
+  CoordinatorMonitor peers_;
+  WriteQueue writes_;
+  JobRunner jobs_;
+  ReaderTracker readers_;
+  Assigner assigner_;
+  ProgressTable progress_;
+  SubscriptionSet subscriptions_;
+  CallbackGuard guard_;
+  PeriodicTimer timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<RequestLog> RequestLog::Create(RequestLogOptions options, EventLoop& loop,
+                                               store::KeyValueStore& store, Transport& peers,
+                                               Generator& generator) {
+  CODEDLM_CHECK(options.coordinator_id < options.coordinator_count);
+  CODEDLM_CHECK(options.coordinator_count <= 32);
+  return std::make_unique<ReplicatedRequestLog>(std::move(options), loop, store, peers, generator);
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/status.h"
+#include "base/transport.h"
+#include "coordinator/control/state/admission_record.h"
+#include "coordinator/control/state/log_options.h"
+#include "coordinator/control/state/maintenance_control.h"
+#include "coordinator/control/state/records.h"
+#include "coordinator/control/state/registry_entry.h"
+#include "coordinator/generator/generator.h"
+#include "store/key_value_store.h"
+
+namespace codedlm::coordinator {
+
+// Points into the replica's mirror: the record changes, between loop tasks, as commits arrive.
+// It stays valid after the request is deleted.
+using SharedRequest = std::shared_ptr<const RequestRecord>;
+
+struct RequestUpdate {
+  // kUnavailable if this replica has lost the store for store_timeout, or kNotFound if the request
+  // was deleted. Neither is an outcome: the client should reconnect to another replica.
+  Status status;
+  SharedRequest request;     // Null if `status` is an error.
+  std::string pause_reason;  // Empty unless the request is paused.
+  RequestProgress progress;
+};
+
+// A request, with what this replica knows about it beyond the store.
+struct ListedRequest {
+  SharedRequest request;
+  RequestProgress progress;
+  bool is_unread = false;  // Active, and not read by any client for unread_timeout.
+};
+
+// Destroying it ends the subscription, which is allowed inside the listener.
+using Subscription = std::shared_ptr<void>;
+
+// One replica of the station's replicated state: requests, answers, slots and API keys. It runs the
+// requests that this coordinator owns on a Generator, and exposes committed state only.
+//
+// Use it on one event loop. Each callback runs once on that loop, never from inside a call, and
+// not after the log is destroyed. kUnavailable means that a write's outcome is unknown.
+class RequestLog : public GeneratorListener, public MaintenanceControl {
+ public:
+  using RequestCallback = std::function<void(Result<SharedRequest>)>;
+  using StatusCallback = std::function<void(Status)>;
+  using UpdateListener = std::function<void(const RequestUpdate&)>;
+
+  // The log becomes the handler of `peers`. The caller routes the generator's events to the log.
+  static std::unique_ptr<RequestLog> Create(RequestLogOptions options, EventLoop& loop,
+                                            store::KeyValueStore& store, Transport& peers,
+                                            Generator& generator);
+
+  // Success is the acknowledgement: the request is committed. A non-empty `idempotency_key` that
+  // `spec.user` has used before returns that request, or kConflict if body_digest differs.
+  // Fails with kResourceExhausted if the queue or the disk is full, with kUnavailable if this
+  // coordinator is drained or has another model than the station, and with kNotFound if the station
+  // no longer serves the prompt's model.
+  virtual void SubmitRequest(RequestSpec spec, std::string idempotency_key,
+                             RequestCallback on_done) = 0;
+  // Returns a state at least as recent as any that a replica exposed before the call, or kNotFound.
+  // Counts as a read of the request, as a subscription does for as long as it lasts.
+  virtual void GetRequest(std::string id, RequestCallback on_done) = 0;
+  // Returns the finished request, whose state is not kCancelled if it had finished before.
+  virtual void CancelRequest(std::string id, RequestCallback on_done) = 0;
+  // For a request that SubmitRequest or GetRequest returned. Sends an update soon, and then after
+  // each change of tokens, state, progress or pause reason. The last has a finished request or an
+  // error.
+  [[nodiscard]] virtual Subscription SubscribeToRequest(std::string id,
+                                                        UpdateListener listener) = 0;
+  // Both read the mirror, which may lag. The list has the active requests, oldest first, and then
+  // the finished ones, latest outcome first.
+  virtual std::vector<ListedRequest> ListRequests() const = 0;
+  virtual RequestProgress GetProgress(const RequestRecord& request) const = 0;
+
+  // Succeeds once the store has an entry of this name with at least this serial. The requests of a
+  // revoked user are cancelled soon afterwards.
+  virtual void PutRegistryEntry(RegistryEntry entry, StatusCallback on_done) = 0;
+  virtual const RegistryEntries& GetRegistryEntries() const = 0;  // Reads the mirror.
+
+  // Fails with kConflict if `user` has another key that is not revoked.
+  virtual void AddApiKey(std::string user, const Digest& key_digest, StatusCallback on_done) = 0;
+  // Also cancels the requests of `user`. Fails with kNotFound if `user` has no key.
+  virtual void RevokeApiKey(std::string user, StatusCallback on_done) = 0;
+  // These two read the mirror, which may lag; revoked keys are included.
+  virtual std::optional<ApiKeyRecord> FindApiKey(const Digest& key_digest) const = 0;
+  virtual std::vector<ApiKeyRecord> ListApiKeys() const = 0;
+
+  // Sets the record's time. Fails with kConflict if another board has this generation.
+  virtual void AddAdmission(AdmissionRecord admission, StatusCallback on_done) = 0;
+  // Reads the mirror, which may lag. The order is arbitrary.
+  virtual const std::vector<AdmissionRecord>& GetAdmissions() const = 0;
+
+  // Waits until the mirror has everything committed before the call. Concurrent calls share a read.
+  virtual void SynchronizeMirror(StatusCallback on_done) = 0;
+  // Returns kUnavailable, with the reason, unless the mirror is loaded and the store is reachable.
+  virtual Status CheckStoreAccess() const = 0;
+  virtual StationStatus GetStationStatus() const = 0;
+};
+
+}  // namespace codedlm::coordinator

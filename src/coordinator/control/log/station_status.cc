@@ -1,0 +1,84 @@
+#include "coordinator/control/log/station_status.h"
+
+#include <algorithm>
+#include <map>
+
+namespace codedlm::coordinator {
+namespace {
+
+bool IsShorter(std::optional<Duration> time, std::optional<Duration> other_time) {
+  return time.value_or(Duration::max()) < other_time.value_or(Duration::max());
+}
+
+// A device is rebuilding if any coordinator says so, and otherwise ready if any can use it. It is
+// excluded only once the exclusion is committed.
+DeviceReport MergeDeviceReports(uint32_t slot, const SlotRecord& record,
+                                std::span<const CoordinatorView> views) {
+  DeviceReport merged;
+  for (const CoordinatorView& view : views) {
+    if (slot >= view.report.generator.devices.size()) continue;
+    const DeviceReport& report = view.report.generator.devices[slot];
+    if (report.state == DeviceState::kRebuilding ||
+        (report.state == DeviceState::kReady && merged.state == DeviceState::kUnavailable)) {
+      merged.state = report.state;
+    }
+    merged.loaded_shard_count = std::max(merged.loaded_shard_count, report.loaded_shard_count);
+    merged.missing_block_count += report.missing_block_count;
+    merged.round_latency = std::max(merged.round_latency, report.round_latency);
+    if (IsShorter(report.round_trip, merged.round_trip)) merged.round_trip = report.round_trip;
+    if (IsShorter(report.silence_time, merged.silence_time)) {
+      merged.silence_time = report.silence_time;
+      merged.address = report.address;
+      merged.board = report.board;
+    }
+  }
+  if (record.is_excluded) merged.state = DeviceState::kExcluded;
+  return merged;
+}
+
+std::vector<PeerStationReport> MergePeerReports(std::span<const CoordinatorView> views) {
+  std::map<std::string, PeerStationReport> merged_by_name;
+  for (const CoordinatorView& view : views) {
+    for (const PeerStationReport& report : view.report.generator.peer_stations) {
+      PeerStationReport& merged = merged_by_name[report.name];
+      merged.name = report.name;
+      merged.state = std::max(merged.state, report.state);
+      merged.delegated_job_count += report.delegated_job_count;
+      merged.hosted_job_count += report.hosted_job_count;
+    }
+  }
+  std::vector<PeerStationReport> reports;
+  reports.reserve(merged_by_name.size());
+  for (const auto& [name, report] : merged_by_name) reports.push_back(report);
+  return reports;
+}
+
+}  // namespace
+
+StationStatus BuildStationStatus(const RequestLogOptions& options, const StationState& state,
+                                 std::span<const CoordinatorView> views) {
+  StationStatus status{.coordinator_id = options.coordinator_id,
+                       .slots = state.GetSlotRecords(options.device_count),
+                       .peer_stations = MergePeerReports(views),
+                       .exclusions = state.ListExclusions(),
+                       .pause_reason = views[options.coordinator_id].report.reason};
+  for (const CoordinatorView& view : views) {
+    status.coordinators.push_back(view.report);
+    status.shard_count = std::max(status.shard_count, view.report.generator.shard_count);
+    if (view.IsReady() || view.IsImpaired()) status.pause_reason.clear();
+  }
+  for (uint32_t slot = 0; slot < options.device_count; ++slot) {
+    status.devices.push_back(MergeDeviceReports(slot, status.slots[slot], views));
+  }
+  for (const auto& [order, entry] : state.GetActiveRequests()) {
+    const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
+    ++status.active_request_counts[entry->record->model_digest];
+    ++(owner_id ? status.running_request_count : status.queued_request_count);
+    if (owner_id && *owner_id < views.size()) ++status.coordinators[*owner_id].owned_request_count;
+  }
+  status.maintenance = state.GetMaintenance();
+  status.retained_request_count = state.GetFinishedRequests().size();
+  return status;
+}
+
+}  // namespace codedlm::coordinator

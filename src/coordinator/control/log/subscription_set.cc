@@ -1,0 +1,96 @@
+#include "coordinator/control/log/subscription_set.h"
+
+#include <utility>
+
+#include "coordinator/control/scheduling/pause_tracker.h"
+#include "coordinator/control/state/mutations.h"
+
+namespace codedlm::coordinator {
+
+Subscription SubscriptionSet::AddSubscriber(std::string id, RequestLog::UpdateListener listener) {
+  auto subscriber = std::make_shared<Subscriber>(Subscriber{std::move(id), std::move(listener)});
+  subscribers_.push_back(subscriber);
+  loop_.PostTask(guard_.WrapCallback([this, weak_subscriber = std::weak_ptr(subscriber)] {
+    if (const auto locked = weak_subscriber.lock()) SendUpdate(*locked);
+  }));
+  return subscriber;
+}
+
+void SubscriptionSet::RecordRead(const std::string& id) {
+  poll_times_[HashRequestId(id)] = loop_.GetTime();
+}
+
+std::vector<uint32_t> SubscriptionSet::ListReadRequests() {
+  // A peer uses only the latest heartbeat, so several must name a poll.
+  std::erase_if(poll_times_, [this](const auto& poll) {
+    return loop_.GetTime() - poll.second > 5 * kHeartbeatInterval;
+  });
+  std::vector<uint32_t> hashes;
+  hashes.reserve(poll_times_.size() + subscribers_.size());
+  for (const auto& [hash, time] : poll_times_) hashes.push_back(hash);
+  for (const std::weak_ptr<Subscriber>& weak_subscriber : subscribers_) {
+    const std::shared_ptr<Subscriber> subscriber = weak_subscriber.lock();
+    if (subscriber && !subscriber->is_ended)
+      hashes.push_back(HashRequestId(subscriber->request_id));
+  }
+  return hashes;
+}
+
+void SubscriptionSet::SendUpdates(const ChangeSummary* summary) {
+  // A process that wakes from a long pause gets the whole timeout to reach the store again.
+  const TimePoint time = loop_.GetTime();
+  if (mirror_.CheckFreshness(kMaxMirrorAge).IsOk() || time - last_check_time_ > kMaxMirrorAge) {
+    last_access_time_ = time;
+  }
+  last_check_time_ = time;
+  for (auto position = subscribers_.begin(); position != subscribers_.end();) {
+    const std::shared_ptr<Subscriber> subscriber = position->lock();
+    if (!subscriber || subscriber->is_ended) {
+      position = subscribers_.erase(position);
+      continue;
+    }
+    if (summary == nullptr || summary->request_ids.contains(subscriber->request_id)) {
+      SendUpdate(*subscriber);
+    }
+    ++position;
+  }
+}
+
+void SubscriptionSet::SendUpdate(Subscriber& subscriber) const {
+  if (subscriber.is_ended) return;
+  const RequestEntry* entry = mirror_.GetState().FindRequest(subscriber.request_id);
+  const Status access = mirror_.CheckFreshness(kMaxMirrorAge);
+  const bool has_lost_store = last_check_time_ - last_access_time_ > options_.store_timeout;
+  // The state of a mirror that is not loaded may have half of a revision.
+  const bool is_finished = mirror_.IsLoaded() && entry != nullptr && entry->record->IsFinished();
+  if (entry == nullptr || (has_lost_store && !access.IsOk() && !is_finished)) {
+    subscriber.is_ended = true;
+    subscriber.listener(
+        {.status = entry == nullptr ? MakeUnknownRequestError(subscriber.request_id) : access});
+    return;
+  }
+  if (!mirror_.IsLoaded()) return;
+
+  const RequestRecord& request = *entry->record;
+  RequestUpdate update{.request = entry->record, .progress = progress_.GetProgress(request)};
+  if (!is_finished) {
+    std::string& reason = update.pause_reason;
+    reason = access.GetMessage();
+    if (reason.empty())
+      reason = FindMaintenanceReason(request, mirror_.GetState().GetMaintenance());
+    if (reason.empty()) reason = FindPauseReason(request, peers_.GetViews());
+  }
+  if (subscriber.token_count == request.answer.size() && subscriber.progress == update.progress &&
+      subscriber.state == request.state && subscriber.pause_reason == update.pause_reason) {
+    return;
+  }
+  if (!mirror_.VerifyRequest(*entry)) return;
+  subscriber.token_count = request.answer.size();
+  subscriber.progress = update.progress;
+  subscriber.state = request.state;
+  subscriber.pause_reason = update.pause_reason;
+  subscriber.is_ended = is_finished;
+  subscriber.listener(update);
+}
+
+}  // namespace codedlm::coordinator

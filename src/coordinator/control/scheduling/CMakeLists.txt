@@ -1,0 +1,3 @@
+codedlm_add_module(scheduling
+  DEPENDS codedlm_cache codedlm_generator codedlm_heartbeats codedlm_model codedlm_state
+  TEST_DEPENDS codedlm_fakes codedlm_log)

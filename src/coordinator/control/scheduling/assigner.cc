@@ -1,0 +1,111 @@
+#include "coordinator/control/scheduling/assigner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "coordinator/control/scheduling/outcome_planner.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+// A decision adds at most this many conditions, and one write.
+constexpr size_t kMaxDecisionConditions = 4;
+constexpr size_t kMaxDeletionsPerCommit = 32;
+// The size limits never delete an answer before its client has had this long to read it.
+constexpr Duration kMinRetentionPeriod = std::chrono::seconds(60);
+constexpr Duration kMinRecoveryTime = std::chrono::seconds(30);
+
+bool HasRoom(const store::Transaction& transaction) {
+  return transaction.conditions.size() + kMaxDecisionConditions <= store::kMaxTransactionOperations;
+}
+
+void LogOwnerChange(const PlannedAssignment& plan) {
+  const std::optional<uint32_t> previous_id = plan.entry->assignment.owner_id;
+  const std::optional<uint32_t> owner_id = plan.assignment.owner_id;
+  if (!previous_id || previous_id == owner_id) return;
+  spdlog::info("request {} moves from coordinator {} to {} after {} tokens: {}",
+               plan.GetRequest().id, *previous_id,
+               owner_id ? fmt::format("coordinator {}", *owner_id) : "the queue",
+               plan.GetRequest().answer.size(), plan.reason);
+}
+
+}  // namespace
+
+Assigner::Assigner(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
+                   Mirror& mirror, const CoordinatorMonitor& peers, ReaderTracker& readers,
+                   LogCounters& counters)
+    : options_(options),
+      loop_(loop),
+      mirror_(mirror),
+      peers_(peers),
+      readers_(readers),
+      committer_(loop, store, mirror, counters, [this] { CommitDecisions(); }),
+      pauses_(std::max(kMinRecoveryTime, 2 * options.refusal_timeout)),
+      balancer_(options),
+      last_tick_time_(loop.GetTime()) {}
+
+void Assigner::RunTick() {
+  const Duration elapsed = loop_.GetTime() - last_tick_time_;
+  last_tick_time_ += elapsed;
+  // Time in which this replica could not have seen progress does not count towards a refusal.
+  const bool is_observed =
+      elapsed < kCoordinatorSilenceTimeout && mirror_.CheckFreshness(kMaxMirrorAge).IsOk();
+  if (is_observed) {
+    pauses_.AdvanceTime(mirror_.GetState(), peers_.GetViews(), elapsed);
+    balancer_.AdvanceTime(mirror_.GetState(), peers_.GetViews(), elapsed);
+  }
+  readers_.AdvanceTime(mirror_.GetState(), peers_.GetViews(), is_observed ? elapsed : Duration());
+  CommitDecisions(/*may_balance=*/is_observed);
+}
+
+void Assigner::CommitDecisions(bool may_balance) {
+  if (!committer_.IsIdle() || !peers_.IsAssigner()) return;
+  const PlanningInput input{mirror_.GetState(), peers_.GetViews(), options_, readers_, balancer_};
+  store::Transaction transaction;
+  std::set<const RequestEntry*> ended_entries;
+  for (const auto& [entry, state, reason] : PlanOutcomes(input, pauses_)) {
+    ended_entries.insert(entry);
+    if (!HasRoom(transaction)) continue;
+    entry->RequireSameAssignment(transaction);
+    // A token that arrives meanwhile shows that a refusal is wrong.
+    if (state == RequestState::kRefused) entry->RequireSameAnswer(transaction);
+    transaction.puts.push_back(EncodeOutcome(entry->record->id, state, reason));
+  }
+  std::vector<PlannedAssignment> plans = PlanAssignments(input);
+  if (may_balance && plans.empty()) {
+    if (const auto move = balancer_.PlanMove(input.state, input.views)) plans.push_back(*move);
+  }
+  for (const PlannedAssignment& plan : plans) {
+    if (!HasRoom(transaction)) break;
+    if (ended_entries.contains(plan.entry)) continue;
+    plan.entry->RequireSameAssignment(transaction);
+    transaction.puts.push_back(EncodeAssignment(plan.GetRequest().id, plan.assignment));
+    LogOwnerChange(plan);
+  }
+  PlanDeletions(transaction);
+  committer_.CommitTransaction(std::move(transaction));
+}
+
+void Assigner::PlanDeletions(store::Transaction& transaction) const {
+  const StationState& state = mirror_.GetState();
+  size_t request_count = state.GetFinishedRequests().size();
+  uint64_t bytes = state.GetFinishedBytes();
+  for (const auto& [order, entry] : state.GetFinishedRequests()) {
+    if (!HasRoom(transaction) || transaction.deleted_prefixes.size() == kMaxDeletionsPerCommit)
+      break;
+    const Duration age = loop_.GetTime() - entry->finish_time;
+    const bool is_over_limit =
+        request_count > options_.max_retained_requests || bytes > options_.max_retained_bytes;
+    if (age < options_.retention_period && !(is_over_limit && age >= kMinRetentionPeriod)) break;
+    const std::string& id = entry->record->id;
+    transaction.conditions.push_back({MakeOutcomeKey(id), entry->outcome_revision});
+    transaction.deleted_prefixes.push_back(MakeRequestPrefix(id));
+    --request_count;
+    bytes -= entry->stored_bytes;
+  }
+}
+
+}  // namespace codedlm::coordinator

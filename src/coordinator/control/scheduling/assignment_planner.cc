@@ -1,0 +1,321 @@
+#include "coordinator/control/scheduling/assignment_planner.h"
+
+#include <algorithm>
+#include <map>
+#include <string_view>
+#include <tuple>
+#include <utility>
+
+#include "coordinator/control/scheduling/owner_loads.h"
+#include "coordinator/generator/prompt_hashes.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+// A user preempts others only to reach this many running requests, so that a second batch does not
+// interrupt half of the first one's answers.
+constexpr uint32_t kGuaranteedJobCount = 4;
+// Above 1, so that the end of one request does not move another's standby.
+constexpr uint32_t kMaxStandbyImbalance = 2;
+
+class AssignmentPlanner {
+ public:
+  explicit AssignmentPlanner(const PlanningInput& input)
+      : input_(input),
+        views_(input.views),
+        plans_(ListAssignments(input.state)),
+        loads_(views_, input.options),
+        prefill_counts_(views_.size()),
+        has_read_request_(std::ranges::any_of(plans_, [this](const PlannedAssignment& plan) {
+          return !IsUnread(plan) && !AwaitsModel(plan);
+        })) {
+    for (const PlannedAssignment& plan : plans_) {
+      if (!plan.assignment.owner_id) continue;
+      loads_.AddRequest(*plan.assignment.owner_id, plan.GetRequest());
+      ++running_counts_[plan.GetRequest().spec.user];
+    }
+  }
+
+  void SuspendUnreadRequests() {
+    for (PlannedAssignment& plan : plans_) {
+      if (plan.assignment.owner_id && MustYield(plan)) SuspendRequest(plan, "it is unread");
+    }
+  }
+
+  void MoveRequests() {
+    for (PlannedAssignment& plan : plans_) {
+      const std::optional<uint32_t> owner_id = plan.assignment.owner_id;
+      if (!owner_id) continue;
+      const bool is_owner_lost = !CanRun(*owner_id, plan);
+      if (!is_owner_lost && CanContinue(views_[*owner_id], plan)) continue;
+      std::vector<uint32_t> candidates = ListCandidates(plan);
+      if (!is_owner_lost) {
+        std::erase_if(candidates,
+                      [&](uint32_t id) { return !CanRelieve(views_[id], views_[*owner_id]); });
+      }
+      SetOwner(plan, std::nullopt);
+      // A started answer has its memory already, and so exceeds the limits of its successor.
+      if (plan.GetRequest().answer.empty()) EraseFullOwners(candidates, plan);
+      const std::optional<uint32_t> successor_id = ChooseOwner(candidates, plan);
+      SetOwner(plan, successor_id || is_owner_lost ? successor_id : owner_id);
+      plan.reason = is_owner_lost ? "its owner is lost" : "its owner is not ready";
+    }
+  }
+
+  void AssignQueuedRequests() {
+    // Once a request finds no room, later ones may only preempt, so that it is not starved.
+    bool is_blocked = false;
+    for (const size_t index : OrderQueue(plans_, input_.state, input_.readers)) {
+      PlannedAssignment& plan = plans_[index];
+      if (MustYield(plan) || plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance())) return;
+      if (AwaitsModel(plan)) continue;
+      const bool may_preempt =
+          !IsUnread(plan) && running_counts_[plan.GetRequest().spec.user] < kGuaranteedJobCount;
+      if (is_blocked && !may_preempt) continue;
+      const std::vector<uint32_t> candidates = ListCandidates(plan);
+      if (candidates.empty()) continue;
+      std::optional<uint32_t> owner_id = is_blocked ? std::nullopt : FindRoom(candidates, plan);
+      is_blocked = !owner_id;
+      if (!owner_id && may_preempt) owner_id = PreemptRequests(candidates, plan);
+      if (!owner_id) continue;
+      SetOwner(plan, owner_id);
+      if (has_prefill_counts_) AddPrefillWork(plan);
+    }
+  }
+
+  void SpreadStandbys(uint32_t owner_id) {
+    std::vector<PlannedAssignment*> plans;
+    for (PlannedAssignment& plan : plans_) {
+      if (plan.assignment.owner_id == owner_id) plans.push_back(&plan);
+    }
+    if (plans.empty()) return;
+    std::vector<uint32_t> candidates = ListCandidates(*plans.front(), owner_id);
+    std::map<uint32_t, uint32_t> standby_counts;
+    for (const uint32_t id : candidates) standby_counts[id] = 0;
+    for (PlannedAssignment* plan : plans) {
+      std::optional<uint32_t>& standby_id = plan->assignment.standby_id;
+      if (standby_id && !standby_counts.contains(*standby_id)) standby_id.reset();
+      if (standby_id) ++standby_counts[*standby_id];
+    }
+    if (candidates.empty()) return;
+    // The newest requests have the least cache state to send again, so they change first.
+    std::reverse(plans.begin(), plans.end());
+    std::stable_partition(plans.begin(), plans.end(),
+                          [](const auto* plan) { return !plan->assignment.standby_id; });
+    for (PlannedAssignment* plan : plans) {
+      const uint32_t best_id = *std::ranges::min_element(candidates, {}, [&](uint32_t id) {
+        return std::pair(standby_counts[id], loads_.GetJobCount(id));
+      });
+      std::optional<uint32_t>& standby_id = plan->assignment.standby_id;
+      if (standby_id &&
+          standby_counts[*standby_id] <= standby_counts[best_id] + kMaxStandbyImbalance) {
+        continue;
+      }
+      if (standby_id) --standby_counts[*standby_id];
+      standby_id = best_id;
+      ++standby_counts[best_id];
+    }
+  }
+
+  std::vector<PlannedAssignment> TakeChanges() {
+    std::erase_if(plans_,
+                  [](const auto& plan) { return plan.assignment == plan.entry->assignment; });
+    std::stable_partition(plans_.begin(), plans_.end(), [](const auto& plan) {
+      return plan.assignment.owner_id != plan.entry->assignment.owner_id;
+    });
+    return std::move(plans_);
+  }
+
+ private:
+  bool IsUnread(const PlannedAssignment& plan) const {
+    return input_.readers.IsUnread(plan.GetRequest().id);
+  }
+
+  // Unread requests of the former model must not yield to requests that wait for them to finish.
+  bool AwaitsModel(const PlannedAssignment& plan) const {
+    return plan.GetRequest().IsHeldByModelChange(input_.state.GetMaintenance());
+  }
+
+  bool MustYield(const PlannedAssignment& plan) const {
+    return has_read_request_ && IsUnread(plan);
+  }
+
+  bool CanRun(uint32_t id, const PlannedAssignment& plan) const {
+    return id < views_.size() && views_[id].CanRun(plan.GetRequest());
+  }
+
+  // A request that runs at a peer station needs its owner's store, but not its devices.
+  static bool CanContinue(const CoordinatorView& owner, const PlannedAssignment& plan) {
+    return owner.is_usable ||
+           (owner.report.state == CoordinatorState::kPaused &&
+            owner.report.generator.delegated_request_ids.contains(plan.GetRequest().id));
+  }
+
+  // Whether `successor` is better than `owner`, which is alive but not usable.
+  static bool CanRelieve(const CoordinatorView& successor, const CoordinatorView& owner) {
+    return successor.is_stable && (successor.is_usable || !owner.IsImpaired());
+  }
+
+  // The usable coordinators; if there are none, the impaired ones; or else the paused ones.
+  std::vector<uint32_t> ListCandidates(const PlannedAssignment& plan,
+                                       std::optional<uint32_t> skipped_id = std::nullopt) const {
+    std::vector<uint32_t> usable_ids;
+    std::vector<uint32_t> impaired_ids;
+    std::vector<uint32_t> paused_ids;
+    for (uint32_t id = 0; id < views_.size(); ++id) {
+      if (id == skipped_id || !CanRun(id, plan)) continue;
+      if (views_[id].is_usable) usable_ids.push_back(id);
+      if (views_[id].IsImpaired()) impaired_ids.push_back(id);
+      if (views_[id].report.state == CoordinatorState::kPaused) paused_ids.push_back(id);
+    }
+    if (!usable_ids.empty()) return usable_ids;
+    return impaired_ids.empty() ? paused_ids : impaired_ids;
+  }
+
+  void EraseFullOwners(std::vector<uint32_t>& ids, const PlannedAssignment& plan) const {
+    std::erase_if(ids, [&](uint32_t id) { return !loads_.HasRoom(id, plan.GetRequest()); });
+  }
+
+  std::optional<uint32_t> FindRoom(std::vector<uint32_t> candidates,
+                                   const PlannedAssignment& plan) {
+    EraseFullOwners(candidates, plan);
+    if (!candidates.empty() && !std::exchange(has_prefill_counts_, true)) {
+      for (const PlannedAssignment& other : plans_) AddPrefillWork(other);
+    }
+    return ChooseOwner(candidates, plan);
+  }
+
+  // Counts the prompt tokens of an assigned request that has no answer yet, less the prefix that it
+  // shares with an earlier assigned request.
+  void AddPrefillWork(const PlannedAssignment& plan) {
+    const std::optional<uint32_t> owner_id = plan.assignment.owner_id;
+    if (!owner_id || *owner_id >= views_.size() || !plan.GetRequest().answer.empty()) return;
+    uint32_t cached_count = 0;
+    for (const PlannedAssignment& earlier : std::span(plans_).first(&plan - plans_.data())) {
+      if (!earlier.assignment.owner_id) continue;
+      cached_count =
+          std::max(cached_count, HashPrompt(plan).CountCommonTokens(HashPrompt(earlier)));
+    }
+    prefill_counts_[*owner_id] += plan.GetRequest().spec.prompt.size() - cached_count;
+  }
+
+  const PromptHashes& HashPrompt(const PlannedAssignment& plan) {
+    return prompt_hashes_.try_emplace(&plan, plan.GetRequest().spec.prompt).first->second;
+  }
+
+  // Among owners with equal work, another row goes to the one whose answers lag least.
+  std::optional<uint32_t> ChooseOwner(const std::vector<uint32_t>& candidates,
+                                      const PlannedAssignment& plan) const {
+    if (candidates.empty()) return std::nullopt;
+    return *std::ranges::min_element(candidates, {}, [&](uint32_t id) {
+      const int64_t job_count = loads_.GetJobCount(id);
+      const bool is_underfilled = job_count > 0 && job_count < input_.options.min_jobs_per_owner;
+      const int64_t work = (job_count + 1) * kExpectedAnswerTokenCount + prefill_counts_[id];
+      return std::tuple(id != plan.assignment.standby_id, !is_underfilled,
+                        static_cast<double>(work) * input_.balancer.GetSlowdown(id),
+                        input_.balancer.GetLagLevel(id));
+    });
+  }
+
+  // Lower for a better victim: of the user with the most running requests, one without an answer,
+  // and then the newest.
+  auto GetVictimRank(const PlannedAssignment& victim) const {
+    const RequestRecord& request = victim.GetRequest();
+    return std::tuple(-int64_t{running_counts_.at(request.spec.user)}, !request.answer.empty(),
+                      plans_.data() - &victim);
+  }
+
+  // Returns requests of `owner_id` without which `request` fits there, or none if it cannot. Each
+  // victim's user keeps at least as many running requests as the user of `request` gets.
+  std::vector<PlannedAssignment*> ListVictims(uint32_t owner_id, const RequestRecord& request) {
+    const uint32_t min_count = running_counts_[request.spec.user] + 2;
+    std::vector<PlannedAssignment*> plans;
+    for (PlannedAssignment& plan : plans_) {
+      if (plan.assignment.owner_id == owner_id &&
+          running_counts_[plan.GetRequest().spec.user] >= min_count) {
+        plans.push_back(&plan);
+      }
+    }
+    std::ranges::sort(plans, {}, [this](const auto* plan) { return GetVictimRank(*plan); });
+    OwnerLoads loads = loads_;
+    loads.AddRequest(owner_id, request);
+    std::map<std::string_view, uint32_t> victim_counts;
+    std::vector<PlannedAssignment*> victims;
+    for (PlannedAssignment* plan : plans) {
+      const std::string& user = plan->GetRequest().spec.user;
+      if (running_counts_[user] < min_count + victim_counts[user]++) continue;
+      victims.push_back(plan);
+      loads.RemoveRequest(owner_id, plan->GetRequest());
+      if (loads.IsWithinLimits(owner_id, loads_)) return victims;
+    }
+    return {};
+  }
+
+  // Returns the owner on which it has made room for `plan`, if it can.
+  std::optional<uint32_t> PreemptRequests(const std::vector<uint32_t>& candidates,
+                                          const PlannedAssignment& plan) {
+    const uint32_t running_count = running_counts_[plan.GetRequest().spec.user];
+    if (running_count >= futile_running_count_) return std::nullopt;
+    std::vector<PlannedAssignment*> best;
+    for (const uint32_t id : candidates) {
+      std::vector<PlannedAssignment*> victims = ListVictims(id, plan.GetRequest());
+      if (victims.empty()) continue;
+      if (best.empty() || std::pair(victims.size(), GetVictimRank(*victims.front())) <
+                              std::pair(best.size(), GetVictimRank(*best.front()))) {
+        best = std::move(victims);
+      }
+    }
+    if (best.empty()) {
+      const auto has_more = [&](const auto& user) { return user.second >= running_count + 2; };
+      if (std::ranges::none_of(running_counts_, has_more)) futile_running_count_ = running_count;
+      return std::nullopt;
+    }
+    const std::optional<uint32_t> owner_id = best.front()->assignment.owner_id;
+    for (PlannedAssignment* victim : best) SuspendRequest(*victim, "another user preempts it");
+    return owner_id;
+  }
+
+  // The standby's copy goes too, because the owner's stream to it ends.
+  void SuspendRequest(PlannedAssignment& plan, const char* reason) {
+    SetOwner(plan, std::nullopt);
+    plan.assignment.standby_id.reset();
+    plan.reason = reason;
+  }
+
+  // A request that returns to the queue keeps its standby, which has its cache state.
+  void SetOwner(PlannedAssignment& plan, std::optional<uint32_t> owner_id) {
+    const RequestRecord& request = plan.GetRequest();
+    if (const auto previous_id = std::exchange(plan.assignment.owner_id, owner_id)) {
+      loads_.RemoveRequest(*previous_id, request);
+      --running_counts_[request.spec.user];
+    }
+    if (!owner_id) return;
+    loads_.AddRequest(*owner_id, request);
+    ++running_counts_[request.spec.user];
+  }
+
+  const PlanningInput& input_;
+  std::span<const CoordinatorView> views_;
+  std::vector<PlannedAssignment> plans_;  // By submission.
+  OwnerLoads loads_;
+  std::map<std::string_view, uint32_t> running_counts_;  // By user.
+  // A user with at least this many running requests finds no victim.
+  uint32_t futile_running_count_ = kGuaranteedJobCount;
+  std::vector<int64_t> prefill_counts_;  // By coordinator id. See AddPrefillWork.
+  bool has_prefill_counts_ = false;      // Comparing the prompts is left until it is needed.
+  bool has_read_request_;
+  std::map<const PlannedAssignment*, PromptHashes> prompt_hashes_;
+};
+
+}  // namespace
+
+std::vector<PlannedAssignment> PlanAssignments(const PlanningInput& input) {
+  AssignmentPlanner planner(input);
+  planner.SuspendUnreadRequests();
+  planner.MoveRequests();
+  planner.AssignQueuedRequests();
+  for (uint32_t id = 0; id < input.views.size(); ++id) planner.SpreadStandbys(id);
+  return planner.TakeChanges();
+}
+
+}  // namespace codedlm::coordinator

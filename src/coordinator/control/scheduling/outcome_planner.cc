@@ -1,0 +1,75 @@
+#include "coordinator/control/scheduling/outcome_planner.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "coordinator/control/state/mutations.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+double ConvertToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+std::optional<std::string> FindCancellationReason(const PlanningInput& input,
+                                                  const RequestRecord& request,
+                                                  bool are_all_alive) {
+  if (input.state.IsUserRevoked(request.spec.user)) return kRevocationReason;
+  // A coordinator that is only paused or cut off may still have the client's connection.
+  if (request.spec.is_bound_to_connection && are_all_alive && input.readers.IsUnread(request.id)) {
+    return "its client disconnected";
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> FindRefusalReason(const PlanningInput& input, const PauseTracker& pauses,
+                                             const RequestRecord& request, bool are_all_alive) {
+  const RequestLogOptions& options = input.options;
+  if (are_all_alive) {
+    if (std::string error = FindMemoryError(request, input.views); !error.empty()) return error;
+  }
+  if (pauses.GetPausedTime(request.id) >= options.refusal_timeout) {
+    if (const std::string reason = FindPauseReason(request, input.views); !reason.empty()) {
+      return fmt::format("paused for {:g} s: {}", ConvertToSeconds(options.refusal_timeout),
+                         reason);
+    }
+  }
+  if (pauses.GetMaintenanceTime(request.id) >= options.max_maintenance_wait) {
+    return fmt::format("it has waited {:g} s for a model change or a drain to end",
+                       ConvertToSeconds(options.max_maintenance_wait));
+  }
+  if (!request.owner_id && input.readers.GetUnreadTime(request.id) >= options.max_unread_time) {
+    return fmt::format("no client has read it for {:g} s, and other requests need the station",
+                       ConvertToSeconds(options.max_unread_time));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<PlannedOutcome> PlanOutcomes(const PlanningInput& input, const PauseTracker& pauses) {
+  const bool are_all_alive = std::ranges::all_of(input.views, &CoordinatorView::IsAlive);
+  std::vector<PlannedOutcome> outcomes;
+  std::vector<const RequestEntry*> unread_entries;  // Without an owner, by submission.
+  int64_t excess_count = -int64_t{input.options.GetMaxActiveRequestCount()};
+  for (const auto& [order, entry] : input.state.GetActiveRequests()) {
+    const RequestRecord& request = *entry->record;
+    if (auto cancellation = FindCancellationReason(input, request, are_all_alive)) {
+      outcomes.push_back({entry, RequestState::kCancelled, *std::move(cancellation)});
+    } else if (auto refusal = FindRefusalReason(input, pauses, request, are_all_alive)) {
+      outcomes.push_back({entry, RequestState::kRefused, *std::move(refusal)});
+    } else {
+      ++excess_count;
+      if (!request.owner_id && input.readers.IsUnread(request.id)) unread_entries.push_back(entry);
+    }
+  }
+  for (; excess_count > 0 && !unread_entries.empty(); --excess_count) {
+    outcomes.push_back({unread_entries.back(), RequestState::kRefused,
+                        "no client is reading it, and the queue is full"});
+    unread_entries.pop_back();
+  }
+  return outcomes;
+}
+
+}  // namespace codedlm::coordinator

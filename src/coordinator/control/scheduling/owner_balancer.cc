@@ -1,0 +1,277 @@
+#include "coordinator/control/scheduling/owner_balancer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/backoff.h"
+#include "model/kv_block.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// A new request usually fills the gap that a finished one has left, and costs no move.
+constexpr Duration kMinImbalanceAge = seconds(1);
+constexpr Duration kMoveInterval = milliseconds(300);
+constexpr Duration kRotationInterval = seconds(10);
+// Doubles with each move of a request, so that one which slows any owner soon stays.
+constexpr Duration kMoveCooldown = seconds(10);
+constexpr Duration kMaxMoveCooldown = 64 * kMoveCooldown;
+// A coordinator must be ready for this long before it takes answers back, and for longer after each
+// failure that follows within kRelapseTime.
+constexpr Duration kMinReadyAge = seconds(1);
+constexpr Duration kMaxReadyAge = seconds(30);
+constexpr Duration kRelapseTime = seconds(120);
+constexpr int kReadyAgeFactor = 4;
+// Until then, the owner's report may be about the former standby.
+constexpr Duration kMinStandbyAge = seconds(1);
+// A move delays its answer by about two tokens, and the new owner's others while it fetches blocks.
+constexpr size_t kMinRemainingTokenCount = 32;
+constexpr double kLagStep = 20;
+// Near the end of a block, the standby may have replaced the open block that the committed tokens
+// need. Just after it, the devices may lack the sealed block.
+constexpr size_t kMinOpenPositionCount = 4;
+constexpr size_t kMaxOpenPositionCount = model::kBlockPositions - 12;
+
+// An owner takes a waiting prompt when it has about one pass of its own left.
+constexpr int64_t kMaxTargetPromptTokenCount = 192;
+constexpr Duration kMinPromptWait = seconds(5);
+
+int64_t CountPendingTokens(const JobProgress& job) {
+  return int64_t{job.total_token_count} - job.computed_token_count;
+}
+
+bool IsWorthMoving(const RequestRecord& request, const GeneratorStatus& owner) {
+  return !request.answer.empty() && !owner.delegated_request_ids.contains(request.id) &&
+         request.answer.size() + kMinRemainingTokenCount <= request.spec.parameters.max_token_count;
+}
+
+bool CanMoveWithoutRecomputation(const RequestRecord& request, const GeneratorStatus& owner) {
+  const size_t open_count =
+      (request.spec.prompt.size() + request.answer.size()) % model::kBlockPositions;
+  return open_count >= kMinOpenPositionCount && open_count <= kMaxOpenPositionCount &&
+         !owner.stale_standby_request_ids.contains(request.id);
+}
+
+}  // namespace
+
+OwnerBalancer::OwnerBalancer(const RequestLogOptions& options)
+    : options_(options),
+      speeds_(options.coordinator_count),
+      owners_(options.coordinator_count),
+      readiness_(options.coordinator_count) {}
+
+void OwnerBalancer::AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
+                                Duration elapsed) {
+  last_move_age_ += elapsed;
+  speeds_.AdvanceTime(views, elapsed);
+  TrackRequests(state, elapsed);
+  TrackReadiness(views, elapsed);
+  MeasureOwners(views);
+  imbalance_age_ = ListImbalances(views).empty() ? Duration::zero() : imbalance_age_ + elapsed;
+}
+
+void OwnerBalancer::TrackRequests(const StationState& state, Duration elapsed) {
+  std::map<std::string, TrackedRequest> requests;
+  double new_token_count = 0;
+  uint32_t decoding_count = 0;
+  for (const auto& [order, entry] : state.GetActiveRequests()) {
+    const RequestRecord& record = *entry->record;
+    TrackedRequest request{.assignment = entry->assignment, .token_count = record.answer.size()};
+    if (const auto known = requests_.find(record.id); known != requests_.end()) {
+      request = known->second;
+    }
+    const auto added_count =
+        static_cast<double>(record.answer.size()) - static_cast<double>(request.token_count);
+    request.token_count = record.answer.size();
+    request.lag -= added_count;
+    new_token_count += added_count;
+    decoding_count += record.owner_id && !record.answer.empty() ? 1 : 0;
+    request.cooldown = std::max(request.cooldown - elapsed, Duration::zero());
+    if (request.assignment.owner_id && request.assignment.owner_id != record.owner_id) {
+      request.cooldown = ComputeBackoff(request.move_count++, kMoveCooldown, kMaxMoveCooldown);
+      last_move_age_ = {};
+    }
+    request.assignment_age =
+        request.assignment == entry->assignment ? request.assignment_age + elapsed : Duration();
+    request.assignment = entry->assignment;
+    requests[record.id] = request;
+  }
+  for (auto& [id, request] : requests)
+    request.lag += new_token_count / std::max(decoding_count, 1U);
+  requests_ = std::move(requests);
+}
+
+void OwnerBalancer::TrackReadiness(std::span<const CoordinatorView> views, Duration elapsed) {
+  for (uint32_t id = 0; id < readiness_.size(); ++id) {
+    auto& [age, min_age] = readiness_[id];
+    if (views[id].is_usable) {
+      age += elapsed;
+      if (age > kRelapseTime) min_age = {};
+    } else if (std::exchange(age, {}) > Duration::zero()) {
+      min_age = std::clamp(kReadyAgeFactor * min_age, kMinReadyAge, kMaxReadyAge);
+    }
+  }
+}
+
+void OwnerBalancer::MeasureOwners(std::span<const CoordinatorView> views) {
+  for (uint32_t id = 0; id < owners_.size(); ++id) {
+    owners_[id] = {};
+    for (const JobProgress& job : views[id].report.generator.prefilling_jobs) {
+      owners_[id].prefill_token_count += CountPendingTokens(job);
+    }
+  }
+  for (const auto& [id, request] : requests_) {
+    const std::optional<uint32_t> owner_id = request.assignment.owner_id;
+    if (!owner_id || *owner_id >= owners_.size()) continue;
+    ++owners_[*owner_id].job_count;
+    owners_[*owner_id].has_new_request |= request.assignment_age < kMinStandbyAge;
+    owners_[*owner_id].max_lag = std::max(owners_[*owner_id].max_lag, request.lag);
+  }
+}
+
+int OwnerBalancer::GetLagLevel(uint32_t id) const {
+  return static_cast<int>(owners_[id].max_lag / kLagStep);
+}
+
+bool OwnerBalancer::CanTakeRequests(uint32_t id, const CoordinatorView& view) const {
+  return view.IsReady() && view.is_stable && readiness_[id].age >= readiness_[id].min_age;
+}
+
+std::vector<OwnerBalancer::Imbalance> OwnerBalancer::ListImbalances(
+    std::span<const CoordinatorView> views) const {
+  const auto estimate_gap = [this](uint32_t id, double added_count) {
+    return (static_cast<double>(owners_[id].job_count) + added_count) * GetSlowdown(id);
+  };
+  std::vector<Imbalance> imbalances;
+  for (uint32_t source_id = 0; source_id < owners_.size(); ++source_id) {
+    const Owner& source = owners_[source_id];
+    if (!views[source_id].IsReady()) continue;
+    if (source.job_count <= options_.min_jobs_per_owner && GetSlowdown(source_id) == 1) continue;
+    for (uint32_t target_id = 0; target_id < owners_.size(); ++target_id) {
+      const Owner& target = owners_[target_id];
+      if (!CanTakeRequests(target_id, views[target_id])) continue;
+      // Prompts count as jobs, but only against a move, which their end would otherwise reverse.
+      const double prompt_job_count =
+          static_cast<double>(
+              std::max<int64_t>(target.prefill_token_count - source.prefill_token_count, 0)) /
+          kExpectedAnswerTokenCount;
+      const double source_gap = estimate_gap(source_id, 0);
+      // The extra half of a job is the hysteresis against the reverse move.
+      if (estimate_gap(target_id, 1.5 + prompt_job_count) < source_gap) {
+        imbalances.push_back({source_id, target_id});
+      } else if (estimate_gap(target_id, 1 + prompt_job_count) <= source_gap &&
+                 source.max_lag > target.max_lag + kLagStep &&
+                 last_move_age_ >= kRotationInterval &&
+                 views[source_id].report.generator.decode_pass_time >
+                     views[target_id].report.generator.decode_pass_time) {
+        imbalances.push_back({source_id, target_id, /*is_rotation=*/true});
+      }
+    }
+  }
+  std::ranges::stable_sort(imbalances, {}, [&](const Imbalance& imbalance) {
+    return std::pair(estimate_gap(imbalance.target_id, 1) - estimate_gap(imbalance.source_id, 0),
+                     owners_[imbalance.target_id].max_lag);
+  });
+  return imbalances;
+}
+
+std::optional<PlannedAssignment> OwnerBalancer::PlanMove(
+    const StationState& state, std::span<const CoordinatorView> views) const {
+  if (last_move_age_ < kMoveInterval) return std::nullopt;
+  if (auto move = PlanPromptMove(state, views)) return move;
+  if (imbalance_age_ < kMinImbalanceAge) return std::nullopt;
+  const std::vector<PlannedAssignment> plans = ListAssignments(state);
+  for (const Imbalance& imbalance : ListImbalances(views)) {
+    if (auto move = PlanPairMove(imbalance, plans, views)) return move;
+  }
+  return std::nullopt;
+}
+
+OwnerLoads OwnerBalancer::MeasureLoad(uint32_t id, std::span<const PlannedAssignment> plans,
+                                      std::span<const CoordinatorView> views) const {
+  OwnerLoads loads(views, options_);
+  for (const PlannedAssignment& plan : plans) {
+    if (plan.assignment.owner_id == id) loads.AddRequest(id, plan.GetRequest());
+  }
+  return loads;
+}
+
+// Moves the longest prompt whose move shortens the largest backlog. An owner computes its shortest
+// prompt first, so that one stays.
+std::optional<PlannedAssignment> OwnerBalancer::PlanPromptMove(
+    const StationState& state, std::span<const CoordinatorView> views) const {
+  const uint32_t source_id =
+      std::ranges::max_element(owners_, {}, &Owner::prefill_token_count) - owners_.begin();
+  std::vector<JobProgress> jobs = views[source_id].report.generator.prefilling_jobs;
+  if (jobs.size() < 2 || !views[source_id].IsReady()) return std::nullopt;
+  std::ranges::stable_sort(jobs, std::greater(), CountPendingTokens);
+  jobs.pop_back();
+  const std::vector<PlannedAssignment> plans = ListAssignments(state);
+  for (uint32_t target_id = 0; target_id < owners_.size(); ++target_id) {
+    const Owner& target = owners_[target_id];
+    if (!CanTakeRequests(target_id, views[target_id]) || target.has_new_request ||
+        target.prefill_token_count > kMaxTargetPromptTokenCount) {
+      continue;
+    }
+    const int64_t max_token_count = owners_[source_id].prefill_token_count -
+                                    target.prefill_token_count - model::kBlockPositions;
+    const OwnerLoads loads = MeasureLoad(target_id, plans, views);
+    for (const JobProgress& job : jobs) {
+      const auto plan =
+          std::ranges::find(plans, job.request_id,
+                            [](const PlannedAssignment& other) { return other.GetRequest().id; });
+      if (plan == plans.end() || plan->assignment.owner_id != source_id) continue;
+      const RequestRecord& request = plan->GetRequest();
+      const TrackedRequest& tracked = requests_.at(request.id);
+      if (CountPendingTokens(job) <= max_token_count && request.answer.empty() &&
+          tracked.move_count == 0 && tracked.assignment_age >= kMinPromptWait &&
+          views[target_id].CanRun(request) && loads.HasRoom(target_id, request)) {
+        return PlannedAssignment{plan->entry, {target_id, source_id}, "its owner has more prompts"};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// Moves the answer that lags least, because the move costs it time and the target is no faster
+// afterwards than the source.
+std::optional<PlannedAssignment> OwnerBalancer::PlanPairMove(
+    const Imbalance& imbalance, std::span<const PlannedAssignment> plans,
+    std::span<const CoordinatorView> views) const {
+  const uint32_t source_id = imbalance.source_id;
+  const uint32_t target_id = imbalance.target_id;
+  const GeneratorStatus& source = views[source_id].report.generator;
+  const OwnerLoads loads = MeasureLoad(target_id, plans, views);
+  std::vector<PlannedAssignment> candidates;
+  for (const PlannedAssignment& plan : plans) {
+    const RequestRecord& request = plan.GetRequest();
+    if (plan.assignment.owner_id != source_id || !IsWorthMoving(request, source)) continue;
+    const TrackedRequest& tracked = requests_.at(request.id);
+    if (tracked.cooldown > Duration::zero()) continue;
+    if (views[target_id].CanRun(request) && loads.HasRoom(target_id, request)) {
+      candidates.push_back(plan);
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, [this](const PlannedAssignment& plan) {
+    return requests_.at(plan.GetRequest().id).lag;
+  });
+  bool is_prepared = false;
+  for (const PlannedAssignment& plan : candidates) {
+    if (plan.assignment.standby_id != target_id) continue;
+    is_prepared = true;
+    if (requests_.at(plan.GetRequest().id).assignment_age >= kMinStandbyAge &&
+        CanMoveWithoutRecomputation(plan.GetRequest(), source)) {
+      return PlannedAssignment{
+          plan.entry,
+          {target_id, source_id},
+          imbalance.is_rotation ? "its owner's answers lag" : "its owner is fuller or slower"};
+    }
+  }
+  if (is_prepared || candidates.empty()) return std::nullopt;
+  return PlannedAssignment{candidates.front().entry, {source_id, target_id}};
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "coordinator/control/scheduling/owner_loads.h"
+#include "coordinator/control/scheduling/owner_speeds.h"
+#include "coordinator/control/scheduling/queue_order.h"
+#include "coordinator/control/state/log_options.h"
+
+namespace codedlm::coordinator {
+
+// Evens out the token gaps by moving running answers, one at a time, to their standbys. An answer's
+// *lag* is the number of tokens by which it trails an answer that, since the same submission, has
+// advanced at the station's mean rate. Waiting prompts move to an owner that runs out of its own.
+// Every replica runs one, and the assigner's moves apply.
+class OwnerBalancer {
+ public:
+  explicit OwnerBalancer(const RequestLogOptions& options);
+
+  void AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
+                   Duration elapsed);
+  // Call right after AdvanceTime, with the same arguments. Returns a new owner for one request, or
+  // the new standby that prepares such a move.
+  std::optional<PlannedAssignment> PlanMove(const StationState& state,
+                                            std::span<const CoordinatorView> views) const;
+
+  double GetSlowdown(uint32_t id) const { return speeds_.GetSlowdown(id); }
+  // The largest lag of the owner's answers, in steps that are worth a move.
+  int GetLagLevel(uint32_t id) const;
+
+ private:
+  struct TrackedRequest {
+    Assignment assignment;
+    Duration assignment_age{};
+    size_t token_count = 0;
+    double lag = 0;
+    Duration cooldown{};  // Until it may move again.
+    uint32_t move_count = 0;
+  };
+  struct Owner {
+    int64_t job_count = 0;
+    int64_t prefill_token_count = 0;
+    double max_lag = 0;
+    bool has_new_request = false;  // Which its report may lack.
+  };
+  struct Readiness {
+    Duration age{};      // For how long the coordinator has been ready.
+    Duration min_age{};  // Before it takes an answer.
+  };
+  struct Imbalance {
+    uint32_t source_id = 0;
+    uint32_t target_id = 0;
+    // The loads differ by one job only, and the answers of the fuller owner lag.
+    bool is_rotation = false;
+  };
+
+  void TrackRequests(const StationState& state, Duration elapsed);
+  void TrackReadiness(std::span<const CoordinatorView> views, Duration elapsed);
+  void MeasureOwners(std::span<const CoordinatorView> views);
+  bool CanTakeRequests(uint32_t id, const CoordinatorView& view) const;
+  OwnerLoads MeasureLoad(uint32_t id, std::span<const PlannedAssignment> plans,
+                         std::span<const CoordinatorView> views) const;
+  std::optional<PlannedAssignment> PlanPromptMove(const StationState& state,
+                                                  std::span<const CoordinatorView> views) const;
+  // The most uneven pair first.
+  std::vector<Imbalance> ListImbalances(std::span<const CoordinatorView> views) const;
+  std::optional<PlannedAssignment> PlanPairMove(const Imbalance& imbalance,
+                                                std::span<const PlannedAssignment> plans,
+                                                std::span<const CoordinatorView> views) const;
+
+  const RequestLogOptions& options_;
+  OwnerSpeeds speeds_;
+  std::map<std::string, TrackedRequest> requests_;
+  std::vector<Owner> owners_;         // By coordinator id.
+  std::vector<Readiness> readiness_;  // By coordinator id.
+  Duration imbalance_age_{};
+  Duration last_move_age_{};
+};
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,33 @@
+#include "coordinator/control/scheduling/reader_tracker.h"
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+namespace codedlm::coordinator {
+
+// An id is a digest in hexadecimal digits.
+uint32_t HashRequestId(const std::string& id) {
+  uint32_t hash = 0;
+  std::from_chars(id.data(), id.data() + std::min(id.size(), 2 * sizeof(hash)), hash, 16);
+  return hash;
+}
+
+void ReaderTracker::AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
+                                Duration elapsed) {
+  std::map<std::string, Duration> unread_times;
+  for (const auto& [order, entry] : state.GetActiveRequests()) {
+    const std::string& id = entry->record->id;
+    const bool is_read = std::ranges::any_of(
+        views, [hash = HashRequestId(id)](const auto& view) { return view.MayHaveReader(hash); });
+    if (!is_read) unread_times[id] = GetUnreadTime(id) + elapsed;
+  }
+  unread_times_ = std::move(unread_times);
+}
+
+Duration ReaderTracker::GetUnreadTime(const std::string& id) const {
+  const auto position = unread_times_.find(id);
+  return position == unread_times_.end() ? Duration::zero() : position->second;
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,40 @@
+#include "coordinator/control/state/content_checksum.h"
+
+#include "base/digest.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+constexpr size_t kMaxHistoryLength = 1024;
+
+}  // namespace
+
+void ContentChecksum::ApplyChange(const store::KeyChange& change) {
+  const uint64_t key_hash = DigestHash()(ComputeDigest(ViewBytes(change.key)));
+  uint64_t& term = terms_[key_hash];
+  sum_ -= term;
+  if (!change.value) {
+    terms_.erase(key_hash);
+    return;
+  }
+  term = DigestHash()(Hasher()
+                          .AddInteger(key_hash)
+                          .AddInteger(change.revision)
+                          .AddText(*change.value)
+                          .FinishDigest());
+  sum_ += term;
+}
+
+void ContentChecksum::RecordRevision(store::Revision revision) {
+  history_.emplace_back(revision, sum_);
+  if (history_.size() > kMaxHistoryLength) history_.pop_front();
+}
+
+std::optional<uint64_t> ContentChecksum::FindChecksum(store::Revision revision) const {
+  for (auto record = history_.rbegin(); record != history_.rend(); ++record) {
+    if (record->first == revision) return record->second;
+  }
+  return std::nullopt;
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+
+#include "base/event_loop.h"
+#include "coordinator/cache/memory_plan.h"
+#include "coordinator/control/state/records.h"
+#include "station/defaults/config_defaults.h"
+
+namespace codedlm::coordinator {
+
+// The limits of one coordinator's memory plan.
+struct CacheCapacity {
+  // For the whole station.
+  uint32_t block_count = UINT32_MAX;
+  uint32_t session_count = UINT32_MAX;
+  uint32_t max_request_token_count = UINT32_MAX;  // The prompt and the answer together.
+};
+
+inline CacheCapacity GetCacheCapacity(const MemoryPlan& plan) {
+  return {plan.block_capacity, plan.session_capacity,
+          static_cast<uint32_t>(plan.GetMaxSessionTokenCount())};
+}
+
+struct RequestLogOptions {
+  uint32_t GetMaxActiveRequestCount() const {
+    return max_queued_requests + coordinator_count * max_jobs_per_owner;
+  }
+
+  uint32_t coordinator_id = 0;
+  uint32_t coordinator_count = 3;  // At most 32.
+  uint32_t device_count = 0;
+  Digest model_digest{};
+  // Must differ at every process start; request ids derive from it.
+  Digest random_seed{};
+  CacheCapacity capacity;
+  std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
+  BoardReader read_board;  // May be empty.
+
+  // An idle coordinator gets a request only when every other owner has this many. Each owner's pass
+  // streams all shards from DRAM, so on gigabit links one owner decodes 3 requests 1.7 times as
+  // fast as three. It is 1 because packed prompts share one owner's link, which delayed the last
+  // first token 1.4 to 1.9 times. Set 4 for long answers to short prompts (journal/trade-offs.md).
+  uint32_t min_jobs_per_owner = station::kDefaultMinJobsPerOwner;
+  uint32_t max_jobs_per_owner = station::kDefaultMaxJobsPerOwner;  // Answers that are taken over
+                                                                   // from a failed owner exceed it.
+  // Requests without an owner. A replica counts its mirror and its own uncommitted submissions,
+  // so one burst sent to several replicas can exceed these limits by the others' uncommitted ones.
+  uint32_t max_queued_requests = 1024;
+  uint32_t max_queued_requests_per_user = 512;
+  // A request is refused after a pause of this length without progress.
+  Duration refusal_timeout = std::chrono::seconds(60);
+  // A request that no client has read for this long runs only while no other request is active.
+  Duration unread_timeout = std::chrono::seconds(10);
+  // An unread request that still waits after this long is refused.
+  Duration max_unread_time = std::chrono::hours(1);
+  // A drain that nobody ends, of the station or of one coordinator, ends after this long.
+  Duration max_drain_time = std::chrono::minutes(30);
+  // A request that waits for a drain or a model change is refused after this long.
+  Duration max_maintenance_wait = std::chrono::hours(1);
+
+  // The oldest finished requests are deleted when any of these limits is exceeded.
+  Duration retention_period = std::chrono::hours(24);
+  uint32_t max_retained_requests = 10000;
+  uint64_t max_retained_bytes = uint64_t{32} << 20;
+
+  // An owner commits tokens at most this often; the first and last token are committed at once.
+  Duration commit_interval = std::chrono::milliseconds(100);
+  // Calls that need the store fail with kUnavailable after this long.
+  Duration store_timeout = std::chrono::seconds(10);
+};
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "coordinator/control/state/content_checksum.h"
+#include "coordinator/control/state/station_state.h"
+#include "store/key_value_store.h"
+
+namespace codedlm::coordinator {
+
+// Keeps a StationState up to date: it loads the store, follows a watch, and loads again when the
+// watch cannot continue. Periodic linearizable reads tell whether the mirror is current.
+class Mirror {
+ public:
+  // `is_reload` means that the whole state was replaced, and may have moved backwards.
+  using ChangeListener = std::function<void(const ChangeSummary& summary, bool is_reload)>;
+  using StatusCallback = std::function<void(Status)>;
+
+  // A wait fails with kUnavailable after `timeout`.
+  Mirror(EventLoop& loop, store::KeyValueStore& store, Duration timeout, DamageCounter& damage,
+         ChangeListener on_changed);
+
+  // While not loaded, the state is empty or out of date.
+  bool IsLoaded() const { return is_loaded_; }
+  const StationState& GetState() const { return content_.state; }
+  const ContentChecksum& GetChecksum() const { return content_.checksum; }
+  store::Revision GetRevision() const { return content_.revision; }
+  // The highest leader term that a read has returned.
+  uint64_t GetTerm() const { return term_; }
+  // Brings the next periodic read forward, for a caller that suspects a change of leader.
+  void RefreshTerm();
+
+  // Returns kUnavailable unless the mirror was confirmed to be current within `max_age`.
+  Status CheckFreshness(Duration max_age) const;
+  // Returns kUnavailable if the store has been unreachable for so long that a wait is pointless.
+  Status CheckRecentAccess() const;
+
+  // `on_done` never runs from inside these calls.
+  void WaitForRevision(store::Revision revision, StatusCallback on_done);
+  // Waits for everything that was committed before the call.
+  void WaitUntilCurrent(StatusCallback on_done);
+
+  // Returns whether the mirror is loaded and the memory of the request is intact. Damage starts a
+  // reload. Call it before a record leaves the log.
+  bool VerifyRequest(const RequestEntry& entry);
+  // Has the store copy this replica again, and then reloads.
+  void RepairDivergence(const Status& cause);
+
+ private:
+  struct Content {
+    Status ApplyChange(const store::KeyChange& change, TimePoint time, ChangeSummary& summary);
+
+    StationState state;
+    ContentChecksum checksum;
+    store::Revision revision = 0;
+  };
+  // Each page is read at the latest revision, so that a compaction does not restart a long load.
+  // The watch runs from the first page on, and brings the earlier pages to that revision.
+  struct Load {
+    Content content;
+    ChangeSummary summary;
+    std::string next_key;                // `content` has the keys below it.
+    std::deque<store::RangePage> pages;  // These wait for the watch to reach their revisions.
+    std::optional<std::string> unread_key =
+        "";  // Starts the next read; nullopt during one, and after the last.
+    std::vector<store::KeyChange> changes;  // Those after content.revision.
+  };
+  struct Waiter {
+    std::optional<store::Revision> revision;  // Until a read supplies it, nullopt.
+    uint64_t first_read_number = 0;           // Earlier reads began before the wait.
+    TimePoint deadline;
+    StatusCallback on_done;
+  };
+
+  void RunTick();
+  void StartRead();
+  void HandleReadResult(uint64_t read_number, store::Revision minimum,
+                        const Result<store::StorePosition>& result);
+  void ReleaseWaiters();
+  Status MakeUnavailableError() const;
+
+  void LoadPage();
+  // Applies the pages that the watch has reached, and then loads the next or finishes.
+  Status ContinueLoad();
+  Status ApplyPage(const store::RangePage& page);
+  Status FinishLoad();
+  void StartWatch(store::Revision first_revision);
+  Status ApplyChanges(const std::vector<store::KeyChange>& changes);
+  void HandleFeedError(const Status& error);
+  void StopFeed();
+
+  EventLoop& loop_;
+  store::KeyValueStore& store_;
+  Duration timeout_;
+  DamageCounter& damage_;
+  ChangeListener on_changed_;
+
+  Content content_;
+  std::optional<Load> load_;  // While a load is in progress.
+  bool is_loaded_ = false;
+  // The watch cannot continue from content_.revision. The content stays usable during the load.
+  bool is_compacted_ = false;
+  Status content_error_;  // Why the last load could not be decoded.
+  // Exists while a load or a watch is in progress.
+  std::optional<CallbackGuard> feed_guard_;
+  TimePoint feed_restart_time_;
+  TimePoint feed_progress_time_;  // When the watch last delivered, or was known not to lag.
+
+  uint64_t read_count_ = 0;
+  bool is_reading_ = false;
+  TimePoint read_start_time_;
+  store::Revision read_revision_ = 0;
+  uint64_t term_ = 0;
+  std::optional<TimePoint> confirmed_time_;
+  std::list<Waiter> waiters_;
+
+  CallbackGuard guard_;
+  PeriodicTimer timer_;
+};
+
+}  // namespace codedlm::coordinator

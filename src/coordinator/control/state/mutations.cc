@@ -1,0 +1,162 @@
+#include "coordinator/control/state/mutations.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace codedlm::coordinator {
+namespace {
+
+using PlanResult = std::optional<Status>;
+
+constexpr size_t kMaxApiKeyCount = 10000;
+
+// Adds `put` on the condition that its key is as the mirror has it.
+PlanResult PlanPut(const StationState& state, store::Transaction::Put put,
+                   store::Transaction& transaction) {
+  transaction.conditions.push_back({put.key, state.GetKeyRevision(put.key)});
+  transaction.puts.push_back(std::move(put));
+  return std::nullopt;
+}
+
+// The condition on the record makes a drain final: no request for a former model can follow it.
+PlanResult PlanSpec(const StationState& state, const Digest& model_digest,
+                    const store::Transaction::Put& put, store::Transaction& transaction) {
+  const Digest& station_digest = state.GetMaintenance().model_digest;
+  if (station_digest != kNoModel && station_digest != model_digest) {
+    return MakeError(StatusCode::kNotFound, "the station has changed to model {}",
+                     FormatModelFingerprint(station_digest));
+  }
+  transaction.conditions.push_back({kMaintenanceKey, state.GetKeyRevision(kMaintenanceKey)});
+  return PlanPut(state, put, transaction);
+}
+
+}  // namespace
+
+Status MakeUnknownRequestError(const std::string& id) {
+  return MakeError(StatusCode::kNotFound, "no request has the id {}", id);
+}
+
+Mutation MakeSubmission(const RequestRecord& request) {
+  auto plan = [id = request.id, body_digest = request.spec.body_digest,
+               model_digest = request.model_digest, put = EncodeSpec(request)](
+                  const StationState& state, store::Transaction& transaction) -> PlanResult {
+    const RequestEntry* entry = state.FindRequest(id);
+    if (entry == nullptr) return PlanSpec(state, model_digest, put, transaction);
+    if (entry->record->spec.body_digest == body_digest) return Status();
+    return MakeError(StatusCode::kConflict, "the idempotency key was used with a different body");
+  };
+  return {.subject = MakeRequestPrefix(request.id), .plan = std::move(plan)};
+}
+
+Mutation MakeCancellation(const std::string& id, const std::string& reason) {
+  auto plan = [id, reason](const StationState& state,
+                           store::Transaction& transaction) -> PlanResult {
+    const RequestEntry* entry = state.FindRequest(id);
+    if (entry == nullptr) return MakeUnknownRequestError(id);
+    if (entry->record->IsFinished()) return Status();
+    transaction.conditions.push_back({MakeSpecKey(id), entry->spec_revision});
+    return PlanPut(state, EncodeOutcome(id, RequestState::kCancelled, reason), transaction);
+  };
+  return {.subject = MakeRequestPrefix(id), .plan = std::move(plan)};
+}
+
+Mutation MakeExclusion(const ExclusionRecord& exclusion) {
+  const store::Transaction::Put put = EncodeExclusion(exclusion);
+  auto plan = [put](const StationState& state, store::Transaction& transaction) -> PlanResult {
+    if (state.GetKeyRevision(put.key) != 0) return Status();
+    return PlanPut(state, put, transaction);
+  };
+  return {.subject = put.key, .plan = std::move(plan)};
+}
+
+Mutation MakeReplacement(uint32_t slot, uint32_t generation) {
+  const store::Transaction::Put put = EncodeSlot(slot, generation);
+  auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
+    if (state.GetSlotRecord(slot).generation >= generation) return Status();
+    return PlanPut(state, put, transaction);
+  };
+  return {.subject = put.key, .plan = std::move(plan)};
+}
+
+Mutation MakeAdmission(const AdmissionRecord& admission) {
+  auto plan = [admission](const StationState& state,
+                          store::Transaction& transaction) -> PlanResult {
+    if (std::ranges::count(state.GetAdmissions(), admission) > 0) return Status();
+    const store::Transaction::Put put = EncodeAdmission(admission);
+    const SlotRecord slot = state.GetSlotRecord(admission.node_id);
+    const bool raises_slot =
+        !admission.is_coordinator && admission.action != AdmissionRecord::Action::kSetup;
+    if (state.GetKeyRevision(put.key) != 0 ||
+        (raises_slot && slot.generation >= admission.generation)) {
+      return MakeError(StatusCode::kConflict, "generation {} already belongs to another board",
+                       admission.generation);
+    }
+    if (raises_slot) {
+      const bool is_reinstatement = admission.action == AdmissionRecord::Action::kReinstatement;
+      const uint32_t reinstatement_count = is_reinstatement ? slot.reinstatement_count + 1 : 0;
+      PlanPut(state, EncodeSlot(admission.node_id, admission.generation, reinstatement_count),
+              transaction);
+    }
+    return PlanPut(state, put, transaction);
+  };
+  // MakeReplacement has the same subject, because it writes the same key.
+  return {.subject = EncodeSlot(admission.node_id, 0).key, .plan = std::move(plan)};
+}
+
+Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key) {
+  const store::Transaction::Put put = EncodeApiKey(api_key);
+  auto plan = [api_key, put](const StationState& state,
+                             store::Transaction& transaction) -> PlanResult {
+    const auto existing = state.GetApiKeys().find(api_key.user);
+    if (existing == state.GetApiKeys().end()) {
+      if (state.GetApiKeys().size() < kMaxApiKeyCount) return PlanPut(state, put, transaction);
+      return MakeError(StatusCode::kResourceExhausted, "the station has the maximum of {} users",
+                       kMaxApiKeyCount);
+    }
+    if (existing->second.key_digest == api_key.key_digest) return Status();
+    if (existing->second.is_revoked) return PlanPut(state, put, transaction);
+    return MakeError(StatusCode::kConflict, "user '{}' already has a key; revoke it first",
+                     api_key.user);
+  };
+  return {.subject = put.key, .plan = std::move(plan)};
+}
+
+Mutation MakeApiKeyRevocation(const std::string& user) {
+  auto plan = [user](const StationState& state, store::Transaction& transaction) -> PlanResult {
+    const auto existing = state.GetApiKeys().find(user);
+    if (existing == state.GetApiKeys().end()) {
+      return MakeError(StatusCode::kNotFound, "user '{}' has no key", user);
+    }
+    if (existing->second.is_revoked) return Status();
+    ApiKeyRecord revoked = existing->second;
+    revoked.is_revoked = true;
+    return PlanPut(state, EncodeApiKey(revoked), transaction);
+  };
+  return {.subject = EncodeApiKey({.user = user}).key, .plan = std::move(plan)};
+}
+
+Mutation MakeRegistryUpdate(const RegistryEntry& entry) {
+  const store::Transaction::Put put = EncodeRegistryEntry(entry);
+  auto plan = [entry, put](const StationState& state,
+                           store::Transaction& transaction) -> PlanResult {
+    const auto existing = state.GetRegistryEntries().find(entry.name);
+    if (existing != state.GetRegistryEntries().end() && existing->second.serial >= entry.serial) {
+      return Status();
+    }
+    return PlanPut(state, put, transaction);
+  };
+  return {.subject = put.key, .plan = std::move(plan)};
+}
+
+Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update) {
+  auto plan = [update = std::move(update)](const StationState& state,
+                                           store::Transaction& transaction) -> PlanResult {
+    MaintenanceRecord record = state.GetMaintenance();
+    update(record);
+    if (record == state.GetMaintenance()) return Status();
+    return PlanPut(state, EncodeMaintenance(record), transaction);
+  };
+  return {.subject = kMaintenanceKey, .plan = std::move(plan)};
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "coordinator/control/state/maintenance_control.h"
+#include "coordinator/control/state/records.h"
+#include "coordinator/control/state/registry_entry.h"
+#include "coordinator/control/state/write_queue.h"
+
+namespace codedlm::coordinator {
+
+inline constexpr const char* kRevocationReason = "its API key was revoked";
+
+// Each function returns a mutation without a deadline or a callback.
+
+// Succeeds once a request with this id and body digest exists.
+Mutation MakeSubmission(const RequestRecord& request);
+// Succeeds once the request has any outcome.
+Mutation MakeCancellation(const std::string& id, const std::string& reason);
+// Succeeds once the device has an exclusion, with any coordinator's evidence.
+Mutation MakeExclusion(const ExclusionRecord& exclusion);
+// Succeeds once the slot has at least this generation.
+Mutation MakeReplacement(uint32_t slot, uint32_t generation);
+// Succeeds once this record exists. A device's slot gets its generation in the same transaction.
+Mutation MakeAdmission(const AdmissionRecord& admission);
+Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key);
+Mutation MakeApiKeyRevocation(const std::string& user);
+// Succeeds once the entry of this name has at least this serial.
+Mutation MakeRegistryUpdate(const RegistryEntry& entry);
+
+Status MakeUnknownRequestError(const std::string& id);
+Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update);
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,25 @@
+#include "coordinator/control/state/record_checksum.h"
+
+#include <array>
+
+#include "kernels/checksum.h"
+
+namespace codedlm::coordinator {
+
+uint64_t ComputeRecordChecksum(const RequestRecord& record) {
+  const RequestSpec& spec = record.spec;
+  const std::string parameters = model::EncodeInferenceParameters(spec.parameters);
+  const std::array scalars = {static_cast<uint32_t>(record.state),
+                              record.cached_prompt_token_count};
+  uint64_t checksum = 0;
+  for (const ByteView bytes :
+       {ViewBytes(record.id), ViewBytes(spec.user), ByteView(spec.body_digest),
+        ViewBytes(spec.prompt), ViewBytes(parameters), ViewBytes(spec.api_options),
+        ByteView(record.model_digest), ViewBytes(record.answer), ViewBytes(record.logprobs),
+        ViewBytes(scalars)}) {
+    checksum = kernels::ComputeChecksum(bytes, checksum);
+  }
+  return checksum;
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,159 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/digest.h"
+#include "coordinator/control/state/maintenance_record.h"
+#include "coordinator/generator/generator.h"
+#include "model/sampling/inference_parameters.h"
+
+namespace codedlm::coordinator {
+
+// The short name of a model in messages, and the `system_fingerprint` of its answers.
+inline std::string FormatModelFingerprint(const Digest& model_digest) {
+  return FormatHex(ByteView(model_digest).first(8));
+}
+
+// The immutable part of a request. The caller has validated it against the model.
+struct RequestSpec {
+  std::string user;  // Scopes idempotency keys, queue limits and fairness.
+  // Identifies the client's body; a repeated idempotency key must come with the same digest.
+  Digest body_digest{};
+  std::vector<TokenId> prompt;
+  model::InferenceParameters parameters;
+  std::string api_options;  // Opaque to the log: whatever the API needs to format the answer.
+  // Only the connection that submitted the request can read it, so it is cancelled without a
+  // reader.
+  bool is_bound_to_connection = false;
+  // For a submission: the model that tokenized `prompt`. The default is the generator's.
+  std::optional<Digest> prompt_model_digest;
+};
+
+enum class RequestState {
+  kQueued,
+  kRunning,
+  // The remaining states are final.
+  kStopped,        // The last token is a stop token, or completes a stop string.
+  kLengthReached,  // The answer has max_token_count tokens.
+  kCancelled,
+  kRefused,
+};
+
+// The committed state of a request.
+struct RequestRecord {
+  bool IsFinished() const { return state > RequestState::kRunning; }
+  bool IsHeldByDrain(const MaintenanceRecord& maintenance) const {
+    return maintenance.is_drained && !owner_id;
+  }
+  bool IsHeldByModelChange(const MaintenanceRecord& maintenance) const {
+    return maintenance.is_switching_model && model_digest == maintenance.model_digest && !owner_id;
+  }
+  uint32_t GetMaxTotalTokenCount() const {
+    return static_cast<uint32_t>(spec.prompt.size()) + spec.parameters.max_token_count;
+  }
+
+  std::string id;  // 32 hexadecimal digits.
+  RequestSpec spec;
+  Digest model_digest{};
+  int64_t created_unix_seconds = 0;
+  RequestState state = RequestState::kQueued;
+  std::vector<TokenId> answer;  // The final token is committed together with the final state.
+  std::vector<model::TokenLogprob>
+      logprobs;  // GetLogprobCount() entries for each token of `answer`.
+  uint32_t cached_prompt_token_count = 0;
+  std::optional<uint32_t> owner_id;
+  std::string outcome_reason;  // For kRefused, and for kCancelled by the station. For users.
+};
+
+// What an active request waits for before its next token.
+struct RequestProgress {
+  enum class Phase {
+    kNone,  // It is decoding or finished, or its owner has not reported it yet.
+    kQueued,
+    kPrompt,
+    kRecomputing,  // The cache of an answer that has started.
+  };
+
+  bool operator==(const RequestProgress&) const = default;
+
+  Phase phase = Phase::kNone;
+  uint32_t queue_position = 0;  // For kQueued; 1 is next.
+  // For kPrompt and kRecomputing.
+  uint32_t done_token_count = 0;
+  uint32_t total_token_count = 0;
+};
+
+struct ApiKeyRecord {
+  std::string user;  // One key per user.
+  Digest key_digest{};
+  int64_t created_unix_seconds = 0;
+  bool is_revoked = false;
+};
+
+struct ExclusionRecord {
+  Accusation accusation;
+  uint32_t coordinator_id = 0;  // The coordinator that wrote the evidence file.
+  int64_t created_unix_seconds = 0;
+};
+
+// Totals of this replica since its process started.
+struct LogCounters {
+  uint64_t accepted_requests = 0;
+  uint64_t rejected_requests = 0;  // For a full queue or a full disk.
+  // Outcomes that this replica saw being committed, whoever owned the request.
+  uint64_t completed_requests = 0;
+  uint64_t cancelled_requests = 0;
+  uint64_t refused_requests = 0;
+  uint64_t takeovers = 0;  // Partial answers that this replica has continued.
+  uint64_t transactions = 0;
+  uint64_t failed_transactions = 0;  // Those with an error or an unknown outcome.
+};
+
+enum class CoordinatorState {
+  kUnavailable,  // No heartbeat arrives.
+  kRecovering,   // Alive, without access to the store.
+  kPaused,       // Has the store, but cannot finish verified rounds.
+  kReady,
+  kOtherModel,  // Has another model than the station, so it accepts and runs no request.
+  kImpaired,    // Works badly, so it owns requests only while no coordinator is kReady.
+};
+
+struct CoordinatorReport {
+  CoordinatorState state = CoordinatorState::kUnavailable;
+  bool is_leader = false;  // Of etcd.
+  std::string reason;      // Why a coordinator that is alive is not kReady.
+  Digest model_digest{};   // Zero while kUnavailable.
+  uint32_t owned_request_count = 0;
+  // These two are from its last heartbeat, and empty while kUnavailable.
+  GeneratorStatus generator;
+  BoardReadings board;
+  std::optional<Duration> silence_time;  // Since that heartbeat; nullopt before the first.
+};
+
+struct StationStatus {
+  uint32_t coordinator_id = 0;                  // The replica that reports.
+  std::vector<CoordinatorReport> coordinators;  // By id.
+  std::vector<DeviceReport> devices;            // By slot; merged over the live coordinators.
+  std::vector<SlotRecord> slots;
+  std::vector<PeerStationReport> peer_stations;  // By name; merged over the live coordinators.
+  uint32_t shard_count = 0;                      // Per device.
+  // Oldest first, including those of replaced devices (a generation below their slot's).
+  std::vector<ExclusionRecord> exclusions;
+  std::string pause_reason;  // Empty if any coordinator is kReady or kImpaired.
+  std::string space_error;   // Empty unless the store lacks the space for new requests.
+  uint32_t queued_request_count = 0;
+  uint32_t running_request_count = 0;
+  uint32_t unread_request_count = 0;    // Of the queued and running ones.
+  uint32_t retained_request_count = 0;  // Finished, and still readable.
+  LogCounters counters;
+  std::map<Digest, uint32_t> active_request_counts;  // By model; none is 0.
+  MaintenanceRecord maintenance;
+  bool is_coordinator_drained = false;  // This replica.
+  uint32_t open_answer_count = 0;       // The streams and calls that wait on this replica.
+};
+
+}  // namespace codedlm::coordinator

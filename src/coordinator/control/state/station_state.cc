@@ -1,0 +1,192 @@
+#include "coordinator/control/state/station_state.h"
+
+#include <algorithm>
+
+#include "coordinator/control/state/record_checksum.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+size_t EstimateBytes(const RequestRecord& request) {
+  const RequestSpec& spec = request.spec;
+  size_t bytes = sizeof(RequestEntry) + sizeof(RequestRecord) + spec.api_options.size();
+  bytes += (spec.prompt.size() + request.answer.size()) * sizeof(TokenId);
+  bytes += model::EncodeInferenceParameters(spec.parameters).size();
+  bytes += request.logprobs.size() * sizeof(model::TokenLogprob);
+  return bytes;
+}
+
+}  // namespace
+
+void RequestEntry::RequireSameAssignment(store::Transaction& transaction) const {
+  transaction.conditions.push_back({MakeOutcomeKey(record->id), 0});
+  if (assignment_revision == 0) {
+    // A deleted request has neither an outcome nor an assignment, and must not get one.
+    transaction.conditions.push_back({MakeSpecKey(record->id), spec_revision});
+  }
+  transaction.conditions.push_back({MakeAssignmentKey(record->id), assignment_revision});
+}
+
+void RequestEntry::RequireSameAnswer(store::Transaction& transaction) const {
+  const size_t token_count = record->answer.size();
+  const bool starts_token_record = token_count % GetTokensPerRecord(*record) == 0;
+  transaction.conditions.push_back({MakeTokenRecordKey(*record, token_count),
+                                    starts_token_record ? 0 : last_token_record_revision});
+}
+
+Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
+                                 ChangeSummary& summary) {
+  const std::optional<ParsedKey> key = ParseKey(change.key);
+  if (key && !key->request_id.empty()) return ApplyRequestChange(*key, change, time, summary);
+  if (!change.value) return {};  // Only requests are ever deleted.
+  if (!key) {
+    // The checksum tells a damaged key from a key of another format version.
+    return DecodeSlot(change).GetStatus();
+  }
+  key_revisions_[change.key] = change.revision;
+  if (key->kind == KeyKind::kRegistry) {
+    CODEDLM_ASSIGN_OR_RETURN(const RegistryEntry entry, DecodeRegistryEntry(change));
+    registry_entries_[entry.name] = entry;
+    if (!entry.revoked_user.empty()) revoked_members_.insert(entry.revoked_user);
+    return {};
+  }
+  if (key->kind == KeyKind::kMaintenance) {
+    CODEDLM_ASSIGN_OR_RETURN(maintenance_, DecodeMaintenance(change));
+    return {};
+  }
+  if (key->kind == KeyKind::kApiKey) {
+    CODEDLM_ASSIGN_OR_RETURN(const ApiKeyRecord api_key, DecodeApiKey(change));
+    api_keys_[api_key.user] = api_key;
+    return {};
+  }
+  summary.has_slot_changes = true;
+  if (key->kind == KeyKind::kAdmission) {
+    CODEDLM_ASSIGN_OR_RETURN(AdmissionRecord admission, DecodeAdmission(change));
+    admissions_.push_back(std::move(admission));
+    return {};
+  }
+  if (key->kind == KeyKind::kSlot) {
+    CODEDLM_ASSIGN_OR_RETURN(const SlotGeneration record, DecodeSlot(change));
+    slot_generations_[record.slot] = record;
+    return {};
+  }
+  CODEDLM_ASSIGN_OR_RETURN(ExclusionRecord exclusion, DecodeExclusion(change));
+  exclusions_[{change.revision, change.key}] = std::move(exclusion);
+  return {};
+}
+
+Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyChange& change,
+                                        TimePoint time, ChangeSummary& summary) {
+  summary.request_ids.insert(key.request_id);
+  RequestEntry& entry = requests_[key.request_id];
+  RequestRecord& record = *entry.record;
+  record.id = key.request_id;
+  RemoveFromIndexes(entry);
+  if (!change.value) {
+    requests_.erase(key.request_id);
+    return {};
+  }
+  if (key.kind == KeyKind::kTokenRecord) {
+    entry.last_token_record_revision = change.revision;
+    return DecodeTokenRecord(change, record);
+  }
+  summary.has_assignment_changes = true;
+  if (key.kind == KeyKind::kSpec) {
+    entry.spec_revision = change.revision;
+    return DecodeSpec(change, record);
+  }
+  if (key.kind == KeyKind::kOutcome) {
+    CODEDLM_RETURN_IF_ERROR(DecodeOutcome(change, record));
+    entry.outcome_revision = change.revision;
+    entry.finish_time = time;
+    summary.outcomes.push_back(record.state);
+    return {};
+  }
+  CODEDLM_ASSIGN_OR_RETURN(entry.assignment, DecodeAssignment(change));
+  entry.assignment_revision = change.revision;
+  if (!record.owner_id && entry.assignment.owner_id) entry.start_revision = change.revision;
+  record.owner_id = entry.assignment.owner_id;
+  if (!record.IsFinished()) {
+    record.state = record.owner_id ? RequestState::kRunning : RequestState::kQueued;
+  }
+  return {};
+}
+
+void StationState::RemoveFromIndexes(const RequestEntry& entry) {
+  active_requests_.erase({entry.spec_revision, entry.record->id});
+  if (finished_requests_.erase({entry.outcome_revision, entry.record->id}) > 0) {
+    finished_bytes_ -= entry.stored_bytes;
+  }
+}
+
+Status StationState::IndexRequests(const ChangeSummary& summary) {
+  for (const std::string& id : summary.request_ids) {
+    const auto position = requests_.find(id);
+    if (position == requests_.end()) continue;
+    RequestEntry& entry = position->second;
+    if (entry.spec_revision == 0) {
+      requests_.erase(position);
+      return MakeError(StatusCode::kCorruption, "the store lacks the spec of request {}", id);
+    }
+    entry.record_checksum = ComputeRecordChecksum(*entry.record);
+    store::Revision& start_revision = start_revisions_[entry.record->spec.user];
+    start_revision = std::max(start_revision, entry.start_revision);
+    if (entry.record->IsFinished()) {
+      entry.stored_bytes = EstimateBytes(*entry.record);
+      finished_bytes_ += entry.stored_bytes;
+      finished_requests_[{entry.outcome_revision, id}] = &entry;
+    } else {
+      active_requests_[{entry.spec_revision, id}] = &entry;
+    }
+  }
+  return {};
+}
+
+const RequestEntry* StationState::FindRequest(const std::string& id) const {
+  const auto position = requests_.find(id);
+  return position == requests_.end() ? nullptr : &position->second;
+}
+
+store::Revision StationState::GetLastStartRevision(const std::string& user) const {
+  const auto position = start_revisions_.find(user);
+  return position == start_revisions_.end() ? 0 : position->second;
+}
+
+SlotRecord StationState::GetSlotRecord(uint32_t slot) const {
+  const auto position = slot_generations_.find(slot);
+  const SlotGeneration stored =
+      position == slot_generations_.end() ? SlotGeneration() : position->second;
+  return {stored.generation, HasExclusion(slot, stored.generation), stored.reinstatement_count};
+}
+
+std::vector<SlotRecord> StationState::GetSlotRecords(uint32_t device_count) const {
+  std::vector<SlotRecord> records;
+  for (uint32_t slot = 0; slot < device_count; ++slot) records.push_back(GetSlotRecord(slot));
+  return records;
+}
+
+bool StationState::HasExclusion(uint32_t slot, uint32_t generation) const {
+  return std::any_of(exclusions_.begin(), exclusions_.end(), [&](const auto& entry) {
+    const Accusation& accusation = entry.second.accusation;
+    return accusation.slot == slot && accusation.generation == generation;
+  });
+}
+
+std::vector<ExclusionRecord> StationState::ListExclusions() const {
+  std::vector<ExclusionRecord> exclusions;
+  exclusions.reserve(exclusions_.size());
+  for (const auto& [order, exclusion] : exclusions_) exclusions.push_back(exclusion);
+  return exclusions;
+}
+
+bool StationState::IsUserRevoked(const std::string& user) const {
+  const auto api_key = api_keys_.find(user);
+  return api_key != api_keys_.end() ? api_key->second.is_revoked : revoked_members_.contains(user);
+}
+
+store::Revision StationState::GetKeyRevision(const std::string& key) const {
+  const auto position = key_revisions_.find(key);
+  return position == key_revisions_.end() ? 0 : position->second;
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "coordinator/control/state/records.h"
+#include "coordinator/control/state/store_schema.h"
+#include "store/key_value_store.h"
+
+namespace codedlm::coordinator {
+
+// A request, with the revisions that conditions on its keys need. A missing key has revision 0.
+struct RequestEntry {
+  // Adds the conditions that the request has no outcome and that its assignment is unchanged.
+  void RequireSameAssignment(store::Transaction& transaction) const;
+  // Adds the condition that no token has been added to the answer.
+  void RequireSameAnswer(store::Transaction& transaction) const;
+
+  std::shared_ptr<RequestRecord> record = std::make_shared<RequestRecord>();
+  Assignment assignment;
+  store::Revision spec_revision = 0;
+  store::Revision assignment_revision = 0;
+  store::Revision start_revision = 0;  // When it last left the queue.
+  store::Revision last_token_record_revision = 0;
+  store::Revision outcome_revision = 0;
+  TimePoint finish_time;  // When this replica learned the outcome.
+  size_t stored_bytes = 0;
+  uint64_t record_checksum = 0;
+};
+
+// What a sequence of changes affected.
+struct ChangeSummary {
+  std::set<std::string> request_ids;
+  std::vector<RequestState> outcomes;
+  bool has_slot_changes = false;
+  // Whether a request was added, assigned or finished.
+  bool has_assignment_changes = false;
+};
+
+// The decoded content of the store at one revision.
+class StationState {
+ public:
+  // Ordered by revision, and then by id.
+  using RequestOrder = std::map<std::pair<store::Revision, std::string>, const RequestEntry*>;
+
+  StationState() = default;
+  StationState(StationState&&) = default;
+  StationState& operator=(StationState&&) = default;
+
+  // Takes changes in revision order, or the keys of one revision in key order. Call IndexRequests
+  // after the last one, before any getter.
+  Status ApplyChange(const store::KeyChange& change, TimePoint time, ChangeSummary& summary);
+  Status IndexRequests(const ChangeSummary& summary);
+
+  const RequestEntry* FindRequest(const std::string& id) const;
+  const RequestOrder& GetActiveRequests() const { return active_requests_; }      // By submission.
+  const RequestOrder& GetFinishedRequests() const { return finished_requests_; }  // By outcome.
+  // When a request of `user` last left the queue; 0 if none has.
+  store::Revision GetLastStartRevision(const std::string& user) const;
+  // The approximate memory of the finished requests.
+  uint64_t GetFinishedBytes() const { return finished_bytes_; }
+
+  SlotRecord GetSlotRecord(uint32_t slot) const;
+  std::vector<SlotRecord> GetSlotRecords(uint32_t device_count) const;
+  const std::vector<AdmissionRecord>& GetAdmissions() const { return admissions_; }  // Unordered.
+  bool HasExclusion(uint32_t slot, uint32_t generation) const;
+  std::vector<ExclusionRecord> ListExclusions() const;  // Oldest first.
+  const std::map<std::string, ApiKeyRecord>& GetApiKeys() const { return api_keys_; }  // By user.
+  const RegistryEntries& GetRegistryEntries() const { return registry_entries_; }
+  bool IsUserRevoked(const std::string& user) const;
+  const MaintenanceRecord& GetMaintenance() const { return maintenance_; }
+  // For the keys that are not part of a request.
+  store::Revision GetKeyRevision(const std::string& key) const;
+
+ private:
+  Status ApplyRequestChange(const ParsedKey& key, const store::KeyChange& change, TimePoint time,
+                            ChangeSummary& summary);
+  void RemoveFromIndexes(const RequestEntry& entry);
+
+  std::map<std::string, RequestEntry> requests_;
+  RequestOrder active_requests_;
+  RequestOrder finished_requests_;
+  uint64_t finished_bytes_ = 0;
+  std::map<std::string, store::Revision> start_revisions_;  // By user.
+  std::map<uint32_t, SlotGeneration> slot_generations_;
+  std::vector<AdmissionRecord> admissions_;
+  std::map<std::pair<store::Revision, std::string>, ExclusionRecord> exclusions_;
+  std::map<std::string, ApiKeyRecord> api_keys_;
+  RegistryEntries registry_entries_;
+  std::set<std::string> revoked_members_;
+  MaintenanceRecord maintenance_;
+  std::map<std::string, store::Revision> key_revisions_;
+};
+
+}  // namespace codedlm::coordinator

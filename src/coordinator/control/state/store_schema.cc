@@ -1,0 +1,325 @@
+#include "coordinator/control/state/store_schema.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "coordinator/control/state/stored_maintenance.pb.h"
+#include "coordinator/control/state/stored_records.pb.h"
+#include "coordinator/control/state/stored_spec.pb.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+constexpr size_t kChecksumBytes = 8;
+constexpr std::string_view kRequestPrefix = "request/";
+
+// By proto::OutcomeValue::Kind.
+constexpr std::array kFinalStates = {RequestState::kStopped, RequestState::kLengthReached,
+                                     RequestState::kCancelled, RequestState::kRefused};
+
+std::string ComputeChecksum(std::string_view key, char version, std::string_view message) {
+  const Digest digest = Hasher()
+                            .AddInteger(version)
+                            .AddInteger(key.size())
+                            .AddText(key)
+                            .AddText(message)
+                            .FinishDigest();
+  return std::string(ViewText(digest).substr(0, kChecksumBytes));
+}
+
+store::Transaction::Put EncodeValue(std::string key, const google::protobuf::MessageLite& message) {
+  const std::string bytes = message.SerializeAsString();
+  std::string value =
+      kStoreFormatVersion + ComputeChecksum(key, kStoreFormatVersion, bytes) + bytes;
+  return {std::move(key), std::move(value)};
+}
+
+Status MakeDamageError(const store::KeyChange& change) {
+  return MakeError(StatusCode::kCorruption, "the store's value at revision {} is damaged",
+                   change.revision);
+}
+
+template <typename Message>
+Result<Message> DecodeValue(const store::KeyChange& change) {
+  const std::string_view value = *change.value;
+  if (value.size() < 1 + kChecksumBytes) return MakeDamageError(change);
+  const std::string_view bytes = value.substr(1 + kChecksumBytes);
+  if (value.substr(1, kChecksumBytes) != ComputeChecksum(change.key, value[0], bytes)) {
+    return MakeDamageError(change);
+  }
+  if (value[0] != kStoreFormatVersion) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the store has format version {}, and this program reads version {}",
+                     int{value[0]}, int{kStoreFormatVersion});
+  }
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) return MakeDamageError(change);
+  return message;
+}
+
+}  // namespace
+
+std::optional<ParsedKey> ParseKey(std::string_view key) {
+  if (key.starts_with("slot/")) return ParsedKey{KeyKind::kSlot};
+  if (key.starts_with("admission/")) return ParsedKey{KeyKind::kAdmission};
+  if (key.starts_with("exclusion/")) return ParsedKey{KeyKind::kExclusion};
+  if (key.starts_with("api_key/")) return ParsedKey{KeyKind::kApiKey};
+  if (key.starts_with("registry/")) return ParsedKey{KeyKind::kRegistry};
+  if (key == kMaintenanceKey) return ParsedKey{KeyKind::kMaintenance};
+  if (!key.starts_with(kRequestPrefix)) return std::nullopt;
+  key.remove_prefix(kRequestPrefix.size());
+  const std::string id(key.substr(0, key.find('/')));
+  key.remove_prefix(id.size());
+  if (id.empty()) return std::nullopt;
+  if (key == "/spec") return ParsedKey{KeyKind::kSpec, id};
+  if (key == "/assignment") return ParsedKey{KeyKind::kAssignment, id};
+  if (key == "/outcome") return ParsedKey{KeyKind::kOutcome, id};
+  if (key.starts_with("/tokens/")) return ParsedKey{KeyKind::kTokenRecord, id};
+  return std::nullopt;
+}
+
+std::string MakeRequestPrefix(std::string_view id) {
+  return fmt::format("{}{}/", kRequestPrefix, id);
+}
+
+std::string MakeSpecKey(std::string_view id) { return MakeRequestPrefix(id) + "spec"; }
+
+std::string MakeAssignmentKey(std::string_view id) { return MakeRequestPrefix(id) + "assignment"; }
+
+std::string MakeOutcomeKey(std::string_view id) { return MakeRequestPrefix(id) + "outcome"; }
+
+std::string MakeTokenRecordKey(const RequestRecord& request, size_t token_index) {
+  return fmt::format("{}tokens/{:08}", MakeRequestPrefix(request.id),
+                     token_index / GetTokensPerRecord(request));
+}
+
+store::Transaction::Put EncodeSpec(const RequestRecord& request) {
+  const RequestSpec& spec = request.spec;
+  proto::SpecValue value;
+  value.set_user(spec.user);
+  value.set_body_digest(std::string(ViewText(spec.body_digest)));
+  value.mutable_prompt()->Add(spec.prompt.begin(), spec.prompt.end());
+  *value.mutable_unknown_fields() = model::EncodeInferenceParameters(spec.parameters);
+  value.set_api_options(spec.api_options);
+  if (spec.is_bound_to_connection) value.set_is_bound_to_connection(true);
+  value.set_model_digest(std::string(ViewText(request.model_digest)));
+  if (model::HasExtendedParameters(spec.parameters)) {
+    value.set_extended_model_digest(value.model_digest());
+    value.set_model_digest(std::string(ViewText(ComputeDigest(request.model_digest))));
+  }
+  value.set_created_unix_seconds(request.created_unix_seconds);
+  return EncodeValue(MakeSpecKey(request.id), value);
+}
+
+Status DecodeSpec(const store::KeyChange& change, RequestRecord& request) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::SpecValue>(change));
+  const std::optional<Digest> body_digest = ReadDigest(value.body_digest());
+  Result<model::InferenceParameters> parameters =
+      model::DecodeInferenceParameters(value.unknown_fields());
+  const bool is_extended = !value.extended_model_digest().empty();
+  if (!parameters.IsOk() && !is_extended) return MakeDamageError(change);
+  const std::optional<Digest> model_digest = ReadDigest(
+      is_extended && parameters.IsOk() ? value.extended_model_digest() : value.model_digest());
+  if (!body_digest || !model_digest) return MakeDamageError(change);
+  RequestSpec& spec = request.spec;
+  spec.user = value.user();
+  spec.body_digest = *body_digest;
+  spec.prompt.assign(value.prompt().begin(), value.prompt().end());
+  if (parameters.IsOk()) spec.parameters = *std::move(parameters);
+  spec.api_options = value.api_options();
+  spec.is_bound_to_connection = value.is_bound_to_connection();
+  request.model_digest = *model_digest;
+  request.created_unix_seconds = value.created_unix_seconds();
+  return {};
+}
+
+store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& assignment) {
+  proto::AssignmentValue value;
+  if (assignment.owner_id) value.set_owner_id(*assignment.owner_id);
+  if (assignment.standby_id) value.set_standby_id(*assignment.standby_id);
+  return EncodeValue(MakeAssignmentKey(id), value);
+}
+
+Result<Assignment> DecodeAssignment(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::AssignmentValue>(change));
+  Assignment assignment;
+  if (value.has_owner_id()) assignment.owner_id = value.owner_id();
+  if (value.has_standby_id()) assignment.standby_id = value.standby_id();
+  return assignment;
+}
+
+store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
+                                          std::span<const TokenId> answer,
+                                          std::span<const model::TokenLogprob> logprobs,
+                                          size_t token_index, uint32_t cached_prompt_token_count) {
+  const size_t token_record_size = GetTokensPerRecord(request);
+  const size_t first_index = token_index - token_index % token_record_size;
+  const auto tokens =
+      answer.subspan(first_index, std::min(token_record_size, answer.size() - first_index));
+  proto::TokenRecordValue value;
+  value.set_first_index(first_index);
+  value.mutable_tokens()->Add(tokens.begin(), tokens.end());
+  value.set_cached_prompt_token_count(cached_prompt_token_count);
+  const size_t stride = request.spec.parameters.GetLogprobCount();
+  for (const model::TokenLogprob& entry :
+       logprobs.subspan(first_index * stride, tokens.size() * stride)) {
+    value.add_logprob_tokens(entry.token);
+    value.add_logprobs(entry.logprob);
+  }
+  return EncodeValue(MakeTokenRecordKey(request, token_index), value);
+}
+
+Status DecodeTokenRecord(const store::KeyChange& change, RequestRecord& request) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::TokenRecordValue>(change));
+  if (value.first_index() > request.answer.size()) return MakeDamageError(change);
+  if (const size_t stride = request.spec.parameters.GetLogprobCount(); stride > 0) {
+    const int count = static_cast<int>(stride) * value.tokens_size();
+    if (value.logprobs_size() != count || value.logprob_tokens_size() != count)
+      return MakeDamageError(change);
+    request.logprobs.resize(value.first_index() * stride);
+    for (int index = 0; index < count; ++index) {
+      request.logprobs.push_back({value.logprob_tokens(index), value.logprobs(index)});
+    }
+  }
+  request.answer.resize(value.first_index());
+  request.answer.insert(request.answer.end(), value.tokens().begin(), value.tokens().end());
+  request.cached_prompt_token_count = value.cached_prompt_token_count();
+  return {};
+}
+
+store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
+                                      std::string_view outcome_reason) {
+  const auto* position = std::find(kFinalStates.begin(), kFinalStates.end(), state);
+  CODEDLM_CHECK(position != kFinalStates.end());
+  proto::OutcomeValue value;
+  value.set_kind(static_cast<proto::OutcomeValue::Kind>(position - kFinalStates.begin()));
+  value.set_outcome_reason(std::string(outcome_reason));
+  return EncodeValue(MakeOutcomeKey(id), value);
+}
+
+Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::OutcomeValue>(change));
+  if (!proto::OutcomeValue::Kind_IsValid(value.kind())) return MakeDamageError(change);
+  request.state = kFinalStates[value.kind()];
+  request.outcome_reason = value.outcome_reason();
+  return {};
+}
+
+store::Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation,
+                                   uint32_t reinstatement_count) {
+  proto::SlotValue value;
+  value.set_slot(slot);
+  value.set_generation(generation);
+  value.set_reinstatement_count(reinstatement_count);
+  return EncodeValue(fmt::format("slot/{}", slot), value);
+}
+
+Result<SlotGeneration> DecodeSlot(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::SlotValue>(change));
+  return SlotGeneration{value.slot(), value.generation(), value.reinstatement_count()};
+}
+
+store::Transaction::Put EncodeAdmission(const AdmissionRecord& admission) {
+  proto::AdmissionValue value;
+  value.set_is_coordinator(admission.is_coordinator);
+  value.set_node_id(admission.node_id);
+  value.set_generation(admission.generation);
+  value.set_action(static_cast<proto::AdmissionValue::Action>(admission.action));
+  value.set_board_serial(admission.board_serial);
+  value.set_reason(admission.reason);
+  value.set_created_unix_seconds(admission.created_unix_seconds);
+  value.set_key_fingerprint(admission.key_fingerprint);
+  value.set_certificate(admission.certificate);
+  value.set_https_chain(admission.https_chain);
+  return EncodeValue(
+      fmt::format("admission/{}/{}/{}", admission.is_coordinator ? "coordinator" : "device",
+                  admission.node_id, admission.generation),
+      value);
+}
+
+Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::AdmissionValue>(change));
+  if (!proto::AdmissionValue::Action_IsValid(value.action())) return MakeDamageError(change);
+  return AdmissionRecord{.is_coordinator = value.is_coordinator(),
+                         .node_id = value.node_id(),
+                         .generation = value.generation(),
+                         .action = static_cast<AdmissionRecord::Action>(value.action()),
+                         .board_serial = value.board_serial(),
+                         .reason = value.reason(),
+                         .created_unix_seconds = value.created_unix_seconds(),
+                         .key_fingerprint = value.key_fingerprint(),
+                         .certificate = value.certificate(),
+                         .https_chain = value.https_chain()};
+}
+
+store::Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion) {
+  const Accusation& accusation = exclusion.accusation;
+  proto::ExclusionValue value;
+  value.set_slot(accusation.slot);
+  value.set_generation(accusation.generation);
+  value.set_evidence_file_name(accusation.evidence_file_name);
+  value.set_summary(accusation.summary);
+  value.set_coordinator_id(exclusion.coordinator_id);
+  value.set_created_unix_seconds(exclusion.created_unix_seconds);
+  return EncodeValue(fmt::format("exclusion/{}/{}", accusation.slot, accusation.generation), value);
+}
+
+Result<ExclusionRecord> DecodeExclusion(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::ExclusionValue>(change));
+  return ExclusionRecord{
+      .accusation = {value.slot(), value.generation(), value.evidence_file_name(), value.summary()},
+      .coordinator_id = value.coordinator_id(),
+      .created_unix_seconds = value.created_unix_seconds()};
+}
+
+store::Transaction::Put EncodeApiKey(const ApiKeyRecord& api_key) {
+  proto::ApiKeyValue value;
+  value.set_user(api_key.user);
+  value.set_key_digest(std::string(ViewText(api_key.key_digest)));
+  value.set_created_unix_seconds(api_key.created_unix_seconds);
+  value.set_is_revoked(api_key.is_revoked);
+  return EncodeValue("api_key/" + api_key.user, value);
+}
+
+Result<ApiKeyRecord> DecodeApiKey(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::ApiKeyValue>(change));
+  const std::optional<Digest> key_digest = ReadDigest(value.key_digest());
+  if (!key_digest) return MakeDamageError(change);
+  return ApiKeyRecord{value.user(), *key_digest, value.created_unix_seconds(), value.is_revoked()};
+}
+
+store::Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry) {
+  proto::RegistryEntryValue value;
+  value.set_name(entry.name);
+  value.set_serial(entry.serial);
+  value.set_revoked_user(entry.revoked_user);
+  value.set_signed_record(entry.signed_record);
+  return EncodeValue("registry/" + entry.name, value);
+}
+
+Result<RegistryEntry> DecodeRegistryEntry(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::RegistryEntryValue>(change));
+  return RegistryEntry{value.name(), value.serial(), value.revoked_user(), value.signed_record()};
+}
+
+store::Transaction::Put EncodeMaintenance(const MaintenanceRecord& record) {
+  proto::MaintenanceValue value;
+  value.set_model_digest(std::string(ViewText(record.model_digest)));
+  value.set_next_model_digest(std::string(ViewText(record.next_model_digest)));
+  value.set_installation_count(record.installation_count);
+  value.set_is_switching_model(record.is_switching_model);
+  value.set_is_drained(record.is_drained);
+  return EncodeValue(kMaintenanceKey, value);
+}
+
+Result<MaintenanceRecord> DecodeMaintenance(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::MaintenanceValue>(change));
+  const std::optional<Digest> model_digest = ReadDigest(value.model_digest());
+  const std::optional<Digest> next_model_digest = ReadDigest(value.next_model_digest());
+  if (!model_digest || !next_model_digest) return MakeDamageError(change);
+  return MaintenanceRecord{*model_digest, *next_model_digest, value.installation_count(),
+                           value.is_switching_model(), value.is_drained()};
+}
+
+}  // namespace codedlm::coordinator

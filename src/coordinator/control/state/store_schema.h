@@ -1,0 +1,108 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "coordinator/control/state/admission_record.h"
+#include "coordinator/control/state/records.h"
+#include "coordinator/control/state/registry_entry.h"
+#include "store/key_value_store.h"
+
+// The store's keys. Each value is a format version byte, an 8-byte checksum of the key and the
+// message, and a message of stored_records.proto.
+//
+//   request/ID/spec          SpecValue, immutable
+//   request/ID/assignment    AssignmentValue, whose revision fences the owner's commits
+//   request/ID/tokens/INDEX  TokenRecordValue, rewritten until it is full
+//   request/ID/outcome       OutcomeValue, immutable
+//   slot/SLOT                SlotValue
+//   exclusion/SLOT/GENERATION  ExclusionValue, immutable
+//   admission/ROLE/ID/GENERATION  AdmissionValue, immutable
+//   api_key/USER             ApiKeyValue
+//   registry/NAME            RegistryEntryValue
+//   maintenance              MaintenanceValue
+
+namespace codedlm::coordinator {
+
+inline constexpr char kStoreFormatVersion = 1;
+inline constexpr const char* kMaintenanceKey = "maintenance";
+inline constexpr size_t kTokensPerRecord = 128;
+
+// Each commit rewrites a token record, and etcd keeps recent values in memory, so token records
+// that hold log-probabilities have fewer tokens.
+inline size_t GetTokensPerRecord(const RequestRecord& request) {
+  return request.spec.parameters.top_logprob_count ? kTokensPerRecord / 8 : kTokensPerRecord;
+}
+
+enum class KeyKind {
+  kSpec,
+  kAssignment,
+  kTokenRecord,
+  kOutcome,
+  kSlot,
+  kExclusion,
+  kAdmission,
+  kApiKey,
+  kRegistry,
+  kMaintenance
+};
+
+struct ParsedKey {
+  KeyKind kind = KeyKind::kSpec;
+  std::string request_id;  // Empty unless the key is part of a request.
+};
+
+std::optional<ParsedKey> ParseKey(std::string_view key);
+
+std::string MakeRequestPrefix(std::string_view id);
+std::string MakeSpecKey(std::string_view id);
+std::string MakeAssignmentKey(std::string_view id);
+std::string MakeOutcomeKey(std::string_view id);
+// The key of the token record that holds token `token_index` of the answer.
+std::string MakeTokenRecordKey(const RequestRecord& request, size_t token_index);
+
+struct Assignment {
+  std::optional<uint32_t> owner_id;
+  std::optional<uint32_t> standby_id;
+  bool operator==(const Assignment&) const = default;
+};
+
+store::Transaction::Put EncodeSpec(const RequestRecord& request);
+store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& assignment);
+// Encodes the token record of `answer` that holds token `token_index`.
+store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
+                                          std::span<const TokenId> answer,
+                                          std::span<const model::TokenLogprob> logprobs,
+                                          size_t token_index, uint32_t cached_prompt_token_count);
+store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
+                                      std::string_view outcome_reason = {});
+store::Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation,
+                                   uint32_t reinstatement_count = 0);
+store::Transaction::Put EncodeAdmission(const AdmissionRecord& admission);
+store::Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion);
+store::Transaction::Put EncodeApiKey(const ApiKeyRecord& api_key);
+store::Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry);
+store::Transaction::Put EncodeMaintenance(const MaintenanceRecord& record);
+
+struct SlotGeneration {
+  uint32_t slot = 0;
+  uint32_t generation = 0;
+  uint32_t reinstatement_count = 0;
+};
+
+// `change` must have a value. These fail with kCorruption for a damaged value, and with
+// kInvalidArgument for another format version. The first three update their fields of `request`.
+Status DecodeSpec(const store::KeyChange& change, RequestRecord& request);
+Status DecodeTokenRecord(const store::KeyChange& change, RequestRecord& request);
+Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request);
+Result<Assignment> DecodeAssignment(const store::KeyChange& change);
+Result<SlotGeneration> DecodeSlot(const store::KeyChange& change);
+Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change);
+Result<ExclusionRecord> DecodeExclusion(const store::KeyChange& change);
+Result<ApiKeyRecord> DecodeApiKey(const store::KeyChange& change);
+Result<RegistryEntry> DecodeRegistryEntry(const store::KeyChange& change);
+Result<MaintenanceRecord> DecodeMaintenance(const store::KeyChange& change);
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,31 @@
+#include "coordinator/control/state/store_schema.h"
+
+#include <gtest/gtest.h>
+
+#include "coordinator/control/state/stored_spec.pb.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+// A coordinator of version 1 reads only the field model_digest, and runs a request if it is its
+// own.
+TEST(StoreSchemaTest, ExtendedParametersHideTheModelFromVersion1) {
+  constexpr size_t kHeaderSize = 9;
+  for (const uint32_t top_k : {0, 5}) {
+    const RequestRecord request{
+        .id = "id",
+        .spec = {.parameters = {.max_token_count = 1, .sampling = {.top_k = top_k}}},
+        .model_digest = {1}};
+    const store::Transaction::Put put = EncodeSpec(request);
+    proto::SpecValue value;
+    ASSERT_TRUE(value.ParseFromString(put.value.substr(kHeaderSize)));
+    EXPECT_EQ(ReadDigest(value.model_digest()) == request.model_digest, top_k == 0);
+    RequestRecord decoded;
+    ASSERT_TRUE(DecodeSpec({.key = put.key, .value = put.value}, decoded).IsOk());
+    EXPECT_EQ(decoded.model_digest, request.model_digest);
+    EXPECT_EQ(decoded.spec.parameters, request.spec.parameters);
+  }
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator

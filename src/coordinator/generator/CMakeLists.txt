@@ -1,0 +1,1 @@
+codedlm_add_module(generator DEPENDS codedlm_model codedlm_sampling)

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/board_readings.h"
+#include "base/event_loop.h"
+
+namespace codedlm::coordinator {
+
+// The store's record of one slot.
+struct SlotRecord {
+  // Returns the generation of a device whose certificate names `certificate_generation`.
+  uint32_t ResolveGeneration(uint32_t certificate_generation) const {
+    return certificate_generation + reinstatement_count == generation ? generation
+                                                                      : certificate_generation;
+  }
+
+  uint32_t generation = 0;  // Devices of a lower generation are revoked.
+  bool is_excluded = false;
+  // Each reinstatement has raised `generation` for the same certificate.
+  uint32_t reinstatement_count = 0;
+  bool operator==(const SlotRecord&) const = default;
+};
+
+// Proof that a device sent a wrong share. The evidence file is on disk before this is reported.
+struct Accusation {
+  uint32_t slot = 0;
+  uint32_t generation = 0;
+  std::string evidence_file_name;  // Within the coordinator's evidence directory.
+  std::string summary;             // One line that names the round.
+};
+
+enum class DeviceState { kUnavailable, kRebuilding, kReady, kExcluded };
+
+// One device as this coordinator sees it.
+struct DeviceReport {
+  DeviceState state = DeviceState::kUnavailable;
+  uint32_t loaded_shard_count = 0;
+  // Cache blocks of this coordinator's sessions that the device lacks.
+  uint32_t missing_block_count = 0;
+  Duration round_latency{};  // Moving average.
+  // These two are empty while the device answers no pings.
+  BoardReadings board;                 // As the device claims.
+  std::optional<Duration> round_trip;  // The shortest of the recent pings.
+  // These two are empty until the device first connects to this process.
+  std::string address;
+  std::optional<Duration> silence_time;  // Since its last message.
+};
+
+}  // namespace codedlm::coordinator

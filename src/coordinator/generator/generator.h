@@ -1,0 +1,149 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/memory_damage.h"
+#include "coordinator/generator/device_records.h"
+#include "model/sampling/inference_parameters.h"
+#include "model/sampling/sampled_token.h"
+
+namespace codedlm::coordinator {
+
+// Placement measures work in tokens, because a prompt token and an answer token each add one row to
+// a pass. Most answers end before `max_tokens`, so none is expected to have more tokens left than
+// this.
+inline constexpr uint32_t kExpectedAnswerTokenCount = 400;
+
+struct InferenceJob {
+  // The longest that the prompt and the answer together can become.
+  uint32_t GetMaxTotalTokenCount() const { return prompt_token_count + parameters.max_token_count; }
+
+  std::string request_id;
+  // The prompt, then the answer's committed tokens.
+  std::vector<TokenId> tokens;
+  uint32_t prompt_token_count = 0;
+  model::InferenceParameters parameters;
+  // Lower for a request that was submitted earlier, which then waits less for memory and for rows.
+  uint64_t submission_order = 0;
+  // Jobs reuse each other's cache only within one scope, apart from the operator's shared prefixes.
+  std::string cache_scope;
+
+  bool operator==(const InferenceJob&) const = default;
+};
+
+// Whether a client may have seen a part of the answer.
+inline bool HasStartedAnswer(const InferenceJob& job) {
+  return job.tokens.size() > job.prompt_token_count;
+}
+
+struct GeneratedToken {
+  std::string request_id;
+  uint32_t answer_index = 0;  // From 0; consecutive within one job.
+  TokenId token = 0;
+  // How many prompt tokens the job took from the cache; the same for all its tokens.
+  uint32_t cached_prompt_token_count = 0;
+  std::optional<model::FinishReason> finish_reason;  // Set for the last token of the answer.
+  model::TokenLogprobs logprobs;                     // Empty unless the job asks for them.
+};
+
+// Totals since the process started.
+struct GeneratorCounters {
+  uint64_t generated_tokens = 0;
+  uint64_t prefilled_tokens = 0;
+  uint64_t cached_tokens = 0;
+  uint64_t recomputed_tokens = 0;
+  // Computed for another owner, which also counts them as prefilled or recomputed.
+  uint64_t slice_tokens = 0;
+  uint64_t weight_rounds = 0;
+  uint64_t cache_rounds = 0;
+  uint64_t hedged_rounds = 0;
+  uint64_t wrong_shares = 0;
+  uint64_t repaired_block_shares = 0;
+  uint64_t device_bytes_sent = 0;
+  uint64_t device_bytes_received = 0;
+};
+
+// In the order of increasing usefulness.
+enum class PeerStationState { kUnreachable, kOtherModel, kPaused, kBusy, kReady };
+
+// Another station of the fleet.
+struct PeerStationReport {
+  std::string name;
+  PeerStationState state = PeerStationState::kUnreachable;
+  uint32_t delegated_job_count = 0;  // This station's jobs that run there.
+  uint32_t hosted_job_count = 0;     // Its jobs that run here.
+};
+
+// A job that must compute earlier positions before its next token: those of its prompt or, after a
+// loss of the cache, of its answer too.
+struct JobProgress {
+  std::string request_id;
+  uint32_t computed_token_count = 0;  // Includes cached tokens; 0 while the job waits for memory.
+  uint32_t total_token_count = 0;
+};
+
+struct GeneratorStatus {
+  // Why no verified round can finish now, written for users; empty while rounds can finish.
+  std::string pause_reason;
+  // The engine's pause reason, while `pause_reason` is empty because peer stations do the work.
+  std::string local_pause_reason;
+  // Why another owner should have the jobs although rounds can finish; empty if none should.
+  std::string impairment_reason;
+  std::vector<DeviceReport> devices;  // By slot.
+  uint32_t shard_count = 0;           // Per device.
+  uint32_t running_job_count = 0;
+  uint32_t waiting_job_count = 0;  // Started jobs that wait for memory.
+  std::vector<JobProgress> prefilling_jobs;
+  // The running jobs that a takeover by their standby would have to recompute in part.
+  std::set<std::string> stale_standby_request_ids;
+  // A moving average of the time that a pass with decoding rows takes, which is the token gap of
+  // this owner's answers. Zero while none is decoding.
+  std::chrono::microseconds decode_pass_time{};
+  uint32_t session_block_count = 0;
+  uint64_t resident_cache_bytes = 0;
+  GeneratorCounters counters;
+  DamageCounts damage_counts{};  // Of the whole coordinator, since its process started.
+  std::vector<PeerStationReport> peer_stations;
+  // The jobs that run at peer stations, to which `pause_reason` does not apply.
+  std::set<std::string> delegated_request_ids;
+};
+
+// Receives a generator's events, never from inside a call to the generator.
+class GeneratorListener {
+ public:
+  virtual ~GeneratorListener() = default;
+
+  // Verified tokens, one per job at most. Tokens of a job may still arrive after StopJob.
+  virtual void OnTokens(std::vector<GeneratedToken> tokens) = 0;
+  // Sent every 100 ms.
+  virtual void OnStatus(GeneratorStatus status) = 0;
+  // The generator has stopped using the device; the listener commits the exclusion.
+  virtual void OnAccusation(Accusation accusation) = 0;
+  // A device with a higher generation than its slot's record has connected. The generator uses it
+  // once the listener has committed that generation and called SetSlotRecords.
+  virtual void OnReplacementConnected(uint32_t slot, uint32_t generation) = 0;
+};
+
+// Computes answers. All calls and events are one-way messages, so the generator can run on its own
+// thread. It never fails a job: it waits, and the caller decides when to refuse.
+class Generator {
+ public:
+  virtual ~Generator() = default;
+
+  // Replaces any job with the same request id. The job must be valid for the model, and have at
+  // least one token left to generate. One that exceeds the memory plan waits, and delays no other.
+  // A job that ends needs StopJob only if it has a standby, which keeps its cache state until then.
+  virtual void StartJob(InferenceJob job) = 0;
+  virtual void StopJob(std::string request_id) = 0;
+  // Names the coordinator that would take the job over, which then receives its cache state.
+  virtual void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) = 0;
+  // No round runs before the first call.
+  virtual void SetSlotRecords(std::vector<SlotRecord> records) = 0;
+};
+
+}  // namespace codedlm::coordinator

@@ -1,1 +1,0 @@
-codedlm_add_module(log DEPENDS codedlm_cache codedlm_sampling codedlm_store TEST_DEPENDS codedlm_simulation)

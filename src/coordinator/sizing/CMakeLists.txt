@@ -1,0 +1,1 @@
+codedlm_add_module(sizing DEPENDS codedlm_cache codedlm_rounds)

@@ -1,0 +1,38 @@
+#include "coordinator_node/changer_options.h"
+
+#include "coordinator_node/node_options.h"
+
+namespace codedlm::coordinator_node {
+
+coordinator::ModelChanger::Options MakeChangerOptions(const station::CoordinatorConfig& config,
+                                                      const std::shared_ptr<DamageCounter>& damage,
+                                                      EngineHost& engine,
+                                                      coordinator::FleetGenerator* fleet) {
+  auto load_model =
+      [&config, damage, &engine,
+       fleet](const coordinator::ModelLocation& location) -> Result<coordinator::LoadedModel> {
+    CODEDLM_ASSIGN_OR_RETURN(coordinator::EngineOptions loaded,
+                             LoadEngineOptions(config, location));
+    const auto options = std::make_shared<coordinator::EngineOptions>(std::move(loaded));
+    options->damage = damage;
+    const auto model = std::make_shared<const coordinator::ServedModel>(coordinator::ServedModel{
+        options->model.GetName(), options->model.GetDigest(), options->codec,
+        std::bind_front(&coordinator::MemoryPlan::CheckSessionFits, options->memory_plan)});
+    auto start_engine = [&engine, fleet, options, model]() -> Status {
+      const uint64_t max_token_count = options->memory_plan.GetMaxSessionTokenCount();
+      CODEDLM_RETURN_IF_ERROR(engine.StartEngine(std::move(*options)));
+      if (fleet != nullptr) fleet->SetModel(model->digest, model->codec, max_token_count);
+      return {};
+    };
+    return coordinator::LoadedModel{model, coordinator::GetCacheCapacity(options->memory_plan),
+                                    std::move(start_engine)};
+  };
+  return {.library = {config.model_directory, config.data_directory},
+          .load_model = std::move(load_model),
+          .stop_engine = [&engine, fleet] {
+            engine.StopEngine();
+            if (fleet != nullptr) fleet->ClearModel();
+          }};
+}
+
+}  // namespace codedlm::coordinator_node

@@ -1,0 +1,138 @@
+#include "coordinator_node/coordinator_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/api_server.h"
+#include "api/status_format.h"
+#include "base/board_monitor.h"
+#include "base/file.h"
+#include "base/heap_trimmer.h"
+#include "base/physical_memory.h"
+#include "base/worker_pool.h"
+#include "coordinator/control/log/request_log.h"
+#include "coordinator/health/health_exchange.h"
+#include "coordinator_node/changer_options.h"
+#include "coordinator_node/evidence_replicator.h"
+#include "coordinator_node/fleet_node.h"
+#include "coordinator_node/generator_bridge.h"
+#include "coordinator_node/node_options.h"
+#include "net/transport_multiplexer.h"
+#include "station/transports.h"
+#include "store/etcd_store.h"
+
+namespace codedlm::coordinator_node {
+namespace {
+
+enum ControlChannel : uint8_t {
+  kStoreChannel,
+  kLogChannel,
+  kEvidenceChannel,
+  kHealthChannel,
+  kModelChannel,
+  kControlChannelCount
+};
+
+std::vector<std::string> ListEvidenceFiles(const coordinator::RequestLog& log) {
+  std::vector<std::string> names;
+  for (const coordinator::ExclusionRecord& exclusion : log.GetStationStatus().exclusions) {
+    names.push_back(exclusion.accusation.evidence_file_name);
+  }
+  return names;
+}
+
+// For the etcd member, and for growth between two checks of the resident set.
+constexpr uint64_t kHeapReserveBytes = 200'000'000;
+
+coordinator::Engine::WitnessHandler MakeWitnessHandler(EventLoop& control_loop,
+                                                       store::EtcdStore& store) {
+  return [&](uint32_t slot, const proto::WitnessReply& reply) {
+    control_loop.PostTask([&store, slot, reply] {
+      store.OnWitnessReply(slot, reply.request_id(),
+                           {reply.records().begin(), reply.records().end()});
+    });
+  };
+}
+
+// `api` is null until it has started.
+BoardReadings ReadCoordinatorBoard(const BoardMonitor& board, const api::ApiServer* api) {
+  BoardReadings readings = board.GetReadings();
+  readings.has_expiring_certificate = api != nullptr && api->HasExpiringCertificate();
+  return readings;
+}
+
+}  // namespace
+
+Status RunCoordinator(const station::CoordinatorConfig& config) {
+  CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
+  CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
+
+  net::AsioEventLoop control_loop;
+  CODEDLM_ASSIGN_OR_RETURN(const auto control_peers,
+                           station::ConnectCoordinatorMesh(
+                               control_loop, config, &station::CoordinatorAddress::control_port));
+  net::TransportMultiplexer channels(*control_peers, kControlChannelCount);
+  const HeapTrimmer trimmer(control_loop, config.memory_bytes - kHeapReserveBytes);
+  EngineHost engine(config, control_loop);
+  CODEDLM_ASSIGN_OR_RETURN(
+      const auto store,
+      store::EtcdStore::Create(MakeEtcdOptions(config), control_loop,
+                               channels.GetChannel(kStoreChannel),
+                               std::bind_front(&EngineHost::SendWitnessRequest, &engine)));
+
+  const auto damage = std::make_shared<DamageCounter>();
+  CODEDLM_ASSIGN_OR_RETURN(
+      const auto fleet,
+      FleetNode::Create(config, MakeFleetOptions(config, damage), control_loop, engine));
+  coordinator::FleetGenerator* const fleet_generator = fleet ? &fleet->GetGenerator() : nullptr;
+  coordinator::Generator& generator =
+      fleet ? static_cast<coordinator::Generator&>(*fleet_generator) : engine;
+  coordinator::RequestLogOptions log_options = MakeRequestLogOptions(config);
+  log_options.damage = damage;
+  const BoardMonitor board(
+      {config.data_directory, !net::IsLoopbackHost(config.GetOwnAddress().host)});
+  const api::ApiServer* running_api = nullptr;
+  log_options.read_board = [&] { return ReadCoordinatorBoard(board, running_api); };
+  const std::unique_ptr<coordinator::RequestLog> log = coordinator::RequestLog::Create(
+      std::move(log_options), control_loop, *store, channels.GetChannel(kLogChannel), generator);
+  EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop,
+                              channels.GetChannel(kEvidenceChannel),
+                              [&] { return ListEvidenceFiles(*log); });
+  ListenerBridge listener(
+      control_loop, fleet ? static_cast<coordinator::GeneratorListener&>(*fleet_generator) : *log,
+      evidence);
+  engine.SetListeners(listener, MakeWitnessHandler(control_loop, *store));
+
+  std::optional<coordinator::ModelChanger> models;
+  WorkerPool disk_worker(control_loop, 1);  // Ends first, because its tasks use `models`.
+  models.emplace(MakeChangerOptions(config, damage, engine, fleet_generator), control_loop,
+                 disk_worker, channels.GetChannel(kModelChannel), *log);
+  CODEDLM_RETURN_IF_ERROR(models->StartCurrentModel());
+
+  coordinator::HealthExchange health(
+      control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(), [&] {
+        const coordinator::SharedModel model = models->GetCurrentModel();
+        return api::SummarizeStation(config, model ? model->name : "", log->GetStationStatus());
+      });
+  if (fleet) fleet->ConnectStation(*log, health);
+
+  api::ApiOptions api_options{.config = config,
+                              .models = &*models,
+                              .model_changer = &*models,
+                              .evidence_directory = GetEvidenceDirectory(config)};
+  api_options.check_model_fit = [&](const model::ModelConfig& model) {
+    return PlanStationMemory(config, model).GetStatus();
+  };
+  if (fleet) api_options.registry = fleet->GetRegistry();
+  api_options.accept_store_loss = [&] { return store->AcceptLoss(); };
+  api_options.list_fleet_members = [&] { return health.ListMembers(); };
+  CODEDLM_ASSIGN_OR_RETURN(const auto api,
+                           api::ApiServer::Start(control_loop, *log, std::move(api_options)));
+  running_api = api.get();
+  spdlog::info("coordinator {} serves the API on port {}", config.id, api->GetPort());
+  control_loop.StopOnTerminationSignals();
+  control_loop.RunLoop();
+  control_loop.JoinBackgroundThread();
+  return {};
+}
+
+}  // namespace codedlm::coordinator_node

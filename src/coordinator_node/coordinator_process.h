@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/status.h"
+#include "station/config.h"
+
+namespace codedlm::coordinator_node {
+
+// Serves as the configured coordinator until SIGINT or SIGTERM. The calling thread runs the store,
+// the request log and the API; a second thread runs the engine, so that a long computation delays
+// neither heartbeats nor clients.
+Status RunCoordinator(const station::CoordinatorConfig& config);
+
+}  // namespace codedlm::coordinator_node

@@ -1,0 +1,90 @@
+#include "coordinator_node/engine_host.h"
+
+#include <pthread.h>
+
+#include <thread>
+
+#include "base/worker_pool.h"
+#include "coordinator_node/generator_bridge.h"
+#include "station/transports.h"
+
+namespace codedlm::coordinator_node {
+
+struct EngineHost::Instance {
+  net::AsioEventLoop loop;
+  std::unique_ptr<Transport> devices;
+  std::unique_ptr<Transport> cache_transport;
+  std::optional<WorkerPool> workers;
+  std::optional<coordinator::Engine> engine;
+  std::optional<GeneratorBridge> bridge;
+  std::thread thread;
+};
+
+EngineHost::EngineHost(const station::CoordinatorConfig& config, EventLoop& control_loop)
+    : config_(config), status_timer_(control_loop, std::chrono::milliseconds(100), [this] {
+        if (!instance_) listener_->OnStatus({.pause_reason = pause_reason_});
+      }) {}
+
+EngineHost::~EngineHost() { StopEngine(); }
+
+void EngineHost::SetListeners(coordinator::GeneratorListener& listener,
+                              coordinator::Engine::WitnessHandler on_witness_reply) {
+  listener_ = &listener;
+  on_witness_reply_ = std::move(on_witness_reply);
+}
+
+Status EngineHost::StartEngine(coordinator::EngineOptions options) {
+  CODEDLM_CHECK(!instance_);
+  auto instance = std::make_unique<Instance>();
+  net::AsioEventLoop& loop = instance->loop;
+  CODEDLM_ASSIGN_OR_RETURN(instance->devices, station::ListenForDevices(loop, config_));
+  CODEDLM_ASSIGN_OR_RETURN(
+      instance->cache_transport,
+      station::ConnectCoordinatorMesh(loop, config_, &station::CoordinatorAddress::cache_port));
+  WorkerPool& workers = instance->workers.emplace(loop, config_.thread_count - 1);
+  coordinator::Engine& engine = instance->engine.emplace(
+      std::move(options), loop, *instance->devices, *instance->cache_transport, workers);
+  instance->bridge.emplace(loop, engine);
+  engine.SetListener(*listener_);
+  engine.SetWitnessHandler(on_witness_reply_);
+  instance->thread = std::thread([&loop] {
+    pthread_setname_np(pthread_self(), "engine");
+    loop.RunLoop();
+  });
+  instance_ = std::move(instance);
+  pause_reason_ = "the coordinator is loading its model";
+  return {};
+}
+
+void EngineHost::StopEngine() {
+  if (!instance_) return;
+  instance_->loop.StopLoop();
+  instance_->thread.join();
+  instance_->loop.JoinBackgroundThread();
+  instance_.reset();
+}
+
+void EngineHost::StartJob(coordinator::InferenceJob job) {
+  if (instance_) instance_->bridge->StartJob(std::move(job));
+}
+
+void EngineHost::StopJob(std::string request_id) {
+  if (instance_) instance_->bridge->StopJob(std::move(request_id));
+}
+
+void EngineHost::SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) {
+  if (instance_) instance_->bridge->SetStandby(std::move(request_id), coordinator_id);
+}
+
+void EngineHost::SetSlotRecords(std::vector<coordinator::SlotRecord> records) {
+  if (instance_) instance_->bridge->SetSlotRecords(std::move(records));
+}
+
+void EngineHost::SendWitnessRequest(uint64_t request_id, const std::string& record) {
+  if (!instance_) return;
+  instance_->loop.PostTask([&engine = *instance_->engine, request_id, record] {
+    engine.SendWitnessRequest(request_id, record);
+  });
+}
+
+}  // namespace codedlm::coordinator_node

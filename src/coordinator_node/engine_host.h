@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "coordinator/engine/engine.h"
+#include "station/config.h"
+
+namespace codedlm::coordinator_node {
+
+// A Generator on the control loop that runs an Engine on a thread of its own, together with the
+// connections to the devices. The engine can be replaced; without one, calls have no effect.
+class EngineHost final : public coordinator::Generator {
+ public:
+  EngineHost(const station::CoordinatorConfig& config, EventLoop& control_loop);
+  ~EngineHost() override;
+
+  // Call before StartEngine. Both are called on either thread, until StopEngine returns.
+  void SetListeners(coordinator::GeneratorListener& listener,
+                    coordinator::Engine::WitnessHandler on_witness_reply);
+  Status StartEngine(coordinator::EngineOptions options);
+  void StopEngine();
+
+  void StartJob(coordinator::InferenceJob job) override;
+  void StopJob(std::string request_id) override;
+  void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;
+  void SetSlotRecords(std::vector<coordinator::SlotRecord> records) override;
+  void SendWitnessRequest(uint64_t request_id, const std::string& record);
+
+ private:
+  struct Instance;
+
+  const station::CoordinatorConfig& config_;
+  coordinator::GeneratorListener* listener_ = nullptr;
+  coordinator::Engine::WitnessHandler on_witness_reply_;
+  std::unique_ptr<Instance> instance_;
+  const char* pause_reason_ = "the coordinator has no model; run 'codedlm model install'";
+  PeriodicTimer status_timer_;
+};
+
+}  // namespace codedlm::coordinator_node

@@ -1,0 +1,61 @@
+#include "coordinator_node/fleet_node.h"
+
+#include <algorithm>
+
+namespace codedlm::coordinator_node {
+namespace {
+
+enum FleetChannel : uint8_t {
+  kJobChannel,
+  kPeerHealthChannel,
+  kRegistryChannel,  // Only in a cooperative, and so the last.
+  kFleetChannelCount
+};
+
+}  // namespace
+
+Result<std::unique_ptr<FleetNode>> FleetNode::Create(const station::CoordinatorConfig& config,
+                                                     coordinator::FleetOptions options,
+                                                     net::AsioEventLoop& loop,
+                                                     coordinator::Generator& engine) {
+  CODEDLM_ASSIGN_OR_RETURN(station::FleetMembership membership,
+                           station::LoadFleetMembership(config));
+  if (!membership.registry && membership.fleet.peers.empty()) return std::unique_ptr<FleetNode>();
+  station::FleetConfig fleet = membership.fleet;
+  if (membership.registry) fleet.peers = membership.ListPeers(*membership.registry);
+  CODEDLM_ASSIGN_OR_RETURN(station::PeerStationLinks links,
+                           station::PeerStationLinks::Create(loop, config, fleet));
+  options.peer_names = links.GetPeerNames();
+  // Coordinators of one station start at different peers too, so that a small burst spreads out.
+  options.first_peer_index =
+      config.id + std::ranges::count_if(options.peer_names, [&](const std::string& name) {
+        return name < fleet.station_name;
+      });
+  return std::make_unique<FleetNode>(std::move(membership), std::move(links), std::move(options),
+                                     loop, engine);
+}
+
+FleetNode::FleetNode(station::FleetMembership membership, station::PeerStationLinks links,
+                     coordinator::FleetOptions options, EventLoop& loop,
+                     coordinator::Generator& engine)
+    : loop_(loop),
+      membership_(std::move(membership)),
+      links_(std::move(links)),
+      channels_(links_.GetTransport(),
+                membership_.registry ? kFleetChannelCount : kRegistryChannel),
+      generator_(std::move(options), loop, channels_.GetChannel(kJobChannel), engine) {}
+
+void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::HealthExchange& health) {
+  generator_.SetListener(log);
+  health.ConnectPeers(channels_.GetChannel(kPeerHealthChannel), links_.GetStationName(),
+                      links_.GetPeerNames());
+  if (!membership_.registry) return;
+  registry_ = std::make_unique<coordinator::RegistryReplica>(
+      *std::move(membership_.registry), loop_, channels_.GetChannel(kRegistryChannel), log,
+      [this](const cooperative::Registry& registry) {
+        links_.SetPeers(membership_.ListPeers(registry));
+        generator_.SetPeerNames(links_.GetPeerNames());
+      });
+}
+
+}  // namespace codedlm::coordinator_node

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "coordinator/fleet/fleet_generator.h"
+#include "coordinator/health/health_exchange.h"
+#include "coordinator/registry/registry_replica.h"
+#include "net/transport_multiplexer.h"
+#include "station/peer_station_links.h"
+
+namespace codedlm::coordinator_node {
+
+// The parts of a coordinator that deal with other stations.
+class FleetNode {
+ public:
+  // Returns null for a coordinator with neither a cooperative nor peers in a fleet file. `options`
+  // lacks the peers.
+  static Result<std::unique_ptr<FleetNode>> Create(const station::CoordinatorConfig& config,
+                                                   coordinator::FleetOptions options,
+                                                   net::AsioEventLoop& loop,
+                                                   coordinator::Generator& engine);
+  FleetNode(station::FleetMembership membership, station::PeerStationLinks links,
+            coordinator::FleetOptions options, EventLoop& loop, coordinator::Generator& engine);
+
+  coordinator::FleetGenerator& GetGenerator() { return generator_; }
+  // Call before the loop runs.
+  void ConnectStation(coordinator::RequestLog& log, coordinator::HealthExchange& health);
+  // Null before ConnectStation, and outside a cooperative.
+  coordinator::RegistryReplica* GetRegistry() { return registry_.get(); }
+
+ private:
+  EventLoop& loop_;
+  station::FleetMembership membership_;
+  station::PeerStationLinks links_;
+  net::TransportMultiplexer channels_;
+  coordinator::FleetGenerator generator_;
+  std::unique_ptr<coordinator::RegistryReplica> registry_;
+};
+
+}  // namespace codedlm::coordinator_node

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+
+#include "coordinator/control/state/log_options.h"
+#include "coordinator/engine/engine.h"
+#include "coordinator/fleet/fleet_options.h"
+#include "coordinator/models/model_library.h"
+#include "station/config.h"
+#include "store/etcd_options.h"
+
+// The options of a coordinator's components, from its configuration.
+
+namespace codedlm::coordinator_node {
+
+std::filesystem::path GetEvidenceDirectory(const station::CoordinatorConfig& config);
+
+Result<coordinator::MemoryPlan> PlanStationMemory(const station::CoordinatorConfig& config,
+                                                  const model::ModelConfig& model);
+
+// Opens the model. Loads its secret weight keys from the cache directory, or derives them, which
+// reads and checks the whole model.
+Result<coordinator::EngineOptions> LoadEngineOptions(const station::CoordinatorConfig& config,
+                                                     const coordinator::ModelLocation& location);
+
+store::EtcdOptions MakeEtcdOptions(const station::CoordinatorConfig& config);
+
+coordinator::RequestLogOptions MakeRequestLogOptions(const station::CoordinatorConfig& config);
+
+coordinator::FleetOptions MakeFleetOptions(const station::CoordinatorConfig& config,
+                                           std::shared_ptr<DamageCounter> damage);
+
+}  // namespace codedlm::coordinator_node

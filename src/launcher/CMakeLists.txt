@@ -1,0 +1,1 @@
+codedlm_add_module(launcher DEPENDS codedlm_http codedlm_model codedlm_net codedlm_station)

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace codedlm::station {
+
+// The defaults of configuration keys (docs/configuration.md) that a component's options also have.
+inline constexpr uint64_t kDefaultRepairBytesPerSecond = 8'000'000;
+inline constexpr uint32_t kDefaultMinJobsPerOwner = 1;
+inline constexpr uint32_t kDefaultMaxJobsPerOwner = 32;
+inline constexpr uint32_t kDefaultMinLocalJobCount = 1;
+inline constexpr uint32_t kDefaultMaxHostingJobCount = 16;
+
+}  // namespace codedlm::station

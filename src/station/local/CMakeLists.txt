@@ -1,1 +1,0 @@
-codedlm_add_module(local DEPENDS codedlm_http codedlm_model codedlm_station)

@@ -1,0 +1,1 @@
+codedlm_add_module(fakes DEPENDS codedlm_device codedlm_store)

@@ -1,1 +1,0 @@
-codedlm_add_module(simulation DEPENDS codedlm_base)
