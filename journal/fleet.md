@@ -111,7 +111,7 @@ mistake in its driver skipped every pause and ended a station's faults at the fi
 
 A cluster test first killed a home coordinator while 3 of that station's 4 devices were down, and waited forever for new
 answers. The store cannot acknowledge in that state, by design (journal/store-recovery.md), so the test now kills the
-coordinator while the devices are up, and the limit is in docs/fleet.md.
+coordinator while the devices are up, and the limit is in docs/guide/fleet.md.
 
 ## Results of version 0.1.0
 

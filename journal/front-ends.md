@@ -45,4 +45,4 @@ page stores the id, the seed and the digest, and fetches the replay bodies at ex
 
 It held a chat on SmolLM2-135M without any change to the station. A recording server showed 36 tools in each chat, which give a prompt
 of 6,987 tokens for "Hi" once they are described to the model, and three more requests for a chat's first answer. The station cannot
-tell wanted tools from unwanted ones, so docs/clients.md gives the settings that turn them off.
+tell wanted tools from unwanted ones, so docs/guide/clients.md gives the settings that turn them off.

@@ -10,7 +10,7 @@ as fast, and often slower. It halves each device's memory and tolerates more fau
 - One virtual machine per node (AMD EPYC, family 26, AVX-512 VNNI), each capped at 1,000 Mbit/s each way. Each has
   **2 cores, with `thread_count = 1`**, because traffic passes through a user-space tunnel on the machine.
 - The hosts are shared. At times a machine lost nearly a whole core to steal time, and processor speeds vary.
-- The network has **no multicast**, so requests go through [relays](../docs/network.md#multicast). The MTU is 60,000,
+- The network has **no multicast**, so requests go through [relays](../docs/design/network.md#multicast). The MTU is 60,000,
   the idle round trip 2 to 3.5 ms, and `net.core.rmem_max` 8 MiB.
 - `13b`, seed 1, no faults, otherwise the default configuration. `scripts/load run --url` submits all requests at once,
   each with a 1-token prompt, on new seeds. Every token of every run in the tables equals the reference.

@@ -49,7 +49,7 @@ outlier key channels, which a test injects into each family. GPTQ would improve 
 calibration text and a float forward pass in the importer, and was not tried.
 
 The integer implementation is within 0.2% to 0.5% of float at 8 bits, and 43% to 65% above it at 4 bits
-(docs/model-import.md). Qwen2.5-0.5B and Qwen3-0.6B could not be downloaded, so no trained model with QKV bias or
+(docs/guide/model-import.md). Qwen2.5-0.5B and Qwen3-0.6B could not be downloaded, so no trained model with QKV bias or
 Q/K norm was measured.
 
 ## Streaming

@@ -3,7 +3,7 @@
 ## Problem
 
 250 simultaneous requests must queue fairly per user without loss of throughput, and requests past the queue limit
-must get status 429 at once. The queue ([docs/scheduling.md](../docs/scheduling.md#the-queue)) had been tested under that load
+must get status 429 at once. The queue ([docs/design/scheduling.md](../docs/design/scheduling.md#the-queue)) had been tested under that load
 only in virtual time, without HTTP, etcd or the engine.
 
 ## The test

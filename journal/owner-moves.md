@@ -4,7 +4,7 @@
 
 At 3606959 a request left its owner only when the owner failed. A coordinator that ran 6% of the time kept its requests
 and was reported as ready, one that returned got none back, and above 64 streams a failover queued started answers.
-[docs/scheduling.md](../docs/scheduling.md) has the rules that came out of this.
+[docs/design/scheduling.md](../docs/design/scheduling.md) has the rules that came out of this.
 
 ## Decisions
 

@@ -1,7 +1,7 @@
 # Request fan-out
 
 A round's request goes to 9 to 14 devices. With unicast, the coordinator's uplink carries three times
-the bytes of its downlink, and its CPU encrypts every copy. [docs/network.md](../docs/network.md)
+the bytes of its downlink, and its CPU encrypts every copy. [docs/design/network.md](../docs/design/network.md)
 describes the result.
 
 All figures are from a **shared** 32-core virtual machine at a load average of 70 to 80.

@@ -64,7 +64,7 @@ times as much as both followers now loses its protection: with stalls on its dis
 
 ## Switches without IGMP snooping
 
-I checked docs/wiring.md with a generating station in network namespaces, using its `tcpdump` command with the station's port.
+I checked docs/guide/wiring.md with a generating station in network namespaces, using its `tcpdump` command with the station's port.
 
 | Position of the capture | Packets, of at most 10 |
 |---|---|

@@ -3,7 +3,7 @@
 All figures are `13b` over loopback, on the Zen 3 machine of [trade-offs.md](trade-offs.md), where
 the devices' compute is the limit. Cells list three runs, each with a new seed and a new station.
 Every answer equalled the reference, and exactly the two liars were excluded.
-[docs/benchmarks.md](../docs/benchmarks.md) describes the measures.
+[docs/development/benchmarks.md](../docs/development/benchmarks.md) describes the measures.
 
 A full `peak` would take about half an hour there, so these are its first 25 requests, shortened. With
 25 requests, p99 completion is the slowest request.

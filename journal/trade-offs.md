@@ -117,4 +117,4 @@ scripts/benchmark --model /tmp/13b --tokens 20 --prompt-scale 0.15 \
   --variant "--link-mbit-per-s 1000 --coordinator-option min_jobs_per_owner=8"
 ```
 
-[docs/benchmarks.md](../docs/benchmarks.md#variants-for-the-trade-offs) has the other variants.
+[docs/development/benchmarks.md](../docs/development/benchmarks.md#variants-for-the-trade-offs) has the other variants.

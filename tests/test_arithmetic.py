@@ -1,4 +1,4 @@
-"""`codedlm reference` agrees with the NumPy implementation of docs/arithmetic.md on every bit."""
+"""`codedlm reference` equals the NumPy implementation of docs/reference/arithmetic.md bitwise."""
 
 import json
 

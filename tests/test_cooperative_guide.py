@@ -1,4 +1,4 @@
-"""Runs the commands of docs/cooperative.md on three stations in separate network namespaces."""
+"""Runs the commands of docs/guide/cooperative.md on three stations in network namespaces."""
 
 import csv
 import json
@@ -15,7 +15,7 @@ from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 from station_checks import needs_root
 
-GUIDE = (Path(__file__).parents[1] / "docs/cooperative.md").read_text()
+GUIDE = (Path(__file__).parents[1] / "docs/guide/cooperative.md").read_text()
 SUBNETS = {"north": "10.1.0", "south": "10.2.0", "east": "10.3.0"}
 DEVICE_COUNT = 2
 

@@ -1,5 +1,5 @@
 # Prometheus alert rules for codedlm. They expect the job name "codedlm", and a "station" label on
-# each coordinator's target; docs/monitoring.md has the scrape configuration.
+# each coordinator's target; docs/guide/monitoring.md has the scrape configuration.
 groups:
   - name: codedlm
     rules:

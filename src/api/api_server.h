@@ -12,7 +12,8 @@ class ApiHandler;
 class BoardService;
 class HttpsCertificate;
 
-// A coordinator's HTTP interface (docs/api.md). Use and destroy it on the thread of its loop.
+// A coordinator's HTTP interface (docs/reference/api.md). Use and destroy it on the thread of its
+// loop.
 class ApiServer {
  public:
   // Listens on the API port of `options.config`. `loop` and `log` must outlive the server.

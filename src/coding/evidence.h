@@ -16,7 +16,7 @@
 #include "coding/tile_collector.h"
 #include "model/model.h"
 
-// The proof that a device sent a wrong share. docs/evidence.md specifies the file.
+// The proof that a device sent a wrong share. docs/guide/evidence.md specifies the file.
 
 namespace codedlm::coding {
 

@@ -7,10 +7,10 @@
 #include "base/bytes.h"
 #include "base/status.h"
 
-// The bit-packed form in which shares travel and cache shares are stored; docs/coding.md specifies
-// the bytes. Values are cut into groups, each stored at the width of its widest value. The bytes
-// depend only on the values, and the reader supplies the value count. Packings of whole groups
-// concatenate to the packing of the concatenated values.
+// The bit-packed form in which shares travel and cache shares are stored; docs/design/coding.md
+// specifies the bytes. Values are cut into groups, each stored at the width of its widest value.
+// The bytes depend only on the values, and the reader supplies the value count. Packings of whole
+// groups concatenate to the packing of the concatenated values.
 
 namespace codedlm::coding {
 

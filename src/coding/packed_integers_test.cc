@@ -11,7 +11,7 @@ namespace {
 using PackedIntegersTest = kernels::InstructionSetTest;
 CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(PackedIntegersTest);
 
-// The format of docs/coding.md, bit by bit.
+// The format of docs/design/coding.md, bit by bit.
 Bytes PackBitByBit(std::span<const int64_t> values) {
   Bytes bytes;
   for (size_t begin = 0; begin < values.size(); begin += kGroupValueCount) {

@@ -8,9 +8,9 @@
 #include "base/status.h"
 
 // An entropy code for vectors of roughly Gaussian integers with mean 0 and any deviation;
-// docs/coding.md specifies the bytes. The encoding depends only on the values, not on their type or
-// on the instruction set. It ends on a byte boundary, and the reader supplies the value count, so
-// encodings can be concatenated. All functions are thread-safe.
+// docs/design/coding.md specifies the bytes. The encoding depends only on the values, not on their
+// type or on the instruction set. It ends on a byte boundary, and the reader supplies the value
+// count, so encodings can be concatenated. All functions are thread-safe.
 
 namespace codedlm::coding {
 

@@ -15,7 +15,7 @@ namespace {
 using RiceCodeTest = kernels::InstructionSetTest;
 CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(RiceCodeTest);
 
-// The format of docs/coding.md, bit by bit.
+// The format of docs/design/coding.md, bit by bit.
 void AppendRiceGroupBitByBit(std::span<const int64_t> values, Bytes& bytes) {
   std::vector<uint64_t> folded;
   __uint128_t sum = values.size() / 2;

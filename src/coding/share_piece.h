@@ -7,7 +7,8 @@
 #include "coding/share_collector.h"
 #include "coding/tile_layout.h"
 
-// The form in which the inputs and shares of weight rounds travel. docs/coding.md has the bytes.
+// The form in which the inputs and shares of weight rounds travel. docs/design/coding.md has the
+// bytes.
 
 namespace codedlm::coding {
 

@@ -7,7 +7,7 @@
 #include "base/digest.h"
 #include "base/status.h"
 
-// Each file of a device is a header and then a body. docs/device.md specifies the bytes.
+// Each file of a device is a header and then a body. docs/design/device.md specifies the bytes.
 
 namespace codedlm::device {
 

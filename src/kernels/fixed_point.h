@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-// The element-wise and per-vector operations of docs/arithmetic.md, in integers only.
+// The element-wise and per-vector operations of docs/reference/arithmetic.md, in integers only.
 //
 // A narrow value is an int32 in units of 2^-16, at most 2^30 in magnitude. A wide value is an int64
 // in units of 2^-32, at most 2^60 in magnitude. Unless stated otherwise, the spans of one call have

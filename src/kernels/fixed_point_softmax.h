@@ -6,7 +6,8 @@
 
 #include "kernels/fixed_point.h"
 
-// The softmax of attention and of the sampler (docs/arithmetic.md). All functions are thread-safe.
+// The softmax of attention and of the sampler (docs/reference/arithmetic.md). All functions are
+// thread-safe.
 
 namespace codedlm::kernels {
 

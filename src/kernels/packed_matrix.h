@@ -12,7 +12,7 @@
 #include "base/status.h"
 
 // An exact integer matrix in the byte layout that the kernels of every instruction set read in
-// place. docs/kernels.md specifies the bytes.
+// place. docs/design/kernels.md specifies the bytes.
 
 namespace codedlm::kernels {
 

@@ -66,7 +66,7 @@ TEST_P(PackedMatrixTest, WidensOnlyWhenMoreThanOneValueIn1024Overflows) {
   EXPECT_EQ(wide.size(), 64 + 32 * 64 * 12 / 8);
 }
 
-// The example of docs/kernels.md. Model files and shards depend on these bytes.
+// The example of docs/design/kernels.md. Model files and shards depend on these bytes.
 TEST_P(PackedMatrixTest, WritesTheDocumentedBytes) {
   const std::vector<int8_t> values = {1, 2, 3, 4, 5, 6, 7, -8, -1, -2, 0, 0, 0, 0, 0, 0, 0, 3};
   Bytes expected(192, 0);

@@ -28,9 +28,9 @@ struct Chunk {
 // be remote (null `values`), and "remote block r" is the r-th such view.
 using KvSequenceView = std::span<const KvLayerView>;
 
-// The transformer graph of docs/arithmetic.md for a batch of chunks, as a state machine that stops
-// wherever it needs a linear map. A token's results do not depend on the batch, the chunking, the
-// thread count or which blocks are remote.
+// The transformer graph of docs/reference/arithmetic.md for a batch of chunks, as a state machine
+// that stops wherever it needs a linear map. A token's results do not depend on the batch, the
+// chunking, the thread count or which blocks are remote.
 //
 // Not thread-safe. Returned spans are valid until the next Complete call or Start.
 class ForwardPass {

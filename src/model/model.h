@@ -25,7 +25,7 @@ struct OwnedMatrix {
   kernels::PackedMatrixView view;
 };
 
-// An opened model directory (docs/model-format.md). Thread-safe; copies are cheap
+// An opened model directory (docs/reference/model-format.md). Thread-safe; copies are cheap
 // and share the open file. Damage is reported as kCorruption, naming the file and the section.
 class Model {
  public:

@@ -81,8 +81,8 @@ struct ModelConfig {
   int GetMaxWeightMagnitude() const { return weight_bits == 4 ? 8 : 128; }
 };
 
-// Checks the limits on which the overflow bounds of docs/arithmetic.md depend. The error names the
-// field and its value.
+// Checks the limits on which the overflow bounds of docs/reference/arithmetic.md depend. The error
+// names the field and its value.
 Status ValidateModelConfig(const ModelConfig& config);
 
 // The serialized form is a JSON object with one key per field, and two arrays for any

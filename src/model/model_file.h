@@ -12,7 +12,8 @@
 #include "base/status.h"
 #include "model/model_config.h"
 
-// The container of docs/model-format.md: named sections, each with a digest, and an index.
+// The container of docs/reference/model-format.md: named sections, each with a digest, and an
+// index.
 
 namespace codedlm::model {
 

@@ -20,7 +20,7 @@ struct LayerParameters {
   std::vector<int32_t> qkv_bias;
 };
 
-// The small tensors of a model. docs/arithmetic.md defines their use.
+// The small tensors of a model. docs/reference/arithmetic.md defines their use.
 struct ModelParameters {
   ScaledVector embedding_scales;  // [vocabulary_size]
   // [head_size / 2]: the rotation per position, in units of 2^-64 turns.

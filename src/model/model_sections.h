@@ -10,7 +10,7 @@
 #include "model/model_file.h"
 #include "model/model_parameters.h"
 
-// The names and encodings of a model file's sections (docs/model-format.md).
+// The names and encodings of a model file's sections (docs/reference/model-format.md).
 
 namespace codedlm::model {
 

@@ -15,8 +15,8 @@
 
 namespace codedlm::station {
 
-// Node configuration. docs/configuration.md describes the files. Each member has the name of its
-// TOML key, with "_seconds" appended for a duration. Loaded paths are absolute.
+// Node configuration. docs/reference/configuration.md describes the files. Each member has the name
+// of its TOML key, with "_seconds" appended for a duration. Loaded paths are absolute.
 
 inline constexpr uint32_t kConfigVersion = 1;
 inline constexpr uint32_t kMaxCoordinatorCount = 16;
@@ -86,10 +86,11 @@ struct CoordinatorConfig {
   std::chrono::seconds request_retention{24 * 3600};
   std::filesystem::path etcd_executable = "etcd";  // A name without a slash is searched in PATH.
 
-  // The station belongs to a cooperative if the first of these files exists (docs/cooperative.md).
+  // The station belongs to a cooperative if the first of these files exists
+  // (docs/guide/cooperative.md).
   std::filesystem::path cooperative_key_file;
   std::filesystem::path registry_file;
-  // Peer stations (docs/fleet.md), in addition to those of the cooperative.
+  // Peer stations (docs/guide/fleet.md), in addition to those of the cooperative.
   std::filesystem::path fleet_file;
   uint32_t min_local_job_count = kDefaultMinLocalJobCount;
   uint32_t max_hosting_job_count = kDefaultMaxHostingJobCount;

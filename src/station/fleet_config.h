@@ -25,7 +25,7 @@ struct PeerStation {
   bool operator==(const PeerStation&) const = default;
 };
 
-// One coordinator's part of a fleet file. docs/fleet.md describes the file.
+// One coordinator's part of a fleet file. docs/guide/fleet.md describes the file.
 struct FleetConfig {
   std::string station_name;
   uint16_t listen_port = 0;

@@ -18,7 +18,7 @@ from load_tool.processes import wait_until
 from load_tool.station import Station, get_binary_path, run_command
 
 CLONE_NEWNET = 0x40000000
-GUIDE = Path(__file__).parents[2] / "docs/deployment.md"
+GUIDE = Path(__file__).parents[2] / "docs/guide/deployment.md"
 SMALL_CODE = ("--devices", 4, "-k", 2, "-f", 1)
 STATION = "cooperative/stations/north"
 COORDINATOR_HOSTS = ["192.168.1.10", "192.168.1.11", "192.168.1.12"]

@@ -41,7 +41,7 @@ def test_real_model_perplexity_is_near_that_of_float():
     source = snapshot_download(
         "HuggingFaceTB/SmolLM2-135M-Instruct", allow_patterns=["*.json", "*.safetensors"]
     )
-    pages = sorted((Path(__file__).parents[2] / "docs").glob("*.md"))
+    pages = sorted((Path(__file__).parents[2] / "docs").rglob("*.md"))
     text = "\n".join(page.read_text() for page in pages)
     for perplexities in compare_perplexity(source, text, (250, 4000), 8000).values():
         assert perplexities[8] == pytest.approx(perplexities["float"], rel=0.02)

@@ -23,7 +23,7 @@ from maintenance_load import run_checked_load
 VERSION = PACKAGE.name.split("_")[1]
 RELEASED_PACKAGE = REPOSITORY / "build-released/released.deb"
 RELEASED_BINARY = REPOSITORY / "build-released/build/bin/codedlm"
-MAINTENANCE_GUIDE = REPOSITORY / "docs/maintenance.md"
+MAINTENANCE_GUIDE = REPOSITORY / "docs/guide/maintenance.md"
 RELEASES = ["bookworm", "trixie", "forky", "sid"]
 
 

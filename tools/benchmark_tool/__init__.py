@@ -1,1 +1,1 @@
-"""The speed measures behind scripts/benchmark; see docs/benchmarks.md."""
+"""The speed measures behind scripts/benchmark; see docs/development/benchmarks.md."""

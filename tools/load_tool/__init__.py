@@ -1,1 +1,1 @@
-"""Runs workload files against a station and checks the answers. See docs/workloads.md."""
+"""Runs workload files and checks the answers. See docs/development/workloads.md."""

@@ -1,4 +1,4 @@
-"""The transformer graph of docs/arithmetic.md, one token at a time."""
+"""The transformer graph of docs/reference/arithmetic.md, one token at a time."""
 
 from collections import defaultdict
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Reads and writes model.bin as docs/model-format.md and docs/kernels.md describe it."""
+"""Reads and writes model.bin; see docs/reference/model-format.md and docs/design/kernels.md."""
 
 import hashlib
 import json

@@ -1,4 +1,4 @@
-"""The operations and the sampler of docs/arithmetic.md, under the same names."""
+"""The operations and the sampler of docs/reference/arithmetic.md, under the same names."""
 
 import math
 from typing import NamedTuple

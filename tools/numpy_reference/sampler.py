@@ -1,4 +1,4 @@
-"""The sampler of docs/arithmetic.md, under the same names."""
+"""The sampler of docs/reference/arithmetic.md, under the same names."""
 
 from collections import Counter
 from dataclasses import dataclass, field

@@ -1,4 +1,4 @@
-// Saves a conversation as a JSON file, in the format that docs/clients.md describes.
+// Saves a conversation as a JSON file, in the format that docs/guide/clients.md describes.
 
 import {ApiError} from "./client.js";
 import {createElement} from "./page.js";

@@ -17,7 +17,7 @@ enum class HealthLevel { kOk, kDegraded, kPaused };
 inline constexpr std::array<std::string_view, 3> kHealthLevelNames = {"ok", "degraded", "paused"};
 
 struct HealthReason {
-  std::string code;     // Stable, for programs; docs/monitoring.md lists the codes.
+  std::string code;     // Stable, for programs; docs/guide/monitoring.md lists the codes.
   std::string node;     // Such as "device-3"; empty for the whole station.
   std::string message;  // For people. It names the node, and has no text from a device.
 };

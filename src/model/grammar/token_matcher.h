@@ -11,7 +11,7 @@ namespace codedlm::model {
 
 // Constrains one answer to a grammar. The mask is a function of the grammar, the vocabulary and the
 // accepted tokens, so a new matcher that accepts the same tokens continues identically. Any thread
-// may call a matcher, but only one at a time. docs/structured-output.md lists the limits.
+// may call a matcher, but only one at a time. docs/reference/structured-output.md lists the limits.
 //
 // A grammar is the JSON text of one expression. Member order in a schema is significant.
 //   {"json": SCHEMA}       a JSON value that is valid for SCHEMA

@@ -65,7 +65,7 @@ void MultiplyVector(float factor, std::span<float> values);
 // Scales `values` to Euclidean norm 1, unless they are all zero.
 void NormalizeVector(std::span<float> values);
 
-// Multiplies an even number of `values` by the rotation H of docs/arithmetic.md, which is
+// Multiplies an even number of `values` by the rotation H of docs/reference/arithmetic.md, which is
 // 2^(passes / 2) times an orthogonal matrix.
 void RotateFloats(std::span<float> values);
 // Writes the unit vector that H maps to a multiple of `rotated`, or zeros.

@@ -26,9 +26,9 @@ struct ImportOptions {
 // Returns "owner/name" for a snapshot in the Hugging Face cache, or else the directory's name.
 std::string GetDefaultModelName(const std::filesystem::path& source_directory);
 
-// Converts a Hugging Face safetensors directory (docs/model-import.md). Below 8 bits, returns the
-// loss against the 8-bit model on held-out text. The output directory keeps any model that it held
-// until the new one is complete.
+// Converts a Hugging Face safetensors directory (docs/guide/model-import.md). Below 8 bits, returns
+// the loss against the 8-bit model on held-out text. The output directory keeps any model that it
+// held until the new one is complete.
 Result<std::optional<QuantizationLoss>> ImportModel(const ImportOptions& options, ThreadPool& pool);
 
 }  // namespace codedlm::model

@@ -10,8 +10,8 @@
 #include "model/import/weight_quantizer.h"
 #include "model/model_parameters.h"
 
-// Rewrites a Hugging Face layer as an equivalent one for the graph of docs/arithmetic.md, moving
-// factors between tensors so that quantization loses less (docs/model-import.md).
+// Rewrites a Hugging Face layer as an equivalent one for the graph of docs/reference/arithmetic.md,
+// moving factors between tensors so that quantization loses less (docs/guide/model-import.md).
 
 namespace codedlm::model {
 

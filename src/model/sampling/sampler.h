@@ -9,8 +9,8 @@
 
 namespace codedlm::model {
 
-// The integer sampler of docs/arithmetic.md. It holds only scratch memory: each result is a
-// function of the arguments. All logits are narrow values, except that kMaskedLogit may stand for
+// The integer sampler of docs/reference/arithmetic.md. It holds only scratch memory: each result is
+// a function of the arguments. All logits are narrow values, except that kMaskedLogit may stand for
 // some.
 class Sampler {
  public:

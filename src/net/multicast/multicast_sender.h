@@ -22,7 +22,7 @@ struct FanOutOptions {
 // the contract of SendFrame: what a peer misses is repaired on its connection. A peer gets
 // multicast only after it has received a probe. Until then, other such peers relay the datagrams to
 // it. A peer that loses whole frames gets unicast. Each peer is a MulticastReceiver, and is
-// untrusted. docs/network.md describes the protocol.
+// untrusted. docs/design/network.md describes the protocol.
 class MulticastSender final : public Transport, private TransportHandler {
  public:
   // A peer with more unacknowledged multicast than either limit gets unicast.

@@ -4,7 +4,8 @@
 
 namespace codedlm::station {
 
-// The defaults of configuration keys (docs/configuration.md) that a component's options also have.
+// The defaults of configuration keys (docs/reference/configuration.md) that a component's options
+// also have.
 inline constexpr uint64_t kDefaultRepairBytesPerSecond = 8'000'000;
 inline constexpr uint32_t kDefaultMinJobsPerOwner = 1;
 inline constexpr uint32_t kDefaultMaxJobsPerOwner = 32;

@@ -8,8 +8,8 @@
 #include "base/status.h"
 #include "coding/code.h"
 
-// The content of fault.json. Each member has the name of its key; docs/fault-injection.md describes
-// them.
+// The content of fault.json. Each member has the name of its key;
+// docs/development/fault-injection.md describes them.
 
 namespace codedlm::testing {
 

@@ -10,9 +10,9 @@ namespace codedlm::model::jinja {
 
 struct SyntaxNode;
 
-// The subset of Jinja that chat templates use (docs/text.md). The output keeps the mark of each
-// byte, so that a user's content can be told from the template's markup. Immutable; copies are
-// cheap.
+// The subset of Jinja that chat templates use (docs/reference/text.md). The output keeps the mark
+// of each byte, so that a user's content can be told from the template's markup. Immutable; copies
+// are cheap.
 class Template {
  public:
   static constexpr size_t kMaxSourceBytes = 256 << 10;
