@@ -18,7 +18,7 @@ namespace codedlm::coordinator {
 class PromptSpreader final : private CoordinatorObserver {
  public:
   // `pipeline` runs the owner's prompt passes. `on_abandoned` is called after one was abandoned.
-  // A peer gets a slice only if that has `min_slice_row_count` rows.
+  // A peer gets a slice only if its part of the pending rows is at least `min_slice_row_count`.
   PromptSpreader(const EventLoop& loop, BlockCache& cache, CoordinatorLinks& peers,
                  PassPipeline& pipeline, uint32_t min_slice_row_count,
                  std::function<void()> on_abandoned);

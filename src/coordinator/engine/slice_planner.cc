@@ -7,7 +7,7 @@
 namespace codedlm::coordinator {
 
 std::vector<uint32_t> DivideAmongCoordinators(std::span<const SliceCapacity> capacities,
-                                              uint32_t max_row_count, uint32_t min_row_count) {
+                                              uint32_t total_row_count, uint32_t min_row_count) {
   std::vector<size_t> indices(capacities.size());
   std::iota(indices.begin(), indices.end(), 0);
   std::stable_sort(indices.begin() + 1, indices.end(), [&](size_t left, size_t right) {
@@ -21,8 +21,10 @@ std::vector<uint32_t> DivideAmongCoordinators(std::span<const SliceCapacity> cap
       total_speed += capacities[index].speed;
       time = std::min(time, capacities[index].max_row_count / capacities[index].speed);
     }
-    time = std::min(time, max_row_count / total_speed);
-    if (indices.size() == 1 || time * capacities[indices.back()].speed >= min_row_count) break;
+    const double total_time = total_row_count / total_speed;
+    time = std::min(time, total_time);
+    if (indices.size() == 1 || total_time * capacities[indices.back()].speed >= min_row_count)
+      break;
   }
 
   // Rounding the running sum keeps the total exact.
