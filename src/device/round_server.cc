@@ -12,10 +12,10 @@ using State = DeviceRound::State;
 
 // A coordinator that leaves this much unread gets "not ready" instead of more shares.
 constexpr size_t kMaxUnsentBytes = size_t{32} << 20;
-// A bulk round runs when no other does, and gets one part in kBulkTimeFactor of a device whose
-// other rounds have delayed it for kMaxBulkDelay.
-constexpr Duration kMaxBulkDelay = std::chrono::milliseconds(4);
-constexpr int kBulkTimeFactor = 3;
+// A bulk round runs when no other does. After waiting for kMaxBulkDelaySteps steps of other rounds,
+// it also gets one step for every kStepsPerBulkStep of theirs.
+constexpr int kMaxBulkDelaySteps = 64;
+constexpr int kStepsPerBulkStep = 6;
 
 }  // namespace
 
@@ -97,7 +97,7 @@ void RoundServer::ScheduleStep() {
 }
 
 void RoundServer::RunStep() {
-  const bool is_bulk_due = bulk_delay_ >= kMaxBulkDelay;
+  const bool is_bulk_due = bulk_delay_steps_ >= kMaxBulkDelaySteps;
   const auto next = std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
     const proto::RoundRequest& request = entry.round.GetRequest();
     return std::tuple(entry.round.GetState() != State::kComputing, request.is_background(),
@@ -105,14 +105,12 @@ void RoundServer::RunStep() {
   });
   if (next != entries_.end() && next->round.GetState() == State::kComputing) {
     ScheduleStep();
-    const TimePoint start_time = loop_.GetTime();
     if (const std::optional<Duration> link_time = next->round.ComputeStep(pool_)) {
-      const Duration time = loop_.GetTime() - start_time;
       const bool has_bulk_round = std::ranges::any_of(entries_, [](const Entry& entry) {
         return entry.round.GetRequest().is_bulk() && entry.round.GetState() == State::kComputing;
       });
-      bulk_delay_ += next->round.GetRequest().is_bulk() ? -time * (kBulkTimeFactor - 1) : time;
-      if (!has_bulk_round || bulk_delay_ < Duration::zero()) bulk_delay_ = {};
+      bulk_delay_steps_ += next->round.GetRequest().is_bulk() ? -kStepsPerBulkStep : 1;
+      if (!has_bulk_round || bulk_delay_steps_ < 0) bulk_delay_steps_ = 0;
       // A part of the link time, so that whole rows exist while the link still has much to carry.
       next->deadline += *link_time / 4;
     } else {

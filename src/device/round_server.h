@@ -57,7 +57,7 @@ class RoundServer {
   std::list<Entry> entries_;  // In order of arrival.
   // By coordinator id: when its link will have carried the frames sent so far.
   std::vector<TimePoint> link_idle_times_;
-  Duration bulk_delay_{};  // For how long other rounds have overtaken the bulk ones.
+  int bulk_delay_steps_ = 0;  // By how many steps other rounds have overtaken the bulk ones.
   bool is_step_scheduled_ = false;
   TimePoint send_timer_time_ = TimePoint::max();
   CallbackGuard guard_;

@@ -162,6 +162,17 @@ TEST_F(RoundServerTest, ComputesAnswersThenBulkThenBackgroundRounds) {
               ElementsAre(3, 2, 1));
 }
 
+TEST_F(RoundServerTest, AnswerRoundsDoNotStarveABulkRound) {
+  proto::RoundRequest bulk_request = MakeRequest(1);
+  bulk_request.set_is_bulk(true);
+  const std::vector<uint64_t> ids = ListReplies([&] {
+    SendRequest(bulk_request);
+    for (int count = 0; count < 200; ++count) SendRequest(MakeRequest(1));
+  });
+  ASSERT_EQ(ids.size(), 201);
+  EXPECT_LT(std::ranges::find(ids, 1) - ids.begin(), 100);
+}
+
 TEST_F(RoundServerTest, DropsSupersededRoundsOfTheSameLaneAndCoordinatorAfterAPause) {
   proto::RoundRequest request = MakeRequest(1);
   const std::vector<uint64_t> ids = ListReplies([&] {
