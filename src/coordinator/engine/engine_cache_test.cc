@@ -78,6 +78,25 @@ TEST_F(EngineCacheTest, SimultaneousOwnersComputeASharedPrefixOnce) {
   EXPECT_EQ(SumCounter(&GeneratorCounters::cached_tokens), 5 * 5 * model::kBlockPositions);
 }
 
+TEST_F(EngineCacheTest, StandbyWaitsForAPrefixWhoseSharesAreWrittenLate) {
+  tuning_.slice_answer_limit = 0;
+  StartStation();
+  const std::vector<TokenId> prompt = MakePrompt(1, 2 * model::kBlockPositions + 10);
+  StartJob(0, "first", prompt, 3);
+  engines_[0]->engine.SetStandby("first", 1);
+  WaitUntil([&] {
+    const auto& sessions = engines_[0]->engine.GetSessions().GetAdmittedSessions();
+    return !sessions.empty() && sessions[0]->sequence->GetComputedCount() > 0;
+  });
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) network_.BlockLink(0, kEngineCount + slot);
+  scheduler_.RunFor(std::chrono::milliseconds(5));
+  StartJob(1, "second", prompt, 3);
+  scheduler_.RunFor(std::chrono::seconds(1));
+  network_.HealPartitions();
+  ExpectReferenceAnswers();
+  EXPECT_EQ(cached_counts_["second"], 2 * model::kBlockPositions);
+}
+
 TEST_F(EngineCacheTest, FollowUpOnAnotherOwnerReusesTheAnswerAndMakesItResident) {
   resident_block_count_ = 100;
   StartStation();

@@ -213,9 +213,11 @@ bool SessionTable::PrepareSession(const std::shared_ptr<Session>& session) {
   CachedSequence& sequence = *session->sequence;
   for (const BlockPin& block : sequence.GetBlocks()) {
     if (!cache_.IsLost(*block)) continue;
-    spdlog::info("request {}: cache block {} is lost, and is recomputed", session->job.request_id,
+    spdlog::info("request {}: too few devices have cache block {}", session->job.request_id,
                  block->index);
     sequence.TruncateBlocks(block->index);
+    // A standby learns of a block before its shares are written, so its owner may still deliver it.
+    session->lookup = Session::Lookup::kNotStarted;
     break;
   }
   sequence.AttachCachedBlocks();
