@@ -25,7 +25,7 @@ TEST(SlicePlannerTest, ShortPromptIsDividedExactlyAndWithoutTheSlowestPeers) {
 
 // A peer that is left out is never measured again, so its low speed would be permanent.
 TEST(SlicePlannerTest, SlowPeerKeepsItsPartOfALongPromptInSmallPasses) {
-  EXPECT_THAT(DivideSliceRows({{8}, {8, 0.5}}, 1000), testing::ElementsAre(8, 4));
+  EXPECT_THAT(DivideSliceRows({{8}, {8, 0.5}}, 1000), ::testing::ElementsAre(8, 4));
 }
 
 }  // namespace
