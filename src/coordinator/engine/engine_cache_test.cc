@@ -81,6 +81,7 @@ TEST_F(EngineCacheTest, SimultaneousOwnersComputeASharedPrefixOnce) {
 TEST_F(EngineCacheTest, StandbyWaitsForAPrefixWhoseSharesAreWrittenLate) {
   tuning_.slice_answer_limit = 0;
   StartStation();
+  scheduler_.RunFor(std::chrono::seconds(20));  // No block counts as lost just after a start.
   const std::vector<TokenId> prompt = MakePrompt(1, 2 * model::kBlockPositions + 10);
   StartJob(0, "first", prompt, 3);
   engines_[0]->engine.SetStandby("first", 1);

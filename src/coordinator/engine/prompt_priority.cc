@@ -10,11 +10,11 @@ constexpr size_t kMinBurstPromptCount = 2;
 // A larger backlog would not end before the answers stop yielding.
 constexpr uint32_t kMaxBurstRowCount = 4096;
 constexpr uint32_t kMaxYieldingTokenCount = 192;
-constexpr uint32_t kMaxYieldedPassCount = 48;
+constexpr uint32_t kMaxYieldedPassCount = 64;
 
 // With faster passes, a burst ends too soon for the gain to be worth uneven gaps.
 constexpr Duration kMinYieldingPassTime = std::chrono::milliseconds(125);
-constexpr Duration kYieldingPeriod = std::chrono::milliseconds(2200);
+constexpr Duration kYieldingPeriod = std::chrono::milliseconds(1600);
 
 }  // namespace
 
