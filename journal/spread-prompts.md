@@ -38,6 +38,17 @@ links would allow about 99 tokens/s.
 On a machine with AVX2 only, the devices limit the prompt to 37 tokens/s. The owner waited for its peers for 3 to 11% of
 each pass. Prompts of 100 and 30 tokens ran at 31 tokens/s, so short prompts are worth spreading too.
 
+The small presets ran on that machine alternately with commit 3606959, and every answer equalled the reference. The
+figures include the streaming rounds. The burst has 48-token answers and prompts of 40% of their length.
+
+| Measure | Now | Commit 3606959 |
+|---|---|---|
+| `small`, gigabit: prompt of 1,000 tokens, tokens/s | 450, 469, 484 | 188, 185, 193 |
+| `small`, gigabit: p99 completion of a burst, s | 10.3, 10.4, 10.3 | 12.9, 11.8, 12.4 |
+| Its largest token gap, s; answers now yield to a burst's prompts | 2.3, 2.3, 2.2 | 0.4, 0.4, 0.4 |
+| `tiny`, loopback: prompt of 8,000 tokens, s | 1.6, 1.7, 1.4 | 2.6, 2.6, 2.5 |
+| The same beside one answer, s | 2.9, 2.5, 2.6 | 5.1, 4.3, 5.0 |
+
 Sealing a block takes 19 to 36 ms of the owner's CPU. The six blocks of a pass are sealed at the barrier, which costs an
 estimated 3 to 5%. Starting the peers' next slices before that was not tried.
 
@@ -69,6 +80,8 @@ devices, so a standby keeps the previous open block until then.
   now read the tokens between the pass's two verifications.
 - A peer's copies of the context evicted its own cached blocks. They now have a standby's pins.
 - After a refusal, the owner sent the missing blocks without their values, and so never used that peer for the prompt.
+- A peer whose slice fell below the minimum was left out, and its speed was never measured again. On `tiny` the peers then
+  computed 0 to 42% of a prompt. The minimum now applies to a peer's part of the whole prompt.
 - Delaying every share made takeovers on `tiny` recompute whole prompts. A share that is smaller than a part goes at once.
 
 ## Tails and the system prompt
