@@ -127,6 +127,18 @@ def test_explicit_refusal_passes():
     assert sample.find_violations() == {}
 
 
+@pytest.mark.parametrize(
+    ("resume_time_s", "comment", "is_allowed"),
+    [(13, "queued", True), (13, "running", False), (11, "queued", False)],
+)
+def test_only_an_unread_request_may_wait_in_the_queue(resume_time_s, comment, is_allowed):
+    sample = Sample()
+    sample.resume.start_time_s = resume_time_s
+    sample.resume.comments = [(51, comment)]
+    sample.update_faults(outages=[], device_fault_intervals=[DeviceFaultInterval(50, 53, 0.5)])
+    assert list(sample.find_violations()) == ([] if is_allowed else ["P6"])
+
+
 # The promise, a part of the expected message, and the change to a correct record.
 ALTERATIONS = [
     ("P1", "token 12 at index 2; expected 99", lambda s: setattr(s, "answer", [10, 11, 99, 13])),

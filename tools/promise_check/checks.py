@@ -14,7 +14,7 @@ from promise_check.history import (
     describe_exchange,
     get_status_samples,
 )
-from promise_check.record import END_OF_STREAM, Exchange, Record
+from promise_check.record import END_OF_STREAM, UNREAD_TIMEOUT_S, Exchange, Record
 
 
 @dataclass(frozen=True)
@@ -226,7 +226,9 @@ def check_device_independence(check_input: CheckInput) -> Iterator[str]:
         for exchange, start_s, end_s in measure_token_gaps(check_input.record):
             gap_s = min(end_s, interval.end_s) - max(start_s, interval.start_s)
             gap_count += gap_s >= 0
-            if gap_s > interval.max_token_gap_s:
+            if gap_s > interval.max_token_gap_s and not _is_readmission(
+                check_input.record, exchange, start_s, end_s
+            ):
                 yield (
                     f"{exchange.key}: {describe_exchange(exchange)} had no token for {gap_s:.2f} s "
                     f"from {start_s:.3f}; max_token_gap_s is {interval.max_token_gap_s}"
@@ -242,6 +244,23 @@ def check_device_independence(check_input: CheckInput) -> Iterator[str]:
             )
             if is_inside and history.get_outcome() not in (COMPLETED, "cancelled"):
                 yield f"{history.key}: the request is {history.get_outcome()} within the budget"
+
+
+def _is_readmission(record: Record, exchange: Exchange, start_s: float, end_s: float) -> bool:
+    """Whether the gap is the one in which an unread request returns from the queue."""
+    was_unread = all(
+        other.end_time_s + UNREAD_TIMEOUT_S < exchange.start_time_s
+        for other in record.exchanges
+        if other.key == exchange.key and other.start_time_s < exchange.start_time_s
+    )
+    return (
+        exchange.operation == "resume"
+        and was_unread
+        and any(
+            text == "queued" and start_s <= time_s <= end_s
+            for time_s, text in exchange.comments[:1]
+        )
+    )
 
 
 def _check_pause_notices(record: Record, interval: DeviceFaultInterval) -> Iterator[str]:

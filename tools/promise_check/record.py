@@ -12,6 +12,7 @@ RECORD_FILE_NAME = "record.jsonl.gz"
 EVIDENCE_DIRECTORY_NAME = "evidence"
 END_OF_STREAM = "[DONE]"
 ACTIVE_STATES = ("queued", "running", "paused")
+UNREAD_TIMEOUT_S = 10.0  # Without a read for this time, a request may return to the queue.
 
 Json = dict[str, Any]
 # "conflict" repeats an idempotency key with another body. "audit" is the last "get" of a request on

@@ -5,11 +5,17 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from promise_check.api_client import ApiClient
-from promise_check.record import ACTIVE_STATES, END_OF_STREAM, Exchange, Json, Operation
+from promise_check.record import (
+    ACTIVE_STATES,
+    END_OF_STREAM,
+    UNREAD_TIMEOUT_S,
+    Exchange,
+    Json,
+    Operation,
+)
 from promise_check.traffic import Behavior
 
 RETRY_DELAY_S = 0.25
-UNREAD_DURATION_S = 12.0  # A request counts as unread after 10 s.
 
 
 def is_retryable(exchange: Exchange) -> bool:
@@ -149,7 +155,7 @@ class RequestDriver:
 
     def _wait_without_reading(self) -> None:
         if self._is_active():
-            time.sleep(UNREAD_DURATION_S)
+            time.sleep(UNREAD_TIMEOUT_S + 2)
             self._client.send_request(Exchange("list", self._url), "/v1/requests")
 
     def _cancel_request(self) -> None:
