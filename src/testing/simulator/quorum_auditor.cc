@@ -49,6 +49,8 @@ void QuorumAuditor::SendFrame(uint32_t slot, Frame frame) {
 
 void QuorumAuditor::RecordRequest(const proto::RoundRequest& request, ByteView input) {
   const auto known = stages_.find(request.lane());
+  // A late wrong digest makes the engine ask for the share of an earlier round.
+  if (known != stages_.end() && request.stage() < known->second.stage) return;
   // The lane has started another pass.
   if (known != stages_.end() && known->second.stage < request.stage()) {
     const size_t row_count = std::ranges::count(known->second.rows, true, &HeadRow::has_had_quorum);
