@@ -88,6 +88,17 @@ TEST_F(EngineIntegrityTest, RestoresResidentBlocksFromTheDevicesAndReportsRepeat
   EXPECT_EQ(engines_[0]->status.impairment_reason, "");
 }
 
+TEST_F(EngineIntegrityTest, RepairsAJobWhosePassCannotFinish) {
+  StartAnswer();
+  for (const auto& [slot, device] : devices_) device->loop.PauseTasks();
+  scheduler_.RunFor(std::chrono::seconds(1));
+  DamageRange(ListMemory(0, testing::EngineMemory::kJobParameters).at(1));  // max_token_count
+  scheduler_.RunFor(std::chrono::seconds(1));
+  EXPECT_EQ(GetDamageCount(0, DamageKind::kJob), 1);
+  for (const auto& [slot, device] : devices_) device->loop.ResumeTasks();
+  ExpectNoWrongAnswerOrAccusation();
+}
+
 TEST_F(EngineIntegrityTest, ReloadsDamagedRowScales) {
   StartAnswer();
   DamageRange(ViewBytes(model_.GetParameters().row_scales[2].mantissas));

@@ -57,7 +57,8 @@ void IntegrityMonitor::VerifyChunks(std::span<SessionChunk> chunks) {
   for (SessionChunk& chunk : chunks) {
     Session& session = *chunk.session;
     if (session.is_stopped) continue;
-    const bool is_job_intact = VerifyJob(session, damage_);
+    const bool was_job_damaged = std::exchange(session.was_job_damaged_in_pass, false);
+    const bool is_job_intact = VerifyJob(session, damage_) && !was_job_damaged;
     if (!VerifySampler(session) || !is_job_intact || session.model_epoch != model_epoch ||
         !session.sequence->VerifyChunk(chunk.row_count)) {
       chunk.row_count = 0;

@@ -37,8 +37,9 @@ struct Session {
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
   bool is_stopped = false;
-  bool is_in_pass = false;   // Only the pass may change the sequence then.
-  uint64_t model_epoch = 0;  // Model::GetDamageEpoch at the start of its last chunk.
+  bool is_in_pass = false;               // Only the pass may change the sequence then.
+  bool was_job_damaged_in_pass = false;  // The pass must then be discarded.
+  uint64_t model_epoch = 0;              // Model::GetDamageEpoch at the start of its last chunk.
 
   // The owner's count of prefilled tokens at admission. See PlanBatch.
   uint64_t admission_prefill_count = 0;

@@ -81,6 +81,10 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
   standby_store_.HandleTick();
   tails_.HandleTick();
   for (const auto& session : admitted_) {
+    // Peers subtract the job's reserved blocks from their limits, even while it cannot run.
+    if (!VerifyJob(*session, cache_.GetDamageCounter()) && session->is_in_pass) {
+      session->was_job_damaged_in_pass = true;
+    }
     session->unreadable_tick_count =
         IsReadable(*session->sequence) ? 0 : session->unreadable_tick_count + 1;
     if (session->awaited_tick_count > 0) --session->awaited_tick_count;
@@ -176,6 +180,8 @@ void SessionTable::AdmitWaitingSessions() {
   const uint32_t session_limit = GetOwnLimit(plan_.session_capacity, peer_load.session_count());
   uint32_t block_count = GetLoad().reserved_block_count();
   for (auto next = waiting_.begin(); next != waiting_.end() && admitted_.size() < session_limit;) {
+    // A damaged token count could keep the job waiting forever.
+    VerifyJob(**next, cache_.GetDamageCounter());
     const uint32_t token_count = (*next)->job.GetMaxTotalTokenCount();
     const bool is_over_limit = block_count + CountReservedBlocks(token_count) > block_limit;
     if (is_over_limit && token_count <= plan_.GetMaxSessionTokenCount()) return;
