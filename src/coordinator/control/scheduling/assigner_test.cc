@@ -274,6 +274,22 @@ TEST_F(AssignerTest, PausedRequestsResumeOrAreRefusedAfterTheTimeout) {
   EXPECT_THAT(CountJobs(), Each(0));
 }
 
+TEST_F(AssignerTest, PausedOwnersRequestWaitsInTheQueueWhileTheOthersAreFull) {
+  options_.refusal_timeout = seconds(5);
+  options_.max_jobs_per_owner = 1;
+  StartStation();
+  const RequestSpec spec = MakeSpec(10);
+  for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).is_prefilling = true;
+  for (int index = 0; index < 3; ++index) OpenStream(1, SubmitRequest(0, spec));
+  RunFor(2);
+  GetGenerator(2).status.pause_reason = "no devices";
+  RunFor(20);
+  EXPECT_THAT(CountJobs(), ElementsAre(1, 1, 0));
+  for (const Stream& stream : streams_) ASSERT_FALSE(stream.outcome);
+  for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).is_prefilling = false;
+  for (const Stream& stream : streams_) ExpectFullAnswer(stream, spec);
+}
+
 TEST_F(AssignerTest, RequestThatPausesEachOwnerInTurnIsRefused) {
   options_.refusal_timeout = seconds(10);
   StartStation();

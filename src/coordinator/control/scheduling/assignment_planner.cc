@@ -53,11 +53,15 @@ class AssignmentPlanner {
         std::erase_if(candidates,
                       [&](uint32_t id) { return !CanRelieve(views_[id], views_[*owner_id]); });
       }
+      // If the working owners are full, the request waits in the queue. On an owner that cannot run
+      // it, that time would count towards its refusal.
+      const bool must_leave =
+          is_owner_lost || (!candidates.empty() && !views_[*owner_id].IsImpaired());
       SetOwner(plan, std::nullopt);
       // A started answer has its memory already, and so exceeds the limits of its successor.
       if (plan.GetRequest().answer.empty()) EraseFullOwners(candidates, plan);
       const std::optional<uint32_t> successor_id = ChooseOwner(candidates, plan);
-      SetOwner(plan, successor_id || is_owner_lost ? successor_id : owner_id);
+      SetOwner(plan, successor_id || must_leave ? successor_id : owner_id);
       plan.reason = is_owner_lost ? "its owner is lost" : "its owner is not ready";
     }
   }
