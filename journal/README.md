@@ -85,6 +85,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [promise-check](promise-check.md): the independent check of the promises
 - [emulated-hardware](emulated-hardware.md): emulating a switch and slow cores
 - [baseline](baseline.md): the first version that ran the main job
+- [first-release-figures](first-release-figures.md): the speeds and targets of version 0.1.0
 - [tail](tail.md): the cost of faults, a slow board, a lost leader and long prompts
 - [separate-machines](separate-machines.md): the main job on 17 machines
 - [larger-stations](larger-stations.md): stations of 24 and 32 devices

@@ -82,6 +82,9 @@ The aims were a KL of at most 0.07 and at most 0.75 times the traffic of 8 bits.
 The second row meets the traffic aim, but its whole windows miss the KL aim, for 2.4% fewer bytes. I kept the first. With one request it
 has 0.78 times the traffic of 8 bits, and 0.68 times that of 8 bits without the entropy code.
 
+With streamed rounds, which send no spare share, the first row has 1.40 MB against 1.85 for 25 requests, and 1.47 against 1.94
+for one. Both are 0.76, so the aim is still missed by 1%.
+
 ## Finding sensitive matrices
 
 A rule for Qwen's biases would cover one known cause, and no trained Qwen model could be downloaded to check it. The

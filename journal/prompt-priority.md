@@ -24,3 +24,15 @@ The first implementation gave a burst's prompts the same priority as answers on 
 then queued behind four lanes of prompt rounds, and the largest gap was 12.4 s on `small` at 100 Mbit/s. Prompt rounds now
 always yield, and the priority is a pause between answer passes, which bounds the gap directly. A pause of four pass times
 broke the simulator's limit of 150 ms, so stations with short passes do not pause at all.
+
+The period was first 2.2 s, which exceeded the promise check's gap limit of 2 s even without faults. It is now 1.6 s.
+
+## Uneven prompts
+
+In the first wave of a full `peak`, the owners prefilled 2,360, 2,509 and 1,268 tokens, so one started its answers 45 s
+before the others. A waiting prompt now moves to an owner that runs out of prompts. This has not been timed by itself.
+
+Owners also computed shared prefixes twice: 8,054 prompt tokens against 6,542 in one burst on separate machines. Block
+shares are now written over up to 3 s, so a standby attached a block that the devices lacked, took it for lost, and
+computed the rest itself. It now asks the owner again. My first guess was the 30 s timeout for a peer's next block, which
+now runs only while the waiting owner has no other prompt; the duplicates remained after that change.

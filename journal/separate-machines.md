@@ -95,3 +95,20 @@ needs 161 rounds in sequence, and a round takes about 14 ms on this network. Dev
 ([larger-stations.md](larger-stations.md#where-a-rounds-time-goes)). On a coordinator, the tunnel and the kernel use
 twice as much CPU as `codedlm`. These runs therefore show the memory use and the correctness on separate machines, and
 do not predict the speed on a real switch.
+
+## Streamed rounds, and 14 machines
+
+The same set-up, with seed 604417, on three different groups of machines. Every token equals the reference, and exactly
+the two liars were excluded.
+
+| Version | 3606959, 4 bits, 17 machines | 4c8fee3, 5 bits, 17 machines | 4c8fee3, 5 bits, 14 machines |
+|---|---|---|---|
+| Completion p50 / p99, s | 1,095 / 1,146 | 1,478 / 1,686 | 1,387 / 1,496 |
+| First token p50 / p99, s | 171 / 324 | 337 / 649 | 265 / 467 |
+| Token gap p50 / p99 / max, s | 2.1 / 7.1 / 7.9 | 2.7 / 5.2 / 14.9 | 2.6 / 6.0 / 13.5 |
+| Prompt tokens computed | 6,542 | 7,862 | 6,535 |
+| MB per computed token | 8.7 | 6.6 | 6.5 |
+
+The new version is slower here. One device's machine vanished during its run on 17, and it computed some prefixes twice,
+which 344f9c8 fixed. On the same machines, both versions then decoded 25 answers at 12.5 and 11.2 tokens/s, so the
+groups also differ. The largest gaps are not explained. [streamed-rounds.md](streamed-rounds.md#against-3606959) has what was tried.

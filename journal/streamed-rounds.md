@@ -38,6 +38,39 @@ Tokens/s. Rows without an alternating comparison are single runs on that noisy m
 
 Most of the gain for answers comes from fewer bytes. I expected streaming to give 1.25 times; it gives a few percent.
 
+## Against 3606959
+
+Three alternating pairs on exact links, on otherwise idle machines, with two liars and stalls: 3606959 at 4 bits, and
+69aa335 at 5 bits. Every answer equals the reference. The burst has 48-token answers and prompts of 12% of their length;
+on Zen 3, 24 tokens and 6%.
+
+| Measure | Machine | 3606959 | Now | Target | Met |
+|---|---|---|---|---|---|
+| Burst, p99 completion, s | Zen 5 | 62.9, 56.3, 61.9 | 47.3, 46.4, 50.0 | Half | No: 0.75 to 0.82 |
+| | Zen 3 | 60.8, 50.1, 52.7 | 42.3, 42.0, 44.8 | | |
+| Burst, p99 over p50 | Zen 5 | 1.12, 1.08, 1.11 | 1.06, 1.04, 1.06 | 1.1 over the mean | In a burst; the full `peak` has 1.28 |
+| 25 answers, tokens/s | Zen 5 | 37.7, 39.2, 37.5 | 48.6, 45.5, 46.7 | 80% of 98 | No: 48% |
+| | Zen 3 | 29.5, 31.4, 31.0 | 36.1, 35.3, 36.5 | | |
+| One answer, tokens/s | Zen 5 | 7.4, 7.4, 7.1 | 7.4, 6.7, 7.3 | No slower | No: 0.91 to 1.03 |
+| | Zen 3 | 5.5, 6.0, 5.5 | 5.3, 5.8, 5.0 | | |
+| 1,000-token prompt, tokens/s | Zen 5 | 23.9, 24.1, 24.0 | 73.2, 70.9, 72.8 | 2.5 times | Yes: 3.0 |
+
+3606959 has not run the full `peak` on exact links; its 391 and 428 s are from bucket links, which give it 55 tokens/s in place of 39.
+
+One answer's layer takes 3.3 ms: 1.45 for the slowest device's reads from DRAM, 0.9 for the requests to reach the
+devices, 0.55 for the last replies and 0.4 for the owner. More devices share the reads now, but a plain shard has a quarter more bytes.
+
+Two things became slower:
+
+| Case | 3606959 | Now | Likely cause, not confirmed |
+|---|---|---|---|
+| `small` on loopback: 25 answers; prompts | 561; 1,649 | 464; 916 | Each row is coded, parsed and checked by itself, and a row of `small` has only 64 to 384 values per share |
+| 25 answers on the same 16 separate machines | 12.5 | 11.2 | Unknown |
+
+On separate machines each packet is expensive, and streaming first gave 19 to 24 ms per round, against 14.8 with one frame
+in each direction. An owner therefore stops streaming while even its earliest replies take 2 ms. A spare share did not help
+there (15.2 and 16.1 ms), nor did a tolerance of 20 ms (15.2).
+
 ## Where a layer's time goes
 
 25 answers, so 8.3 rows per owner, exact links, no stalls. Milliseconds from the moment that the last input row is ready.
@@ -75,6 +108,14 @@ frame size from 0.1 to 0.5 ms gave the same result within 2%, and one frame per 
 | mimalloc or jemalloc | 55.3 against 54.3 tokens/s, within the noise |
 | Short rounds strictly before long ones on a device | No effect |
 | Sending only a product's high bits on the critical path | Not built: decoding from a parity share needs every share exactly |
+
+### The next design to try
+
+The first rows of the gate-and-up round are ready 1.6 ms before the last. An idle device could multiply those rows of the
+three short rounds at once, and the last rows afterwards, from its cache, within the same round and tile plan. Only the
+gate-and-up round would wait for all rows, so the stalls and half of the DRAM reads would not grow. The short rounds take
+1.45 ms plus 0.58 per row, so a split of five and three rows could save up to 3 ms per layer, before contention. It needs a
+lane with several open rounds, and replies before a round's input is complete.
 
 ## Stalls
 
