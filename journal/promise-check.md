@@ -232,3 +232,108 @@ and 4 of P3 on `small` (seed 6191), and **none on `tiny`** (seed 6190). A check 
 The largest token gaps with peers were 11.3 s (seed 6104) and 17.1 s (seed 6109), against 5.2 s before. The first
 spanned a 5 s pause of a peer's coordinators and then a coordinator's kill. The second was at a peer that was killed
 repeatedly, and was not analyzed. P6 does not apply to those faults.
+
+## The checks of version 0.2.0
+
+One defect is still open: [far beyond the fault budget, a refusal can be late or never come](#open-late-or-missing-refusals).
+No run had a wrong token, a lost request or a false exclusion.
+
+### New promises
+
+| Promise, from the user documentation | How the record checks it |
+|---|---|
+| The new sampling parameters and `response_format` give the reference's tokens, also after a failover | Each of seven parameter sets is in 15% of the requests |
+| An unread request yields, and resumes when it is read | A twelfth of the requests are left unread for 12 s. The report counts their listed states |
+| A request's stored `request` replays it | The reference replays every fourth one |
+| `health` is `ok` only if all nodes are ready, and is `paused` in an outage but not within the budget | Every status sample |
+| Flipped bits in a coordinator's cache change no token, and are reported | P1 and P5. Exactly the `damaged_coordinators` of the faults file must report damage |
+| A spread prompt gives the same tokens | Long prompts from few clients. `codedlm_slice_tokens_total` shows that slices ran |
+
+The recordings do not cover enrollment, member keys, model changes, upgrades, the proxy, tools, preemption between
+users, the values of `logprobs`, or peer stations. Only their cluster tests do.
+
+### Separate machines
+
+Three stations ran side by side on 17 virtual x86-64 machines, so each fault hit all three. Coordinators had 4 cores and
+devices 2, and the round trip was about 3 ms. Devices 3 and 9 lied, and all stalled in 1 round of 1,000. The refusal timeout was
+45 s. Bits were flipped with `flip_bits` of `tools/load_tool/bit_flips.py`, in the scope `cache`. Every `record` had `--socket-s 5`.
+
+| Station | Model and layout | Further options of `record` |
+|---|---|---|
+| A | `tiny`, with resident budgets of 0, 400 kB and the default | `--client-count 25 --answer-tokens 100` |
+| B | `small` with 5 bits | `--client-count 4 --prefix-tokens 150 --question-tokens 300 --answer-tokens 12` |
+| C | `tiny` with 5 bits and `--boards 14` | `--client-count 7 --question-tokens 700 --answer-tokens 100` |
+
+| Scenario | Faults, in order |
+|---|---|
+| crashes, 250 s | Pairs of devices paused, cut off both ways and one way, without power and wiped. Bit flips in two coordinators. Each coordinator down in turn, one with a rolled-back and one with an empty disk. A paused coordinator, and three partitions of coordinators. 7 honest devices cut off for 20 s. Power loss of all 17 |
+| degraded, 270 s | A device with 20% loss and one with 300 to 600 ms of delay. 2% loss, reordering and duplicates everywhere, with bit flips and a coordinator's power loss. Bit flips while devices restart. A clock jump of 5 years, and a slow disk. Two more liars. An outage of 62 s with a coordinator's power loss. Power loss of all 17, with one empty disk |
+| control, 150 s | Only the liars and the stalls |
+
+| Scenario | Build | Station | Seed | Requests (refused) | Tokens | Slice tokens | Result |
+|---|---|---|---|---|---|---|---|
+| crashes | shortly before 59b4b3b | A | 7111 | 234 | 28,402 | 512 | passed |
+| | | B | 7112 | 26 | 476 | 1,855 | **gaps of 5.32 and 2.25 s** |
+| | | C | 7113 | 103 | 11,373 | 1,536 | passed |
+| control | the same | A | 7111 | 192 | 23,408 | 128 | passed |
+| | | B | 7112 | 22 | 394 | 1,321 | **a gap of 2.19 s** |
+| | | C | 7113 | 79 | 7,537 | 256 | **a gap of 2.20 s** |
+| degraded | b7ac3ad | A | 7121 | 225 (25) | 21,448 | 384 | passed |
+| | | B | 7122 | 22 (4) | 310 | 1,039 | **gaps of 2.27 and 2.32 s** |
+| | | C | 7123 | 75 (7) | 5,981 | 2,048 | passed |
+| crashes | 55d6186 | A | 7111 | 303 | 36,683 | 379 | passed |
+| | | B | 7112 | 28 | 496 | 3,154 | passed |
+| | | C | 7113 | 126 | 13,647 | 30,295 | passed |
+
+Only the scenario whose outage outlasted the timeout had refusals, as many as it had clients. The gaps over P6's limit of 2 s
+had two causes, and neither was a wait for a device:
+
+- During a burst of prompts, answers slowed to one token in 2.2 s by design, as the control shows. Commit 69aa335 lowers that
+  period below 2 s. The limit is unchanged.
+- The 5.32 s were an unread request's return from the queue, with the recomputation of its open block. The checker was wrong to
+  count that wait, and now exempts that one gap (e7e5f6a).
+
+### Simulator
+
+Each run had 51,000 seeds without and 51,000 with bit flips, as `codedlm-simulator --first-seed N --seed-count 51000`.
+
+| Commit | First seeds | Failed |
+|---|---|---|
+| b7ac3ad | 81,000,000 and 8,100,000,000 | 5 |
+| 55d6186 | 82,000,000 and 8,200,000,000 | 4, all of the open kind |
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 8100044251 | A refusal within the budget | A request without an answer stayed on an owner that had no devices, because the others were full | It returns to the queue (55d6186) |
+| 8100027259 | A request never started | A flipped `max_token_count` on a coordinator that could finish no pass reserved all blocks of the station | Jobs are verified on each tick (05c1ded) |
+| 8100017184 | Tokens without a quorum | The auditor took a late request for an earlier round's share as the current round's input | It ignores such requests (2b557d1) |
+
+All three seeds pass at b7ac3ad with these fixes. The two product fixes have unit tests that fail without them.
+
+#### Open: late or missing refusals
+
+In six seeds, a request got neither a token nor a refusal within 30 s after the refusal timeout of 12 s. In each, more than
+three quarters of the devices lie. With that margin raised to 900 s for diagnosis, five end and one does not.
+
+| Seeds | Commit | Cause | With a margin of 900 s |
+|---|---|---|---|
+| 81041129, 8100047753 | b7ac3ad | Rounds succeed after retries, mostly within the 3 s that start a pause, so a prefill advances very slowly | Both end |
+| 82015187 | 55d6186 | An owner waits 30 s for a slice without reporting a pause, because its own stalled round counted as computing time | Ends at 64 s |
+| 8200045751 | 55d6186 | Each abandoned slice restarts the 3 s | Ends at 43 s |
+| 8200015157 | 55d6186 | Not analyzed | Ends at 51 s |
+| 82020743 | 55d6186 | All devices lie. The first block is slowly computed, lost and computed again | **Does not end** |
+
+One fix was tried and dropped: reporting a pause after three lost blocks without progress. Seed 82020743 still did not end.
+The likely reason is that three cycles take about 42 s, and `PauseTracker` forgets a pause after 30 s. A fix probably has to
+count time without a new furthest position, across owners.
+
+### Other checks
+
+These used b7ac3ad, on virtual machines with 8 cores except for the mutations. They were not repeated on 55d6186.
+
+| Check | Result |
+|---|---|
+| `scripts/test-mutations` | All 15 mutations were detected |
+| 15 fuzzers, 1,200 s each from an empty corpus | 106 million inputs and no failure. `token_matcher_fuzzer` managed only 27,000. The fuzzers of device replies, of the registry with member keys, and of reported certificates are new |
+| ThreadSanitizer, with `thread_count=4` on every node of the stations that the load tool starts | No report. 270 of 277 cluster tests passed. Six lacked a program on those machines. One spread-prompt test on `small` reached its limit of 600 s; its first slice alone took over a minute. The page, text, import, arithmetic and main-job tests were not run |
+| `scripts/load soak --duration-s 2100 -- --namespaces` on `tiny` | No violation. Seed 7201 had 4,762 answers and 953,243 tokens. Seed 7202, with 5 bits and 4 threads per coordinator, had 4,738 and 948,308. In both, the disk use of coordinator 0 rose by 64 MB in the last third, which is within the limit |
