@@ -21,6 +21,12 @@ sealing spread to all coordinators through the prefix cache, and a repair from t
 
 ## Cost
 
+On a whole `13b` station with gigabit links and one core per coordinator, 25 answers at 1,500 positions ran while temporary
+code switched the check of the context on and off at random every 70 ms, for 70 s. They gave 38.8 tokens/s with it and 40.6
+without, which is 4.4%; the mean layer time differs by 5.5%. The other checks stayed on, so their cost is not in that figure.
+An answer's check runs while the owner waits for the gate-and-up replies. I expected that to hide it, but that round became
+0.8 ms longer. The check inside the attention was not timed in the same way.
+
 `forward_pass_benchmark --benchmark_filter=1500` times the owner's own work for one token and layer of `13b` at 1,500
 positions. These are 45 interleaved repetitions on a Zen 5 machine whose cores were overloaded, so the absolute times are high.
 
