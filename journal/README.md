@@ -30,6 +30,9 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 
 - [streamed-rounds](streamed-rounds.md): tiles, streaming, and where a layer's time goes
 - [lean-rounds](lean-rounds.md): one path for all rounds, digests off the critical path, and the profile of what remains
+- [round-review](round-review.md): what a review of deferred digests found, and the memory of open rounds
+- [main-job-runs](main-job-runs.md): every timing of version 0.3.0 against 0.2.0, and the targets that it misses
+- [device-backlogs](device-backlogs.md): tiles of prompts go to the least busy devices, and what did not pay for answers
 - [one-scheduler](one-scheduler.md): one planner for prompts and answers, and a bound on the token gap
 - [prompt-priority](prompt-priority.md): whether prompts or answers go first in a burst
 - [slow-networks](slow-networks.md): lanes, a spare share and failover when the round trip is long
@@ -100,5 +103,6 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [baseline](baseline.md): the first version that ran the main job
 - [first-release-figures](first-release-figures.md): the speeds and targets of version 0.1.0
 - [tail](tail.md): the cost of faults, a slow board, a lost leader and long prompts
+- [speed-targets](speed-targets.md): a long prompt beside answers, loss, slow cores, `small` and traffic
 - [separate-machines](separate-machines.md): the main job on 17 machines
 - [larger-stations](larger-stations.md): stations of 24 and 32 devices

@@ -30,3 +30,11 @@ answers on three coordinators, and kills a random one every 4 s, 50 times. It wa
 The estimate for the first rule was 0.14% for each kill, and too low: several requests are suspects at once, and one that waits
 for its isolation keeps its count. The second rule was chosen. It costs nothing for a request that always crashes at the
 same token. Kills never add up if a request gets a token and runs for 10 s between them.
+
+## Two assigners
+
+Simulator seed 6751900627 at commit e98bc93 refused a request although no coordinator had crashed. After a connection reset, one assigner
+took a coordinator for lost while another still heard it. They moved the request back and forth, and counted nine crashes in 47 ms.
+Ignoring a loss that the assigner had seen before the assignment was rejected: a restarted assigner does not know when that was made.
+Counting each process only once was rejected too, because a request that freezes its owners would never be refused. The record now names
+the processes that it has counted, and counts one again only after the request has been assigned to it for half a silence timeout.

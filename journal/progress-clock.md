@@ -44,3 +44,15 @@ promise: a prompt that reaches a new position has advanced, and another prompt m
 ## Cost
 
 A pass that takes longer than `refusal_timeout_seconds` now refuses its requests, although it would end. The default is 120 s.
+
+## Requests that wait behind a stalled one
+
+In seed 91016243, five of nine devices lied. An owner reported its pause only some seconds after it got a job, lost its requests
+for that, and then seemed ready again. The five requests moved in a circle, and the clock of a request ran only while it was
+first in a pass or its owner was paused. They would have been refused one at a time, and one had no refusal after 42 s.
+
+| Option | Decision |
+|---|---|
+| Run every clock while no request advances | No. With slow passes, the waits of a started prompt would add up although the station works |
+| Refuse all requests when none has advanced for one timeout | No. One request that cannot be computed would take the others with it |
+| **The same after two timeouts, counted only while some clock runs** | Chosen. Allowed recomputation counts as an advance |

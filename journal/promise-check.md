@@ -339,3 +339,87 @@ These used b7ac3ad, on virtual machines with 8 cores except for the mutations. T
 | 15 fuzzers, 1,200 s each from an empty corpus | 106 million inputs and no failure. `token_matcher_fuzzer` managed only 27,000. The fuzzers of device replies, of the registry with member keys, and of reported certificates are new |
 | ThreadSanitizer, with `thread_count=4` on every node of the stations that the load tool starts | No report. 270 of 277 cluster tests passed. Six lacked a program on those machines. One spread-prompt test on `small` reached its limit of 600 s; its first slice alone took over a minute. The page, text, import, arithmetic and main-job tests were not run |
 | `scripts/load soak --duration-s 2100 -- --namespaces` on `tiny` | No violation. Seed 7201 had 4,762 answers and 953,243 tokens. Seed 7202, with 5 bits and 4 threads per coordinator, had 4,738 and 948,308. In both, the disk use of coordinator 0 rose by 64 MB in the last third, which is within the limit |
+
+## The checks of version 0.3.0
+
+They found three defects, all of timing, which cb0ab10, f0665bc and a479566 fix. No run had a wrong token, a lost request or a
+false exclusion.
+
+### The promises
+
+P1 to P6 and the promises of the preceding section are unchanged. The changelog adds these:
+
+| Promise | Checked by |
+|---|---|
+| A replica that is cut off from the others breaks its streams within 2 s | The record: a new check, with `isolations` in the faults file |
+| The progress clock and the count of owners' crashes refuse no request of a working station | The record: P4 now rejects a refusal of a request that was open in no outage |
+| A request that does not advance is refused, whatever the cause | The simulator. In `degraded`, the refusals are only counted |
+| The new masks give the reference's tokens, also after a failover | The record, for `json_object` only |
+| Answers, standby copies and old disks after a failover or a power loss | The record, under P1 to P3 |
+| Schemas, tool calls, omitted parts of a prompt, limits for each key, revocation and removal, approvals, drains, upgrades, the isolation of a fatal request, wrong digests, and cache scopes | Only their own tests and the mutations |
+
+### Separate machines
+
+The stations, traffic and scenarios are those of the preceding section, again on 17 virtual machines, with a round trip of at least 2 ms.
+The former scripts were not kept, so the faults' times are new. Devices 3 and 9 altered 2% of their rounds. P6 applied to the first 84 s of
+`crashes`, the first 55 s of `degraded`, and all of `control`. The seeds of B and C are 1 and 2 above that of A. Every recording is listed.
+
+| Scenario | Commit | Seed of A | Requests (refused) of A, B, C | Tokens | Largest gaps under P6, s | Result |
+|---|---|---|---|---|---|---|
+| control | fa7360a | 9111 | 371, 42, 141 | 53,918 | 1.22, **2.09**, 0.22 | **P6 violated on B** |
+| control | cb0ab10 | 9111 | 359, 41, 133 | 52,164 | 1.29, 1.31, 0.30 | passed |
+| crashes | cb0ab10 | 9121 | 424, 53, 163 | 64,356 | 0.62, 2.35, 0.37 | passed |
+| degraded | f0665bc | 9131 | 317 (25), 39 (4), 131 (7) | 47,284 | 0.46, 1.20, 0.39 | passed |
+| crashes | a479566 | 9141 | 449, 48, 167 | 64,937 | 0.75, 1.57, 0.43 | passed |
+| degraded | a479566 | 9151 | 330 (25), 42 (4), 132 (7) | 45,851 | 0.55, 1.19, 0.37 | passed |
+| control | a479566 | 9161 | 312, 44, 119 | 48,549 | 1.72, 1.41, 0.35 | passed |
+
+The gap of 2.35 s was an unread request's return from the queue, whose limit is 6 s. Each of the 53 streams on an isolated replica
+ended within 1.2 s of the recorded start of the partition. That time was noted just after the partition was in force, so it understates the delay.
+
+Two rehearsals of `control` ran for 45 s on one overloaded machine, without a network delay and with seed 9001. At 62303f3, with bit
+flips after 20 s, B had gaps of 2.18 and 2.27 s. With the fix below and no flips, its largest was 1.74 s.
+
+#### The failure: a narrow model yielded as long as `13b`
+
+In a burst, an answer waited 1 s after each token, and prompts paused only from a gap of 1.8 s plus 500 excess round trips. A pass of
+`small` has 161 rounds, so on this network it takes about as long as one of `13b` through a switch, although its rows cost little.
+
+| Option | Decision |
+|---|---|
+| Shorten the wait by the measured pass time | No. That time does not tell the two cases apart, so `13b` would change too |
+| The same, only on a slow network | No. It would undo the tuning of `13b` in [slow-networks.md](slow-networks.md) |
+| **Scale the wait, and the delay for the round trip, by the cost of a row** | Chosen. `min_lane_row_count` already expresses it: the factor is 1 from a hidden size of 2,048, and 1/4 on `small` |
+
+Only the chosen option was run. In the two runs with seed 9112, B answered 667 tokens before the fix and 673 after it.
+
+### Simulator
+
+Each run had 50,000 seeds without and 50,000 with bit flips. At a479566, 20,000 more of the device-fault profile also passed
+(`--first-seed 94000002 --seed-step 6`).
+
+| Commit | First seeds | Failed |
+|---|---|---|
+| cb0ab10 | 91,000,000 and 9,100,000,000 | 1 |
+| cb0ab10 | 92,000,000 and 9,200,000,000 | 2 |
+| a479566 | 93,000,000 and 9,300,000,000 | 0 |
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 91016243 | No refusal after 42 s of an outage | Requests behind a stalled one were [refused one at a time](progress-clock.md#requests-that-wait-behind-a-stalled-one) | A blocked queue is refused after two timeouts (f0665bc) |
+| 92040396, 92045340 | A second token took 230 and 197 ms; the limit is 150 | A new block was evicted at its first k + 2f acknowledgements, one of them from a replaced device that lacked the older block. A round started before the next acknowledgement, had no quorum, and was repeated two ticks later | A block waits up to 0.2 s for its other acknowledgements (a479566) |
+
+All three seeds pass with their fixes, and each fix has a unit test and a mutation. Letting a running round add devices would also
+have fixed the second defect, but an accepted round can outlive its blocks.
+
+### Other checks
+
+All but the mutations ran on virtual machines with 8 cores.
+
+| Check | Commit | Result |
+|---|---|---|
+| `scripts/test-mutations` | 62303f3; a479566 | All 34 mutations were detected; all 36 |
+| 15 fuzzers, 720 s each from an empty corpus | cb0ab10 | 70 million inputs and no failure. `token_matcher_fuzzer` managed only 42,000. The later fixes change no parser |
+| ThreadSanitizer, with `thread_count=4` on every node that `codedlm up` starts | cb0ab10; a479566 | No report, and 319 tests passed each time. Two more lacked a browser or the kernel benchmark on those machines, so they failed in the first run and were left out of the second. The page, text, import, arithmetic and document tests and `peak` were not run |
+| `scripts/load soak --duration-s 2100 -- --namespaces` on `tiny` with 5 bits and 4 threads per coordinator, seed 9201 | cb0ab10 | No violation in 6,695 answers and 1,340,271 tokens. The memory of coordinator 0 peaked at 93, 97 and 106 MB in the three thirds, and its disk use rose by 64 MB in the last. Both are within the limits |
+| The same with 4 bits and the default threads, seed 9202 | a479566 | No violation in 8,150 answers and 1,630,919 tokens. The memory of coordinator 0 stayed at 54 to 55 MB, and its disk use rose as above |

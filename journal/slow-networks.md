@@ -101,7 +101,52 @@ worst case the old owner had nearly finished a pass, so the added time is that d
   The largest gaps after a return were then 3.6, 2.7 and 2.6 s.
 
 A slowed leader has the least margin. In the last run, its slowest answer resumed 3.7 s after the fault, but had lost only 0.3 s of a pass. At the end of a pass that fault
-would add about 3.7 s. We did not trace that run. Detection takes 1.1 s of it, and the slow etcd leader may also delay the commits.
+would add about 3.7 s. The next section traces that case.
+
+## Failover, traced
+
+Group C had the same kind of machines. Temporary log lines gave every commit, pass and late timer. The load was `peak` with seed 841111, cancelled after the last fault.
+A coordinator failed every 36 s, for 18 s, so most faults met a station that was still moving answers back. *Next* is the time from the fault until
+every answer has its next token, which bounds the added gap at any phase of a pass. All 36,252 tokens of these runs equal the reference.
+
+| Step after a leader is slowed | At d6595d2 | Change |
+|---|---|---|
+| Detection | 1.05 to 1.1 s | Four stalls within 0.5 s suffice: 0.45 to 0.65 s, once 0.83 s |
+| Each commit through the slow leader; the move and the tokens are two | 0.16 to 0.2 s | It transfers the leadership: 0.01 to 0.09 s. A move that meets the transfer is repeated, and loses up to 0.2 s |
+| The first pass with all blocks resident | 0.8 to 1.3 s, once 2.0 s | See the runs |
+| The same with one coded block; with many, 18 s after the standby's restart | 1.4 to 1.6 s; 2.3 s | A standby copies from both owners, a block every 0.2 s from each |
+
+We had suspected the slow commits, but they were the smallest part. L is the leader and F a follower; a star marks the first wave of prompts.
+
+| Run and what it adds | Next, s | Added to the gap, s |
+|---|---|---|
+| 1. The transfer alone, except in the last fault | Slowed L 2.6, 3.2, 3.5, 4.9; killed L 2.3 | 2.4, 2.5, 3.2, 2.6; 2.1 |
+| 2. Fast detection and copies; only a pass in its first third pauses | Slowed L 2.9*, 3.3*, 1.6*, 3.7, 3.3, 2.1, 3.3; killed L 5.1*, 1.9, 2.8; slowed F 2.2*; killed F 3.5 | Up to 2.9 |
+| 3. One pass for all answers; no standby traffic or prompts beside it | Slowed L 2.1*, 3.1*, 2.4, 2.4, 2.4, 2.2, 2.3; killed L 3.3*, 2.2, 1.9; slowed F 2.1; killed F 1.9 | Up to 3.1*, and 2.3 otherwise |
+| 4. 0134acf: lanes for that pass in a burst, and a longer pause of prompts | Slowed L 3.4*, 2.7*, 2.4, 5.5, 3.3, 4.0, 2.1; killed L 2.3*, 2.2, 2.3; slowed F 3.2, 2.2; killed F 2.0, 1.7 | 4.6, 3.2, and up to 2.7 otherwise |
+| 5. 024e18d: the first three windows below | Slowed L 2.3*, 2.3, 5.9, 2.5, 2.6, 2.4, 2.6, 2.2; killed L 2.5*, 2.2, 2.7; slowed F 1.9; killed F 1.9 | 6.1, 5.0, and up to 2.1 otherwise |
+| 6. 348dbe4: the last two windows. Prompts cut to a fifth, seed 841102, a fault of 10 s every 25 s | Slowed L 2.1, 1.8, 2.1, 2.0, 2.1, 1.8, 1.9; killed L 2.3, 2.6, 1.9; slowed F 2.1; killed F 1.5 | Up to 2.0 |
+
+Run 1 was meant to have no transfer, but its switch had no effect on the first call in each process. In its last fault, two commits and a late answer gave the 4.9 s.
+
+Priority for the failed owner's answers was the wrong design. After their first pass, their second one ran beside the paused pass, and both needed 2 s, so the
+other answers had gaps above 4 s. Letting an older pass continue (run 2) did not help. One pass of 11 to 15 rows takes 1.1 to 1.8 s, and one of 23 rows 2.0 s, so the owner now abandons
+its passes and starts one for all. That replaces the pausing. Lanes of 2 rows for 4 or 5 answers gave 14.8 tokens/s against 14.4, lanes of 1 row 12.4, and relays 12.5.
+
+Each remaining outlier was one answer in a short window, except the last:
+
+| Window | Cost | Change |
+|---|---|---|
+| Its standby changed 0.06 s before the fault | Recomputed; next after 5.5 s | The previous standby is the first choice for 1.5 s |
+| Its last pass sealed a block | It waited 0.8 s for the slow owner, and then ran alone; 3.3 s | Up to 16 rows are computed without a lookup |
+| The balancer moved it at the end of the first pass | 4.0 s | An owner gives up no answer during that pass |
+| It moved to the failing owner 0.06 s before the fault (run 5) | Recomputed; 5.9 s | A former owner keeps the open block for 3 s |
+| The balancer and the assigner undid each other's standby ten times a second (run 5) | A gap of 6.8 s. Each change fails a concurrent commit of that owner's tokens | The balancer prepares no move to a target that has its share of the standbys |
+
+The last two changes were measured only in run 6, which may not have met their windows, and the last has no test of its own.
+
+No healthy coordinator reported itself as impaired. In 42 minutes of runs 1 to 5, their 10 ms timers were over 40 ms late three times, by at most 74 ms.
+A standby that computes before the move is committed would save up to 0.6 s after the leader's kill. We did not build it, because a partitioned standby would compute duplicates.
 
 ## One quantity in place of a mode
 
@@ -122,4 +167,43 @@ and a fifth of the prompts' lengths. Seed 730211 is the first two rows' and the 
 
 The target was 1.3 times for 25 answers and for the burst. The answers give 1.44, 1.39 and 1.29. The burst gives 1.23, 1.18 and 1.34, which
 is a miss. Its prompts take 38 to 52 s in both versions, and the slowest owner's last answer then needs 80 passes. Prompts
-would have to get faster, and we did not find what limits them: a device's processors were half idle, and by our estimate so were the links.
+would have to get faster, as the next section examines.
+
+Later runs had the seeds 841101 to 841103, and the tokens of both versions equal the reference.
+
+| Version | Group | Burst p99, s | Ratio | Last first token, s | Tokens/s while all 25 run | Largest gap, s |
+|---|---|---|---|---|---|---|
+| d6595d2, with log lines | C | 142, 203 | 1.43 | 40, 43 | | |
+| e4410b6 | D | 148, 173; 144, 189; 131, 169 | 1.17, 1.31, 1.30 | 42, 41; 37, 36; 30, 27 | 19.5, 15.5; 19.5, 13.3; 20.2, 14.4 | 4.6, 7.2; 3.3, 6.0; 3.2, 4.8 |
+
+One pair of the four still misses 1.3. In two of three runs of 25 short answers on D, a third of the answers ended 11 and 15 s after the others. We did not trace that.
+
+## What limits prompts
+
+The 43 rows/s were not a rate limit. They are 6 prompts until the last one ends, when two owners may be idle. With 15 prompts outstanding, group C computed 61 to 67 rows/s.
+
+| Resource under prompts | Use |
+|---|---|
+| A coordinator's link | 540 to 630 Mbit/s in, 460 to 510 out; 3.5 MB of replies and 3 copies of 0.85 MB of input per row |
+| A device's link, with its relaying | 300 to 410 Mbit/s in, 310 to 440 out |
+| CPU of a coordinator, in cores | 1.4 to 1.9 of 4: the tunnel 0.5 to 0.6, the engine's thread 0.2 to 0.3 |
+| CPU of a device | 1.6 to 2.0 of 4: its main thread 0.5, the tunnel 0.4; up to 0.5 stolen |
+| Repairs of datagrams | Under 1% of the messages |
+
+No resource is full. An owner has 128 rows in flight, in four rounds of 5.3 ms of link time each. The median device ends a round after 26 ms, and the round ends after
+35 ms, with a hedge in 13% of them. The rows in flight and that latency set the rate, and the links would allow about 100 rows/s.
+
+| Variant, in alternating windows | Rows/s | Without it |
+|---|---|---|
+| A spare share; with whole shares; whole shares alone | 65, 63, 61 | 61 |
+| 4 relays; 6 relays | 63, 56 | 61 |
+| No pacing; replies 8 ms earlier; no parity datagrams | 61, 63, 63 | 61 |
+| Input frames of 58 KB; one frame; 58 KB without pacing and with 4 relays | 57, 55, 58 | 61 |
+| Four times the silence limit | 56 | 61 |
+| 8 lanes of 16 rows | 66 | 67 |
+| A spare share and 4 relays | 70 | 67 |
+| 8 lanes of 32 rows | 75 | 67 |
+
+None was kept. Twice the rows gain 12%, but double a round's latency and a pass's memory. Prompts are 28% of a short burst, which would gain 3%.
+The rest is 75 passes of the slowest owner: in one burst the owners' passes took 1.0, 1.2 and 1.3 s, and the answers ended between 105 and 142 s.
+The balancer ignores differences of up to 25%, and we did not try a lower threshold.

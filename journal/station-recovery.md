@@ -38,6 +38,19 @@ etcd serves no client until it has had a quorum, so the stored URLs come from `/
 is enough for an election, and the leader then updates the others. `RecoveryTest.VotersKeepTheirDataAtNewAddresses` moves one,
 two and three voters.
 
+## An epoch that a restart interrupts
+
+A voter knew only in memory that its disk was from an earlier epoch. After a restart without the chosen disk, the other two
+formed a quorum and served, and discarded their data when that disk returned. Two replaced disks did the same after an interrupted
+recovery, which had no epoch. `RecoveryTest.OldDisksFormNoQuorum*` reproduced both.
+
+| Option | Result |
+|---|---|
+| Save the mark "obsolete" | It comes after the chosen disk's marker, so a window remains. The loss of that disk would also lose two intact copies |
+| Only write the epoch to the devices | They may be unreachable during a move, and have no connection before there is a model |
+| Save the epoch first, on enough voters to block a quorum | Chosen. If the chosen disk is lost, the next newest continues |
+| Also write it to the devices, and start one for a sole survivor | Chosen. Only the devices can stop disks that were absent |
+
 ## Rollback
 
 The boards could have kept their former files. The operator's computer needs the former addresses and key anyway, to drain the
@@ -48,6 +61,8 @@ The operator's computer may not have the model, so a running coordinator checks 
 
 ## Wrong guesses
 
+- Running an interrupted `station update` again seemed to need no code. But it drew a third key, which no updated coordinator
+  accepted, and it reported success although the first run's files had stopped every device.
 - The first recovery command reported success after one spare. A coordinator without a model was shown as `other_model` even when
   it had no store, so it also counted as a working voter in `drain` and in the margin. `recovering` now takes precedence.
 - A device's address seemed enough to find the nodes of one board. But a coordinator's address is an added one, and its own device

@@ -13,7 +13,14 @@ import pytest
 
 from promise_check.api_client import StationAddress
 from promise_check.checks import CheckInput, find_violations
-from promise_check.faults import DeviceFaultInterval, InjectedFaults, Liar, Outage, read_faults
+from promise_check.faults import (
+    DeviceFaultInterval,
+    InjectedFaults,
+    Isolation,
+    Liar,
+    Outage,
+    read_faults,
+)
 from promise_check.history import build_histories
 from promise_check.oracles import verify_evidence_files
 from promise_check.record import END_OF_STREAM, Exchange, Record, StreamEvent
@@ -77,7 +84,11 @@ class Sample:
         self.replayed_answers = {"key": [10, 11, 12, 13]}
         self.evidence = {"file": (1, 0)}
         self.faults = InjectedFaults(
-            [Liar(1)], [Outage(10, 50)], [DeviceFaultInterval(0, 8, 2)], damaged_coordinators=[0]
+            [Liar(1)],
+            [Outage(10, 50)],
+            [DeviceFaultInterval(0, 8, 2)],
+            damaged_coordinators=[0],
+            isolations=[Isolation(0, 1, 8)],
         )
 
     def find_violations(self):
@@ -117,7 +128,7 @@ def test_correct_record_passes():
     assert Sample().find_violations() == {}
 
 
-def test_explicit_refusal_passes():
+def test_explicit_refusal_passes_only_in_an_outage():
     sample = Sample()
     error = {"message": "too few devices"}
     sample.resume.events = [StreamEvent(52, None, {"error": error})]
@@ -125,6 +136,8 @@ def test_explicit_refusal_passes():
         state="refused", error=error, finish_reason=None, token_ids=[10, 11], text="ab"
     )
     assert sample.find_violations() == {}
+    sample.update_faults(outages=[])
+    assert list(sample.find_violations()) == ["P4"]
 
 
 @pytest.mark.parametrize(
@@ -202,6 +215,8 @@ ALTERATIONS = [
     ("API", "409 for the original body", lambda s: s.add_exchange("submit", status_code=409)),
     ("API", "could not be parsed", lambda s: s.add_exchange("get", protocol_error="bad JSON")),
     ("API", "replays to other tokens", lambda s: s.replayed_answers["key"].pop()),
+    ("Isolation", "open for 2.50 s", lambda s: setattr(s.submit, "end_time_s", 3.5)),
+    ("Isolation", "prove nothing", lambda s: s.update_faults(isolations=[Isolation(1, 1, 8)])),
     ("Health", "ok with node states", lambda s: s.statuses.append(create_status(71, "ok"))),
     ("Health", "expected paused", lambda s: s.statuses.append(create_status(21, "degraded"))),
     ("Health", "within the budget", lambda s: s.statuses.append(create_status(4, "paused"))),

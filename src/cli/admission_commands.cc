@@ -154,7 +154,8 @@ Status WaitForRecovery(api::StationClient& client, station::StationInstaller& in
 }
 
 // Without a store the station can record no approval, so this computer gives the board its files.
-Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& arguments) {
+Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& arguments,
+                           const Result<Json>& status) {
   const station::StationDirectory station(arguments.directory);
   const station::NodeName name{net::NodeRole::kCoordinator, *arguments.coordinator_id};
   station::StationInstaller installer(station, kRecoveryTimeout);
@@ -166,8 +167,7 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
   CODEDLM_RETURN_IF_ERROR(station.CheckNodeExists(spec, name));
   std::vector<station::ReportingBoard> boards = installer.DiscoverBoards();
   const api::StatusNode node{true, name.id};
-  if (const Result<Json> status = api::FetchBestStatus(client);
-      status.IsOk() && node.IsInContact(*status)) {
+  if (status.IsOk() && node.IsInContact(*status)) {
     return MakeError(StatusCode::kConflict, "{} is running; name a coordinator that is broken",
                      node.GetName());
   }
@@ -196,11 +196,15 @@ CommandRegistration::Action DefineBoardApprove(CLI::App& command) {
   const auto arguments = std::make_shared<ApprovalArguments>();
   auto action = DefineClientAction(command, [arguments, &command](api::StationClient& client) {
     arguments->directory = command.get_option("--directory")->as<std::string>();
-    const Result<Json> boards = client.FetchJson({.path = "/v1/boards"});
+    // This selects a coordinator that has the store, if any has. Each absent one costs a timeout.
+    const Result<Json> status = api::FetchBestStatus(client);
+    const Result<Json> boards =
+        status.IsOk() ? client.FetchJsonOnce({.path = "/v1/boards"}) : status;
     if (boards.IsOk()) return ApproveThroughStation(client, *arguments, *boards);
     const bool lacks_store = boards.GetStatus().GetCode() == StatusCode::kUnavailable;
-    return lacks_store && arguments->coordinator_id ? ApproveWithoutStore(client, *arguments)
-                                                    : boards.GetStatus();
+    return lacks_store && arguments->coordinator_id
+               ? ApproveWithoutStore(client, *arguments, status)
+               : boards.GetStatus();
   });
   command.add_option("board", arguments->board_name, "The pending board's serial number or id")
       ->required()

@@ -46,9 +46,10 @@ ShareVerdict ShareCollector::CollectPieces(const TileLayout& layout,
     if (!FindCheckedResult(check, result, values)) return verdict;
     verdict.has_changed = !result.values.empty() && result.values != values;
     if (verdict.has_changed) return verdict;
-    result = {.values = std::move(values)};
+    result = {.values = std::move(values), .matched_slots = result.matched_slots};
     for (uint32_t tile = 0; tile < layout.GetTileCount(); ++tile) {
       result.share_slots[tile] = code.GetSlots(tiles_[tile].correct_roles, layout.shape.rotation);
+      result.matched_slots[tile] |= result.share_slots[tile];
     }
   }
   verdict.is_checked = true;
@@ -62,7 +63,7 @@ ShareVerdict ShareCollector::CollectPieces(const TileLayout& layout,
     if (CountSlots(slots) < code.GetQuorumSize(excluded_slots)) return verdict;
   }
   verdict.is_accepted = true;
-  verdict.wrong_tiles = ListWrongTiles(result.values);
+  verdict.wrong_tiles = ListWrongTiles(result);
   return verdict;
 }
 
@@ -185,17 +186,20 @@ Bytes ShareCollector::EncodeTile(std::span<const int32_t> values, uint32_t tile,
                               layout_.shape.segment_length);
 }
 
-std::vector<WrongTile> ShareCollector::ListWrongTiles(std::span<const int32_t> values) {
+std::vector<WrongTile> ShareCollector::ListWrongTiles(const CheckedResult& result) {
   const Code& code = decoder_.GetCode();
   std::vector<WrongTile> wrong_tiles;
   for (uint32_t index = 0; index < layout_.GetTileCount(); ++index) {
     const Tile& tile = tiles_[index];
     ForEachSlot(tile.roles & ~tile.correct_roles, [&](uint32_t wrong_role) {
       const uint32_t slot = code.GetSlot(wrong_role, layout_.shape.rotation);
-      if (std::ranges::count(wrong_tiles, slot, &WrongTile::slot) > 0) return;
+      if (HasSlot(result.matched_slots[index], slot) ||
+          std::ranges::count(wrong_tiles, slot, &WrongTile::slot) > 0) {
+        return;
+      }
       const Buffer<int64_t> received = CopyShare(index, wrong_role);
       const Buffer<int64_t> expected =
-          *UnpackIntegers(EncodeTile(values, index, wrong_role), received.size());
+          *UnpackIntegers(EncodeTile(result.values, index, wrong_role), received.size());
       // A damaged decoder can take a correct share for a wrong one. ConfirmEvidence rejects that.
       const size_t wrong_index =
           (std::ranges::mismatch(received, expected).in1 - received.begin()) % received.size();

@@ -18,6 +18,8 @@ struct CheckedResult {
   // By tile: the slots whose share, or whose digest, equals the encoding of `values`.
   std::array<SlotMask, kMaxTileCount> share_slots{};
   std::array<SlotMask, kMaxTileCount> digest_slots{};
+  // By tile: the share_slots of all calls. If such a share differs later, it was damaged here.
+  std::array<SlotMask, kMaxTileCount> matched_slots{};
 };
 
 // A tile for which a share differs from the accepted result.
@@ -73,7 +75,7 @@ class ShareCollector {
   // Returns false if one of its digests is wrong.
   bool CompareDigests(const SharePiece& piece, CheckedResult& result);
   Bytes EncodeTile(std::span<const int32_t> values, uint32_t tile, uint32_t role);
-  std::vector<WrongTile> ListWrongTiles(std::span<const int32_t> values);
+  std::vector<WrongTile> ListWrongTiles(const CheckedResult& result);
   Buffer<int64_t> CopyShare(uint32_t tile, uint32_t role) const;
 
   Decoder decoder_;

@@ -119,6 +119,25 @@ TEST_F(ShareCollectorTilesTest, LiarThatSendsOneTileIsConvictedByIt) {
   }
 }
 
+// Every later share makes the collector read the earlier ones again.
+TEST_F(ShareCollectorTilesTest, ShareThatIsDamagedAfterItsComparisonIsNoEvidence) {
+  const auto check = keys_.MakeCheck(kMatrixIndex, input_);
+  CheckedResult result;
+  AddPiece(0, {kAllTiles}, 1);
+  const SharePiece damaged_piece = pieces_.front();
+  pieces_.clear();
+  for (uint32_t slot = 0; slot < 8; ++slot) AddPiece(slot, {kAllTiles});
+  ASSERT_TRUE(collector_.CollectPieces(layout_, pieces_, 0, *check, result).is_checked);
+
+  pieces_.front() = damaged_piece;
+  for (uint32_t slot = 8; slot < 11; ++slot) AddPiece(slot, {kAllTiles});
+  for (int count = 0; count < 2; ++count) {
+    const ShareVerdict verdict = collector_.CollectPieces(layout_, pieces_, 0, *check, result);
+    EXPECT_TRUE(verdict.is_accepted);
+    EXPECT_THAT(verdict.wrong_tiles, IsEmpty());
+  }
+}
+
 TEST_F(ShareCollectorTilesTest, MalformedPieceIsIgnored) {
   for (uint32_t slot = 0; slot < 12; ++slot) AddPiece(slot, {kAllTiles});
   pieces_[2].values = pieces_[2].values.first(pieces_[2].values.size() - 1);

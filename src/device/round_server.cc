@@ -12,8 +12,9 @@ using State = DeviceRound::State;
 
 // A coordinator that leaves this much unread gets "not ready" instead of more shares.
 constexpr size_t kMaxUnsentBytes = size_t{32} << 20;
-// A bulk round runs when no other does, or after this many steps of others.
-constexpr int kMaxBulkDelaySteps = 24;
+// A bulk round runs when no other does, or after this many steps of others. Answers on three owners
+// leave a device almost no idle time, so this sets a prompt's rate; see journal/speed-targets.md.
+constexpr int kMaxBulkDelaySteps = 2;
 constexpr size_t kPrefetchStepBytes = 128 << 10;
 
 }  // namespace

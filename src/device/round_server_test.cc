@@ -167,15 +167,14 @@ TEST_F(RoundServerTest, ComputesAnswersThenBulkThenBackgroundRounds) {
               ElementsAre(3, 2, 1));
 }
 
-TEST_F(RoundServerTest, AnswerRoundsDoNotStarveABulkRound) {
+TEST_F(RoundServerTest, BulkRoundsGetEveryThirdStepBesideAnswerRounds) {
   proto::RoundRequest bulk_request = MakeRequest(1);
   bulk_request.set_is_bulk(true);
   const std::vector<uint64_t> ids = ListReplies([&] {
-    SendRequest(bulk_request);
-    for (int count = 0; count < 200; ++count) SendRequest(MakeRequest(1));
+    for (int count = 0; count < 2; ++count) SendRequest(bulk_request);
+    for (int count = 0; count < 5; ++count) SendRequest(MakeRequest(1));
   });
-  ASSERT_EQ(ids.size(), 201);
-  EXPECT_LT(std::ranges::find(ids, 1) - ids.begin(), 100);
+  EXPECT_THAT(ids, ElementsAre(3, 4, 1, 5, 6, 2, 7));
 }
 
 TEST_F(RoundServerTest, DropsSupersededRoundsOfTheSameLaneAndCoordinatorAfterAPause) {

@@ -284,6 +284,11 @@ void EtcdClient::UpdatePeerUrl(uint64_t member_id, const std::string& peer_url,
   CallCommand("/v3/cluster/member/update", request, std::move(on_done));
 }
 
+void EtcdClient::TransferLeadership(uint64_t member_id, StatusCallback on_done) {
+  CallCommand("/v3/maintenance/transfer-leadership", {{"targetID", std::to_string(member_id)}},
+              std::move(on_done));
+}
+
 void EtcdClient::DefragmentDatabase(StatusCallback on_done) {
   CallCommand("/v3/maintenance/defragment", json::object(), std::move(on_done));
 }

@@ -54,6 +54,8 @@ class EtcdClient {
   void PromoteLearner(uint64_t member_id, StatusCallback on_done);
   void RemoveMember(uint64_t member_id, StatusCallback on_done);
   void UpdatePeerUrl(uint64_t member_id, const std::string& peer_url, StatusCallback on_done);
+  // Fails unless the server is the leader.
+  void TransferLeadership(uint64_t member_id, StatusCallback on_done);
   // Blocks the server while it rewrites its database.
   void DefragmentDatabase(StatusCallback on_done);
   void ClearSpaceAlarm(uint64_t member_id, StatusCallback on_done);

@@ -92,6 +92,9 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
 
   bool IsLeader() const override { return exchange_.GetOwnState().is_leader(); }
+  void TransferLeadership(uint32_t successor_id) override {
+    if (supervisor_) supervisor_->TransferLeadership(successor_id);
+  }
 
   Status CheckFreeSpace() const override {
     const VoterStates voters = exchange_.GetVoterStates();

@@ -158,6 +158,27 @@ TEST_F(EtcdClusterTest, NonVoterContinuesAfterItsServerDies) {
   EXPECT_THAT(ReadContents(GetStore(1)), ElementsAre(Key("a"), Key("b")));
 }
 
+TEST_F(EtcdClusterTest, LeaderTransfersItsRoleOnlyToARunningMember) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  uint32_t leader_id = 0;
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] {
+    leader_id = (leader_id + 1) % 3;
+    return GetStore(leader_id).IsLeader();
+  }));
+  const uint32_t stopped_id = (leader_id + 1) % 3;
+  const uint32_t successor_id = (leader_id + 2) % 3;
+  StopCoordinator(stopped_id);
+  SaveKey(leader_id, "b");
+  EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] {
+    for (const uint32_t id : {stopped_id, 3U, successor_id})
+      GetStore(leader_id).TransferLeadership(id);
+    return GetStore(successor_id).IsLeader();
+  }));
+  SaveKey(leader_id, "c");
+  EXPECT_THAT(ReadContents(GetStore(successor_id)), ElementsAre(Key("a"), Key("b"), Key("c")));
+}
+
 TEST_F(EtcdClusterTest, ReportsAFullDiskOnlyIfNoMajorityHasSpace) {
   ConfigureCluster(3);
   coordinators_[2].options.reserved_disk_bytes = UINT64_MAX;

@@ -83,6 +83,9 @@ class KeyValueStore {
 
   // Whether this coordinator's member leads the consensus group.
   virtual bool IsLeader() const = 0;
+  // Starts to make the member of `successor_id` the leader. Does nothing unless this coordinator's
+  // member leads and the successor's can.
+  virtual void TransferLeadership(uint32_t successor_id) = 0;
   // Returns kResourceExhausted while the store has space only for the work already accepted.
   virtual Status CheckFreeSpace() const = 0;
   // What this coordinator's member waits for, written for operators; empty if nothing.

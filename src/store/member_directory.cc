@@ -13,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMarkerMagic = "codedlm marker 1";
+constexpr std::string_view kEpochMagic = "codedlm epoch 1";
 constexpr std::string_view kOwnerMagic = "codedlm owner 1";
 
 // The magic text, the value as 8 bytes, and the digest of both.
@@ -62,6 +63,14 @@ Marker MemberDirectory::ReadMarker() const {
 Status MemberDirectory::WriteMarker(Marker marker) const {
   return WriteFileAtomically(GetDataDirectory() / "marker",
                              {EncodeIntegerFile(kMarkerMagic, marker)});
+}
+
+uint32_t MemberDirectory::ReadEpoch() const {
+  return HasData() ? ReadIntegerFile(GetDataDirectory() / "epoch", kEpochMagic).value_or(0) : 0;
+}
+
+Status MemberDirectory::WriteEpoch(uint32_t epoch) const {
+  return WriteFileAtomically(GetDataDirectory() / "epoch", {EncodeIntegerFile(kEpochMagic, epoch)});
 }
 
 std::optional<proto::EtcdIdentity> MemberDirectory::ReadIdentity() const {

@@ -14,6 +14,7 @@ namespace codedlm::store {
 //
 //   etcd/member/   etcd's own data
 //   etcd/marker    a revision that this data is known to contain
+//   etcd/epoch     the lowest epoch in which this data may run
 //   etcd/owner     the coordinator whose member this data is
 //   etcd.log, etcd.log.1
 class MemberDirectory {
@@ -28,6 +29,9 @@ class MemberDirectory {
   // Returns 0 if there is no data, or the marker is missing or damaged.
   Marker ReadMarker() const;
   Status WriteMarker(Marker marker) const;
+  // Returns 0 as ReadMarker does.
+  uint32_t ReadEpoch() const;
+  Status WriteEpoch(uint32_t epoch) const;
   // These two return nullopt if there is no data, or the file is missing or damaged.
   std::optional<proto::EtcdIdentity> ReadIdentity() const;
   std::optional<uint32_t> ReadOwner() const;

@@ -19,6 +19,8 @@ using std::chrono::seconds;
 constexpr Duration kSupervisionInterval = milliseconds(50);
 constexpr Duration kProbeInterval = milliseconds(500);
 constexpr Duration kUnsettledProbeInterval = milliseconds(100);
+// A transfer that fails blocks all writes for an election timeout.
+constexpr Duration kTransferRetryDelay = seconds(5);
 constexpr Duration kMarkerRetryDelay = milliseconds(200);
 // One exit may be a signal or a busy port; after this many, the data is suspected.
 constexpr uint32_t kFailingExitCount = 2;
@@ -53,6 +55,7 @@ MemberSupervisor::MemberSupervisor(const EtcdOptions& options, EventLoop& loop,
       loop_(loop),
       client_(*voter_clients[options.coordinator_id]),
       exchange_(exchange),
+      witnesses_(witnesses),
       on_marker_changed_(std::move(on_marker_changed)),
       state_(exchange.GetOwnState()),
       directory_(options.directory),
@@ -69,6 +72,7 @@ MemberSupervisor::MemberSupervisor(const EtcdOptions& options, EventLoop& loop,
   }
   state_.set_has_data(directory_.HasData());
   state_.set_marker(directory_.ReadMarker());
+  state_.set_saved_epoch(directory_.ReadEpoch());
 }
 
 Marker MemberSupervisor::GetRequestedMarker() const {
@@ -89,9 +93,12 @@ void MemberSupervisor::RunTick() {
     return StopMember({});
   }
   trust_.UpdateTrust(voters);
-  if (IsChosenSurvivor(voters, options_.coordinator_id)) {
-    if (process_.IsStarted()) return StopMember("it continues the store in a new epoch");
+  const bool must_save_epoch =
+      state_.marker() > 0 && state_.saved_epoch() < state_.accepted_epoch();
+  if (must_save_epoch || IsChosenSurvivor(voters, options_.coordinator_id)) {
+    if (process_.IsStarted()) return StopMember("the store continues in a new epoch");
     if (std::exchange(is_starting_epoch_, true)) return;
+    if (must_save_epoch) return SaveAcceptedEpoch();
     return WriteMarker(MakeMarker(FindEpoch(voters), GetMarkerRevision(state_.marker())), guard_);
   }
   if (state_.is_leader() || !IsSoleSurvivor(voters, options_.coordinator_id)) {
@@ -122,6 +129,18 @@ std::string_view MemberSupervisor::FindObsoleteReason(const VoterStates& voters)
   return {};
 }
 
+void MemberSupervisor::SaveAcceptedEpoch() {
+  const uint32_t epoch = state_.accepted_epoch();
+  auto status = std::make_shared<Status>();
+  loop_.RunInBackground(
+      [directory = directory_, status, epoch] { *status = directory.WriteEpoch(epoch); },
+      guard_.WrapCallback([this, status, epoch] {
+        is_starting_epoch_ = false;
+        if (!status->IsOk()) return SetWaitReason(status->GetMessage());
+        state_.set_saved_epoch(epoch);
+      }));
+}
+
 void MemberSupervisor::SetWaitReason(const std::string& reason) {
   if (reason != wait_reason_ && !reason.empty()) spdlog::info("store: {}", reason);
   wait_reason_ = reason;
@@ -149,6 +168,8 @@ void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
   }
   if (time - shared_data_time_ > kSoleSurvivorDelay) {
     forces_new_cluster_ = true;
+    // The replaced disks may return. An epoch hides the devices' records, so those must be known.
+    if (witnesses_.HasReadQuorum()) state_.set_accepted_epoch(FindEpoch(voters) + 1);
     return StopMember("the other coordinators have lost their data");
   }
   if (is_divergent_ && AreAllVoting(voters)) {
@@ -252,6 +273,7 @@ void MemberSupervisor::StopMember(std::string_view reason) {
   state_.set_is_running(false);
   state_.set_is_leader(false);
   state_.set_is_learner(false);
+  state_.clear_voting_member_id();
   exchange_.PublishState();
 }
 
@@ -290,6 +312,20 @@ void MemberSupervisor::UpdateElectionHold() {
   process_.SetSuspended(ShouldHoldElection(exchange_.GetVoterStates(), options_.coordinator_id));
 }
 
+void MemberSupervisor::TransferLeadership(uint32_t successor_id) {
+  const VoterStates voters = exchange_.GetVoterStates();
+  const proto::MemberState* successor =
+      successor_id < voters.size() ? voters[successor_id] : nullptr;
+  if (!state_.is_leader() || loop_.GetTime() < next_transfer_time_ || successor == nullptr ||
+      successor->voting_member_id() == 0 || !successor->is_trusted() ||
+      successor->is_log_stalled()) {
+    return;
+  }
+  next_transfer_time_ = loop_.GetTime() + kTransferRetryDelay;
+  spdlog::info("store: transferring the leadership to coordinator {}", successor_id);
+  client_.TransferLeadership(successor->voting_member_id(), [](const Status&) {});
+}
+
 void MemberSupervisor::InitializeLogExtent() {
   if (loop_.GetTime() < next_extent_time_) return;
   next_extent_time_ = TimePoint::max();
@@ -308,7 +344,9 @@ void MemberSupervisor::ProbeMember() {
         next_probe_time_ = time + kUnsettledProbeInterval;
         state_.set_is_leader(status.IsOk() && status->is_leader && !is_forced_);
         state_.set_is_learner(status.IsOk() && status->is_learner);
-        if (!status.IsOk() || !status->has_leader || status->is_learner) return;
+        const bool is_voting = status.IsOk() && status->has_leader && !status->is_learner;
+        state_.set_voting_member_id(is_voting ? status->member_id : 0);
+        if (!is_voting) return;
         if (HasLeader(exchange_.GetVoterStates())) next_probe_time_ = time + kProbeInterval;
         healthy_time_ = time;
         wait_reason_.clear();

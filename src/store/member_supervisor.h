@@ -36,6 +36,7 @@ class MemberSupervisor {
   Marker GetRequestedMarker() const;
   // The member is replaced as soon as the other two can form a quorum.
   void ReportDivergence() { is_divergent_ = true; }
+  void TransferLeadership(uint32_t successor_id);
   Result<std::string> AcceptLoss() { return trust_.AcceptLoss(); }
   const std::string& GetWaitReason() const { return wait_reason_; }
 
@@ -44,6 +45,8 @@ class MemberSupervisor {
   void HandleExit(const std::string& description);
   // Returns why this disk's data must never run again; empty if it may.
   std::string_view FindObsoleteReason(const VoterStates& voters);
+  // Requires a stopped member, so that the published marker is its last in the earlier epoch.
+  void SaveAcceptedEpoch();
   void SetWaitReason(const std::string& reason);
   void SuperviseRunningMember(const VoterStates& voters);
   // Returns the wait reason.
@@ -62,6 +65,7 @@ class MemberSupervisor {
   EventLoop& loop_;
   EtcdClient& client_;
   MemberExchange& exchange_;
+  WitnessClient& witnesses_;
   EventLoop::Task on_marker_changed_;
   proto::MemberState& state_;
   MemberDirectory directory_;
@@ -92,6 +96,7 @@ class MemberSupervisor {
 
   TimePoint next_url_check_time_;
   bool is_probing_ = false;
+  TimePoint next_transfer_time_;
   TimePoint next_probe_time_;
   bool is_updating_marker_ = false;
   bool is_starting_epoch_ = false;

@@ -122,6 +122,8 @@ bool MemberTrust::MayRun(const VoterStates& voters) const {
 }
 
 std::string MemberTrust::DescribeWait() const {
+  if (state_.accepted_epoch() != 0)
+    return "waiting for all three voting coordinators, to continue from the newest disk";
   if (!required_marker_) {
     return fmt::format(
         "waiting for all three voting coordinators, or for {} devices, to confirm "

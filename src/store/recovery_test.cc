@@ -96,17 +96,47 @@ class RecoveryTest : public EtcdClusterTest {
   }
 
   // Restarts all coordinators, the first `moved_count` of them with another peer port.
-  void ExpectStoreToFollowMove(uint32_t moved_count) {
-    const std::string key = fmt::format("before move {}", move_count_++);
-    SaveKey(0, key);
-    const Contents contents = ReadContents(GetStore(0));
+  void RestartWithNewPorts(uint32_t moved_count) {
     StopAll();
     for (uint32_t id = 0; id < moved_count; ++id) {
       const uint16_t port = network_.ReserveEndpoint().port;
       for (Coordinator& node : coordinators_) node.options.coordinators[id].peer_port = port;
     }
     StartAll();
+  }
+
+  // Interrupts a move of all voters when the first has a marker of the new epoch, and restores the
+  // addresses. Returns that voter's id, with all coordinators stopped. No device learns the epoch.
+  uint32_t RollBackUnfinishedMove() {
+    StartCluster(3);
+    SaveKey(0, "old");
+    const std::vector<EtcdAddress> addresses = coordinators_[0].options.coordinators;
+    const uint32_t device_count = std::exchange(online_device_count_, 0);
+    RestartWithNewPorts(3);
+    uint32_t id = 0;
+    EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] {
+      id = (id + 1) % 3;
+      return GetMarkerEpoch(MemberDirectory(GetDisk(id)).ReadMarker()) == 1;
+    }));
+    StopAll();
+    for (Coordinator& node : coordinators_) node.options.coordinators = addresses;
+    online_device_count_ = device_count;
+    return id;
+  }
+
+  void ExpectStoreToFollowMove(uint32_t moved_count) {
+    const std::string key = fmt::format("before move {}", move_count_++);
+    SaveKey(0, key);
+    const Contents contents = ReadContents(GetStore(0));
+    RestartWithNewPorts(moved_count);
     ExpectContents(contents);
+  }
+
+  // Only `survivor_id` has the continued store, and all are stopped. The other two voters must
+  // accept no write without it, because they discard their data when it returns.
+  void ExpectOldDisksToWait(uint32_t survivor_id) {
+    for (const uint32_t offset : {1, 2}) StartCoordinator((survivor_id + offset) % 3);
+    ExpectNoAccess((survivor_id + 1) % 3);
   }
 
   void ExpectNoAccess(uint32_t id) {
@@ -140,6 +170,36 @@ TEST_F(RecoveryTest, VotersKeepTheirDataAtNewAddresses) {
   StartCluster(3);
   for (const uint32_t moved_count : {1, 2, 3}) ExpectStoreToFollowMove(moved_count);
   ExpectVotingMember(0);
+}
+
+TEST_F(RecoveryTest, OldDisksFormNoQuorumAfterAnUnfinishedMove) {
+  const uint32_t survivor_id = RollBackUnfinishedMove();
+  ExpectOldDisksToWait(survivor_id);
+  StartCoordinator(survivor_id);
+  ExpectContents(ElementsAre(Key("old")));
+}
+
+TEST_F(RecoveryTest, UnfinishedMoveOutlastsTheLossOfTheChosenDisk) {
+  WipeDisk(RollBackUnfinishedMove());
+  StartAll();
+  ExpectContents(ElementsAre(Key("old")));
+}
+
+TEST_F(RecoveryTest, OldDisksFormNoQuorumAfterAnUnfinishedReplacement) {
+  StartCluster(3);
+  SaveKey(0, "old");
+  StopAll();
+  for (const uint32_t id : {1, 2}) {
+    SaveDisk(id);
+    WipeDisk(id);
+  }
+  StartAll();
+  ASSERT_TRUE(WaitForReason(1, "copying the store"));
+  StopAll();
+  for (const uint32_t id : {1, 2}) RestoreDisk(id);
+  ExpectOldDisksToWait(0);
+  StartCoordinator(0);
+  ExpectContents(ElementsAre(Key("old")));
 }
 
 TEST_F(RecoveryTest, RolledBackAndLaggingMembersWaitForTheCurrentOne) {

@@ -78,7 +78,12 @@ void RevisionProtector::ReleaseWaiters() {
   std::sort(markers.begin(), markers.end());
   const Marker majority_marker = markers[markers.size() / 2];
 
-  Marker urgent_marker = 0;
+  // A record of a new epoch stops disks that were absent when it started. It must not replace one
+  // that protects a revision of that epoch.
+  const uint32_t saved_epoch = exchange_.GetOwnState().saved_epoch();
+  const bool is_epoch_unknown =
+      witnesses_.HasReadQuorum() && GetMarkerEpoch(witnesses_.GetHighestMarker()) < saved_epoch;
+  Marker urgent_marker = is_epoch_unknown ? MakeMarker(saved_epoch, 1) : 0;
   std::vector<std::pair<Waiter, Status>> finished;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const Duration age = loop_.GetTime() - waiter->start_time;

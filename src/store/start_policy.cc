@@ -33,8 +33,9 @@ Marker FindHighestMarker(const VoterStates& voters) {
 }
 
 uint32_t FindEpoch(const VoterStates& voters) {
-  return std::max(GetMarkerEpoch(FindHighestMarker(voters)),
-                  FindMaximum(voters, &proto::MemberState::accepted_epoch));
+  return std::max({GetMarkerEpoch(FindHighestMarker(voters)),
+                   FindMaximum(voters, &proto::MemberState::accepted_epoch),
+                   FindMaximum(voters, &proto::MemberState::saved_epoch)});
 }
 
 std::optional<uint32_t> FindLeader(const VoterStates& voters) {
@@ -88,6 +89,10 @@ bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id) {
       GetMarkerEpoch(highest_marker) == FindEpoch(voters)) {
     return false;
   }
+  const size_t unsaved_count = std::ranges::count_if(voters, [&](const auto* state) {
+    return state->marker() > 0 && state->saved_epoch() < FindEpoch(voters);
+  });
+  if (unsaved_count > voters.size() / 2) return false;
   return std::ranges::find(voters, highest_marker, &proto::MemberState::marker) - voters.begin() ==
          own_id;
 }

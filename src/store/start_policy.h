@@ -40,7 +40,9 @@ bool IsSoleSurvivor(const VoterStates& voters, uint32_t own_id);
 // quorum and has only one voter with a marker. That voter must become the sole survivor.
 bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id);
 
-// Whether this voter must carry its data into the epoch that has just been started.
+// Whether this voter must carry its data into the epoch that has just been started. That waits
+// until enough voters have saved the epoch that no quorum of the earlier one can form, even after a
+// restart.
 bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id);
 
 // Whether this voter may start an epoch by itself, because that loses no protected revision.

@@ -77,6 +77,8 @@ TEST_F(StartPolicyTest, LossNeedsEveryVoterAndEndsWithTheNextEpoch) {
   EXPECT_FALSE(IsChosenSurvivor(voters_, 0));
   states_[1].set_accepted_epoch(1);
   EXPECT_FALSE(FindLoss(voters_));
+  EXPECT_FALSE(IsChosenSurvivor(voters_, 0));  // After a restart, 0 and 2 could form a quorum.
+  states_[2].set_saved_epoch(1);
   EXPECT_TRUE(IsChosenSurvivor(voters_, 0));
   EXPECT_FALSE(IsChosenSurvivor(voters_, 2));
   states_[1].set_accepted_epoch(0);

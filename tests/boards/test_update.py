@@ -1,11 +1,14 @@
 """`codedlm station update` either applies a change fully, or leaves the station as it was."""
 
+import subprocess
+
 import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
 
 from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
-from load_tool.station import run_command
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command
 from maintenance_load import run_checked_load
 
 pytestmark = requires_root
@@ -30,6 +33,50 @@ def check_failed_update(network, old_text, new_text, options, expected_error):
     report = network.run_on_station("status")
     assert "unavailable" not in report and "drained" not in report
     network.edit_spec(new_text, old_text)
+
+
+def interrupt_update(network, options, board):
+    """Kills the command once `board` has new files."""
+
+    def read_files():
+        return [path.read_text() for path in board.directory.glob("*/*.toml")]
+
+    former_files = read_files()
+    command = [get_binary_path(), *UPDATE, *options, "--directory", network.directory / STATION]
+    with subprocess.Popen(command) as process:
+        wait_until(lambda: read_files() != former_files, f"{board.serial} has new files")
+        process.kill()
+    assert (network.directory / STATION / "unfinished-update").exists()
+
+
+def test_interrupted_change_of_the_key_and_of_the_addresses_continues(network):
+    coordinators, _ = network.set_up_redundant_station()
+    request_id = network.check_answer()
+    former_client = network.connect_client(2)
+    interrupt_update(network, ["--new-api-key"], coordinators[0])
+    network.run_on_station(*UPDATE, "--new-api-key", "--timeout-seconds", 60)
+    with pytest.raises(HttpStatusError, match="HTTP 401"):
+        former_client.fetch_json("/v1/status")
+
+    network.edit_spec("192.168.1.1", "192.168.1.21")
+    interrupt_update(network, ["--all-at-once"], coordinators[0])
+    network.run_on_station(*UPDATE, "--all-at-once", "--timeout-seconds", 60)
+    network.coordinator_hosts = [f"192.168.1.21{index}" for index in range(3)]
+    for client in map(network.connect_client, range(3)):
+        assert client.fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
+        network.check_answer(client)
+
+
+@pytest.mark.parametrize("options", [[], ["--all-at-once"]])
+def test_interrupted_update_that_breaks_nodes_is_rolled_back(network, options):
+    _, devices = network.set_up_redundant_station()
+    configs = read_board_configs(network)
+    network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}memory_bytes = 900000000000000\n")
+    interrupt_update(network, options, devices[0])
+    with pytest.raises(LoadToolError, match=r"was rolled back.*device exited"):
+        network.run_on_station(*UPDATE, *options, "--timeout-seconds", 60)
+    assert read_board_configs(network) == configs
+    network.check_answer()
 
 
 def test_invalid_change_reaches_no_board(network):

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
-from promise_check.faults import DeviceFaultInterval, InjectedFaults, Outage
+from promise_check.faults import DeviceFaultInterval, InjectedFaults, Isolation, Outage
 from promise_check.history import (
     COMPLETED,
     ERROR,
@@ -19,6 +19,8 @@ from promise_check.record import END_OF_STREAM, UNREAD_TIMEOUT_S, Exchange, Reco
 # A request that returns from the queue may wait one token gap each for the running pass, for the
 # recomputation of its open block, and for its next token.
 READMISSION_GAP_COUNT = 3
+# A replica that is cut off from the others breaks its streams within this time.
+MAX_ISOLATED_STREAM_S = 2.0
 
 
 @dataclass(frozen=True)
@@ -58,6 +60,35 @@ def check_stream_order(check_input: CheckInput) -> Iterator[str]:
         if final is not None:
             for message in (*_check_retraction(history, final), *_check_text(history, final)):
                 yield f"{history.key}: {message}"
+
+
+def check_isolated_replicas(check_input: CheckInput) -> Iterator[str]:
+    """A replica that is cut off from the others breaks its streams, so clients resume elsewhere."""
+    record, isolations = check_input.record, check_input.faults.isolations
+    streams = [
+        (exchange, isolation)
+        for isolation in isolations
+        for exchange in record.exchanges
+        if exchange.url == record.urls[isolation.coordinator]
+        and _is_stream(exchange)
+        and _overlaps_interval(exchange, isolation)
+        and exchange.start_time_s < isolation.start_s
+    ]
+    if isolations and not streams:
+        yield "no stream was open on an isolated replica, so the isolations prove nothing"
+    for exchange, isolation in streams:
+        open_time_s = min(exchange.end_time_s, isolation.end_s) - isolation.start_s
+        if open_time_s > MAX_ISOLATED_STREAM_S:
+            yield (
+                f"{exchange.key}: {describe_exchange(exchange)} stayed open for "
+                f"{open_time_s:.2f} s of {isolation}; the limit is {MAX_ISOLATED_STREAM_S:g} s"
+            )
+
+
+def _is_stream(exchange: Exchange) -> bool:
+    is_blocking = (exchange.request_body or {}).get("stream") is False
+    has_body = exchange.response_body is not None
+    return exchange.status_code == 200 and not has_body and not is_blocking
 
 
 def _check_event_ids(exchange: Exchange) -> Iterator[str]:
@@ -150,7 +181,14 @@ def _check_outcome(history: RequestHistory) -> Iterator[str]:
 
 
 def check_outages(check_input: CheckInput) -> Iterator[str]:
-    """P4: beyond the fault budget, requests pause with a reason or are refused."""
+    """P4: beyond the fault budget, requests pause with a reason or are refused, and only then."""
+    for history in check_input.histories:
+        if history.get_outcome() == "refused" and not any(
+            _overlaps_interval(exchange, outage)
+            for exchange in history.exchanges
+            for outage in check_input.faults.outages
+        ):
+            yield f"{history.key}: the request is refused, but was open in no outage"
     for outage in check_input.faults.outages:
         histories = [
             history
@@ -165,7 +203,9 @@ def check_outages(check_input: CheckInput) -> Iterator[str]:
                     yield f"{history.key}: {describe_exchange(exchange)} {message}"
 
 
-def _overlaps_interval(exchange: Exchange, interval: Outage | DeviceFaultInterval) -> bool:
+def _overlaps_interval(
+    exchange: Exchange, interval: Outage | DeviceFaultInterval | Isolation
+) -> bool:
     return exchange.start_time_s < interval.end_s and exchange.end_time_s > interval.start_s
 
 
@@ -181,9 +221,7 @@ def _check_exchange_in_outage(
         token_times_s += [exchange.end_time_s] if answer.get("token_ids") else []
     if any(first_time_s < time_s < outage.end_s for time_s in token_times_s):
         yield "received a token while no round could be verified"
-    is_stream = exchange.status_code == 200 and exchange.response_body is None
-    is_blocking = (exchange.request_body or {}).get("stream") is False
-    if is_stream and not is_blocking and min(exchange.end_time_s, outage.end_s) > settled_time_s:
+    if _is_stream(exchange) and min(exchange.end_time_s, outage.end_s) > settled_time_s:
         comments = [text for time_s, text in exchange.comments if time_s <= settled_time_s]
         if not any("paus" in text for text in comments):
             yield f"was not told of the pause within {outage.settle_s} s; comments: {comments}"
@@ -352,6 +390,7 @@ CHECKS: dict[str, Callable[[CheckInput], Iterator[str]]] = {
     "P5": check_exclusions,
     "P6": check_device_independence,
     "API": check_api_contract,
+    "Isolation": check_isolated_replicas,
     "Health": check_health,
     "Memory": check_memory_damage,
 }

@@ -37,6 +37,18 @@ class DeviceFaultInterval:
 
 
 @dataclass(frozen=True)
+class Isolation:
+    """Unix times between which a coordinator could reach its clients, but no other coordinator.
+
+    `coordinator` is the index of its URL in the record.
+    """
+
+    coordinator: int
+    start_s: float
+    end_s: float
+
+
+@dataclass(frozen=True)
 class InjectedFaults:
     """`damaged_coordinators` has the ids of the coordinators in whose cache bits were flipped."""
 
@@ -44,6 +56,7 @@ class InjectedFaults:
     outages: list[Outage] = field(default_factory=list)
     device_fault_intervals: list[DeviceFaultInterval] = field(default_factory=list)
     damaged_coordinators: list[int] = field(default_factory=list)
+    isolations: list[Isolation] = field(default_factory=list)
 
 
 def read_faults(path: Path) -> InjectedFaults:
@@ -55,6 +68,7 @@ def read_faults(path: Path) -> InjectedFaults:
             [Outage(**item) for item in content.pop("outages", [])],
             [DeviceFaultInterval(**item) for item in content.pop("device_fault_intervals", [])],
             content.pop("damaged_coordinators", []),
+            [Isolation(**item) for item in content.pop("isolations", [])],
         )
     except TypeError as error:
         raise ValueError(f"{path}: {error}") from error

@@ -68,6 +68,7 @@ def format_report(check_input: CheckInput, violations: dict[str, list[str]]) -> 
     is_exercised = {
         "P4": check_input.faults.outages,
         "P6": check_input.faults.device_fault_intervals,
+        "Isolation": check_input.faults.isolations,
     }
     for name in CHECKS:
         if name in violations:

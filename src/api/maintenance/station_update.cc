@@ -1,5 +1,7 @@
 #include "api/maintenance/station_update.h"
 
+#include <utility>
+
 #include "api/maintenance/drain.h"
 #include "api/maintenance/progress_wait.h"
 #include "api/maintenance/update_check.h"
@@ -37,15 +39,15 @@ class StationUpdate {
         options_(options) {}
 
   Result<std::string> RunUpdate() {
-    const bool is_resumed = fs::exists(former_directory_.GetPath());
-    const station::StationDirectory& source = is_resumed ? former_directory_ : directory_;
+    is_resumed_ = fs::exists(former_directory_.GetPath());
+    const station::StationDirectory& source = is_resumed_ ? former_directory_ : directory_;
     CODEDLM_ASSIGN_OR_RETURN(change_.former_spec, source.ReadEnrolledSpec());
     CODEDLM_ASSIGN_OR_RETURN(change_.spec, directory_.ReadSpec());
     CODEDLM_ASSIGN_OR_RETURN(StationClient former_client,
                              StationClient::Create({source.GetPath()}));
     if (Result<Json> status = FetchBestStatus(former_client); status.IsOk()) {
       change_.status = *std::move(status);
-    } else if (is_resumed) {  // Every coordinator may have its new address or key.
+    } else if (is_resumed_) {  // Every coordinator may have its new address or key.
       CODEDLM_ASSIGN_OR_RETURN(former_client, StationClient::Create({directory_.GetPath()}));
       if (status = FetchBestStatus(former_client); status.IsOk())
         change_.status = *std::move(status);
@@ -54,7 +56,7 @@ class StationUpdate {
     CODEDLM_RETURN_IF_ERROR(
         CheckStationChange(directory_, change_, options_.is_all_at_once, former_client)
             .AddContext("no board was changed"));
-    if (!is_resumed) CODEDLM_RETURN_IF_ERROR(SaveFormerFiles());
+    if (!is_resumed_) CODEDLM_RETURN_IF_ERROR(SaveFormerFiles());
     const Status status = ApplyNewFiles(former_client);
     Result<std::string> report = status.IsOk() ? DescribeUpdate() : status;
     if (!status.IsOk()) {
@@ -70,6 +72,10 @@ class StationUpdate {
   }
 
  private:
+  fs::path GetFormerKeyFile() const {
+    return former_directory_.GetTemplateDirectory() / station::kApiKeyFileName;
+  }
+
   // The copy is a station directory with only coordinator 0, which is enough for a client.
   Status SaveFormerFiles() const {
     const station::StationDirectory copy(former_directory_.GetPath().string() + ".partial");
@@ -85,7 +91,11 @@ class StationUpdate {
   }
 
   Status ApplyNewFiles(StationClient& former_client) {
-    if (options_.replaces_api_key) CODEDLM_RETURN_IF_ERROR(directory_.WriteNewApiKey());
+    CODEDLM_ASSIGN_OR_RETURN(const Bytes former_key, ReadFile(GetFormerKeyFile()));
+    CODEDLM_ASSIGN_OR_RETURN(const Bytes key, ReadFile(directory_.GetApiKeyFile()));
+    // A coordinator may have the key of an interrupted run, and a third key would not reach it.
+    if (options_.replaces_api_key && key == former_key)
+      CODEDLM_RETURN_IF_ERROR(directory_.WriteNewApiKey());
     CODEDLM_RETURN_IF_ERROR(station::EnrollNodes(directory_, std::nullopt).GetStatus());
     return DistributeFiles(change_.boards, former_client);
   }
@@ -94,9 +104,7 @@ class StationUpdate {
     Result<StationClient> client = StationClient::Create({directory_.GetPath()});
     if (!client.IsOk()) client = StationClient::Create({former_directory_.GetPath()});
     CODEDLM_RETURN_IF_ERROR(client.GetStatus());
-    CODEDLM_RETURN_IF_ERROR(
-        CopyPrivateFile(former_directory_.GetTemplateDirectory() / station::kApiKeyFileName,
-                        directory_.GetApiKeyFile()));
+    CODEDLM_RETURN_IF_ERROR(CopyPrivateFile(GetFormerKeyFile(), directory_.GetApiKeyFile()));
     CODEDLM_ASSIGN_OR_RETURN(const Bytes edited_spec, ReadFile(directory_.GetSpecFile()));
     CODEDLM_RETURN_IF_ERROR(
         CopyPrivateFile(former_directory_.GetSpecFile(), directory_.GetSpecFile()));
@@ -112,9 +120,18 @@ class StationUpdate {
   Status DistributeFiles(const ReportingBoards& boards, StationClient& outdated_client) {
     CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({directory_.GetPath()}));
     ReportingBoards outdated_boards;
+    ReportingBoards unchecked_boards;  // An interrupted run may have updated these.
     for (const station::ReportingBoard& board : boards) {
       CODEDLM_ASSIGN_OR_RETURN(const auto changed_files, installer_.ListChangedFiles(board));
-      if (!changed_files.empty()) outdated_boards.push_back(board);
+      if (!changed_files.empty()) {
+        outdated_boards.push_back(board);
+      } else if (is_resumed_) {
+        unchecked_boards.push_back(board);
+      }
+    }
+    if (std::exchange(is_resumed_, false)) {
+      CODEDLM_RETURN_IF_ERROR(installer_.UpdateBoards(unchecked_boards));
+      CODEDLM_RETURN_IF_ERROR(installer_.CheckInstalledBoards());
     }
     updated_count_ = outdated_boards.size();
     if (outdated_boards.empty() && !options_.is_all_at_once) return {};
@@ -230,6 +247,7 @@ class StationUpdate {
   station::StationInstaller& installer_;
   const UpdateOptions& options_;
   StationChange change_;
+  bool is_resumed_ = false;
   bool is_drain_started_ = false;
   size_t updated_count_ = 0;
 };

@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kWriteTimeoutTicks = ConvertToTicks(std::chrono::seconds(5));
 constexpr uint64_t kMaxWriteTimeoutTicks = 128 * kWriteTimeoutTicks;
+// How long a resident block waits for its next acknowledgement before it is evicted without it.
+constexpr uint64_t kAcknowledgementTicks = ConvertToTicks(std::chrono::milliseconds(200));
 
 bool IsPinned(const CacheBlock& block) {
   return block.session_pin_count + block.standby_pin_count > 0;
@@ -255,10 +257,12 @@ void BlockCache::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mess
     if (entry == blocks_by_storage_name_.end()) continue;
     CacheBlock* block = entry->second;
     if (coding::HasSlot(block->failed_slots, slot)) continue;
-    const bool was_widely_stored = IsWidelyStored(*block);
+    const bool was_evictable = IsEvictable(*block);
+    if (coding::HasSlot(block->written_slots, slot))
+      block->acknowledgement_tick = devices_.GetTick();
     block->stored_slots |= coding::MakeSlotMask(slot);
     block->written_slots &= ~coding::MakeSlotMask(slot);
-    has_new_candidate |= !was_widely_stored && IsWidelyStored(*block);
+    has_new_candidate |= !was_evictable && IsEvictable(*block);
   }
   if (has_new_candidate) EvictValues();
 }
@@ -267,10 +271,15 @@ uint64_t BlockCache::GetResidentBudget() const {
   return plan_.GetResidentBudget(blocks_.size(), open_block_count_);
 }
 
-// Returns whether k + 2f usable devices store the block, or all of them if there are fewer.
-bool BlockCache::IsWidelyStored(const CacheBlock& block) const {
+// Returns whether k + 2f usable devices store the block, or all of them if there are fewer. A cache
+// round needs devices that store all its blocks, so the block also waits for the other writes.
+bool BlockCache::IsEvictable(const CacheBlock& block) const {
   const coding::Code& code = devices_.GetCode();
   const coding::SlotMask usable = devices_.GetUsableSlots();
+  if ((block.written_slots & usable) != 0 && !IsWriteBackFull() &&
+      devices_.GetTick() < block.acknowledgement_tick + kAcknowledgementTicks) {
+    return false;
+  }
   return IsStored(block) && coding::CountSlots(block.stored_slots & usable) >=
                                 std::min(coding::CountSlots(usable),
                                          code.GetDataShardCount() + 2 * code.GetMaxFaultyCount());
@@ -286,7 +295,7 @@ void BlockCache::EvictValues() {
   for (CacheBlock* block : candidates) {
     if (GetResidentBytes() <= GetResidentBudget()) return;
     const bool is_abandoned = block->session_pin_count == 0 && GetMissingSlots(*block) != 0;
-    if (IsWidelyStored(*block) || is_abandoned) EvictBlockValues(*block);
+    if (IsEvictable(*block) || is_abandoned) EvictBlockValues(*block);
   }
   // A device that withholds acknowledgements must not stop sessions: a bare quorum is enough.
   for (CacheBlock* block : candidates) {

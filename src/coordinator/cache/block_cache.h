@@ -30,7 +30,8 @@ struct CacheBlock {
   uint64_t retain_tick = 0;            // When the devices were asked about it.
   coding::SlotMask written_slots = 0;  // Devices that were sent a share and have not reported it.
   uint64_t write_tick = 0;
-  uint32_t rewrite_count = 0;  // Writes that were repeated; each doubles the timeout.
+  uint64_t acknowledgement_tick = 0;  // When the last of those writes was reported.
+  uint32_t rewrite_count = 0;         // Writes that were repeated; each doubles the timeout.
   // Devices that failed a round over the block. Their reports count again after a write.
   coding::SlotMask failed_slots = 0;
 
@@ -131,7 +132,7 @@ class BlockCache final : private DeviceObserver {
                        const SharedBytes& payload) override;
 
   uint64_t GetResidentBudget() const;
-  bool IsWidelyStored(const CacheBlock& block) const;
+  bool IsEvictable(const CacheBlock& block) const;
   void EvictValues();
   void EvictBlockValues(CacheBlock& block);
   // Returns the block's node, which keeps its address valid.

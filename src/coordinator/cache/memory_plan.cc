@@ -99,7 +99,8 @@ Result<MemoryPlan> MakeMemoryPlan(const model::ModelConfig& config, const coding
   plan.block_value_bytes = layout.GetBlockValueSize();
   plan.block_metadata_bytes = BlockMetadataLayout(code, config).GetSize();
   plan.write_back_bytes = 8 * plan.block_value_bytes;
-  // A pass holds activations, shares and recent results of about ten times its largest result.
+  // The activations, open rounds and accepted rounds of all passes take about ten times the largest
+  // result; see journal/round-review.md.
   plan.fixed_bytes = kCoordinatorBaseBytes + 10 * GetLargestResultBytes(config) +
                      model::Model::ComputeMemoryBytes(config) + GetProvisioningBytes(config, code) +
                      coding::WeightKeys::ComputeMemoryBytes(code, config);

@@ -1,14 +1,17 @@
 #include "coordinator/cache/standby_store.h"
 
+#include <algorithm>
+
 #include "coordinator/rounds/tick.h"
 
 namespace codedlm::coordinator {
 namespace {
 
-// An owner also ends a session when it hands the session over, just before this replica starts it.
-constexpr uint64_t kEndedRetentionTicks = ConvertToTicks(std::chrono::seconds(1));
+// An owner also ends a session when it hands the session over, just before this replica starts it,
+// and when the standby changes, after which this replica is still the first choice for 1.5 s.
+constexpr uint64_t kEndedRetentionTicks = ConvertToTicks(std::chrono::seconds(3));
 constexpr uint64_t kOrphanRetentionTicks = ConvertToTicks(std::chrono::seconds(60));
-constexpr uint64_t kValuesRequestTicks = ConvertToTicks(std::chrono::milliseconds(300));
+constexpr uint64_t kValuesRequestTicks = ConvertToTicks(std::chrono::milliseconds(200));
 
 }  // namespace
 
@@ -32,6 +35,19 @@ void StandbyStore::RestoreSession(const std::string& request_id, CachedSequence&
   }
 }
 
+void StandbyStore::KeepOpenBlock(const std::string& request_id, CachedSequence& sequence) {
+  const uint32_t count = sequence.GetOpenCount();
+  SessionCopy* copy = count > 0 ? OpenCopy(peers_.GetOwnId(), request_id) : nullptr;
+  if (copy == nullptr) return;
+  copy->expiry_tick = peers_.GetTick() + kEndedRetentionTicks;
+  // A pass may still write the later positions, so the block is not copied whole.
+  copy->open_block.emplace(sequence.GetOpenKey(), std::span<const TokenId>(),
+                           OpenBlock(cache_.GetLayout()));
+  copy->open_block->AppendPositions(
+      std::span(sequence.GetTokens()).first(sequence.GetComputedCount()).last(count),
+      sequence.GetOpenBlock().SerializePositions(0, count), cache_.GetLayout());
+}
+
 std::vector<const PartialBlock*> StandbyStore::ListOpenBlocks() const {
   std::vector<const PartialBlock*> blocks;
   for (const auto& [request_id, copy] : copies_) {
@@ -48,16 +64,18 @@ void StandbyStore::HandleTick() {
 
 void StandbyStore::RequestBlockValues() {
   if (peers_.GetTick() < next_request_tick_ || cache_.CountFreeResidentBlocks() == 0) return;
+  std::map<uint32_t, const CacheBlock*> requested_blocks;  // By owner.
   for (auto& [request_id, copy] : copies_) {
-    while (copy.open_block && !copy.expiry_tick &&
+    while (copy.open_block && !copy.expiry_tick && !requested_blocks.contains(copy.owner) &&
            copy.requested_block_count < copy.blocks.size()) {
       const CacheBlock& block = *copy.blocks[copy.requested_block_count++];
-      if (block.values != nullptr) continue;
+      const auto is_same_block = [&](const auto& entry) { return entry.second == &block; };
+      if (block.values != nullptr || std::ranges::any_of(requested_blocks, is_same_block)) continue;
+      requested_blocks[copy.owner] = &block;
       proto::CacheExchangeMessage message;
       DescribeBlock(block, *message.mutable_standby_values_request());
       peers_.SendMessage(copy.owner, message);
       next_request_tick_ = peers_.GetTick() + kValuesRequestTicks;
-      return;
     }
   }
 }

@@ -20,12 +20,17 @@ class StandbyStore final : private CoordinatorObserver {
   bool HasSession(const std::string& request_id) const { return copies_.contains(request_id); }
   // Moves the session's state, as far as it matches, into the newly constructed `sequence`.
   void RestoreSession(const std::string& request_id, CachedSequence& sequence);
+  // Keeps the open block of a session that leaves this owner, as that of an ended copy. Its next
+  // owner may fail before it has sent its own.
+  void KeepOpenBlock(const std::string& request_id, CachedSequence& sequence);
   // Drops the sessions that have ended or whose owner is long gone.
   void HandleTick();
-  // Asks an owner for the values of one block of an answer, unless it has done so recently. The
+  // Asks each owner for the values of one block of an answer, unless it has done so recently. The
   // first pass after a takeover then needs no cache rounds.
   void RequestBlockValues();
-  bool IsCopyingBlocks() const { return peers_.GetTick() <= next_request_tick_; }
+  bool IsCopyingBlocks() const {
+    return next_request_tick_ > 0 && peers_.GetTick() <= next_request_tick_;
+  }
   std::vector<const PartialBlock*> ListOpenBlocks() const;
   size_t GetSessionCount() const { return copies_.size(); }
 

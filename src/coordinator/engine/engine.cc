@@ -150,6 +150,10 @@ void Engine::StartPasses() {
   for (size_t index = 0; index < is_runnable.size(); ++index)
     snapshot.sessions[index].is_runnable = is_runnable[index];
   const PassPlan plan = PlanPasses(snapshot);
+  if (plan.restarts_answer_passes) {
+    for (AnswerPipeline& answers : answers_) answers.pipeline.AbandonPass();
+    return RequestPass();
+  }
   prompts_.SetPaused(plan.pauses_prompts);
   slice_server_.SetPaused(plan.pauses_prompts);
   const auto list_sessions = [&](const std::vector<size_t>& indexes) {
@@ -166,10 +170,8 @@ void Engine::StartPasses() {
     for (const SessionChunk& chunk : chunks) chunk.session->has_had_answer_pass = true;
     integrity_.RecordStart(chunks);
     answers->start_time = snapshot.now;
-    answers->priority_end_time = snapshot.now + plan.priority_time;
     answers->pipeline.StartPass(std::move(chunks), false, plan.network_wait);
   }
-  PauseAnswersWithoutPriority();
   if (plan.answer_time &&
       std::exchange(answer_timer_time_, *plan.answer_time) != plan.answer_time) {
     loop_.ScheduleTask(*plan.answer_time - snapshot.now,
@@ -180,15 +182,6 @@ void Engine::StartPasses() {
   chunks = spreader_.PlanPass(list_sessions(plan.prompts), plan.prompt_row_count);
   integrity_.RecordStart(chunks);
   if (!chunks.empty()) spreader_.StartPass(std::move(chunks));
-}
-
-void Engine::PauseAnswersWithoutPriority() {
-  const auto has_priority = [now = loop_.GetTime()](const AnswerPipeline& answers) {
-    return !answers.pipeline.IsIdle() && now < answers.priority_end_time;
-  };
-  const bool is_pausing = std::ranges::any_of(answers_, has_priority);
-  for (AnswerPipeline& answers : answers_)
-    answers.pipeline.SetPaused(is_pausing && !has_priority(answers));
 }
 
 EngineSnapshot Engine::MakeSnapshot() const {

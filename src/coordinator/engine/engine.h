@@ -82,7 +82,6 @@ class Engine final : public Generator, private DeviceObserver {
 
     PassPipeline pipeline;
     TimePoint start_time;
-    TimePoint priority_end_time;  // Until then, the answer passes without priority pause.
   };
 
   void OnDeviceDisconnected(uint32_t slot) override;
@@ -94,7 +93,6 @@ class Engine final : public Generator, private DeviceObserver {
   // Calls StartPasses in a later task.
   void RequestPass();
   void StartPasses();
-  void PauseAnswersWithoutPriority();
   EngineSnapshot MakeSnapshot() const;
   bool HasRunningPass() const;
   uint32_t GetOfferedRowCount() const;

@@ -40,6 +40,17 @@ TEST_F(EngineCacheTest, RemovesThePaddingOfCodesThatDoNotDivideABlock) {
   ExpectReferenceAnswers();
 }
 
+// A round that started earlier would not ask the devices whose acknowledgements are under way.
+TEST_F(EngineCacheTest, BlockStaysResidentBrieflyForItsLastAcknowledgement) {
+  StartStation();
+  engines_[0]->filter.should_drop = [](uint32_t slot, const Frame&) { return slot == 13; };
+  StartJob(0, "job", MakePrompt(1, model::kBlockPositions), 4);
+  ExpectReferenceAnswers();
+  scheduler_.RunFor(seconds(1));
+  EXPECT_EQ(SumCounter(&GeneratorCounters::cache_rounds), 0);
+  EXPECT_EQ(engines_[0]->status.resident_cache_bytes, 0);
+}
+
 TEST_F(EngineCacheTest, ExcludesLiarsInAttentionRounds) {
   StartStation();
   SetLie(1, testing::LieMode::kOffByOne, testing::LieScope::kAttention);
@@ -272,7 +283,7 @@ TEST_F(EngineCacheTest, TakeoverNeedsNoCacheRoundIfTheRoundTripIsLong) {
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
-TEST_F(EngineCacheTest, AnswersOfAFailedOwnerGoFirstIfTheRoundTripIsLong) {
+TEST_F(EngineCacheTest, AnswersOfAFailedOwnerShareOnePassWithTheOthersIfTheRoundTripIsLong) {
   StartStation();
   scheduler_.RunFor(seconds(6));
   StartJob(1, "own", MakePrompt(1, 1), 40);
@@ -285,13 +296,64 @@ TEST_F(EngineCacheTest, AnswersOfAFailedOwnerGoFirstIfTheRoundTripIsLong) {
   WaitForTokens("own", answers_["own"].size() + 1);
   scheduler_.RunFor(std::chrono::milliseconds(10));  // Its next pass is ahead of theirs.
   const size_t own_count = answers_["own"].size();
+  const size_t second_count = answers_["second"].size();
   ResumeJob(1, "first");
   ResumeJob(1, "second");
   EXPECT_TRUE(engines_[1]->engine.GetSessions().GetLoad().defers_moves());
-  WaitForTokens("second", answers_["second"].size() + 1);
+  WaitForTokens("own", own_count + 1);
+  EXPECT_EQ(answers_["second"].size(), second_count + 1);
   EXPECT_FALSE(engines_[1]->engine.GetSessions().GetLoad().defers_moves());
-  EXPECT_EQ(answers_["own"].size(), own_count);
   ExpectReferenceAnswers();
+}
+
+TEST_F(EngineCacheTest, NewStandbyGetsNothingDuringTheFirstPassAfterAFailover) {
+  StartStation();
+  scheduler_.RunFor(seconds(6));
+  StartJob(1, "own", MakePrompt(1, 1), 60);
+  engines_[1]->engine.SetStandby("own", 2);
+  for (const std::string id : {"first", "second"}) {
+    StartJob(0, id, MakePrompt(id.size(), 1), 60);
+    engines_[0]->engine.SetStandby(id, 1);
+  }
+  WaitForTokens("second", 10);
+  engines_.erase(0);
+  scheduler_.RunFor(std::chrono::milliseconds(5));  // The standby receives the last positions.
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot)
+    network_.PartitionNodes(1, kEngineCount + slot);
+  ResumeJob(1, "first");
+  ResumeJob(1, "second");
+  engines_[1]->engine.SetStandby("first", 2);
+  const StandbyStore& standby = engines_[2]->engine.GetSessions().GetStandbyStore();
+  scheduler_.RunFor(std::chrono::milliseconds(300));
+  EXPECT_FALSE(standby.HasSession("first"));
+  EXPECT_TRUE(engines_[1]->engine.GetSessions().ListStaleStandbyRequests().contains("own"));
+  network_.HealPartitions();
+  WaitUntil([&] { return standby.HasSession("first"); });
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EngineCacheTest, TakeoverDoesNotWaitForTheFormerOwnersNewestBlock) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, model::kBlockPositions - 20), 40);
+  engines_[0]->engine.SetStandby("job", 1);
+  WaitForTokens("job", 21);  // This pass has sealed the first block.
+  network_.PartitionNodes(0, 1);
+  engines_[0]->engine.StopJob("job");
+  ResumeJob(1, "job");
+  scheduler_.RunFor(std::chrono::milliseconds(200));
+  EXPECT_GT(answers_["job"].size(), 21);
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EngineCacheTest, FormerOwnerTakesAnAnswerBackWithoutRecomputation) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 90), 40);
+  WaitForTokens("job", 10);
+  engines_[0]->engine.StopJob("job");
+  scheduler_.RunFor(seconds(1));  // Its next owner fails at once.
+  ResumeJob(0, "job");
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
 TEST_F(EngineCacheTest, StandbyKeepsAFinishedAnswerWhoseLastTokensAreNotCommitted) {

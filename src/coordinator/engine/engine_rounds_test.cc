@@ -13,6 +13,15 @@ using ::testing::IsEmpty;
 
 class EngineRoundsTest : public EngineFixture {};
 
+// Returns a filter that leaves the rounds of one matrix with k shares, but without a quorum.
+auto DropRequestsBeyondNineDevices(uint32_t matrix_index) {
+  return [matrix_index](uint32_t slot, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    return slot > 8 && message.ParseFromString(frame.header) && message.round().has_weights() &&
+           message.round().weights().matrix_index() == matrix_index;
+  };
+}
+
 TEST_F(EngineRoundsTest, ExcludesExactlyTheLiars) {
   StartStation();
   SetLie(2, testing::LieMode::kOffByOne);
@@ -90,11 +99,7 @@ TEST_F(EngineRoundsTest, ReturnsNoTokenWithoutAQuorumOfCorrectReplies) {
 TEST_F(EngineRoundsTest, ReturnsNoTokenWhileAnyOneRoundLacksItsQuorum) {
   StartStation();
   for (uint32_t index = 0; index < model_.GetConfig().GetMatrixCount(); ++index) {
-    engines_[0]->filter.should_drop = [index](uint32_t slot, const Frame& frame) {
-      proto::CoordinatorMessage message;
-      return slot > 8 && message.ParseFromString(frame.header) && message.round().has_weights() &&
-             message.round().weights().matrix_index() == index;
-    };
+    engines_[0]->filter.should_drop = DropRequestsBeyondNineDevices(index);
     const std::string id = std::to_string(index);
     StartJob(0, id, MakePrompt(index, 4), 1);
     scheduler_.RunFor(seconds(2));
@@ -102,6 +107,17 @@ TEST_F(EngineRoundsTest, ReturnsNoTokenWhileAnyOneRoundLacksItsQuorum) {
     engines_[0]->filter.should_drop = nullptr;
     WaitForTokens(id, 1);
   }
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EngineRoundsTest, ReturnsNoTokenOrBlockWhileARoundOfARemoteSliceLacksItsQuorum) {
+  StartStation();
+  engines_[1]->filter.should_drop = DropRequestsBeyondNineDevices(0);
+  StartJob(0, "job", MakePrompt(1, 120), 1);
+  // The pass takes 50 ms, and its owner waits 1 s for a slice.
+  scheduler_.RunFor(milliseconds(800));
+  EXPECT_THAT(answers_["job"], IsEmpty());
+  for (const auto& [id, node] : engines_) EXPECT_EQ(node->status.resident_cache_bytes, 0) << id;
   ExpectReferenceAnswers();
 }
 

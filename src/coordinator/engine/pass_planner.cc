@@ -7,20 +7,20 @@ namespace {
 
 // journal/one-scheduler.md has the measurements behind these values.
 
-// A session that was taken over runs with the answers if it lacks no more rows than this.
-constexpr uint32_t kMaxAnswerRowCount = 16;
 // A longer prompt would not end before the answers stop yielding.
 constexpr uint32_t kMaxBurstPromptRowCount = 2048;
 // An answer yields only for its first tokens, and waits this long after each.
 constexpr uint32_t kMaxYieldingTokenCount = 64;
 constexpr Duration kYieldTime = std::chrono::milliseconds(1000);
-// Prompts pause while an answer's token gap is in this range. A longer gap has another cause.
-constexpr Duration kMinPausingGap = std::chrono::milliseconds(1800);
+// Prompts pause from this long after that wait, and until the token gap reaches the maximum. A
+// longer gap has another cause.
+constexpr Duration kMinPausingPassTime = std::chrono::milliseconds(800);
 constexpr Duration kMaxPausingGap = std::chrono::milliseconds(3500);
-constexpr Duration kMaxTakeoverPause = kMaxPausingGap - kMinPausingGap;
 // On a slow network, prompts would pause in every answer pass. They start to pause this many excess
-// round trips later; see journal/slow-networks.md.
+// round trips later, and resume twice as many later; see journal/slow-networks.md.
 constexpr int kPausingDelayFactor = 500;
+// The min_lane_row_count of the wide models for which those times were measured.
+constexpr uint32_t kWideModelLaneRowCount = 16;
 // With faster passes, a burst ends too soon for the gain to be worth uneven gaps.
 constexpr Duration kMinYieldingPassTime = std::chrono::milliseconds(125);
 // An owner with this many answers has no time for other owners' prompts.
@@ -35,11 +35,18 @@ bool IsTakenOver(const SessionSnapshot& answer) {
   return answer.last_token_time == answer.admission_time;
 }
 
+// An answer's wait gains the prompts what its rows cost, which is less on a narrow model. The
+// passes of such a model can still be slow, because each round takes a round trip.
+Duration ScaleToRowCost(Duration wait, const EngineSnapshot& snapshot) {
+  return wait * kWideModelLaneRowCount /
+         std::max(kWideModelLaneRowCount, snapshot.min_lane_row_count);
+}
+
 bool IsLate(const SessionSnapshot& answer, const EngineSnapshot& snapshot) {
   const Duration gap = snapshot.now - answer.last_token_time;
-  if (IsTakenOver(answer)) return gap < kMaxTakeoverPause;
-  return gap >= kMinPausingGap + kPausingDelayFactor * snapshot.excess_round_trip &&
-         gap < kMaxPausingGap;
+  const Duration delay = kPausingDelayFactor * snapshot.excess_round_trip;
+  const Duration min_gap = ScaleToRowCost(kYieldTime + delay, snapshot) + kMinPausingPassTime;
+  return (IsTakenOver(answer) || gap >= min_gap) && gap < kMaxPausingGap + 2 * delay;
 }
 
 // The last request of a burst needs as many passes for its answer as the first one, so the burst
@@ -92,15 +99,17 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   if (plan.answers.empty()) return plan;
   const bool has_new_answer = !std::ranges::all_of(
       plan.answers, [&](size_t index) { return sessions[index].has_had_answer_pass; });
-  if (!do_answers_yield) plan.network_wait = snapshot.excess_round_trip;
+  if (!do_answers_yield || plan.pauses_prompts) plan.network_wait = snapshot.excess_round_trip;
   // Several answers arrive together when their owner has failed, and their clients have waited
-  // longest. Without multicast, the other passes' inputs would double the time of theirs.
-  const auto is_taken_over = [&](size_t index) { return IsTakenOver(sessions[index]); };
-  if (snapshot.excess_round_trip > Duration::zero() &&
-      std::ranges::count_if(plan.answers, is_taken_over) > 1) {
-    plan.priority_time = kMaxTakeoverPause;
-  }
-  const TimePoint answer_time = sessions[plan.answers.front()].last_token_time + kYieldTime;
+  // longest. On a slow network, one pass for all answers ends sooner than theirs beside another.
+  const auto is_arrival = [&](size_t index) {
+    return IsTakenOver(sessions[index]) && !sessions[index].has_had_answer_pass;
+  };
+  plan.restarts_answer_passes = snapshot.excess_round_trip > Duration::zero() &&
+                                !snapshot.answer_pass_progress.empty() &&
+                                std::ranges::count_if(plan.answers, is_arrival) > 1;
+  const TimePoint answer_time =
+      sessions[plan.answers.front()].last_token_time + ScaleToRowCost(kYieldTime, snapshot);
   if (do_answers_yield && snapshot.answer_pass_time >= kMinYieldingPassTime &&
       !plan.pauses_prompts && snapshot.now < answer_time) {
     plan.answer_time = answer_time;

@@ -9,6 +9,9 @@
 // The one decision between an owner's prompts and answers. docs/design/rounds.md explains it.
 namespace codedlm::coordinator {
 
+// A session that was taken over runs with the answers if it lacks no more rows than this.
+inline constexpr uint32_t kMaxAnswerRowCount = 16;
+
 struct SessionSnapshot {
   bool is_runnable = false;  // Now, which also means that it is in no pass.
   uint32_t pending_row_count = 0;
@@ -41,8 +44,8 @@ struct PassPlan {
   std::vector<size_t> answers;
   // What each of their rounds waits for a slow network, unless prompts fill that time.
   Duration network_wait{};
-  // For how long the other answer passes pause for these.
-  Duration priority_time{};
+  // The running answer passes are abandoned first, so that their sessions join these.
+  bool restarts_answer_passes = false;
   // If there are none although some can run: when they are due, unless a pass ends earlier.
   std::optional<TimePoint> answer_time;
   // In the order in which they fill `prompt_row_count` rows.

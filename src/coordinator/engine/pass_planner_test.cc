@@ -90,6 +90,23 @@ TEST_F(PassPlannerTest, AnswerThatWasTakenOverRunsAtOnce) {
   EXPECT_TRUE(GetPlan().pauses_prompts);
 }
 
+TEST_F(PassPlannerTest, OnlySeveralTakeoversOnASlowNetworkRestartTheRunningPasses) {
+  AddPrompt(300);
+  AddAnswer().is_runnable = false;
+  snapshot_.answer_pass_progress = {0.9};
+  snapshot_.excess_round_trip = 1ms;
+  for (const bool is_restart_expected : {false, true}) {
+    SessionSnapshot& answer = AddAnswer();
+    answer.admission_time = answer.first_token_time = answer.last_token_time = snapshot_.now - 2s;
+    answer.has_had_answer_pass = false;
+    EXPECT_EQ(GetPlan().restarts_answer_passes, is_restart_expected);
+    EXPECT_TRUE(GetPlan().pauses_prompts);
+    EXPECT_EQ(GetPlan().network_wait, 1ms);
+  }
+  snapshot_.excess_round_trip = {};
+  EXPECT_FALSE(GetPlan().restarts_answer_passes);
+}
+
 TEST_F(PassPlannerTest, PromptsPauseWhileAnAnswerIsLateButNotWhileItIsStuck) {
   AddPrompt(300);
   AddAnswer().is_runnable = false;
@@ -99,15 +116,31 @@ TEST_F(PassPlannerTest, PromptsPauseWhileAnAnswerIsLateButNotWhileItIsStuck) {
   }
 }
 
+TEST_F(PassPlannerTest, AnswerOfANarrowModelWaitsLessAndPausesPromptsSooner) {
+  snapshot_.excess_round_trip = 2ms;
+  AddAnswer();
+  AddPrompt(300);
+  for (const auto& [lane_row_count, yield_time, pausing_gap] :
+       {std::tuple(16U, 1000ms, 2800ms), {64U, 250ms, 1300ms}}) {
+    snapshot_.min_lane_row_count = lane_row_count;
+    snapshot_.now = TimePoint(20s);
+    EXPECT_EQ(GetPlan().answer_time, snapshot_.now + yield_time);
+    snapshot_.now += pausing_gap - 1ms;
+    EXPECT_FALSE(GetPlan().pauses_prompts);
+    snapshot_.now += 1ms;
+    EXPECT_TRUE(GetPlan().pauses_prompts);
+  }
+}
+
 TEST_F(PassPlannerTest, SlowNetworkLeavesItsWaitsToTheBurstsPrompts) {
   snapshot_.excess_round_trip = 1ms;
   AddAnswer();
   EXPECT_EQ(GetPlan().network_wait, 1ms);
   AddPrompt(300);
-  for (const auto& [gap, is_paused] : {std::pair(2s, false), {3s, true}}) {
+  for (const auto& [gap, is_paused] : {std::pair(2s, false), {3s, true}, {4s, true}, {5s, false}}) {
     snapshot_.now = TimePoint(20s + gap);
     EXPECT_EQ(GetPlan().pauses_prompts, is_paused) << gap.count();
-    EXPECT_EQ(GetPlan().network_wait, 0ms);
+    EXPECT_EQ(GetPlan().network_wait, is_paused ? 1ms : 0ms);
   }
 }
 

@@ -49,6 +49,9 @@ void SessionTable::AddJob(InferenceJob job, const model::TextCodec& codec) {
 
 void SessionTable::RemoveJob(const std::string& request_id) {
   standby_sender_.SetStandby(request_id, std::nullopt);
+  const std::shared_ptr<Session> session = FindSession(request_id);
+  if (session != nullptr && session->sequence != nullptr && session->IsDecoding())
+    standby_store_.KeepOpenBlock(request_id, *session->sequence);
   RemoveSession(request_id);
 }
 
@@ -70,7 +73,18 @@ void SessionTable::SetStandby(const std::string& request_id, std::optional<uint3
   if (FindSession(request_id) != nullptr) standby_sender_.SetStandby(request_id, standby);
 }
 
+size_t SessionTable::CountSlowTakeovers() const {
+  if (devices_.GetExcessRoundTrip() == Duration::zero()) return 0;
+  return std::ranges::count_if(admitted_, [](const auto& session) {
+    return session->IsDecoding() && HasStartedAnswer(session->job) &&
+           session->last_token_time == session->admission_time;
+  });
+}
+
 void SessionTable::UpdateStandbys() {
+  // After an owner's failure, most answers get a new standby. Their state would take the link from
+  // the first pass of that owner's answers.
+  if (CountSlowTakeovers() > 1) return;
   for (const auto& session : admitted_) {
     standby_sender_.SendUpdates(session->job.request_id, *session->sequence);
   }
@@ -82,7 +96,8 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
   }));
   standby_store_.HandleTick();
   // Through one switch, a takeover's cache rounds cost less than copying every block.
-  if (devices_.GetExcessRoundTrip() > Duration::zero()) standby_store_.RequestBlockValues();
+  if (devices_.GetExcessRoundTrip() > Duration::zero() && CountSlowTakeovers() == 0)
+    standby_store_.RequestBlockValues();
   tails_.HandleTick();
   for (const auto& session : admitted_) {
     // Peers subtract the job's reserved blocks from their limits, even while it cannot run.
@@ -136,19 +151,15 @@ std::vector<SessionSnapshot> SessionTable::MakeSnapshots() const {
 proto::CoordinatorLoad SessionTable::GetLoad() const {
   uint32_t block_count = 0;
   uint32_t decoding_count = 0;
-  bool is_taking_over = false;
   for (const auto& session : admitted_) {
     block_count += CountReservedBlocks(session->job.GetMaxTotalTokenCount());
     decoding_count += session->IsDecoding() ? 1 : 0;
-    is_taking_over |= session->IsDecoding() && HasStartedAnswer(session->job) &&
-                      session->last_token_time == session->admission_time;
   }
   proto::CoordinatorLoad load;
   load.set_reserved_block_count(block_count);
   load.set_session_count(admitted_.size());
   load.set_decoding_session_count(decoding_count);
-  load.set_defers_moves(devices_.GetExcessRoundTrip() > Duration::zero() &&
-                        (is_taking_over || standby_store_.IsCopyingBlocks()));
+  load.set_defers_moves(CountSlowTakeovers() > 0 || standby_store_.IsCopyingBlocks());
   return load;
 }
 
@@ -170,9 +181,11 @@ std::vector<JobProgress> SessionTable::ListPrefillingJobs() const {
 
 std::set<std::string> SessionTable::ListStaleStandbyRequests() const {
   std::set<std::string> ids;
+  const bool are_updates_deferred = CountSlowTakeovers() > 1;
   for (const auto& session : admitted_) {
     const std::string& id = session->job.request_id;
-    if (!session->IsDecoding() || !standby_sender_.IsCurrent(id, *session->sequence))
+    if (are_updates_deferred || !session->IsDecoding() ||
+        !standby_sender_.IsCurrent(id, *session->sequence))
       ids.insert(id);
   }
   return ids;
@@ -225,6 +238,9 @@ void SessionTable::AdmitSession(std::shared_ptr<Session> session) {
   session->admission_time = session->first_token_time = session->last_token_time = loop_.GetTime();
   if (HasStartedAnswer(job)) session->furthest_position = job.tokens.size() - 1;
   standby_store_.RestoreSession(job.request_id, *session->sequence);
+  // These rows are computed sooner than a slow former owner delivers the block that has them.
+  if (HasStartedAnswer(job) && session->sequence->GetPendingCount() <= kMaxAnswerRowCount)
+    session->lookup = Session::Lookup::kDone;
   admitted_.push_back(std::move(session));
 }
 

@@ -56,6 +56,8 @@ class SessionTable {
   void RecordPrefill(uint32_t token_count) { prefill_count_ += token_count; }
 
  private:
+  // Counts the answers that have moved here and have no new token yet, if the round trip is long.
+  size_t CountSlowTakeovers() const;
   void RemoveSession(const std::string& request_id);
   std::shared_ptr<Session> FindSession(const std::string& request_id) const;
   // Returns this owner's part of a station's `capacity`, of which the peers use `peer_usage`.

@@ -15,8 +15,8 @@ namespace codedlm::coordinator {
 // between two slices but blocks in the cache.
 class SliceServer final : private CoordinatorObserver {
  public:
-  // `get_offered_row_count` returns the rows
-  // that this coordinator's own work leaves to a slice. The references outlive this object.
+  // `get_offered_row_count` returns the rows that this coordinator's own work leaves to a slice.
+  // The references outlive this object.
   SliceServer(const EventLoop& loop, const LaneServices& services, LaneTuning tuning,
               CoordinatorLinks& peers, IntegrityMonitor& integrity, model::TextCodec codec,
               std::function<uint32_t()> get_offered_row_count);

@@ -13,7 +13,7 @@ namespace codedlm::coordinator {
 namespace {
 
 constexpr uint64_t kPingTimeoutTicks = ConvertToTicks(std::chrono::seconds(3));
-constexpr uint64_t kMaxSuspensionTicks = 32 * kPingTimeoutTicks;
+constexpr uint64_t kMaxSuspensionTicks = 16 * kPingTimeoutTicks;
 constexpr uint64_t kSettleTicks = ConvertToTicks(std::chrono::seconds(2));
 constexpr int kMaxWitnessRecordCount = 32;
 constexpr size_t kCongestedQueueBytes = 16 << 20;

@@ -66,6 +66,8 @@ class DevicePool final : private TransportHandler {
   coding::SlotMask GetExcludedSlots() const { return excluded_slots_; }
   coding::SlotMask FindSuspendedSlots() const;
   uint32_t GetQuorumSize() const { return code_.GetQuorumSize(excluded_slots_); }
+  // Returns f minus the excluded devices, or 0.
+  uint32_t GetLiarLimit() const { return GetQuorumSize() - code_.GetDataShardCount(); }
   bool HasQuorum(coding::SlotMask slots) const {
     return coding::CountSlots(slots & usable_slots_) >= GetQuorumSize();
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -56,7 +58,7 @@ struct RoundAttempt {
   // When most of the devices were last seen to be silent, which is no single device's fault.
   TimePoint silence_time;
   // The slots that were asked for shares at first and once only, and how long those took that have
-  // sent them all. The median is known when half of them have.
+  // sent them all. The median is known when half of them have, or all but those that may lie.
   coding::SlotMask timed_slots = 0;
   BySlot<Duration> latencies{};
   std::optional<Duration> median_latency;
@@ -67,6 +69,13 @@ struct Round {
     const size_t row_bytes = input.size() / row_count;
     return ByteView(input).subspan(group.rows.first_row * row_bytes,
                                    group.rows.row_count * row_bytes);
+  }
+  // Returns whether the devices are sent the input that the checks and the evidence use. A bit flip
+  // in either copy makes them differ.
+  bool IsInputIntact() const {
+    if (spec.request.has_cache()) return encoded_input == input;
+    return encoded_input ==
+           coding::EncodeInputRows(ViewElements<int8_t>(ByteView(input)), input.size() / row_count);
   }
   bool IsVerifying() const { return std::ranges::any_of(groups, &RoundGroup::is_verifying); }
   // Returns whether it waits for the particular devices that it has asked.
@@ -84,9 +93,10 @@ struct Round {
   uint32_t input_row_count = 0;
   Bytes input;
   Bytes encoded_input;
-  uint64_t input_checksum = 0;  // Of the whole encoded input, when it was first sent.
   uint32_t sent_row_count = 0;
   size_t sent_input_bytes = 0;
 };
+
+using RoundsById = std::map<uint64_t, std::shared_ptr<Round>>;
 
 }  // namespace codedlm::coordinator

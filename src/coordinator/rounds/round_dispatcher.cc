@@ -16,6 +16,9 @@ constexpr double kReplyOverheadFactor = 1.1;
 // the round ends with its slowest device.
 constexpr Seconds kDeviceCostPerRow{15e-6};
 constexpr double kDeviceCostPerRoundTrip = 0.125;
+// A device that is behind with one owner's rounds is also behind with the others'. See
+// journal/device-backlogs.md.
+constexpr int kBacklogWeight = 3;
 
 uint32_t CountMicroseconds(Duration duration) { return duration / std::chrono::microseconds(1); }
 
@@ -89,13 +92,17 @@ TilePlan RoundDispatcher::PlanRequests(const Round& round) const {
                                 !spec.request.is_background() &&
                                 devices_.GetExcessRoundTrip() * code.GetDataShardCount() >
                                     spec.share_time + GetReplyTime(round);
-  // A sole device also needs a spare, or it would set the pace by which its lateness is judged.
-  if (auto& [share_count, reply_count] = demand.required;
-      (is_latency_bound || share_count == 1) &&
-      coding::CountSlots(demand.candidate_slots) > share_count) {
-    reply_count = std::max(reply_count, ++share_count);
-  }
+  // The shares' latency decides who is late, so one device, or f liars, must not send all of them.
+  auto& [share_count, reply_count] = demand.required;
+  const uint32_t preferred_count =
+      std::max({share_count + (is_latency_bound ? 1 : 0), devices_.GetLiarLimit() + 1, 2U});
+  share_count =
+      std::clamp(coding::CountSlots(demand.candidate_slots), share_count, preferred_count);
+  reply_count = std::max(reply_count, share_count);
+  const Seconds tile_time = Seconds(std::max(spec.share_time, Duration(1))) / demand.tile_count;
   coding::ForEachSlot(demand.candidate_slots, [&](uint32_t slot) {
+    if (is_first_request && spec.request.is_bulk())
+      demand.backlogs[slot] = kBacklogWeight * EstimateDeviceBacklog(slot) / tile_time;
     const bool is_parity = code.IsParityRole(code.GetRole(slot, spec.layout.shape.rotation));
     demand.tile_costs[slot] =
         timings_.GetRelativeCost(slot) * (is_parity && !is_latency_bound ? spec.parity_cost : 1);
@@ -103,7 +110,6 @@ TilePlan RoundDispatcher::PlanRequests(const Round& round) const {
   if (is_latency_bound) {
     demand.device_cost = std::numeric_limits<double>::infinity();
   } else if (is_first_request) {
-    const Seconds tile_time = Seconds(std::max(spec.share_time, Duration(1))) / demand.tile_count;
     demand.device_cost =
         (kDeviceCostPerRow * round.row_count + kDeviceCostPerRoundTrip * devices_.GetRoundTrip()) /
         tile_time;
@@ -124,6 +130,16 @@ TilePlan RoundDispatcher::PlanRequests(const Round& round) const {
         spec.layout.GetAllTiles() & ~demand.requested[slot].GetTiles() & ~plan.tiles[slot].shares;
   });
   return plan;
+}
+
+Duration RoundDispatcher::EstimateDeviceBacklog(uint32_t slot) const {
+  Duration backlog{};
+  for (const auto& [id, round] : active_rounds_) {
+    if (round->spec.request.is_background()) continue;
+    backlog += round->spec.share_time * round->attempt.replies.CountUnstartedTiles(slot) /
+               round->spec.layout.GetTileCount();
+  }
+  return backlog;
 }
 
 coding::SlotMask RoundDispatcher::RecordRequests(Round& round, const TileAssignment& tiles) {

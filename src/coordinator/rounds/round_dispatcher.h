@@ -26,8 +26,12 @@ struct RoundTuning {
 class RoundDispatcher {
  public:
   RoundDispatcher(EventLoop& loop, DevicePool& devices, const DeviceTimings& timings,
-                  RoundTuning tuning)
-      : loop_(loop), devices_(devices), timings_(timings), tuning_(tuning) {}
+                  const RoundsById& active_rounds, RoundTuning tuning)
+      : loop_(loop),
+        devices_(devices),
+        timings_(timings),
+        active_rounds_(active_rounds),
+        tuning_(tuning) {}
 
   coding::SlotMask GetEligibleSlots(const Round& round) const;
   // Returns the time that k plain shares need on the link.
@@ -52,6 +56,8 @@ class RoundDispatcher {
 
  private:
   TilePlan PlanRequests(const Round& round) const;
+  // Returns how long the slot needs for the tiles that it owes to foreground rounds.
+  Duration EstimateDeviceBacklog(uint32_t slot) const;
   Duration GetTimeout(const Round& round) const;
   coding::SlotMask RecordRequests(Round& round, const TileAssignment& tiles);
   // Sends the input from `first_row` and `first_byte` on.
@@ -61,6 +67,7 @@ class RoundDispatcher {
   EventLoop& loop_;
   DevicePool& devices_;
   const DeviceTimings& timings_;
+  const RoundsById& active_rounds_;
   RoundTuning tuning_;
 };
 

@@ -29,21 +29,25 @@ coding::TileSelection RoundReplies::FindCompleteTiles(uint32_t slot) const {
 bool RoundReplies::AddReply(uint32_t slot, const SharedBytes& payload) {
   std::optional<std::vector<coding::SharePiece>> pieces = coding::ParsePieces(slot, payload);
   const coding::TileSelection requested = requested_tiles_[slot];
-  // Each piece keeps the whole payload in memory, so all sizes are checked first.
-  if (!pieces || !std::ranges::all_of(*pieces, [&](const coding::SharePiece& piece) {
-        const auto [shares, digests] = piece.tiles;
-        return piece.group < groups_.size() && (shares | digests) != 0 &&
-               (shares & ~requested.shares) == 0 && (digests & ~requested.digests) == 0 &&
-               piece.values.size() <=
-                   coding::ComputePieceSizeBound(groups_[piece.group].layout, shares);
-      })) {
-    return false;
+  if (!pieces) return false;
+  // Each piece keeps the whole payload in memory, so all are checked first.
+  uint32_t min_group_index = 0;
+  for (const coding::SharePiece& piece : *pieces) {
+    if (piece.group < min_group_index || piece.group >= groups_.size()) return false;
+    min_group_index = piece.group + 1;
+    const Group& group = groups_[piece.group];
+    const auto [shares, digests] = piece.tiles;
+    const coding::TileSelection received = group.received_tiles[slot];
+    if ((shares | digests) == 0 || (shares & (received.shares | ~requested.shares)) != 0 ||
+        (digests & (received.digests | ~requested.digests)) != 0 ||
+        piece.values.size() > coding::ComputePieceSizeBound(group.layout, shares)) {
+      return false;
+    }
   }
   byte_count_ += payload->size();
   for (coding::SharePiece& piece : *pieces) {
     Group& group = groups_[piece.group];
     auto& [shares, digests] = group.received_tiles[slot];
-    if ((shares & piece.tiles.shares) != 0 || (digests & piece.tiles.digests) != 0) return false;
     shares |= piece.tiles.shares;
     digests |= piece.tiles.digests;
     ++group.arrival_count;

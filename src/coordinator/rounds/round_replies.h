@@ -23,9 +23,14 @@ class RoundReplies {
   coding::SlotMask GetPendingShareSlots() const { return pending_share_slots_; }
   // Returns the tiles that the slot has sent for every group.
   coding::TileSelection FindCompleteTiles(uint32_t slot) const;
+  // Returns the requested tiles that the slot has not sent for the first group, which it sends
+  // first. It has probably not computed them.
+  int CountUnstartedTiles(uint32_t slot) const {
+    return requested_tiles_[slot].CountTiles() - groups_[0].received_tiles[slot].CountTiles();
+  }
 
-  // Stores the pieces of an untrusted reply. Returns false, and may keep some of them, if one was
-  // not requested, repeats a tile or has an impossible size.
+  // Stores the pieces of an untrusted reply. Returns false, and stores none, if their groups do not
+  // ascend, or if one was not requested, repeats a tile or has an impossible size.
   bool AddReply(uint32_t slot, const SharedBytes& payload);
   // Forgets the slot's requests and pieces.
   void RemoveSlot(uint32_t slot);

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "coordinator/rounds/tick.h"
-#include "kernels/checksum.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -19,13 +18,14 @@ constexpr Duration kSwitchQueueTime = std::chrono::milliseconds(2);
 constexpr size_t kMaxAcceptedRoundCount = 32;
 constexpr size_t kMaxAcceptedBytes = 24 << 20;
 
-void RecordLatency(RoundAttempt& attempt, uint32_t slot, TimePoint now) {
+void RecordLatency(RoundAttempt& attempt, uint32_t slot, TimePoint now, uint32_t liar_limit) {
   const coding::SlotMask finished_slots =
       attempt.timed_slots & ~attempt.replies.GetPendingShareSlots();
   if (!coding::HasSlot(finished_slots, slot) || attempt.latencies[slot] != Duration()) return;
   attempt.latencies[slot] = std::max(now - attempt.input_time, Duration(1));
+  const uint32_t pending_count = coding::CountSlots(attempt.timed_slots & ~finished_slots);
   if (!attempt.median_latency &&
-      2 * coding::CountSlots(finished_slots) >= coding::CountSlots(attempt.timed_slots)) {
+      pending_count <= std::max(coding::CountSlots(finished_slots), liar_limit)) {
     attempt.median_latency = attempt.latencies[slot];
   }
 }
@@ -39,7 +39,7 @@ RoundRunner::RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices
       devices_(devices),
       tuning_(tuning),
       timings_(devices.GetCode().GetDeviceCount()),
-      dispatcher_(loop, devices, timings_, tuning),
+      dispatcher_(loop, devices, timings_, active_rounds_, tuning),
       verifier_(tasks, devices, accuser, model_digest,
                 std::bind_front(&RoundRunner::HandleVerdict, this)) {
   devices_.AddObserver(*this);
@@ -82,7 +82,6 @@ void RoundRunner::AddInput(uint64_t round_id, uint32_t row_count, ByteView encod
   if (round.input_row_count == round.row_count) {
     round.start_tick = devices_.GetTick();
     StartCollecting(round);
-    round.input_checksum = kernels::ComputeChecksum(round.encoded_input);
     if (on_idle_link_) on_idle_link_(round.spec.reply_bytes / 4);
   } else if (round.encoded_input.size() - round.sent_input_bytes >= tuning_.min_input_frame_bytes) {
     SendInput(round);
@@ -135,7 +134,7 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
   if (const auto active = active_rounds_.find(round_id); active != active_rounds_.end()) {
     Round& round = *active->second;
     if (!AddReply(round, slot, payload)) return;
-    RecordLatency(round.attempt, slot, now);
+    RecordLatency(round.attempt, slot, now, devices_.GetLiarLimit());
     verifier_.StartVerifications(active->second);
     if (round.state == RoundState::kAskingAll) ScheduleReview();
     return;
@@ -292,6 +291,7 @@ void RoundRunner::EndExhaustedAttempt(const RoundPointer& round) {
                           !devices_.HasQuorum(devices_.GetReadySlots()))) {
       return;
     }
+    if (!round->IsInputIntact()) return FailRound(round, 0);
     verifier_.RenewDecoders();
     active_rounds_.erase(attempt.id);
     attempt = MakeAttempt(round->groups);

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -86,10 +85,10 @@ class RoundRunner final : private DeviceObserver {
   DevicePool& devices_;
   RoundTuning tuning_;
   DeviceTimings timings_;
+  RoundsById active_rounds_;
   RoundDispatcher dispatcher_;
   RoundVerifier verifier_;
   std::function<void(size_t)> on_idle_link_;
-  std::map<uint64_t, RoundPointer> active_rounds_;
   std::deque<RoundPointer> accepted_rounds_;  // Those that still expect replies, oldest first.
   uint32_t last_lane_ = RoundVerifier::kLateCheckLane;
   uint64_t last_round_id_ = 0;

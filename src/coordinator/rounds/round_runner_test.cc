@@ -5,6 +5,7 @@
 
 #include "coding/test_support.h"
 #include "coding/weight_shard.h"
+#include "coordinator/rounds/tick.h"
 #include "coordinator/rounds/weight_round.h"
 #include "model/presets.h"
 #include "protocol/frames.h"
@@ -43,6 +44,29 @@ class ScriptedDevices final : public Transport {
   std::map<uint32_t, std::vector<proto::RoundRequest>> requests;  // By slot.
 };
 
+// While `is_enabled`, flips a bit of each result right after it has been checked.
+class DamagingCheck final : public coding::ResultCheck {
+ public:
+  DamagingCheck(std::unique_ptr<ResultCheck> check, const bool& is_enabled)
+      : check_(std::move(check)), is_enabled_(is_enabled) {}
+
+  bool IsResultCorrect(std::span<const int32_t> result) const override {
+    const bool is_correct = check_->IsResultCorrect(result);
+    if (is_enabled_) const_cast<int32_t&>(result[0]) ^= 1;
+    return is_correct;
+  }
+  coding::FieldElement ComputeFingerprint(std::span<const int64_t> share) const override {
+    return check_->ComputeFingerprint(share);
+  }
+  std::vector<coding::FingerprintEquation> ComputeEquations() const override {
+    return check_->ComputeEquations();
+  }
+
+ private:
+  std::unique_ptr<ResultCheck> check_;
+  const bool& is_enabled_;
+};
+
 // A round of the gate and up matrix of `tiny`, with six tiles and groups of one row.
 class RoundRunnerTest : public ::testing::Test {
  protected:
@@ -53,7 +77,8 @@ class RoundRunnerTest : public ::testing::Test {
   static constexpr RoundTuning kTuning = {
       .min_tile_weight_count = 0, .min_group_value_count = 1, .min_input_frame_bytes = 0};
 
-  RoundRunnerTest() {
+  explicit RoundRunnerTest(uint32_t data_shard_count = 8)
+      : code_(*coding::Code::Create(14, data_shard_count, 2)) {
     spdlog::set_level(spdlog::level::off);
     kernels::MultiplyMatrix(model_.ReadMatrix(kMatrixIndex)->view, input_, product_,
                             product_.size() / kRowCount);
@@ -70,6 +95,9 @@ class RoundRunnerTest : public ::testing::Test {
     spec.consume = [this](size_t row, RoundResult result) {
       EXPECT_TRUE(std::ranges::equal(result.values, GetProduct(row)));
       last_result_ = result.values;
+    };
+    spec.make_check = [this, make_check = spec.make_check](ByteView input) {
+      return std::make_unique<DamagingCheck>(make_check(input), damages_checked_results_);
     };
     spec.on_consumed = [this](size_t row) { consumed_groups_.push_back(row); };
     spec.on_accepted = [this] { is_accepted_ = true; };
@@ -161,14 +189,15 @@ class RoundRunnerTest : public ::testing::Test {
   }
 
   SplitMix64 random_{1};
-  const coding::Code code_ = *coding::Code::Create(14, 8, 2);
+  const coding::Code code_;
   const model::GeneratedModel generated_model_{*model::GetPresetConfig("tiny")};
   const model::Model& model_ = generated_model_.GetModel();
   const coding::RoundShape shape_ =
       coding::GetWeightRoundShape(code_, model_.GetConfig(), kMatrixIndex, 1);
   const std::vector<int8_t> input_ =
       coding::DrawIntegers<int8_t>(random_, kRowCount* kColumnCount, 8);
-  std::vector<int32_t> product_ = std::vector<int32_t>(kRowCount * 8 * shape_.segment_length);
+  std::vector<int32_t> product_ =
+      std::vector<int32_t>(kRowCount * code_.GetDataShardCount() * shape_.segment_length);
   const WeightRoundFactory factory_{
       model_, code_, *coding::WeightKeys::Derive(code_, model_, coding::kTestSecret), kTuning};
 
@@ -193,6 +222,7 @@ class RoundRunnerTest : public ::testing::Test {
   uint64_t round_id_ = 0;
   std::map<std::pair<uint32_t, size_t>, uint32_t> answered_counts_;  // By slot and request.
   bool sends_digests_ = true;
+  bool damages_checked_results_ = false;
   std::vector<size_t> consumed_groups_;
   std::span<const int32_t> last_result_;
   bool is_accepted_ = false;
@@ -226,6 +256,16 @@ TEST_F(RoundRunnerTest, AsksForAQuorumOfEachTileAndNoSpare) {
   scheduler_.RunFor(1s);
   EXPECT_THAT(consumed_groups_, ElementsAre(0, 1, 2, 3));
   EXPECT_EQ(CountRequestedTiles(), 6 * 10);
+}
+
+TEST_F(RoundRunnerTest, PromptRoundAvoidsADeviceThatOwesTilesToAnother) {
+  request_.set_is_bulk(true);
+  StartRound();
+  const uint32_t busy_slot = GetFirstSlot();
+  AnswerRequests(kAllSlots & ~coding::MakeSlotMask(busy_slot));
+  StartRound();
+  EXPECT_FALSE(transport_.requests.contains(busy_slot));
+  EXPECT_EQ(runner_.GetCounters().hedged_rounds, 0);
 }
 
 TEST_F(RoundRunnerTest, SendsInputRowsAsTheyComeAndHasNoDeadlineMeanwhile) {
@@ -332,6 +372,24 @@ TEST_F(RoundRunnerTest, DeviceThatSendsOnlyKeepAlivesIsReplaced) {
   EXPECT_EQ(runner_.GetCounters().hedged_rounds, 1);
 }
 
+TEST_F(RoundRunnerTest, DevicesThatWithholdTheirDigestsAndSendKeepAlivesAreReplaced) {
+  StartRound();
+  coding::SlotMask withholding_slots = 0;
+  for (const auto& [slot, requests] : transport_.requests) {
+    if (requests[0].digest_tiles(slot) != 0 && coding::CountSlots(withholding_slots) < 2)
+      withholding_slots |= coding::MakeSlotMask(slot);
+  }
+  AnswerRequests(~withholding_slots);
+  sends_digests_ = false;
+  AnswerRequests(withholding_slots);
+  sends_digests_ = true;
+  EXPECT_THAT(consumed_groups_, ::testing::SizeIs(kRowCount));
+  ASSERT_FALSE(is_accepted_);
+  KeepAlive(withholding_slots, 10ms);
+  AnswerRequests(~withholding_slots);
+  EXPECT_TRUE(is_accepted_);
+}
+
 TEST_F(RoundRunnerTest, DeviceThatAnswersJustAfterItsDeadlinesCannotKeepExtendingThem) {
   const coding::SlotMask slow = coding::MakeSlotMask(0);
   for (int cycle = 0; cycle < 40; ++cycle) {
@@ -373,6 +431,18 @@ TEST_F(RoundRunnerTest, ReplacesAtOnceADeviceThatIsNotReadyRepeatsAPieceOrDiscon
   }
   scheduler_.RunFor(1s);
   EXPECT_THAT(accused_slots_, IsEmpty());
+}
+
+TEST_F(RoundRunnerTest, SuspensionEndsWithinAMinuteOfTheLastFault) {
+  for (uint64_t tick = 0; tick < ConvertToTicks(10min); ++tick) {
+    devices_.SuspendDevice(0);
+    devices_.HandleTick();
+  }
+  while (devices_.FindSuspendedSlots() != 0) devices_.HandleTick();
+  devices_.SuspendDevice(0);
+  ASSERT_EQ(devices_.FindSuspendedSlots(), 1);
+  for (uint64_t tick = 0; tick < ConvertToTicks(1min); ++tick) devices_.HandleTick();
+  EXPECT_EQ(devices_.FindSuspendedSlots(), 0);
 }
 
 TEST_F(RoundRunnerTest, LiarThatWithholdsItsOtherTilesIsAccused) {
@@ -425,6 +495,45 @@ TEST_F(RoundRunnerTest, NobodyIsAccusedIfTheInputChangedDuringTheRound) {
   scheduler_.RunFor(1s);
   EXPECT_THAT(consumed_groups_, ElementsAre(0, 1, 2));
   EXPECT_THAT(accused_slots_, IsEmpty());
+
+  // Another attempt with the same input would fail again.
+  AnswerPings(250us);
+  runner_.HandleTick();
+  EXPECT_TRUE(has_failed_);
+}
+
+// The bit flips after the first devices have received the row, and before the input is complete.
+TEST_F(RoundRunnerTest, DeviceThatWasSentADamagedInputIsNotAccused) {
+  StartRound(0);
+  const std::span values = std::span(input_).first(kColumnCount);
+  Bytes encoded_input = coding::EncodeInputRows(values, kColumnCount);
+  encoded_input[1] ^= 1;
+  runner_.AddInput(round_id_, 1, encoded_input, ViewBytes(values));
+  for (uint32_t row = 1; row < kRowCount; ++row) AddInput(row);
+  scheduler_.RunFor(10ms);
+  AnswerRequests(0x1fff);
+  AnswerRequests(0x2000, kRowCount, 1);
+  scheduler_.RunFor(1s);
+  EXPECT_TRUE(is_accepted_);
+  EXPECT_EQ(runner_.GetWrongShareCount(), 1);
+  EXPECT_THAT(accused_slots_, IsEmpty());
+}
+
+TEST_F(RoundRunnerTest, AcceptedRoundDoesNotFailAfterDamageInALateCheck) {
+  StartRound();
+  scheduler_.RunFor(10ms);
+  AnswerRequests(0x03ff);
+  ASSERT_TRUE(is_accepted_);
+  // The first late check finds no quorum, because two slots are gone and one share is wrong.
+  for (const uint32_t slot : {8, 9}) transport_.handler->OnDisconnected(slot);
+  damages_checked_results_ = true;
+  AnswerRequests(0x0400, kRowCount, 1);
+  AnswerRequests(0x0800);
+  damages_checked_results_ = false;
+  AnswerRequests(0x1000);
+  scheduler_.RunFor(1s);
+  EXPECT_FALSE(has_failed_);
+  EXPECT_THAT(accused_slots_, ElementsAre(10));
 }
 
 TEST_F(RoundRunnerTest, CancelledRoundRunsNoCallback) {
@@ -434,6 +543,51 @@ TEST_F(RoundRunnerTest, CancelledRoundRunsNoCallback) {
   AnswerRequests(kAllSlots);
   scheduler_.RunFor(1s);
   EXPECT_THAT(consumed_groups_, IsEmpty());
+}
+
+// The parameter is k, with f = 2.
+class SmallCodeRoundRunnerTest : public RoundRunnerTest,
+                                 public ::testing::WithParamInterface<uint32_t> {
+ protected:
+  SmallCodeRoundRunnerTest() : RoundRunnerTest(GetParam()) {}
+};
+
+TEST_P(SmallCodeRoundRunnerTest, TwoDevicesThatDelayTheirSharesCannotRaiseTheTimeout) {
+  AnswerPings(700us);
+  StartRound();
+  coding::SlotMask slow_slots = 0;
+  for (const auto& [slot, requests] : transport_.requests) {
+    if (requests[0].share_tiles(slot) != 0 && coding::CountSlots(slow_slots) < 2)
+      slow_slots |= coding::MakeSlotMask(slot);
+  }
+  for (Duration delay = 4ms; delay < 100ms; delay *= 2) {
+    for (Duration time{}; time < delay && !is_accepted_; time += 500us) {
+      ASSERT_LT(time, 12ms);
+      AnswerRequests(~slow_slots);
+      KeepAlive(slow_slots, 500us);
+    }
+    AnswerRequests(kAllSlots);
+    ASSERT_TRUE(is_accepted_);
+    StartRound();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, SmallCodeRoundRunnerTest, ::testing::Values(1, 2, 3, 4));
+
+TEST(RoundRepliesTest, KeepsNoPieceOfAReplyThatRepeatsOne) {
+  const coding::TileLayout layout{{.vector_count = 1, .segment_length = 16}, 16};
+  RoundReplies replies({layout, layout});
+  replies.AddRequest(0, {.shares = 1});
+  const auto add_reply = [&](std::initializer_list<uint32_t> groups) {
+    Bytes payload;
+    for (const uint32_t group : groups)
+      coding::AppendPiece(layout, group, std::vector<int32_t>(16), {.shares = 1}, payload);
+    return replies.AddReply(0, MakeSharedBytes(std::move(payload)));
+  };
+  EXPECT_FALSE(add_reply({0, 0}));
+  EXPECT_TRUE(add_reply({1}));
+  EXPECT_FALSE(add_reply({0, 1}));
+  EXPECT_THAT(replies.GetPieces(0), IsEmpty());
 }
 
 }  // namespace

@@ -21,8 +21,8 @@ struct RoundResult {
 // What to compute in one round. Its input rows form *groups*, each of which is decoded by itself.
 //
 // A group is *consumed* as soon as its result passes the secret check. The round is *accepted* when
-// all its groups also have a quorum. Until then, nothing that depends on a result may leave the
-// coordinator, except as the input of another round.
+// all its groups also have a quorum. Until then, a result may serve only as the input of further
+// computation: no token and no block that depends on it may be committed.
 struct RoundSpec {
   // The lane, the flags and the work. The runner sets the rest.
   proto::RoundRequest request;

@@ -1,7 +1,5 @@
 #include "coordinator/rounds/round_verifier.h"
 
-#include "kernels/checksum.h"
-
 namespace codedlm::coordinator {
 namespace {
 
@@ -58,7 +56,7 @@ void RoundVerifier::StartVerification(const std::shared_ptr<Round>& round, size_
     if (verdict.is_checked && !own_group.is_consumed) {
       own_round->spec.consume(index, {values, values.size() / own_group.layout.shape.vector_count});
     }
-    if (verdict.is_accepted) values = Buffer<int32_t>();
+    if (verdict.is_accepted || own_group.is_accepted) values = Buffer<int32_t>();
   };
   const auto end_verification = [this, verification] {
     auto& [own_round, index, epoch, pieces, generations, verdict] = *verification;
@@ -96,10 +94,7 @@ void RoundVerifier::AccuseDevice(Round& round, const RoundGroup& group,
   const RoundSpec& spec = round.spec;
   if (!accuser_.NeedsEvidence({tile.slot, generation})) return;
   // After a bit flip in the input, a device that was asked later has multiplied other values.
-  if (kernels::ComputeChecksum(round.encoded_input) != round.input_checksum ||
-      !spec.verify_sources()) {
-    return devices_.EndSuspension(tile.slot);
-  }
+  if (!round.IsInputIntact() || !spec.verify_sources()) return devices_.EndSuspension(tile.slot);
   RenewDecoders();
   const uint32_t row_count =
       spec.request.has_cache() ? spec.request.cache().row_count() : group.rows.row_count;

@@ -6,7 +6,7 @@
 namespace codedlm::coordinator {
 namespace {
 
-// Returns how many of `slots`, which are in the order of their costs, repay their device_cost.
+// Returns how many of `slots`, of which the best come first, repay their device_cost.
 size_t ChooseSlotCount(const TileDemand& demand, std::span<const uint32_t> slots) {
   const uint32_t share_count = demand.required.share_count;
   // The largest load of the first `count` slots, if tiles could be split.
@@ -47,10 +47,12 @@ TilePlan PlanTiles(const TileDemand& demand) {
   std::array<double, coding::kMaxDeviceCount> next_loads{};  // With one more tile.
   coding::ForEachSlot(demand.candidate_slots, [&, next = slots.begin()](uint32_t slot) mutable {
     *next++ = slot;
-    next_loads[slot] = (demand.requested[slot].CountTiles() + 1) * demand.tile_costs[slot];
+    next_loads[slot] =
+        (demand.backlogs[slot] + demand.requested[slot].CountTiles() + 1) * demand.tile_costs[slot];
   });
-  std::ranges::sort(slots, {},
-                    [&](uint32_t slot) { return std::pair(demand.tile_costs[slot], slot); });
+  std::ranges::sort(slots, {}, [&](uint32_t slot) {
+    return std::pair((demand.backlogs[slot] + demand.tile_count) * demand.tile_costs[slot], slot);
+  });
 
   TilePlan plan;
   TileAssignment reliable = demand.reliable;

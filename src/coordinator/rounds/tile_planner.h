@@ -26,6 +26,8 @@ struct TileDemand {
   // The slots that can be asked, and the relative time that each needs for one tile.
   coding::SlotMask candidate_slots = 0;
   std::array<double, coding::kMaxDeviceCount> tile_costs{};
+  // The work that each slot has queued for other rounds, in tiles.
+  std::array<double, coding::kMaxDeviceCount> backlogs{};
   // By how much one more device must lower the largest load, in the unit of `tile_costs`. It costs
   // the coordinator its replies, and can stall.
   double device_cost = 0;
@@ -39,7 +41,8 @@ struct TilePlan {
 };
 
 // Returns the further requests that give every tile its replies. The shares are divided in
-// proportion to the devices' speeds, and the digests then fill the least loaded devices.
+// proportion to the devices' speeds, after their backlogs, and the digests then fill the least
+// loaded devices.
 TilePlan PlanTiles(const TileDemand& demand);
 
 }  // namespace codedlm::coordinator

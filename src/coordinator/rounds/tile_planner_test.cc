@@ -50,6 +50,15 @@ TEST(TilePlannerTest, DividesTilesInProportionToSpeed) {
   EXPECT_LE(assignment[3].CountTiles(), 7);
 }
 
+TEST(TilePlannerTest, PrefersASlowDeviceToOneWithABacklog) {
+  TileDemand demand = MakeDemand();
+  demand.backlogs[3] = 16;
+  for (const double device_cost : {0, 100}) {
+    demand.device_cost = device_cost;
+    EXPECT_EQ(PlanExactCoverage(demand)[3].CountTiles(), 0) << "device cost " << device_cost;
+  }
+}
+
 TEST(TilePlannerTest, DigestsDoNotDelayTheShares) {
   TileDemand demand = MakeDemand();
   const TileAssignment shares = PlanExactCoverage(demand);

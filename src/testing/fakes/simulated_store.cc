@@ -65,6 +65,14 @@ class SimulatedStore::Client final : public store::KeyValueStore {
 
   void ReportDivergence() override { ++store_.divergence_count_; }
   bool IsLeader() const override { return store_.leader_ == loop_.GetNode(); }
+  void TransferLeadership(uint32_t successor_id) override {
+    if (!IsLeader() || successor_id >= store::GetVoterCount(store_.options_.coordinator_count) ||
+        !store_.HasMajority(successor_id)) {
+      return;
+    }
+    store_.leader_ = successor_id;
+    ++store_.term_;
+  }
   Status CheckFreeSpace() const override {
     return store_.is_full_ ? Status(StatusCode::kResourceExhausted, "the disk is full") : Status();
   }

@@ -178,6 +178,11 @@ void CoordinatorMonitor::SendHeartbeats() {
   const std::string header = self.heartbeat.SerializeAsString();
   for (uint32_t id = 0; id < peers_.size(); ++id) SendFrame(id, header);
   UpdateViews();
+  // Every commit waits for the leader, so an impaired one would delay all owners' tokens.
+  for (uint32_t id = 0; id < views_.size(); ++id) {
+    if (views_[options_.coordinator_id].IsImpaired() && views_[id].IsReady())
+      store_.TransferLeadership(id);
+  }
 }
 
 void CoordinatorMonitor::SendFrame(uint32_t id, const std::string& header) {

@@ -17,6 +17,7 @@ class StallDetector {
   std::string DescribeImpairment();
 
  private:
+  bool IsStalling(Duration window, int min_stall_count) const;
   void CheckWindow();
 
   EventLoop& loop_;

@@ -147,6 +147,9 @@ class InterceptedStore final : public store::KeyValueStore {
   }
   void ReportDivergence() override { ++divergence_count; }
   bool IsLeader() const override { return store_->IsLeader(); }
+  void TransferLeadership(uint32_t successor_id) override {
+    store_->TransferLeadership(successor_id);
+  }
   Status CheckFreeSpace() const override { return store_->CheckFreeSpace(); }
   std::string GetWaitReason() const override { return store_->GetWaitReason(); }
 

@@ -262,7 +262,8 @@ class AssignmentPlanner {
       const int64_t job_count = loads_.GetJobCount(id);
       const bool is_underfilled = job_count > 0 && job_count < input_.options.min_jobs_per_owner;
       const int64_t work = (job_count + 1) * kExpectedAnswerTokenCount + prefill_counts_[id];
-      return std::tuple(id != plan.assignment.standby_id, !is_underfilled,
+      return std::tuple(id != input_.balancer.FindPreviousStandby(plan.GetRequest().id),
+                        id != plan.assignment.standby_id, !is_underfilled,
                         static_cast<double>(work) * input_.balancer.GetPassTimeRatio(id),
                         input_.balancer.GetDeficitLevel(id));
     });

@@ -42,7 +42,7 @@ std::optional<std::string> FindRefusalReason(const PlanningInput& input, const P
   if (are_all_alive) {
     if (std::string error = FindMemoryError(request, input.views); !error.empty()) return error;
   }
-  if (clock.GetStalledTime(request.id) >= options.refusal_timeout) {
+  if (clock.HasTimedOut(request.id)) {
     return fmt::format("paused for {:g} s: {}", ConvertToSeconds(options.refusal_timeout),
                        DescribeStall(request, input.views));
   }

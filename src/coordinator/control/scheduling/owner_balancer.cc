@@ -26,6 +26,8 @@ constexpr Duration kMaxReadyAge = seconds(30);
 constexpr Duration kReadyBackoffResetTime = seconds(120);
 // Until then, the owner's report may be about the former standby.
 constexpr Duration kMinStandbyAge = seconds(1);
+// An owner that fails during a change of standby is detected within this time of the change.
+constexpr Duration kPreviousStandbyTime = milliseconds(1500);
 // A move delays its answer by about two tokens, and the new owner's others while it fetches blocks.
 constexpr size_t kMinRemainingTokenCount = 32;
 constexpr double kTokenDeficitStep = 20;
@@ -85,8 +87,13 @@ void OwnerBalancer::TrackRequests(const StationState& state, Duration elapsed) {
       request.cooldown = ComputeBackoff(request.move_count++, kMoveCooldown, kMaxMoveCooldown);
       last_move_age_ = {};
     }
-    request.assignment_age =
-        request.assignment == entry->assignment ? request.assignment_age + elapsed : Duration();
+    request.assignment_age += elapsed;
+    if (request.assignment != entry->assignment) {
+      request.assignment_age = {};
+      request.previous_standby_id = request.assignment.owner_id == entry->assignment.owner_id
+                                        ? request.assignment.standby_id
+                                        : std::nullopt;
+    }
     request.assignment = entry->assignment;
     requests[record.id] = request;
   }
@@ -116,6 +123,13 @@ void OwnerBalancer::MeasureOwners() {
     owners_[*owner_id].max_token_deficit =
         std::max(owners_[*owner_id].max_token_deficit, request.token_deficit);
   }
+}
+
+std::optional<uint32_t> OwnerBalancer::FindPreviousStandby(const std::string& request_id) const {
+  const auto tracked = requests_.find(request_id);
+  if (tracked == requests_.end() || tracked->second.assignment_age >= kPreviousStandbyTime)
+    return std::nullopt;
+  return tracked->second.previous_standby_id;
 }
 
 int OwnerBalancer::GetDeficitLevel(uint32_t id) const {
@@ -220,7 +234,13 @@ std::optional<PlannedAssignment> OwnerBalancer::PlanPairMove(
           imbalance.is_rotation ? "its owner's answers trail" : "its owner is fuller or slower"};
     }
   }
-  if (is_prepared || candidates.empty()) return std::nullopt;
+  // The assigner would undo a change that gives the target more than its share of the standbys, and
+  // each change fails the source's commit of that moment.
+  const int64_t standby_count =
+      std::ranges::count(plans, Assignment{source_id, target_id}, &PlannedAssignment::assignment);
+  if (is_prepared || candidates.empty() ||
+      standby_count * (std::ssize(owners_) - 1) > owners_[source_id].job_count)
+    return std::nullopt;
   return PlannedAssignment{candidates.front().entry, {source_id, target_id}};
 }
 

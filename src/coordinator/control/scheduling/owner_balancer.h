@@ -29,6 +29,8 @@ class OwnerBalancer {
                                             std::span<const CoordinatorView> views) const;
 
   double GetPassTimeRatio(uint32_t id) const { return speeds_.GetPassTimeRatio(id); }
+  // Returns the request's previous standby, while the present one may still lack its cache state.
+  std::optional<uint32_t> FindPreviousStandby(const std::string& request_id) const;
   // The largest token deficit of the owner's answers, in steps that are worth a move.
   int GetDeficitLevel(uint32_t id) const;
 
@@ -36,6 +38,7 @@ class OwnerBalancer {
   struct TrackedRequest {
     Assignment assignment;
     Duration assignment_age{};
+    std::optional<uint32_t> previous_standby_id;  // Under the same owner.
     size_t token_count = 0;
     double token_deficit = 0;
     Duration cooldown{};  // Until it may move again.

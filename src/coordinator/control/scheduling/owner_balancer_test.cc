@@ -72,6 +72,21 @@ TEST_F(OwnerBalancerTest, CoordinatorThatReturnsTakesAnswersOfWhichItIsTheStandb
   EXPECT_EQ(CountStarts(), 24 + 8);
 }
 
+TEST_F(OwnerBalancerTest, AnswerWhoseStandbyHasJustChangedFailsOverToThePreviousOne) {
+  StartStation();
+  KillReplica(0);
+  RunFor(3);
+  StartAnswers(24, 3000);
+  StartReplica(0);
+  const auto is_on_zero = [](const auto& entry) { return entry.second == 0; };
+  for (int step = 0; std::ranges::none_of(GetGenerator(2).standbys, is_on_zero); ++step) {
+    ASSERT_LT(step, 200);
+    RunFor(0.05);
+  }
+  ThrottleReplica(2, milliseconds(100), milliseconds(1400));
+  EXPECT_EQ(GetGenerator(1).started_ids.size(), 24);
+}
+
 TEST_F(OwnerBalancerTest, AnswerStaysWhileItsStandbyIsStale) {
   StartStation();
   KillReplica(0);
@@ -179,6 +194,36 @@ TEST_P(ThrottleTest, CoordinatorThatRarelyRunsLosesItsRequestsUntilItRecovers) {
   EXPECT_EQ(GetLog(1).GetStationStatus().coordinators[0].state, CoordinatorState::kReady);
   EXPECT_THAT(CountJobs(), Each(8));
   ExpectAnswers(seconds(2));
+}
+
+TEST_F(OwnerBalancerTest, LeaderWithRepeatedStallsLosesItsRoleAndRequestsWithin800Milliseconds) {
+  StartStation();
+  StartAnswers(24, 2000);
+  RunFor(1);
+  const uint32_t leader_id = *store_->GetLeader();
+  ThrottleReplica(leader_id, milliseconds(100), milliseconds(800));
+  EXPECT_EQ(CountStarts(), 24 + 8);
+  EXPECT_NE(store_->GetLeader(), leader_id);
+}
+
+TEST_F(OwnerBalancerTest, SinglePausesAndShortStallsMoveNothing) {
+  StartStation();
+  StartAnswers(24, 6000);
+  const uint32_t leader_id = *store_->GetLeader();
+  // The length of each pause and of the run after it, in milliseconds, and their count.
+  for (const auto& [pause_time, run_time, count] :
+       {std::tuple(750, 0, 1), {200, 15, 3}, {60, 40, 30}}) {
+    RunFor(1.5);
+    for (int index = 0; index < count; ++index) {
+      loops_[leader_id].PauseTasks();
+      scheduler_.RunFor(milliseconds(pause_time));
+      loops_[leader_id].ResumeTasks();
+      scheduler_.RunFor(milliseconds(run_time));
+    }
+  }
+  RunFor(1.5);
+  EXPECT_EQ(CountStarts(), 24);
+  EXPECT_EQ(store_->GetLeader(), leader_id);
 }
 
 TEST_F(OwnerBalancerTest, CoordinatorThatStallsWheneverItHasWorkIsTriedLessAndLessOften) {

@@ -1,5 +1,7 @@
 #include "coordinator/control/scheduling/owner_crashes.h"
 
+#include "base/liveness_detector.h"
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -11,6 +13,16 @@ bool HasOtherCoordinatorCrashed(const RequestEntry& entry, std::span<const Coord
     }
   }
   return false;
+}
+
+// Two assigners can briefly disagree on whether a process is alive, and then return a request to it
+// after every commit. A process that really falls silent again is missed much later.
+bool IsCrashAlreadyCounted(const RequestEntry& entry, TimePoint time) {
+  const CrashRecord& record = entry.run_record.crashes;
+  const uint32_t id = *entry.assignment.owner_id;
+  return id < record.crashed_process_ids.size() &&
+         record.crashed_process_ids[id] == record.process_ids[id] &&
+         time - entry.assignment_time < kCoordinatorSilenceTimeout / 2;
 }
 
 }  // namespace
@@ -28,7 +40,7 @@ uint32_t CountOwnerCrashes(const RequestEntry& entry, std::span<const Coordinato
   const bool is_isolated = count >= kIsolationCrashCount;
   const bool has_new_token = entry.last_token_record_revision > entry.assignment_revision;
   if (has_new_token && (has_other_cause || time - entry.assignment_time >= kCrashWindow)) count = 0;
-  if (!HasOwnerCrashed(entry, views)) return count;
+  if (!HasOwnerCrashed(entry, views) || IsCrashAlreadyCounted(entry, time)) return count;
   // Before isolation, a crash counts in any case: several such requests can crash all owners.
   if (!is_isolated) return count + 1;
   if (has_other_cause) return count;
@@ -41,7 +53,12 @@ CrashRecord PlanCrashRecord(const RequestEntry& entry, std::optional<uint32_t> o
   CrashRecord record = entry.run_record.crashes;
   record.count = CountOwnerCrashes(entry, views, time);
   const bool has_crashed = HasOwnerCrashed(entry, views);
-  if (has_crashed) record.last_owner_id = entry.assignment.owner_id;
+  if (has_crashed) {
+    const uint32_t id = *entry.assignment.owner_id;
+    record.last_owner_id = id;
+    record.crashed_process_ids.resize(views.size());
+    record.crashed_process_ids[id] = record.process_ids[id];
+  }
   if (has_crashed || owner_id != entry.assignment.owner_id) record.process_ids.clear();
   if (owner_id && record.process_ids.empty()) {
     for (const CoordinatorView& view : views) record.process_ids.push_back(view.process_id);

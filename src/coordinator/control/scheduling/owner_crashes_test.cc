@@ -1,7 +1,10 @@
 // Requests that crash their owners, through whole request logs in virtual time.
 
+#include "coordinator/control/scheduling/owner_crashes.h"
+
 #include <gmock/gmock.h>
 
+#include "base/liveness_detector.h"
 #include "coordinator/control/log/log_fixture.h"
 
 namespace codedlm::coordinator {
@@ -159,6 +162,31 @@ TEST_F(OwnerCrashTest, PowerCutsRefuseNoRequestEvenBeforeItsFirstToken) {
     RunFor(6);
   }
   ExpectOutcomes({});
+}
+
+// After a connection reset, two assigners can each take the other's choice of owner for lost.
+TEST(CrashRecordTest, OneProcessCountsAgainOnlyAfterAnotherSilenceTimeout) {
+  const auto make_views = [](uint32_t lost_id) {
+    std::vector<CoordinatorView> views = {{.process_id = 1}, {.process_id = 2}, {.process_id = 3}};
+    views[lost_id].process_id = 0;
+    return views;
+  };
+  RequestEntry entry;
+  const auto move_request = [&](uint32_t owner_id, Duration delay) {
+    const TimePoint time = entry.assignment_time + delay;
+    const RunRecord record{.crashes =
+                               PlanCrashRecord(entry, owner_id, make_views(2 - owner_id), time)};
+    const store::Transaction::Put put = EncodeAssignment("id", {.owner_id = owner_id}, record);
+    ASSERT_TRUE(
+        DecodeAssignment({.key = put.key, .value = put.value}, entry.assignment, entry.run_record)
+            .IsOk());
+    entry.assignment_time = time;
+  };
+  for (uint32_t count = 0; count < 20; ++count)
+    move_request(count % 2 * 2, std::chrono::milliseconds(5));
+  EXPECT_EQ(entry.run_record.crashes.count, 2);
+  move_request(0, kCoordinatorSilenceTimeout);
+  EXPECT_EQ(entry.run_record.crashes.count, 3);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "coordinator/control/scheduling/pause_reasons.h"
 
@@ -11,11 +12,18 @@ namespace {
 // How often a request may recompute its lost cache, without a new furthest position, before the
 // time of that work counts as stalled.
 constexpr uint32_t kMaxRecomputationCount = 3;
+// A request may be blocked for this many refusal timeouts. After one, the request ahead of it is
+// refused, which may have been the only cause.
+constexpr int kMaxBlockedTimeoutCount = 2;
+
+bool IsDelegated(const RequestRecord& request, const GeneratorStatus* owner) {
+  return owner != nullptr && owner->delegated_request_ids.contains(request.id);
+}
 
 bool HasTurn(const RequestRecord& request, std::span<const CoordinatorView> views) {
   if (!FindPauseReason(request, views).empty()) return true;
   const GeneratorStatus* owner = FindOwnerStatus(request, views);
-  if (owner == nullptr || owner->delegated_request_ids.contains(request.id)) return false;
+  if (owner == nullptr || IsDelegated(request, owner)) return false;
   const JobProgress* job = owner->FindPrefillingJob(request.id);
   return job == nullptr || job->has_turn || !owner->local_pause_reason.empty();
 }
@@ -34,6 +42,9 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
                                 Duration elapsed) {
   const bool has_other_request_advanced = std::exchange(has_any_request_advanced_, false);
   std::map<std::string, Clock> clocks;
+  std::vector<Clock*> local_clocks;  // Of the requests that are neither held nor delegated.
+  bool has_any_clock_run = false;
+  bool has_any_request_recomputed = false;
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const RequestRecord& request = *entry->record;
     Clock& clock = clocks[request.id] = clocks_[request.id];
@@ -49,8 +60,9 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
     clock.maintenance_time = is_held ? clock.maintenance_time + elapsed : Duration();
     if (!is_held && HasTurn(request, views)) {
       // A store that takes no checkpoint takes no token either, so the clock stops.
-      clock.stalled_time =
-          std::min(clock.stalled_time + elapsed, stored.stalled_time + 2 * GetCheckpointInterval());
+      const Duration max_time = stored.stalled_time + 2 * GetCheckpointInterval();
+      has_any_clock_run |= clock.stalled_time < max_time;
+      clock.stalled_time = std::min(clock.stalled_time + elapsed, max_time);
     } else if (clock.furthest_position == 0 && has_other_request_advanced) {
       // Separate outages do not add up for a request that has not started.
       clock.stalled_time = {};
@@ -61,27 +73,39 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
     const GeneratorStatus* owner = FindOwnerStatus(request, views);
     if (const JobProgress* job = owner ? owner->FindPrefillingJob(request.id) : nullptr) {
       position = std::max(position, job->computed_token_count);
-      DeductRecomputation(*job, clock);
+      has_any_request_recomputed |= DeductRecomputation(*job, clock);
     }
     has_any_request_advanced_ |= clock.RecordPosition(position);
+    if (is_held || IsDelegated(request, owner)) {
+      clock.blocked_time = {};
+    } else {
+      local_clocks.push_back(&clock);
+    }
+  }
+  for (Clock* clock : local_clocks) {
+    if (has_any_clock_run) clock->blocked_time += elapsed;
+    if (has_any_request_advanced_ || has_any_request_recomputed) clock->blocked_time = {};
   }
   clocks_ = std::move(clocks);
 }
 
 // After a power cut, a long request may need more than the refusal timeout to reach its furthest
 // position again.
-void ProgressClock::DeductRecomputation(const JobProgress& job, Clock& clock) const {
+bool ProgressClock::DeductRecomputation(const JobProgress& job, Clock& clock) const {
   const uint32_t previous_count = std::exchange(clock.reported_row_count, job.pass_row_count);
-  if (job.pass_row_count <= previous_count) return;
+  if (job.pass_row_count <= previous_count) return false;
   const uint32_t row_count = job.pass_row_count - previous_count;
   clock.recomputed_row_count += row_count;
-  if (clock.recomputed_row_count > kMaxRecomputationCount * clock.furthest_position) return;
+  if (clock.recomputed_row_count > kMaxRecomputationCount * clock.furthest_position) return false;
   clock.stalled_time -= std::min(clock.stalled_time, row_count * options_.max_prefill_token_time);
+  return true;
 }
 
-Duration ProgressClock::GetStalledTime(const std::string& id) const {
+bool ProgressClock::HasTimedOut(const std::string& id) const {
   const auto position = clocks_.find(id);
-  return position == clocks_.end() ? Duration::zero() : position->second.stalled_time;
+  return position != clocks_.end() &&
+         (position->second.stalled_time >= options_.refusal_timeout ||
+          position->second.blocked_time >= kMaxBlockedTimeoutCount * options_.refusal_timeout);
 }
 
 Duration ProgressClock::GetMaintenanceTime(const std::string& id) const {

@@ -22,7 +22,8 @@ class ProgressClock {
   void AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
                    Duration elapsed);
 
-  Duration GetStalledTime(const std::string& id) const;
+  // Whether the stalled time or the blocked time requires the request's refusal.
+  bool HasTimedOut(const std::string& id) const;
   // The time for which FindMaintenanceReason has applied.
   Duration GetMaintenanceTime(const std::string& id) const;
   // Returns what the store should have. It changes only in steps of a quarter of the refusal
@@ -38,12 +39,15 @@ class ProgressClock {
     Duration stalled_time{};
     uint32_t recomputed_row_count = 0;         // Since furthest_position advanced.
     uint32_t reported_row_count = UINT32_MAX;  // The last JobProgress::pass_row_count.
+    // The time for which some request has stalled and none has advanced. It is not stored.
+    Duration blocked_time{};
     Duration maintenance_time{};
     ProgressCheckpoint checkpoint;  // The last stored one.
   };
 
   Duration GetCheckpointInterval() const { return options_.refusal_timeout / 4; }
-  void DeductRecomputation(const JobProgress& job, Clock& clock) const;
+  // Returns whether any row was deducted.
+  bool DeductRecomputation(const JobProgress& job, Clock& clock) const;
 
   const RequestLogOptions& options_;
   std::map<std::string, Clock> clocks_;    // By request id.

@@ -69,6 +69,25 @@ TEST_F(ProgressClockTest, StallsAddUpHoweverLongTheRequestWaitsBetweenThem) {
   EXPECT_TRUE(IsRefused());
 }
 
+TEST_F(ProgressClockTest, QueueBehindStalledRequestsIsRefusedAfterTwoTimeouts) {
+  options_.refusal_timeout = std::chrono::seconds(20);
+  options_.max_jobs_per_owner = 1;
+  StartStation(1);
+  GetGenerator(0).is_prefilling = true;
+  std::vector<std::string> ids(5);
+  for (std::string& id : ids) {
+    id = SubmitRequest(0, spec_);
+    GetGenerator(0).status.prefilling_jobs.push_back({.request_id = id, .has_turn = true});
+  }
+  for (const auto& [duration_s, expected_count] : {std::pair(38, 1), {4, 5}}) {
+    RunFor(duration_s);
+    const auto is_refused = [&](const std::string& id) {
+      return (*GetRequest(0, id))->state == RequestState::kRefused;
+    };
+    EXPECT_EQ(std::ranges::count_if(ids, is_refused), expected_count);
+  }
+}
+
 TEST_F(ProgressClockTest, LostCacheMayBeRecomputedThreeTimes) {
   StartPrompt();
   for (int count = 0; count < 4; ++count) ComputeRows(0, 1500);

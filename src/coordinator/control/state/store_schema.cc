@@ -145,6 +145,8 @@ store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& 
   value.set_crash_count(crashes.count);
   if (crashes.last_owner_id) value.set_last_crashed_owner_id(*crashes.last_owner_id);
   value.mutable_process_ids()->Add(crashes.process_ids.begin(), crashes.process_ids.end());
+  value.mutable_crashed_process_ids()->Add(crashes.crashed_process_ids.begin(),
+                                           crashes.crashed_process_ids.end());
   return EncodeValue(MakeAssignmentKey(id), value);
 }
 
@@ -154,10 +156,11 @@ Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
   assignment = {};
   if (value.has_owner_id()) assignment.owner_id = value.owner_id();
   if (value.has_standby_id()) assignment.standby_id = value.standby_id();
-  run_record = {
-      .progress = {value.furthest_position(), Duration(value.stalled_nanoseconds())},
-      .crashes = {.count = value.crash_count(),
-                  .process_ids = {value.process_ids().begin(), value.process_ids().end()}}};
+  run_record = {.progress = {value.furthest_position(), Duration(value.stalled_nanoseconds())},
+                .crashes = {.count = value.crash_count(),
+                            .process_ids = {value.process_ids().begin(), value.process_ids().end()},
+                            .crashed_process_ids = {value.crashed_process_ids().begin(),
+                                                    value.crashed_process_ids().end()}}};
   if (value.has_last_crashed_owner_id())
     run_record.crashes.last_owner_id = value.last_crashed_owner_id();
   return {};

@@ -91,6 +91,8 @@ struct CrashRecord {
   // CoordinatorView::process_id by coordinator id, when the request got its owner. A restarted
   // owner waits for a new assignment, so no crash goes uncounted.
   std::vector<uint64_t> process_ids;
+  // By coordinator id: its last process that crashed as the owner, or 0.
+  std::vector<uint64_t> crashed_process_ids;
 };
 
 // What the assigner must remember about an active request, across restarts of all coordinators.
