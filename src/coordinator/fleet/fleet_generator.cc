@@ -256,16 +256,12 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
     if (options_.peer_names[index].empty()) continue;
     status.peer_stations.push_back({options_.peer_names[index], GetPeerState(index),
                                     CountOwnJobs(index), host_.CountJobs(index)});
+    if (status.peer_stations.back().state != PeerStationState::kReady) continue;
+    status.max_delegation_token_count =
+        std::max(status.max_delegation_token_count, peers_[index].offer->max_total_token_count());
   }
-  bool is_awaiting_standby = false;
   for (const auto& [request_id, own] : jobs_) {
     if (own.peer_index) status.delegated_request_ids.insert(request_id);
-    is_awaiting_standby |= IsAwaitingStandby(own);
-  }
-  // For the log, this coordinator is paused only if a present or a new job would have to wait.
-  if ((HasReadyPeer() && !is_awaiting_standby) ||
-      (!jobs_.empty() && CountOwnJobs(std::nullopt) == 0)) {
-    status.local_pause_reason = std::exchange(status.pause_reason, {});
   }
   listener_->OnStatus(std::move(status));
 }

@@ -207,7 +207,7 @@ TEST_F(FleetGeneratorTest, PausedOwnerLetsTheLogMoveAJobToItsStandbyBeforeItDele
   EXPECT_EQ(GetStatus(0).pause_reason, "no devices");
   EXPECT_THAT(CountEngineJobs(), ElementsAre(1, 0, 0, 0));
   scheduler_.RunFor(seconds(1));
-  EXPECT_EQ(GetStatus(0).pause_reason, "");
+  EXPECT_THAT(GetStatus(0).delegated_request_ids, ElementsAre("1"));
   ExpectFullAnswers(0);
 }
 
@@ -255,15 +255,17 @@ TEST_F(FleetGeneratorTest, JobThatCrashesThreePeersInARowStaysAtHome) {
   EXPECT_THAT(CountEngineJobs(), ElementsAre(1, 0, 0, 0));
 }
 
-TEST_F(FleetGeneratorTest, PausedStationDelegatesEverythingAndIsPausedOnlyWithoutPeers) {
+TEST_F(FleetGeneratorTest, PausedStationDelegatesEverythingAndStillReportsItsPause) {
   StartJobs(0, 2);
   PauseEngine(0);
   scheduler_.RunFor(seconds(2));
   EXPECT_EQ(CountEngineJobs()[0], 0);
-  EXPECT_EQ(GetStatus(0).pause_reason, "");
+  EXPECT_EQ(GetStatus(0).pause_reason, "no devices");
+  EXPECT_EQ(GetStatus(0).max_delegation_token_count, 4000);
   for (uint32_t index = 1; index < kStationCount; ++index) network_.PartitionNodes(0, index);
   scheduler_.RunFor(seconds(5));
   EXPECT_EQ(GetStatus(0).pause_reason, "no devices");
+  EXPECT_FALSE(GetStatus(0).HasWorkingPeer());
   EXPECT_THAT(CountEngineJobs(), ElementsAre(2, 0, 0, 0));
   network_.HealPartitions();
   ExpectFullAnswers(0);

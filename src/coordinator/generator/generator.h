@@ -108,16 +108,23 @@ struct GeneratorStatus {
     return job == prefilling_jobs.end() ? nullptr : &*job;
   }
 
-  // Why no verified round can finish now, written for users; empty while rounds can finish.
+  // Whether a peer station runs one of the jobs, or would accept one now.
+  bool HasWorkingPeer() const {
+    return max_delegation_token_count > 0 || !delegated_request_ids.empty();
+  }
+
+  // Why no verified round can finish on this station's devices now, written for users; empty while
+  // rounds can finish. Peer stations never change it.
   std::string pause_reason;
-  // The engine's pause reason, while `pause_reason` is empty because peer stations do the work.
-  std::string local_pause_reason;
   // Why another owner should have the jobs although rounds can finish; empty if none should.
   std::string impairment_reason;
   std::vector<DeviceReport> devices;  // By slot.
   uint32_t shard_count = 0;           // Per device.
   uint32_t running_job_count = 0;
   uint32_t waiting_job_count = 0;  // Started jobs that wait for memory.
+  // This owner's part of the station's cache blocks and sessions. Not sent in heartbeats.
+  uint32_t block_limit = UINT32_MAX;
+  uint32_t session_limit = UINT32_MAX;
   std::vector<JobProgress> prefilling_jobs;
   // The running jobs that a takeover by their standby would have to recompute in part.
   std::set<std::string> stale_standby_request_ids;
@@ -131,6 +138,8 @@ struct GeneratorStatus {
   std::vector<PeerStationReport> peer_stations;
   // The jobs that run at peer stations, to which `pause_reason` does not apply.
   std::set<std::string> delegated_request_ids;
+  // The longest job, prompt and answer together, that a peer station would accept now; 0 if none.
+  uint32_t max_delegation_token_count = 0;
 };
 
 // Receives a generator's events, never from inside a call to the generator.

@@ -65,8 +65,6 @@ void CheckCoordinatorState(const CoordinatorReport& report, const NodeReasons& n
     node.AddReason("node_down", "is down or unreachable");
   } else if (report.state != CoordinatorState::kReady) {
     node.AddReason("coordinator_impaired", "is impaired: " + report.reason);
-  } else if (!report.generator.local_pause_reason.empty()) {
-    node.AddReason("coordinator_impaired", "is impaired: " + report.generator.local_pause_reason);
   }
 }
 
@@ -159,11 +157,10 @@ std::string FindRefusalReason(const StationStatus& status, const coding::Code& c
 std::string FindLocalPauseReason(const StationStatus& status) {
   std::string reason;
   for (const CoordinatorReport& report : status.coordinators) {
-    if (report.state != CoordinatorState::kReady && report.state != CoordinatorState::kImpaired) {
-      continue;
+    if (report.state == CoordinatorState::kReady || report.state == CoordinatorState::kImpaired) {
+      return {};
     }
-    reason = report.generator.local_pause_reason;
-    if (reason.empty()) break;
+    if (report.state == CoordinatorState::kPaused) reason = report.reason;
   }
   return reason;
 }
@@ -173,9 +170,7 @@ void CheckNodes(const StationStatus& status, const std::string& station_reason,
                 StationHealth& health) {
   for (size_t id = 0; id < status.coordinators.size(); ++id) {
     const CoordinatorReport& report = status.coordinators[id];
-    const std::string& reason =
-        report.reason.empty() ? report.generator.local_pause_reason : report.reason;
-    if (reason.empty() || reason != station_reason) {
+    if (report.reason.empty() || report.reason != station_reason) {
       CheckCoordinatorState(report, {health, "coordinator", id});
     }
   }

@@ -86,7 +86,8 @@ TEST_F(StationHealthTest, FullStoreIsPausedAfterTheLastAnswer) {
 }
 
 TEST_F(StationHealthTest, DelegatingStationNeedsAllVotersOrEnoughWitnesses) {
-  status_.coordinators[0].generator.local_pause_reason = "too few devices";
+  status_.coordinators[0].state = CoordinatorState::kPaused;
+  status_.coordinators[0].reason = "too few devices";
   ExpectHealth(HealthLevel::kDegraded, {"coordinator_impaired:coordinator-0"});
   status_.coordinators[2] = status_.coordinators[1] = status_.coordinators[0];
   ExpectHealth(HealthLevel::kDegraded, {"delegating:"});

@@ -148,6 +148,7 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   heartbeat.set_can_assign(!defers_assignment && CanAssign());
   if (time - generator_status_time_ > kGeneratorTimeout) {
     heartbeat.mutable_generator()->set_pause_reason("the coordinator's engine does not respond");
+    heartbeat.mutable_generator()->clear_max_delegation_token_count();
   }
   if (mirror_.IsLoaded()) {
     heartbeat.set_revision(mirror_.GetRevision());

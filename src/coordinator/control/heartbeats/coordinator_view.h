@@ -14,6 +14,9 @@ struct CoordinatorView {
   bool IsAlive() const { return report.state != CoordinatorState::kUnavailable; }
   bool IsReady() const { return report.state == CoordinatorState::kReady; }
   bool IsImpaired() const { return report.state == CoordinatorState::kImpaired; }
+  bool IsPaused() const { return report.state == CoordinatorState::kPaused; }
+  // Whether it answers through peer stations only.
+  bool IsDelegating() const { return IsPaused() && report.generator.HasWorkingPeer(); }
   bool HasModel(const Digest& digest) const { return IsAlive() && report.model_digest == digest; }
   bool CanRun(const RequestRecord& request) const {
     const model::InferenceParameters& parameters = request.spec.parameters;

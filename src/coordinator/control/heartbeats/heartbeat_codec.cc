@@ -42,7 +42,7 @@ DeviceReport DecodeDeviceReport(const proto::HeartbeatDevice& message) {
 proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
   proto::HeartbeatGenerator message;
   message.set_pause_reason(status.pause_reason);
-  message.set_local_pause_reason(status.local_pause_reason);
+  message.set_max_delegation_token_count(status.max_delegation_token_count);
   for (const DeviceReport& report : status.devices) {
     proto::HeartbeatDevice& device = *message.add_devices();
     device.set_state(static_cast<uint32_t>(report.state));
@@ -87,7 +87,11 @@ proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
 GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) {
   GeneratorStatus status;
   status.pause_reason = message.pause_reason();
-  status.local_pause_reason = message.local_pause_reason();
+  status.max_delegation_token_count = message.max_delegation_token_count();
+  if (status.pause_reason.empty() && !message.local_pause_reason().empty()) {
+    status.pause_reason = message.local_pause_reason();
+    status.max_delegation_token_count = UINT32_MAX;  // The sender does not report its peers' limit.
+  }
   for (const auto& device : message.devices()) status.devices.push_back(DecodeDeviceReport(device));
   status.shard_count = message.shard_count();
   status.running_job_count = message.running_job_count();

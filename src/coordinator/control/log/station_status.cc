@@ -65,7 +65,7 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
   for (const CoordinatorView& view : views) {
     status.coordinators.push_back(view.report);
     status.shard_count = std::max(status.shard_count, view.report.generator.shard_count);
-    if (view.IsReady() || view.IsImpaired()) status.pause_reason.clear();
+    if (view.IsReady() || view.IsImpaired() || view.IsDelegating()) status.pause_reason.clear();
   }
   for (uint32_t slot = 0; slot < options.device_count; ++slot) {
     status.devices.push_back(MergeDeviceReports(slot, status.slots[slot], views));

@@ -84,7 +84,7 @@ class AssignmentPlanner {
       const bool may_preempt =
           !IsUnread(plan) && running_counts_[plan.GetRequest().spec.user] < kGuaranteedJobCount;
       if (is_blocked && !may_preempt) continue;
-      const std::vector<uint32_t> candidates = ListCandidates(plan);
+      const std::vector<uint32_t> candidates = ListOwnerCandidates(plan);
       if (candidates.empty()) continue;
       std::optional<uint32_t> owner_id = is_blocked ? std::nullopt : FindRoom(candidates, plan);
       is_blocked = !owner_id;
@@ -174,10 +174,11 @@ class AssignmentPlanner {
     const uint32_t owner_id = *plan.assignment.owner_id;
     const bool is_owner_lost = !CanRun(owner_id, plan);
     if (!is_owner_lost && CanContinue(views_[owner_id], plan)) return;
-    std::vector<uint32_t> candidates = ListCandidates(plan);
+    std::vector<uint32_t> candidates = ListOwnerCandidates(plan);
     if (!is_owner_lost) {
-      std::erase_if(candidates,
-                    [&](uint32_t id) { return !IsBetterOwner(views_[id], views_[owner_id]); });
+      std::erase_if(candidates, [&](uint32_t id) {
+        return !IsBetterOwner(views_[id], views_[owner_id], plan.GetRequest());
+      });
     }
     // If the working owners are full, the request waits in the queue. On an owner that cannot run
     // it, that time would count towards its refusal.
@@ -202,13 +203,29 @@ class AssignmentPlanner {
 
   // A request that runs at a peer station needs its owner's store, but not its devices.
   static bool CanContinue(const CoordinatorView& owner, const PlannedAssignment& plan) {
-    return owner.is_usable ||
-           (owner.report.state == CoordinatorState::kPaused &&
-            owner.report.generator.delegated_request_ids.contains(plan.GetRequest().id));
+    const GeneratorStatus& generator = owner.report.generator;
+    return owner.is_usable || (owner.IsPaused() && generator.impairment_reason.empty() &&
+                               generator.delegated_request_ids.contains(plan.GetRequest().id));
+  }
+
+  // Ranks paused coordinators as owners of `request`: 0 if no peer station of `view` can run it,
+  // 1 if one can but `view` is also impaired or drained, and otherwise 2.
+  static int GetDelegationRank(const CoordinatorView& view, const RequestRecord& request) {
+    const GeneratorStatus& generator = view.report.generator;
+    const bool can_delegate =
+        request.GetMaxTotalTokenCount() <= generator.max_delegation_token_count ||
+        generator.delegated_request_ids.contains(request.id);
+    if (!view.IsPaused() || !can_delegate) return 0;
+    return generator.impairment_reason.empty() ? 2 : 1;
   }
 
   // Whether `successor` is better than `owner`, which is alive but not usable.
-  static bool IsBetterOwner(const CoordinatorView& successor, const CoordinatorView& owner) {
+  static bool IsBetterOwner(const CoordinatorView& successor, const CoordinatorView& owner,
+                            const RequestRecord& request) {
+    if (successor.IsPaused()) {
+      return !owner.IsImpaired() &&
+             GetDelegationRank(successor, request) > GetDelegationRank(owner, request);
+    }
     return successor.is_stable && (successor.is_usable || !owner.IsImpaired());
   }
 
@@ -227,6 +244,18 @@ class AssignmentPlanner {
     if (!usable_ids.empty()) return usable_ids;
     return impaired_ids.empty() && !AwaitsUpgrade(plan.GetRequest(), views_) ? paused_ids
                                                                              : impaired_ids;
+  }
+
+  // As ListCandidates, but of the paused coordinators only those of the highest delegation rank.
+  std::vector<uint32_t> ListOwnerCandidates(const PlannedAssignment& plan) const {
+    std::vector<uint32_t> ids = ListCandidates(plan);
+    if (ids.empty() || views_[ids.front()].is_usable) return ids;
+    const auto get_rank = [&](uint32_t id) {
+      return GetDelegationRank(views_[id], plan.GetRequest());
+    };
+    const int highest_rank = get_rank(std::ranges::max(ids, {}, get_rank));
+    std::erase_if(ids, [&](uint32_t id) { return get_rank(id) < highest_rank; });
+    return ids;
   }
 
   void EraseFullOwners(std::vector<uint32_t>& ids, const PlannedAssignment& plan) const {

@@ -27,8 +27,6 @@ std::optional<std::string> FindCancellationReason(const PlanningInput& input,
 
 std::string DescribeStall(const RequestRecord& request, std::span<const CoordinatorView> views) {
   if (std::string reason = FindPauseReason(request, views); !reason.empty()) return reason;
-  const GeneratorStatus* owner = FindOwnerStatus(request, views);
-  if (owner != nullptr && !owner->local_pause_reason.empty()) return owner->local_pause_reason;
   return "no further token of its prompt or answer could be computed and verified";
 }
 

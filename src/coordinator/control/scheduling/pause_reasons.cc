@@ -31,6 +31,8 @@ std::string FindPauseReason(const RequestRecord& request, std::span<const Coordi
   const std::string* reason = nullptr;
   for (const CoordinatorView& view : views) {
     if (!view.CanRun(request)) continue;
+    // The request only waits behind those that peer stations are answering.
+    if (view.IsDelegating()) return {};
     reason = &view.report.generator.pause_reason;
     if (reason->empty()) break;
   }

@@ -25,7 +25,7 @@ bool HasTurn(const RequestRecord& request, std::span<const CoordinatorView> view
   const GeneratorStatus* owner = FindOwnerStatus(request, views);
   if (owner == nullptr || IsDelegated(request, owner)) return false;
   const JobProgress* job = owner->FindPrefillingJob(request.id);
-  return job == nullptr || job->has_turn || !owner->local_pause_reason.empty();
+  return job == nullptr || job->has_turn;
 }
 
 }  // namespace

@@ -122,7 +122,8 @@ TEST_F(ProgressClockTest, StalledTimeSurvivesRestartsOfAllCoordinators) {
 TEST_F(ProgressClockTest, PromptOnAPausedEngineIsRefusedAlthoughAPeerStationIsReady) {
   StartPrompt();
   job_.has_turn = false;
-  GetGenerator(0).status.local_pause_reason = "no devices";
+  SetPauseReason("no devices");
+  GetGenerator(0).status.max_delegation_token_count = UINT32_MAX;
   ReportProgress(21);
   EXPECT_THAT((*GetRequest(0, job_.request_id))->outcome_reason,
               ::testing::HasSubstr("no devices"));
