@@ -8,6 +8,16 @@
 #include <cstdio>
 
 namespace codedlm {
+namespace {
+
+// std::cout writes through stdout, so this also finds its errors.
+Status FlushStandardOutput() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
+  return MakeError(StatusCode::kIoError,
+                   "the output is incomplete, because a write to standard output failed");
+}
+
+}  // namespace
 
 int RunProgram(const std::function<Result<int>()>& run) {
   try {
@@ -15,8 +25,9 @@ int RunProgram(const std::function<Result<int>()>& run) {
     spdlog::set_default_logger(spdlog::stderr_color_mt("codedlm"));
     spdlog::cfg::load_env_levels();
     const Result<int> exit_code = run();
-    if (exit_code.IsOk()) return *exit_code;
-    fmt::print(stderr, "error: {}\n", exit_code.GetStatus().GetMessage());
+    const Status status = exit_code.IsOk() ? FlushStandardOutput() : exit_code.GetStatus();
+    if (status.IsOk()) return *exit_code;
+    fmt::print(stderr, "error: {}\n", status.GetMessage());
   } catch (const std::exception& error) {
     std::fprintf(stderr, "error: %s\n", error.what());
   }

@@ -7,7 +7,8 @@
 namespace codedlm {
 
 // The body of a main function: logs to stderr at the level in SPDLOG_LEVEL, ignores SIGPIPE, and
-// returns the exit code from `run`. An error or an exception is printed and gives exit code 1.
+// returns the exit code from `run`. An error, an exception or a failed write to standard output is
+// printed and gives exit code 1.
 int RunProgram(const std::function<Result<int>()>& run);
 
 }  // namespace codedlm

@@ -3,6 +3,7 @@
 #include "base/program.h"
 #include "base/version.h"
 #include "cli/command.h"
+#include "cli/literal_arguments.h"
 
 namespace codedlm::cli {
 namespace {
@@ -42,8 +43,13 @@ Result<int> RunCommandLine(int argument_count, char** arguments) {
   for (const auto& [path, command] : GetCommands()) {
     CLI::App& parser = AddCommand(app, path, command.description);
     parser.callback([&, action = command.define(parser)] { selected_action = action; });
+    RequireLiteralValues(parser);
   }
-  CLI11_PARSE(app, argument_count, arguments);
+  try {
+    app.parse(ProtectArguments(argument_count, arguments));
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   CODEDLM_RETURN_IF_ERROR(selected_action());
   return action_exit_code;
 }
