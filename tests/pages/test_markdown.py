@@ -10,15 +10,19 @@ from playwright.sync_api import expect
 pytestmark = pytest.mark.xdist_group("markdown")
 
 LINK = '<a href="https://a.example/b" target="_blank" rel="noreferrer">https://a.example/b</a>'
+ITEM = '<li><span class="bullet">- </span>'
 EXPECTED_HTML = {
     "a\r\nb\r\n\r\nc": "<p>a\nb</p><p>c</p>",
     "# A\ntext\n---": "<h2>A</h2><p>text</p><hr>",
     "**2 L** *a* _b_ `*c*`": "<p><strong>2 L</strong> <em>a</em> <em>b</em> <code>*c*</code></p>",
     "***a*** **b *c* d**": "<p><em><strong>a</strong></em> <strong>b <em>c</em> d</strong></p>",
     r"\*a\*": "<p>*a*</p>",
-    "- a\n  - b\n\n- c": "<ul><li><p>a</p><ul><li><p>b</p></li></ul></li><li><p>c</p></li></ul>",
+    "- a\n  - b\n\n- c": f"<ul>{ITEM}<p>a</p><ul>{ITEM}<p>b</p></li></ul></li>"
+    f"{ITEM}<p>c</p></li></ul>",
+    '"*a*" (**b**), **c**-d. *e*:': '<p>"<em>a</em>" (<strong>b</strong>), <strong>c</strong>-d. '
+    "<em>e</em>:</p>",
     "3. a\n7) b": '<ol><li value="3"><p>a</p></li><li value="7"><p>b</p></li></ol>',
-    "> a\n> b": "<blockquote><p>a\nb</p></blockquote>",
+    "> a\n> b": "<blockquote><p>&gt; a\n&gt; b</p></blockquote>",
     "```py\n# <a>\n\n  b\n```\nc": '<pre dir="ltr"># &lt;a&gt;\n\n  b</pre><p>c</p>',
     "```\nunfinished": '<pre dir="ltr">unfinished</pre>',
     "|a|\n|:-|\n|1|2|": "<table><tr><th>a</th></tr><tr><td>1</td><td>2</td></tr></table>",
@@ -65,6 +69,20 @@ def test_constructs_become_elements_and_quantities_and_html_stay_text(page):
     results = render_texts(page, EXPECTED_HTML)
     assert [result["html"] for result in results] == list(EXPECTED_HTML.values())
     assert [result["text"] for result in render_texts(page, LITERAL_TEXTS)] == LITERAL_TEXTS
+
+
+def test_signs_and_operators_of_quantities_are_kept(page):
+    texts = [
+        "120\n+ 35\n- 20\n* 2\n= 270",
+        "price\n+ VAT\n- discount",
+        "- 5 °C",
+        *(f"> {limit}" for limit in ["**5 mm**", "₹500", "½ inch", "~5 mm", "pH 7", "five"]),
+        r"\frac{1}{2}*3*\frac{1}{4} and x^{2}*3*\pi and a^{*} + b^{*}",
+        '2 *3* 4 and 5"*3"*[2] and 3°*x*√2',
+        "# of plants: 5",
+    ]
+    for text, result in zip(texts, render_texts(page, texts), strict=True):
+        assert "".join(result["text"].split()) == "".join(text.replace("**", "").split())
 
 
 def test_random_markup_loses_no_digit_and_streams_to_the_same_elements(page):

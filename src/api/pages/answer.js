@@ -109,6 +109,18 @@ async function readFromCurrentCoordinator(client, conversation, onChange) {
   }
 }
 
+// Goes on until a coordinator has replied, because the turn may have been stopped during an outage.
+async function cancelRequest(client, {id}) {
+  for (;;) {
+    try {
+      return await client.fetchJson(`/v1/requests/${id}`, {method: "DELETE"});
+    } catch (error) {
+      if (error instanceof ApiError) return;
+      await sleep(RETRY_DELAY_MS);
+    }
+  }
+}
+
 // The station lowers max_tokens to what the prompt leaves of the context.
 function isCutOffByContext({outcome, requests, isStopRequested}) {
   return outcome === "length" && requests.at(-1).tokenCount < MAX_TOKEN_COUNT && !isStopRequested;
@@ -131,6 +143,7 @@ export async function readAnswer(client, conversation, onChange) {
         dropOldestTurns(conversation);
       } else if (error instanceof ApiError || turn.isStopRequested) {
         Object.assign(turn, {outcome: "incomplete", notice: error.message});
+        if (turn.isStopRequested && turn.requests.at(-1).id) cancelRequest(client, turn.requests.at(-1));
       } else {
         turn.notice = `Reconnecting (${error.message})`;
         onChange();

@@ -65,7 +65,23 @@ export function retryLastTurn(conversation) {
 }
 
 export function continueLastTurn({turns}) {
-  addRequest(turns.at(-1), turns.at(-1).requests.at(-1).firstTurnIndex);
+  const turn = turns.at(-1);
+  // A character that the limit has cut arrives as U+FFFD. Without it, the model writes that character again.
+  const member = turn.answer ? "answer" : "reasoning";
+  if (turn.outcome === "length") turn[member] = turn[member].replace(/\ufffd$/, "");
+  addRequest(turn, turn.requests.at(-1).firstTurnIndex);
+}
+
+function measureProgress({revision, turns}) {
+  const {requests, outcome} = turns.at(-1);
+  const isComplete = outcome === "stop" || outcome === "length";
+  return [revision, requests.length, Number(isComplete), requests.at(-1).tokenCount];
+}
+
+// Compares two tabs' copies of one conversation. The result is positive if `left` is further.
+export function compareProgress(left, right) {
+  const rightProgress = measureProgress(right);
+  return measureProgress(left).map((value, index) => value - rightProgress[index]).find(Boolean) ?? 0;
 }
 
 function listHistory({turns}) {

@@ -1,7 +1,7 @@
 // Keeps each conversation in one item of localStorage, which all tabs of a browser share.
 
 import {tryStoreItem} from "./client.js";
-import {createRequest} from "./conversation.js";
+import {compareProgress, createRequest, getOpenTurn} from "./conversation.js";
 
 const ITEM_PREFIX = "codedlm.conversation.v2.";
 const VERSION_1_ITEM = "codedlm.turns.v1";
@@ -23,20 +23,23 @@ export function hasStoredConversations() {
 export class ConversationStore {
   #conversations = new Map();
   #unsavedIds = new Set();
+  #onReplaced;
 
   // `onReplaced` gets the id of a conversation that another tab has changed or deleted.
   constructor(onReplaced) {
+    this.#onReplaced = onReplaced;
     for (const key of Object.keys(localStorage)) {
       if (key.startsWith(ITEM_PREFIX)) this.#conversations.set(key.slice(ITEM_PREFIX.length), readItem(key));
     }
     this.#migrateVersion1();
     addEventListener("storage", ({key}) => {
-      if (!key?.startsWith(ITEM_PREFIX)) return;
-      const id = key.slice(ITEM_PREFIX.length);
-      const stored = readItem(key);
-      if (stored?.revision <= this.#conversations.get(id)?.revision) return;
-      stored ? this.#conversations.set(id, stored) : this.#conversations.delete(id);
-      onReplaced(id);
+      if (key?.startsWith(ITEM_PREFIX)) this.#loadConversation(key.slice(ITEM_PREFIX.length));
+    });
+    // A page in the browser's back-forward cache gets no storage events.
+    addEventListener("pageshow", () => {
+      for (const id of [...this.#conversations.keys()]) {
+        if (!this.#unsavedIds.has(id)) this.#loadConversation(id);
+      }
     });
   }
 
@@ -60,10 +63,12 @@ export class ConversationStore {
     this.#writeConversation(conversation);
   }
 
-  // Saves an answer's progress, unless a tab has deleted the conversation or saved a later revision.
+  // Saves an answer's progress, unless a tab has deleted the conversation or saved more of it.
   saveProgress(conversation) {
     const stored = readItem(ITEM_PREFIX + conversation.id);
-    if (stored?.revision <= conversation.revision) this.#writeConversation(conversation);
+    if (!stored || conversation !== this.#conversations.get(conversation.id)) return;
+    const isStale = compareProgress(stored, conversation) > 0;
+    isStale ? this.#loadConversation(conversation.id) : this.#writeConversation(conversation);
   }
 
   deleteConversation({id}) {
@@ -73,6 +78,18 @@ export class ConversationStore {
     for (const conversation of this.#conversations.values()) {
       if (this.#unsavedIds.has(conversation.id)) this.#writeConversation(conversation);
     }
+  }
+
+  // Takes the stored copy if it is further. While both copies are open, each tab reads its own stream.
+  #loadConversation(id) {
+    const stored = readItem(ITEM_PREFIX + id);
+    const loaded = this.#conversations.get(id);
+    if (stored && loaded) {
+      const areBothOpen = stored.revision === loaded.revision && getOpenTurn(stored) && getOpenTurn(loaded);
+      if (areBothOpen || compareProgress(stored, loaded) <= 0) return;
+    }
+    stored ? this.#conversations.set(id, stored) : this.#conversations.delete(id);
+    this.#onReplaced(id);
   }
 
   #writeConversation(conversation) {

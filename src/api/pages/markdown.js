@@ -2,26 +2,35 @@
 // parsed, and no image is loaded.
 //
 // It departs from CommonMark wherever that would change a quantity. "2*3*4" keeps its asterisks,
-// "> 5 mm" keeps its sign, list items keep their numbers, and a table row keeps its surplus cells.
+// quotations and list items keep their markers, because "> 5 mm" and "- 20" have signs, and a table
+// row keeps its surplus cells.
 
 import {createElement} from "./page.js";
 
-// Deeper lists, quotations and emphasis stay plain text.
+// Deeper lists and emphasis stay plain text.
 const MAX_NESTING_DEPTH = 12;
 
 const FENCE_PATTERN = /^(\s*)(`{3,}(?=[^`]*$)|~{3,}(?=[^~]*$))(.*)$/;
-const HEADING_PATTERN = /^ {0,3}(#{1,6}) +(\S.*)$/;
+// In "# of plants" and "# 5", the sign means "number".
+const HEADING_PATTERN = /^ {0,3}(?!# +[\p{Ll}\p{N}])(#{1,6}) +(\S.*)$/u;
 const RULE_PATTERN = /^ {0,3}([-*_])(?: *\1){2,} *$/;
-const QUOTATION_PATTERN = /^ {0,3}>(?! *(?:=|[-+−.,$€£]?\d)) ?/;
+const QUOTATION_PATTERN = /^ {0,3}>/;
 const LIST_ITEM_PATTERN = /^(\s*)(?:[-*+]|(\d{1,2})[.)]) +/;
 const TABLE_DELIMITER_PATTERN = /^:?-+:?$/;
+// An asterisk next to an operand is an operator, so only white space and punctuation may surround emphasis.
+const EMPHASIS_PATTERN = new RegExp([
+  /(?<=^|[\s([\p{Pi}—，。：；、（]|(?:^|\s)["'])/u,
+  /(?!(?<=[\p{N})\]}%] {1,8})\*[^*])/u,
+  /(?<marker>\*{1,3}|_{1,3})(?![\s*_)\]])(?<emphasized>.{1,1000}?)(?<![\s*_\\^([])\k<marker>/u,
+  /(?=$|[\s)\]\p{Pf}"':;!?—，。：；、）]|[-.,](?!\p{N}))/u,
+].map(({source}) => source).join(""), "u");
 // The bounds on the spans keep the time linear in the length of the text.
 const INLINE_PATTERN = new RegExp(
   [
     /\\(?<escaped>[*_`#|])/u,
     /(?<!`)(?<backticks>`{1,3})(?!`)(?<code>[^]{1,1000}?)(?<!`)\k<backticks>(?!`)/u,
     /!?\[(?<label>[^[\]\n]{1,300})\]\((?<target>https?:\/\/[^\s()]{1,1000})\)/u,
-    /(?<![\p{L}\p{N}*_)\]%])(?<marker>\*{1,3}|_{1,3})(?![\s*_])(?<emphasized>.{1,1000}?)(?<![\s*_\\])\k<marker>(?![\p{L}\p{N}*_(]|[-+.,]\d)/u,
+    EMPHASIS_PATTERN,
   ].map(({source}) => source).join("|"),
   "gu",
 );
@@ -93,8 +102,8 @@ function parseRule(lines, index) {
 function parseQuotation(lines, index, depth) {
   const endIndex = findEndIndex(lines, index, (line) => QUOTATION_PATTERN.test(line));
   if (endIndex === index) return null;
-  const quotedLines = lines.slice(index, endIndex).map((line) => line.replace(QUOTATION_PATTERN, ""));
-  return [createElement("blockquote", {}, ...createBlocks(quotedLines, depth + 1)), endIndex];
+  const text = lines.slice(index, endIndex).join("\n");
+  return [createElement("blockquote", {}, createElement("p", {}, ...createInlineNodes(text, depth))), endIndex];
 }
 
 function parseList(lines, index, depth) {
@@ -110,7 +119,9 @@ function parseList(lines, index, depth) {
       lines[index].slice(prefix.length),
       ...lines.slice(index + 1, endIndex).map((line) => removeIndentation(line, prefix.length)),
     ];
-    list.append(createElement("li", isOrdered ? {value: number} : {}, ...createBlocks(itemLines, depth + 1)));
+    const item = createElement("li", isOrdered ? {value: number} : {}, ...createBlocks(itemLines, depth + 1));
+    if (!isOrdered) item.prepend(createElement("span", {className: "bullet"}, `${prefix.trim()} `));
+    list.append(item);
     index = endIndex;
     match = LIST_ITEM_PATTERN.exec(lines[index] ?? "");
   }

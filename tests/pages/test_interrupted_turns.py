@@ -1,0 +1,93 @@
+"""The chat page loses no text and no cancellation when a turn is cut off or read by two tabs."""
+
+import json
+
+import pytest
+from page_support import (
+    ask_question,
+    click_button,
+    complete_turn,
+    fix_answer_text,
+    open_page,
+    override_parameters,
+    wait_for_outcome,
+    wait_for_text,
+)
+from playwright.sync_api import expect
+
+pytestmark = pytest.mark.xdist_group("interrupted_turns")
+
+STREAM_PATTERN = "**/v1/requests/*/stream"
+RESPONSE_HEADERS = {"X-Request-Id": "r", "Access-Control-Expose-Headers": "*"}
+
+
+@pytest.fixture
+def replica(page, shared_station):
+    open_page(page, shared_station.replicas[0])
+    return shared_station.replicas[0]
+
+
+def format_event(token_count, content, finish_reason=None):
+    choice = {"delta": {"content": content}, "finish_reason": finish_reason}
+    return f"id: {token_count}\ndata: {json.dumps({'choices': [choice]})}\n\n"
+
+
+def test_continuation_writes_a_cut_character_again(page, replica):
+    override_parameters(page, token_grammar=json.dumps({"text": "a小麦"}), max_tokens=5)
+    complete_turn(page, "Wheat?")
+    expect(page.locator(".answer-text")).to_have_text("a小\ufffd")
+    fix_answer_text(page, "麦")
+    with page.expect_request("**/v1/chat/completions") as submission:
+        click_button(page, "Continue")
+    assert submission.value.post_data_json["messages"][-1]["content"] == "a小"
+    wait_for_outcome(page, "9 tokens")
+    expect(page.locator(".answer-text")).to_have_text("a小麦")
+
+
+@pytest.mark.parametrize("finish_reason", ["stop", None])
+def test_tab_that_lags_does_not_overwrite_the_saved_answer(page, replica, finish_reason):
+    def expire_request(route):
+        route.fulfill(status=404, json={"error": {"message": "there is no request"}})
+
+    # The first tab gets one token, and then no response until the request has expired.
+    page.route(
+        "**/v1/chat/completions",
+        lambda route: route.fulfill(body=format_event(1, "5"), headers=RESPONSE_HEADERS),
+    )
+    page.route(STREAM_PATTERN, lambda route: route.abort())
+    ask_question(page, "Dose?")
+    wait_for_text(page)
+
+    other_page = page.context.new_page()
+    other_page.route(STREAM_PATTERN, lambda route: route.abort())
+    other_page.route(
+        STREAM_PATTERN,
+        lambda route: route.fulfill(
+            body=format_event(2, "0 kg", finish_reason), headers=RESPONSE_HEADERS
+        ),
+        times=1,
+    )
+    other_page.goto(replica.url)
+    expect(other_page.locator(".answer-text")).to_have_text("50 kg")
+    other_page.close()
+
+    page.route(STREAM_PATTERN, expire_request)
+    for _ in range(2):
+        wait_for_outcome(page, "2 tokens" if finish_reason else "there is no request")
+        expect(page.locator(".answer-text")).to_have_text("50 kg")
+        page.reload()
+
+
+def test_stop_during_an_outage_cancels_the_request_afterwards(page, replica):
+    page.route(
+        "**/v1/chat/completions",
+        lambda route: route.fulfill(body=format_event(1, "a"), headers=RESPONSE_HEADERS),
+    )
+    page.route("**/v1/requests/**", lambda route: route.abort())
+    ask_question(page, "Dose?")
+    wait_for_outcome(page, "Reconnecting")
+    click_button(page, "Stop")
+    wait_for_outcome(page, "Incomplete")
+    with page.expect_request_finished(lambda request: request.method == "DELETE") as cancellation:
+        page.unroute("**/v1/requests/**")
+    assert cancellation.value.url.endswith("/v1/requests/r")
