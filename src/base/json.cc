@@ -128,8 +128,8 @@ class OrderedJsonBuilder final : public nlohmann::json_sax<OrderedJson> {
   size_t container_count_ = 0;
 };
 
-template <typename Value>
-Result<Value> ParseValue(std::string_view text, Result<Value> (*parse)(const std::string&)) {
+template <typename Value, typename Parser>
+Result<Value> ParseValue(std::string_view text, const Parser& parse) {
   if (IsNestedTooDeeply(text)) {
     return MakeError(StatusCode::kInvalidArgument, "invalid JSON: nested more than {} levels deep",
                      kMaxJsonDepth);
@@ -158,6 +158,16 @@ Result<Json> ParseJsonObject(std::string_view text) {
   if (value.is_object()) return value;
   return MakeError(StatusCode::kInvalidArgument, "expected a JSON object, got {}",
                    AbbreviateJson(value));
+}
+
+bool HasTrueMember(std::string_view text, std::string_view key) {
+  const auto should_keep = [key](int depth, Json::parse_event_t event, const Json& value) {
+    if (depth != 1) return depth == 0;
+    return event == Json::parse_event_t::key ? value == key : value.is_boolean();
+  };
+  const Result<Json> object = ParseValue<Json>(
+      text, [&](const std::string& json) { return Result<Json>(Json::parse(json, should_keep)); });
+  return object.IsOk() && GetMember(*object, key) == true;
 }
 
 Result<OrderedJson> ParseOrderedJson(std::string_view text) {

@@ -22,6 +22,10 @@ inline constexpr size_t kMaxOrderedContainerCount = 65536;
 // becomes U+FFFD.
 Result<Json> ParseJsonObject(std::string_view text);
 
+// Returns whether ParseJsonObject(text) would give an object whose member `key` is true. Keeps no
+// other value in memory.
+bool HasTrueMember(std::string_view text, std::string_view key);
+
 // As ParseJsonObject, for any value with at most kMaxOrderedContainerCount arrays and objects. An
 // object has at most kMaxOrderedMemberCount members, repeated names included, because OrderedJson
 // finds a member by linear search.

@@ -7,6 +7,17 @@ namespace {
 
 using ::testing::HasSubstr;
 
+TEST(JsonTest, HasTrueMemberAgreesWithTheWholeParser) {
+  for (const char* text :
+       {R"({"a":[[1],{"b":2}],"key":true,"c":"\ud83d"})", R"({"a":{"key":true}})",
+        R"({"key":[true]})", R"({"key":1})", R"({"key":true,"key":false})", R"([true])",
+        R"({"key":true,"key":null})", R"({"key":true,)", "true"}) {
+    const Result<Json> object = ParseJsonObject(text);
+    EXPECT_EQ(HasTrueMember(text, "key"), object.IsOk() && GetMember(*object, "key") == true)
+        << text;
+  }
+}
+
 TEST(OrderedJsonTest, EqualsTheResultOfTheLibrary) {
   for (const std::string text :
        {R"({"b":1,"a":{"z":[],"y":{}},"b":[2,-3,0.5,18446744073709551615],"":null})",

@@ -7,6 +7,8 @@
 #include <boost/asio/post.hpp>
 #include <system_error>
 
+#include "net/tcp_keep_alive.h"
+
 namespace codedlm::net {
 namespace {
 
@@ -67,13 +69,7 @@ void TlsConnection::ConfigureSocket() {
   // Linux 6.15 and later accept these in place of 200 and 40 ms.
   set_option(IPPROTO_TCP, kMinRetransmissionTimeoutOption, 20'000);
   set_option(IPPROTO_TCP, kMaxAcknowledgementDelayOption, 12'000);
-  // The peer's kernel answers the probes, so a stalled process keeps its connection, whereas a
-  // rebooted board resets it within a second.
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
-             static_cast<int>(limits_.dead_peer_timeout / std::chrono::milliseconds(1)));
+  EnableKeepAlive(socket_.native_handle(), limits_.dead_peer_timeout);
 }
 
 void TlsConnection::StartHandshake() {

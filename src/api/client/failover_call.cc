@@ -14,6 +14,8 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMaxResponseBytes = 64 << 20;
 // A waiting stream has a comment every second, so a longer silence means a failed coordinator.
 constexpr auto kStreamSilenceTimeout = std::chrono::milliseconds(2500);
+// Within this time, a coordinator that runs has either acknowledged or refused a submission.
+constexpr auto kMaxAcknowledgementTime = std::chrono::seconds(15);
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kOverloadRetryDelay = std::chrono::seconds(1);
 
@@ -49,13 +51,19 @@ Result<net::HttpResponse> FailoverCall::FetchResponse() {
 Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
   const net::ServerUrl url = client_.GetCurrentUrl();
   // A whole answer has no keep-alive comments, so another call shows that the coordinator runs.
+  const Clock::time_point start_time = Clock::now();
+  Duration waiting_time{};
   const auto should_keep_waiting = [&] {
     if (options_.is_interrupted() || !client_.StartRawCall(url, {.path = "/healthz"}).IsOk())
       return false;
-    last_contact_time_ = Clock::now();
+    waiting_time = Clock::now() - start_time;
     return true;
   };
-  CODEDLM_ASSIGN_OR_RETURN(auto call, client_.StartRawCall(url, request_, should_keep_waiting));
+  Result<std::unique_ptr<net::HttpCall>> result =
+      client_.StartRawCall(url, request_, should_keep_waiting);
+  // A coordinator that failed after a long wait was serving the call. One that refused it was not.
+  if (!result.IsOk() && waiting_time > kMaxAcknowledgementTime) failure_count_ = 0;
+  CODEDLM_ASSIGN_OR_RETURN(auto call, std::move(result));
   net::HttpResponse response = call->GetResponse();
   if (response.status != 200 ||
       !net::GetHeader(response.headers, "content-type").starts_with("text/event-stream")) {
@@ -69,6 +77,7 @@ Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
   request_.path =
       fmt::format("/v1/requests/{}/stream", net::GetHeader(response.headers, "x-request-id"));
   request_.body.clear();
+  request_.body.shrink_to_fit();
   return response;
 }
 
@@ -79,8 +88,9 @@ bool FailoverCall::IsWorthRetrying(const net::HttpResponse& response) const {
 }
 
 bool FailoverCall::PrepareRetry(const Status& failure) {
-  if (options_.is_interrupted() || (++failure_count_ >= client_.GetUrlCount() &&
-                                    Clock::now() - last_contact_time_ >= options_.retry_timeout)) {
+  if (++failure_count_ == 1) first_failure_time_ = Clock::now();
+  if (options_.is_interrupted() || (failure_count_ >= client_.GetUrlCount() &&
+                                    Clock::now() - first_failure_time_ >= options_.retry_timeout)) {
     return false;
   }
   if (failure_count_ == 1)
@@ -115,7 +125,6 @@ Status FailoverCall::ReadEvents(const std::function<void(const StreamEvent&)>& o
       return MakeError(StatusCode::kUnavailable, "{}: the stream ended without an outcome",
                        net::FormatServerUrl(client_.GetCurrentUrl()));
     }
-    last_contact_time_ = Clock::now();
     failure_count_ = 0;
     CODEDLM_ASSIGN_OR_RETURN(const auto events, parser.ParseBytes(bytes));
     for (const StreamEvent& event : events) {

@@ -11,7 +11,8 @@
 namespace codedlm::api {
 
 struct FailoverOptions {
-  // How long to go on after the last contact. Each coordinator is tried at least once.
+  // How long to go on after the first of a series of failures. Each coordinator is tried at least
+  // once.
   Duration retry_timeout{};
   bool retries_overload = false;  // Whether a 429 for the first request is retried.
   // Gets one line at the start of each series of failures.
@@ -48,8 +49,8 @@ class FailoverCall {
   FailoverOptions options_;
   std::unique_ptr<net::HttpCall> stream_;
   bool is_acknowledged_ = false;
-  size_t failure_count_ = 0;  // Since the last contact.
-  std::chrono::steady_clock::time_point last_contact_time_ = std::chrono::steady_clock::now();
+  size_t failure_count_ = 0;  // Since a coordinator last served the call.
+  std::chrono::steady_clock::time_point first_failure_time_;
 };
 
 // Returns a random value for the header Idempotency-Key.

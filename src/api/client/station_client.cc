@@ -135,8 +135,11 @@ Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(const net::Serve
 Result<std::unique_ptr<net::HttpCall>> StationClient::StartRawCall(
     const net::ServerUrl& url, const net::HttpRequest& request,
     std::function<bool()> should_keep_waiting) const {
-  return net::HttpCall::Start(
+  Result<std::unique_ptr<net::HttpCall>> call = net::HttpCall::Start(
       url, request, {ca_file_, kCallTimeout, std::move(should_keep_waiting), has_directory_ca_});
+  if (call.GetStatus().GetCode() != StatusCode::kPermissionDenied) return call;
+  // Another coordinator may have a valid certificate.
+  return Status(StatusCode::kUnavailable, call.GetStatus().GetMessage());
 }
 
 net::HttpRequest StationClient::AuthorizeRequest(net::HttpRequest request) const {

@@ -21,7 +21,8 @@ struct StationLocation {
 };
 
 // Makes blocking calls to a station's coordinators. An error response becomes a Status with the
-// server's message, which is kUnavailable for a 503 and kResourceExhausted for a 429.
+// server's message, which is kUnavailable for a 503 and kResourceExhausted for a 429. A
+// coordinator whose certificate is not trusted is kUnavailable too.
 class StationClient {
  public:
   static Result<StationClient> Create(const StationLocation& location);

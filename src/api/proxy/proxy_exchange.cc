@@ -18,9 +18,10 @@ void RemoveConnectionHeaders(net::HttpHeaders& headers) {
   }
 }
 
-bool IsStreamingSubmission(const net::HttpRequest& request) {
-  const Result<Json> body = ParseJsonObject(request.body);
-  return body.IsOk() && GetMember(*body, "stream") == true;
+// A station also accepts a final slash.
+bool IsSubmission(const net::HttpRequest& request) {
+  return request.method == "POST" &&
+         (request.path.ends_with("/completions") || request.path.ends_with("/completions/"));
 }
 
 // No blank line follows a comment, because OpenAI's Python client would take it as an empty event.
@@ -35,7 +36,10 @@ std::string FormatEvent(const StreamEvent& event) {
 ProxyExchange::ProxyExchange(EventLoop& loop, StationClient client, net::HttpRequest request,
                              Duration retry_timeout, std::shared_ptr<net::HttpResponder> responder,
                              std::function<void(const StationClient&)> on_finished)
-    : loop_(loop), client_(std::move(client)), responder_(std::move(responder)) {
+    : loop_(loop),
+      client_(std::move(client)),
+      responder_(std::move(responder)),
+      body_reservation_(std::move(request.body_reservation)) {
   // The responder destroys its callback when the client is gone.
   const std::shared_ptr<Flags> flags(flags_.get(),
                                      [owner = flags_](Flags*) { owner->is_interrupted = true; });
@@ -49,9 +53,9 @@ ProxyExchange::ProxyExchange(EventLoop& loop, StationClient client, net::HttpReq
 
 void ProxyExchange::ForwardRequest(net::HttpRequest request, Duration retry_timeout) {
   RemoveConnectionHeaders(request.headers);
-  const bool is_submission = request.method == "POST" && request.path.ends_with("/completions");
+  const bool is_submission = IsSubmission(request);
   // A non-streaming call gets no key, so the station cancels it when its connection closes.
-  if (is_submission && IsStreamingSubmission(request)) {
+  if (is_submission && HasTrueMember(request.body, "stream")) {
     request.headers.try_emplace("idempotency-key", DrawIdempotencyKey());
   }
   const bool waits_for_station = is_submission || request.path.ends_with("/stream");
@@ -72,7 +76,10 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request, Duration retry_time
     return loop_.PostTask(
         [this, response = std::move(response)] { responder_->SendResponse(response); });
   }
-  loop_.PostTask([this, response] { responder_->StartStream(response); });
+  loop_.PostTask([this, response] {
+    body_reservation_.reset();
+    responder_->StartStream(response);
+  });
   const Status status = call.ReadStream([this](const StreamEvent& event) { WriteEvent(event); });
   if (!status.IsOk()) {
     WriteEvent({.data = FormatJson(

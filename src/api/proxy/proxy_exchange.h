@@ -35,6 +35,7 @@ class ProxyExchange {
   EventLoop& loop_;
   StationClient client_;
   std::shared_ptr<net::HttpResponder> responder_;  // Used on the loop only.
+  std::shared_ptr<void> body_reservation_;         // Likewise; held until a stream starts.
   std::shared_ptr<Flags> flags_ = std::make_shared<Flags>();
   std::jthread thread_;
 };

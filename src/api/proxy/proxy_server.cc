@@ -1,6 +1,7 @@
 #include "api/proxy/proxy_server.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "api/json_response.h"
 #include "api/proxy/proxy_exchange.h"
@@ -10,7 +11,15 @@ namespace codedlm::api {
 namespace {
 
 constexpr size_t kMaxExchangeCount = 256;
+// A call and its health probe each have a socket, and an event loop with three descriptors.
+constexpr size_t kExchangeDescriptorCount = 8;
 constexpr auto kDiscoveryPeriod = std::chrono::seconds(30);
+
+// The HTTP server takes half of the descriptors.
+size_t GetMaxExchangeCount() {
+  return std::min(kMaxExchangeCount,
+                  static_cast<size_t>(sysconf(_SC_OPEN_MAX)) / 2 / kExchangeDescriptorCount);
+}
 
 class ProxyHandler final : public net::HttpHandler {
  public:
@@ -30,11 +39,10 @@ class ProxyHandler final : public net::HttpHandler {
 
   void HandleRequest(net::HttpRequest request,
                      std::shared_ptr<net::HttpResponder> responder) override {
-    if (exchanges_.size() == kMaxExchangeCount) {
+    if (exchanges_.size() >= GetMaxExchangeCount()) {
       return responder->SendResponse(
-          MakeProtocolError(429, fmt::format("the proxy has {} open requests", kMaxExchangeCount)));
+          MakeProtocolError(429, fmt::format("the proxy has {} open requests", exchanges_.size())));
     }
-    request.body_reservation.reset();  // The number of exchanges bounds their bodies.
     const uint64_t id = next_exchange_id_++;
     exchanges_.try_emplace(
         id, loop_, client_, std::move(request), retry_timeout_, std::move(responder),

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <regex>
 
+#include "net/tcp_keep_alive.h"
 #include "net/tls_context.h"
 
 namespace codedlm::net {
@@ -81,7 +82,9 @@ class Call final : public HttpCall {
     message.set(http::field::host, FormatEndpoint(url_.endpoint));
     for (const auto& [name, value] : request.headers) message.set(name, value);
     message.body() = request.body;
-    message.prepare_payload();
+    message.content_length(request.body.size());
+    // Without a timeout, nothing else would end the wait on a connection that died silently.
+    if (should_keep_waiting) EnableKeepAlive(tcp_stream_.socket().native_handle(), timeout_);
     CODEDLM_RETURN_IF_ERROR(RunStreamStep(
         [&](auto& stream, auto handler) { http::async_write(stream, message, handler); }));
     CODEDLM_RETURN_IF_ERROR(RunStreamStep(
@@ -184,7 +187,13 @@ std::string FormatServerUrl(const ServerUrl& url) {
 
 Result<std::unique_ptr<HttpCall>> HttpCall::Start(const ServerUrl& url, const HttpRequest& request,
                                                   const HttpClientOptions& options) {
-  auto call = std::make_unique<Call>(url, options.timeout);
+  std::unique_ptr<Call> call;
+  try {
+    call = std::make_unique<Call>(url, options.timeout);
+  } catch (const boost::system::system_error& error) {  // No descriptor is free.
+    return MakeError(StatusCode::kUnavailable, "{}: {}", FormatServerUrl(url),
+                     error.code().message());
+  }
   CODEDLM_RETURN_IF_ERROR(call->Connect());
   if (url.is_https) CODEDLM_RETURN_IF_ERROR(call->StartTls(options));
   CODEDLM_RETURN_IF_ERROR(call->ExchangeHeaders(request, options.should_keep_waiting));

@@ -1,0 +1,197 @@
+"""`codedlm proxy` and `codedlm ask` with unusual requests, and with coordinators that misbehave."""
+
+import os
+import ssl
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from threading import Event, Semaphore, Thread
+
+import pytest
+
+from load_tool.api_client import ApiClient
+from load_tool.errors import LoadToolError
+from load_tool.station import get_binary_path, run_command
+
+TIMEOUT_S = 120
+
+
+class CoordinatorHandler(BaseHTTPRequestHandler):
+    """Answers GET and DELETE with 200, and other methods as `server.handle_call` decides."""
+
+    def send_status(self, status):
+        self.send_response(status)
+        self.send_header("Content-Length", "2")
+        self.end_headers()
+        self.wfile.write(b"{}")
+
+    def do_GET(self):
+        self.send_status(200)
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_status(self.server.handle_call(self))
+
+    def do_DELETE(self):
+        self.do_GET()
+
+    def do_TRACE(self):
+        self.do_POST()
+
+
+class CoordinatorServer(ThreadingHTTPServer):
+    request_queue_size = 1024
+
+
+@pytest.fixture
+def cleanups():
+    with ExitStack() as stack:
+        yield stack
+
+
+def start_coordinator(cleanups, handle_call, certificate_file=None):
+    """Returns the URL."""
+    server = cleanups.enter_context(CoordinatorServer(("127.0.0.1", 0), CoordinatorHandler))
+    server.handle_call = handle_call
+    if certificate_file:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(certificate_file, certificate_file.with_suffix(".key"))
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+    Thread(target=server.serve_forever).start()
+    cleanups.callback(server.shutdown)
+    return f"http{'s' if certificate_file else ''}://127.0.0.1:{server.server_port}"
+
+
+def start_proxy_process(cleanups, url, *arguments, launcher=()):
+    """Returns the process and its URL."""
+    command = [*launcher, get_binary_path(), "proxy", "--url", url, "--api-key=k", "--port=0"]
+    proxy = cleanups.enter_context(subprocess.Popen([*command, *arguments], stdout=subprocess.PIPE))
+    cleanups.callback(proxy.kill)
+    return proxy, proxy.stdout.readline().split()[-1].decode().removesuffix("/v1")
+
+
+def send_call(url, method="POST", path="/v1/completions", body=b"{}", key="k"):
+    with ApiClient(url, key).send_request(method, path, body, timeout_s=TIMEOUT_S) as response:
+        return response.status
+
+
+def test_trace_request_with_a_body_gets_the_stations_response(cleanups):
+    _, url = start_proxy_process(cleanups, start_coordinator(cleanups, lambda _: 405))
+    assert send_call(url, "TRACE", "/") == 405
+
+
+def test_low_descriptor_limit_lowers_the_number_of_open_requests(cleanups):
+    may_respond = Event()
+    coordinator = start_coordinator(cleanups, lambda _: may_respond.wait(TIMEOUT_S) and 200)
+    proxy, url = start_proxy_process(cleanups, coordinator, launcher=["prlimit", "--nofile=256"])
+    with ThreadPoolExecutor(80) as pool:
+        calls = [pool.submit(send_call, url) for _ in range(80)]
+        try:
+            for _ in zip(range(64), as_completed(calls), strict=False):
+                pass
+        finally:
+            may_respond.set()
+    assert Counter(call.result() for call in calls) == {200: 16, 429: 64}
+    assert proxy.poll() is None
+
+
+def test_nested_arrays_take_no_more_memory_than_their_text(cleanups):
+    proxy, url = start_proxy_process(cleanups, start_coordinator(cleanups, lambda _: 401))
+    body = b'{"metadata":[%s0]}' % ((b"[" * 20 + b"0" + b"]" * 20 + b",") * 49_000)
+    assert send_call(url, body=body) == 401
+    peak_kibibytes = Path(f"/proc/{proxy.pid}/status").read_text().split("VmHWM:")[1].split()[0]
+    assert int(peak_kibibytes) < 50 << 10  # The parsed body alone has 58 MiB.
+
+
+def test_bodies_of_waiting_calls_count_against_their_key(cleanups):
+    may_respond, arrivals = Event(), Semaphore(0)
+
+    def hold_call(_):
+        arrivals.release()
+        return may_respond.wait(TIMEOUT_S) and 200
+
+    _, url = start_proxy_process(cleanups, start_coordinator(cleanups, hold_call))
+    with ThreadPoolExecutor(8) as pool:
+        calls = [pool.submit(send_call, url, body=b" " * (2 << 20)) for _ in range(8)]
+        try:
+            assert all(arrivals.acquire(timeout=TIMEOUT_S) for _ in calls)
+            assert send_call(url, body=b" " * 70_000) == 429
+        finally:
+            may_respond.set()
+    assert [call.result() for call in calls] == [200] * 8
+
+
+def test_slow_refusals_end_after_the_retry_time(cleanups):
+    def refuse_slowly(_):
+        time.sleep(1.5)  # A waiting client probes /healthz after 1 s.
+        return 503
+
+    coordinator = start_coordinator(cleanups, refuse_slowly)
+    _, url = start_proxy_process(cleanups, coordinator, "--retry-seconds=2")
+    assert send_call(url) == 503
+    command = [get_binary_path(), "ask", "--url", coordinator, "--api-key=k", "--retry-seconds=2"]
+    assert subprocess.run([*command, "Hi"], timeout=TIMEOUT_S).returncode == 1
+
+
+@pytest.mark.parametrize("path", ["/v1/completions/", "/v1/chat/completions/"])
+def test_submission_with_a_final_slash_is_retried_with_one_key(cleanups, path):
+    keys = []
+
+    def refuse_twice(call):
+        keys.append(call.headers["Idempotency-Key"])
+        return 503 if len(keys) < 3 else 200
+
+    _, url = start_proxy_process(cleanups, start_coordinator(cleanups, refuse_twice))
+    assert send_call(url, path=path, body=b'{"stream": true}') == 200
+    assert keys[0] is not None and keys == [keys[0]] * 3
+
+
+def test_coordinator_with_an_expired_certificate_is_skipped(cleanups, tmp_path):
+    urls, certificates = [], [tmp_path / "expired.pem", tmp_path / "valid.pem"]
+    for certificate, clock_offset in zip(certificates, ["-9d", "-1d"], strict=True):
+        run_command(
+            *("faketime", "-f", clock_offset, "openssl", "req", "-x509", "-days", 5, "-nodes"),
+            *("-newkey", "ed25519", "-keyout", certificate.with_suffix(".key")),
+            *("-subj", f"/CN={certificate.stem}", "-addext", "subjectAltName=IP:127.0.0.1"),
+            *("-out", certificate),
+        )
+        urls.append(start_coordinator(cleanups, lambda _: 200, certificate))
+    ca_file = tmp_path / "ca.pem"
+    ca_file.write_text("".join(certificate.read_text() for certificate in certificates))
+    _, url = start_proxy_process(cleanups, ",".join(urls), "--ca-file", ca_file)
+    assert send_call(url) == 200
+    command = [get_binary_path(), "key", "revoke", "ada", "--api-key=k", "--ca-file", ca_file]
+    run_command(*command, "--url", ",".join(urls))
+    with pytest.raises(LoadToolError, match="certificate has expired"):
+        run_command(*command, "--url", urls[0])
+
+
+def call_over_a_connection_that_dies():
+    """Changes the firewall, so it runs in a network namespace of its own."""
+    client_ports = []
+
+    def drop_first_connection(call):
+        client_ports.append(call.client_address[1])
+        if len(client_ports) == 1:
+            rules = [f"tcp {field} {client_ports[0]} drop" for field in ("sport", "dport")]
+            chain = f"chain input {{ type filter hook input priority 0; {'; '.join(rules)}; }}"
+            run_command("nft", "-f", "-", input_text=f"table ip outage {{\n{chain}\n}}\n")
+        return 200
+
+    run_command("ip", "link", "set", "lo", "up")
+    with ExitStack() as stack:
+        _, url = start_proxy_process(stack, start_coordinator(stack, drop_first_connection))
+        assert send_call(url) == 200
+    assert len(client_ports) >= 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_call_is_sent_again_if_its_connection_dies_without_a_reset():
+    program = f"import {__name__}; {__name__}.call_over_a_connection_that_dies()"
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run(["unshare", "--net", sys.executable, "-c", program], env=environment, check=True)
