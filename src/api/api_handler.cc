@@ -52,6 +52,9 @@ ApiHandler::ApiHandler(EventLoop& loop, TaskRunner& worker, coordinator::Request
                        ApiOptions options)
     : context_{loop, log, std::move(options), {loop, worker}},
       administrator_key_digest_(ComputeKeyDigest(context_.options.config.api_key)) {
+  context_.find_key_refusal = [this](const net::HttpRequest& request) {
+    return FindRefusal(request, /*has_body=*/false, {});
+  };
   AddRequestRoutes(context_, routes_);
   AddStationRoutes(context_, routes_);
   AddKeyRoutes(context_, routes_);
@@ -75,13 +78,17 @@ void ApiHandler::CheckHeaders(const net::HttpRequest& request, bool has_body,
       (!key.starts_with(kUserKeyPrefix) && !key.starts_with(cooperative::kMemberKeyPrefix))) {
     return on_checked(FindRefusal(request, has_body, {}));
   }
-  if (const Status access = context_.log.CheckStoreAccess(); !access.IsOk()) {
+  // A read may use a mirror that is not current, but a write must not trust that mirror's keys.
+  const bool is_write = user && (request.method == "POST" || request.method == "DELETE");
+  if (const Status access = context_.log.CheckStoreAccess(); !access.IsOk() && !is_write) {
     return on_checked(FindRefusal(request, has_body, access));
   }
   // Another replica may have created or revoked the key a moment ago.
   context_.log.SynchronizeMirror(
-      guard_.WrapCallback([this, request, has_body, on_checked](const Status& status) {
-        on_checked(FindRefusal(request, has_body, status));
+      guard_.WrapCallback([this, request, has_body, is_write, on_checked](const Status& status) {
+        std::optional<net::HttpResponse> refusal = FindRefusal(request, has_body, status);
+        if (!refusal && is_write && !status.IsOk()) refusal = MakeErrorResponse(status);
+        on_checked(std::move(refusal));
       }));
 }
 

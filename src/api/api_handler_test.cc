@@ -302,6 +302,41 @@ TEST_F(ApiHandlerTest, UnknownKeyIsNotCalledInvalidWhileTheStoreIsUnreachable) {
   EXPECT_EQ(SendRequest({.path = "/healthz"}).status, 503);
 }
 
+TEST_F(ApiHandlerTest, WriteNeedsACurrentMirrorButAReadDoesNot) {
+  ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
+  ON_CALL(log_, CheckStoreAccess).WillByDefault(Return(store_error_));
+  ON_CALL(log_, SynchronizeMirror).WillByDefault(::testing::InvokeArgument<0>(store_error_));
+  EXPECT_CALL(log_, SubmitRequest).Times(0);
+  EXPECT_CALL(log_, CancelRequest).Times(0);
+  record_->spec.user = "u";
+  const std::string key = GenerateUserKey();
+  const std::string body = R"({"prompt":"a","max_tokens":1})";
+  EXPECT_EQ(SendRequest({"POST", "/v1/completions", {}, body}, key).status, 503);
+  EXPECT_EQ(SendRequest({"DELETE", "/v1/requests/id"}, key).status, 503);
+  EXPECT_EQ(SendRequest({.path = "/v1/models"}, key).status, 200);
+}
+
+TEST_F(ApiHandlerTest, KeyIsCheckedAgainAfterARouteHasWaitedForTheStore) {
+  coordinator::ApiKeyRecord api_key{.user = "u"};
+  record_->spec.user = "u";
+  ON_CALL(log_, FindApiKey).WillByDefault(::testing::ReturnPointee(&api_key));
+  ON_CALL(log_, CheckStoreAccess).WillByDefault(Return(store_error_));
+  ON_CALL(log_, SynchronizeMirror).WillByDefault([&](auto on_done) {
+    api_key.is_revoked = true;
+    on_done({});
+  });
+  ON_CALL(log_, GetRequest).WillByDefault([&](auto, auto on_done) {
+    api_key.is_revoked = true;
+    on_done(coordinator::SharedRequest(record_));
+  });
+  for (const char* path : {"/v1/requests", "/v1/requests/id", "/v1/requests/id/stream"}) {
+    api_key.is_revoked = false;
+    client_->on_writable = nullptr;
+    client_ = std::make_shared<RecordingResponder>();
+    EXPECT_EQ(SendRequest({.path = path}, GenerateUserKey()).status, 401) << path;
+  }
+}
+
 TEST_F(ApiHandlerTest, OneUserCannotOccupyEveryConnection) {
   ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
   std::vector<std::shared_ptr<RecordingResponder>> open_responders;

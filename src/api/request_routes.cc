@@ -172,12 +172,20 @@ class RequestRoutes {
   }
 
   void SendRequestList(const RouteCall& call) const {
-    if (!call.responder->IsWritable()) return;
+    if (!call.responder->IsWritable() || RejectRevokedKey(call)) return;
     std::vector<coordinator::ListedRequest> requests = context_.log.ListRequests();
     std::erase_if(requests, [&](const coordinator::ListedRequest& listed) {
       return !IsVisible(*listed.request, call.user);
     });
     call.responder->SendResponse(MakeJsonResponse(FormatRequestList(requests)));
+  }
+
+  // Returns whether it has answered `call` with an error.
+  bool RejectRevokedKey(const RouteCall& call) const {
+    std::optional<net::HttpResponse> refusal = context_.find_key_refusal(call.request);
+    if (!refusal) return false;
+    call.responder->SendResponse(*std::move(refusal));
+    return true;
   }
 
   static void SendModelError(const RouteCall& call, const std::string& message) {
@@ -206,12 +214,14 @@ class RequestRoutes {
                      Result<ParsedRequest> parsed) {
     const Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
     if (!status.IsOk()) return call.responder->SendResponse(MakeValidationResponse(status));
+    if (RejectRevokedKey(call)) return;
     parsed->spec.prompt_model_digest = model.digest;
     context_.log.SubmitRequest(
         std::move(parsed->spec),
         std::string(net::GetHeader(call.request.headers, "idempotency-key")),
         guard_.WrapCallback([this, call, kind, digest = model.digest](
                                 const Result<coordinator::SharedRequest>& request) {
+          if (RejectRevokedKey(call)) return;
           if (request.IsOk()) return DeliverAnswer(call, *request);
           if (request.GetStatus().GetCode() == StatusCode::kNotFound) {
             return RepeatCompletion(call, kind, digest, request.GetStatus());
@@ -264,10 +274,11 @@ class RequestRoutes {
 
   coordinator::RequestLog::RequestCallback HandleErrors(const RouteCall& call,
                                                         SuccessCallback on_success) {
-    return guard_.WrapCallback([responder = call.responder, on_success = std::move(on_success)](
+    return guard_.WrapCallback([this, call, on_success = std::move(on_success)](
                                    const Result<coordinator::SharedRequest>& request) {
+      if (RejectRevokedKey(call)) return;
       if (request.IsOk()) return on_success(*request);
-      responder->SendResponse(MakeErrorResponse(request.GetStatus()));
+      call.responder->SendResponse(MakeErrorResponse(request.GetStatus()));
     });
   }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,9 @@ struct ApiContext {
   coordinator::RequestLog& log;
   ApiOptions options;
   UserScheduler scheduler;
+  // Returns the 401 response if the mirror no longer shows the request's key as valid. A route
+  // calls it after each wait for the store, which may have delivered the key's revocation.
+  std::function<std::optional<net::HttpResponse>(const net::HttpRequest&)> find_key_refusal;
 };
 
 struct RouteCall {

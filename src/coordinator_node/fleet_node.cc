@@ -23,14 +23,17 @@ Result<std::unique_ptr<FleetNode>> FleetNode::Create(const station::CoordinatorC
   if (!membership.registry && membership.fleet.peers.empty()) return std::unique_ptr<FleetNode>();
   station::FleetConfig fleet = membership.fleet;
   if (membership.registry) fleet.peers = membership.ListPeers(*membership.registry);
+  // Coordinators of one station start at different peers too, so that a small burst spreads out.
+  options.first_peer_index =
+      config.id + std::ranges::count_if(fleet.peers, [&](const station::PeerStation& peer) {
+        return peer.name < fleet.station_name;
+      });
+  // The registry file may list a station whose removal is in the store, so RegistryReplica supplies
+  // the peers once it has read the store.
+  if (membership.registry) fleet.peers.clear();
   CODEDLM_ASSIGN_OR_RETURN(station::PeerStationLinks links,
                            station::PeerStationLinks::Create(loop, config, fleet));
   options.peer_names = links.GetPeerNames();
-  // Coordinators of one station start at different peers too, so that a small burst spreads out.
-  options.first_peer_index =
-      config.id + std::ranges::count_if(options.peer_names, [&](const std::string& name) {
-        return name < fleet.station_name;
-      });
   return std::make_unique<FleetNode>(std::move(membership), std::move(links), std::move(options),
                                      loop, engine);
 }
@@ -56,6 +59,8 @@ void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::Health
         links_.SetPeers(membership_.ListPeers(registry));
         generator_.SetPeerNames(links_.GetPeerNames());
       });
+  generator_.SetRemovalCheck(
+      [this](const std::string& name) { return registry_->IsStationRemoved(name); });
 }
 
 }  // namespace codedlm::coordinator_node

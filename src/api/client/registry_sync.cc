@@ -54,21 +54,24 @@ Result<std::vector<std::string>> SynchronizeStation(const station::StationDirect
   return std::move(reply.signed_records);
 }
 
-}  // namespace
-
-Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative) {
-  CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
-  const station::CooperativeDirectory& directory = cooperative.GetDirectory();
+// Sends the registry to each station that it lists, and merges the replies. A station in
+// `earlier_errors` keeps its error, and is not called again.
+SyncReport RunSyncRound(station::CooperativeRegistry& cooperative,
+                        const std::map<std::string, std::string>& earlier_errors) {
   const cooperative::Registry snapshot = cooperative.GetRegistry();
+  SyncReport report;
   std::map<std::string, std::future<Result<std::vector<std::string>>>> calls;
   for (const cooperative::RegistryRecord& record :
        snapshot.ListRecords(cooperative::kStationRecordPrefix)) {
     if (record.is_revoked) continue;
     const std::string name = record.GetSubject();
-    calls[name] = std::async(std::launch::async, SynchronizeStation, directory.GetStation(name),
-                             std::cref(snapshot));
+    if (const auto error = earlier_errors.find(name); error != earlier_errors.end()) {
+      report.errors.insert(*error);
+      continue;
+    }
+    calls[name] = std::async(std::launch::async, SynchronizeStation,
+                             cooperative.GetDirectory().GetStation(name), std::cref(snapshot));
   }
-  SyncReport report;
   for (auto& [name, call] : calls) {
     const Result<std::vector<std::string>> records = call.get();
     const Status status =
@@ -79,7 +82,22 @@ Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative
       report.errors[name] = status.GetMessage();
     }
   }
+  return report;
+}
+
+}  // namespace
+
+Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative) {
   CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
+  const station::CooperativeDirectory& directory = cooperative.GetDirectory();
+  SyncReport report;
+  // A round confirms only the records that it sent, so those from its replies need another round.
+  for (bool has_changed = true; has_changed;) {
+    const cooperative::RegistrySummary sent_summary = cooperative.GetRegistry().GetSummary();
+    report = RunSyncRound(cooperative, report.errors);
+    CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
+    has_changed = cooperative.GetRegistry().GetSummary() != sent_summary;
+  }
   // These come second, because the replies may contain removals that a restored backup lacks.
   std::map<std::string, std::future<Status>> removals;
   for (const cooperative::RegistryRecord& record :

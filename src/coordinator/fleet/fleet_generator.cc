@@ -76,9 +76,14 @@ uint32_t FleetGenerator::CountFreeHostingSlots() const {
          std::min(options_.max_hosting_job_count, CountEngineJobs());
 }
 
+bool FleetGenerator::IsPeerRemoved(uint32_t peer_index) const {
+  const std::string& name = options_.peer_names[peer_index];
+  return name.empty() || (is_removed_ && is_removed_(name));
+}
+
 PeerStationState FleetGenerator::GetPeerState(uint32_t peer_index) const {
   const Peer& peer = peers_[peer_index];
-  if (!peer.offer) return PeerStationState::kUnreachable;
+  if (!peer.offer || IsPeerRemoved(peer_index)) return PeerStationState::kUnreachable;
   if (ReadDigest(peer.offer->model_digest()) != options_.model_digest) {
     return PeerStationState::kOtherModel;
   }
@@ -371,7 +376,9 @@ void FleetGenerator::OnConnected(const PeerIdentity& peer) { SendOffer(peer.inde
 
 void FleetGenerator::OnFrame(uint32_t peer_index, Frame frame) {
   proto::FleetMessage message;
-  if (peer_index >= peers_.size() || !message.ParseFromString(frame.header)) return;
+  if (peer_index >= peers_.size() || IsPeerRemoved(peer_index) ||
+      !message.ParseFromString(frame.header))
+    return;
   Peer& peer = peers_[peer_index];
   peer.heard_time = loop_.GetTime();
   switch (message.body_case()) {

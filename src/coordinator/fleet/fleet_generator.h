@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -29,6 +30,11 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   void SetPeerNames(std::vector<std::string> names) {
     peers_.resize(names.size());
     options_.peer_names = std::move(names);
+  }
+
+  // A peer whose name satisfies `is_removed` gets no job, and its messages are ignored.
+  void SetRemovalCheck(std::function<bool(const std::string&)> is_removed) {
+    is_removed_ = std::move(is_removed);
   }
 
   // Call when the engine ends. The jobs of peers return to them.
@@ -74,6 +80,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   uint32_t CountOwnJobs(std::optional<uint32_t> peer_index) const;
   uint32_t CountEngineJobs() const { return CountOwnJobs(std::nullopt) + host_.GetJobCount(); }
   uint32_t CountFreeHostingSlots() const;
+  bool IsPeerRemoved(uint32_t peer_index) const;
   PeerStationState GetPeerState(uint32_t peer_index) const;
   bool HasReadyPeer() const;
   // Whether the job is on the paused engine, and the log can still move it to its standby.
@@ -106,6 +113,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   Transport& transport_;
   Generator& engine_;
   GeneratorListener* listener_ = nullptr;
+  std::function<bool(const std::string&)> is_removed_;
   JobHost host_;
 
   std::map<std::string, OwnJob> jobs_;   // By request id.

@@ -285,6 +285,18 @@ TEST_F(FleetGeneratorTest, PeersWithAnotherModelOrWithoutRoomGetNothing) {
   EXPECT_EQ(GetStatus(0).peer_stations[3].state, PeerStationState::kOtherModel);
 }
 
+TEST_F(FleetGeneratorTest, RemovedPeerGetsNoJobAndSuppliesNoTokenWhileItIsStillConnected) {
+  StartJobs(0, 3);
+  ASSERT_THAT(CountEngineJobs(), ElementsAre(2, 1, 0, 0));
+  stations_[0]->fleet.SetRemovalCheck([](const std::string& name) { return name != "d"; });
+  const size_t token_count = stations_[0]->recorder.answers["3"].size();
+  StartJobs(0, 5);
+  EXPECT_EQ(CountEngineJobs()[1], 1);
+  EXPECT_EQ(CountEngineJobs()[2], 0);
+  EXPECT_EQ(stations_[0]->recorder.answers["3"].size(), token_count);
+  ExpectFullAnswers(0);
+}
+
 TEST_F(FleetGeneratorTest, JobThatNoPeerCanFitStaysAtHomeAndBlocksNoPeer) {
   StartJobs(0, 3, /*token_count=*/5000);
   scheduler_.RunFor(seconds(1));

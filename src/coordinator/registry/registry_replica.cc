@@ -14,15 +14,14 @@ constexpr size_t kMaxPendingCommitCount = 128;
 
 }  // namespace
 
-RegistryReplica::RegistryReplica(cooperative::Registry initial, const std::string& station_name,
+RegistryReplica::RegistryReplica(cooperative::Registry initial, std::string station_name,
                                  EventLoop& loop, Transport& peers, RequestLog& log,
                                  ChangeListener on_changed)
     : registry_(std::move(initial)),
-      station_record_name_(std::string(cooperative::kStationRecordPrefix) + station_name),
+      station_name_(std::move(station_name)),
       transport_(peers),
       log_(log),
       on_changed_(std::move(on_changed)),
-      reported_summary_(registry_.GetSummary()),
       timer_(loop, kRegistryTickInterval, [this] { RunTick(); }) {
   transport_.SetHandler(*this);
 }
@@ -34,9 +33,10 @@ std::optional<std::string> RegistryReplica::FindUser(std::string_view key) {
   return IsStationRemoved() || registry_.IsKeyRevoked(*user) ? std::nullopt : user;
 }
 
-bool RegistryReplica::IsStationRemoved() {
-  MergeStoredRecord(station_record_name_);
-  const auto record = registry_.GetRecords().find(station_record_name_);
+bool RegistryReplica::IsStationRemoved(const std::string& name) {
+  const std::string record_name = std::string(cooperative::kStationRecordPrefix) + name;
+  MergeStoredRecord(record_name);
+  const auto record = registry_.GetRecords().find(record_name);
   return record != registry_.GetRecords().end() && record->second.is_revoked;
 }
 
@@ -70,7 +70,8 @@ void RegistryReplica::RunTick() {
     CancelRevokedRequests();
     CommitMissingRecords();
   }
-  if (std::exchange(reported_summary_, registry_.GetSummary()) != registry_.GetSummary()) {
+  if (has_read_store_ &&
+      std::exchange(reported_summary_, registry_.GetSummary()) != registry_.GetSummary()) {
     on_changed_(registry_);
   }
   for (auto& [index, peer] : peers_) UpdatePeer(index, peer);

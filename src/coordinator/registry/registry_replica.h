@@ -19,15 +19,18 @@ class RegistryReplica final : private TransportHandler {
  public:
   using ChangeListener = std::function<void(const cooperative::Registry&)>;
 
-  // Becomes the handler of `peers`. `on_changed` runs on `loop` soon after each change.
-  RegistryReplica(cooperative::Registry initial, const std::string& station_name, EventLoop& loop,
+  // Becomes the handler of `peers`. `on_changed` runs on `loop` once the store has been read, and
+  // from then on soon after each change. Before that, `initial` may list stations that are removed.
+  RegistryReplica(cooperative::Registry initial, std::string station_name, EventLoop& loop,
                   Transport& peers, RequestLog& log, ChangeListener on_changed);
 
   // Returns the user of a member key, unless this copy or the log's mirror has its revocation.
   // After a start, no key is valid until the store has been read.
   std::optional<std::string> FindUser(std::string_view key);
   // A removed station gets no further revocations, so no member key is valid there.
-  bool IsStationRemoved();
+  bool IsStationRemoved() { return IsStationRemoved(station_name_); }
+  // Also reads the log's mirror, so it knows of a removal before `on_changed` reports it.
+  bool IsStationRemoved(const std::string& name);
 
   // Merges an operator's `request`. Once the store has every record of this copy, replies with the
   // summary, and with the records that the request's summary lacks.
@@ -54,11 +57,11 @@ class RegistryReplica final : private TransportHandler {
   void OnDisconnected(uint32_t peer_index) override { peers_.erase(peer_index); }
 
   cooperative::Registry registry_;
-  std::string station_record_name_;
+  std::string station_name_;
   Transport& transport_;
   RequestLog& log_;
   ChangeListener on_changed_;
-  cooperative::RegistrySummary reported_summary_;
+  std::optional<cooperative::RegistrySummary> reported_summary_;
   std::map<uint32_t, Peer> peers_;                  // The connected ones, by index.
   std::map<std::string, uint64_t> stored_serials_;  // Of the entries already merged, by name.
   bool has_read_store_ = false;

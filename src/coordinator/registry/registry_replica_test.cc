@@ -22,7 +22,9 @@ class RegistryReplicaTest : public RequestLogTest {
     transports_[id] = network_.CreateTransport(loops_[id], {"station", "others", {.index = id}});
     registries_[id] = std::make_unique<RegistryReplica>(
         cooperative::Registry(signing_key_), "north", loops_[id], *transports_[id], GetLog(id),
-        [](const cooperative::Registry&) {});
+        [this](const cooperative::Registry& registry) {
+          reported_registries_.push_back(registry);
+        });
   }
 
   Status RevokeKey(uint32_t id, const std::string& name = "key/José García#01") {
@@ -37,6 +39,7 @@ class RegistryReplicaTest : public RequestLogTest {
   std::shared_ptr<EVP_PKEY> signing_key_{EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
                                          EVP_PKEY_free};
   std::string key_ = cooperative::IssueMemberKey(*signing_key_, kUser);
+  std::vector<cooperative::Registry> reported_registries_;
   std::array<std::unique_ptr<Transport>, 3> transports_;
   std::array<std::unique_ptr<RegistryReplica>, 3> registries_;
 };
@@ -81,6 +84,26 @@ TEST_F(RegistryReplicaTest, ARestartedCoordinatorNeverAcceptsARevokedKey) {
     RunFor(0.001);
   }
   EXPECT_TRUE(registries_[2]->FindUser(cooperative::IssueMemberKey(*signing_key_, "Ana#01")));
+}
+
+TEST_F(RegistryReplicaTest, ARestartedCoordinatorReportsItsPeersOnlyAfterReadingTheStore) {
+  IsolateReplica(2);
+  registries_[2].reset();
+  transports_[2].reset();
+  KillReplica(2);
+  StartReplica(2);
+  StartRegistry(2);
+  RunFor(5);
+  EXPECT_EQ(reported_registries_.size(), 2);
+  ASSERT_TRUE(RevokeKey(0, "station/south").IsOk());
+  RunFor(5);
+  reported_registries_.clear();
+  network_.HealPartitions();
+  ASSERT_TRUE(RunUntil([&] { return !GetLog(2).GetRegistryEntries().empty(); }));
+  EXPECT_TRUE(registries_[2]->IsStationRemoved("south"));
+  RunFor(5);
+  ASSERT_EQ(reported_registries_.size(), 1);
+  EXPECT_TRUE(reported_registries_[0].GetRecords().at("station/south").is_revoked);
 }
 
 TEST_F(RegistryReplicaTest, ACoordinatorWithoutTheStoreConfirmsNothingAndCommitsLater) {

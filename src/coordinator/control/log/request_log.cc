@@ -20,6 +20,26 @@ namespace {
 
 constexpr size_t kRequestIdBytes = 16;
 
+// Makes `mutation` conditional on `user` still having the key that `state` shows, if it shows one.
+void RequireSameApiKey(const StationState& state, const std::string& user, Mutation& mutation) {
+  const auto checked = state.GetApiKeys().find(user);
+  if (checked == state.GetApiKeys().end()) return;
+  mutation.plan = [api_key = checked->second, plan = std::move(mutation.plan)](
+                      const StationState& current_state,
+                      store::Transaction& transaction) -> std::optional<Status> {
+    const auto current = current_state.GetApiKeys().find(api_key.user);
+    if (current == current_state.GetApiKeys().end() || current->second.is_revoked ||
+        current->second.key_digest != api_key.key_digest) {
+      return MakeError(StatusCode::kPermissionDenied, "the key of user '{}' is revoked",
+                       api_key.user);
+    }
+    std::optional<Status> status = plan(current_state, transaction);
+    const std::string key = EncodeApiKey(api_key).key;
+    if (!status) transaction.conditions.push_back({key, current_state.GetKeyRevision(key)});
+    return status;
+  };
+}
+
 class ReplicatedRequestLog final : public RequestLog {
  public:
   ReplicatedRequestLog(RequestLogOptions options, EventLoop& loop, store::KeyValueStore& store,
@@ -61,6 +81,7 @@ class ReplicatedRequestLog final : public RequestLog {
                                           .spec = std::move(spec),
                                           .model_digest = model_digest,
                                           .created_unix_seconds = GetUnixSeconds()});
+    RequireSameApiKey(mirror_.GetState(), user, submission);
     const Status admission = CheckAdmission(user);
     if (admission.IsOk())
       return StartSubmission(id, user, std::move(submission), std::move(on_done));

@@ -63,7 +63,8 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   // `spec.user` has used before returns that request, or kConflict if body_digest differs.
   // Fails with kResourceExhausted if the queue or the disk is full, with kUnavailable if this
   // coordinator is drained or has another model than the station, and with kNotFound if the station
-  // no longer serves the prompt's model.
+  // no longer serves the prompt's model. Fails with kPermissionDenied if the key that the mirror
+  // has for `spec.user` during this call is revoked or replaced before the commit.
   virtual void SubmitRequest(RequestSpec spec, std::string idempotency_key,
                              RequestCallback on_done) = 0;
   // Returns a state at least as recent as any that a replica exposed before the call, or kNotFound.

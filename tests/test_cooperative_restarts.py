@@ -1,0 +1,90 @@
+"""Revocations and removals hold after a restart of a station or a restore of the registry."""
+
+import re
+import shutil
+import socket
+from contextlib import suppress
+
+import pytest
+
+from load_tool.api_client import ApiClient, HttpStatusError
+from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command, start_station
+
+ONE_DEVICE = ("--devices", 1, "-k", 1, "-f", 0)
+ONE_COORDINATOR = ("--coordinators", 1, *ONE_DEVICE)
+
+
+@pytest.fixture
+def cooperative(tmp_path):
+    directory = tmp_path / "cooperative"
+    run_command(get_binary_path(), "cooperative", "init", "--directory", directory)
+    return directory
+
+
+def run_cooperative_command(cooperative, *arguments):
+    return run_command(get_binary_path(), *arguments, "--cooperative", cooperative).strip()
+
+
+def start_coordinator(station):
+    station.start_node(station.coordinators[0])
+    wait_until(lambda: station.has_joined(station.coordinators[0]), "the coordinator serves again")
+
+
+def test_sync_passes_a_revocation_between_unlinked_stations(cooperative, tiny_model, tmp_path):
+    with (
+        start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as north,
+        start_station(tiny_model, cooperative / "stations/south", ONE_COORDINATOR) as south,
+        socket.socket() as port_holder,
+    ):
+        # north listens on another port than its record names, so south cannot dial it.
+        port_holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        port_holder.bind(("127.0.0.1", 0))
+        config_file = north.directory / "coordinator-0/coordinator.toml"
+        setting = f"fleet_port = {port_holder.getsockname()[1]}"
+        config_file.write_text(re.sub(r"fleet_port = \d+", setting, config_file.read_text()))
+        north.kill_nodes(north.coordinators)
+        start_coordinator(north)
+
+        key = run_cooperative_command(cooperative, "key", "create", "Ana")
+        backup_file = shutil.copy(cooperative / "registry", tmp_path)
+        south.kill_nodes(south.coordinators)
+        run_cooperative_command(cooperative, "key", "revoke", "Ana")
+        start_coordinator(south)
+        member = ApiClient(south.replicas[0].url, key)
+        assert member.fetch_json("/v1/models")["data"]
+
+        shutil.copy(backup_file, cooperative)
+        run_cooperative_command(cooperative, "cooperative", "sync")
+        with pytest.raises(HttpStatusError, match="HTTP 401"):
+            member.fetch_json("/v1/models")
+
+
+def test_sync_names_a_station_that_only_a_reply_lists(cooperative, tiny_model, tmp_path):
+    with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR):
+        backup_file = shutil.copy(cooperative / "registry", tmp_path)
+        with start_station(tiny_model, cooperative / "stations/south", ONE_COORDINATOR):
+            run_cooperative_command(cooperative, "cooperative", "sync")
+        shutil.copy(backup_file, cooperative)
+        with pytest.raises(LoadToolError, match="Pending at south"):
+            run_cooperative_command(cooperative, "cooperative", "sync")
+
+
+def test_restarted_coordinator_never_has_a_removed_peer(cooperative, tiny_model):
+    with (
+        start_station(tiny_model, cooperative / "stations/south", ONE_COORDINATOR),
+        start_station(tiny_model, cooperative / "stations/north", ONE_DEVICE) as north,
+    ):
+
+        def list_station_names():
+            with suppress(OSError):
+                fleet = north.replicas[0].fetch_json("/v1/fleet")
+                return [station["name"] for station in fleet["stations"]]
+            return None
+
+        wait_until(lambda: list_station_names() == ["north", "south"], "south is a peer")
+        run_cooperative_command(cooperative, "cooperative", "remove", "south", "--yes")
+        north.kill_nodes(north.coordinators, with_store_members=True)
+        north.start_node(north.coordinators[0])  # Alone, it cannot read the store.
+        assert wait_until(list_station_names, "the coordinator answers") == ["north"]
