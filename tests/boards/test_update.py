@@ -1,5 +1,6 @@
 """`codedlm station update` either applies a change fully, or leaves the station as it was."""
 
+import signal
 import subprocess
 
 import pytest
@@ -37,15 +38,19 @@ def check_failed_update(network, old_text, new_text, options, expected_error):
 
 def interrupt_update(network, options, board):
     """Kills the command once `board` has new files."""
-
-    def read_files():
-        return [path.read_text() for path in board.directory.glob("*/*.toml")]
-
-    former_files = read_files()
+    # The digest covers all files of the node, including api-key, and changes atomically with them.
+    [digest_file] = board.directory.glob("*/.digest")
+    former_digest = digest_file.read_text()
     command = [get_binary_path(), *UPDATE, *options, "--directory", network.directory / STATION]
     with subprocess.Popen(command) as process:
-        wait_until(lambda: read_files() != former_files, f"{board.serial} has new files")
-        process.kill()
+        try:
+            wait_until(
+                lambda: process.poll() is not None or digest_file.read_text() != former_digest,
+                f"{board.serial} has new files",
+            )
+        finally:
+            process.kill()
+    assert process.returncode == -signal.SIGKILL
     assert (network.directory / STATION / "unfinished-update").exists()
 
 
