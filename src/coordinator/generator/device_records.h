@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -11,15 +12,19 @@ namespace codedlm::coordinator {
 
 // The store's record of one slot.
 struct SlotRecord {
-  // Returns the generation of a device whose certificate names `certificate_generation`.
+  // Returns the generation of a device whose certificate names `certificate_generation`. A
+  // certificate that is newer than the slot's is a replacement, even if a reinstatement has taken
+  // its number.
   uint32_t ResolveGeneration(uint32_t certificate_generation) const {
-    return certificate_generation + reinstatement_count == generation ? generation
-                                                                      : certificate_generation;
+    const uint32_t present_certificate_generation = generation - reinstatement_count;
+    if (certificate_generation < present_certificate_generation) return certificate_generation;
+    if (certificate_generation == present_certificate_generation) return generation;
+    return std::max(certificate_generation, generation + 1);
   }
 
   uint32_t generation = 0;  // Devices of a lower generation are revoked.
   bool is_excluded = false;
-  // Each reinstatement has raised `generation` for the same certificate.
+  // By how much reinstatements have raised `generation` above that of the device's certificate.
   uint32_t reinstatement_count = 0;
   bool operator==(const SlotRecord&) const = default;
 };

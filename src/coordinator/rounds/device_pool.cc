@@ -44,7 +44,11 @@ void DevicePool::SetSlotRecords(const std::vector<SlotRecord>& records) {
   has_records_ = true;
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) slots_[slot].record = records[slot];
   coding::ForEachSlot(connected_slots_, [&](uint32_t slot) {
-    if (devices_[slot].generation < records[slot].generation) transport_.CloseConnection(slot);
+    const Device& device = devices_[slot];
+    if (device.generation < records[slot].generation ||
+        device.generation != records[slot].ResolveGeneration(device.certificate_generation)) {
+      transport_.CloseConnection(slot);
+    }
     ReportReplacement(slot);
   });
   UpdateAvailability();
@@ -151,6 +155,7 @@ bool DevicePool::IsPeerAllowed(const PeerIdentity& peer) {
 void DevicePool::OnConnected(const PeerIdentity& peer) {
   const uint32_t slot = peer.index;
   devices_[slot] = {.generation = slots_[slot].record.ResolveGeneration(peer.generation),
+                    .certificate_generation = peer.generation,
                     .connection_tick = tick_,
                     .answered_tick = tick_,
                     .address = peer.address,
@@ -195,7 +200,7 @@ void DevicePool::OnDisconnected(uint32_t slot) {
 
 void DevicePool::ReportReplacement(uint32_t slot) {
   if (has_records_ && devices_[slot].generation > slots_[slot].record.generation) {
-    on_replacement_(slot, devices_[slot].generation);
+    on_replacement_(slot, devices_[slot].certificate_generation);
   }
 }
 

@@ -31,7 +31,7 @@ class DeviceObserver {
 // One coordinator's connections to the devices, and which of them it may use.
 class DevicePool final : private TransportHandler {
  public:
-  using ReplacementHandler = std::function<void(uint32_t slot, uint32_t generation)>;
+  using ReplacementHandler = std::function<void(uint32_t slot, uint32_t certificate_generation)>;
 
   DevicePool(const EventLoop& loop, Transport& transport, const model::Model& model,
              const coding::Code& code, ReplacementHandler on_replacement);
@@ -94,6 +94,7 @@ class DevicePool final : private TransportHandler {
  private:
   struct Device {
     uint32_t generation = 0;
+    uint32_t certificate_generation = 0;
     uint64_t connection_tick = 0;
     uint64_t answered_tick = 0;     // The last answered ping, or connection_tick.
     uint64_t suspension_ticks = 0;  // Of its last suspension.

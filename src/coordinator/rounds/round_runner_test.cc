@@ -470,6 +470,22 @@ TEST_F(RoundRunnerTest, LiarThatAnswersAfterAcceptanceIsAccused) {
   EXPECT_THAT(accused_slots_, ElementsAre(liar));
 }
 
+TEST_F(RoundRunnerTest, ReplacementOfAReinstatedDeviceIsReportedWithItsCertificate) {
+  ScriptedDevices transport;
+  std::vector<uint32_t> certificate_generations;
+  DevicePool devices(loop_, transport, model_, code_, [&](uint32_t, uint32_t generation) {
+    certificate_generations.push_back(generation);
+  });
+  records_[3] = {.generation = 1, .is_excluded = true, .reinstatement_count = 1};
+  devices.SetSlotRecords(records_);
+  transport.ConnectDevice({3, 1});
+  EXPECT_THAT(certificate_generations, ElementsAre(1));
+  records_[3] = {.generation = 2, .reinstatement_count = 1};
+  devices.SetSlotRecords(records_);
+  EXPECT_EQ(devices.MakeReport(3).state, DeviceState::kReady);
+  EXPECT_FALSE(transport.handler->IsPeerAllowed({3, 0}));
+}
+
 TEST_F(RoundRunnerTest, ReplacementIsNotAccusedOfItsPredecessorsShare) {
   StartRound();
   const uint32_t slot = GetFirstSlot();

@@ -287,6 +287,24 @@ TEST_F(RequestLogTest, OnlyOneAdmissionGetsAGenerationAndItSurvivesARestart) {
   EXPECT_EQ(slot.ResolveGeneration(1), 2);
 }
 
+TEST_F(RequestLogTest, ReplacementGetsANewGenerationIfAReinstatementHasItsNumber) {
+  StartStation();
+  GetLog(0).OnAccusation({.slot = 2, .generation = 0});
+  GetLog(0).AddAdmission({false, 2, 1, AdmissionRecord::Action::kReinstatement}, [](Status) {});
+  RunFor(2);
+  GetLog(0).OnAccusation({.slot = 2, .generation = 1});
+  RunFor(2);
+  ASSERT_EQ(GetGenerator(1).slots[2], (SlotRecord{1, true, 1}));
+  for (uint32_t id = 0; id < 3; ++id) {  // Each coordinator reports the same certificate.
+    GetLog(id).OnReplacementConnected(2, 1);
+    RunFor(2);
+  }
+  const SlotRecord slot = GetGenerator(1).slots[2];
+  EXPECT_EQ(slot, (SlotRecord{2, false, 1}));
+  EXPECT_EQ(slot.ResolveGeneration(1), slot.generation);
+  EXPECT_LT(slot.ResolveGeneration(0), slot.generation);
+}
+
 TEST_F(RequestLogTest, ApiKeysAreReplicatedAndRevocable) {
   StartStation();
   const auto add_key = [&](uint8_t byte) {

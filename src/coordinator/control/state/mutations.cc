@@ -69,13 +69,15 @@ Mutation MakeExclusion(const ExclusionRecord& exclusion) {
   return {.subject = put.key, .plan = std::move(plan)};
 }
 
-Mutation MakeReplacement(uint32_t slot, uint32_t generation) {
-  const store::Transaction::Put put = EncodeSlot(slot, generation);
+Mutation MakeReplacement(uint32_t slot, uint32_t certificate_generation) {
   auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
-    if (state.GetSlotRecord(slot).generation >= generation) return Status();
-    return PlanPut(state, put, transaction);
+    const SlotRecord record = state.GetSlotRecord(slot);
+    const uint32_t generation = record.ResolveGeneration(certificate_generation);
+    if (record.generation >= generation) return Status();
+    return PlanPut(state, EncodeSlot(slot, generation, generation - certificate_generation),
+                   transaction);
   };
-  return {.subject = put.key, .plan = std::move(plan)};
+  return {.subject = EncodeSlot(slot, 0).key, .plan = std::move(plan)};
 }
 
 Mutation MakeAdmission(const AdmissionRecord& admission) {

@@ -19,8 +19,8 @@ Mutation MakeSubmission(const RequestRecord& request);
 Mutation MakeCancellation(const std::string& id, const std::string& reason);
 // Succeeds once the device has an exclusion, with any coordinator's evidence.
 Mutation MakeExclusion(const ExclusionRecord& exclusion);
-// Succeeds once the slot has at least this generation.
-Mutation MakeReplacement(uint32_t slot, uint32_t generation);
+// Succeeds once the slot belongs to the device with this certificate, or to a later one.
+Mutation MakeReplacement(uint32_t slot, uint32_t certificate_generation);
 // Succeeds once this record exists. A device's slot gets its generation in the same transaction.
 Mutation MakeAdmission(const AdmissionRecord& admission);
 Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key);
