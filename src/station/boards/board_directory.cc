@@ -1,6 +1,7 @@
 #include "station/boards/board_directory.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <cstdio>
 
@@ -29,6 +30,63 @@ Result<std::string> ReadNodeFile(const fs::path& path) {
   return std::string(ViewText(content));
 }
 
+// Returns the directory that `key` names in a node's configuration, or an empty path.
+fs::path ReadConfiguredDirectory(const fs::path& config_file, std::string_view key) {
+  const Result<toml::table> config = ReadTomlFile(config_file);
+  const std::string text = config.IsOk() ? (*config)[key].value_or("") : "";
+  return text.empty() ? fs::path() : config_file.parent_path() / text;
+}
+
+// Removes only what a node of `role` writes, because the operator may name any directory.
+Status EraseNodeData(const fs::path& data_directory, net::NodeRole role) {
+  static const std::vector<std::string> kCoordinatorDataPaths = {
+      "store",          "weight-keys",    "weight-keys.tmp", "evidence",      "embeddings",
+      "models/current", "models/partial", "models/text",     "models/weights"};
+  static const std::vector<std::string> kDeviceDataPaths = {"shards", "witness"};
+  std::error_code error;
+  if (!fs::is_directory(data_directory, error)) return {};
+  for (const std::string& path :
+       role == net::NodeRole::kDevice ? kDeviceDataPaths : kCoordinatorDataPaths) {
+    CODEDLM_RETURN_IF_ERROR(RemoveTree(data_directory / path));
+  }
+  return {};
+}
+
+Status SyncFileSystem(const fs::path& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForReading(directory));
+  return syncfs(file.GetDescriptor()) == 0 ? Status() : MakeFileError("sync", directory);
+}
+
+// A relative data_directory or model_directory lies inside the node's directory. Hard links put
+// that data into `staging` too, so it survives a power loss on either side of the exchange.
+Status LinkNodeData(const fs::path& config_file, const fs::path& staging) {
+  const fs::path directory = config_file.parent_path();
+  const auto is_node_directory = [&](std::string_view key) {
+    std::error_code error;
+    return fs::equivalent(ReadConfiguredDirectory(config_file, key), directory, error);
+  };
+  const bool has_data_files =
+      is_node_directory("data_directory") || is_node_directory("model_directory");
+  bool has_links = false;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    const fs::path link = staging / entry->path().filename();
+    if (fs::exists(link) || (fs::is_regular_file(entry->symlink_status()) && !has_data_files)) {
+      continue;
+    }
+    has_links = true;
+    fs::copy(*entry, link,
+             fs::copy_options::recursive | fs::copy_options::copy_symlinks |
+                 fs::copy_options::create_hard_links,
+             error);
+    if (error) break;
+  }
+  if (!error) return has_links ? SyncFileSystem(staging) : Status();
+  return MakeError(StatusCode::kIoError, "cannot link the data of {} into {}: {}",
+                   directory.string(), staging.string(), error.message());
+}
+
 }  // namespace
 
 Result<BoardDirectory> BoardDirectory::Open(const fs::path& path, const std::string& serial,
@@ -40,6 +98,7 @@ Result<BoardDirectory> BoardDirectory::Open(const fs::path& path, const std::str
   if (!stored_root.IsOk() || X509_cmp(stored_root->get(), &root) != 0) {
     CODEDLM_RETURN_IF_ERROR(WriteCertificate(root, directory.GetRootCaFile()));
   }
+  CODEDLM_RETURN_IF_ERROR(directory.EraseRemovedNodes());
   if (!directory.ListRoles().empty()) return directory;
   const net::TlsCredentials credentials = directory.GetCredentials();
   const auto key = ReadCertifiedKey(credentials.certificate_file, credentials.key_file);
@@ -76,6 +135,7 @@ net::TlsCredentials BoardDirectory::GetCredentials() const {
 Result<proto::BoardReport> BoardDirectory::MakeReport() const {
   proto::BoardReport report;
   report.set_serial(serial_);
+  report.set_keeps_relative_directories(true);
   for (const net::NodeRole role : ListRoles()) {
     const fs::path directory = GetNodeDirectory(role);
     proto::BoardReport::InstalledNode& node = *report.add_nodes();
@@ -141,9 +201,12 @@ Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
 
   const fs::path directory = GetNodeDirectory(role);
   if (!fs::exists(directory)) {
+    CODEDLM_RETURN_IF_ERROR(EraseNodeData(
+        ReadConfiguredDirectory(staging / GetConfigFile(role).filename(), "data_directory"), role));
     CODEDLM_RETURN_IF_ERROR(RemoveTree(path_ / "data" / net::GetRoleName(role)));
     return RenameDurably(staging, directory);
   }
+  CODEDLM_RETURN_IF_ERROR(LinkNodeData(GetConfigFile(role), staging));
   if (renameat2(AT_FDCWD, staging.c_str(), AT_FDCWD, directory.c_str(), RENAME_EXCHANGE) != 0) {
     return MakeFileError("replace", directory);
   }
@@ -153,10 +216,25 @@ Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
 }
 
 Status BoardDirectory::RemoveNode(net::NodeRole role) const {
-  CODEDLM_RETURN_IF_ERROR(RemoveTree(GetStagingDirectory()));
-  CODEDLM_RETURN_IF_ERROR(RenameDurably(GetNodeDirectory(role), GetStagingDirectory()));
-  CODEDLM_RETURN_IF_ERROR(RemoveTree(GetStagingDirectory()));
+  CODEDLM_RETURN_IF_ERROR(RenameDurably(GetNodeDirectory(role), GetRemovedDirectory(role)));
+  CODEDLM_RETURN_IF_ERROR(EraseRemovedNodes());
   return ListRoles().empty() ? CreateKey() : Status();
+}
+
+Status BoardDirectory::EraseRemovedNodes() const {
+  CODEDLM_RETURN_IF_ERROR(RemoveTree(GetStagingDirectory()));
+  for (const net::NodeRole role : {net::NodeRole::kCoordinator, net::NodeRole::kDevice}) {
+    if (fs::exists(GetNodeDirectory(role))) continue;
+    const fs::path config_file = GetRemovedDirectory(role) / GetConfigFile(role).filename();
+    CODEDLM_RETURN_IF_ERROR(
+        EraseNodeData(ReadConfiguredDirectory(config_file, "data_directory"), role));
+    // Versions up to 0.3.0 removed a node's configuration, and left its data.
+    for (const fs::path& data_directory : ListReadableEntries(path_ / "data")) {
+      CODEDLM_RETURN_IF_ERROR(EraseNodeData(data_directory, role));
+    }
+    CODEDLM_RETURN_IF_ERROR(RemoveTree(GetRemovedDirectory(role)));
+  }
+  return {};
 }
 
 }  // namespace codedlm::station

@@ -14,10 +14,11 @@ namespace codedlm::station {
 //   key.pem, certificate.pem   the board's key, self-signed with its serial number
 //   root-ca.pem                from the join file
 //   coordinator/, device/      the directories of the nodes that a station has given it
+//   removed-ROLE/              the directory of a removed node, until its data is erased
 //   data/                      what a node's configuration has under /var/lib/codedlm
 class BoardDirectory {
  public:
-  // Creates the directory and the key if they are missing.
+  // Creates the directory and the key if they are missing, and erases the data of removed nodes.
   static Result<BoardDirectory> Open(const std::filesystem::path& path, const std::string& serial,
                                      const X509& root);
 
@@ -30,7 +31,8 @@ class BoardDirectory {
   // Refuses files that no station of the cooperative can have made for this board.
   Status CheckNodeFiles(const proto::NodeFiles& files) const;
   // Each of these takes full effect or none, also after a power loss. The node must not be running.
-  // A node that is new on this board starts with an empty data directory.
+  // A node that is new on this board starts with an empty data directory, and any other keeps its
+  // data. A removed node's data is erased, because a coordinator's has secrets and users' requests.
   Status InstallNode(const proto::NodeFiles& files) const;
   Status RemoveNode(net::NodeRole role) const;
 
@@ -43,7 +45,11 @@ class BoardDirectory {
   }
   std::filesystem::path GetRootCaFile() const { return path_ / "root-ca.pem"; }
   std::filesystem::path GetStagingDirectory() const { return path_ / "staging"; }
+  std::filesystem::path GetRemovedDirectory(net::NodeRole role) const {
+    return path_ / ("removed-" + std::string(net::GetRoleName(role)));
+  }
   Status CreateKey() const;
+  Status EraseRemovedNodes() const;
   Result<std::string> RelocateConfig(const proto::NodeFiles::File& file) const;
 
   std::filesystem::path path_;  // Absolute.

@@ -29,7 +29,8 @@ struct ReportingBoard {
   std::string key_fingerprint;
   std::vector<ReportedNode> nodes;  // Empty for a blank board.
   TimePoint report_time;
-  std::string error;  // As in BoardReport. Printable ASCII.
+  std::string error;                        // As in BoardReport. Printable ASCII.
+  bool keeps_relative_directories = false;  // As in BoardReport.
 };
 
 // The boards that have recently reported to one enrollment server.

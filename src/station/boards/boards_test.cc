@@ -86,6 +86,31 @@ class BoardDirectoryTest : public ::testing::Test {
     return *MakeNodeFiles(station_.GetNodeDirectory({net::NodeRole::kCoordinator, 0}), node,
                           *CertifyBoard(station_, node, 0, *ReadBoardCertificate(serial), serial));
   }
+  void SetDataDirectory(const std::string& directory) const {
+    StationSpec spec = *station_.ReadSpec();
+    spec.coordinator_options.insert_or_assign("data_directory", directory);
+    CODEDLM_CHECK(station_.WriteSpec(spec).IsOk() && EnrollNodes(station_, std::nullopt).IsOk());
+  }
+  static void WriteCoordinatorData(const fs::path& directory) {
+    for (const char* name : kCoordinatorFiles) {
+      fs::create_directories((directory / name).parent_path());
+      CODEDLM_CHECK(WriteFileAtomically(directory / name, {ViewBytes(kSecretText)}).IsOk());
+    }
+  }
+  // Counts the files of WriteCoordinatorData in all directories.
+  size_t CountCoordinatorFiles() const {
+    size_t count = 0;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path_)) {
+      if (entry.is_regular_file() && ViewText(*ReadFile(entry)) == kSecretText) ++count;
+    }
+    return count;
+  }
+
+  static constexpr NodeName kCoordinator{net::NodeRole::kCoordinator, 1};
+  static constexpr std::string_view kSecretText = "secret";
+  static constexpr std::array kCoordinatorFiles = {"store/etcd/log", "weight-keys",
+                                                   "weight-keys.tmp",
+                                                   "models/weights/0/weight-keys", "evidence/0"};
 
   const TemporaryDirectory temporary_directory_;
   const fs::path path_ = temporary_directory_.GetPath();
@@ -121,21 +146,56 @@ TEST_F(BoardDirectoryTest, KeyChangesOnlyForAClonedOrReplacedBoard) {
   EXPECT_NE(get_fingerprint("b"), fingerprint);
 }
 
-TEST_F(BoardDirectoryTest, UpdateKeepsTheDataAndANewNodeDoesNot) {
+TEST_F(BoardDirectoryTest, UpdateKeepsTheDataAndARemovedOrNewNodeDoesNot) {
   const BoardDirectory board = OpenBoard("a");
-  const auto install = [&] {
-    return board.InstallNode(MakeFiles({net::NodeRole::kCoordinator, 1}, "a"));
-  };
-  ASSERT_TRUE(install().IsOk());
-  const fs::path data_directory =
-      LoadCoordinatorConfig(board.GetConfigFile(net::NodeRole::kCoordinator))->data_directory;
-  ASSERT_EQ(data_directory, path_ / "board/data/coordinator");
-  fs::create_directories(data_directory / "store");
-  ASSERT_TRUE(install().IsOk());
-  ASSERT_TRUE(board.RemoveNode(net::NodeRole::kCoordinator).IsOk());
-  EXPECT_TRUE(fs::exists(data_directory / "store"));
-  ASSERT_TRUE(install().IsOk());
-  EXPECT_FALSE(fs::exists(data_directory / "store"));
+  for (const auto& [option, expected_directory] :
+       std::map<std::string, fs::path>{{"/var/lib/codedlm/coordinator", "board/data/coordinator"},
+                                       {"data", "board/coordinator/data"},
+                                       {"./disk/data", "board/coordinator/disk/data"},
+                                       {".", "board/coordinator"},
+                                       {"../disk", "board/disk"},
+                                       {path_ / "disk", "disk"}}) {
+    SCOPED_TRACE(option);
+    SetDataDirectory(option);
+    ASSERT_TRUE(board.InstallNode(MakeFiles(kCoordinator, "a")).IsOk());
+    const fs::path data_directory =
+        LoadCoordinatorConfig(board.GetConfigFile(kCoordinator.role))->data_directory;
+    WriteCoordinatorData(data_directory);
+    ASSERT_TRUE(fs::equivalent(data_directory, path_ / expected_directory));
+    ASSERT_TRUE(board.InstallNode(MakeFiles(kCoordinator, "a")).IsOk());
+    EXPECT_EQ(CountCoordinatorFiles(), kCoordinatorFiles.size());
+    EXPECT_TRUE(fs::exists(data_directory / kCoordinatorFiles[0]));
+    ASSERT_TRUE(board.RemoveNode(kCoordinator.role).IsOk());
+    EXPECT_EQ(CountCoordinatorFiles(), 0);
+
+    if (expected_directory.string().starts_with("board/coordinator")) continue;
+    WriteCoordinatorData(path_ / expected_directory);
+    ASSERT_TRUE(board.InstallNode(MakeFiles(kCoordinator, "a")).IsOk());
+    EXPECT_EQ(CountCoordinatorFiles(), 0);
+    ASSERT_TRUE(board.RemoveNode(kCoordinator.role).IsOk());
+  }
+}
+
+TEST_F(BoardDirectoryTest, StartErasesOnlyTheDataOfAFormerCoordinator) {
+  ASSERT_TRUE(OpenBoard("a").InstallNode(MakeFiles({net::NodeRole::kDevice, 3}, "a")).IsOk());
+  WriteCoordinatorData(path_ / "board/data/coordinator");  // As version 0.3.0 left it.
+  fs::create_directories(path_ / "board/data/device/shards");
+  OpenBoard("a");
+  EXPECT_EQ(CountCoordinatorFiles(), 0);
+  EXPECT_TRUE(fs::exists(path_ / "board/data/device/shards"));
+
+  SetDataDirectory(path_ / "disk");
+  ASSERT_TRUE(OpenBoard("a").InstallNode(MakeFiles(kCoordinator, "a")).IsOk());
+  WriteCoordinatorData(path_ / "disk");
+  fs::create_directories(path_ / "disk/photos");
+  OpenBoard("a");
+  EXPECT_EQ(CountCoordinatorFiles(), kCoordinatorFiles.size());
+  // A power loss has interrupted RemoveNode after its first step.
+  fs::rename(path_ / "board/coordinator", path_ / "board/removed-coordinator");
+  OpenBoard("a");
+  EXPECT_EQ(CountCoordinatorFiles(), 0);
+  EXPECT_FALSE(fs::exists(path_ / "board/removed-coordinator"));
+  EXPECT_TRUE(fs::exists(path_ / "disk/photos"));
 }
 
 TEST_F(BoardDirectoryTest, RefusesPathsAndAnotherBoardsCoordinatorFiles) {
