@@ -130,6 +130,10 @@ class OrderedJsonBuilder final : public nlohmann::json_sax<OrderedJson> {
 
 template <typename Value, typename Parser>
 Result<Value> ParseValue(std::string_view text, const Parser& parse) {
+  // The library would take a NUL byte for the end of `text`, and ignore the rest.
+  if (const size_t offset = text.find('\0'); offset != std::string_view::npos) {
+    return MakeError(StatusCode::kInvalidArgument, "invalid JSON: a NUL byte at offset {}", offset);
+  }
   if (IsNestedTooDeeply(text)) {
     return MakeError(StatusCode::kInvalidArgument, "invalid JSON: nested more than {} levels deep",
                      kMaxJsonDepth);

@@ -232,7 +232,11 @@ Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const TextCodec& 
   CODEDLM_ASSIGN_OR_RETURN(auto messages, ReadMessages(reader, call_format, options.ending));
   messages = OrderToolResults(std::move(messages), call_format == ToolCallFormat::kLlama);
   if (call_format == ToolCallFormat::kNone) {
-    WriteToolsAsText(offer.tools, format.HasSystemRole(), messages);
+    try {
+      WriteToolsAsText(offer.tools, format.HasSystemRole(), messages);
+    } catch (const jinja::TemplateError& error) {
+      return MakeTemplateError(Status(StatusCode::kInvalidArgument, error.what()));
+    }
     call_format = ToolCallFormat::kTagged;
   } else {
     options.tools = offer.tools;

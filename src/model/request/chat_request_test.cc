@@ -255,6 +255,60 @@ TEST(ChatRequestTest, HistoryKeepsLongIntegersMalformedCallsAndTheOrderOfResults
       R"(<tool_call>{"name": "", "arguments": "{\"a"}</tool_call></s>[tool]F</s>[tool]G</s>[assistant])");
 }
 
+TEST(ChatRequestTest, ArgumentsWithNulBytesAreMalformed) {
+  for (const char* call : {"", kTaggedCall}) {
+    for (const std::string arguments :
+         {R"({\"a\":8933150319912345678}\u0000\u0000)", R"({\"a\":1}\u0000{\"b\":2})"}) {
+      EXPECT_THAT(RenderChat(CreateChatCodec(call),
+                             R"("messages": [{"role": "assistant", "tool_calls": [{"function": )"
+                             R"({"name": "f", "arguments": ")" +
+                                 arguments + R"("}}]}])"),
+                  HasSubstr(R"("arguments": ")" + arguments + '"'));
+    }
+  }
+}
+
+TEST(ChatRequestTest, TextAfterANulByteIsInvalidJson) {
+  const std::string body = std::string(R"({"prompt": "A"})") + '\0' + R"({"prompt": "B"})";
+  EXPECT_THAT(ParseCompletionRequest(body, CreateChatCodec("")).GetStatus().GetMessage(),
+              HasSubstr("a NUL byte at offset 15"));
+}
+
+// The parser adds "description" and "parameters" to functions that are at the limits of JSON.
+TEST(ChatRequestTest, CompletedFunctionsMayExceedTheJsonLimits) {
+  Json wide_function = {{"name", "f"}};
+  while (wide_function.size() < kMaxOrderedMemberCount - 1)
+    wide_function[std::to_string(wide_function.size())] = 0;
+  Json nested_tools(4, Json{{"function", {{"name", "f"}}}});
+  nested_tools[0]["function"]["examples"] = Json(kMaxOrderedContainerCount - 13, Json::array());
+  for (const Json& tools : {Json::array({{{"function", wide_function}}}), nested_tools}) {
+    EXPECT_THAT(RenderChat(CreateChatCodec(""), R"("tools": )" + FormatJson(tools)),
+                HasSubstr("maximum context length is"));
+  }
+}
+
+TEST(ChatRequestTest, ToolsBeyondTheSerializerLimitAreAnError) {
+  const std::string tools =
+      fmt::format(R"("tools": [{{"function": {{"name": "f", "examples": ["{}", 0]}}}}])",
+                  std::string(16 << 20, 'a'));
+  EXPECT_THAT(RenderChat(CreateChatCodec(""), tools), HasSubstr("a string exceeds"));
+}
+
+TEST(ChatRequestTest, EndTokenWithoutAnEmbeddingIsIgnored) {
+  const TextCodec codec =
+      CreateTestCodec({"<s>", "</s>"}, {}, {{"end_tokens", {128009, 129, 130}}});
+  ASSERT_THAT(codec.GetEndTokens(), ::testing::ElementsAre(129));
+  const CompletionRequest request = *ParseCompletionRequest(
+      R"({"prompt": "A", "response_format": {"type": "json_object", "schema": {"const": true}}})",
+      codec);
+  EXPECT_EQ(Json::parse(SampleAnswer(codec, request, 1).content), true);
+  // Version 0.3.0 stored every end token with a request.
+  InferenceParameters stored_parameters = request.parameters;
+  stored_parameters.stop_token_ids = {128009, 129, 130};
+  const Json replay = FormatReplayRequest(codec, request.prompt_tokens, stored_parameters);
+  EXPECT_EQ(ParseCompletionRequest(FormatJson(replay), codec)->parameters, request.parameters);
+}
+
 TEST(ChatRequestTest, RefusalsNamesAndReasoningReachTheModel) {
   const std::string messages = R"("messages": [{"role": "user", "name": "Ann", "content": "Q"},
       {"role": "assistant", "reasoning": "R1", "content": [{"type": "refusal", "refusal": "No."}]},

@@ -242,6 +242,8 @@ Json FormatReplayRequest(const TextCodec& codec, std::span<const TokenId> prompt
       .stop_strings = parameters.stop_strings};
   MatchSpecialTokens(codec, implied);
   for (const TokenId token : implied.stop_token_ids) std::erase(stop_tokens, token);
+  // A record of version 0.3.0 or earlier may list an end token that has no embedding.
+  std::erase_if(stop_tokens, [&](TokenId token) { return token >= codec.GetVocabularySize(); });
 
   const SamplingParameters& sampling = parameters.sampling;
   Json body = {

@@ -182,7 +182,7 @@ void WriteToolsAsText(const OrderedJson& tools, bool has_system_role,
   if (follows_result) rewritten.back().content += kResultInstructions;
   messages = std::move(rewritten);
   if (tools.is_null()) return;
-  const std::string instructions = fmt::format(kToolInstructions, FormatSpacedJson(tools.dump()));
+  const std::string instructions = fmt::format(kToolInstructions, FormatSpacedValue(tools));
   ChatMessage& first = messages.front();
   if (first.role == "system") {
     first.content += "\n\n" + instructions;

@@ -28,7 +28,8 @@ Result<ToolOffer> ReadToolOffer(ParameterReader& reader, const TextCodec& codec)
 
 // For a model whose template has no usable tool format. Rewrites `messages` with only the roles
 // that every template has, and describes `tools`, unless they are null, at their start. The model
-// is told to write kToolCallStartTag, an array of calls and kToolCallEndTag.
+// is told to write kToolCallStartTag, an array of calls and kToolCallEndTag. Throws
+// jinja::TemplateError if the JSON text of `tools` or of a call exceeds the serializer's limit.
 void WriteToolsAsText(const OrderedJson& tools, bool has_system_role,
                       std::vector<ChatMessage>& messages);
 

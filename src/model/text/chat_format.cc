@@ -98,6 +98,10 @@ std::string FormatSpacedJson(std::string_view text) {
   return jinja::SerializeAsJson(ConvertJsonText(text)).GetText();
 }
 
+std::string FormatSpacedValue(const OrderedJson& value) {
+  return jinja::SerializeAsJson(ConvertToValue(value)).GetText();
+}
+
 Status MakeTemplateError(const Status& status) {
   return MakeParameterError("messages",
                             "does not fit the model's chat template: " + status.GetMessage());

@@ -59,8 +59,11 @@ struct ChatOptions {
   std::time_t time = 0;   // What strftime_now formats, in UTC.
 };
 
-// Serializes the valid JSON `text` as chat templates do, with a space after each colon and comma.
+// Serializes `text`, which ParseOrderedJson accepts, as chat templates do: with a space after each
+// colon and comma.
 std::string FormatSpacedJson(std::string_view text);
+// As FormatSpacedJson, for a value that may exceed the counts that ParseOrderedJson accepts.
+std::string FormatSpacedValue(const OrderedJson& value);
 
 // Returns the error for a client whose conversation made RenderMessages fail with `status`.
 Status MakeTemplateError(const Status& status);

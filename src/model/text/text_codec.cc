@@ -37,7 +37,7 @@ Result<ChatFormat> CreateChatFormat(const TextBundle& bundle) {
 TextCodec TextCodec::CreateByteLevel(uint32_t vocabulary_size, uint32_t context_length) {
   TextCodec codec(vocabulary_size, context_length);
   codec.tokenizer_ = std::make_shared<ByteTokenizer>(vocabulary_size);
-  codec.end_tokens_ = {ByteTokenizer::kEndToken};
+  if (ByteTokenizer::kEndToken < vocabulary_size) codec.end_tokens_ = {ByteTokenizer::kEndToken};
   codec.chat_format_ =
       std::make_shared<Result<ChatFormat>>(ChatFormat::Create(kPresetChatTemplate, {}));
   return codec;
@@ -68,6 +68,8 @@ Status TextCodec::LoadBundle(ByteView bytes) {
       std::make_shared<std::map<TokenId, std::string>>(tokenizer_->ListSpecialTokens());
   leading_tokens_ = bundle.leading_tokens;
   end_tokens_ = bundle.end_tokens;
+  // The model cannot generate an id without an embedding, and a token mask has no bit for it.
+  std::erase_if(end_tokens_, [&](TokenId token) { return token >= vocabulary_size_; });
   return {};
 }
 

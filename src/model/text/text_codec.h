@@ -32,7 +32,7 @@ class TextCodec {
 
   uint32_t GetVocabularySize() const { return vocabulary_size_; }
   uint32_t GetContextLength() const { return context_length_; }
-  // The tokens that end an answer unless a request sets ignore_eos.
+  // The tokens that end an answer unless a request sets ignore_eos. Each is in the vocabulary.
   const std::vector<TokenId>& GetEndTokens() const { return end_tokens_; }
   std::string_view GetTokenBytes(TokenId token) const { return tokenizer_->GetTokenBytes(token); }
   // As GetTokenBytes, but a special token gives its name.
