@@ -6,6 +6,7 @@
 
 #include "coordinator/control/heartbeats/heartbeat.pb.h"
 #include "coordinator/control/log/log_fixture.h"
+#include "coordinator/control/state/store_schema.h"
 #include "testing/fakes/recording_handler.h"
 
 namespace codedlm::coordinator {
@@ -159,7 +160,13 @@ TEST_F(QueueingTest, RevocationCancelsTheRequestsOfThatUserOnly) {
       AwaitResult<Status>([&](auto on_done) { GetLog(1).RevokeApiKey("user", on_done); }).IsOk());
   for (const std::string& id : ids) EXPECT_EQ(GetState(id), RequestState::kCancelled);
   // A submission that had passed the check of its key.
-  const std::string late_id = SubmitRequest(2, MakeSpec(8000));
+  EXPECT_EQ(AwaitReply(StartSubmission(2, MakeSpec(8000))).GetStatus().GetCode(),
+            StatusCode::kPermissionDenied);
+  // A coordinator of version 0.3.0 commits such a submission.
+  const std::string late_id(32, 'a');
+  const RequestRecord late{
+      .id = late_id, .spec = MakeSpec(8000), .model_digest = options_.model_digest};
+  GetStore(2).CommitTransaction({.puts = {EncodeSpec(late)}}, [](const auto&) {});
   RunFor(0.5);
   EXPECT_THAT(FindListedRequest(late_id).request->outcome_reason, HasSubstr("revoked"));
   EXPECT_EQ(GetState(other_id), RequestState::kRunning);
