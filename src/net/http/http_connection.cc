@@ -45,6 +45,10 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
     };
   }
   void SetTimeout(Duration timeout) { deadline_ = context_.loop.GetTime() + timeout; }
+  void SetResetOnClose(bool should_reset) {
+    ErrorCode ignored_error;  // The next write reports a broken socket.
+    socket_.set_option(Socket::linger(should_reset, 0), ignored_error);
+  }
 
   void OnFirstByte(ErrorCode error, size_t size);
   void OnHandshake(ErrorCode error, size_t size);
@@ -87,6 +91,7 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
   bool keeps_alive_ = false;
   bool supports_chunks_ = false;
   bool omits_body_ = false;
+  bool is_reset_pending_ = false;  // A stream without chunks was aborted.
 
   std::string queued_output_;
   std::string active_output_;  // What the pending write sends.
@@ -129,7 +134,7 @@ class Connection::Responder final : public HttpResponder {
   void AbortStream() override {
     if (const auto connection = LockConnection()) {
       connection->keeps_alive_ = false;
-      connection->supports_chunks_ = false;
+      connection->is_reset_pending_ = !std::exchange(connection->supports_chunks_, false);
       FinishStream();
     }
   }
@@ -256,12 +261,12 @@ void Connection::OnHeadersChecked(std::optional<HttpResponse> refusal) {
   }
 }
 
-// The reservation of a chunked body grows with it.
+// The reservation grows with the body, so that a stalled upload holds only what it has sent.
 void Connection::ReadBody(ErrorCode error, size_t /*size*/) {
   request_.body_reservation.reset();
   if (error) return HandleReadError(error);
-  Result<ByteQuota::Reservation> reservation = context_.request_quota.ReserveBytes(
-      api_key_, parser_->content_length().value_or(parser_->get().body().size()));
+  Result<ByteQuota::Reservation> reservation =
+      context_.request_quota.ReserveBytes(api_key_, parser_->get().body().size());
   if (!reservation.IsOk()) {
     return RefuseRequest(
         context_.handler.MakeProtocolError(429, reservation.GetStatus().GetMessage()));
@@ -316,6 +321,8 @@ void Connection::QueueHead(HttpResponse response, std::optional<size_t> content_
     response.headers["transfer-encoding"] = "chunked";
   } else {
     keeps_alive_ = false;
+    // A normal close would complete the body, even if this process is killed.
+    SetResetOnClose(true);
   }
   response.headers["connection"] = keeps_alive_ ? "keep-alive" : "close";
   response.headers.merge(HttpHeaders(context_.common_response_headers));
@@ -384,6 +391,7 @@ void Connection::OnWrite(ErrorCode error, size_t size) {
 }
 
 void Connection::FinishExchange() {
+  if (is_reset_pending_) return Close();
   ++exchange_index_;
   on_writable_ = nullptr;
   std::string().swap(active_output_);
@@ -394,6 +402,7 @@ void Connection::FinishExchange() {
     SetTimeout(context_.limits.keep_alive_timeout);
     return ReadHeader();
   }
+  SetResetOnClose(false);
   // Closing a socket with unread input resets it, and the client could lose the response.
   ErrorCode error;
   socket_.shutdown(Socket::shutdown_send, error);

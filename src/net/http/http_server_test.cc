@@ -129,20 +129,49 @@ TEST_F(HttpServerTest, BoundsPendingBodiesForEachKeyAndInTotal) {
     return fmt::format("POST / HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n",
                        key, size);
   };
-  Socket slow_writer = SendBytes(format_headers("a", 6));
+  Socket slow_writer = SendBytes(format_headers("a", 7) + "123456");
   RunUntil([&] { return handler_.checked_count == 1; });
   EXPECT_THAT(ExchangeBytes(format_headers("a", 3) + "two"), HasSubstr("key already has 6 bytes"));
   EXPECT_THAT(ExchangeBytes("POST / HTTP/1.1\r\nAuthorization: BEARER a\r\n"
                             "Transfer-Encoding: chunked\r\n\r\n3\r\ntwo\r\n"),
               StartsWith("HTTP/1.1 429"));
   EXPECT_THAT(ExchangeBytes(format_headers("b", 3) + "two"), EndsWith("echo two"));
-  Socket second_slow_writer = SendBytes(format_headers("b", 6));
+  Socket second_slow_writer = SendBytes(format_headers("b", 7) + "123456");
   RunUntil([&] { return handler_.checked_count == 5; });
   EXPECT_THAT(ExchangeBytes(format_headers("c", 3) + "two"), HasSubstr("holds 12 bytes"));
   EXPECT_THAT(ExchangeBytes(format_headers("a", 2) + "ok"), EndsWith("echo ok"));
   slow_writer.close();
   RunUntil([&] { return server_->GetConnectionCount() == 1; });
   EXPECT_THAT(ExchangeBytes(format_headers("a", 3) + "two"), EndsWith("echo two"));
+}
+
+TEST_F(HttpServerTest, BodyThatHasNotArrivedTakesNoQuota) {
+  StartServer({.buffered_bytes = {2, 6, 6}});
+  const Socket stalled_writer = SendBytes("POST / HTTP/1.0\r\nContent-Length: 6\r\n\r\n");
+  RunUntil([&] { return handler_.checked_count == 1; });
+  EXPECT_THAT(ExchangeBytes("POST / HTTP/1.0\r\nContent-Length: 3\r\n\r\ntwo"),
+              EndsWith("echo two"));
+}
+
+TEST_F(HttpServerTest, UnfinishedStreamWithoutChunksEndsInAReset) {
+  const std::vector<std::function<void(HttpResponder&)>> endings = {
+      &HttpResponder::FinishStream, &HttpResponder::AbortStream,
+      [this](HttpResponder&) { server_.reset(); }};
+  for (size_t index = 0; index < endings.size(); ++index) {
+    StartServer();
+    handler_.held_responders.clear();
+    Socket socket = SendBytes("GET /held HTTP/1.0\r\n\r\n");
+    AwaitHeldRequest().StartStream({.body = "abc"});
+    EXPECT_THAT(ReadText(socket, "abc"), EndsWith("abc"));
+    endings[index](AwaitHeldRequest());
+    boost::system::error_code error;
+    RunUntil([&] {
+      char byte = 0;
+      socket.read_some(asio::buffer(&byte, 1), error);
+      return error != asio::error::would_block;
+    });
+    EXPECT_EQ(error == asio::error::eof, index == 0) << index;
+  }
 }
 
 TEST_F(HttpServerTest, BoundsUnreadResponsesForEachKey) {
