@@ -37,6 +37,18 @@ def fix_answer_text(page, text):
     override_parameters(page, token_grammar=json.dumps({"text": text}))
 
 
+def fill_storage(page):
+    page.evaluate("""() => {
+      let filler = "";
+      for (let size = 1 << 23; size > 0; size >>= 1) {
+        try {
+          localStorage.setItem("filler", filler + "x".repeat(size));
+          filler += "x".repeat(size);
+        } catch {}
+      }
+    }""")
+
+
 def ask_question(page, question):
     """Returns the submission's response."""
     expect(page.locator("#model")).to_contain_text("Model: ")

@@ -8,6 +8,7 @@ from page_support import (
     assert_no_horizontal_overflow,
     click_button,
     complete_turn,
+    fill_storage,
     fix_answer_length,
     fix_answer_text,
     open_page,
@@ -137,15 +138,7 @@ def test_conversation_in_the_first_storage_format_is_migrated_and_resumed(page, 
 
 
 def test_full_storage_is_reported_until_a_write_succeeds(page, replica):
-    page.evaluate("""() => {
-      let filler = "";
-      for (let size = 1 << 23; size > 0; size >>= 1) {
-        try {
-          localStorage.setItem("filler", filler + "x".repeat(size));
-          filler += "x".repeat(size);
-        } catch {}
-      }
-    }""")
+    fill_storage(page)
     fix_answer_text(page, "Yes")
     complete_turn(page, "first")
     expect(page.get_by_text("storage is full")).to_be_visible()

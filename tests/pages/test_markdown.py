@@ -25,7 +25,9 @@ EXPECTED_HTML = {
     "> a\n> b": "<blockquote><p>&gt; a\n&gt; b</p></blockquote>",
     "```py\n# <a>\n\n  b\n```\nc": '<pre dir="ltr"># &lt;a&gt;\n\n  b</pre><p>c</p>',
     "```\nunfinished": '<pre dir="ltr">unfinished</pre>',
-    "|a|\n|:-|\n|1|2|": "<table><tr><th>a</th></tr><tr><td>1</td><td>2</td></tr></table>",
+    "|a|\n|:-|\n|1|2|": '<table><tr><th>a</th></tr><tr><td colspan="1">|1|2|</td></tr></table>',
+    "  |N\n-|-\n  |5": "<table><tr><th></th><th>N</th></tr><tr><td></td><td>5</td></tr></table>",
+    "|N|P|\n|-|-|-|\n|a|5|7|": "<p>|N|P|\n|-|-|-|\n|a|5|7|</p>",
     "[label](https://a.example/b)": f"<p>label ({LINK})</p>",
     "![image](https://a.example/b)": f"<p>image ({LINK})</p>",
 }

@@ -172,6 +172,7 @@ getElement("open-chats").onclick = () => {
   getElement("chats").showModal();
 };
 getElement("close-chats").onclick = () => getElement("chats").close();
+addEventListener("beforeunload", (event) => store.hasUnsavedChanges && event.preventDefault());
 pane.onscroll = updateFollowing;
 // Opening a question or the reasoning must not scroll it out of view.
 pane.onclick = ({target}) => {

@@ -16,7 +16,7 @@
 //   id, modelDigest, seed         null until the station has reported them
 //   tokenCount                    the id of the last event whose text is in the turn
 
-function drawIdentifier() {
+export function drawIdentifier() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 

@@ -3,7 +3,7 @@
 //
 // It departs from CommonMark wherever that would change a quantity. "2*3*4" keeps its asterisks,
 // quotations and list items keep their markers, because "> 5 mm" and "- 20" have signs, and a table
-// row keeps its surplus cells.
+// row with surplus cells stays as written.
 
 import {createElement} from "./page.js";
 
@@ -128,23 +128,29 @@ function parseList(lines, index, depth) {
   return [list, index];
 }
 
-function splitTableRow(line) {
-  return line.trim().replace(/^\||(?<!\\)\|$/g, "").split(/(?<!\\)\|/).map((cell) => cell.trim());
+// Unless the delimiter row starts with a pipe too, a leading pipe follows a blank first cell.
+function splitTableRow(line, delimiterRow = line) {
+  const cells = line.trim().replace(/(?<!\\)\|$/, "").split(/(?<!\\)\|/).map((cell) => cell.trim());
+  return cells[0] === "" && delimiterRow.trim().startsWith("|") ? cells.slice(1) : cells;
 }
 
 function isTableStart(lines, index) {
+  if (!lines[index].includes("|") || !lines[index + 1]?.includes("|")) return false;
+  const delimiters = splitTableRow(lines[index + 1]);
   return (
-    lines[index].includes("|") &&
-    lines[index + 1]?.includes("|") &&
-    splitTableRow(lines[index + 1]).every((cell) => TABLE_DELIMITER_PATTERN.test(cell))
+    delimiters.every((cell) => TABLE_DELIMITER_PATTERN.test(cell)) &&
+    splitTableRow(lines[index], lines[index + 1]).length === delimiters.length
   );
 }
 
 function parseTable(lines, index, depth) {
   if (!isTableStart(lines, index)) return null;
+  const columnCount = splitTableRow(lines[index + 1]).length;
   const createRow = (line, cellTag) => {
-    const createCell = (text) => createElement(cellTag, {}, ...createInlineNodes(text, depth));
-    return createElement("tr", {}, ...splitTableRow(line).map(createCell));
+    const createCell = (text, properties) => createElement(cellTag, properties, ...createInlineNodes(text, depth));
+    const cells = splitTableRow(line, lines[index + 1]);
+    if (cells.length > columnCount) return createElement("tr", {}, createCell(line, {colSpan: columnCount}));
+    return createElement("tr", {}, ...cells.map((text) => createCell(text, {})));
   };
   const endIndex = findEndIndex(lines, index + 2, (line) => line.includes("|"));
   const rows = lines.slice(index + 2, endIndex).map((line) => createRow(line, "td"));

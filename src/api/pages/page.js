@@ -1,6 +1,6 @@
 // What all pages share: element construction and signing in.
 
-import {StationClient} from "./client.js";
+import {StationClient, tryStoreItem} from "./client.js";
 import {hasStoredConversations} from "./conversation_store.js";
 
 const API_KEY_ITEM = "codedlm.api-key";
@@ -28,7 +28,7 @@ function signOut() {
 function forgetRejectedKey(apiKey, message) {
   if (apiKey === localStorage.getItem(API_KEY_ITEM)) {
     localStorage.removeItem(API_KEY_ITEM);
-    localStorage.setItem(REJECTED_KEY_ITEM, apiKey);
+    tryStoreItem(REJECTED_KEY_ITEM, apiKey);
   }
   sessionStorage.setItem(SIGN_IN_ERROR_ITEM, message);
   location.reload();
@@ -108,7 +108,8 @@ export async function signIn() {
     if (hasStoredConversations() && (await promptForDeletion())) localStorage.clear();
   }
   localStorage.removeItem(REJECTED_KEY_ITEM);
-  localStorage.setItem(API_KEY_ITEM, apiKey);
+  // With a full storage, the next load asks for the key again.
+  if (!tryStoreItem(API_KEY_ITEM, apiKey)) localStorage.removeItem(API_KEY_ITEM);
   Object.assign(getElement("sign-out"), {hidden: false, onclick: signOut});
   addEventListener("storage", ({key}) => (key === null || key === API_KEY_ITEM) && location.reload());
   document.querySelector("main").hidden = false;

@@ -1,5 +1,6 @@
 import {watchBoards} from "./boards.js";
 import {ApiError, sleep} from "./client.js";
+import {drawIdentifier} from "./conversation.js";
 import {createReasonItems, describeLastContact, describeMargin, showSummary} from "./health.js";
 import {createElement, getElement, signIn} from "./page.js";
 import {createPlot} from "./plot.js";
@@ -129,7 +130,8 @@ async function changeKeys(change) {
 }
 
 async function createKey(user) {
-  const {key} = await client.fetchJson("/v1/keys", {method: "POST", body: {user}});
+  const headers = {"X-Key-Nonce": drawIdentifier()};
+  const {key} = await client.fetchJson("/v1/keys", {method: "POST", headers, body: {user}});
   return [`The key of ${user}, which is shown only once:`, createElement("code", {}, key)];
 }
 
