@@ -1,11 +1,14 @@
 """A command gets its arguments as the user typed them, and fails if its output is lost."""
 
 import json
+import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from load_tool.station import get_binary_path
+from load_tool.errors import LoadToolError
+from load_tool.station import get_binary_path, run_command
 
 pytestmark = pytest.mark.xdist_group("command_line")
 
@@ -34,6 +37,30 @@ def test_name_in_brackets_revokes_no_other_key(run_client):
     assert run_client("key", "create", "ada").returncode == 0
     assert '"[ada,bo]"' in run_client("key", "revoke", "[ada,bo]").stderr
     assert "revoked" not in run_client("key", "list").stdout
+
+
+def test_options_outrank_the_variables_of_another_station(run_client, monkeypatch, tmp_path):
+    monkeypatch.setenv("CODEDLM_URL", "http://127.0.0.1:1")
+    monkeypatch.setenv("CODEDLM_API_KEY", "another-key")
+    monkeypatch.setenv("CODEDLM_COOPERATIVE", str(tmp_path))
+    assert run_client("key", "list").returncode == 0
+    assert "both a cooperative and a" in run_client("key", "list", "--cooperative", tmp_path).stderr
+    with pytest.raises(LoadToolError, match="both a cooperative and a station"):
+        run_command(get_binary_path(), "key", "list")
+    with pytest.raises(LoadToolError, match=str(tmp_path)):
+        run_command(get_binary_path(), "key", "list", "--cooperative", tmp_path)
+
+
+def test_documented_replay_keeps_a_large_seed(run_client, shared_station, tiny_model):
+    result = run_client("ask", "--json", "--seed", str(2**60 + 1), "--temperature=1", "Hi")
+    record, replica = json.loads(result.stdout), shared_station.replicas[0]
+    page = (Path(__file__).parents[1] / "docs/reference/parameters.md").read_text()
+    [pipeline] = re.findall(r"^curl .*/v1/requests/\$ID\" \|([^`]*)```", page, flags=re.MULTILINE)
+    pipeline = pipeline.replace("MODEL_DIR", str(tiny_model))
+    pipeline = pipeline.replace("codedlm", str(get_binary_path()))
+    stored_text = replica.fetch_text(f"/v1/requests/{record['id']}")
+    replay = run_command("sh", "-c", pipeline, input_text=stored_text)
+    assert json.loads(replay)["token_ids"] == record["token_ids"]
 
 
 def test_leading_zero_does_not_make_a_number_octal(run_client):

@@ -11,12 +11,16 @@
 namespace codedlm::api {
 
 inline constexpr std::string_view kUserKeyPrefix = "cdlm-user-";
+inline constexpr size_t kUserKeySecretSize = 16;
 inline constexpr size_t kMaxUserNameSize = 64;
 inline constexpr std::string_view kUserNameRule =
     "up to 64 ASCII letters, digits and ._-@, starting with a letter or digit";
 
+// A random value with which a repeated POST /v1/keys returns the same key.
+inline constexpr const char* kKeyNonceHeader = "x-key-nonce";
+
 inline std::string GenerateUserKey() {
-  std::array<uint8_t, 16> secret{};
+  std::array<uint8_t, kUserKeySecretSize> secret{};
   FillSecureRandom(secret);
   return std::string(kUserKeyPrefix) + FormatHex(secret);
 }

@@ -27,10 +27,22 @@ Result<std::string> ParseKeyRequest(std::string_view text) {
   return ParseUserName(GetMember(body, "user"));
 }
 
+// The administrator's key is an input, so the result is secret even if the nonce is not.
+std::string DeriveUserKey(const net::HttpRequest& request, std::string_view user) {
+  const std::string_view nonce = net::GetHeader(request.headers, kKeyNonceHeader);
+  if (nonce.empty()) return GenerateUserKey();
+  Hasher hasher;
+  for (const std::string_view part :
+       {net::GetHeader(request.headers, "authorization"), nonce, user})
+    hasher.AddInteger(part.size()).AddText(part);
+  const Digest digest = hasher.FinishDigest();
+  return std::string(kUserKeyPrefix) + FormatHex(std::span(digest).first(kUserKeySecretSize));
+}
+
 void CreateKey(coordinator::RequestLog& log, const RouteCall& call) {
   const Result<std::string> user = ParseKeyRequest(call.request.body);
   if (!user.IsOk()) return call.responder->SendResponse(MakeErrorResponse(user.GetStatus()));
-  const std::string key = GenerateUserKey();
+  const std::string key = DeriveUserKey(call.request, *user);
   log.AddApiKey(*user, ComputeKeyDigest(key),
                 [responder = call.responder, user = *user, key](const Status& status) {
                   responder->SendResponse(status.IsOk()

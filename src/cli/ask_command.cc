@@ -5,9 +5,11 @@
 #include <csignal>
 #include <iostream>
 #include <iterator>
+#include <thread>
 
 #include "api/client/answer_printer.h"
 #include "api/client/answer_reader.h"
+#include "api/client/terminal_text.h"
 #include "base/utf8.h"
 #include "cli/client_command.h"
 
@@ -17,6 +19,8 @@ namespace {
 constexpr std::string_view kContentCaution =
     "The station checked its computation, not the content. The model can be wrong about facts, "
     "sums and doses.";
+
+constexpr auto kDiscoveryRetryDelay = std::chrono::milliseconds(500);
 
 struct AskOptions {
   std::vector<std::string> words;
@@ -74,9 +78,25 @@ Json MakeRequestBody(const AskOptions& options, const std::string& prompt) {
   return body;
 }
 
+// The only coordinator that the user named may be restarting.
+Status WaitForDiscovery(api::StationClient& client, Duration retry_timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
+  Status status = client.DiscoverCoordinators();
+  for (bool is_first_retry = true;
+       status.GetCode() == StatusCode::kUnavailable && std::chrono::steady_clock::now() < deadline;
+       is_first_retry = false) {
+    if (is_first_retry) {
+      fmt::print(stderr, "{}; trying again\n", api::ReplaceControlCharacters(status.GetMessage()));
+    }
+    std::this_thread::sleep_for(kDiscoveryRetryDelay);
+    status = client.DiscoverCoordinators();
+  }
+  return status;
+}
+
 Status AskStation(api::StationClient& client, const AskOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string prompt, ReadPrompt(options.words));
-  CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
+  CODEDLM_RETURN_IF_ERROR(WaitForDiscovery(client, std::chrono::seconds(options.retry_seconds)));
   std::signal(SIGINT, HandleInterrupt);
   std::ostream discarded_output(nullptr);
   api::AnswerPrinter printer(

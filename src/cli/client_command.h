@@ -25,7 +25,14 @@ inline CommandRegistration::Action DefineClientAction(
   command.add_option("--api-key-file", location->api_key_file, "File that holds the API key");
   command.add_option("--ca-file", location->ca_file, "The station's coordinator-ca.pem, for HTTPS")
       ->envname("CODEDLM_CA_FILE");
-  return [location, run = std::move(run)]() -> Status {
+  return [&command, location, run = std::move(run)]() -> Status {
+    // CODEDLM_URL and the credentials beside it may belong to another station than --directory.
+    if (IsOnCommandLine(command, "--directory") && !IsOnCommandLine(command, "--url") &&
+        !location->urls.empty()) {
+      location->urls.clear();
+      if (!IsOnCommandLine(command, "--api-key")) location->api_key.clear();
+      if (!IsOnCommandLine(command, "--ca-file")) location->ca_file.clear();
+    }
     CODEDLM_ASSIGN_OR_RETURN(api::StationClient client, api::StationClient::Create(*location));
     return run(client);
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <functional>
 #include <string_view>
 
@@ -18,6 +19,11 @@ class CommandRegistration {
 
   CommandRegistration(std::string_view path, std::string_view description, Definition define);
 };
+
+// Returns whether the option `name` of a parsed `command` was typed, not taken from a variable.
+inline bool IsOnCommandLine(const CLI::App& command, const std::string& name) {
+  return std::ranges::count(command.parse_order(), command.get_option(name)) > 0;
+}
 
 // Sets the exit code of an action that returns no error; the default is 0.
 void SetExitCode(int exit_code);

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "api/api_key.h"
+#include "api/client/failover_call.h"
 #include "api/client/member_commands.h"
 #include "api/client/terminal_text.h"
 #include "cli/client_command.h"
@@ -18,9 +19,21 @@ CommandRegistration::Action DefineKeyAction(
     std::function<Status(station::CooperativeRegistry&)> run_in_cooperative) {
   auto station_action = DefineClientAction(command, std::move(run_at_station));
   auto cooperative_action = DefineRegistryAction(command, std::move(run_in_cooperative));
-  const CLI::Option* cooperative =
-      command.get_option("--cooperative")->required(false)->excludes("--directory", "--url");
-  return [=] { return cooperative->empty() ? station_action() : cooperative_action(); };
+  command.get_option("--cooperative")->required(false);
+  return [&command, station_action, cooperative_action]() -> Status {
+    // An option outranks a variable.
+    const auto get_rank = [&command](const std::string& name) {
+      return IsOnCommandLine(command, name) ? 2 : static_cast<int>(command.count(name) > 0);
+    };
+    const int cooperative_rank = get_rank("--cooperative");
+    const int station_rank = std::max(get_rank("--directory"), get_rank("--url"));
+    if (cooperative_rank > 0 && cooperative_rank == station_rank) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "both a cooperative and a station are named; pass only --cooperative, or "
+                       "only --directory or --url");
+    }
+    return cooperative_rank > station_rank ? cooperative_action() : station_action();
+  };
 }
 
 Status CheckStationUserName(const std::string& user) {
@@ -33,7 +46,8 @@ Status CheckStationUserName(const std::string& user) {
 Status CreateKey(api::StationClient& client, const std::string& user) {
   CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
   const std::string body = FormatJson({{"user", user}});
-  CODEDLM_ASSIGN_OR_RETURN(const Json key, client.FetchJson({"POST", "/v1/keys", {}, body}));
+  const net::HttpHeaders headers = {{api::kKeyNonceHeader, api::DrawIdempotencyKey()}};
+  CODEDLM_ASSIGN_OR_RETURN(const Json key, client.FetchJson({"POST", "/v1/keys", headers, body}));
   fmt::print("{}\n", key.at("key").get<std::string>());
   return {};
 }

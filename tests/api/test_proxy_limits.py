@@ -31,10 +31,10 @@ class CoordinatorHandler(BaseHTTPRequestHandler):
         self.wfile.write(b"{}")
 
     def do_GET(self):
-        self.send_status(200)
+        self.send_status(next(self.server.get_statuses, 200))
 
     def do_POST(self):
-        self.rfile.read(int(self.headers["Content-Length"]))
+        self.body = self.rfile.read(int(self.headers["Content-Length"]))
         self.send_status(self.server.handle_call(self))
 
     def do_DELETE(self):
@@ -54,10 +54,11 @@ def cleanups():
         yield stack
 
 
-def start_coordinator(cleanups, handle_call, certificate_file=None):
+def start_coordinator(cleanups, handle_call, certificate_file=None, status_refusal_count=0):
     """Returns the URL."""
     server = cleanups.enter_context(CoordinatorServer(("127.0.0.1", 0), CoordinatorHandler))
     server.handle_call = handle_call
+    server.get_statuses = iter([503] * status_refusal_count)
     if certificate_file:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(certificate_file, certificate_file.with_suffix(".key"))
@@ -149,6 +150,33 @@ def test_submission_with_a_final_slash_is_retried_with_one_key(cleanups, path):
     _, url = start_proxy_process(cleanups, start_coordinator(cleanups, refuse_twice))
     assert send_call(url, path=path, body=b'{"stream": true}') == 200
     assert keys[0] is not None and keys == [keys[0]] * 3
+
+
+def test_ask_waits_for_the_only_coordinator_that_it_was_given(cleanups):
+    coordinator = start_coordinator(cleanups, lambda _: 400, status_refusal_count=2)
+    with pytest.raises(LoadToolError, match="HTTP 400"):
+        run_command(get_binary_path(), "ask", "--url", coordinator, "--api-key=k", "Hi")
+
+
+def test_key_is_printed_although_its_first_response_is_lost(cleanups, launch_station):
+    replica = launch_station("--devices", 4, "-k", 2, "-f", 1).replicas[0]
+
+    def lose_response(call):
+        headers = {"X-Key-Nonce": call.headers.get("X-Key-Nonce", "")}
+        with replica.send_request("POST", call.path, call.body, headers=headers) as response:
+            assert response.status == 200
+        return 503
+
+    urls = f"{start_coordinator(cleanups, lose_response)},{replica.url}"
+    location = ["--url", urls, "--api-key", replica.api_key]
+    keys = [run_command(get_binary_path(), "key", "create", "ada", *location).strip()]
+    _, url = start_proxy_process(cleanups, urls)
+    keys.append(
+        ApiClient(url, replica.api_key).fetch_json("/v1/keys", "POST", {"user": "bo"})["key"]
+    )
+    assert keys[0] != keys[1]
+    for key in keys:
+        assert ApiClient(replica.url, key).fetch_json("/v1/requests")["data"] == []
 
 
 def test_coordinator_with_an_expired_certificate_is_skipped(cleanups, tmp_path):

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/api_key.h"
 #include "api/client/terminal_text.h"
 #include "api/json_response.h"
 
@@ -58,6 +59,8 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request, Duration retry_time
   if (is_submission && HasTrueMember(request.body, "stream")) {
     request.headers.try_emplace("idempotency-key", DrawIdempotencyKey());
   }
+  if (request.method == "POST" && request.path == "/v1/keys")
+    request.headers.try_emplace(kKeyNonceHeader, DrawIdempotencyKey());
   const bool waits_for_station = is_submission || request.path.ends_with("/stream");
   FailoverCall call(
       client_, std::move(request),
