@@ -32,3 +32,15 @@ def test_model_switch_waits_for_the_devices_although_a_peer_has_the_model(tiny_m
                 home.signal_nodes(home.devices, signal.SIGCONT, with_store_members=False)
         assert installation.returncode == 0
         assert not replica.fetch_json("/v1/maintenance")["is_switching_model"]
+
+
+def test_drained_station_hosts_no_job(tiny_model, tmp_path):
+    with start_fleet(tiny_model, tmp_path, [ONE_COORDINATOR] * 2) as (home, peer):
+
+        def get_peer_state():
+            return home.replicas[0].fetch_json("/v1/status")["peers"][0]["state"]
+
+        peer.replicas[0].fetch_json("/v1/maintenance/drains/station", "POST")
+        wait_until(lambda: get_peer_state() == "busy", "the drained peer offers no room")
+        peer.replicas[0].fetch_json("/v1/maintenance/drains/station", "DELETE")
+        wait_until(lambda: get_peer_state() == "ready", "the peer offers room again")

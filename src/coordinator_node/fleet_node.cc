@@ -50,6 +50,11 @@ FleetNode::FleetNode(station::FleetMembership membership, station::PeerStationLi
 
 void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::HealthExchange& health) {
   generator_.SetListener(log);
+  generator_.SetImpairmentCheck([&log] {
+    const coordinator::StationStatus status = log.GetStationStatus();
+    return status.maintenance.is_drained ||
+           !status.coordinators[status.coordinator_id].generator.impairment_reason.empty();
+  });
   health.ConnectPeers(channels_.GetChannel(kPeerHealthChannel), links_.GetStationName(),
                       links_.GetPeerNames());
   if (!membership_.registry) return;

@@ -166,8 +166,12 @@ coordinator::RequestLogOptions MakeRequestLogOptions(const station::CoordinatorC
 
 coordinator::FleetOptions MakeFleetOptions(const station::CoordinatorConfig& config,
                                            std::shared_ptr<DamageCounter> damage) {
+  Digest random_bytes{};
+  FillSecureRandom(random_bytes);
   // The codec is a placeholder until FleetGenerator::SetModel.
-  return {.codec = model::TextCodec::CreateByteLevel(/*vocabulary_size=*/512, /*context_length=*/2),
+  return {.process_id = DigestHash()(random_bytes),
+          .station_secret = config.station_secret,
+          .codec = model::TextCodec::CreateByteLevel(/*vocabulary_size=*/512, /*context_length=*/2),
           .damage = std::move(damage),
           .min_local_job_count = config.min_local_job_count,
           .max_hosting_job_count = config.max_hosting_job_count};

@@ -320,6 +320,8 @@ GeneratorStatus Engine::MakeStatus() const {
       .shard_count = options_.model.GetConfig().GetMatrixCount(),
       .running_job_count = sessions_.GetLoad().session_count(),
       .waiting_job_count = static_cast<uint32_t>(sessions_.GetWaitingCount()),
+      .block_limit = sessions_.GetBlockLimit(),
+      .session_limit = sessions_.GetSessionLimit(),
       .prefilling_jobs = sessions_.ListPrefillingJobs(),
       .stale_standby_request_ids = sessions_.ListStaleStandbyRequests(),
       .decode_pass_time = duration_cast<std::chrono::microseconds>(decode_pass_time_),

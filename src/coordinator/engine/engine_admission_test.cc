@@ -29,6 +29,14 @@ TEST_F(EngineAdmissionTest, JobThatExceedsTheMemoryPlanDelaysNoOther) {
   EXPECT_EQ(engines_[0]->status.waiting_job_count, 1);
 }
 
+TEST_F(EngineAdmissionTest, ReportsItsPartOfTheBlocks) {
+  block_capacity_ = 12;
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 10), 50);
+  ExpectReferenceAnswers();
+  EXPECT_EQ(engines_[0]->status.block_limit, 4);
+}
+
 TEST_F(EngineAdmissionTest, StartedAnswerIsRecomputedBeforePromptsAndAtFullRate) {
   StartStation();
   StartJob(0, "running", MakePrompt(1, 1), 100);

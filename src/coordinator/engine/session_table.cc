@@ -109,10 +109,8 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
     if (session->awaited_tick_count > 0) --session->awaited_tick_count;
   }
   UpdateStandbys();
-  cache_.SetLimits(
-      GetOwnLimit(plan_.block_capacity, peers_.SumCoordinatorLoads().reserved_block_count()),
-      admitted_.size() + standby_store_.GetSessionCount() + tails_.GetTails().size() +
-          other_open_block_count);
+  cache_.SetLimits(GetBlockLimit(), admitted_.size() + standby_store_.GetSessionCount() +
+                                        tails_.GetTails().size() + other_open_block_count);
 }
 
 bool SessionTable::TouchCachedPrompt(const InferenceJob& job) {
@@ -207,12 +205,19 @@ uint32_t SessionTable::GetOwnLimit(uint32_t capacity, uint32_t peer_usage) const
   return std::min(capacity / owner_count, capacity - std::min(capacity, peer_usage));
 }
 
+uint32_t SessionTable::GetBlockLimit() const {
+  return GetOwnLimit(plan_.block_capacity, peers_.SumCoordinatorLoads().reserved_block_count());
+}
+
+uint32_t SessionTable::GetSessionLimit() const {
+  return GetOwnLimit(plan_.session_capacity, peers_.SumCoordinatorLoads().session_count());
+}
+
 // In the order of `waiting_`, so that a long session is never overtaken indefinitely.
 void SessionTable::AdmitWaitingSessions() {
   if (waiting_.empty()) return;
-  const proto::CoordinatorLoad peer_load = peers_.SumCoordinatorLoads();
-  const uint32_t block_limit = GetOwnLimit(plan_.block_capacity, peer_load.reserved_block_count());
-  const uint32_t session_limit = GetOwnLimit(plan_.session_capacity, peer_load.session_count());
+  const uint32_t block_limit = GetBlockLimit();
+  const uint32_t session_limit = GetSessionLimit();
   uint32_t block_count = GetLoad().reserved_block_count();
   for (auto next = waiting_.begin(); next != waiting_.end() && admitted_.size() < session_limit;) {
     // A damaged token count could keep the job waiting forever.

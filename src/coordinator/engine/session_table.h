@@ -50,6 +50,9 @@ class SessionTable {
   const TailStore& GetTailStore() const { return tails_; }
   size_t GetWaitingCount() const { return waiting_.size(); }
   proto::CoordinatorLoad GetLoad() const;
+  // The reserved blocks and the sessions that this owner may have now.
+  uint32_t GetBlockLimit() const;
+  uint32_t GetSessionLimit() const;
   std::vector<JobProgress> ListPrefillingJobs() const;
   std::set<std::string> ListStaleStandbyRequests() const;
   // Advances the clock by which prompts are ranked.

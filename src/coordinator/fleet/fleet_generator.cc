@@ -7,6 +7,7 @@
 
 #include "base/backoff.h"
 #include "coordinator/fleet/job_messages.h"
+#include "model/kv_block.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -28,6 +29,8 @@ constexpr Duration kMinRetryDelay = seconds(2);
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
 // A delegated job without a token for this long, plus a slow prefill of its tokens, is recalled.
 constexpr Duration kProgressTimeout = seconds(60);
+// The mask version of 0.3.0, the last release whose offers name none.
+constexpr uint32_t kDefaultPeerMaskVersion = 2;
 
 }  // namespace
 
@@ -70,10 +73,35 @@ uint32_t FleetGenerator::CountOwnJobs(std::optional<uint32_t> peer_index) const 
                        [&](const auto& entry) { return entry.second.peer_index == peer_index; });
 }
 
+uint32_t FleetGenerator::CountOwnBlocks(std::optional<uint32_t> peer_index) const {
+  uint32_t block_count = 0;
+  for (const auto& [request_id, own] : jobs_) {
+    if (own.peer_index == peer_index) block_count += CountJobBlocks(own.job);
+  }
+  return block_count;
+}
+
 uint32_t FleetGenerator::CountFreeHostingSlots() const {
-  if (!IsEngineReady() || is_engine_full_) return 0;
-  return options_.max_hosting_job_count -
-         std::min(options_.max_hosting_job_count, CountEngineJobs());
+  if (!IsEngineReady() || is_engine_full_ || is_impaired_) return 0;
+  const uint32_t job_limit = std::min(options_.max_hosting_job_count, engine_session_limit_);
+  return job_limit - std::min(job_limit, CountEngineJobs());
+}
+
+uint32_t FleetGenerator::CountFreeHostingBlocks() const {
+  return engine_block_limit_ - std::min(engine_block_limit_, CountEngineBlocks());
+}
+
+uint32_t FleetGenerator::CountFreePeerBlocks(uint32_t peer_index) const {
+  const proto::FleetOffer& offer = *peers_[peer_index].offer;
+  if (!offer.has_block_limit()) return UINT32_MAX;
+  return offer.block_limit() - std::min(offer.block_limit(), CountOwnBlocks(peer_index));
+}
+
+uint32_t FleetGenerator::GetMaxPeerTokenCount(uint32_t peer_index) const {
+  // A job reserves only its full blocks.
+  const uint64_t free_token_count =
+      (uint64_t{CountFreePeerBlocks(peer_index)} + 1) * model::kBlockPositions - 1;
+  return std::min<uint64_t>(free_token_count, peers_[peer_index].offer->max_total_token_count());
 }
 
 bool FleetGenerator::IsPeerRemoved(uint32_t peer_index) const {
@@ -88,8 +116,8 @@ PeerStationState FleetGenerator::GetPeerState(uint32_t peer_index) const {
     return PeerStationState::kOtherModel;
   }
   if (!peer.offer->is_ready()) return PeerStationState::kPaused;
-  const bool has_room =
-      CountOwnJobs(peer_index) < peer.offer->job_limit() && loop_.GetTime() >= peer.retry_time;
+  const bool has_room = CountOwnJobs(peer_index) < peer.offer->job_limit() &&
+                        CountFreePeerBlocks(peer_index) > 0 && loop_.GetTime() >= peer.retry_time;
   return has_room ? PeerStationState::kReady : PeerStationState::kBusy;
 }
 
@@ -128,8 +156,10 @@ std::vector<std::optional<uint32_t>> FleetGenerator::ChoosePeers(
     const uint32_t index = (options_.first_peer_index + offset) % peers_.size();
     if (GetPeerState(index) != PeerStationState::kReady) continue;
     const Peer& peer = peers_[index];
-    targets.push_back({CountPendingTokens(index), peer.offer->job_limit() - CountOwnJobs(index),
-                       peer.offer->max_total_token_count(), &peer.prompts});
+    targets.push_back(
+        {CountPendingTokens(index), peer.offer->job_limit() - CountOwnJobs(index),
+         peer.offer->max_total_token_count(), &peer.prompts, CountFreePeerBlocks(index),
+         peer.offer->has_mask_version() ? peer.offer->mask_version() : kDefaultPeerMaskVersion});
     peer_index_by_target.emplace_back(index);
   }
   std::vector<const InferenceJob*> inference_jobs;
@@ -160,7 +190,7 @@ void FleetGenerator::AssignJob(OwnJob own, std::optional<uint32_t> peer_index) {
   prompts.AddPrompt(std::move(prompt));
   if (own.peer_index) {
     own.job_id = ++delegated_job_count_;
-    SendMessage(*own.peer_index, MakeStartMessage(own.job, own.job_id, options_.model_digest));
+    SendMessage(*own.peer_index, MakeStartMessage(own.job, own.job_id, options_, *own.peer_index));
   } else {
     engine_.StartJob(own.job);
     if (own.standby_id) engine_.SetStandby(request_id, own.standby_id);
@@ -186,6 +216,14 @@ void FleetGenerator::MoveJobsFromEngine() {
     if (!peer_indexes[index]) continue;
     StopJob(jobs[index].job.request_id);
     AssignJob(std::move(jobs[index]), peer_indexes[index]);
+  }
+}
+
+// The assigner counts only this station's requests, and expects its memory to be free for them.
+void FleetGenerator::ReturnExcessHostedJobs() {
+  while (host_.GetJobCount() > 0 &&
+         (CountEngineBlocks() > engine_block_limit_ || CountEngineJobs() > engine_session_limit_)) {
+    host_.ReturnNewestJob();
   }
 }
 
@@ -235,6 +273,7 @@ bool FleetGenerator::AppendToken(OwnJob& own, const GeneratedToken& token) {
   own.job_copies.ApplyChange(job, [&](InferenceJob& copy) { copy.tokens.push_back(token.token); });
   own.prefill_token_count = 0;
   own.crash_count = 0;
+  own.lost_peers.clear();
   if (token.finish_reason) jobs_.erase(token.request_id);
   return true;
 }
@@ -255,6 +294,9 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
   is_engine_ready_ = status.pause_reason.empty();
   recent_start_count_ = 0;
   is_engine_full_ = status.waiting_job_count > 0;
+  engine_block_limit_ = status.block_limit;
+  engine_session_limit_ = status.session_limit;
+  if (is_engine_full_) ReturnExcessHostedJobs();
   if (is_engine_ready_) engine_ready_time_ = engine_status_time_;
   if (HasEnginePaused() && HasReadyPeer()) MoveJobsFromEngine();
   for (uint32_t index = 0; index < peers_.size(); ++index) {
@@ -263,7 +305,7 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
                                     CountOwnJobs(index), host_.CountJobs(index)});
     if (status.peer_stations.back().state != PeerStationState::kReady) continue;
     status.max_delegation_token_count =
-        std::max(status.max_delegation_token_count, peers_[index].offer->max_total_token_count());
+        std::max(status.max_delegation_token_count, GetMaxPeerTokenCount(index));
   }
   for (const auto& [request_id, own] : jobs_) {
     if (own.peer_index) status.delegated_request_ids.insert(request_id);
@@ -292,27 +334,29 @@ void FleetGenerator::RecallStalledJobs() {
 }
 
 void FleetGenerator::RunTick() {
+  is_impaired_ = impairment_check_ && impairment_check_();
   RecallStalledJobs();
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (peers_[index].offer && loop_.GetTime() - peers_[index].heard_time > kPeerTimeout)
       DropPeer(index);
     SendOffer(index);
-    if (HasEnginePaused()) host_.ReturnJobs(index);
+    if (HasEnginePaused() || is_impaired_) host_.ReturnJobs(index);
   }
 }
 
 void FleetGenerator::DropPeer(uint32_t peer_index) {
-  if (peers_[peer_index].offer) {
-    spdlog::info("peer station {} is unreachable", options_.peer_names[peer_index]);
-  }
-  peers_[peer_index].offer.reset();
+  Peer& peer = peers_[peer_index];
+  if (peer.offer) spdlog::info("peer station {} is unreachable", options_.peer_names[peer_index]);
+  const PeerProcess process{peer_index, peer.offer ? peer.offer->process_id() : 0};
+  peer.offer.reset();
   host_.ReturnJobs(peer_index);
   std::vector<OwnJob> jobs;
   for (const auto& [request_id, own] : jobs_) {
     if (own.peer_index == peer_index) jobs.push_back(own);
   }
   for (OwnJob& own : jobs) {
-    ++own.crash_count;
+    // A peer that was silent before it got the job has not failed because of that job.
+    if (own.progress_time - peer.heard_time < 2 * kOfferInterval) own.lost_peers.push_back(process);
     StopJob(own.job.request_id);
   }
   AssignJobs(std::move(jobs));
@@ -327,6 +371,9 @@ void FleetGenerator::SendOffer(uint32_t peer_index) {
   offer.set_other_job_count(CountEngineJobs() - hosted_count);
   offer.set_max_total_token_count(options_.GetMaxTotalTokenCount());
   offer.set_job_limit(hosted_count + CountFreeHostingSlots());
+  offer.set_block_limit(host_.CountBlocks(peer_index) + CountFreeHostingBlocks());
+  offer.set_process_id(options_.process_id);
+  offer.set_mask_version(model::InferenceParameters::kMaskVersion);
   SendMessage(peer_index, message);
 }
 
@@ -339,6 +386,14 @@ FleetGenerator::OwnJob* FleetGenerator::FindDelegatedJob(uint32_t peer_index, ui
     if (own.peer_index == peer_index && own.job_id == job_id) return &own;
   }
   return nullptr;
+}
+
+void FleetGenerator::HandleOffer(uint32_t peer_index, const proto::FleetOffer& offer) {
+  if (std::exchange(peers_[peer_index].offer, offer)) return;
+  spdlog::info("peer station {} is reachable", options_.peer_names[peer_index]);
+  for (auto& [request_id, own] : jobs_) {
+    std::erase(own.lost_peers, PeerProcess{peer_index, offer.process_id()});
+  }
 }
 
 void FleetGenerator::HandleTokens(uint32_t peer_index, const proto::FleetTokens& message) {
@@ -383,14 +438,12 @@ void FleetGenerator::OnFrame(uint32_t peer_index, Frame frame) {
   peer.heard_time = loop_.GetTime();
   switch (message.body_case()) {
     case proto::FleetMessage::kOffer:
-      if (!peer.offer)
-        spdlog::info("peer station {} is reachable", options_.peer_names[peer_index]);
-      peer.offer = message.offer();
-      return;
+      return HandleOffer(peer_index, message.offer());
     case proto::FleetMessage::kStartJob:
       return host_.StartJob(peer_index, message.start_job(),
                             peer.offer && CountFreeHostingSlots() > 0 &&
-                                ++recent_start_count_ <= options_.max_hosting_job_count);
+                                ++recent_start_count_ <= options_.max_hosting_job_count,
+                            CountFreeHostingBlocks());
     case proto::FleetMessage::kStopJobId:
       return host_.StopJob(peer_index, message.stop_job_id());
     case proto::FleetMessage::kTokens:

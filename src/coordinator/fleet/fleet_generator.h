@@ -37,6 +37,11 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     is_removed_ = std::move(is_removed);
   }
 
+  // While `is_impaired` returns true, no job of a peer runs here.
+  void SetImpairmentCheck(std::function<bool()> is_impaired) {
+    impairment_check_ = std::move(is_impaired);
+  }
+
   // Call when the engine ends. The jobs of peers return to them.
   void ClearModel();
   // Call when an engine has started.
@@ -54,8 +59,14 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   void OnReplacementConnected(uint32_t slot, uint32_t generation) override;
 
  private:
+  struct PeerProcess {
+    bool operator==(const PeerProcess&) const = default;
+
+    uint32_t peer_index = 0;
+    uint64_t process_id = 0;
+  };
   struct OwnJob {
-    bool MayRunAtPeer() const { return crash_count < kIsolationCrashCount; }
+    bool MayRunAtPeer() const { return crash_count + lost_peers.size() < kIsolationCrashCount; }
 
     InferenceJob job;  // With every token received so far.
     RedundantCopies<InferenceJob> job_copies{job};
@@ -64,8 +75,10 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     TimePoint progress_time;             // Of its placement, or its last token from a peer.
     uint64_t job_id = 0;                 // At the peer.
     uint32_t prefill_token_count = 0;    // An estimate; 0 from its next token on.
-    // The owners and peers that have failed with it since its last token.
+    // The owners that have crashed and the peers that have stalled with it since its last token.
     uint32_t crash_count = job.crash_count;
+    // The peers that were lost with it since then. Each counts as a crash until it is heard again.
+    std::vector<PeerProcess> lost_peers;
   };
   struct Peer {
     std::optional<proto::FleetOffer> offer;  // nullopt while unreachable.
@@ -79,7 +92,15 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   bool HasEnginePaused() const;
   uint32_t CountOwnJobs(std::optional<uint32_t> peer_index) const;
   uint32_t CountEngineJobs() const { return CountOwnJobs(std::nullopt) + host_.GetJobCount(); }
+  uint32_t CountOwnBlocks(std::optional<uint32_t> peer_index) const;
+  uint32_t CountEngineBlocks() const {
+    return CountOwnBlocks(std::nullopt) + host_.CountBlocks(std::nullopt);
+  }
   uint32_t CountFreeHostingSlots() const;
+  uint32_t CountFreeHostingBlocks() const;
+  // These two need the peer's offer.
+  uint32_t CountFreePeerBlocks(uint32_t peer_index) const;
+  uint32_t GetMaxPeerTokenCount(uint32_t peer_index) const;
   bool IsPeerRemoved(uint32_t peer_index) const;
   PeerStationState GetPeerState(uint32_t peer_index) const;
   bool HasReadyPeer() const;
@@ -94,6 +115,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   // Returns false, and changes nothing, unless `token` is the job's next one.
   bool AppendToken(OwnJob& own, const GeneratedToken& token);
   void MoveJobsFromEngine();
+  void ReturnExcessHostedJobs();
   void DropPeer(uint32_t peer_index);
 
   void RunTick();
@@ -101,6 +123,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   void SendOffer(uint32_t peer_index);
   void SendMessage(uint32_t peer_index, const proto::FleetMessage& message);
   OwnJob* FindDelegatedJob(uint32_t peer_index, uint64_t job_id);
+  void HandleOffer(uint32_t peer_index, const proto::FleetOffer& offer);
   void HandleTokens(uint32_t peer_index, const proto::FleetTokens& message);
   void HandleReturnedJob(uint32_t peer_index, uint64_t job_id);
 
@@ -114,6 +137,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   Generator& engine_;
   GeneratorListener* listener_ = nullptr;
   std::function<bool(const std::string&)> is_removed_;
+  std::function<bool()> impairment_check_;
   JobHost host_;
 
   std::map<std::string, OwnJob> jobs_;   // By request id.
@@ -121,8 +145,11 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   uint64_t delegated_job_count_ = 0;
   std::vector<Peer> peers_;
   PromptHistory engine_prompts_;
-  bool is_engine_ready_ = false;  // These three are from the engine's last status.
+  bool is_impaired_ = false;      // As of the last tick.
+  bool is_engine_ready_ = false;  // These five are from the engine's last status.
   bool is_engine_full_ = false;
+  uint32_t engine_block_limit_ = 0;
+  uint32_t engine_session_limit_ = 0;
   TimePoint engine_status_time_;
   TimePoint engine_ready_time_;
   uint32_t recent_start_count_ = 0;  // Peers' jobs since that status; bounds the engine's queue.

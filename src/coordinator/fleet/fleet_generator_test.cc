@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/cache/memory_plan.h"
 #include "coordinator/control/log/log_fixture.h"
+#include "coordinator/fleet/job_messages.h"
 #include "testing/fakes/recording_handler.h"
 
 namespace codedlm::coordinator {
@@ -68,6 +70,7 @@ class FleetGeneratorTest : public ::testing::Test {
 
   void StartStation(uint32_t index) {
     KillStation(index);
+    ++options_.process_id;
     stations_[index].emplace(*this, index);
   }
   void KillStation(uint32_t index) {
@@ -377,6 +380,118 @@ TEST_F(FleetGeneratorTest, InvalidAnswerOfAHostIsAnErrorAtHome) {
         .error = "breaks 'maximum'"}});
   scheduler_.RunFor(seconds(1));
   EXPECT_THAT(stations_[0]->recorder.errors, ElementsAre("breaks 'maximum'"));
+}
+
+TEST_F(FleetGeneratorTest, RepeatedLinkOutagesDoNotKeepAJobAtAPausedHome) {
+  PauseEngine(0);
+  scheduler_.RunFor(seconds(2));
+  for (auto& station : stations_) station->engine.is_prefilling = true;
+  StartJobs(0, 1);
+  for (int outage_index = 0; outage_index < 4; ++outage_index) {
+    for (uint32_t index = 1; index < kStationCount; ++index) network_.PartitionNodes(0, index);
+    scheduler_.RunFor(seconds(5));
+    network_.HealPartitions();
+    scheduler_.RunFor(seconds(5));
+    ASSERT_THAT(GetStatus(0).delegated_request_ids, ElementsAre("1")) << outage_index;
+  }
+}
+
+TEST_F(FleetGeneratorTest, OneOutageCountsOnceAlthoughThreePeersStayUnreachable) {
+  PauseEngine(0);
+  scheduler_.RunFor(seconds(2));
+  StartJobs(0, 3, 3000);
+  for (uint32_t index = 1; index < kStationCount; ++index) network_.PartitionNodes(0, index);
+  scheduler_.RunFor(seconds(5));
+  for (uint32_t index = 1; index < kStationCount; ++index) KillStation(index);
+  network_.HealPartitions();
+  StartStation(1);
+  ExpectFullAnswers(0);
+}
+
+TEST_F(FleetGeneratorTest, PeerGetsOnlyTheJobsThatFitItsFreeMemory) {
+  const uint32_t job_block_count = CountReservedBlocks(1001);
+  stations_[1]->engine.status.block_limit = 2 * job_block_count - 1;
+  stations_[2]->engine.status.block_limit = 3 * job_block_count - 1;
+  stations_[3]->engine.status.session_limit = 1;
+  StartJobs(1, 1);
+  scheduler_.RunFor(seconds(1));
+  StartJobs(0, 12);
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(9, 1, 2, 1));
+  EXPECT_EQ(GetStatus(0).peer_stations[1].state, PeerStationState::kReady) << "it declined a job";
+  EXPECT_LT(GetStatus(0).max_delegation_token_count, 1001);
+}
+
+TEST_F(FleetGeneratorTest, HostDeclinesAJobThatExceedsItsFreeMemory) {
+  stations_[0]->engine.status.block_limit = 2 * CountReservedBlocks(1000) - 1;
+  ScriptStation1();
+  const InferenceJob job{"", {1}, 1, {.max_token_count = 999}};
+  for (const uint64_t job_id : {1, 2})
+    SendScriptedMessage(MakeStartMessage(job, job_id, options_, 0));
+  EXPECT_EQ(CountEngineJobs()[0], 1);
+}
+
+TEST_F(FleetGeneratorTest, OwnJobThatWaitsForMemoryDisplacesTheNewestHostedJob) {
+  for (const uint32_t index : {2, 3}) KillStation(index);
+  FakeGenerator& engine = stations_[1]->engine;
+  engine.status.block_limit = 3 * CountReservedBlocks(1001);
+  PauseEngine(0);
+  scheduler_.RunFor(seconds(2));
+  for (int count = 0; count < 3; ++count) StartJobs(0, 1);
+  engine.status.waiting_job_count = 1;
+  StartJobs(1, 1);
+  EXPECT_THAT(GetStatus(0).delegated_request_ids, ElementsAre("1", "2"));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(1, 3, 0, 0));
+  engine.status.waiting_job_count = 0;
+  ExpectFullAnswers(0);
+}
+
+TEST_F(FleetGeneratorTest, ImpairedCoordinatorReturnsItsHostedJobsAndTakesNoOthers) {
+  StartJobs(0, 3);
+  ASSERT_THAT(CountEngineJobs(), ElementsAre(2, 1, 0, 0));
+  stations_[1]->fleet.SetImpairmentCheck([] { return true; });
+  scheduler_.RunFor(seconds(5));
+  StartJobs(0, 9);
+  EXPECT_EQ(CountEngineJobs()[1], 0);
+  EXPECT_EQ(GetStatus(0).peer_stations[1].state, PeerStationState::kBusy);
+  ExpectFullAnswers(0);
+}
+
+TEST_F(FleetGeneratorTest, HostLeavesTheCompilationOfAGrammarToItsEngine) {
+  ScriptStation1();
+  InferenceJob job{"", {1}, 1, {.max_token_count = 999}};
+  job.parameters.grammar = "only a compiler can reject this";
+  SendScriptedMessage(MakeStartMessage(job, 1, options_, 0));
+  EXPECT_EQ(CountEngineJobs()[0], 1);
+  --job.parameters.mask_version;
+  SendScriptedMessage(MakeStartMessage(job, 2, options_, 0));
+  EXPECT_EQ(CountEngineJobs()[0], 1);
+}
+
+TEST_F(FleetGeneratorTest, JobOfAnotherMaskVersionBlocksNoPeer) {
+  PauseEngine(0);
+  scheduler_.RunFor(seconds(2));
+  InferenceJob job{"constrained", {1}, 1, {.max_token_count = 999}};
+  job.parameters.grammar = R"({"json":{}})";
+  --job.parameters.mask_version;
+  stations_[0]->fleet.StartJob(job);
+  scheduler_.RunFor(seconds(1));
+  for (uint32_t index = 1; index < kStationCount; ++index) {
+    EXPECT_EQ(GetStatus(0).peer_stations[index].state, PeerStationState::kReady);
+  }
+}
+
+TEST_F(FleetGeneratorTest, CacheScopeOfAJobDependsOnTheStationSecretAndOnThePeer) {
+  const auto get_scope = [&](const std::string& cache_scope, uint32_t peer_index) {
+    return MakeStartMessage({.cache_scope = cache_scope}, 1, options_, peer_index)
+        .start_job()
+        .cache_scope();
+  };
+  const std::string scope = get_scope("user ana", 1);
+  EXPECT_EQ(get_scope("user ana", 1), scope);
+  EXPECT_NE(get_scope("user li", 1), scope);
+  EXPECT_NE(get_scope("user ana", 2), scope);
+  options_.station_secret[0] = 1;
+  EXPECT_NE(get_scope("user ana", 1), scope);
 }
 
 TEST_F(FleetGeneratorTest, RandomFaultsChangeNoAnswer) {

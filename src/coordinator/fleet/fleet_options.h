@@ -25,6 +25,9 @@ struct FleetOptions {
   // Where the search among equally good peers starts, so that stations choose different ones.
   uint32_t first_peer_index = 0;
 
+  uint64_t process_id = 0;  // Differs after each start.
+  Digest station_secret{};  // Hides the users' names from peers.
+
   Digest model_digest{};
   model::TextCodec codec;
   BlockNamer namer;                      // Peer stations are assumed to share the same prefixes.

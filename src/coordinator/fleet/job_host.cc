@@ -3,20 +3,40 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/fleet/job_placement.h"
 #include "model/sampling/token_sampler.h"
 
 namespace codedlm::coordinator {
+namespace {
+
+// Compiling a grammar would stall the control loop. The sampler compiles it in a compute task, and
+// ends the answer with an error if it is invalid.
+bool AreParametersSupported(const model::TextCodec& codec, model::InferenceParameters parameters) {
+  const bool has_grammar = !std::exchange(parameters.grammar, {}).empty();
+  return (!has_grammar || parameters.mask_version == model::InferenceParameters::kMaskVersion) &&
+         model::CheckInferenceParameters(codec, parameters).IsOk();
+}
+
+}  // namespace
 
 uint32_t JobHost::CountJobs(uint32_t peer_index) const {
   return std::count_if(jobs_.begin(), jobs_.end(),
                        [&](const auto& entry) { return entry.second.peer_index == peer_index; });
 }
 
+uint32_t JobHost::CountBlocks(std::optional<uint32_t> peer_index) const {
+  uint32_t block_count = 0;
+  for (const auto& [request_id, hosted] : jobs_) {
+    if (!peer_index || hosted.peer_index == peer_index) block_count += hosted.block_count;
+  }
+  return block_count;
+}
+
 std::optional<InferenceJob> JobHost::ReadJob(const proto::FleetJob& message) const {
   const model::TextCodec& codec = options_.codec;
   Result<model::InferenceParameters> parameters =
       model::DecodeInferenceParameters(message.parameters());
-  if (!parameters.IsOk() || !model::CheckInferenceParameters(codec, *parameters).IsOk()) return {};
+  if (!parameters.IsOk() || !AreParametersSupported(codec, *parameters)) return {};
   InferenceJob job{.tokens = {message.tokens().begin(), message.tokens().end()},
                    .prompt_token_count = message.prompt_token_count(),
                    .parameters = *std::move(parameters)};
@@ -29,14 +49,17 @@ std::optional<InferenceJob> JobHost::ReadJob(const proto::FleetJob& message) con
   return is_valid ? std::optional(std::move(job)) : std::nullopt;
 }
 
-void JobHost::StartJob(uint32_t peer_index, const proto::FleetJob& message, bool has_room) {
+void JobHost::StartJob(uint32_t peer_index, const proto::FleetJob& message, bool has_room,
+                       uint32_t free_block_count) {
   std::optional<InferenceJob> job = has_room ? ReadJob(message) : std::nullopt;
-  if (!job) return SendReturn(peer_index, message.job_id());
+  if (!job || CountJobBlocks(*job) > free_block_count) {
+    return SendReturn(peer_index, message.job_id());
+  }
   // A restarted peer reuses job ids, and must not get the late tokens of its earlier jobs.
   job->request_id = fmt::format("hosted-{}", ++started_job_count_);
   job->cache_scope = fmt::format("station {} {}", options_.peer_names[peer_index],
                                  FormatHex(ComputeDigest(ViewBytes(message.cache_scope()))));
-  jobs_[job->request_id] = {peer_index, message.job_id()};
+  jobs_[job->request_id] = {peer_index, message.job_id(), CountJobBlocks(*job), started_job_count_};
   engine_.StartJob(*std::move(job));
 }
 
@@ -59,6 +82,14 @@ void JobHost::ReturnJobs(uint32_t peer_index) {
     SendReturn(peer_index, position->second.job_id);
     position = jobs_.erase(position);
   }
+}
+
+void JobHost::ReturnNewestJob() {
+  const auto newest = std::ranges::max_element(
+      jobs_, {}, [](const auto& entry) { return entry.second.start_index; });
+  engine_.StopJob(newest->first);
+  SendReturn(newest->second.peer_index, newest->second.job_id);
+  jobs_.erase(newest);
 }
 
 void JobHost::SendReturn(uint32_t peer_index, uint64_t job_id) {

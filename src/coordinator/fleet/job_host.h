@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,12 +21,18 @@ class JobHost {
 
   uint32_t GetJobCount() const { return jobs_.size(); }
   uint32_t CountJobs(uint32_t peer_index) const;
+  // The cache blocks that the jobs of `peer_index` reserve, or those of all peers for nullopt.
+  uint32_t CountBlocks(std::optional<uint32_t> peer_index) const;
 
-  // Returns the job to the peer if it is invalid, or unless `has_room`.
-  void StartJob(uint32_t peer_index, const proto::FleetJob& message, bool has_room);
+  // Returns the job to the peer if it is invalid, if it reserves more than `free_block_count`, or
+  // unless `has_room`.
+  void StartJob(uint32_t peer_index, const proto::FleetJob& message, bool has_room,
+                uint32_t free_block_count);
   void StopJob(uint32_t peer_index, uint64_t job_id);
   // Stops the peer's jobs, and tells it so.
   void ReturnJobs(uint32_t peer_index);
+  // Returns the job that started last to its peer. There must be one.
+  void ReturnNewestJob();
   // Sends the tokens of hosted jobs to their home stations, and ignores the others.
   void ForwardTokens(const std::vector<GeneratedToken>& tokens);
 
@@ -33,6 +40,8 @@ class JobHost {
   struct HostedJob {
     uint32_t peer_index = 0;
     uint64_t job_id = 0;
+    uint32_t block_count = 0;
+    uint64_t start_index = 0;  // Higher for a later job.
   };
 
   // Returns nullopt if the job is invalid, or has a parameter that this version lacks.

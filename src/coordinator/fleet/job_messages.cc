@@ -1,5 +1,7 @@
 #include "coordinator/fleet/job_messages.h"
 
+#include <openssl/hmac.h>
+
 #include <algorithm>
 
 #include "model/sampling/stop_rule.h"
@@ -9,18 +11,30 @@ namespace {
 
 constexpr size_t kMaxPeerErrorSize = 2048;
 
+// A scope names a user, and a peer knows the candidates. The digest differs for each pair of
+// stations, and only the holder of `secret` can compute it.
+Digest ComputeScopeDigest(const Digest& secret, const std::string& peer_name,
+                          const std::string& cache_scope) {
+  const std::string text = fmt::format("delegated cache scope {} {}", peer_name, cache_scope);
+  Digest digest{};
+  CODEDLM_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), ViewBytes(text).data(),
+                     text.size(), digest.data(), nullptr) != nullptr);
+  return digest;
+}
+
 }  // namespace
 
 proto::FleetMessage MakeStartMessage(const InferenceJob& job, uint64_t job_id,
-                                     const Digest& model_digest) {
+                                     const FleetOptions& options, uint32_t peer_index) {
   proto::FleetMessage message;
   proto::FleetJob& start = *message.mutable_start_job();
   start.set_job_id(job_id);
-  start.set_model_digest(std::string(ViewText(model_digest)));
+  start.set_model_digest(std::string(ViewText(options.model_digest)));
   start.mutable_tokens()->Add(job.tokens.begin(), job.tokens.end());
   start.set_prompt_token_count(job.prompt_token_count);
   start.set_parameters(model::EncodeInferenceParameters(job.parameters));
-  start.set_cache_scope(std::string(ViewText(ComputeDigest(ViewBytes(job.cache_scope)))));
+  start.set_cache_scope(std::string(ViewText(ComputeScopeDigest(
+      options.station_secret, options.peer_names[peer_index], job.cache_scope))));
   return message;
 }
 

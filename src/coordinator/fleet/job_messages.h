@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "base/digest.h"
 #include "coordinator/fleet/fleet.pb.h"
+#include "coordinator/fleet/fleet_options.h"
 #include "coordinator/generator/generator.h"
 #include "model/text/text_codec.h"
 
@@ -12,7 +12,7 @@
 namespace codedlm::coordinator {
 
 proto::FleetMessage MakeStartMessage(const InferenceJob& job, uint64_t job_id,
-                                     const Digest& model_digest);
+                                     const FleetOptions& options, uint32_t peer_index);
 
 // Returns nullopt if no answer to `job` can have `entry` as its next token.
 std::optional<GeneratedToken> ReadPeerToken(const model::TextCodec& codec, const InferenceJob& job,

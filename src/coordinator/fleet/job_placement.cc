@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "coordinator/cache/memory_plan.h"
 #include "model/kv_block.h"
 
 namespace codedlm::coordinator {
@@ -52,6 +53,7 @@ class PlacementPlanner {
   struct TargetLoad {
     uint64_t token_count = 0;
     uint32_t placed_job_count = 0;
+    uint64_t placed_block_count = 0;
     std::vector<uint32_t> added_counts;  // By job: the tokens that it would add.
   };
 
@@ -71,8 +73,13 @@ class PlacementPlanner {
   }
 
   bool HasRoom(size_t target, const TargetLoad& load, size_t job) const {
-    return load.placed_job_count < targets_[target].free_job_count &&
-           jobs_[job]->GetMaxTotalTokenCount() <= targets_[target].max_total_token_count;
+    const PlacementTarget& limits = targets_[target];
+    const model::InferenceParameters& parameters = jobs_[job]->parameters;
+    return load.placed_job_count < limits.free_job_count &&
+           load.placed_block_count + CountJobBlocks(*jobs_[job]) <= limits.free_block_count &&
+           jobs_[job]->GetMaxTotalTokenCount() <= limits.max_total_token_count &&
+           (parameters.grammar.empty() || !limits.mask_version ||
+            parameters.mask_version == *limits.mask_version);
   }
 
   // The lowest token count of a target that gets only `job`.
@@ -105,6 +112,7 @@ class PlacementPlanner {
   void AddJob(TargetLoad& load, size_t job) const {
     load.token_count += load.added_counts[job];
     ++load.placed_job_count;
+    load.placed_block_count += CountJobBlocks(*jobs_[job]);
     for (size_t other = 0; other < jobs_.size(); ++other) {
       const uint32_t added_count = jobs_[other]->tokens.size() -
                                    prompts_[job].CountCommonTokens(prompts_[other]) +
@@ -126,6 +134,10 @@ class PlacementPlanner {
 uint32_t EstimateAnswerTokenCount(const InferenceJob& job) {
   return std::min<size_t>(job.GetMaxTotalTokenCount() - job.tokens.size(),
                           kExpectedAnswerTokenCount);
+}
+
+uint32_t CountJobBlocks(const InferenceJob& job) {
+  return CountReservedBlocks(job.GetMaxTotalTokenCount());
 }
 
 void PromptHistory::AddPrompt(PromptNames prompt) {

@@ -13,6 +13,9 @@ namespace codedlm::coordinator {
 // Counts at most kExpectedAnswerTokenCount, which is also the estimate for another station's job.
 uint32_t EstimateAnswerTokenCount(const InferenceJob& job);
 
+// The cache blocks that an engine reserves for `job`.
+uint32_t CountJobBlocks(const InferenceJob& job);
+
 // The recent prompts of one coordinator, whose cache blocks its station probably still has.
 class PromptHistory {
  public:
@@ -30,6 +33,8 @@ struct PlacementTarget {
   uint32_t free_job_count = 0;
   uint32_t max_total_token_count = 0;
   const PromptHistory* prompts = nullptr;
+  uint32_t free_block_count = UINT32_MAX;
+  std::optional<uint32_t> mask_version;  // If set, it runs no constrained job of another version.
 };
 
 // Returns an index into `targets` for each job, or nullopt if none has room for it. Approximately
