@@ -95,10 +95,39 @@ Result<std::string> ReadAdmissionReason(const Json& body) {
   return boost::trim_copy(reason);
 }
 
+// Fails if the slot has changed since the caller decided to replace its device.
+Status CheckExpectedDevice(const Json& body, const ApprovalRequest& request,
+                           const coordinator::StationStatus& status) {
+  CODEDLM_ASSIGN_OR_RETURN(
+      const std::optional<int64_t> expected_generation,
+      model::ParameterReader(body).ReadInteger("expected_generation", 0, UINT32_MAX));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string expected_state,
+                           ReadBoundedText(body, "expected_state", kMaxAdmissionReasonBytes));
+  if (!expected_generation && expected_state.empty()) return {};
+  if (!request.node || request.node->role != net::NodeRole::kDevice) {
+    return MakeParameterError(expected_generation ? "expected_generation" : "expected_state",
+                              "needs 'device'");
+  }
+  const uint32_t slot = request.node->id;
+  const uint32_t generation = status.slots[slot].generation;
+  const std::string_view state =
+      kDeviceStateNames.at(static_cast<size_t>(status.devices[slot].state));
+  if (expected_generation.value_or(generation) == generation &&
+      (expected_state.empty() || expected_state == state)) {
+    return {};
+  }
+  return MakeError(
+      StatusCode::kConflict,
+      "device {} has changed: it now has generation {} and is {}; no board was approved", slot,
+      generation, state);
+}
+
 Result<Admissions> PlanRequestedApproval(const BoardService& service, const RouteCall& call) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json body,
-                           ParseAdmissionBody(call.request.body, {"device", "coordinator", "reason",
-                                                                  "certificate", "https_chain"}));
+  CODEDLM_ASSIGN_OR_RETURN(
+      const Json body,
+      ParseAdmissionBody(call.request.body,
+                         {"device", "coordinator", "reason", "certificate", "https_chain",
+                          "expected_generation", "expected_state"}));
   ApprovalRequest request{call.path_argument};
   const coordinator::StationStatus status = service.GetPolicy().status;
   for (const auto& [role, count] : {std::pair(net::NodeRole::kDevice, status.slots.size()),
@@ -109,6 +138,7 @@ Result<Admissions> PlanRequestedApproval(const BoardService& service, const Rout
     if (id && request.node) return MakeParameterError("coordinator", "excludes 'device'");
     if (id) request.node = {role, static_cast<uint32_t>(*id)};
   }
+  CODEDLM_RETURN_IF_ERROR(CheckExpectedDevice(body, request, status));
   CODEDLM_ASSIGN_OR_RETURN(request.reason, ReadAdmissionReason(body));
   CODEDLM_ASSIGN_OR_RETURN(request.certificates.certificate,
                            ReadBoundedText(body, "certificate", kMaxAdmissionPemBytes));
@@ -173,7 +203,13 @@ std::vector<Route> MakeBoardRoutes(const BoardService& service, coordinator::Req
             : MakeErrorResponse(Status(StatusCode::kUnavailable,
                                        "this coordinator has not read the store since its start")));
   };
+  const auto send_spec = [&service](const RouteCall& call) {
+    const Result<std::string> text = service.ReadSpecText();
+    call.responder->SendResponse(text.IsOk() ? MakeJsonResponse({{"station_toml", *text}})
+                                             : MakeErrorResponse(text.GetStatus()));
+  };
   return {
+      Route{"GET", "/v1/boards/spec", Access::kAdministrator, send_spec},
       Route{"GET", "/v1/boards/history", Access::kAdministrator, list_history},
       make_route("GET", "/v1/boards", list_boards),
       make_route("POST", "/v1/boards/*/approve", make_committer(PlanRequestedApproval)),

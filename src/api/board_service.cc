@@ -1,5 +1,6 @@
 #include "api/board_service.h"
 
+#include "base/file.h"
 #include "station/config_parser.h"
 #include "station/cooperative_certificates.h"
 
@@ -14,6 +15,11 @@ Status BoardService::StartEnrollmentServer(net::AsioEventLoop& loop) {
       .make_reply = std::bind_front(&BoardService::MakeReply, this)};
   CODEDLM_ASSIGN_OR_RETURN(server_, station::EnrollmentServer::Start(loop, std::move(options)));
   return {};
+}
+
+Result<std::string> BoardService::ReadSpecText() const {
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes text, ReadFile(config_.directory / station::kSpecFileName));
+  return std::string(ViewText(text));
 }
 
 std::vector<station::ReportingBoard> BoardService::ListPendingBoards() const {

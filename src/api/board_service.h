@@ -29,6 +29,8 @@ class BoardService {
   Status StartEnrollmentServer(net::AsioEventLoop& loop);
 
   bool AcceptsBoards() const { return server_ != nullptr; }
+  // Returns the station.toml from which this coordinator's files were made.
+  Result<std::string> ReadSpecText() const;
   // The remaining methods read the mirror, which the caller synchronizes.
   AdmissionPolicy GetPolicy() const { return {log_.GetStationStatus(), log_.GetAdmissions()}; }
   std::vector<station::ReportingBoard> ListPendingBoards() const;

@@ -6,6 +6,11 @@ import {createElement, getElement} from "./page.js";
 const REFRESH_PERIOD_MS = 2000;
 
 const resultLine = createElement("p", {role: "status"});
+const refreshErrorLine = createElement("p", {className: "note error", role: "alert"});
+// The entry of the device that the administrator has selected in each form, by the pending board's id.
+const selectedDevices = new Map();
+const reasonInputs = new Map(); // By the pending board's id, so that a redrawn form keeps the text.
+let latestRefreshId = 0;
 
 async function postAdmission(client, path, body) {
   try {
@@ -15,6 +20,7 @@ async function postAdmission(client, path, body) {
   } catch (error) {
     Object.assign(resultLine, {className: "note error", textContent: error.message});
   }
+  await refreshBoards(client);
 }
 
 function createForm(title, buttonText, submit, ...children) {
@@ -38,15 +44,20 @@ function createApprovalForm(client, board, devices) {
   const options = devices.map(({id, state}) => new Option(`Replaces board ${id} (${state})`, id));
   const properties = {ariaLabel: "Slot", required: true};
   const slot = createElement("select", properties, new Option("Choose a slot", ""), ...options);
-  slot.value = board.default_device ?? "";
-  const reason = board.excluded_from_device === null ? null : createReasonInput();
+  const selected = selectedDevices.get(board.id);
+  const isSelectionCurrent = selected && selected.generation === devices[selected.id]?.generation;
+  slot.value = selected ? (isSelectionCurrent ? selected.id : "") : (board.default_device ?? "");
+  slot.onchange = () => selectedDevices.set(board.id, devices[slot.value]);
+  const reason = board.excluded_from_device === null ? null : (reasonInputs.get(board.id) ?? createReasonInput());
+  reasonInputs.set(board.id, reason);
   const path = `/v1/boards/${board.id}/approve`;
   const createWarning = (text) => createElement("p", {className: "note error"}, text);
   const submit = async () => {
-    const {id, state} = devices[slot.value];
+    const {id, state, generation} = devices[slot.value];
     const isServing = state === "ready" || state === "rebuilding";
     if (isServing && !confirm(`Board ${id} is ${state}. Revoke it, and give its slot to ${board.serial}?`)) return;
-    await postAdmission(client, path, {device: id, reason: reason?.value});
+    const expected = {expected_generation: generation, expected_state: state};
+    await postAdmission(client, path, {device: id, reason: reason?.value, ...expected});
   };
   return createForm(
     `Serial number ${board.serial}`,
@@ -88,18 +99,25 @@ function showBoards(client, {nodes, pending}) {
   }
   if ([...elements.keys()].join() === [...shownElements.keys()].join()) return;
   shownElements = elements;
-  getElement("admission").replaceChildren(...elements.values(), resultLine);
+  getElement("admission").replaceChildren(...elements.values(), resultLine, refreshErrorLine);
   getElement("admission").hidden = false;
 }
 
-// The section stays hidden from users other than the administrator, who get status 403.
-export async function watchBoards(client) {
-  for (;;) {
-    try {
-      showBoards(client, await client.fetchJson("/v1/boards"));
-    } catch (error) {
-      if (error instanceof ApiError && error.status === 403) return;
-    }
-    await sleep(REFRESH_PERIOD_MS);
+// Returns false for users other than the administrator, who get status 403. The section stays hidden from them.
+async function refreshBoards(client) {
+  const refreshId = ++latestRefreshId;
+  try {
+    const boards = await client.fetchJson("/v1/boards");
+    if (refreshId !== latestRefreshId) return true;
+    refreshErrorLine.textContent = "";
+    showBoards(client, boards);
+  } catch (error) {
+    if (error instanceof ApiError && error.status === 403) return false;
+    if (shownElements.size > 0) refreshErrorLine.textContent = `This list may be outdated: ${error.message}`;
   }
+  return true;
+}
+
+export async function watchBoards(client) {
+  while (await refreshBoards(client)) await sleep(REFRESH_PERIOD_MS);
 }
