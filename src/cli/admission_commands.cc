@@ -39,16 +39,17 @@ Status PostAdmission(api::StationClient& client, const std::string& path, const 
 // Prints the board's history, and asks if that or `warnings`, which are whole lines, gives a cause.
 Status ConfirmApproval(const api::StationClient& client, const ApprovalArguments& arguments,
                        const std::string& serial, std::string warnings) {
-  const api::BoardHistory history = api::FetchBoardHistory(client, arguments.directory, serial);
+  const api::BoardHistory history = api::FetchBoardHistory(&client, arguments.directory, {serial});
+  const bool was_excluded = history.excluded_serials.contains(serial);
   fmt::print(stderr, "{}", history.text);
-  if (history.was_excluded && (arguments.coordinator_id ||
-                               arguments.reason.find_first_not_of(" \t") == std::string::npos)) {
+  if (was_excluded && (arguments.coordinator_id ||
+                       arguments.reason.find_first_not_of(" \t") == std::string::npos)) {
     return MakeError(StatusCode::kConflict, "board {} was excluded, so {}", serial,
                      arguments.coordinator_id ? "it cannot become a coordinator"
                                               : "its approval needs --reason");
   }
-  if (history.was_excluded) warnings += "This board has sent a wrong share before.\n";
-  if (arguments.coordinator_id && (history.has_records || !history.is_own_history_known)) {
+  if (was_excluded) warnings += "This board has sent a wrong share before.\n";
+  if (arguments.coordinator_id && (history.has_records || !history.is_complete)) {
     warnings +=
         "A coordinator gets the station's secrets and all its requests, and cannot be revoked. Use "
         "only a board that has been kept secure, or whose image has just been written again.\n";
@@ -182,12 +183,17 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
           "the broken coordinators had stored is lost, which can be the latest requests, key "
           "changes, exclusions and approvals. "
           "If the devices show that any of those was confirmed, the station waits for 'codedlm "
-          "store accept-loss'.\n",
-          node.GetName())));
+          "store accept-loss'.\n{}",
+          node.GetName(),
+          name.id < spec.shared_board_count
+              ? fmt::format("The approval also revokes device {}, on whichever board it runs, and "
+                            "ends its exclusion if it has one.\n",
+                            name.id)
+              : "")));
   // The stored generation cannot be read, and a lower one would make the station reject the board.
   const auto generation = static_cast<uint32_t>(std::time(nullptr));
   CODEDLM_RETURN_IF_ERROR(installer.InstallPlan(
-      {{board.serial, board.address, board.key_fingerprint}}, {name}, generation));
+      {{board.serial, board.address, board.key_fingerprint, generation}}, {name}));
   fmt::print("The board is now {}, generation {}.\n", station::FormatNodeName(name), generation);
   return WaitForRecovery(client, installer, node);
 }

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "api/client/station_client.h"
+#include "api/maintenance/update_check.h"
 #include "cli/layout_options.h"
 #include "station/enrollment.h"
 
@@ -70,8 +71,15 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
   };
 }
 
+Status CheckEditedSpec(const station::StationDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
+  const Result<station::StationSpec> enrolled_spec = directory.ReadEnrolledSpec();
+  return enrolled_spec.IsOk() ? api::CheckVoterCount(*enrolled_spec, spec) : Status();
+}
+
 CommandRegistration::Action DefineEnroll(CLI::App& command) {
   return [selection = DefineNodeSelection(command, /*is_node_required=*/false)] {
+    CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(station::StationDirectory(selection->directory)));
     return PrintReport(
         station::EnrollNodes(station::StationDirectory(selection->directory), selection->node));
   };
@@ -87,6 +95,7 @@ Result<uint32_t> FetchSlotGeneration(const std::filesystem::path& directory, uin
 }
 
 Status ReplaceSelectedNode(const NodeSelection& selection) {
+  CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(station::StationDirectory(selection.directory)));
   const station::NodeName& node = *selection.node;
   const Result<uint32_t> stored_generation =
       node.role == net::NodeRole::kDevice ? FetchSlotGeneration(selection.directory, node.id) : 0;

@@ -1,11 +1,12 @@
-#include <future>
 #include <iostream>
 #include <memory>
 
 #include "api/client/station_client.h"
 #include "api/client/terminal_text.h"
+#include "api/maintenance/board_history.h"
 #include "api/maintenance/progress_wait.h"
 #include "api/maintenance/station_update.h"
+#include "api/maintenance/update_check.h"
 #include "base/file.h"
 #include "cli/board_addresses_option.h"
 #include "cli/confirmation.h"
@@ -49,21 +50,42 @@ Status ConfirmSetupPlan(const station::StationSpec& spec, const station::SetupPl
   return MakeError(StatusCode::kPermissionDenied, "no board was approved");
 }
 
-bool IsAnyCoordinatorRunning(api::StationClient client) {
-  std::vector<std::future<bool>> answers;
-  for (size_t index = 0; index < client.GetUrlCount(); ++index) {
-    answers.push_back(std::async(
-        std::launch::async, [client] { return client.StartCall({.path = "/v1/status"}).IsOk(); }));
-    client.SelectNextCoordinator();
+// Continues with the boards of an interrupted set-up, except where `selection` names others.
+Result<station::SetupPlan> ResumeSetupPlan(const station::StationSpec& spec,
+                                           const station::BoardSelection& selection,
+                                           const std::filesystem::path& plan_file,
+                                           station::StationInstaller& installer) {
+  CODEDLM_ASSIGN_OR_RETURN(station::SetupPlan former_plan, station::ReadSetupPlan(spec, plan_file));
+  if (station::MatchesSelection(spec, former_plan, selection)) return former_plan;
+  CODEDLM_ASSIGN_OR_RETURN(
+      station::SetupPlan plan,
+      station::ReviseSetupPlan(spec, selection, former_plan, installer.DiscoverBoards()));
+  for (size_t id = 0; id < spec.coordinators.size(); ++id) {
+    if (plan[id].generation == former_plan[id].generation) continue;
+    api::PrintProgress(fmt::format(
+        "Board {} does not report, and may have received the station's secrets as coordinator {}.",
+        former_plan[id].serial, id));
   }
-  return std::ranges::any_of(answers, [](std::future<bool>& answer) { return answer.get(); });
+  return plan;
+}
+
+// Prints what the cooperative's other stations have recorded about the boards.
+Status CheckPlannedBoards(const station::SetupPlan& plan, const std::filesystem::path& directory) {
+  std::vector<std::string> serials;
+  std::ranges::transform(plan, std::back_inserter(serials), &station::PlannedBoard::serial);
+  const api::BoardHistory history = api::FetchBoardHistory(nullptr, directory, serials);
+  fmt::print(stderr, "{}", history.text);
+  if (history.excluded_serials.empty()) return {};
+  return MakeError(StatusCode::kConflict,
+                   "board {} was excluded, so it cannot become a coordinator, and as a device it "
+                   "needs `codedlm board approve --reason`; set up the station with another board",
+                   *history.excluded_serials.begin());
 }
 
 Status SetUpStation(const InstallerArguments& arguments) {
   const station::StationDirectory station(arguments.directory);
   station::StationInstaller installer(station, std::chrono::seconds(arguments.timeout_seconds));
   CODEDLM_RETURN_IF_ERROR(installer.StartServer(arguments.board_addresses));
-  // An interrupted set-up continues with the same boards.
   const std::filesystem::path plan_file = station.GetPath() / "unfinished-setup.toml";
   const std::filesystem::path record_file = station.GetPath() / "first-boards.toml";
   const bool is_resumed = std::filesystem::exists(plan_file);
@@ -74,15 +96,17 @@ Status SetUpStation(const InstallerArguments& arguments) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadSpec());
   CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
                            api::StationClient::Create({arguments.directory}));
-  if (!is_resumed && IsAnyCoordinatorRunning(client)) return conflict;
+  if (!is_resumed && std::ranges::any_of(api::ProbeCoordinators(client), &Status::IsOk))
+    return conflict;
   CODEDLM_ASSIGN_OR_RETURN(
       const station::SetupPlan plan,
-      is_resumed ? station::ReadSetupPlan(spec, plan_file)
+      is_resumed ? ResumeSetupPlan(spec, arguments.selection, plan_file, installer)
                  : installer.WaitForSetupPlan(spec, arguments.selection, api::PrintProgress));
+  CODEDLM_RETURN_IF_ERROR(CheckPlannedBoards(plan, arguments.directory));
   CODEDLM_RETURN_IF_ERROR(ConfirmSetupPlan(spec, plan, arguments.is_confirmed));
   CODEDLM_RETURN_IF_ERROR(station::WriteSetupPlan(plan, plan_file));
   CODEDLM_RETURN_IF_ERROR(
-      installer.InstallPlan(plan, spec.ListBoards(), 0).AddContext("run the command again"));
+      installer.InstallPlan(plan, spec.ListBoards()).AddContext("run the command again"));
   Status board_status;
   const Status store_status = installer.WaitUntil([&] {
     board_status = installer.CheckInstalledBoards();
@@ -123,13 +147,9 @@ CommandRegistration::Action DefineStationUpdate(CLI::App& command) {
   return [arguments, options]() -> Status {
     const station::StationDirectory station(arguments->directory);
     options->timeout = std::chrono::seconds(arguments->timeout_seconds);
-    station::StationInstaller installer(station, options->timeout);
-    CODEDLM_RETURN_IF_ERROR(installer.StartServer(arguments->board_addresses));
-    CODEDLM_ASSIGN_OR_RETURN(const std::string report,
-                             api::UpdateStation(station, installer, *options));
+    options->board_addresses = arguments->board_addresses;
+    CODEDLM_ASSIGN_OR_RETURN(const std::string report, api::UpdateStation(station, *options));
     fmt::print("{}\n", report);
-    if (options->replaces_api_key)
-      fmt::print("The new key is in {}.\n", station.GetApiKeyFile().string());
     return {};
   };
 }

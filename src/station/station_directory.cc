@@ -1,5 +1,7 @@
 #include "station/station_directory.h"
 
+#include <sstream>
+
 #include "base/file.h"
 #include "base/random.h"
 #include "station/certificates.h"
@@ -151,6 +153,11 @@ std::vector<NodeName> StationSpec::ListBoards() const {
   return boards;
 }
 
+Result<StationSpec> ParseSpecText(std::string_view text, const fs::path& path) {
+  CODEDLM_ASSIGN_OR_RETURN(const toml::table table, ParseToml(text, path));
+  return ParseSpec(table, path);
+}
+
 Status ApplyOptionAssignments(const std::vector<std::string>& assignments, toml::table& options) {
   for (const std::string& assignment : assignments) {
     const size_t separator = assignment.find('=');
@@ -171,9 +178,15 @@ Status ApplyOptionAssignments(const std::vector<std::string>& assignments, toml:
 }
 
 StationDirectory::StationDirectory(const fs::path& path)
-    : path_((fs::weakly_canonical(fs::absolute(path)) / "").parent_path()) {}
+    : path_((fs::weakly_canonical(fs::absolute(path)) / "").parent_path()),
+      spec_file_(path_ / kSpecFileName) {}
 
-fs::path StationDirectory::GetSpecFile() const { return path_ / kSpecFileName; }
+StationDirectory::StationDirectory(const fs::path& path, const fs::path& spec_file)
+    : StationDirectory(path) {
+  spec_file_ = fs::absolute(spec_file);
+}
+
+fs::path StationDirectory::GetSpecFile() const { return spec_file_; }
 
 fs::path StationDirectory::GetApiKeyFile() const {
   return GetAuthorityDirectory() / kApiKeyFileName;
@@ -243,6 +256,16 @@ Status StationDirectory::CreateAuthorityDirectory() const {
 
 Status StationDirectory::WriteNewApiKey() const {
   return WriteRandomSecret(GetApiKeyFile(), "sk-");
+}
+
+Result<std::vector<std::string>> StationDirectory::ReadUpdateKeys() const {
+  std::vector<std::string> keys;
+  std::error_code error;
+  if (!fs::exists(GetUpdateKeysFile(), error)) return keys;
+  CODEDLM_ASSIGN_OR_RETURN(const std::string text, ReadSecretFile(GetUpdateKeysFile()));
+  std::istringstream stream(text);
+  for (std::string key; stream >> key;) keys.push_back(key);
+  return keys;
 }
 
 Result<uint32_t> StationDirectory::EnrollNode(const StationSpec& spec, const NodeName& node) const {

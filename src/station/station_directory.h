@@ -35,6 +35,9 @@ struct StationSpec : BoardLayout {
   std::vector<NodeName> ListBoards() const;
 };
 
+// `text` is the content of a station.toml. Errors name `path`.
+Result<StationSpec> ParseSpecText(std::string_view text, const std::filesystem::path& path);
+
 // Adds "key=value" assignments to `options`. A value that is not valid TOML is a string.
 Status ApplyOptionAssignments(const std::vector<std::string>& assignments, toml::table& options);
 
@@ -47,6 +50,8 @@ Status ApplyOptionAssignments(const std::vector<std::string>& assignments, toml:
 class StationDirectory {
  public:
   explicit StationDirectory(const std::filesystem::path& path);
+  // Uses `spec_file`, which must be named station.toml, instead of the directory's own.
+  StationDirectory(const std::filesystem::path& path, const std::filesystem::path& spec_file);
 
   const std::filesystem::path& GetPath() const { return path_; }
   std::filesystem::path GetSpecFile() const;
@@ -67,6 +72,9 @@ class StationDirectory {
   }
   // Takes effect when the coordinators get their files again.
   Status WriteNewApiKey() const;
+  // Lists the keys that coordinators may have until `station update` has reached all of them.
+  std::filesystem::path GetUpdateKeysFile() const { return path_ / "unfinished-update/api-keys"; }
+  Result<std::vector<std::string>> ReadUpdateKeys() const;  // Empty without that file.
 
   // Checks `spec` and the configuration files that it would generate, without writing anything.
   Status ValidateSpec(const StationSpec& spec) const;
@@ -103,6 +111,7 @@ class StationDirectory {
                                 std::optional<uint32_t> replaced_generation) const;
 
   std::filesystem::path path_;  // Absolute.
+  std::filesystem::path spec_file_;
 };
 
 }  // namespace codedlm::station

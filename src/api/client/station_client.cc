@@ -64,6 +64,7 @@ Result<StationClient> StationClient::Create(const StationLocation& location) {
   if (!location.api_key_file.empty()) {
     CODEDLM_ASSIGN_OR_RETURN(client.api_key_, ReadKeyFile(location.api_key_file));
   }
+  if (!location.api_key.empty() || !location.api_key_file.empty()) client.alternative_keys_.clear();
   client.has_directory_ca_ = location.ca_file.empty();
   if (!location.ca_file.empty()) client.ca_file_ = location.ca_file;
   if (client.urls_.empty()) {
@@ -104,6 +105,7 @@ Status StationClient::ReadStationDirectory(const std::filesystem::path& director
     urls_.push_back({config.use_https, {address.host, address.api_port}});
   }
   api_key_ = config.api_key;
+  CODEDLM_ASSIGN_OR_RETURN(alternative_keys_, station.ReadUpdateKeys());
   if (config.https_certificate_file == config.credentials.certificate_file) {
     ca_file_ = config.credentials.coordinator_ca_file;
   }
@@ -125,11 +127,20 @@ Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(net::HttpRequest
 
 Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(const net::ServerUrl& url,
                                                                 net::HttpRequest request) const {
-  CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, AuthorizeRequest(std::move(request))));
-  net::HttpResponse response = call->GetResponse();
-  if (response.status == 200) return call;
-  CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxJsonBytes));
-  return ConvertErrorResponse(response, url);
+  request = AuthorizeRequest(std::move(request));
+  std::vector<std::string> keys = alternative_keys_;
+  std::erase(keys, api_key_);
+  Status error;
+  for (;; keys.pop_back()) {
+    CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, request));
+    net::HttpResponse response = call->GetResponse();
+    if (response.status == 200) return call;
+    CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxJsonBytes));
+    if (error.IsOk() || response.status != 401) error = ConvertErrorResponse(response, url);
+    // A coordinator without the store answers 503 to a key that is not its administrator's.
+    if (keys.empty() || (response.status != 401 && response.status != 503)) return error;
+    request.headers["authorization"] = "Bearer " + keys.back();
+  }
 }
 
 Result<std::unique_ptr<net::HttpCall>> StationClient::StartRawCall(
@@ -137,7 +148,7 @@ Result<std::unique_ptr<net::HttpCall>> StationClient::StartRawCall(
     std::function<bool()> should_keep_waiting) const {
   Result<std::unique_ptr<net::HttpCall>> call = net::HttpCall::Start(
       url, request, {ca_file_, kCallTimeout, std::move(should_keep_waiting), has_directory_ca_});
-  if (call.GetStatus().GetCode() != StatusCode::kPermissionDenied) return call;
+  if (call.GetStatus().GetCode() != StatusCode::kPermissionDenied || urls_.size() == 1) return call;
   // Another coordinator may have a valid certificate.
   return Status(StatusCode::kUnavailable, call.GetStatus().GetMessage());
 }

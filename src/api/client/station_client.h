@@ -22,10 +22,14 @@ struct StationLocation {
 
 // Makes blocking calls to a station's coordinators. An error response becomes a Status with the
 // server's message, which is kUnavailable for a 503 and kResourceExhausted for a 429. A
-// coordinator whose certificate is not trusted is kUnavailable too.
+// coordinator whose certificate is not trusted is kUnavailable too, if there are others.
 class StationClient {
  public:
   static Result<StationClient> Create(const StationLocation& location);
+
+  // StartCall tries these, last first, if a coordinator does not accept the client's own key. With
+  // a station's directory and no explicit key, they are those of an unfinished `station update`.
+  void SetAlternativeKeys(std::vector<std::string> keys) { alternative_keys_ = std::move(keys); }
 
   // Calls the current coordinator. Returns only a successful response.
   Result<std::unique_ptr<net::HttpCall>> StartCall(net::HttpRequest request) const;
@@ -59,6 +63,7 @@ class StationClient {
   size_t url_index_ = 0;
   bool discovers_urls_ = false;
   std::string api_key_;
+  std::vector<std::string> alternative_keys_;
   std::filesystem::path ca_file_;
   // The operator must still reach a station whose certificates have expired, and its directory's CA
   // has also issued node certificates that never expire.

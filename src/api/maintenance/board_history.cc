@@ -1,5 +1,7 @@
 #include "api/maintenance/board_history.h"
 
+#include <fmt/ranges.h>
+
 #include <boost/algorithm/string/predicate.hpp>
 #include <future>
 #include <map>
@@ -10,48 +12,55 @@
 namespace codedlm::api {
 namespace {
 
-Result<Json> FetchBoardAdmissions(Result<StationClient> client, const std::string& serial) {
+Result<Json> FetchBoardAdmissions(Result<StationClient> client) {
   CODEDLM_RETURN_IF_ERROR(client.GetStatus());
   CODEDLM_ASSIGN_OR_RETURN(const Json body, client->FetchJson({.path = "/v1/boards/history"}));
-  Json admissions = Json::array();
-  for (const Json& record : body.at("admissions")) {
-    if (boost::iequals(GetText(record, "serial"), serial)) admissions.push_back(record);
+  return body.at("admissions");
+}
+
+void AddBoardRecords(const std::string& station_name, const Json& admissions,
+                     const std::string& serial, BoardHistory& history) {
+  Json records = Json::array();
+  for (const Json& record : admissions) {
+    if (!boost::iequals(GetText(record, "serial"), serial)) continue;
+    records.push_back(record);
+    if (record.at("was_excluded") == true) history.excluded_serials.insert(serial);
   }
-  return admissions;
+  if (records.empty()) return;
+  history.text += fmt::format("Board {} has served at {}:\n{}", serial, station_name,
+                              FormatAdmissions(records));
+  history.has_records = true;
 }
 
 }  // namespace
 
-BoardHistory FetchBoardHistory(const StationClient& client, const std::filesystem::path& directory,
-                               const std::string& serial) {
-  const std::string own_name = "this station";
+BoardHistory FetchBoardHistory(const StationClient* client, const std::filesystem::path& directory,
+                               const std::vector<std::string>& serials) {
   std::map<std::string, std::future<Result<Json>>> replies;  // By the station's name.
-  replies[own_name] = std::async(std::launch::async, FetchBoardAdmissions, client, serial);
+  if (client != nullptr) {
+    replies["this station"] = std::async(std::launch::async, FetchBoardAdmissions, *client);
+  }
   if (!directory.empty()) {
     const station::StationDirectory own_station(directory);
     if (const auto cooperative = station::CooperativeDirectory::FindForStation(own_station)) {
       for (const auto& [name, other] : cooperative->ListStations()) {
         if (other.GetPath() == own_station.GetPath()) continue;
         replies["station " + name] = std::async(std::launch::async, FetchBoardAdmissions,
-                                                StationClient::Create({other.GetPath()}), serial);
+                                                StationClient::Create({other.GetPath()}));
       }
     }
   }
   BoardHistory history;
   for (auto& [name, reply] : replies) {
     const Result<Json> admissions = reply.get();
-    if (!admissions.IsOk()) {
-      history.text += fmt::format(
-          "The history of board {} at {} is unknown, because no coordinator reports it.\n", serial,
-          name);
-      history.is_own_history_known &= name != own_name;
-    } else if (!admissions->empty()) {
-      history.text += fmt::format("Board {} has served at {}:\n{}", serial, name,
-                                  FormatAdmissions(*admissions));
-      history.has_records = true;
-      for (const Json& record : *admissions)
-        history.was_excluded |= record.at("was_excluded") == true;
+    if (admissions.IsOk()) {
+      for (const std::string& serial : serials) AddBoardRecords(name, *admissions, serial, history);
+      continue;
     }
+    history.text += fmt::format(
+        "The history of board {} at {} is unknown, because no coordinator reports it.\n",
+        fmt::join(serials, ", "), name);
+    history.is_complete = false;
   }
   return history;
 }

@@ -5,6 +5,7 @@
 #include "api/maintenance/drain.h"
 #include "api/maintenance/progress_wait.h"
 #include "api/maintenance/update_check.h"
+#include "api/maintenance/update_record.h"
 #include "base/file.h"
 #include "station/config_parser.h"
 #include "station/enrollment.h"
@@ -14,163 +15,329 @@ namespace {
 
 namespace fs = std::filesystem;
 using ReportingBoards = std::vector<station::ReportingBoard>;
+using NodeNames = std::vector<station::NodeName>;
 
 StatusNode ConvertNodeName(const station::NodeName& name) {
   return {name.role == net::NodeRole::kCoordinator, name.id};
 }
 
-// `status` may be null, or of a station that lacks `node`.
-bool IsListedAsServing(const Json& status, StatusNode node) {
-  return node.id < GetMember(status, node.GetListName()).size() && node.IsServing(status);
+std::string JoinUpdateNodeNames(const NodeNames& names) {
+  StatusNodes nodes;
+  std::ranges::transform(names, std::back_inserter(nodes), ConvertNodeName);
+  return JoinNodeNames(nodes);
 }
 
-Status CopyPrivateFile(const fs::path& source, const fs::path& destination) {
-  CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(source));
-  return WriteFileAtomically(destination, {content}, 0600);
+// `status` may be null, or of a station that lacks `node`.
+bool IsListed(const Json& status, StatusNode node) {
+  return node.id < GetMember(status, node.GetListName()).size();
+}
+
+bool IsListedAsServing(const Json& status, StatusNode node) {
+  return IsListed(status, node) && node.IsServing(status);
+}
+
+Result<std::string> ReadSpecText(const station::StationDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(directory.GetSpecFile()));
+  return std::string(ViewText(content));
 }
 
 class StationUpdate {
  public:
-  StationUpdate(const station::StationDirectory& directory, station::StationInstaller& installer,
+  StationUpdate(const station::StationDirectory& directory, UpdateRecord record,
                 const UpdateOptions& options)
       : directory_(directory),
-        former_directory_(directory.GetPath() / "unfinished-update"),
-        installer_(installer),
+        template_directory_(directory.GetTemplateDirectory()),
+        record_(std::move(record)),
+        installer_(directory, options.timeout),
         options_(options) {}
 
   Result<std::string> RunUpdate() {
-    is_resumed_ = fs::exists(former_directory_.GetPath());
-    const station::StationDirectory& source = is_resumed_ ? former_directory_ : directory_;
-    CODEDLM_ASSIGN_OR_RETURN(change_.former_spec, source.ReadEnrolledSpec());
+    CODEDLM_RETURN_IF_ERROR(StartInstaller());
+    CODEDLM_RETURN_IF_ERROR(CollectApiKeys());
     CODEDLM_ASSIGN_OR_RETURN(change_.spec, directory_.ReadSpec());
-    CODEDLM_ASSIGN_OR_RETURN(StationClient former_client,
-                             StationClient::Create({source.GetPath()}));
-    if (Result<Json> status = FetchBestStatus(former_client); status.IsOk()) {
-      change_.status = *std::move(status);
-    } else if (is_resumed_) {  // Every coordinator may have its new address or key.
-      CODEDLM_ASSIGN_OR_RETURN(former_client, StationClient::Create({directory_.GetPath()}));
-      if (status = FetchBestStatus(former_client); status.IsOk())
-        change_.status = *std::move(status);
-    }
+    CODEDLM_ASSIGN_OR_RETURN(StationClient former_client, ContactStation());
     change_.boards = installer_.FindMemberBoards(change_.spec, change_.missing_nodes);
-    CODEDLM_RETURN_IF_ERROR(
-        CheckStationChange(directory_, change_, options_.is_all_at_once, former_client)
-            .AddContext("no board was changed"));
-    if (!is_resumed_) CODEDLM_RETURN_IF_ERROR(SaveFormerFiles());
+    if (record_.IsInProgress()) CODEDLM_RETURN_IF_ERROR(EndSettledUpdate(former_client));
+    CODEDLM_RETURN_IF_ERROR(PrepareUpdate(former_client).AddContext("no board was changed"));
     const Status status = ApplyNewFiles(former_client);
-    Result<std::string> report = status.IsOk() ? DescribeUpdate() : status;
-    if (!status.IsOk()) {
-      PrintProgress("The update failed, and is being rolled back: " + status.GetMessage());
-      CODEDLM_RETURN_IF_ERROR(RestoreFormerFiles().AddContext(
-          "the rollback failed too; correct station.toml, and run the command with --all-at-once"));
-      report =
-          status.AddContext("the update was rolled back, and station.toml still has your edit");
-    }
-    std::error_code error;
-    fs::remove_all(former_directory_.GetPath(), error);
-    return report;
+    if (status.IsOk()) return FinishUpdate();
+    PrintProgress("The update failed, and is being rolled back: " + status.GetMessage());
+    CODEDLM_RETURN_IF_ERROR(RestoreFormerFiles());
+    return status.AddContext("the update was rolled back, and station.toml still has your edit");
   }
 
  private:
-  fs::path GetFormerKeyFile() const {
-    return former_directory_.GetTemplateDirectory() / station::kApiKeyFileName;
+  Status StartInstaller() {
+    Status status = installer_.StartServer(options_.board_addresses);
+    if (status.IsOk() || !record_.IsInProgress()) return status;
+    // An interruption can leave the template directory with a new key and its former certificates.
+    CODEDLM_RETURN_IF_ERROR(EnrollSpec(template_directory_));
+    return installer_.StartServer(options_.board_addresses);
   }
 
-  // The copy is a station directory with only coordinator 0, which is enough for a client.
-  Status SaveFormerFiles() const {
-    const station::StationDirectory copy(former_directory_.GetPath().string() + ".partial");
-    CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(copy.GetTemplateDirectory()));
-    for (const auto& entry : fs::directory_iterator(directory_.GetTemplateDirectory())) {
-      if (!entry.is_regular_file()) continue;
-      CODEDLM_RETURN_IF_ERROR(
-          CopyPrivateFile(entry, copy.GetTemplateDirectory() / entry.path().filename()));
+  // Writes the nodes' directories from the station.toml of `source`.
+  Status EnrollSpec(const station::StationDirectory& source) const {
+    return station::EnrollNodes({directory_.GetPath(), source.GetSpecFile()}, std::nullopt)
+        .GetStatus();
+  }
+
+  Status WriteApiKey(const std::string& key) const {
+    return WriteFileAtomically(directory_.GetApiKeyFile(), {ViewBytes(key + "\n")}, 0600);
+  }
+
+  Status CollectApiKeys() {
+    CODEDLM_ASSIGN_OR_RETURN(
+        const std::string enrolled_key,
+        station::ReadSecretFile(template_directory_.GetPath() / station::kApiKeyFileName));
+    CODEDLM_ASSIGN_OR_RETURN(const std::string key,
+                             station::ReadSecretFile(directory_.GetApiKeyFile()));
+    std::vector<std::string>& keys = record_.api_keys;
+    if (std::ranges::count(keys, enrolled_key) == 0) keys.insert(keys.begin(), enrolled_key);
+    if (!record_.IsInProgress() || std::ranges::count(keys, key) == 0) record_.AddApiKey(key);
+    // Only a complete rollback withdraws a new key.
+    return key == keys.back() ? Status() : WriteApiKey(keys.back());
+  }
+
+  // The client has the addresses of `source`, and every key that a coordinator may have.
+  Result<StationClient> CreateClient(const station::StationDirectory& source) const {
+    CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({source.GetPath()}));
+    client.SetAlternativeKeys(record_.api_keys);
+    return client;
+  }
+
+  // Sets `change_.status` and `key_refusal_`. Returns a client with the addresses that answer.
+  Result<StationClient> ContactStation() {
+    const bool is_resumed = record_.IsInProgress();
+    CODEDLM_ASSIGN_OR_RETURN(StationClient client,
+                             CreateClient(is_resumed ? record_.GetFormerDirectory() : directory_));
+    const auto fetch_status = [&] {
+      const std::vector<Status> replies = ProbeCoordinators(client);
+      for (const Status& reply : replies) {
+        // An untrusted certificate has the same StatusCode.
+        if (reply.GetMessage().find("(HTTP 401 ") != std::string::npos) key_refusal_ = reply;
+      }
+      if (std::ranges::none_of(replies, &Status::IsOk)) return;
+      if (Result<Json> status = FetchBestStatus(client); status.IsOk())
+        change_.status = *std::move(status);
+    };
+    fetch_status();
+    if (!change_.status.is_null() || !is_resumed) return client;
+    // Every coordinator may have its new address.
+    if (Result<StationClient> new_client = CreateClient(directory_); new_client.IsOk()) {
+      client = *std::move(new_client);
+      fetch_status();
+    }
+    return client;
+  }
+
+  bool HasEnrolledFiles(const station::ReportingBoard& board) const {
+    const auto changed_files = installer_.ListChangedFiles(board);
+    return changed_files.IsOk() && changed_files->empty();
+  }
+
+  bool IsChanged(const station::NodeName& node) const {
+    return record_.changed_nodes.contains(station::FormatNodeName(node));
+  }
+
+  // If an interrupted update has reached its goal and the operator asks for another, a rollback
+  // must return to the present files, and not to those from before the interrupted update.
+  Status EndSettledUpdate(StationClient& client) {
+    CODEDLM_ASSIGN_OR_RETURN(const std::string spec_text, ReadSpecText(directory_));
+    CODEDLM_ASSIGN_OR_RETURN(const std::string enrolled_text, ReadSpecText(template_directory_));
+    const auto is_settled = [&](const station::ReportingBoard& board) {
+      return HasEnrolledFiles(board) &&
+             (!IsChanged(board.nodes[0].name) || ListPendingNodes(change_.status, {board}).empty());
+    };
+    if (spec_text == enrolled_text || change_.status.is_null() ||
+        !std::ranges::all_of(change_.boards, is_settled) ||
+        std::ranges::any_of(change_.missing_nodes,
+                            std::bind_front(&StationUpdate::IsChanged, this)) ||
+        !ResumeStation(client).IsOk()) {
+      return {};
+    }
+    CODEDLM_RETURN_IF_ERROR(RecordMissedNodes(change_.missing_nodes).GetStatus());
+    CODEDLM_RETURN_IF_ERROR(record_.EndUpdate());
+    CODEDLM_ASSIGN_OR_RETURN(client, ContactStation());
+    return {};
+  }
+
+  // Returns the station.toml that the boards have, which a backup or `codedlm enroll` can make
+  // differ from the template directory's. Clears `is_key_verified_` if nothing shows their key.
+  Result<std::string> FindInstalledSpec(StationClient& client) {
+    ReportingBoards coordinators = change_.boards;
+    std::erase_if(coordinators, [](const station::ReportingBoard& board) {
+      return board.nodes[0].name.role != net::NodeRole::kCoordinator;
+    });
+    if (coordinators.empty() ||
+        std::ranges::any_of(coordinators,
+                            std::bind_front(&StationUpdate::HasEnrolledFiles, this))) {
+      return ReadSpecText(template_directory_);
+    }
+    if (change_.status.is_null()) {
+      is_key_verified_ = false;
+    } else if (const Result<Json> reply = client.FetchJson({.path = "/v1/boards/spec"});
+               reply.IsOk()) {
+      return GetText(*reply, "station_toml");
+    } else if (!options_.is_all_at_once) {
+      return reply.GetStatus().AddContext(
+          "the coordinators have other files than this directory and do not report them, so the "
+          "update needs --all-at-once");
+    }
+    return ReadSpecText(template_directory_);
+  }
+
+  // Checks the change, and records it.
+  Status PrepareUpdate(StationClient& client) {
+    is_resumed_ = record_.IsInProgress();
+    is_key_verified_ = key_refusal_.IsOk();
+    CODEDLM_ASSIGN_OR_RETURN(
+        const std::string former_text,
+        is_resumed_ ? ReadSpecText(record_.GetFormerDirectory()) : FindInstalledSpec(client));
+    if (!is_key_verified_ && !options_.replaces_api_key) {
+      return MakeError(
+          StatusCode::kPermissionDenied,
+          "{}, so {} may be a replaced key. Use the current copy of this directory, or compare its "
+          "station.toml with the station and run the command with --new-api-key --all-at-once",
+          key_refusal_.IsOk()
+              ? "no coordinator answers, and their boards have other files than this directory"
+              : fmt::format("a coordinator refuses the key ({})", key_refusal_.GetMessage()),
+          directory_.GetApiKeyFile().string());
+    }
+    CODEDLM_ASSIGN_OR_RETURN(change_.former_spec,
+                             station::ParseSpecText(former_text, "the former station.toml"));
+    // The boards of an interrupted --all-at-once may have different codes or addresses.
+    record_.is_all_at_once |= options_.is_all_at_once;
+    if (!key_refusal_.IsOk() && !record_.is_all_at_once) {
+      return key_refusal_.AddContext(
+          "a coordinator that refuses the key cannot be drained, so the update needs "
+          "--all-at-once");
     }
     CODEDLM_RETURN_IF_ERROR(
-        CopyPrivateFile(copy.GetTemplateDirectory() / station::kSpecFileName, copy.GetSpecFile()));
-    return RenameDurably(copy.GetPath(), former_directory_.GetPath());
+        CheckStationChange(directory_, change_, record_.is_all_at_once, client));
+
+    rollback_key_ = record_.api_keys.back();
+    if (options_.replaces_api_key) {
+      CODEDLM_RETURN_IF_ERROR(directory_.WriteNewApiKey());
+      CODEDLM_ASSIGN_OR_RETURN(const std::string key,
+                               station::ReadSecretFile(directory_.GetApiKeyFile()));
+      record_.AddApiKey(key);
+      if (!is_key_verified_) rollback_key_ = key;
+    }
+    if (record_.former_status.is_null()) record_.former_status = change_.status;
+    needs_drain_ = !change_.status.is_null() && GetText(change_.status, "health") != "paused";
+    return is_resumed_ ? record_.SaveProgress() : record_.BeginUpdate(former_text);
   }
 
   Status ApplyNewFiles(StationClient& former_client) {
-    CODEDLM_ASSIGN_OR_RETURN(const Bytes former_key, ReadFile(GetFormerKeyFile()));
-    CODEDLM_ASSIGN_OR_RETURN(const Bytes key, ReadFile(directory_.GetApiKeyFile()));
-    // A coordinator may have the key of an interrupted run, and a third key would not reach it.
-    if (options_.replaces_api_key && key == former_key)
-      CODEDLM_RETURN_IF_ERROR(directory_.WriteNewApiKey());
-    CODEDLM_RETURN_IF_ERROR(station::EnrollNodes(directory_, std::nullopt).GetStatus());
+    CODEDLM_RETURN_IF_ERROR(EnrollSpec(directory_));
+    former_client.SetAlternativeKeys(record_.api_keys);
+    if (!is_resumed_) return DistributeFiles(change_.boards, former_client);
+    ReportingBoards unchecked_boards = change_.boards;  // The interrupted run has updated these.
+    std::erase_if(unchecked_boards, [&](const station::ReportingBoard& board) {
+      return !IsChanged(board.nodes[0].name) || !HasEnrolledFiles(board);
+    });
+    CODEDLM_RETURN_IF_ERROR(installer_.UpdateBoards(unchecked_boards));
+    if (record_.is_all_at_once) {
+      CODEDLM_RETURN_IF_ERROR(installer_.CheckInstalledBoards());
+      // That run has drained the station, whose store stops until all have their new addresses.
+      if (!unchecked_boards.empty() && ChangesAddresses(change_)) needs_drain_ = false;
+    } else {
+      CODEDLM_RETURN_IF_ERROR(WaitForNodes(unchecked_boards, former_client));
+      CODEDLM_RETURN_IF_ERROR(WaitForResumption(former_client));
+    }
     return DistributeFiles(change_.boards, former_client);
   }
 
+  // Ends the update only if every board that it has changed confirms the former files.
   Status RestoreFormerFiles() {
-    Result<StationClient> client = StationClient::Create({directory_.GetPath()});
-    if (!client.IsOk()) client = StationClient::Create({former_directory_.GetPath()});
-    CODEDLM_RETURN_IF_ERROR(client.GetStatus());
-    CODEDLM_RETURN_IF_ERROR(CopyPrivateFile(GetFormerKeyFile(), directory_.GetApiKeyFile()));
-    CODEDLM_ASSIGN_OR_RETURN(const Bytes edited_spec, ReadFile(directory_.GetSpecFile()));
-    CODEDLM_RETURN_IF_ERROR(
-        CopyPrivateFile(former_directory_.GetSpecFile(), directory_.GetSpecFile()));
-    const Status enrollment = station::EnrollNodes(directory_, std::nullopt).GetStatus();
-    CODEDLM_RETURN_IF_ERROR(WriteFileAtomically(directory_.GetSpecFile(), {edited_spec}));
-    CODEDLM_RETURN_IF_ERROR(enrollment);
-    std::vector<station::NodeName> missing_nodes;
-    return DistributeFiles(installer_.FindMemberBoards(change_.former_spec, missing_nodes),
-                           *client);
+    NodeNames missing_nodes;
+    const ReportingBoards boards = installer_.FindMemberBoards(change_.former_spec, missing_nodes);
+    NodeNames unreached_nodes = missing_nodes;
+    std::erase_if(unreached_nodes, [&](const station::NodeName& node) { return !IsChanged(node); });
+    if (!boards.empty() || unreached_nodes.empty()) {
+      CODEDLM_RETURN_IF_ERROR(DistributeFormerFiles(boards).AddContext(
+          "the rollback failed too; correct station.toml, and run the command with --all-at-once"));
+    }
+    if (!unreached_nodes.empty()) {
+      return MakeError(StatusCode::kUnavailable,
+                       "the update failed, and its rollback has not reached {}; run the command "
+                       "again, which continues with the present station.toml",
+                       JoinUpdateNodeNames(unreached_nodes));
+    }
+    CODEDLM_RETURN_IF_ERROR(RecordMissedNodes(missing_nodes).GetStatus());
+    return record_.EndUpdate();
   }
 
-  // `outdated_client` has the addresses and the key of the coordinators that lack the files.
-  Status DistributeFiles(const ReportingBoards& boards, StationClient& outdated_client) {
-    CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({directory_.GetPath()}));
-    ReportingBoards outdated_boards;
-    ReportingBoards unchecked_boards;  // An interrupted run may have updated these.
+  Status DistributeFormerFiles(const ReportingBoards& boards) {
+    Result<StationClient> client = CreateClient(directory_);
+    if (!client.IsOk()) client = CreateClient(record_.GetFormerDirectory());
+    CODEDLM_RETURN_IF_ERROR(client.GetStatus());
+    CODEDLM_RETURN_IF_ERROR(WriteApiKey(rollback_key_));
+    CODEDLM_RETURN_IF_ERROR(EnrollSpec(record_.GetFormerDirectory()));
+    CODEDLM_RETURN_IF_ERROR(DistributeFiles(boards, *client));
+    // A board's last report may precede its installation of the new files.
+    return installer_.UpdateBoards(SelectChangedBoards(boards));
+  }
+
+  ReportingBoards SelectChangedBoards(ReportingBoards boards) const {
+    std::erase_if(boards, [&](const auto& board) { return !IsChanged(board.nodes[0].name); });
+    return boards;
+  }
+
+  Status RecordChangedBoards(const ReportingBoards& boards) {
     for (const station::ReportingBoard& board : boards) {
-      CODEDLM_ASSIGN_OR_RETURN(const auto changed_files, installer_.ListChangedFiles(board));
-      if (!changed_files.empty()) {
-        outdated_boards.push_back(board);
-      } else if (is_resumed_) {
-        unchecked_boards.push_back(board);
+      for (const station::ReportedNode& node : board.nodes) {
+        record_.changed_nodes.insert(station::FormatNodeName(node.name));
       }
     }
-    if (std::exchange(is_resumed_, false)) {
-      CODEDLM_RETURN_IF_ERROR(installer_.UpdateBoards(unchecked_boards));
-      CODEDLM_RETURN_IF_ERROR(installer_.CheckInstalledBoards());
+    return record_.SaveProgress();
+  }
+
+  // `outdated_client` has the addresses of the coordinators that lack the files.
+  Status DistributeFiles(const ReportingBoards& boards, StationClient& outdated_client) {
+    CODEDLM_ASSIGN_OR_RETURN(StationClient client, CreateClient(directory_));
+    ReportingBoards outdated_boards;
+    for (const station::ReportingBoard& board : boards) {
+      CODEDLM_ASSIGN_OR_RETURN(const auto changed_files, installer_.ListChangedFiles(board));
+      if (!changed_files.empty()) outdated_boards.push_back(board);
     }
     updated_count_ = outdated_boards.size();
-    if (outdated_boards.empty() && !options_.is_all_at_once) return {};
-    if (!options_.is_all_at_once) return UpdateInTurn(outdated_boards, outdated_client, client);
+    if (!record_.is_all_at_once) return UpdateInTurn(outdated_boards, client);
     // Requests that wait in a drained station are not refused, however long the restart takes.
-    if (!outdated_boards.empty() && !is_drain_started_ &&
-        GetText(change_.status, "health") != "paused" && !change_.status.is_null()) {
-      is_drain_started_ = true;
+    if (!outdated_boards.empty() && std::exchange(needs_drain_, false)) {
       CODEDLM_RETURN_IF_ERROR(DrainStation(outdated_client, options_.timeout));
     }
-    CODEDLM_RETURN_IF_ERROR(installer_.UpdateBoards(outdated_boards));
+    CODEDLM_RETURN_IF_ERROR(RecordChangedBoards(outdated_boards));
+    CODEDLM_RETURN_IF_ERROR(installer_.UpdateBoards(SelectChangedBoards(boards)));
     CODEDLM_RETURN_IF_ERROR(WaitForNodes(boards, client));
-    const auto resume_station = [&]() -> Result<std::string> {
-      CODEDLM_RETURN_IF_ERROR(ResumeStation(client));
-      return std::string();
-    };
-    CODEDLM_RETURN_IF_ERROR(WaitForCompletion(options_.timeout, resume_station));
+    CODEDLM_RETURN_IF_ERROR(WaitForResumption(client));
     // A voter can be ready briefly, before it finds that its disk is from an earlier epoch. The
     // write of ResumeStation succeeds only after that.
     return WaitForNodes(boards, client);
   }
 
-  Status UpdateInTurn(ReportingBoards boards, StationClient& outdated_client,
-                      StationClient& client) {
-    Result<Json> status = FetchBestStatus(outdated_client);
-    if (!status.IsOk()) status = FetchBestStatus(client);
-    CODEDLM_RETURN_IF_ERROR(status.GetStatus());
+  Status WaitForResumption(StationClient& client) const {
+    return WaitForCompletion(options_.timeout, [&]() -> Result<std::string> {
+      CODEDLM_RETURN_IF_ERROR(ResumeStation(client));
+      return std::string();
+    });
+  }
+
+  Status UpdateInTurn(ReportingBoards boards, StationClient& client) {
+    if (boards.empty()) return {};
+    CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(client));
     // A board that does not serve costs no margin, and its repair can add some.
     std::ranges::stable_sort(boards, {}, [&](const station::ReportingBoard& board) {
       const StatusNode node = ConvertNodeName(board.nodes[0].name);
-      return std::pair(!node.is_coordinator, IsListedAsServing(*status, node));
+      return std::pair(!node.is_coordinator, IsListedAsServing(status, node));
     });
     for (const station::ReportingBoard& board : boards) {
       const StatusNode node = ConvertNodeName(board.nodes[0].name);
-      const bool uses_former_key = FetchBestStatus(outdated_client).IsOk();
       CODEDLM_RETURN_IF_ERROR(
-          DrainBoard(uses_former_key ? outdated_client : client, node, options_.timeout)
+          DrainBoard(client, node, options_.timeout)
               .GetStatus()
               .AddContext("a station without a node to spare needs --all-at-once"));
+      CODEDLM_RETURN_IF_ERROR(RecordChangedBoards({board}));
       CODEDLM_RETURN_IF_ERROR(installer_.UpdateBoards({board}));
       CODEDLM_RETURN_IF_ERROR(WaitForNodes({board}, client));
       PrintProgress(fmt::format("Restarted the board of {}.", node.GetName()));
@@ -180,12 +347,23 @@ class StationUpdate {
 
   // A node that served before the update must serve again, and a coordinator must have the store.
   bool HasRecovered(const Json& status, StatusNode node) const {
-    if (node.id >= status.at(node.GetListName()).size()) return true;
+    if (!IsListed(status, node)) return true;
     const std::string state = node.GetState(status);
-    if (!IsListedAsServing(change_.status, node)) {
+    if (!IsListedAsServing(record_.former_status, node)) {
       return !node.is_coordinator || (state != "unavailable" && state != "recovering");
     }
     return state == "ready" || state == "impaired" || state == "excluded";
+  }
+
+  StatusNodes ListPendingNodes(const Json& status, const ReportingBoards& boards) const {
+    StatusNodes pending_nodes;
+    for (const station::ReportingBoard& board : boards) {
+      for (const station::ReportedNode& reported : board.nodes) {
+        const StatusNode node = ConvertNodeName(reported.name);
+        if (!HasRecovered(status, node)) pending_nodes.push_back(node);
+      }
+    }
+    return pending_nodes;
   }
 
   Status WaitForNodes(const ReportingBoards& boards, StationClient& client) {
@@ -194,13 +372,7 @@ class StationUpdate {
       CODEDLM_RETURN_IF_ERROR(installer_.CheckInstalledBoards());
       const Result<Json> status = FetchBestStatus(client);
       if (!status.IsOk()) return std::string("waiting for a coordinator to answer");
-      StatusNodes pending_nodes;
-      for (const station::ReportingBoard& board : boards) {
-        for (const station::ReportedNode& reported : board.nodes) {
-          const StatusNode node = ConvertNodeName(reported.name);
-          if (!HasRecovered(*status, node)) pending_nodes.push_back(node);
-        }
-      }
+      const StatusNodes pending_nodes = ListPendingNodes(*status, boards);
       if (pending_nodes.empty()) return std::string();
       uint32_t shard_count = 0;
       for (const Json& device : status->at("devices")) {
@@ -211,53 +383,100 @@ class StationUpdate {
     });
   }
 
-  // Fails if the change concerns a node that has no running board.
-  Result<std::string> DescribeUpdate() const {
-    std::string report = fmt::format("Boards updated: {}.", updated_count_);
-    StatusNodes missed_nodes;
-    for (const station::NodeName& name : change_.missing_nodes) {
-      const StatusNode node = ConvertNodeName(name);
-      if (!directory_.CheckNodeExists(change_.former_spec, name).IsOk()) {
-        report += fmt::format("\nApprove a board for {}.", node.GetName());
-        continue;
-      }
-      CODEDLM_ASSIGN_OR_RETURN(
-          const auto former_files,
-          station::MakeNodeFiles(former_directory_.GetTemplateDirectory(), name, {}));
-      CODEDLM_ASSIGN_OR_RETURN(const auto files,
-                               station::MakeNodeFiles(directory_.GetTemplateDirectory(), name, {}));
-      if (station::ComputeFilesDigest(former_files) != station::ComputeFilesDigest(files)) {
-        missed_nodes.push_back(node);
-      } else {
-        report += fmt::format(
-            "\nNo board with the join file runs {}, which this change does not concern.",
-            node.GetName());
-      }
+  // Whether the node's files differ from those before the update.
+  Result<bool> HasNewFiles(const station::NodeName& node) const {
+    CODEDLM_ASSIGN_OR_RETURN(
+        const auto former_files,
+        station::MakeNodeFiles(record_.GetFormerDirectory().GetTemplateDirectory(), node, {}));
+    CODEDLM_ASSIGN_OR_RETURN(const auto files,
+                             station::MakeNodeFiles(template_directory_.GetPath(), node, {}));
+    return station::ComputeFilesDigest(former_files) != station::ComputeFilesDigest(files);
+  }
+
+  // A node that runs although no board reports it was installed by hand, and no later run can
+  // confirm its files. A coordinator can still show that it has the present key.
+  Result<bool> IsBeyondUpdates(StatusNode node) const {
+    if (!IsListed(change_.status, node) || !node.IsInContact(change_.status)) return false;
+    if (!node.is_coordinator) return true;
+    CODEDLM_ASSIGN_OR_RETURN(const StationClient client,
+                             StationClient::Create({.directory = directory_.GetPath(),
+                                                    .api_key_file = directory_.GetApiKeyFile()}));
+    const std::vector<Status> replies = ProbeCoordinators(client);
+    return node.id < replies.size() && replies[node.id].IsOk();
+  }
+
+  // Returns those of `missing_nodes` that this or an earlier update concerns.
+  Result<NodeNames> RecordMissedNodes(const NodeNames& missing_nodes) {
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec former_spec,
+                             record_.GetFormerDirectory().ReadSpec());
+    const std::set<std::string> earlier_nodes = std::exchange(record_.missed_nodes, {});
+    NodeNames missed_nodes;
+    for (const station::NodeName& node : missing_nodes) {
+      if (!directory_.CheckNodeExists(former_spec, node).IsOk()) continue;
+      const std::string name = station::FormatNodeName(node);
+      CODEDLM_ASSIGN_OR_RETURN(const bool has_new_files, HasNewFiles(node));
+      const bool is_concerned = has_new_files || IsChanged(node);
+      if (!is_concerned && !earlier_nodes.contains(name)) continue;
+      CODEDLM_ASSIGN_OR_RETURN(const bool is_beyond_updates,
+                               IsBeyondUpdates(ConvertNodeName(node)));
+      if (!is_beyond_updates) record_.missed_nodes.insert(name);
+      if (!is_beyond_updates || is_concerned) missed_nodes.push_back(node);
     }
-    if (missed_nodes.empty()) return report;
-    return MakeError(StatusCode::kUnavailable,
-                     "all other boards are updated, but no board with the join file runs {}; run "
-                     "the command again when one does",
-                     JoinNodeNames(missed_nodes));
+    return missed_nodes;
+  }
+
+  // Fails if a node that has no running board lacks a change.
+  Result<std::string> FinishUpdate() {
+    CODEDLM_ASSIGN_OR_RETURN(
+        const std::string former_key,
+        station::ReadSecretFile(record_.GetFormerDirectory().GetTemplateDirectory() /
+                                station::kApiKeyFileName));
+    const std::string key_line =
+        record_.api_keys.back() == former_key
+            ? ""
+            : fmt::format("\nThe new key is in {}.", directory_.GetApiKeyFile().string());
+    CODEDLM_ASSIGN_OR_RETURN(const NodeNames missed_nodes,
+                             RecordMissedNodes(change_.missing_nodes));
+    CODEDLM_RETURN_IF_ERROR(record_.EndUpdate());
+    if (!missed_nodes.empty()) {
+      return MakeError(StatusCode::kUnavailable,
+                       "all other boards are updated, but no board with the join file runs {}; run "
+                       "the command again when one does{}",
+                       JoinUpdateNodeNames(missed_nodes), key_line.empty() ? "" : "." + key_line);
+    }
+    std::string report = fmt::format("Boards updated: {}.", updated_count_);
+    for (const station::NodeName& name : change_.missing_nodes) {
+      const std::string node = ConvertNodeName(name).GetName();
+      report += directory_.CheckNodeExists(change_.former_spec, name).IsOk()
+                    ? fmt::format(
+                          "\nNo board with the join file runs {}, which this change does "
+                          "not concern.",
+                          node)
+                    : fmt::format("\nApprove a board for {}.", node);
+    }
+    return report + key_line;
   }
 
   const station::StationDirectory& directory_;
-  // Holds the files from before the update, until it has succeeded or has been rolled back.
-  const station::StationDirectory former_directory_;
-  station::StationInstaller& installer_;
+  const station::StationDirectory template_directory_;  // Its station.toml is the enrolled one.
+  UpdateRecord record_;
+  station::StationInstaller installer_;
   const UpdateOptions& options_;
   StationChange change_;
+  Status key_refusal_;  // The reply of a coordinator that accepts none of the record's keys.
+  bool is_key_verified_ = true;
+  std::string rollback_key_;  // The former key, unless it may have been replaced before this run.
   bool is_resumed_ = false;
-  bool is_drain_started_ = false;
+  bool needs_drain_ = false;
   size_t updated_count_ = 0;
 };
 
 }  // namespace
 
 Result<std::string> UpdateStation(const station::StationDirectory& directory,
-                                  station::StationInstaller& installer,
                                   const UpdateOptions& options) {
-  return StationUpdate(directory, installer, options).RunUpdate();
+  CODEDLM_ASSIGN_OR_RETURN(UpdateRecord record, UpdateRecord::Read(directory));
+  return StationUpdate(directory, std::move(record), options).RunUpdate();
 }
 
 }  // namespace codedlm::api

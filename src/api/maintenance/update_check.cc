@@ -1,6 +1,9 @@
 #include "api/maintenance/update_check.h"
 
+#include <future>
+
 #include "api/maintenance/restart_check.h"
+#include "store/key_value_store.h"
 
 namespace codedlm::api {
 namespace {
@@ -10,19 +13,6 @@ bool ChangesCode(const StationChange& change) {
     return std::tie(spec.device_count, spec.data_shard_count, spec.max_faulty_count);
   };
   return get_code(change.former_spec) != get_code(change.spec);
-}
-
-bool ChangesAddresses(const StationChange& change) {
-  const auto is_same = [](const station::CoordinatorAddress& former,
-                          station::CoordinatorAddress address) {
-    address.fleet_host = former.fleet_host;  // Only other stations use these two.
-    address.fleet_port = former.fleet_port;
-    return address == former;
-  };
-  const auto [former, address] =
-      std::ranges::mismatch(change.former_spec.coordinators, change.spec.coordinators, is_same);
-  return former != change.former_spec.coordinators.end() &&
-         address != change.spec.coordinators.end();
 }
 
 // The store's members are known by their addresses, so none can take over another's at once.
@@ -62,11 +52,81 @@ Status CheckRunningNodes(const StationChange& change) {
                    required_count, device_count);
 }
 
+Status CheckDataDirectories(const StationChange& change, bool is_all_at_once) {
+  const auto get_path = [](const station::StationSpec& spec, net::NodeRole role, const char* key) {
+    const toml::table& options =
+        role == net::NodeRole::kDevice ? spec.device_options : spec.coordinator_options;
+    return (std::filesystem::path(options[key].value_or("/")) / "").lexically_normal();
+  };
+  if (is_all_at_once &&
+      get_path(change.former_spec, net::NodeRole::kCoordinator, "data_directory") !=
+          get_path(change.spec, net::NodeRole::kCoordinator, "data_directory")) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "with --all-at-once, another data_directory would start every coordinator "
+                     "with an empty store; change it in an update without that option");
+  }
+  for (const station::ReportingBoard& board : change.boards) {
+    if (board.keeps_relative_directories) continue;
+    for (const station::ReportedNode& node : board.nodes) {
+      for (const char* key : {"data_directory", "model_directory"}) {
+        if (get_path(change.former_spec, node.name.role, key).is_absolute() &&
+            get_path(change.spec, node.name.role, key).is_absolute()) {
+          continue;
+        }
+        return MakeError(StatusCode::kConflict,
+                         "board {} has version 0.3.0 or earlier, in which an update deletes a "
+                         "relative {}; run `codedlm upgrade` first",
+                         board.serial, key);
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+bool ChangesAddresses(const StationChange& change) {
+  const auto is_same = [](const station::CoordinatorAddress& former,
+                          station::CoordinatorAddress address) {
+    address.fleet_host = former.fleet_host;  // Only other stations use these two.
+    address.fleet_port = former.fleet_port;
+    return address == former;
+  };
+  const auto [former, address] =
+      std::ranges::mismatch(change.former_spec.coordinators, change.spec.coordinators, is_same);
+  return former != change.former_spec.coordinators.end() &&
+         address != change.spec.coordinators.end();
+}
+
+Status CheckVoterCount(const station::StationSpec& former_spec, const station::StationSpec& spec) {
+  const uint32_t former_count = store::GetVoterCount(former_spec.coordinators.size());
+  const uint32_t count = store::GetVoterCount(spec.coordinators.size());
+  if (count == former_count) return {};
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "with {} [[coordinators]] tables instead of {}, the store's number of voters would "
+      "change from {} to {}, which needs a new station from `codedlm init`",
+      spec.coordinators.size(), former_spec.coordinators.size(), former_count, count);
+}
+
+std::vector<Status> ProbeCoordinators(StationClient client) {
+  std::vector<std::future<Status>> calls;
+  for (size_t index = 0; index < client.GetUrlCount(); ++index) {
+    calls.push_back(std::async(std::launch::async, [client] {
+      return client.StartCall({.path = "/v1/status"}).GetStatus();
+    }));
+    client.SelectNextCoordinator();
+  }
+  std::vector<Status> replies;
+  std::ranges::transform(calls, std::back_inserter(replies), &std::future<Status>::get);
+  return replies;
+}
 
 Status CheckStationChange(const station::StationDirectory& directory, const StationChange& change,
                           bool is_all_at_once, StationClient& client) {
   CODEDLM_RETURN_IF_ERROR(directory.ValidateSpec(change.spec));
+  CODEDLM_RETURN_IF_ERROR(CheckVoterCount(change.former_spec, change.spec));
+  CODEDLM_RETURN_IF_ERROR(CheckDataDirectories(change, is_all_at_once));
   for (uint32_t id = 0; id < change.spec.coordinators.size(); ++id) {
     CODEDLM_RETURN_IF_ERROR(CheckHostIsFree(change, id));
   }

@@ -16,6 +16,15 @@ struct StationChange {
   Json status;  // The body of GET /v1/status, or null if no coordinator answers.
 };
 
+// Whether a coordinator's host, or a port that this station uses, changes.
+bool ChangesAddresses(const StationChange& change);
+
+// Fails if the two specs differ in the store's number of voters, which etcd's members keep.
+Status CheckVoterCount(const station::StationSpec& former_spec, const station::StationSpec& spec);
+
+// Returns the result of GET /v1/status at each coordinator, starting with the current one.
+std::vector<Status> ProbeCoordinators(StationClient client);
+
 // Returns why the station would not work with the new spec, as far as that is known beforehand. A
 // coordinator that `client` reaches checks the options against its model and its memory.
 Status CheckStationChange(const station::StationDirectory& directory, const StationChange& change,

@@ -54,6 +54,36 @@ TEST(SetupPlanTest, NeverChoosesAmongSurplusOrDuplicateBoards) {
   EXPECT_THAT(DescribePlan({"a", "b", "c"}, {{"a"}, {"a", "b"}}), HasSubstr("named twice"));
 }
 
+TEST(SetupPlanTest, InterruptedPlanFollowsTheNamedBoards) {
+  const StationSpec spec{{2, 2, 0}, {{.host = "10.0.0.99"}}};
+  const SetupPlan plan = *MakeSetupPlan(spec, {{"a"}}, MakeBoards({"a", "b", "c"}));
+  EXPECT_TRUE(MatchesSelection(spec, plan, {}));
+  EXPECT_TRUE(MatchesSelection(spec, plan, {{"A"}, {"b", "key_2"}, {"d"}}));
+  EXPECT_FALSE(MatchesSelection(spec, plan, {{"b"}}));
+  EXPECT_FALSE(MatchesSelection(spec, plan, {{"a"}, {"c", "b"}}));
+  EXPECT_FALSE(MatchesSelection(spec, plan, {{}, {}, {"c"}}));
+
+  std::vector<ReportingBoard> boards = MakeBoards({"a", "b", "c", "d"});
+  const auto describe_revision = [&](const BoardSelection& selection) {
+    const Result<SetupPlan> revised = ReviseSetupPlan(spec, selection, plan, boards);
+    if (!revised.IsOk()) return revised.GetStatus().GetMessage();
+    const TemporaryDirectory directory;
+    CODEDLM_CHECK(WriteSetupPlan(*revised, directory.GetPath() / "plan.toml").IsOk());
+    const SetupPlan stored = *ReadSetupPlan(spec, directory.GetPath() / "plan.toml");
+    std::string text;
+    for (const PlannedBoard& board : stored)
+      text += board.serial + std::to_string(board.generation);
+    return text;
+  };
+  EXPECT_EQ(describe_revision({{"b"}, {}, {"d"}}), "b0a0c0");
+  boards[0].nodes.push_back({.name = {net::NodeRole::kCoordinator, 0}});
+  EXPECT_THAT(describe_revision({{"d"}}), HasSubstr("already made board a coordinator-0"));
+  EXPECT_EQ(describe_revision({{"a"}, {"c", "b"}}), "a0c0b0");
+  EXPECT_THAT(describe_revision({{}, {}, {"c"}}), HasSubstr("name all boards"));
+  boards.erase(boards.begin() + 1);  // Board b may have installed device 0 before it broke.
+  EXPECT_EQ(describe_revision({{"a"}, {"d", "c"}}), "a0d1c0");
+}
+
 TEST(BoardRosterTest, IsBoundedAndKeepsOneRecentBoardPerAddress) {
   BoardRoster roster;
   auto boards = MakeBoards(std::vector<std::string>(BoardRoster::kMaxBoardCount + 1, "a"));

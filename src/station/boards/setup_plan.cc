@@ -57,7 +57,77 @@ Status CheckAddressConflicts(const StationSpec& spec, const SetupPlan& plan) {
   return {};
 }
 
+bool HasPlannedName(const PlannedBoard& board, const std::string& name) {
+  return HasBoardName({.serial = board.serial, .key_fingerprint = board.key_fingerprint}, name);
+}
+
+// Returns the name that `selection` gives for an index of the plan, or an empty string.
+std::string GetSelectedName(const StationSpec& spec, const BoardSelection& selection,
+                            size_t index) {
+  const bool is_coordinator = index < spec.coordinators.size();
+  const auto& names = is_coordinator ? selection.coordinator_boards : selection.device_boards;
+  if (!is_coordinator) index -= spec.coordinators.size();
+  return index < names.size() ? names[index] : "";
+}
+
 }  // namespace
+
+bool MatchesSelection(const StationSpec& spec, const SetupPlan& plan,
+                      const BoardSelection& selection) {
+  for (size_t index = 0; index < plan.size(); ++index) {
+    const std::string name = GetSelectedName(spec, selection, index);
+    const auto has_name = std::bind_front(HasPlannedName, plan[index]);
+    if ((!name.empty() && !has_name(name)) || std::ranges::any_of(selection.spare_boards, has_name))
+      return false;
+  }
+  return CheckSelection(spec, selection).IsOk();
+}
+
+Result<SetupPlan> ReviseSetupPlan(const StationSpec& spec, const BoardSelection& selection,
+                                  SetupPlan plan, std::vector<ReportingBoard> boards) {
+  CODEDLM_RETURN_IF_ERROR(CheckSelection(spec, selection));
+  const std::vector<ReportingBoard> reporting_boards = boards;
+  std::erase_if(boards, [](const ReportingBoard& board) { return !board.nodes.empty(); });
+  const auto find_report = [&](const PlannedBoard& planned) {
+    return std::ranges::find(reporting_boards, planned.key_fingerprint,
+                             &ReportingBoard::key_fingerprint);
+  };
+  if (std::ranges::all_of(plan, [&](const PlannedBoard& planned) {
+        const auto report = find_report(planned);
+        return report != reporting_boards.end() && report->nodes.empty() && planned.generation == 0;
+      })) {
+    return MakeSetupPlan(spec, selection, std::move(boards));
+  }
+  for (size_t index = 0; index < plan.size(); ++index) {
+    const std::string name = GetSelectedName(spec, selection, index);
+    if (name.empty() || HasPlannedName(plan[index], name)) continue;
+    const auto report = find_report(plan[index]);
+    const bool is_absent = report == reporting_boards.end();
+    if (!is_absent && !report->nodes.empty()) {
+      return MakeError(
+          StatusCode::kConflict,
+          "an earlier run has already made board {} {}, so {} cannot take its place; {}",
+          report->serial, FormatNodeName(report->nodes[0].name), name,
+          index < spec.coordinators.size()
+              ? "it knows the station's secrets, so if it is not kept secure, treat "
+                "it as a stolen coordinator"
+              : "finish with the former names, and run `codedlm board approve`");
+    }
+    CODEDLM_ASSIGN_OR_RETURN(const ReportingBoard board, FindBoard(boards, name));
+    plan[index] = {board.serial, board.address, board.key_fingerprint,
+                   plan[index].generation + (is_absent ? 1 : 0)};
+  }
+  const bool has_duplicate = std::ranges::any_of(plan, [&](const PlannedBoard& board) {
+    return std::ranges::count(plan, board.key_fingerprint, &PlannedBoard::key_fingerprint) > 1;
+  });
+  if (has_duplicate || !MatchesSelection(spec, plan, selection)) {
+    return MakeError(StatusCode::kConflict,
+                     "an earlier run has planned a named board for another node; name all boards "
+                     "with --coordinator-boards and --device-boards");
+  }
+  CODEDLM_RETURN_IF_ERROR(CheckAddressConflicts(spec, plan));
+  return plan;
+}
 
 Result<SetupPlan> MakeSetupPlan(const StationSpec& spec, const BoardSelection& selection,
                                 std::vector<ReportingBoard> pending_boards) {
@@ -101,6 +171,7 @@ Status WriteSetupPlan(const SetupPlan& plan, const std::filesystem::path& path) 
     boards.push_back(toml::table{{"serial", board.serial},
                                  {"address", board.address},
                                  {"key_fingerprint", board.key_fingerprint}});
+    if (board.generation > 0) boards.back().as_table()->insert("generation", board.generation);
   }
   const toml::table table{{"version", kConfigVersion}, {"boards", std::move(boards)}};
   return WriteFileAtomically(path, {ViewBytes(FormatToml(table))});
@@ -116,6 +187,7 @@ Result<SetupPlan> ReadSetupPlan(const StationSpec& spec, const std::filesystem::
     element.ReadString("serial", board.serial, Presence::kRequired);
     element.ReadString("address", board.address, Presence::kRequired);
     element.ReadString("key_fingerprint", board.key_fingerprint, Presence::kRequired);
+    element.ReadInteger("generation", board.generation, 0, UINT32_MAX);
     if (!IsValidSerial(board.serial)) {
       element.RejectValue("serial", fmt::format("expected {}", kSerialRule));
     }

@@ -20,6 +20,8 @@ struct PlannedBoard {
   std::string serial;
   std::string address;
   std::string key_fingerprint;
+  // Above 0 if an absent board was planned for these nodes before, and may have received them.
+  uint32_t generation = 0;
 };
 
 // Parallel to StationSpec::ListBoards.
@@ -29,6 +31,14 @@ using SetupPlan = std::vector<PlannedBoard>;
 // because any of them may be a stranger's.
 Result<SetupPlan> MakeSetupPlan(const StationSpec& spec, const BoardSelection& selection,
                                 std::vector<ReportingBoard> pending_boards);
+
+// Whether `plan` has the named boards in their positions, and none of the spares.
+bool MatchesSelection(const StationSpec& spec, const SetupPlan& plan,
+                      const BoardSelection& selection);
+// Returns the plan of an interrupted set-up with the boards that `selection` names. `boards` are
+// all that report. Fails if a board that is no longer named has received its nodes.
+Result<SetupPlan> ReviseSetupPlan(const StationSpec& spec, const BoardSelection& selection,
+                                  SetupPlan plan, std::vector<ReportingBoard> boards);
 
 Status WriteSetupPlan(const SetupPlan& plan, const std::filesystem::path& path);
 Result<SetupPlan> ReadSetupPlan(const StationSpec& spec, const std::filesystem::path& path);

@@ -96,12 +96,11 @@ Result<SetupPlan> StationInstaller::WaitForSetupPlan(
 }
 
 Status StationInstaller::InstallPlan(const SetupPlan& plan,
-                                     const std::vector<NodeName>& board_names,
-                                     uint32_t generation) {
+                                     const std::vector<NodeName>& board_names) {
   awaited_boards_.clear();
   for (size_t index = 0; index < plan.size(); ++index) {
     awaited_boards_[plan[index].key_fingerprint] = {plan[index].serial, board_names[index],
-                                                    generation};
+                                                    plan[index].generation};
   }
   return WaitForInstallations();
 }
@@ -133,6 +132,9 @@ Result<std::vector<proto::NodeFiles>> StationInstaller::ListChangedFiles(
   CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, station_.ReadEnrolledSpec());
   std::vector<proto::NodeFiles> changed;
   for (const ReportedNode& node : board.nodes) {
+    if (node.name.role == net::NodeRole::kCoordinator) {
+      CODEDLM_RETURN_IF_ERROR(station_.CheckNodeExists(spec, node.name));
+    }
     NodeCertificates certificates = node.certificates;
     CODEDLM_ASSIGN_OR_RETURN(const auto chain, ParseCertificates(certificates.certificate));
     if (node.name.role == net::NodeRole::kCoordinator &&
@@ -143,7 +145,16 @@ Result<std::vector<proto::NodeFiles>> StationInstaller::ListChangedFiles(
     }
     CODEDLM_ASSIGN_OR_RETURN(proto::NodeFiles files, MakeNodeFiles(station_.GetTemplateDirectory(),
                                                                    node.name, certificates));
-    if (ComputeFilesDigest(files) != node.files_digest) changed.push_back(std::move(files));
+    if (ComputeFilesDigest(files) == node.files_digest) continue;
+    // The reported chain may have expired, and its renewal is only in the former data_directory.
+    if (node.name.role == net::NodeRole::kCoordinator) {
+      CODEDLM_ASSIGN_OR_RETURN(certificates.https_chain,
+                               station_.CertifyHttpsKey(*X509_get0_pubkey(board.certificate.get()),
+                                                        spec.coordinators[node.name.id].host));
+      CODEDLM_ASSIGN_OR_RETURN(
+          files, MakeNodeFiles(station_.GetTemplateDirectory(), node.name, certificates));
+    }
+    changed.push_back(std::move(files));
   }
   return changed;
 }
@@ -184,9 +195,12 @@ Status StationInstaller::CheckInstalledBoards() {
 Result<std::vector<proto::NodeFiles>> StationInstaller::MakePlannedFiles(
     const ReportingBoard& board, const AwaitedBoard& planned) const {
   CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, station_.ReadEnrolledSpec());
-  std::vector<proto::NodeFiles> files;
+  CODEDLM_ASSIGN_OR_RETURN(std::vector<proto::NodeFiles> files, ListChangedFiles(board));
   for (const NodeName& node : spec.ListNodes()) {
-    if (spec.GetBoard(node) != planned.board_name) continue;
+    // A power loss can leave a board with one of its two nodes.
+    if (spec.GetBoard(node) != planned.board_name ||
+        std::ranges::count(board.nodes, node, &ReportedNode::name) > 0)
+      continue;
     CODEDLM_ASSIGN_OR_RETURN(
         const NodeCertificates certificates,
         CertifyBoard(station_, node, planned.generation, *board.certificate, planned.serial));
@@ -202,10 +216,9 @@ Result<proto::EnrollmentReply> StationInstaller::MakeReply(const ReportingBoard&
   const auto awaited = awaited_boards_.find(board.key_fingerprint);
   if (awaited == awaited_boards_.end() || awaited->second.has_installed) return reply;
   const std::optional<NodeName>& board_name = awaited->second.board_name;
-  CODEDLM_ASSIGN_OR_RETURN(const std::vector<proto::NodeFiles> files,
-                           board.nodes.empty() && board_name
-                               ? MakePlannedFiles(board, awaited->second)
-                               : ListChangedFiles(board));
+  CODEDLM_ASSIGN_OR_RETURN(
+      const std::vector<proto::NodeFiles> files,
+      board_name ? MakePlannedFiles(board, awaited->second) : ListChangedFiles(board));
   awaited->second.has_installed = files.empty();
   reply.mutable_nodes_to_install()->Add(files.begin(), files.end());
   return reply;

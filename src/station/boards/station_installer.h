@@ -29,10 +29,9 @@ class StationInstaller {
   // `report_progress` gets a line for the operator.
   Result<SetupPlan> WaitForSetupPlan(const StationSpec& spec, const BoardSelection& selection,
                                      const std::function<void(std::string_view)>& report_progress);
-  // Gives each blank board of `plan` this generation of the nodes of the board name at the same
-  // index, and waits until all have installed them.
-  Status InstallPlan(const SetupPlan& plan, const std::vector<NodeName>& board_names,
-                     uint32_t generation);
+  // Gives each board of `plan` the nodes of the board name at the same index, and waits until all
+  // have installed them.
+  Status InstallPlan(const SetupPlan& plan, const std::vector<NodeName>& board_names);
 
   // Returns the board with the latest generation of each node of `spec`, in the order of the nodes.
   // Nodes whose boards do not report are added to `missing_nodes`.
@@ -52,7 +51,7 @@ class StationInstaller {
  private:
   struct AwaitedBoard {
     std::string serial;
-    std::optional<NodeName> board_name;  // These two are for a blank board.
+    std::optional<NodeName> board_name;  // These two are for a board of a plan.
     uint32_t generation = 0;
     bool has_installed = false;
   };

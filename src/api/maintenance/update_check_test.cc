@@ -1,0 +1,61 @@
+#include "api/maintenance/update_check.h"
+
+#include <gmock/gmock.h>
+
+#include "base/temporary_directory.h"
+
+namespace codedlm::api {
+namespace {
+
+using ::testing::HasSubstr;
+
+// A station of three coordinators that do not answer, so no check calls one.
+class UpdateCheckTest : public ::testing::Test {
+ protected:
+  UpdateCheckTest() {
+    change_.spec = {{4, 2, 1}, {{.host = "10.0.0.1"}, {.host = "10.0.0.2"}, {.host = "10.0.0.3"}}};
+    change_.spec.coordinator_options =
+        toml::table{{"data_directory", "/a"}, {"model_directory", "/m"}};
+    change_.spec.device_options = toml::table{{"data_directory", "/b"}};
+    change_.former_spec = change_.spec;
+  }
+
+  std::string DescribeRefusal() {
+    return CheckStationChange(directory_, change_, /*is_all_at_once=*/true, client_).GetMessage();
+  }
+
+  const TemporaryDirectory temporary_directory_;
+  const station::StationDirectory directory_{temporary_directory_.GetPath()};
+  StationClient client_ = *StationClient::Create({.urls = {"https://127.0.0.1:1"}, .api_key = "a"});
+  StationChange change_;
+};
+
+TEST_F(UpdateCheckTest, NumberOfVotersIsFixed) {
+  change_.spec.coordinators.push_back({.host = "10.0.0.4"});
+  EXPECT_EQ(DescribeRefusal(), "");
+  change_.spec.coordinators.resize(2);
+  EXPECT_THAT(DescribeRefusal(), HasSubstr("voters would change from 3 to 1"));
+  std::swap(change_.spec, change_.former_spec);
+  EXPECT_THAT(DescribeRefusal(), HasSubstr("voters would change from 1 to 3"));
+}
+
+TEST_F(UpdateCheckTest, CoordinatorsDoNotChangeTheirDataDirectoryTogether) {
+  change_.spec.device_options.insert_or_assign("data_directory", "/c");
+  change_.spec.coordinator_options.insert_or_assign("data_directory", "/a/");
+  EXPECT_EQ(DescribeRefusal(), "");
+  change_.spec.coordinator_options.insert_or_assign("data_directory", "/d");
+  EXPECT_THAT(DescribeRefusal(), HasSubstr("empty store"));
+}
+
+TEST_F(UpdateCheckTest, BoardOfAnEarlierVersionGetsNoFilesWithARelativeDirectory) {
+  change_.boards = {{.serial = "old", .nodes = {{.name = {net::NodeRole::kDevice, 0}}}}};
+  EXPECT_EQ(DescribeRefusal(), "");
+  change_.spec.device_options.insert_or_assign("data_directory", "data");
+  change_.former_spec = change_.spec;
+  EXPECT_THAT(DescribeRefusal(), HasSubstr("board old has version 0.3.0 or earlier"));
+  change_.boards[0].keeps_relative_directories = true;
+  EXPECT_EQ(DescribeRefusal(), "");
+}
+
+}  // namespace
+}  // namespace codedlm::api

@@ -1,0 +1,100 @@
+#include "api/maintenance/update_record.h"
+
+#include <fmt/ranges.h>
+
+#include "base/file.h"
+#include "station/config_parser.h"
+
+namespace codedlm::api {
+namespace {
+
+namespace fs = std::filesystem;
+
+Status RemoveRecordEntry(const fs::path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  if (!error) return {};
+  return MakeError(StatusCode::kIoError, "cannot remove {}: {}", path.string(), error.message());
+}
+
+Status WriteRecordFile(const fs::path& path, std::string_view text) {
+  return WriteFileAtomically(path, {ViewBytes(text)}, 0600);
+}
+
+}  // namespace
+
+Result<UpdateRecord> UpdateRecord::Read(const station::StationDirectory& directory) {
+  UpdateRecord record(directory);
+  CODEDLM_ASSIGN_OR_RETURN(record.api_keys, directory.ReadUpdateKeys());
+  if (fs::exists(record.GetProgressFile())) {
+    CODEDLM_RETURN_IF_ERROR(record.ReadProgress().AddContext(record.GetProgressFile().string()));
+  } else if (record.IsInProgress()) {
+    const station::StationDirectory& former = record.former_directory_;
+    CODEDLM_ASSIGN_OR_RETURN(
+        const std::string key,
+        station::ReadSecretFile(former.GetTemplateDirectory() / station::kApiKeyFileName));
+    if (record.api_keys.empty()) record.AddApiKey(key);
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, former.ReadSpec());
+    for (const station::NodeName& node : spec.ListNodes()) {
+      record.changed_nodes.insert(station::FormatNodeName(node));
+    }
+  }
+  return record;
+}
+
+Status UpdateRecord::ReadProgress() {
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes text, ReadFile(GetProgressFile()));
+  CODEDLM_ASSIGN_OR_RETURN(const Json progress, ParseJsonObject(ViewText(text)));
+  const auto read_names = [&](std::string_view key, std::set<std::string>& names) {
+    for (const Json& name : GetMember(progress, key)) {
+      if (name.is_string()) names.insert(name.get<std::string>());
+    }
+  };
+  read_names("missed_nodes", missed_nodes);
+  if (!IsInProgress()) return {};
+  read_names("changed_nodes", changed_nodes);
+  former_status = GetMember(progress, "former_status");
+  is_all_at_once = GetMember(progress, "is_all_at_once") == true;
+  return {};
+}
+
+void UpdateRecord::AddApiKey(const std::string& key) {
+  std::erase(api_keys, key);
+  api_keys.push_back(key);
+}
+
+Status UpdateRecord::BeginUpdate(const std::string& former_spec_text) {
+  const fs::path copy = former_directory_.GetTemplateDirectory();
+  CODEDLM_RETURN_IF_ERROR(SaveProgress());
+  CODEDLM_RETURN_IF_ERROR(RemoveRecordEntry(copy));
+  CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(copy));
+  for (const auto& entry : fs::directory_iterator(directory_.GetTemplateDirectory())) {
+    if (!entry.is_regular_file()) continue;
+    CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(entry));
+    CODEDLM_RETURN_IF_ERROR(WriteRecordFile(copy / entry.path().filename(), ViewText(content)));
+  }
+  CODEDLM_RETURN_IF_ERROR(WriteRecordFile(copy / station::kSpecFileName, former_spec_text));
+  return WriteRecordFile(former_directory_.GetSpecFile(), former_spec_text);
+}
+
+Status UpdateRecord::SaveProgress() const {
+  CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(former_directory_.GetPath()));
+  CODEDLM_RETURN_IF_ERROR(WriteRecordFile(directory_.GetUpdateKeysFile(),
+                                          fmt::format("{}\n", fmt::join(api_keys, "\n"))));
+  return WriteRecordFile(GetProgressFile(), FormatJson({{"missed_nodes", missed_nodes},
+                                                        {"changed_nodes", changed_nodes},
+                                                        {"former_status", former_status},
+                                                        {"is_all_at_once", is_all_at_once}}));
+}
+
+Status UpdateRecord::EndUpdate() {
+  CODEDLM_RETURN_IF_ERROR(SaveProgress());
+  CODEDLM_RETURN_IF_ERROR(RenameDurably(former_directory_.GetSpecFile(),
+                                        former_directory_.GetPath() / "former-station.toml"));
+  changed_nodes.clear();
+  former_status = {};
+  is_all_at_once = false;
+  return missed_nodes.empty() ? RemoveRecordEntry(former_directory_.GetPath()) : Status();
+}
+
+}  // namespace codedlm::api

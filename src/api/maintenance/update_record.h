@@ -1,0 +1,58 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "station/station_directory.h"
+
+namespace codedlm::api {
+
+// What `station update` must know in a later run, in unfinished-update/ of the station's directory:
+//
+//   station.toml     the spec that a rollback restores; present only while an update is in progress
+//   coordinator-0/   the template directory from before that update
+//   api-keys         `api_keys`, one a line
+//   progress.json    the other members
+//
+// The record is removed once no board can have other files than the station's directory.
+class UpdateRecord {
+ public:
+  // Also reads a record of version 0.3.0, which has only the first two entries.
+  static Result<UpdateRecord> Read(const station::StationDirectory& directory);
+
+  bool IsInProgress() const { return former_directory_.HasStation(); }
+  // Usable for ReadSpec, MakeNodeFiles and a StationClient while an update is in progress.
+  const station::StationDirectory& GetFormerDirectory() const { return former_directory_; }
+  // Makes `key` the last of `api_keys`.
+  void AddApiKey(const std::string& key);
+
+  // Each of these three is durable, and leaves a valid record if it is interrupted.
+  Status BeginUpdate(const std::string& former_spec_text);
+  Status SaveProgress() const;
+  Status EndUpdate();
+
+  // Each administrator's key that a coordinator may have. The last is the one that it must get.
+  std::vector<std::string> api_keys;
+  // Nodes, by FormatNodeName, whose boards were absent when an earlier update concerned them.
+  std::set<std::string> missed_nodes;
+  // The following members describe the update in progress.
+  std::set<std::string> changed_nodes;  // Those that may have received files.
+  Json former_status;  // The body of GET /v1/status before it, or null if it is unknown.
+  bool is_all_at_once = false;
+
+ private:
+  explicit UpdateRecord(const station::StationDirectory& directory)
+      : directory_(directory), former_directory_(directory.GetUpdateKeysFile().parent_path()) {}
+
+  std::filesystem::path GetProgressFile() const {
+    return former_directory_.GetPath() / "progress.json";
+  }
+  Status ReadProgress();
+
+  station::StationDirectory directory_;
+  station::StationDirectory former_directory_;
+};
+
+}  // namespace codedlm::api
