@@ -43,18 +43,16 @@ Json FormatMaintenance(const ApiContext& context) {
     if (record.model_digest != coordinator::kNoModel && digest != record.model_digest)
       former_request_count += count;
   }
-  const auto former_mask_count =
-      std::ranges::count_if(context.log.ListRequests(), [](const auto& listed) {
-        return !listed.request->IsFinished() && listed.request->spec.parameters.mask_version <
-                                                    model::InferenceParameters::kMaskVersion;
-      });
   return {{"coordinator_id", status.coordinator_id},
           {"model_digest", FormatModelDigest(record.model_digest)},
           {"next_model_digest", FormatModelDigest(record.next_model_digest)},
           {"installation_count", record.installation_count},
+          {"installation_error", FormatOptionalText(record.installation_error)},
+          {"unreplicated_models", context.options.model_changer->CountUnreplicatedModels()},
           {"is_switching_model", record.is_switching_model},
           {"former_model_requests", former_request_count},
-          {"former_mask_requests", former_mask_count},
+          {"former_mask_requests", status.former_mask_request_count},
+          {"held_requests", status.held_request_count},
           {"is_station_drained", record.is_drained},
           {"running_requests", status.running_request_count},
           {"is_coordinator_drained", status.is_coordinator_drained},
@@ -129,8 +127,13 @@ Status CheckConfig(const ApiContext& context, const RouteCall& call) {
 Status SetDrain(const ApiContext& context, const RouteCall& call) {
   const bool is_drained = call.request.method == "POST";
   if (call.path_argument == "station") {
+    const std::optional<coordinator::MaintenanceRecord> known = context.log.GetMaintenanceRecord();
     context.log.UpdateMaintenanceRecord(
-        [is_drained](coordinator::MaintenanceRecord& record) { record.is_drained = is_drained; },
+        [is_drained,
+         count = known ? known->drain_count + 1 : 0](coordinator::MaintenanceRecord& record) {
+          record.is_drained = is_drained;
+          if (is_drained) record.drain_count = std::max(record.drain_count, count);
+        },
         MakeMaintenanceReply(context, call));
     return {};
   }

@@ -26,16 +26,19 @@ struct ParsedRequest {
   bool has_flexible_limit = false;
 };
 
+// Whitespace and the order of members do not make a body different.
+std::optional<Digest> ComputeBodyDigest(const std::string& body) {
+  const Result<Json> object = ParseJsonObject(body);
+  if (!object.IsOk()) return std::nullopt;
+  return ComputeDigest(ViewBytes(FormatJson(*object)));
+}
+
 Result<ParsedRequest> ParseRequest(const RouteCall& call, const model::TextCodec& codec,
                                    const model::RequestParserOptions& options) {
-  const std::string& body = call.request.body;
   CODEDLM_ASSIGN_OR_RETURN(model::CompletionRequest request,
-                           model::ParseCompletionRequest(body, codec, options));
-  // Whitespace and the order of members do not make a body different.
-  const std::string canonical_body = FormatJson(*ParseJsonObject(body));
+                           model::ParseCompletionRequest(call.request.body, codec, options));
   coordinator::RequestSpec spec{
       .user = call.user,
-      .body_digest = ComputeDigest(ViewBytes(canonical_body)),
       .prompt = std::move(request.prompt_tokens),
       .parameters = std::move(request.parameters),
       .api_options = model::EncodeResponseOptions(request.response),
@@ -149,6 +152,7 @@ class RequestRoutes {
     RouteCall call;
     model::RequestKind kind;
     std::optional<Result<ParsedRequest>> parsed;
+    std::optional<Digest> body_digest;  // Set unless the body is no JSON object.
   };
 
   ComputeTask MakeParseTask(const std::shared_ptr<ParseJob>& job) {
@@ -160,6 +164,7 @@ class RequestRoutes {
                  defaults = context_.options.config.request_defaults](size_t) {
                   job->parsed = ParseRequest(job->call, model->codec,
                                              {job->kind, DrawSeed(), system_prompt, defaults});
+                  job->body_digest = ComputeBodyDigest(job->call.request.body);
                 },
             .on_done =
                 [this, job, model] {
@@ -167,7 +172,8 @@ class RequestRoutes {
                     std::string().swap(job->call.request.body);
                     job->call.request.body_reservation.reset();
                   }
-                  SubmitRequest(std::move(job->call), job->kind, *model, *std::move(job->parsed));
+                  SubmitRequest(std::move(job->call), job->kind, *model, *std::move(job->parsed),
+                                job->body_digest);
                 }};
   }
 
@@ -209,12 +215,33 @@ class RequestRoutes {
     CreateCompletion(call, kind);
   }
 
+  // The body may have been valid for the model, the limits or the version that acknowledged it.
+  void RejectUnlessRepeated(const RouteCall& call, const std::optional<Digest>& body_digest,
+                            const Status& error) {
+    const std::string key(net::GetHeader(call.request.headers, "idempotency-key"));
+    if (key.empty() || !body_digest) {
+      return call.responder->SendResponse(MakeValidationResponse(error));
+    }
+    context_.log.GetKeyedRequest(
+        call.user, key,
+        guard_.WrapCallback([=, this](const Result<coordinator::SharedRequest>& request) {
+          if (RejectRevokedKey(call)) return;
+          if (request.IsOk() && (*request)->spec.body_digest == body_digest) {
+            return DeliverAnswer(call, *request);
+          }
+          const bool is_unknown = request.GetStatus().GetCode() == StatusCode::kUnavailable;
+          call.responder->SendResponse(is_unknown ? MakeErrorResponse(request.GetStatus())
+                                                  : MakeValidationResponse(error));
+        }));
+  }
+
   // `call` has its body only during a model change.
   void SubmitRequest(RouteCall call, model::RequestKind kind, const coordinator::ServedModel& model,
-                     Result<ParsedRequest> parsed) {
+                     Result<ParsedRequest> parsed, const std::optional<Digest>& body_digest) {
     const Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
-    if (!status.IsOk()) return call.responder->SendResponse(MakeValidationResponse(status));
+    if (!status.IsOk()) return RejectUnlessRepeated(call, body_digest, status);
     if (RejectRevokedKey(call)) return;
+    parsed->spec.body_digest = body_digest.value_or(Digest());
     parsed->spec.prompt_model_digest = model.digest;
     context_.log.SubmitRequest(
         std::move(parsed->spec),

@@ -10,31 +10,42 @@
 namespace codedlm::api {
 namespace {
 
-Status CheckReadiness(const coordinator::RequestLog& log,
-                      const coordinator::StationStatus& status) {
-  CODEDLM_RETURN_IF_ERROR(log.CheckStoreAccess());
+Status CheckStationModel(const coordinator::SharedModel& model,
+                         const coordinator::StationStatus& status) {
+  const Digest& installed_digest = status.maintenance.model_digest;
+  const bool is_pending = installed_digest != coordinator::kNoModel
+                              ? !model || model->digest != installed_digest
+                              : status.coordinators.at(status.coordinator_id).state ==
+                                    coordinator::CoordinatorState::kOtherModel;
+  if (!is_pending) return {};
+  return {StatusCode::kUnavailable, "the coordinator does not have the station's model yet"};
+}
+
+Status CheckReadiness(const ApiContext& context, const coordinator::StationStatus& status) {
+  CODEDLM_RETURN_IF_ERROR(context.log.CheckStoreAccess());
   // The state follows the store's return by a heartbeat, and until then says nothing of the model.
   if (const coordinator::CoordinatorReport& own = status.coordinators.at(status.coordinator_id);
       own.state == coordinator::CoordinatorState::kOtherModel ||
       own.state == coordinator::CoordinatorState::kRecovering) {
     return {StatusCode::kUnavailable, own.reason};
   }
+  CODEDLM_RETURN_IF_ERROR(CheckStationModel(context.options.models->GetCurrentModel(), status));
   if (status.is_coordinator_drained) return {StatusCode::kUnavailable, coordinator::kDrainedReason};
   if (status.pause_reason.empty()) return {};
   return {StatusCode::kUnavailable, status.pause_reason};
 }
 
-net::HttpResponse ReportHealth(const coordinator::RequestLog& log) {
-  const Status readiness = CheckReadiness(log, log.GetStationStatus());
+net::HttpResponse ReportHealth(const ApiContext& context) {
+  const Status readiness = CheckReadiness(context, context.log.GetStationStatus());
   return readiness.IsOk() ? MakeJsonResponse({{"status", "ready"}}) : MakeErrorResponse(readiness);
 }
 
-net::HttpResponse ReportMetrics(const station::CoordinatorConfig& config,
-                                const coordinator::RequestLog& log) {
-  const coordinator::StationStatus status = log.GetStationStatus();
+net::HttpResponse ReportMetrics(const ApiContext& context) {
+  const coordinator::StationStatus status = context.log.GetStationStatus();
   return {200,
           {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
-          FormatMetrics(status, AssessHealth(config, status), CheckReadiness(log, status).IsOk())};
+          FormatMetrics(status, AssessHealth(context.options.config, status),
+                        CheckReadiness(context, status).IsOk())};
 }
 
 Json FormatModel(const station::CoordinatorConfig& config, const coordinator::ServedModel& model) {
@@ -59,16 +70,7 @@ Json FormatModel(const station::CoordinatorConfig& config, const coordinator::Se
 // The result is null if the station has no model at all.
 Result<coordinator::SharedModel> FindStationModel(const ApiContext& context) {
   coordinator::SharedModel model = context.options.models->GetCurrentModel();
-  const coordinator::StationStatus status = context.log.GetStationStatus();
-  const Digest& installed_digest = status.maintenance.model_digest;
-  const bool is_pending = installed_digest != coordinator::kNoModel
-                              ? !model || model->digest != installed_digest
-                              : status.coordinators.at(status.coordinator_id).state ==
-                                    coordinator::CoordinatorState::kOtherModel;
-  if (is_pending) {
-    return Status(StatusCode::kUnavailable,
-                  "the coordinator does not have the station's model yet");
-  }
+  CODEDLM_RETURN_IF_ERROR(CheckStationModel(model, context.log.GetStationStatus()));
   if (!model) CODEDLM_RETURN_IF_ERROR(context.log.CheckStoreAccess());
   return model;
 }
@@ -149,9 +151,8 @@ void AddStationRoutes(ApiContext& context, std::vector<Route>& routes) {
                         call.responder->SendResponse(make_response(call.path_argument));
                       }});
   };
-  add_route("/healthz", Access::kPublic, [&](auto&) { return ReportHealth(context.log); });
-  add_route("/metrics", Access::kPublic,
-            [&](auto&) { return ReportMetrics(context.options.config, context.log); });
+  add_route("/healthz", Access::kPublic, [&](auto&) { return ReportHealth(context); });
+  add_route("/metrics", Access::kPublic, [&](auto&) { return ReportMetrics(context); });
   routes.push_back({"GET", "/v1/status", Access::kUser, [&](const RouteCall& call) {
                       call.responder->SendResponse(MakeJsonResponse(FormatStatus(
                           context.options, context.log.GetStationStatus(), call.request)));

@@ -19,10 +19,19 @@ from load_tool.station import get_binary_path, run_command
 def restart_with_model(station, nodes, model_directory):
     station.kill_nodes(nodes)
     for node in nodes:
+        block_text_bundles(node)
         config_path = Path(node.entry["command"][-1])
         line = f'model_directory = "{model_directory}"'
         config_path.write_text(re.sub(r"(?m)^model_directory = .*", line, config_path.read_text()))
         station.start_node(node)
+
+
+def block_text_bundles(node):
+    """The coordinator then has no text bundle on its disk, and cannot store one."""
+    directory = node.data_directory / "models/text"
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.parent.mkdir(exist_ok=True)
+    directory.touch()
 
 
 def read_stored_answer(replica, request_id):

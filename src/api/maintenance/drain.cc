@@ -1,11 +1,14 @@
 #include "api/maintenance/drain.h"
 
+#include <algorithm>
+
 #include "api/maintenance/progress_wait.h"
 #include "base/version.h"
 
 namespace codedlm::api {
 namespace {
 
+constexpr const char* kMaintenancePath = "/v1/maintenance";
 constexpr const char* kStationDrainPath = "/v1/maintenance/drains/station";
 constexpr const char* kCoordinatorDrainPath = "/v1/maintenance/drains/coordinator";
 
@@ -24,9 +27,9 @@ const Json& GetOwnEntry(const Json& status) {
   return status.at("coordinators").at(status.at("coordinator_id").get<size_t>());
 }
 
-bool HasThisVersion(const Json& status) {
-  return GetText(GetOwnEntry(status), "version") == GetVersion();
-}
+bool IsUpgraded(const Json& coordinator) { return GetText(coordinator, "version") == GetVersion(); }
+
+bool HasThisVersion(const Json& status) { return IsUpgraded(GetOwnEntry(status)); }
 
 // Calls `visit` with the status of each coordinator that answers, while that one is selected.
 void VisitCoordinators(StationClient& client, const std::function<void(const Json&)>& visit) {
@@ -36,36 +39,110 @@ void VisitCoordinators(StationClient& client, const std::function<void(const Jso
   });
 }
 
-// Only the coordinators of an earlier version can answer the constrained requests that they have
+// Of the client's current coordinator.
+bool ReadDrainFlag(const StationClient& client, const char* key) {
+  const Result<Json> state = client.FetchJsonOnce({.path = kMaintenancePath});
+  return state.IsOk() && state->value(key, false);
+}
+
+// Returns the state from an upgraded coordinator. It is at least as recent as any commit before the
+// call.
+Result<Json> FetchCurrentMaintenance(StationClient& client) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(client));
+  if (!HasThisVersion(status)) {
+    return MakeError(StatusCode::kUnavailable, "no coordinator of version {} has the store",
+                     GetVersion());
+  }
+  // This route waits until the coordinator's mirror of the store is current.
+  CODEDLM_RETURN_IF_ERROR(client.FetchJsonOnce({.path = "/v1/boards"}).GetStatus());
+  return client.FetchJsonOnce({.path = kMaintenancePath});
+}
+
+std::string DescribeFormerRequests(const Json& state) {
+  const int64_t count = state.value("former_mask_requests", 0);
+  return count == 0 ? ""
+                    : fmt::format("finishing {} constrained requests of the former version", count);
+}
+
+// Only the coordinators of an earlier version can continue the constrained requests that they have
 // acknowledged. They therefore stop taking requests, and finish those while they have devices.
-Status FinishFormerRequests(StationClient& client, Duration timeout) {
+// Adds the coordinators that it drains to `drained_ids`.
+Status FinishFormerRequests(StationClient& client, Duration timeout,
+                            std::vector<size_t>& drained_ids) {
   if (!FindCoordinator(client, HasThisVersion)) return {};
   VisitCoordinators(client, [&](const Json& status) {
+    if (HasThisVersion(status)) return;
+    if (!ReadDrainFlag(client, "is_coordinator_drained")) {
+      drained_ids.push_back(status.at("coordinator_id"));
+    }
     // Version 0.1.0 cannot drain, and has no constrained requests.
-    if (!HasThisVersion(status))
-      static_cast<void>(client.FetchJsonOnce({"POST", kCoordinatorDrainPath}));
+    static_cast<void>(client.FetchJsonOnce({"POST", kCoordinatorDrainPath}));
   });
   return WaitForCompletion(timeout, [&]() -> Result<std::string> {
-    // This route waits until the coordinator's mirror of the store is current.
-    CODEDLM_RETURN_IF_ERROR(client.FetchJsonOnce({.path = "/v1/boards"}).GetStatus());
-    CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJsonOnce({.path = "/v1/maintenance"}));
-    const int64_t count = state.value("former_mask_requests", 0);
-    return count == 0
-               ? ""
-               : fmt::format("finishing {} constrained requests of the former version", count);
+    CODEDLM_ASSIGN_OR_RETURN(const Json state, FetchCurrentMaintenance(client));
+    return DescribeFormerRequests(state);
   });
+}
+
+bool HasOtherFormerCoordinator(const Json& status, size_t id) {
+  return std::ranges::any_of(ListStatusNodes(status), [&](StatusNode node) {
+    return node.is_coordinator && node.id != id && node.IsServing(status) &&
+           !IsUpgraded(node.GetEntry(status));
+  });
+}
+
+// As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
+Result<std::string> AdvanceCoordinatorDrain(const StationClient& client, size_t id,
+                                            StationClient& station_client) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJsonOnce({"POST", kCoordinatorDrainPath}));
+  CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(station_client));
+  int64_t held_count = 0;
+  const Json& coordinators = status.at("coordinators");
+  if (std::ranges::any_of(coordinators, IsUpgraded) && !IsUpgraded(coordinators.at(id))) {
+    CODEDLM_ASSIGN_OR_RETURN(const Json station, FetchCurrentMaintenance(station_client));
+    const std::string text = DescribeFormerRequests(station);
+    if (!text.empty() && !HasOtherFormerCoordinator(status, id)) return text;
+    // These requests may be waiting for the upgrade of this coordinator.
+    held_count = station.value("held_requests", 0);
+  }
+  if (state.at("owned_requests") == 0 && state.at("open_answers") <= held_count) {
+    return std::string();
+  }
+  return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it", id,
+                     state.at("owned_requests").dump(), state.at("open_answers").dump());
+}
+
+// As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
+Result<std::string> DescribeUnreplicatedModels(const StationClient& client, size_t id) {
+  const Result<Json> state = client.FetchJsonOnce({.path = kMaintenancePath});
+  if (!state.IsOk() || state->value("unreplicated_models", 0) == 0) return std::string();
+  return fmt::format("only coordinator {} can decode the retained answers of {} former models", id,
+                     state->at("unreplicated_models").dump());
 }
 
 }  // namespace
 
 Result<Json> FetchBestStatus(StationClient& client) {
   if (client.GetUrlCount() == 1) CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
-  std::optional<Json> status = FindCoordinator(client, [](const Json& candidate) {
+  std::optional<std::pair<Json, net::ServerUrl>> best;
+  // An earlier version reports a coordinator as ready if only a peer station computes for it.
+  FindCoordinator(client, [&](const Json& candidate) {
     const Json& own = GetOwnEntry(candidate);
-    return own.contains("version") && own.at("state") != "recovering";
+    if (!own.contains("version") || own.at("state") == "recovering") return false;
+    if (!best || IsUpgraded(own)) best.emplace(candidate, client.GetCurrentUrl());
+    return IsUpgraded(own);
   });
-  if (status) return *std::move(status);
-  return client.FetchJson({.path = "/v1/status"});
+  if (!best) return client.FetchJson({.path = "/v1/status"});
+  client.SelectCoordinator(best->second);
+  return std::move(best->first);
+}
+
+Status SelectCoordinatorById(StationClient& client, size_t id) {
+  if (FindCoordinator(client,
+                      [&](const Json& status) { return status.at("coordinator_id") == id; })) {
+    return {};
+  }
+  return MakeError(StatusCode::kUnavailable, "coordinator {} does not answer", id);
 }
 
 Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration timeout) {
@@ -82,55 +159,78 @@ Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration 
   };
   CODEDLM_RETURN_IF_ERROR(WaitForCompletion(timeout, check_restart));
   if (!nodes[0].is_coordinator || !nodes[0].IsInContact(status)) return nodes;
-  CODEDLM_RETURN_IF_ERROR(DrainCoordinator(client, nodes[0].id, timeout));
+  const size_t id = nodes[0].id;
+  StationClient coordinator = client;
+  CODEDLM_RETURN_IF_ERROR(SelectCoordinatorById(coordinator, id));
+  CODEDLM_RETURN_IF_ERROR(
+      WaitForCompletion(timeout, [&] { return DescribeUnreplicatedModels(coordinator, id); }));
+  const bool was_drained = ReadDrainFlag(coordinator, "is_coordinator_drained");
+  CODEDLM_RETURN_IF_ERROR(DrainCoordinator(coordinator, id, timeout));
   // Another node may have failed meanwhile.
   const Status second_check = WaitForCompletion(timeout, check_restart);
   if (second_check.IsOk()) return nodes;
-  static_cast<void>(ResumeStation(client));
+  if (!was_drained) EndCoordinatorDrain(coordinator, id);
   return second_check;
 }
 
 Status DrainCoordinator(StationClient client, size_t id, Duration timeout) {
-  if (!FindCoordinator(client,
-                       [&](const Json& status) { return status.at("coordinator_id") == id; })) {
-    return MakeError(StatusCode::kUnavailable, "coordinator {} does not answer", id);
-  }
-  Status status = WaitForCompletion(timeout, [&]() -> Result<std::string> {
-    CODEDLM_ASSIGN_OR_RETURN(const Json state,
-                             client.FetchJsonOnce({"POST", kCoordinatorDrainPath}));
-    if (state.at("owned_requests") == 0 && state.at("open_answers") == 0) return std::string();
-    return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it",
-                       id, state.at("owned_requests").dump(), state.at("open_answers").dump());
-  });
+  StationClient station_client = client;
+  CODEDLM_RETURN_IF_ERROR(SelectCoordinatorById(client, id));
+  const bool was_drained = ReadDrainFlag(client, "is_coordinator_drained");
+  Status status = WaitForCompletion(
+      timeout, [&] { return AdvanceCoordinatorDrain(client, id, station_client); });
   if (status.GetCode() == StatusCode::kNotFound) {
     PrintProgress(fmt::format(
         "coordinator {} has version 0.1.0, which cannot drain; its clients must reconnect", id));
     return {};
   }
-  if (!status.IsOk()) static_cast<void>(client.FetchJsonOnce({"DELETE", kCoordinatorDrainPath}));
+  if (!status.IsOk() && !was_drained) EndCoordinatorDrain(client, id);
   return status;
+}
+
+void EndCoordinatorDrain(StationClient client, size_t id) {
+  if (!SelectCoordinatorById(client, id).IsOk()) return;
+  static_cast<void>(client.FetchJsonOnce({"DELETE", kCoordinatorDrainPath}));
 }
 
 Status DrainStation(StationClient& client, Duration timeout) {
   CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
-  const auto check_drain = [&]() -> Result<std::string> {
-    CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJson({"POST", kStationDrainPath}));
+  const bool was_drained = ReadDrainFlag(client, "is_station_drained");
+  const auto describe_drain = [](const Json& state) {
     const Json& count = state.at("running_requests");
-    return count == 0 ? "" : fmt::format("draining the station: {} requests run", count.dump());
+    return count == 0 ? DescribeFormerRequests(state)
+                      : fmt::format("draining the station: {} requests run", count.dump());
   };
-  Status status = FinishFormerRequests(client, timeout);
+  // Each POST writes to the store, so only the first and the last poll send one.
+  bool has_started = false;
+  const auto check_drain = [&]() -> Result<std::string> {
+    if (has_started) {
+      CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJson({.path = kMaintenancePath}));
+      std::string text = describe_drain(state);
+      if (!text.empty() && state.at("is_station_drained") == true) return text;
+    }
+    CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJson({"POST", kStationDrainPath}));
+    has_started = true;
+    return describe_drain(state);
+  };
+  std::vector<size_t> drained_ids;
+  Status status = FinishFormerRequests(client, timeout, drained_ids);
   if (status.IsOk()) status = WaitForCompletion(timeout, check_drain);
-  if (!status.IsOk()) static_cast<void>(ResumeStation(client));
+  if (status.IsOk()) return {};
+  for (const size_t id : drained_ids) EndCoordinatorDrain(client, id);
+  if (!was_drained) static_cast<void>(client.FetchJson({"DELETE", kStationDrainPath}));
   return status;
 }
 
 Status ResumeStation(StationClient& client) {
-  CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
-  const bool has_this_version = FindCoordinator(client, HasThisVersion).has_value();
+  CODEDLM_ASSIGN_OR_RETURN(const Json best_status, FetchBestStatus(client));
   VisitCoordinators(client, [&](const Json& status) {
     // A coordinator of an earlier version that has lost its devices must take no further request.
-    if (has_this_version && !HasThisVersion(status) && GetOwnEntry(status).at("state") == "paused")
+    const StatusNode node{/*is_coordinator=*/true, status.at("coordinator_id")};
+    if (HasThisVersion(best_status) && !HasThisVersion(status) &&
+        node.GetState(best_status) == "paused") {
       return;
+    }
     static_cast<void>(client.FetchJsonOnce({"DELETE", kCoordinatorDrainPath}));
   });
   return client.FetchJson({"DELETE", kStationDrainPath}).GetStatus();

@@ -3,20 +3,26 @@
 #include "api/client/station_client.h"
 #include "api/maintenance/restart_check.h"
 
-// `timeout` is that of WaitForCompletion. A drain that fails is undone.
+// `timeout` is that of WaitForCompletion. A drain that fails is undone, unless it was in effect
+// before the call.
 
 namespace codedlm::api {
 
-// Returns GET /v1/status, if possible of a coordinator that has the store and reports versions.
-// That coordinator becomes the client's current one.
+// Returns GET /v1/status, if possible of a coordinator that has the store and this version, or
+// else reports versions. That coordinator becomes the client's current one.
 Result<Json> FetchBestStatus(StationClient& client);
+// Makes coordinator `id` the client's current one. Keeps the current one if `id` does not answer.
+Status SelectCoordinatorById(StationClient& client, size_t id);
 
 // Waits until the board of `node` is safe to restart, and returns its nodes. A coordinator among
 // them is then drained.
 Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration timeout);
-// Waits until the coordinator owns no request, and no client waits on it. One of version 0.1.0
-// cannot do that, and is left as it is.
+// Waits until the coordinator owns no request, and no client waits on it. The last serving
+// one of an earlier version also finishes that version's constrained requests. One of version 0.1.0
+// cannot drain, and is left as it is.
 Status DrainCoordinator(StationClient client, size_t id, Duration timeout);
+// Ignores a coordinator that does not answer, because its restart ends the drain too.
+void EndCoordinatorDrain(StationClient client, size_t id);
 // Waits until no answer runs. New requests are acknowledged, and wait. In a station of mixed
 // versions, the coordinators that are not upgraded are also drained.
 Status DrainStation(StationClient& client, Duration timeout);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "api/maintenance/drain.h"
 #include "api/maintenance/progress_wait.h"
 #include "model/model_file.h"
 
@@ -15,15 +16,19 @@ constexpr uint64_t kMinUploadFragmentBytes = 16 << 10;
 constexpr uint64_t kMaxUploadFragmentBytes = 2 << 20;
 constexpr Duration kTargetFragmentTime = std::chrono::seconds(1);
 constexpr Duration kUploadReportInterval = std::chrono::seconds(10);
+// The time for a board's restart. The upload then starts again on another coordinator.
+constexpr Duration kMaxReceiverOutage = std::chrono::minutes(2);
 
 class ModelInstaller {
  public:
-  ModelInstaller(StationClient& client, const model::ModelFileReader& model, uint64_t total_bytes)
+  ModelInstaller(StationClient& client, const model::ModelFileReader& model, uint64_t total_bytes,
+                 Duration timeout)
       : client_(client),
         model_(model),
         digest_(FormatHex(model.GetDigest())),
         path_("/v1/maintenance/models/" + digest_),
-        total_bytes_(total_bytes) {}
+        total_bytes_(total_bytes),
+        receiver_timeout_(std::min(kMaxReceiverOutage, timeout / 2)) {}
 
   // As the `poll` of WaitForCompletion.
   Result<std::string> AdvanceInstallation() {
@@ -34,18 +39,26 @@ class ModelInstaller {
     if (!is_committed && state.at("next_model_digest") != digest_) {
       return MakeError(StatusCode::kConflict, "another 'model install' has replaced this one");
     }
+    if (const std::string error = GetText(state, "installation_error"); !error.empty()) {
+      return Status(StatusCode::kConflict, error);
+    }
     const Json& coordinators = state.at("coordinators");
     for (const Json& coordinator : coordinators) {
       if (GetCopyState(coordinator) != "failed") continue;
+      // Until the failure is in the store, the station could still switch to the model.
+      if (!is_committed && state.contains("installation_error")) {
+        return fmt::format("recording the failure of coordinator {}", coordinator.at("id").dump());
+      }
       return MakeError(StatusCode::kConflict, "coordinator {} cannot use the model: {}",
                        coordinator.at("id").dump(), GetText(coordinator.at("copy"), "error"));
     }
     const bool has_source = std::ranges::any_of(coordinators, [this](const Json& coordinator) {
       return GetCopyState(coordinator) == "checking" || GetCopyState(coordinator) == "ready";
     });
-    const Json& receiver = coordinators.at(state.at("coordinator_id").get<size_t>());
-    if (!has_source && GetCopyState(receiver) == "copying") {
-      return UploadFragments(receiver.at("copy").at("copied_bytes"));
+    if (!has_source) {
+      CODEDLM_ASSIGN_OR_RETURN(std::string text,
+                               AdvanceUpload(coordinators, state.at("coordinator_id")));
+      if (!text.empty()) return text;
     }
     if (std::string text = DescribeCopies(coordinators); !text.empty()) return text;
     if (!is_committed) return std::string("waiting for a majority of the coordinators");
@@ -76,6 +89,42 @@ class ModelInstaller {
 
   std::string FormatByteProgress(uint64_t byte_count) const {
     return fmt::format("{:.1f} of {:.1f} MB", byte_count / 1e6, total_bytes_ / 1e6);
+  }
+
+  // Returns -1 unless the coordinator expects a chunk of the model.
+  int64_t GetCopyOffset(const Json& coordinator) const {
+    if (GetCopyState(coordinator) != "copying") return -1;
+    return coordinator.at("copy").at("copied_bytes");
+  }
+
+  // Whether the coordinator may have a longer partial copy than any that is reported.
+  bool MayHaveLongestCopy(const Json& coordinator) const {
+    if (GetCopyOffset(coordinator) >= 0) return false;
+    if (receiver_id_) return coordinator.at("id") == *receiver_id_;
+    return coordinator.at("state") != "unavailable";
+  }
+
+  // Continues the longest partial copy. Returns an empty text if no coordinator expects a chunk.
+  Result<std::string> AdvanceUpload(const Json& coordinators, size_t current_id) {
+    const auto pending = std::ranges::find_if(
+        coordinators, [this](const Json& coordinator) { return MayHaveLongestCopy(coordinator); });
+    if (pending != coordinators.end() &&
+        std::chrono::steady_clock::now() - upload_time_ < receiver_timeout_) {
+      return fmt::format("waiting for the partial copy of coordinator {}",
+                         pending->at("id").dump());
+    }
+    const int64_t offset = GetCopyOffset(coordinators.at(current_id));
+    const Json& longest = *std::ranges::max_element(
+        coordinators, {}, [this](const Json& coordinator) { return GetCopyOffset(coordinator); });
+    if (GetCopyOffset(longest) > offset &&
+        SelectCoordinatorById(client_, longest.at("id")).IsOk()) {
+      return fmt::format("continuing the copy of coordinator {}", longest.at("id").dump());
+    }
+    if (offset < 0) return std::string();
+    receiver_id_ = current_id;
+    Result<std::string> progress = UploadFragments(offset);
+    upload_time_ = std::chrono::steady_clock::now();
+    return progress;
   }
 
   Result<std::string> UploadFragments(uint64_t offset) {
@@ -150,6 +199,9 @@ class ModelInstaller {
   std::string digest_;
   std::string path_;
   uint64_t total_bytes_;
+  Duration receiver_timeout_;
+  std::optional<size_t> receiver_id_;                         // Of the last upload.
+  TimePoint upload_time_ = std::chrono::steady_clock::now();  // The end of the last upload.
   uint64_t uploaded_bytes_ = 0;
   uint64_t fragment_bytes_ = 4 * kMinUploadFragmentBytes;
   Json installation_count_;
@@ -164,7 +216,9 @@ Result<std::string> InstallModel(StationClient& client,
                            model::ModelFileReader::Open(model_directory));
   CODEDLM_RETURN_IF_ERROR(model.VerifySections());
   CODEDLM_ASSIGN_OR_RETURN(const uint64_t total_bytes, model.GetFile().GetSize());
-  ModelInstaller installer(client, model, total_bytes);
+  // The longest partial copy may be on a coordinator that the user has not named.
+  static_cast<void>(client.DiscoverCoordinators());
+  ModelInstaller installer(client, model, total_bytes, timeout);
   CODEDLM_RETURN_IF_ERROR(
       WaitForCompletion(timeout, [&] { return installer.AdvanceInstallation(); }));
   return installer.GetReport();

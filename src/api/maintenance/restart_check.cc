@@ -15,6 +15,11 @@ bool HasNode(const StatusNodes& nodes, StatusNode node) {
   return std::ranges::count(nodes, node) > 0;
 }
 
+bool HasFullDisk(const Json& coordinator) {
+  const Json& free_bytes = GetMember(coordinator, "disk_free_bytes");
+  return free_bytes.is_number() && free_bytes < coordinator::kFullDiskBytes;
+}
+
 StatusNodes ListRemainingNodes(const Json& status, bool are_coordinators,
                                const StatusNodes& stopped_nodes) {
   StatusNodes nodes = ListStatusNodes(status);
@@ -36,7 +41,9 @@ std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
   }
   bool has_successor = false;
   for (const StatusNode other : ListRemainingNodes(status, true, stopped_nodes)) {
-    if (GetText(other.GetEntry(status), "reason") == coordinator::kDrainedReason) {
+    // Version 0.3.0 and earlier report a drain only as the reason of a state.
+    if (GetMember(other.GetEntry(status), "is_drained") == true ||
+        GetText(other.GetEntry(status), "reason") == coordinator::kDrainedReason) {
       return other.GetName() + " is drained; restart it first, or run 'codedlm resume'";
     }
     has_successor |= other.IsServing(status);
@@ -146,6 +153,10 @@ std::string FindStoreObstacle(const Json& status, size_t coordinator_id) {
     if (id != coordinator_id && (state == "unavailable" || state == "recovering")) {
       return fmt::format("the store would lose its majority, because coordinator {} is {}", id,
                          state);
+    }
+    if (HasFullDisk(coordinators.at(id)) && !HasFullDisk(coordinators.at(coordinator_id))) {
+      return fmt::format(
+          "the store would refuse new requests, because coordinator {} has a full disk", id);
     }
   }
   return {};

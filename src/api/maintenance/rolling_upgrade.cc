@@ -14,6 +14,8 @@ namespace {
 // to a restarted coordinator within this time.
 constexpr Duration kUpgradeSettleTime = std::chrono::seconds(8);
 
+constexpr StatusNode kFirstCoordinator{/*is_coordinator=*/true, /*id=*/0};
+
 std::string GetNodeText(const Json& status, StatusNode node, std::string_view key) {
   return GetText(node.GetEntry(status), key);
 }
@@ -40,13 +42,23 @@ class RollingUpgrade {
     });
     CODEDLM_RETURN_IF_ERROR(
         RunOnBoards(checked_nodes, options_.check_login).AddContext("no board was changed"));
-    while (true) {
-      StatusNodes nodes;
-      settle_start_time_ = std::chrono::steady_clock::now();
-      CODEDLM_RETURN_IF_ERROR(
-          WaitForCompletion(options_.timeout, [&] { return SelectNodes(nodes); }));
-      if (nodes.empty()) break;
-      CODEDLM_RETURN_IF_ERROR(UpgradeNodes(nodes));
+    // A drain of a partly upgraded station is that of an interrupted run.
+    must_resume_ = IsStationDrained() && IsUpgraded(kFirstCoordinator);
+    if (Status status = UpgradeReachableNodes(); !status.IsOk()) {
+      if (UpdateStatus().IsOk()) static_cast<void>(ResumeIfServing());
+      if (must_resume_) {
+        PrintProgress("the station stays drained for 30 minutes; run this command again");
+      }
+      return status;
+    }
+    if (must_resume_) {
+      const auto resume_station = [this]() -> Result<std::string> {
+        CODEDLM_RETURN_IF_ERROR(ResumeStation(client_));
+        return std::string();
+      };
+      CODEDLM_RETURN_IF_ERROR(WaitForCompletion(options_.timeout, resume_station));
+    } else if (IsStationDrained()) {
+      PrintProgress("the station was drained before the upgrade; run 'codedlm resume'");
     }
     const StatusNodes remaining_nodes = ListOutdatedNodes();
     if (remaining_nodes.empty()) return {};
@@ -59,6 +71,43 @@ class RollingUpgrade {
   Status UpdateStatus() {
     CODEDLM_ASSIGN_OR_RETURN(status_, FetchBestStatus(client_));
     return {};
+  }
+
+  Status UpgradeReachableNodes() {
+    while (true) {
+      StatusNodes nodes;
+      settle_start_time_ = std::chrono::steady_clock::now();
+      CODEDLM_RETURN_IF_ERROR(
+          WaitForCompletion(options_.timeout, [&] { return SelectNodes(nodes); }));
+      if (nodes.empty()) return {};
+      CODEDLM_RETURN_IF_ERROR(UpgradeNodes(nodes));
+    }
+  }
+
+  bool IsStationDrained() {
+    const Result<Json> state = client_.FetchJson({.path = "/v1/maintenance"});
+    return state.IsOk() && state->at("is_station_drained") == true;
+  }
+
+  bool HasServingCoordinator() const {
+    return std::ranges::any_of(ListStatusNodes(status_), [this](StatusNode node) {
+      return node.is_coordinator && node.IsServing(status_);
+    });
+  }
+
+  // Without the drain, the waiting requests would be refused while no version has enough devices.
+  Status ResumeIfServing() {
+    if (!must_resume_ || !HasServingCoordinator()) return {};
+    CODEDLM_RETURN_IF_ERROR(ResumeStation(client_));
+    must_resume_ = false;
+    return {};
+  }
+
+  // A station without a serving coordinator needs a drain, and its devices before anything else.
+  std::string FindUpgradeObstacle(const StatusNodes& nodes) const {
+    if (IsUpgraded(kFirstCoordinator) && !HasServingCoordinator())
+      return "no coordinator can answer";
+    return FindRestartObstacle(status_, nodes);
   }
 
   std::string GetState(StatusNode node) const { return node.GetState(status_); }
@@ -78,6 +127,7 @@ class RollingUpgrade {
   // As the `poll` of WaitForCompletion. Coordinator 0 is first, because it assigns the requests.
   Result<std::string> SelectNodes(StatusNodes& selected_nodes) {
     CODEDLM_RETURN_IF_ERROR(UpdateStatus());
+    CODEDLM_RETURN_IF_ERROR(ResumeIfServing());
     StatusNodes nodes = ListOutdatedNodes();
     if (nodes.empty()) return std::string();
     std::string obstacle = "waiting for " + JoinNodeNames(nodes);
@@ -88,7 +138,7 @@ class RollingUpgrade {
         return FindRestartObstacle(status_, {node});
     }
     for (const StatusNode node : nodes) {
-      obstacle = FindRestartObstacle(status_, ListBoardNodes(status_, node));
+      obstacle = FindUpgradeObstacle(ListBoardNodes(status_, node));
       if (!obstacle.empty()) continue;
       selected_nodes = ListBoardNodes(status_, node);
       return std::string();
@@ -109,29 +159,29 @@ class RollingUpgrade {
     std::erase_if(devices, [this](StatusNode node) {
       return ListBoardNodes(status_, node).front().is_coordinator;
     });
-    const bool can_drain_station = IsUpgraded({/*is_coordinator=*/true, /*id=*/0});
+    const bool can_drain_station = IsUpgraded(kFirstCoordinator);
     return can_drain_station && !devices.empty() ? devices : ListBoardNodes(status_, nodes.front());
   }
 
   Status UpgradeNodes(const StatusNodes& nodes) {
-    const bool is_safe = FindRestartObstacle(status_, nodes).empty();
-    if (const StatusNode first = nodes.front(); first.is_coordinator) {
+    const bool is_safe = FindUpgradeObstacle(nodes).empty();
+    const StatusNode first = nodes.front();
+    if (first.is_coordinator) {
       CODEDLM_RETURN_IF_ERROR(is_safe ? DrainBoard(client_, first, options_.timeout).GetStatus()
                                       : DrainCoordinator(client_, first.id, options_.timeout));
-    } else if (is_safe) {
-      return InstallPackages(nodes);
-    } else {
-      PrintProgress("the remaining devices restart together; new requests wait meanwhile");
-      CODEDLM_RETURN_IF_ERROR(DrainStation(client_, options_.timeout));
     }
-    const Status installation = InstallPackages(nodes);
-    const Status resumption = WaitForCompletion(options_.timeout, [this]() -> Result<std::string> {
-      const Status status = ResumeStation(client_);
-      // Without an upgraded coordinator, nothing was drained.
-      if (status.GetCode() != StatusCode::kNotFound) CODEDLM_RETURN_IF_ERROR(status);
-      return std::string();
-    });
-    return installation.IsOk() ? resumption : installation;
+    Status status;
+    // The device on a coordinator's board can also be the one that its version needs.
+    if (!is_safe && IsUpgraded(kFirstCoordinator) && !nodes.back().is_coordinator) {
+      PrintProgress(
+          "the station is drained for the remaining devices; new requests wait meanwhile");
+      const bool was_drained = IsStationDrained();
+      status = DrainStation(client_, options_.timeout);
+      must_resume_ |= status.IsOk() && !was_drained;
+    }
+    if (status.IsOk()) status = InstallPackages(nodes);
+    if (!status.IsOk() && first.is_coordinator) EndCoordinatorDrain(client_, first.id);
+    return status;
   }
 
   Status RunOnBoards(const StatusNodes& nodes,
@@ -170,6 +220,7 @@ class RollingUpgrade {
   const UpgradeOptions& options_;
   Json status_;
   TimePoint settle_start_time_;
+  bool must_resume_ = false;  // Whether the station has a drain of this command.
 };
 
 }  // namespace

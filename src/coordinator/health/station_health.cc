@@ -8,7 +8,6 @@ namespace codedlm::coordinator {
 namespace {
 
 // The store refuses new requests below this, so the disk counts as full.
-constexpr uint64_t kFullDiskBytes = uint64_t{256} << 20;
 constexpr uint64_t kLowDiskBytes = 2 * kFullDiskBytes;
 constexpr uint32_t kSlowSyncMicroseconds = 500'000;
 // A Raspberry Pi lowers its clock from this temperature on.
@@ -132,7 +131,12 @@ int32_t ComputeCoordinatorMargin(const StationStatus& status) {
   const int32_t down_count =
       std::ranges::count(std::span(status.coordinators).first(voter_count),
                          CoordinatorState::kUnavailable, &CoordinatorReport::state);
-  if (margin >= 0 || down_count == 0) return std::max(margin, 0);
+  // A voter with a full disk keeps the store running, but accepts no new request.
+  const int32_t full_count = std::ranges::count_if(
+      std::span(status.coordinators).first(voter_count), [](const CoordinatorReport& report) {
+        return report.board.disk_free_bytes.value_or(UINT64_MAX) < kFullDiskBytes;
+      });
+  if (margin >= 0 || down_count == 0) return std::max(margin - full_count, 0);
   return std::min(-1, voter_count - down_count - majority_count);
 }
 

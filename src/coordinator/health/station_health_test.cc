@@ -41,6 +41,11 @@ TEST_F(StationHealthTest, IsOkJustWithinEveryLimit) {
   EXPECT_EQ(GetHealth().coordinator_margin, 1);
 }
 
+TEST_F(StationHealthTest, VoterWithAFullDiskLeavesNoCoordinatorMargin) {
+  status_.coordinators[2].board.disk_free_bytes = kFullDiskBytes - 1;
+  EXPECT_EQ(GetHealth().coordinator_margin, 0);
+}
+
 TEST_F(StationHealthTest, OnlyTheFirstFExclusionsCostNoMargin) {
   SetDeviceStates(0, 2, DeviceState::kExcluded);
   ExpectHealth(HealthLevel::kDegraded, {"device_excluded:device-0", "device_excluded:device-1"});

@@ -12,16 +12,30 @@ namespace {
 constexpr Duration kChangerTickInterval = std::chrono::milliseconds(100);
 constexpr Duration kDeletionInterval = std::chrono::minutes(10);
 
+bool IsInstallationInState(const MaintenanceRecord& record, const proto::ModelProgress& progress,
+                           proto::ModelProgress::State state) {
+  return progress.state() == state && progress.installation_count() == record.installation_count &&
+         ReadDigest(progress.model_digest()) == record.next_model_digest;
+}
+
+// Returns an empty text unless a coordinator has failed to prepare next_model_digest.
+std::string FindInstallationError(const MaintenanceRecord& record,
+                                  const std::vector<proto::ModelProgress>& progress) {
+  for (size_t id = 0; id < progress.size(); ++id) {
+    if (IsInstallationInState(record, progress[id], proto::ModelProgress::FAILED)) {
+      return fmt::format("coordinator {} cannot use the model: {}", id, progress[id].error());
+    }
+  }
+  return {};
+}
+
 // A coordinator that is down copies the model when it returns.
-bool IsPreparedEverywhere(const Digest& digest, const StationStatus& status,
+bool IsPreparedEverywhere(const MaintenanceRecord& record, const StationStatus& status,
                           const std::vector<proto::ModelProgress>& progress) {
   size_t prepared_count = 0;
   for (size_t id = 0; id < progress.size(); ++id) {
     if (status.coordinators[id].state == CoordinatorState::kUnavailable) continue;
-    if (progress[id].state() != proto::ModelProgress::READY ||
-        ReadDigest(progress[id].model_digest()) != digest) {
-      return false;
-    }
+    if (!IsInstallationInState(record, progress[id], proto::ModelProgress::READY)) return false;
     ++prepared_count;
   }
   return prepared_count > progress.size() / 2;
@@ -42,23 +56,27 @@ ModelChanger::ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, T
       disk_(disk),
       log_(log),
       preparer_(loop, disk, options_.library, options_.load_model),
-      exchange_(loop, peers, disk, options_.library, preparer_),
+      text_bundles_(
+          loop, peers, disk, options_.library,
+          [this](const SharedModel& model) { known_models_.emplace(model->digest, model); }),
+      exchange_(loop, peers, disk, options_.library, preparer_, text_bundles_),
       timer_(loop, kChangerTickInterval, [this] { RunTick(); }),
       deletion_timer_(loop, kDeletionInterval, [this] { DeleteUnusedModels(); }) {}
 
 Status ModelChanger::StartCurrentModel() {
-  for (const SharedModel& model : options_.library.LoadFormerModels()) {
-    known_models_[model->digest] = model;
-  }
   if (const std::optional<ModelLocation> location = options_.library.FindCurrentModel()) {
     spdlog::info("loading the model in {}", location->model_directory.string());
-    Status status = StartEngine(options_.load_model(*location));
-    if (status.GetCode() != StatusCode::kCorruption || !options_.library.DeleteModel(*location)) {
-      return status;
+    if (Status status = StartEngine(options_.load_model(*location)); !status.IsOk()) {
+      if (status.GetCode() != StatusCode::kCorruption || !options_.library.DeleteModel(*location)) {
+        return status;
+      }
+      spdlog::error("deleted an installed model: {}", status.GetMessage());
     }
-    spdlog::error("deleted an installed model: {}", status.GetMessage());
   }
-  spdlog::warn("there is no model; waiting for another coordinator or 'codedlm model install'");
+  if (!engine_model_) {
+    spdlog::warn("there is no model; waiting for another coordinator or 'codedlm model install'");
+  }
+  text_bundles_.LoadBundles(GetEngineDigest());
   return {};
 }
 
@@ -100,6 +118,9 @@ void ModelChanger::InstallModel(const Digest& digest, RequestLog::StatusCallback
       log_.GetMaintenanceRecord().value_or(MaintenanceRecord()).installation_count + 1;
   log_.UpdateMaintenanceRecord(
       [digest, count](MaintenanceRecord& record) {
+        if (record.installation_count < count || record.next_model_digest != digest) {
+          record.installation_error.clear();
+        }
         record.next_model_digest = digest == record.model_digest ? kNoModel : digest;
         record.installation_count = std::max(record.installation_count, count);
       },
@@ -113,7 +134,24 @@ std::vector<proto::ModelProgress> ModelChanger::ListProgress(const StationStatus
   return progress;
 }
 
+size_t ModelChanger::CountUnreplicatedModels() const {
+  std::set<Digest> digests;
+  for (const auto& [digest, model] : known_models_) {
+    if (model != current_model_) digests.insert(digest);
+  }
+  for (const auto& [id, peer] : exchange_.GetCoordinatorProgress()) {
+    for (const std::string& text : peer.readable_model_digests()) {
+      digests.erase(ReadDigest(text).value_or(kNoModel));
+    }
+  }
+  if (digests.empty()) return 0;
+  return std::ranges::count_if(ListUsedDigests(),
+                               [&](const Digest& digest) { return digests.contains(digest); });
+}
+
 void ModelChanger::RunTick() {
+  text_bundles_.RunTick(known_models_, exchange_.GetCoordinatorProgress(),
+                        [this] { return ListUsedDigests(); });
   const std::optional<MaintenanceRecord> record = log_.GetMaintenanceRecord();
   if (!record || is_replacing_engine_) return;
   const Digest station_digest = FindStationDigest(*record);
@@ -124,14 +162,15 @@ void ModelChanger::RunTick() {
     if (is_engine_outdated && !HasActiveRequest(GetEngineDigest())) {
       return ReplaceEngine(station_digest);
     }
+    if (record->model_digest == GetEngineDigest()) RecordInstalledModel(station_digest);
   }
   // Requests for the station's model need its engine before a further change can start.
   const bool needs_station_model =
       record->next_model_digest == kNoModel ||
       (is_engine_outdated && ((engine_model_ && current_model_->digest == station_digest) ||
                               HasActiveRequest(station_digest)));
-  preparer_.RequireModel(needs_station_model ? station_digest : record->next_model_digest,
-                         record->installation_count, engine_model_, station_digest);
+  preparer_.RequireModel(needs_station_model ? station_digest : record->next_model_digest, *record,
+                         engine_model_, station_digest);
   exchange_.RunTick(known_models_);
   AdvanceRecord(*record);
 }
@@ -158,7 +197,11 @@ void ModelChanger::AdvanceRecord(const MaintenanceRecord& record) {
   }
   const StationStatus status = log_.GetStationStatus();
   MaintenanceRecord advanced = record;
-  if (IsPreparedEverywhere(record.next_model_digest, status, ListProgress(status))) {
+  const std::vector<proto::ModelProgress> progress = ListProgress(status);
+  if (record.installation_error.empty()) {
+    advanced.installation_error = FindInstallationError(record, progress);
+  }
+  if (advanced.installation_error.empty() && IsPreparedEverywhere(record, status, progress)) {
     advanced.model_digest = std::exchange(advanced.next_model_digest, kNoModel);
     advanced.is_switching_model = true;
   } else if (CanAnswerWithModel(record.model_digest, status)) {
@@ -176,20 +219,13 @@ void ModelChanger::AdvanceRecord(const MaintenanceRecord& record) {
 // Two engines would not fit in memory, so the former one ends before the next model is loaded.
 void ModelChanger::ReplaceEngine(const Digest& digest) {
   spdlog::info("switching to model {}", FormatModelFingerprint(digest));
-  const Digest former_digest = GetEngineDigest();
   is_replacing_engine_ = true;
   engine_model_.reset();
   options_.stop_engine();
   log_.SetGeneratorModel(kNoModel, {}, {});
-  auto load_model = [this, digest, former_digest]() -> Result<LoadedModel> {
-    const ModelLibrary& library = options_.library;
-    const Status saved =
-        former_digest == kNoModel ? Status() : library.SaveTextBundle(former_digest);
-    // Neither file is needed before the next start.
-    for (const Status& status : {saved, library.SetCurrentModel(digest)}) {
-      if (!status.IsOk()) spdlog::warn("cannot record the model change: {}", status.GetMessage());
-    }
-    const std::optional<ModelLocation> location = library.FindModel(digest);
+  RecordInstalledModel(digest);
+  auto load_model = [this, digest]() -> Result<LoadedModel> {
+    const std::optional<ModelLocation> location = options_.library.FindModel(digest);
     if (!location) return MakeError(StatusCode::kNotFound, "its file has been deleted");
     return options_.load_model(*location);
   };
@@ -207,17 +243,32 @@ Status ModelChanger::StartEngine(const Result<LoadedModel>& loaded) {
   return {};
 }
 
+// The file is not needed before the next start, so a failure does not stop a switch.
+void ModelChanger::RecordInstalledModel(const Digest& digest) {
+  if (std::exchange(recorded_digest_, digest) == digest) return;
+  RunDiskTask(
+      disk_, [this, digest] { return options_.library.SetCurrentModel(digest); },
+      [](const Status& status) {
+        if (!status.IsOk()) spdlog::warn("cannot record the model change: {}", status.GetMessage());
+      });
+}
+
+std::set<Digest> ModelChanger::ListUsedDigests() const {
+  std::set<Digest> digests;
+  for (const SharedModel& model : {engine_model_, current_model_}) {
+    if (model) digests.insert(model->digest);
+  }
+  for (const ListedRequest& listed : log_.ListRequests())
+    digests.insert(listed.request->model_digest);
+  return digests;
+}
+
 void ModelChanger::DeleteUnusedModels() {
   if (known_models_.size() <= 1 || !engine_model_ || !log_.CheckStoreAccess().IsOk()) return;
-  std::set<Digest> used_digests = {engine_model_->digest, current_model_->digest};
-  for (const ListedRequest& listed : log_.ListRequests()) {
-    used_digests.insert(listed.request->model_digest);
-  }
+  const std::set<Digest> used_digests = ListUsedDigests();
   std::erase_if(known_models_,
                 [&](const auto& entry) { return !used_digests.contains(entry.first); });
-  disk_.SubmitTask(
-      {.work = [this, used_digests](size_t) { options_.library.DeleteTextBundles(used_digests); },
-       .on_done = [] {}});
+  text_bundles_.DeleteBundles(used_digests);
 }
 
 }  // namespace codedlm::coordinator

@@ -12,6 +12,7 @@ namespace codedlm::coordinator {
 //
 // 1. Every coordinator prepares next_model_digest.
 // 2. Once all live ones have, it becomes model_digest. New requests use it from that revision on.
+//    A failure on any coordinator prevents that until the next InstallModel.
 // 3. A coordinator replaces its engine when no active request has the engine's model.
 //
 // Each step follows from the store and the disk alone, so it continues after any restart.
@@ -40,6 +41,8 @@ class ModelChanger final : public ModelCatalog {
   ModelPreparer& GetPreparer() { return preparer_; }
   // By coordinator id.
   std::vector<proto::ModelProgress> ListProgress(const StationStatus& status) const;
+  // Of the models with retained answers that no connected coordinator but this one can decode.
+  size_t CountUnreplicatedModels() const;
 
  private:
   void RunTick();
@@ -49,16 +52,20 @@ class ModelChanger final : public ModelCatalog {
   void AdvanceRecord(const MaintenanceRecord& record);
   void ReplaceEngine(const Digest& digest);
   Status StartEngine(const Result<LoadedModel>& loaded);
+  void RecordInstalledModel(const Digest& digest);
+  std::set<Digest> ListUsedDigests() const;
   void DeleteUnusedModels();
 
   const Options options_;
   TaskRunner& disk_;
   RequestLog& log_;
   ModelPreparer preparer_;
+  TextBundleReplicator text_bundles_;
   ModelExchange exchange_;
   SharedModel engine_model_;   // Null while there is no engine.
   SharedModel current_model_;  // Differs from engine_model_ between steps 2 and 3.
   std::map<Digest, SharedModel> known_models_;
+  Digest recorded_digest_ = kNoModel;  // The last argument of RecordInstalledModel.
   bool is_updating_record_ = false;
   bool is_replacing_engine_ = false;
   CallbackGuard guard_;

@@ -7,15 +7,19 @@
 namespace codedlm::coordinator {
 namespace {
 
-// Heartbeats share the connection, and wait behind at most one fragment of this size.
-constexpr uint64_t kFragmentBytes = 64 << 10;
 constexpr Duration kFragmentTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
 ModelExchange::ModelExchange(EventLoop& loop, Transport& peers, TaskRunner& disk,
-                             const ModelLibrary& library, ModelPreparer& preparer)
-    : loop_(loop), peers_(peers), disk_(disk), library_(library), preparer_(preparer) {
+                             const ModelLibrary& library, ModelPreparer& preparer,
+                             TextBundleReplicator& text_bundles)
+    : loop_(loop),
+      peers_(peers),
+      disk_(disk),
+      library_(library),
+      preparer_(preparer),
+      text_bundles_(text_bundles) {
   peers_.SetHandler(*this);
 }
 
@@ -60,10 +64,7 @@ void ModelExchange::SendFragment(uint32_t peer_id, const proto::ModelFragment& r
   const std::optional<Digest> digest = ReadDigest(request.model_digest());
   if (!digest) return;
   RunDiskTask(
-      disk_,
-      [this, digest, request] {
-        return library_.ReadFragment(*digest, request.offset(), kFragmentBytes);
-      },
+      disk_, [this, digest, request] { return library_.ReadFragment(*digest, request.offset()); },
       guard_.WrapCallback([this, peer_id, request](Result<Bytes> bytes) {
         if (!bytes.IsOk()) {
           return spdlog::warn("cannot send the model to coordinator {}: {}", peer_id,
@@ -86,6 +87,7 @@ void ModelExchange::OnFrame(uint32_t peer_index, Frame frame) {
   if (!message.ParseFromString(frame.header)) return;
   if (message.has_progress()) peer_progress_[peer_index] = message.progress();
   if (message.has_fragment_request()) SendFragment(peer_index, message.fragment_request());
+  text_bundles_.HandleMessage(peer_index, message, frame.payload);
   if (!message.has_fragment()) return;
   preparer_.AppendFragment(message.fragment(), std::move(frame.payload),
                            guard_.WrapCallback([this](const Status& status) {

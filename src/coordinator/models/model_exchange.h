@@ -4,6 +4,7 @@
 
 #include "base/transport.h"
 #include "coordinator/models/model_preparer.h"
+#include "coordinator/models/text_bundle_replicator.h"
 
 namespace codedlm::coordinator {
 
@@ -11,9 +12,9 @@ namespace codedlm::coordinator {
 // checked the model, and serves their copies.
 class ModelExchange final : private TransportHandler {
  public:
-  // Becomes the handler of `peers`.
+  // Becomes the handler of `peers`, and forwards the messages of `text_bundles`.
   ModelExchange(EventLoop& loop, Transport& peers, TaskRunner& disk, const ModelLibrary& library,
-                ModelPreparer& preparer);
+                ModelPreparer& preparer, TextBundleReplicator& text_bundles);
 
   void RunTick(const std::map<Digest, SharedModel>& readable_models);
   // By coordinator id, for the connected ones. One that has reported nothing has no digest.
@@ -34,6 +35,7 @@ class ModelExchange final : private TransportHandler {
   TaskRunner& disk_;
   const ModelLibrary& library_;
   ModelPreparer& preparer_;
+  TextBundleReplicator& text_bundles_;
   std::map<uint32_t, proto::ModelProgress> peer_progress_;
   std::string sent_message_;
   std::optional<TimePoint> request_time_;  // Of the one outstanding fragment.

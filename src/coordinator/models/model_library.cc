@@ -53,15 +53,24 @@ Status VerifyModelFile(const fs::path& directory, const Digest& digest) {
                    FormatHex(file.GetDigest()), FormatHex(digest));
 }
 
+Result<Bytes> ReadFileFragment(const fs::path& directory, uint64_t offset) {
+  CODEDLM_ASSIGN_OR_RETURN(const File file,
+                           File::OpenForReading(directory / model::kModelFileName));
+  CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
+  Bytes fragment(std::min(ModelLibrary::kFragmentBytes, size - std::min(size, offset)));
+  CODEDLM_RETURN_IF_ERROR(file.ReadBytes(offset, fragment));
+  return fragment;
+}
+
+Status MakeMissingModelError(const Digest& digest) {
+  return MakeError(StatusCode::kNotFound, "no model has digest {}", FormatHex(digest));
+}
+
 }  // namespace
 
 ModelLibrary::ModelLibrary(fs::path model_directory, const fs::path& data_directory)
     : configured_location_{std::move(model_directory), data_directory},
-      directory_(data_directory / "models") {
-  const Result<model::ModelFileReader> file =
-      model::ModelFileReader::Open(configured_location_.model_directory);
-  if (file.IsOk()) configured_digest_ = file->GetDigest();
-}
+      directory_(data_directory / "models") {}
 
 fs::path ModelLibrary::GetDirectory(std::string_view kind, const Digest& digest) const {
   return directory_ / kind / FormatHex(digest);
@@ -109,9 +118,15 @@ Status ModelLibrary::SetCurrentModel(const Digest& digest) const {
 }
 
 std::optional<ModelLocation> ModelLibrary::FindModel(const Digest& digest) const {
+  if (std::optional<ModelLocation> location = FindInstalledModel(digest)) return location;
+  const auto file = model::ModelFileReader::Open(configured_location_.model_directory);
+  if (file.IsOk() && file->GetDigest() == digest) return configured_location_;
+  return std::nullopt;
+}
+
+std::optional<ModelLocation> ModelLibrary::FindInstalledModel(const Digest& digest) const {
   const fs::path directory = GetDirectory(kWeightsKind, digest);
   if (HasModelFile(directory)) return ModelLocation{directory, directory};
-  if (digest == configured_digest_) return configured_location_;
   return std::nullopt;
 }
 
@@ -139,14 +154,35 @@ Status ModelLibrary::AppendFragment(const Digest& digest, uint64_t offset, ByteV
              : Status();
 }
 
+Result<uint64_t> ModelLibrary::CopyConfiguredModel(const Digest& digest, uint64_t offset) const {
+  const auto source = model::ModelFileReader::Open(configured_location_.model_directory);
+  if (!source.IsOk() || source->GetDigest() != digest || !source->VerifySections().IsOk()) {
+    return 0;
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const uint64_t total_bytes, source->GetFile().GetSize());
+  for (Bytes fragment; offset < total_bytes; offset += fragment.size()) {
+    fragment.resize(std::min(kSyncIntervalBytes, total_bytes - offset));
+    CODEDLM_RETURN_IF_ERROR(source->GetFile().ReadBytes(offset, fragment));
+    CODEDLM_RETURN_IF_ERROR(AppendFragment(digest, offset, fragment, total_bytes));
+  }
+  return total_bytes;
+}
+
 Result<ModelLocation> ModelLibrary::VerifyModel(const Digest& digest) const {
-  const std::optional<ModelLocation> existing = FindModel(digest);
-  const ModelLocation source = existing.value_or(ModelLocation{GetDirectory(kPartialKind, digest)});
+  const std::optional<ModelLocation> location = FindModel(digest);
+  if (!location) return MakeMissingModelError(digest);
+  Status status = VerifyModelFile(location->model_directory, digest);
+  if (status.IsOk()) return *location;
+  if (status.GetCode() == StatusCode::kCorruption) DeleteModel(*location);
+  return status;
+}
+
+Result<ModelLocation> ModelLibrary::FinishCopy(const Digest& digest) const {
+  const ModelLocation source{GetDirectory(kPartialKind, digest)};
   if (Status status = VerifyModelFile(source.model_directory, digest); !status.IsOk()) {
-    if (!existing || status.GetCode() == StatusCode::kCorruption) DeleteModel(source);
+    DeleteModel(source);
     return status;
   }
-  if (existing) return *existing;
   const fs::path directory = GetDirectory(kWeightsKind, digest);
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory));
   CODEDLM_RETURN_IF_ERROR(RenameDurably(source.model_directory / model::kModelFileName,
@@ -154,26 +190,17 @@ Result<ModelLocation> ModelLibrary::VerifyModel(const Digest& digest) const {
   return ModelLocation{directory, directory};
 }
 
-Result<Bytes> ModelLibrary::ReadFragment(const Digest& digest, uint64_t offset,
-                                         uint64_t max_bytes) const {
+Result<Bytes> ModelLibrary::ReadFragment(const Digest& digest, uint64_t offset) const {
   const std::optional<ModelLocation> location = FindModel(digest);
-  if (!location)
-    return MakeError(StatusCode::kNotFound, "no model has digest {}", FormatHex(digest));
-  CODEDLM_ASSIGN_OR_RETURN(const File file,
-                           File::OpenForReading(location->model_directory / model::kModelFileName));
-  CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
-  Bytes fragment(std::min(max_bytes, size - std::min(size, offset)));
-  CODEDLM_RETURN_IF_ERROR(file.ReadBytes(offset, fragment));
-  return fragment;
+  if (!location) return MakeMissingModelError(digest);
+  return ReadFileFragment(location->model_directory, offset);
 }
 
 Status ModelLibrary::SaveTextBundle(const Digest& digest) const {
-  const ModelLocation location = FindModel(digest).value_or(configured_location_);
+  const ModelLocation location = FindInstalledModel(digest).value_or(configured_location_);
   CODEDLM_ASSIGN_OR_RETURN(const model::ModelFileReader file,
                            model::ModelFileReader::Open(location.model_directory));
-  if (file.GetDigest() != digest) {
-    return MakeError(StatusCode::kNotFound, "the file of model {} was replaced", FormatHex(digest));
-  }
+  if (file.GetDigest() != digest) return MakeMissingModelError(digest);
   CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, file.ReadSection(model::kTextBundleSection));
   CODEDLM_ASSIGN_OR_RETURN(const auto writer, model::ModelFileWriter::Create(
                                                   GetDirectory(kTextKind, digest),
@@ -182,11 +209,25 @@ Status ModelLibrary::SaveTextBundle(const Digest& digest) const {
   return writer->Commit();
 }
 
-std::vector<SharedModel> ModelLibrary::LoadFormerModels() const {
+Status ModelLibrary::WriteTextBundle(const Digest& digest, ByteView file) const {
+  const fs::path directory = GetDirectory(kTextKind, digest);
+  CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory));
+  return WriteFileAtomically(directory / model::kModelFileName, {file});
+}
+
+Result<SharedModel> ModelLibrary::LoadTextBundle(const Digest& digest) const {
+  return LoadFormerModel(GetDirectory(kTextKind, digest), digest);
+}
+
+Result<Bytes> ModelLibrary::ReadTextFragment(const Digest& digest, uint64_t offset) const {
+  return ReadFileFragment(GetDirectory(kTextKind, digest), offset);
+}
+
+std::vector<SharedModel> ModelLibrary::LoadFormerModels(const Digest& current_digest) const {
   std::vector<SharedModel> models;
   for (const Digest& digest : ListDigests(kTextKind)) {
-    if (Result<SharedModel> model = LoadFormerModel(GetDirectory(kTextKind, digest), digest);
-        model.IsOk()) {
+    if (digest == current_digest) continue;
+    if (Result<SharedModel> model = LoadTextBundle(digest); model.IsOk()) {
       models.push_back(*std::move(model));
     } else {
       spdlog::warn("the answers of a former model are unreadable: {}",

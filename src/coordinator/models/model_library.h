@@ -21,7 +21,7 @@ struct ModelLocation {
 //   current                   the digest of the model that the engine last ran, in hexadecimal
 //   partial/DIGEST/model.bin  a prefix of a model file, unchecked
 //   weights/DIGEST/           a model directory, which is also its cache directory
-//   text/DIGEST/model.bin     a model file with only the text bundle of a former model
+//   text/DIGEST/model.bin     a model file with only the text bundle, for the model's answers
 //
 // Every method blocks. Any one thread at a time may call them.
 class ModelLibrary {
@@ -29,6 +29,8 @@ class ModelLibrary {
   // A partial file is synced at each multiple of this size. That bounds the stall of the store's
   // own syncs, and what a restart copies again.
   static constexpr uint64_t kSyncIntervalBytes = 4 << 20;
+  // Heartbeats share the connection, and wait behind at most one fragment of this size.
+  static constexpr uint64_t kFragmentBytes = 64 << 10;
 
   ModelLibrary(std::filesystem::path model_directory, const std::filesystem::path& data_directory);
 
@@ -36,6 +38,8 @@ class ModelLibrary {
   std::optional<ModelLocation> FindCurrentModel() const;
   Status SetCurrentModel(const Digest& digest) const;
   std::optional<ModelLocation> FindModel(const Digest& digest) const;
+  // As FindModel, but ignores model_directory, which the operator may change at any time.
+  std::optional<ModelLocation> FindInstalledModel(const Digest& digest) const;
 
   // Deletes the weights of all other models but `kept_digests`, and returns the size from which
   // the copy of `digest` continues.
@@ -43,14 +47,24 @@ class ModelLibrary {
   // Fails with kResourceExhausted if the rest of the model would leave the store too little space.
   Status AppendFragment(const Digest& digest, uint64_t offset, ByteView fragment,
                         uint64_t total_bytes) const;
-  // Checks a model or a complete copy against all its digests. A damaged one is deleted.
+  // Continues the copy of `digest` at `offset` from model_directory. Returns the size of the file,
+  // or 0 if that directory lacks an intact file of the model.
+  Result<uint64_t> CopyConfiguredModel(const Digest& digest, uint64_t offset) const;
+  // Checks the model of FindModel against all its digests. A damaged one is deleted.
   Result<ModelLocation> VerifyModel(const Digest& digest) const;
+  // Checks a complete copy, and moves it to weights/. A damaged one is deleted.
+  Result<ModelLocation> FinishCopy(const Digest& digest) const;
   // Does nothing for the model in model_directory. Returns whether it has deleted the model.
   bool DeleteModel(const ModelLocation& location) const;
-  Result<Bytes> ReadFragment(const Digest& digest, uint64_t offset, uint64_t max_bytes) const;
+  Result<Bytes> ReadFragment(const Digest& digest, uint64_t offset) const;
 
+  // Extracts the bundle from the model of FindModel.
   Status SaveTextBundle(const Digest& digest) const;
-  std::vector<SharedModel> LoadFormerModels() const;
+  // `file` is what ReadTextFragment has returned on another coordinator.
+  Status WriteTextBundle(const Digest& digest, ByteView file) const;
+  Result<SharedModel> LoadTextBundle(const Digest& digest) const;
+  Result<Bytes> ReadTextFragment(const Digest& digest, uint64_t offset) const;
+  std::vector<SharedModel> LoadFormerModels(const Digest& current_digest) const;
   void DeleteTextBundles(const std::set<Digest>& kept_digests) const;
 
  private:
@@ -60,7 +74,6 @@ class ModelLibrary {
 
   ModelLocation configured_location_;
   std::filesystem::path directory_;
-  Digest configured_digest_ = kNoModel;
 };
 
 }  // namespace codedlm::coordinator

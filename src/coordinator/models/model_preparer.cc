@@ -18,18 +18,21 @@ constexpr Duration kMaxPreparationRetryDelay = std::chrono::hours(12);
 struct StoredModel {
   uint64_t byte_count = 0;
   bool is_complete = false;
+  bool is_new_copy = false;
 };
 
 Result<StoredModel> FindOrStartCopy(const ModelLibrary& library, const Digest& digest,
-                                    const std::set<Digest>& kept_digests) {
-  if (const std::optional<ModelLocation> location = library.FindModel(digest)) {
+                                    bool requires_copy, const std::set<Digest>& kept_digests) {
+  if (const std::optional<ModelLocation> location =
+          requires_copy ? library.FindInstalledModel(digest) : library.FindModel(digest)) {
     CODEDLM_ASSIGN_OR_RETURN(
         const File file, File::OpenForReading(location->model_directory / model::kModelFileName));
     CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
     return StoredModel{size, /*is_complete=*/true};
   }
   CODEDLM_ASSIGN_OR_RETURN(const uint64_t offset, library.StartCopy(digest, kept_digests));
-  return StoredModel{offset};
+  CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, library.CopyConfiguredModel(digest, offset));
+  return StoredModel{std::max(offset, size), /*is_complete=*/size > 0, /*is_new_copy=*/true};
 }
 
 }  // namespace
@@ -38,13 +41,16 @@ ModelPreparer::ModelPreparer(EventLoop& loop, TaskRunner& disk, const ModelLibra
                              ModelLoader load)
     : loop_(loop), disk_(disk), library_(library), load_(std::move(load)) {}
 
-void ModelPreparer::RequireModel(const Digest& digest, uint32_t installation_count,
+void ModelPreparer::RequireModel(const Digest& digest, const MaintenanceRecord& record,
                                  const SharedModel& running_model, const Digest& station_digest) {
+  const uint32_t installation_count = record.installation_count;
+  const bool requires_copy = digest == record.model_digest || digest == record.next_model_digest;
   if (digest != digest_ || installation_count != progress_.installation_count()) retry_delay_ = {};
   const bool is_retry_due =
       progress_.state() == ModelProgress::FAILED && loop_.GetTime() - failure_time_ >= retry_delay_;
-  if (digest != digest_ || is_retry_due) {
+  if (digest != digest_ || requires_copy != requires_copy_ || is_retry_due) {
     digest_ = digest;
+    requires_copy_ = requires_copy;
     StartPreparation(running_model, station_digest);
   }
   progress_.set_installation_count(installation_count);
@@ -62,14 +68,16 @@ void ModelPreparer::StartPreparation(const SharedModel& running_model,
                                          running_model ? running_model->digest : kNoModel};
   RunDiskTask(
       disk_,
-      [this, digest = digest_, kept_digests] {
-        return FindOrStartCopy(library_, digest, kept_digests);
+      [this, digest = digest_, requires_copy = requires_copy_, kept_digests] {
+        return FindOrStartCopy(library_, digest, requires_copy, kept_digests);
       },
       attempt_guard_->WrapCallback([this, running_model](const Result<StoredModel>& stored) {
         if (!stored.IsOk()) return RecordFailure(stored.GetStatus());
         progress_.set_copied_bytes(stored->byte_count);
         if (!stored->is_complete) return progress_.set_state(ModelProgress::COPYING);
-        if (!running_model || running_model->digest != digest_) return CheckModel();
+        if (stored->is_new_copy || !running_model || running_model->digest != digest_) {
+          return CheckModel(stored->is_new_copy);
+        }
         prepared_model_ = running_model;
         progress_.set_state(ModelProgress::READY);
       }));
@@ -103,19 +111,22 @@ void ModelPreparer::AppendFragment(const proto::ModelFragment& fragment, SharedB
                                            is_appending_ = false;
                                            if (!status.IsOk()) return RecordFailure(status);
                                            progress_.set_copied_bytes(end_offset);
-                                           if (end_offset == fragment.total_bytes()) CheckModel();
+                                           if (end_offset == fragment.total_bytes())
+                                             CheckModel(/*is_new_copy=*/true);
                                          })](const Status& status) mutable {
         record_result(status);
         on_done(status);
       });
 }
 
-void ModelPreparer::CheckModel() {
+void ModelPreparer::CheckModel(bool is_new_copy) {
   progress_.set_state(ModelProgress::CHECKING);
   RunDiskTask(
       disk_,
-      [this, digest = digest_]() -> Result<SharedModel> {
-        CODEDLM_ASSIGN_OR_RETURN(const ModelLocation location, library_.VerifyModel(digest));
+      [this, digest = digest_, is_new_copy]() -> Result<SharedModel> {
+        CODEDLM_ASSIGN_OR_RETURN(const ModelLocation location, is_new_copy
+                                                                   ? library_.FinishCopy(digest)
+                                                                   : library_.VerifyModel(digest));
         // Loading saves the weight keys, so the switch only has to read them.
         CODEDLM_ASSIGN_OR_RETURN(const LoadedModel loaded, load_(location));
         return loaded.model;

@@ -30,8 +30,9 @@ class ModelPreparer {
   ModelPreparer(EventLoop& loop, TaskRunner& disk, const ModelLibrary& library, ModelLoader load);
 
   // Call periodically. `running_model` is the engine's, which needs no preparation, or null. A copy
-  // deletes all models but that one and `station_digest`.
-  void RequireModel(const Digest& digest, uint32_t installation_count,
+  // deletes all models but that one and `station_digest`. A model that `record` names is copied
+  // even if model_directory has it.
+  void RequireModel(const Digest& digest, const MaintenanceRecord& record,
                     const SharedModel& running_model, const Digest& station_digest);
   // Fails with kConflict unless the fragment continues the required model's copy.
   void AppendFragment(const proto::ModelFragment& fragment, SharedBytes bytes,
@@ -45,13 +46,14 @@ class ModelPreparer {
 
  private:
   void StartPreparation(const SharedModel& running_model, const Digest& station_digest);
-  void CheckModel();
+  void CheckModel(bool is_new_copy);
 
   EventLoop& loop_;
   TaskRunner& disk_;
   const ModelLibrary& library_;
   ModelLoader load_;
   Digest digest_ = kNoModel;
+  bool requires_copy_ = false;
   proto::ModelProgress progress_;
   SharedModel prepared_model_;
   bool is_appending_ = false;

@@ -43,8 +43,6 @@ CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
   view.can_assign = heartbeat.can_assign();
   view.process_id = heartbeat.process_id();
-  view.supports_extended_parameters = heartbeat.has_capacity();
-  view.mask_version = std::max(heartbeat.mask_version(), 1U);
   if (heartbeat.has_capacity()) {
     const proto::HeartbeatCapacity& capacity = heartbeat.capacity();
     view.capacity = {capacity.block_count(), capacity.session_count(),
@@ -118,6 +116,16 @@ bool CoordinatorMonitor::IsAssigner() const {
          loop_.GetTime() - last_send_time_ < kCoordinatorSilenceTimeout / 2;
 }
 
+// An assigner of an earlier version gives such a request to any ready coordinator.
+bool CoordinatorMonitor::MayGetFormerMaskRequest() const {
+  const auto assigner = std::ranges::find_if(views_, &CoordinatorView::can_assign);
+  return assigner != views_.end() && assigner->IsReady() &&
+         assigner->mask_version < model::InferenceParameters::kMaskVersion &&
+         std::ranges::any_of(mirror_.GetState().GetActiveRequests(), [](const auto& entry) {
+           return entry.second->record->HasFormerMask();
+         });
+}
+
 proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   const TimePoint time = loop_.GetTime();
   proto::Heartbeat heartbeat;
@@ -146,6 +154,10 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
                view.mask_version >= model::InferenceParameters::kMaskVersion;
       });
   heartbeat.set_can_assign(!defers_assignment && CanAssign());
+  if (!is_drained_ && MayGetFormerMaskRequest()) {
+    heartbeat.mutable_generator()->set_impairment_reason(
+        "it cannot run the constrained requests of the assigner's earlier version");
+  }
   if (time - generator_status_time_ > kGeneratorTimeout) {
     heartbeat.mutable_generator()->set_pause_reason("the coordinator's engine does not respond");
     heartbeat.mutable_generator()->clear_max_delegation_token_count();
@@ -206,6 +218,11 @@ void CoordinatorMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
   CoordinatorView view{.report = std::move(report)};
   if (peer.heartbeat_time) view.report.silence_time = time - *peer.heartbeat_time;
   if (view.IsAlive()) ReadPlanningFields(peer.heartbeat, view);
+  if (peer.heartbeat_time &&
+      (view.IsAlive() || time - *peer.heartbeat_time < options_.refusal_timeout)) {
+    view.supports_extended_parameters = peer.heartbeat.has_capacity();
+    view.mask_version = std::max(peer.heartbeat.mask_version(), 1U);
+  }
   if (view.IsReady()) peer.last_ready_time = time;
   if (!view.IsAlive() || view.IsImpaired()) peer.last_ready_time.reset();
   if (view.report.state != views_[id].report.state) peer.state_time = time;

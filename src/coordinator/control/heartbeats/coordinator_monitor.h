@@ -62,6 +62,7 @@ class CoordinatorMonitor final : public TransportHandler {
   bool HasListened() const;
   bool HearsMajority() const;
   bool CanAssign() const;
+  bool MayGetFormerMaskRequest() const;
   proto::Heartbeat MakeHeartbeat();
   void SendFrame(uint32_t id, const std::string& header);
   void UpdateViews();

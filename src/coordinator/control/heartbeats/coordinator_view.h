@@ -18,13 +18,20 @@ struct CoordinatorView {
   // Whether it answers through peer stations only.
   bool IsDelegating() const { return IsPaused() && report.generator.HasWorkingPeer(); }
   bool HasModel(const Digest& digest) const { return IsAlive() && report.model_digest == digest; }
+  // Version 0.2.0, which has mask version 1, takes a request with a later parameter for one of an
+  // unknown model. It answers 410 for such a request, and refuses it as the assigner.
+  bool CanDecode(const model::InferenceParameters& parameters) const {
+    if (!supports_extended_parameters) return !model::HasExtendedParameters(parameters);
+    return mask_version > 1 || ((parameters.grammar.empty() || parameters.mask_version == 1) &&
+                                parameters.reasoning_start == model::ReasoningStart::kNone);
+  }
+  bool HasRulesFor(const model::InferenceParameters& parameters) const {
+    return CanDecode(parameters) &&
+           (parameters.grammar.empty() || parameters.mask_version == mask_version);
+  }
   bool CanRun(const RequestRecord& request) const {
-    const model::InferenceParameters& parameters = request.spec.parameters;
-    // An owner ends a request of an older mask version with an error.
-    return HasModel(request.model_digest) &&
-           (parameters.grammar.empty() || parameters.mask_version <= mask_version) &&
-           request.GetMaxTotalTokenCount() <= capacity.max_request_token_count &&
-           (supports_extended_parameters || !model::HasExtendedParameters(parameters));
+    return HasModel(request.model_digest) && HasRulesFor(request.spec.parameters) &&
+           request.GetMaxTotalTokenCount() <= capacity.max_request_token_count;
   }
   bool MayHaveReader(uint32_t request_hash) const {
     return !read_request_hashes || std::ranges::binary_search(*read_request_hashes, request_hash);
@@ -35,6 +42,7 @@ struct CoordinatorView {
   uint64_t process_id = 0;  // 0 while it is not alive, and for version 0.2.0 or earlier.
   // In ascending order; nullopt for a coordinator that does not report its readers.
   std::optional<std::vector<uint32_t>> read_request_hashes{std::in_place};
+  // These two keep their values during a silence of up to the refusal timeout.
   bool supports_extended_parameters = true;
   uint32_t mask_version = model::InferenceParameters::kMaskVersion;
   bool can_assign = false;

@@ -15,5 +15,14 @@ TEST(CoordinatorViewTest, CoordinatorWithOlderMaskRulesGetsNoNewConstrainedReque
   EXPECT_TRUE(view.CanRun(request));
 }
 
+TEST(CoordinatorViewTest, FirstMaskVersionGetsNoRequestWithReasoningStart) {
+  CoordinatorView view{.report = {.state = CoordinatorState::kReady}, .mask_version = 1};
+  RequestRecord request;
+  request.spec.parameters.reasoning_start = model::ReasoningStart::kInPrompt;
+  EXPECT_FALSE(view.CanRun(request));
+  view.mask_version = 2;
+  EXPECT_TRUE(view.CanRun(request));
+}
+
 }  // namespace
 }  // namespace codedlm::coordinator

@@ -18,6 +18,8 @@ class DrainTimer {
     return has_expired;
   }
 
+  void RestartTimeout() { start_time_.reset(); }
+
  private:
   Duration timeout_;
   std::optional<TimePoint> start_time_;

@@ -41,7 +41,8 @@ void JobRunner::OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
 }
 
 bool JobRunner::IsOwned(const RequestEntry* entry) const {
-  return entry != nullptr && !entry->record->IsFinished() &&
+  // An assigner of an earlier version does not know that only its version has the former mask.
+  return entry != nullptr && !entry->record->IsFinished() && !entry->record->HasFormerMask() &&
          entry->assignment.owner_id == options_.coordinator_id &&
          !entry->run_record.crashes.HasProcessEnded(options_.coordinator_id, process_id_) &&
          entry->record->model_digest == options_.model_digest;

@@ -85,6 +85,67 @@ TEST_F(MaintenanceTest, StationDrainFinishesRunningAnswersAndExpires) {
   ExpectFullAnswer(held, held_spec);
 }
 
+TEST_F(MaintenanceTest, RequestOfACancelledSwitchWaitsForItsDevices) {
+  StartSwitch();
+  const RequestSpec spec = MakeNextModelSpec();
+  const Stream& stream = OpenStream(1, SubmitRequest(1, spec));
+  SetPauseReason("the devices fetch their shards");
+  for (uint32_t id = 0; id < 3; ++id) GetLog(id).SetGeneratorModel(kNextModel, {}, {});
+  SetRecord({.model_digest = kFormerModel, .is_switching_model = true});
+  RunFor(30);
+  EXPECT_EQ(stream.pause_reason, "the station is changing its model");
+  SetPauseReason("");
+  ExpectFullAnswer(stream, spec);
+}
+
+TEST_F(MaintenanceTest, StartedAnswerIsRefusedDuringASwitchIfTheDevicesFail) {
+  const Stream& stream = OpenStream(1, SubmitRequest(1, MakeSpec(3000)));
+  RunFor(1);
+  StartSwitch();
+  SetPauseReason("the devices are down");
+  RunFor(7);
+  EXPECT_EQ(stream.outcome, RequestState::kRefused);
+}
+
+TEST_F(MaintenanceTest, LaggingAssignerStartsNoRequestAfterADrain) {
+  GetStore(0).holds_commits = true;
+  const std::string id = SubmitRequest(1, MakeSpec(1000));
+  RunFor(0.2);
+  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(1).UpdateMaintenanceRecord([](auto& record) { record.is_drained = true; },
+                                                  on_done);
+              }).IsOk());
+  GetStore(0).holds_commits = false;
+  GetStore(0).RunHeldCalls();
+  RunFor(3);
+  EXPECT_EQ((*GetRequest(1, id))->state, RequestState::kQueued);
+}
+
+TEST_F(MaintenanceTest, DrainHoldsAnAnswerWhoseDevicesAreGone) {
+  const RequestSpec spec = MakeSpec(300);
+  const Stream& stream = OpenStream(1, SubmitRequest(1, spec));
+  RunFor(1);
+  SetPauseReason("the devices have another protocol");
+  SetRecord({.is_drained = true});
+  RunFor(20);
+  EXPECT_EQ(GetLog(0).GetStationStatus().running_request_count, 0);
+  SetPauseReason("");
+  ExpectFullAnswer(stream, spec);
+}
+
+TEST_F(MaintenanceTest, RepeatedDrainRestartsItsTimeout) {
+  for (const uint32_t drain_count : {1, 2}) {
+    SetRecord({.is_drained = true, .drain_count = drain_count});
+    GetLog(1).SetCoordinatorDrained(true);
+    RunFor(38);
+    EXPECT_TRUE(GetLog(1).GetStationStatus().maintenance.is_drained);
+    EXPECT_TRUE(GetLog(1).GetStationStatus().is_coordinator_drained);
+  }
+  RunFor(4);
+  EXPECT_FALSE(GetLog(1).GetStationStatus().maintenance.is_drained);
+  EXPECT_FALSE(GetLog(1).GetStationStatus().is_coordinator_drained);
+}
+
 TEST_F(MaintenanceTest, DrainedCoordinatorHandsOverAndAcceptsNothingUntilTheDrainExpires) {
   for (int index = 0; index < 6; ++index) OpenStream(1, SubmitRequest(1, MakeSpec(1000)));
   RunFor(1);

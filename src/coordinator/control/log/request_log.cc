@@ -76,17 +76,18 @@ class ReplicatedRequestLog final : public RequestLog {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
     }
     const std::string user = spec.user;
+    const Status compatibility = CheckCompatibility(spec.parameters);
     const Digest model_digest = spec.prompt_model_digest.value_or(options_.model_digest);
     Mutation submission = MakeSubmission({.id = id,
                                           .spec = std::move(spec),
                                           .model_digest = model_digest,
                                           .created_unix_seconds = GetUnixSeconds()});
     RequireSameApiKey(mirror_.GetState(), user, submission);
-    const Status admission = CheckAdmission(user);
+    const Status admission = compatibility.IsOk() ? CheckAdmission(user) : compatibility;
     if (admission.IsOk())
       return StartSubmission(id, user, std::move(submission), std::move(on_done));
     if (idempotency_key.empty()) {
-      ++counters_.rejected_requests;
+      if (compatibility.IsOk()) ++counters_.rejected_requests;
       return PostResult(std::move(on_done), admission);
     }
     // A repeated submission needs no room, and another replica may have accepted the first.
@@ -95,7 +96,7 @@ class ReplicatedRequestLog final : public RequestLog {
       if (mirror_.GetState().FindRequest(id) != nullptr || writes_.HasSubject(submission.subject)) {
         return StartSubmission(id, user, submission, on_done);
       }
-      ++counters_.rejected_requests;
+      if (compatibility.IsOk()) ++counters_.rejected_requests;
       on_done(admission);
     });
   }
@@ -107,6 +108,11 @@ class ReplicatedRequestLog final : public RequestLog {
     }
     if (entry != nullptr) subscriptions_.RecordRead(id);
     SynchronizeMirror(MakeRequestReply(std::move(id), std::move(on_done)));
+  }
+
+  void GetKeyedRequest(const std::string& user, const std::string& idempotency_key,
+                       RequestCallback on_done) override {
+    GetRequest(MakeRequestId(user, idempotency_key), std::move(on_done));
   }
 
   void CancelRequest(std::string id, RequestCallback on_done) override {
@@ -218,7 +224,12 @@ class ReplicatedRequestLog final : public RequestLog {
     OnMirrorChanged(summary, /*is_reload=*/true);
   }
 
-  void SetCoordinatorDrained(bool is_drained) override { peers_.SetDrained(is_drained); }
+  void SetCoordinatorDrained(bool is_drained) override {
+    coordinator_drain_timer_.RestartTimeout();
+    if (peers_.IsDrained() == is_drained) return;
+    peers_.SetDrained(is_drained);
+    peers_.SendHeartbeats();  // The next drain command must see this one.
+  }
 
   void OnTokens(std::vector<GeneratedToken> tokens) override { jobs_.OnTokens(tokens); }
 
@@ -254,8 +265,13 @@ class ReplicatedRequestLog final : public RequestLog {
   void EndExpiredDrains() {
     const TimePoint time = loop_.GetTime();
     if (coordinator_drain_timer_.CheckExpiry(peers_.IsDrained(), time)) peers_.SetDrained(false);
-    if (station_drain_timer_.CheckExpiry(mirror_.GetState().GetMaintenance().is_drained, time)) {
-      writes_.AddMutation(MakeMaintenanceUpdate([](auto& record) { record.is_drained = false; }));
+    const MaintenanceRecord& maintenance = mirror_.GetState().GetMaintenance();
+    const uint32_t count = maintenance.drain_count;
+    if (std::exchange(station_drain_count_, count) != count) station_drain_timer_.RestartTimeout();
+    if (station_drain_timer_.CheckExpiry(maintenance.is_drained, time)) {
+      writes_.AddMutation(MakeMaintenanceUpdate([count](MaintenanceRecord& record) {
+        if (record.drain_count == count) record.is_drained = false;
+      }));
     }
   }
 
@@ -293,6 +309,18 @@ class ReplicatedRequestLog final : public RequestLog {
     }
     const Digest digest = hasher.FinishDigest();
     return FormatHex(ByteView(digest).first(kRequestIdBytes));
+  }
+
+  Status CheckCompatibility(const model::InferenceParameters& parameters) const {
+    const std::vector<CoordinatorView>& views = peers_.GetViews();
+    for (size_t id = 0; id < views.size(); ++id) {
+      if (views[id].CanDecode(parameters)) continue;
+      return MakeError(
+          StatusCode::kUnavailable,
+          "this coordinator accepts the request's parameters only after coordinator {} is upgraded",
+          id);
+    }
+    return {};
   }
 
   Status CheckAdmission(const std::string& user) const {
@@ -389,6 +417,7 @@ class ReplicatedRequestLog final : public RequestLog {
   std::map<uint32_t, uint32_t> reported_generations_;       // By slot.
   DrainTimer coordinator_drain_timer_{options_.max_drain_time};
   DrainTimer station_drain_timer_{options_.max_drain_time};
+  uint32_t station_drain_count_ = 0;  // Of the drain that station_drain_timer_ measures.
 
   Mirror mirror_;
   CoordinatorMonitor peers_;

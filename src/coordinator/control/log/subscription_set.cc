@@ -81,7 +81,8 @@ void SubscriptionSet::SendUpdate(Subscriber& subscriber,
     std::string& reason = update.pause_reason;
     reason = access.GetMessage();
     if (reason.empty())
-      reason = FindMaintenanceReason(request, mirror_.GetState().GetMaintenance());
+      reason =
+          FindMaintenanceReason(request, mirror_.GetState().GetMaintenance(), peers_.GetViews());
     if (reason.empty()) reason = FindPauseReason(request, peers_.GetViews());
   }
   if (subscriber.token_count == request.answer.size() && subscriber.progress == update.progress &&

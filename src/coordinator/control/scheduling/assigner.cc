@@ -8,6 +8,7 @@
 
 #include "coordinator/control/scheduling/outcome_planner.h"
 #include "coordinator/control/scheduling/owner_crashes.h"
+#include "coordinator/control/scheduling/pause_reasons.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -30,6 +31,17 @@ void LogOwnerChange(const PlannedAssignment& plan) {
                plan.GetRequest().id, *previous_id,
                owner_id ? fmt::format("coordinator {}", *owner_id) : "the queue",
                plan.GetRequest().answer.size(), plan.reason);
+}
+
+// A request without a token can run under the current mask rules. The write of the assignment makes
+// the commit of a former owner fail.
+void PlanMaskUpgrade(const RequestEntry& entry, store::Transaction& transaction) {
+  RequestRecord request = *entry.record;
+  request.spec.parameters.mask_version = model::InferenceParameters::kMaskVersion;
+  entry.RequireSameAssignment(transaction);
+  entry.RequireSameAnswer(transaction);
+  transaction.puts.push_back(EncodeSpec(request));
+  transaction.puts.push_back(EncodeAssignment(request.id, {}, {}));
 }
 
 }  // namespace
@@ -66,6 +78,8 @@ void Assigner::CommitDecisions(bool may_balance) {
   const PlanningInput input{mirror_.GetState(), peers_.GetViews(), options_,
                             readers_,           balancer_,         loop_.GetTime()};
   store::Transaction transaction;
+  // No request starts after a drain that this mirror does not have yet.
+  transaction.conditions.push_back({kMaintenanceKey, input.state.GetKeyRevision(kMaintenanceKey)});
   std::set<const RequestEntry*> written_entries;
   for (const auto& [entry, state, reason] : PlanOutcomes(input, clock_)) {
     written_entries.insert(entry);
@@ -74,6 +88,14 @@ void Assigner::CommitDecisions(bool may_balance) {
     // A token that arrives meanwhile shows that a refusal is wrong.
     if (state == RequestState::kRefused) entry->RequireSameAnswer(transaction);
     transaction.puts.push_back(EncodeOutcome(entry->record->id, state, reason));
+  }
+  bool has_spec = false;  // A spec can be large, so a transaction has at most one.
+  for (const auto& [order, entry] : input.state.GetActiveRequests()) {
+    if (!MustUpgradeMask(*entry->record, input.views)) continue;
+    if (!written_entries.insert(entry).second || has_spec || !HasRoom(transaction)) continue;
+    if (!mirror_.VerifyRequest(*entry)) return;
+    PlanMaskUpgrade(*entry, transaction);
+    has_spec = true;
   }
   std::vector<PlannedAssignment> plans = PlanAssignments(input);
   const bool has_isolated_request =

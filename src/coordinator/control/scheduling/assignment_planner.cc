@@ -79,7 +79,8 @@ class AssignmentPlanner {
     bool is_blocked = false;
     for (const size_t index : OrderQueue(plans_, input_.state, input_.readers)) {
       PlannedAssignment& plan = plans_[index];
-      if (MustYield(plan) || plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance())) return;
+      if (MustYield(plan) || plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance()))
+        continue;
       if (AwaitsModel(plan) || NeedsIsolation(plan)) continue;
       const bool may_preempt =
           !IsUnread(plan) && running_counts_[plan.GetRequest().spec.user] < kGuaranteedJobCount;
@@ -148,8 +149,13 @@ class AssignmentPlanner {
     return plan.GetRequest().IsHeldByModelChange(input_.state.GetMaintenance());
   }
 
+  bool MustAvoidPausedOwner(const PlannedAssignment& plan) const {
+    return AwaitsMaintenance(plan.GetRequest(), input_.state.GetMaintenance(), views_);
+  }
+
+  // An upgrade waits for the requests with a former mask.
   bool MustYield(const PlannedAssignment& plan) const {
-    return has_read_request_ && IsUnread(plan);
+    return has_read_request_ && IsUnread(plan) && !plan.GetRequest().HasFormerMask();
   }
 
   uint32_t CountCrashes(const PlannedAssignment& plan) const {
@@ -182,8 +188,9 @@ class AssignmentPlanner {
     }
     // If the working owners are full, the request waits in the queue. On an owner that cannot run
     // it, that time would count towards its refusal.
-    const bool must_leave =
-        is_owner_lost || (!candidates.empty() && !views_[owner_id].IsImpaired());
+    const bool must_leave = is_owner_lost ||
+                            (!candidates.empty() && !views_[owner_id].IsImpaired()) ||
+                            (views_[owner_id].IsPaused() && MustAvoidPausedOwner(plan));
     SetOwner(plan, std::nullopt);
     // A started answer has its memory already, and so exceeds the limits of its successor.
     if (plan.GetRequest().answer.empty()) EraseFullOwners(candidates, plan);
@@ -242,8 +249,7 @@ class AssignmentPlanner {
       if (views_[id].report.state == CoordinatorState::kPaused) paused_ids.push_back(id);
     }
     if (!usable_ids.empty()) return usable_ids;
-    return impaired_ids.empty() && !AwaitsUpgrade(plan.GetRequest(), views_) ? paused_ids
-                                                                             : impaired_ids;
+    return impaired_ids.empty() && !MustAvoidPausedOwner(plan) ? paused_ids : impaired_ids;
   }
 
   // As ListCandidates, but of the paused coordinators only those of the highest delegation rank.

@@ -39,13 +39,19 @@ std::optional<std::string> FindRefusalReason(const PlanningInput& input, const P
   }
   if (are_all_alive) {
     if (std::string error = FindMemoryError(request, input.views); !error.empty()) return error;
+    if (request.HasFormerMaskTokens() && HasRetiredMask(request, input.views)) {
+      return fmt::format(
+          "its answer has mask_version {}, and the last coordinator with that version was "
+          "upgraded without a drain; submit it again",
+          request.spec.parameters.mask_version);
+    }
   }
   if (clock.HasTimedOut(request.id)) {
     return fmt::format("paused for {:g} s: {}", ConvertToSeconds(options.refusal_timeout),
                        DescribeStall(request, input.views));
   }
   if (clock.GetMaintenanceTime(request.id) >= options.max_maintenance_wait) {
-    return fmt::format("it has waited {:g} s for a model change or a drain to end",
+    return fmt::format("it has waited {:g} s for a model change, a drain or an upgrade to end",
                        ConvertToSeconds(options.max_maintenance_wait));
   }
   if (!request.owner_id && input.readers.GetUnreadTime(request.id) >= options.max_unread_time) {

@@ -3,6 +3,22 @@
 #include <algorithm>
 
 namespace codedlm::coordinator {
+namespace {
+
+constexpr const char* kModelChangeReason = "the station is changing its model";
+
+// Whether the coordinators that can run `request` may lack devices, or be down, for an upgrade.
+bool AwaitsUpgrade(const RequestRecord& request, std::span<const CoordinatorView> views) {
+  const auto has_rules = [&](const CoordinatorView& view) {
+    return view.HasRulesFor(request.spec.parameters);
+  };
+  if (!request.HasFormerMaskTokens()) return !std::ranges::all_of(views, has_rules);
+  // The rest of the upgrade waits for this answer, so a pause of its owner has another cause.
+  return std::ranges::none_of(
+      views, [&](const CoordinatorView& view) { return view.IsAlive() && has_rules(view); });
+}
+
+}  // namespace
 
 std::string FindMemoryError(const RequestRecord& request, std::span<const CoordinatorView> views) {
   std::optional<uint32_t> max_token_count;
@@ -41,17 +57,51 @@ std::string FindPauseReason(const RequestRecord& request, std::span<const Coordi
   return memory_error.empty() ? "no reachable coordinator has the request's model" : memory_error;
 }
 
-bool AwaitsUpgrade(const RequestRecord& request, std::span<const CoordinatorView> views) {
-  const model::InferenceParameters& parameters = request.spec.parameters;
-  return !parameters.grammar.empty() &&
-         std::ranges::any_of(views, [&](const CoordinatorView& view) {
-           return view.IsAlive() && view.mask_version < parameters.mask_version;
+bool AwaitsMaintenance(const RequestRecord& request, const MaintenanceRecord& record,
+                       std::span<const CoordinatorView> views) {
+  const bool awaits_upgrade = AwaitsUpgrade(request, views);
+  // During a switch, the devices may be fetching the shards of a model that is already replaced.
+  if (!awaits_upgrade && !(record.is_drained && !request.HasFormerMaskTokens()) &&
+      !(record.is_switching_model && request.answer.empty())) {
+    return false;
+  }
+  return std::ranges::none_of(views, [&](const CoordinatorView& view) {
+    return view.CanRun(request) &&
+           (view.is_usable || view.IsImpaired() || (view.IsDelegating() && !awaits_upgrade));
+  });
+}
+
+std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record,
+                                  std::span<const CoordinatorView> views) {
+  if (request.IsHeldByModelChange(record)) return kModelChangeReason;
+  if (request.IsHeldByDrain(record)) return "the station is drained for maintenance";
+  if (request.owner_id || !AwaitsMaintenance(request, record, views)) return {};
+  return AwaitsUpgrade(request, views) ? "the station is being upgraded" : kModelChangeReason;
+}
+
+bool HasRetiredMask(const RequestRecord& request, std::span<const CoordinatorView> views) {
+  return request.HasFormerMask() && std::ranges::none_of(views, [&](const CoordinatorView& view) {
+           return view.HasRulesFor(request.spec.parameters);
          });
 }
 
-std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record) {
-  if (request.IsHeldByModelChange(record)) return "the station is changing its model";
-  return request.IsHeldByDrain(record) ? "the station is drained for maintenance" : "";
+bool MustUpgradeMask(const RequestRecord& request, std::span<const CoordinatorView> views) {
+  if (!request.HasFormerMask() || !request.answer.empty()) return false;
+  if (HasRetiredMask(request, views)) return true;
+  // No answer starts on the last former coordinator, because a restart makes it forget its drain.
+  model::InferenceParameters upgraded = request.spec.parameters;
+  upgraded.mask_version = model::InferenceParameters::kMaskVersion;
+  size_t former_count = 0;
+  bool has_usable_owner = false;
+  for (const CoordinatorView& view : views) {
+    if (!view.CanDecode(upgraded)) return false;
+    if (view.HasRulesFor(upgraded)) {
+      has_usable_owner |= view.is_usable;
+    } else {
+      ++former_count;
+    }
+  }
+  return former_count == 1 && has_usable_owner;
 }
 
 }  // namespace codedlm::coordinator

@@ -19,11 +19,20 @@ const GeneratorStatus* FindOwnerStatus(const RequestRecord& request,
 // request only waits for its turn or for a new owner.
 std::string FindPauseReason(const RequestRecord& request, std::span<const CoordinatorView> views);
 
-// Returns why the active request waits for a drain or a model change to end; empty if it does not.
-std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record);
+// Returns why the active request waits for a drain, a model change or an upgrade to end; empty if
+// it does not. Such a request has no owner.
+std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record,
+                                  std::span<const CoordinatorView> views);
 
-// Whether a running coordinator has older mask rules than `request`. It may be the only one with
-// devices, so the request then waits without an owner, as it does in a drained station.
-bool AwaitsUpgrade(const RequestRecord& request, std::span<const CoordinatorView> views);
+// Whether no coordinator can answer `request` now, and maintenance may be the cause. It must then
+// have no paused owner, because its progress clock would run.
+bool AwaitsMaintenance(const RequestRecord& request, const MaintenanceRecord& record,
+                       std::span<const CoordinatorView> views);
+
+// Whether `request` has a former mask version, which no coordinator had in its recent heartbeats.
+bool HasRetiredMask(const RequestRecord& request, std::span<const CoordinatorView> views);
+
+// Whether `request` has a former mask version and no token, and should get the current version.
+bool MustUpgradeMask(const RequestRecord& request, std::span<const CoordinatorView> views);
 
 }  // namespace codedlm::coordinator

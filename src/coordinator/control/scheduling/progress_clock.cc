@@ -55,8 +55,7 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
       clock.stalled_time = std::max(clock.stalled_time, stored.stalled_time);
     }
 
-    const bool is_held = !FindMaintenanceReason(request, state.GetMaintenance()).empty() ||
-                         (!request.owner_id && AwaitsUpgrade(request, views));
+    const bool is_held = !FindMaintenanceReason(request, state.GetMaintenance(), views).empty();
     clock.maintenance_time = is_held ? clock.maintenance_time + elapsed : Duration();
     if (!is_held && HasTurn(request, views)) {
       // A store that takes no checkpoint takes no token either, so the clock stops.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/digest.h"
 
@@ -10,6 +11,8 @@ namespace codedlm::coordinator {
 inline constexpr Digest kNoModel{};
 
 inline constexpr const char* kDrainedReason = "the coordinator is drained for a restart";
+// A voter with less free disk does not count towards the majority that a new request needs.
+inline constexpr uint64_t kFullDiskBytes = uint64_t{256} << 20;
 
 // The administrator's instructions for the whole station.
 struct MaintenanceRecord {
@@ -23,7 +26,10 @@ struct MaintenanceRecord {
   uint32_t installation_count = 0;  // An increment makes coordinators retry a failed step.
   // From a change of model_digest until a coordinator can finish rounds with that model.
   bool is_switching_model = false;
-  bool is_drained = false;  // No answer starts.
+  bool is_drained = false;   // No answer starts.
+  uint32_t drain_count = 0;  // An increment restarts the timeout of the drain.
+  // If not empty, next_model_digest does not become model_digest. A new installation clears it.
+  std::string installation_error;
 };
 
 }  // namespace codedlm::coordinator

@@ -18,7 +18,8 @@ inline std::string FormatModelFingerprint(const Digest& model_digest) {
   return FormatHex(ByteView(model_digest).first(8));
 }
 
-// The immutable part of a request. The caller has validated it against the model.
+// The immutable part of a request, but for a former mask_version before its first token.
+// The caller has validated it against the model.
 struct RequestSpec {
   std::string GetCacheScope() const { return "user " + user; }
 
@@ -49,8 +50,14 @@ enum class RequestState {
 // The committed state of a request.
 struct RequestRecord {
   bool IsFinished() const { return state > RequestState::kRunning; }
+  // Whether a coordinator of an earlier version has acknowledged it with a grammar.
+  bool HasFormerMask() const {
+    return spec.parameters.mask_version < model::InferenceParameters::kMaskVersion;
+  }
+  // No upgraded coordinator can continue such an answer, so a drain lets it finish.
+  bool HasFormerMaskTokens() const { return HasFormerMask() && !answer.empty(); }
   bool IsHeldByDrain(const MaintenanceRecord& maintenance) const {
-    return maintenance.is_drained && !owner_id;
+    return maintenance.is_drained && !owner_id && !HasFormerMaskTokens();
   }
   bool IsHeldByModelChange(const MaintenanceRecord& maintenance) const {
     return maintenance.is_switching_model && model_digest == maintenance.model_digest && !owner_id;
@@ -155,6 +162,9 @@ struct StationStatus {
   uint32_t retained_request_count = 0;  // Finished, and still readable.
   LogCounters counters;
   std::map<Digest, uint32_t> active_request_counts;  // By model; none is 0.
+  uint32_t held_request_count = 0;  // Of the queued ones; they wait for maintenance to end.
+  // Those with HasFormerMask that have tokens, or can get one now.
+  uint32_t former_mask_request_count = 0;
   MaintenanceRecord maintenance;
   bool is_coordinator_drained = false;  // This replica.
   uint32_t open_answer_count = 0;       // The streams and calls that wait on this replica.

@@ -330,6 +330,8 @@ store::Transaction::Put EncodeMaintenance(const MaintenanceRecord& record) {
   value.set_installation_count(record.installation_count);
   value.set_is_switching_model(record.is_switching_model);
   value.set_is_drained(record.is_drained);
+  value.set_drain_count(record.drain_count);
+  value.set_installation_error(record.installation_error);
   return EncodeValue(kMaintenanceKey, value);
 }
 
@@ -338,8 +340,13 @@ Result<MaintenanceRecord> DecodeMaintenance(const store::KeyChange& change) {
   const std::optional<Digest> model_digest = ReadDigest(value.model_digest());
   const std::optional<Digest> next_model_digest = ReadDigest(value.next_model_digest());
   if (!model_digest || !next_model_digest) return MakeDamageError(change);
-  return MaintenanceRecord{*model_digest, *next_model_digest, value.installation_count(),
-                           value.is_switching_model(), value.is_drained()};
+  return MaintenanceRecord{*model_digest,
+                           *next_model_digest,
+                           value.installation_count(),
+                           value.is_switching_model(),
+                           value.is_drained(),
+                           value.drain_count(),
+                           value.installation_error()};
 }
 
 }  // namespace codedlm::coordinator
