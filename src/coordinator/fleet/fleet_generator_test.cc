@@ -478,6 +478,11 @@ TEST_F(FleetGeneratorTest, JobOfAnotherMaskVersionBlocksNoPeer) {
   for (uint32_t index = 1; index < kStationCount; ++index) {
     EXPECT_EQ(GetStatus(0).peer_stations[index].state, PeerStationState::kReady);
   }
+  ++job.parameters.mask_version;
+  job.parameters.top_logprob_count = 0;
+  stations_[0]->fleet.StartJob(job);
+  scheduler_.RunFor(seconds(1));
+  EXPECT_THAT(GetStatus(0).delegated_request_ids, ElementsAre("constrained"));
 }
 
 TEST_F(FleetGeneratorTest, CacheScopeOfAJobDependsOnTheStationSecretAndOnThePeer) {
