@@ -5,7 +5,7 @@
 #include "api/api_key.h"
 #include "api/status_history.h"
 #include "base/worker_pool.h"
-#include "model/request/response_options.h"
+#include "model/sampling/response_options.h"
 #include "testing/fakes/simulated_loop.h"
 
 // Covers what a real station cannot be made to do on demand. tests/api/ covers the rest.

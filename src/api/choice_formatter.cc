@@ -25,7 +25,10 @@ ChoiceFormatter::ChoiceFormatter(const model::TextCodec& codec,
 void ChoiceFormatter::ParseNextToken(const coordinator::RequestRecord& record,
                                      model::AnswerDelta& delta) {
   const TokenId token = record.answer[token_count_++];
-  parser_.ParseToken(token, token_count_ == record.answer.size() && IsComplete(record), delta);
+  const bool is_last = token_count_ == record.answer.size();
+  parser_.ParseToken(token, is_last && IsComplete(record), delta);
+  if (is_last && record.state == coordinator::RequestState::kInvalidAnswer)
+    parser_.ReleaseCallsAsText(delta);
   character_count_ += std::ranges::count_if(codec_.GetTokenBytes(token),
                                             [](char byte) { return !IsContinuationByte(byte); });
 }

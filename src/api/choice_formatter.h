@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordinator/control/state/records.h"
-#include "model/request/answer_parser.h"
+#include "model/sampling/answer_parser.h"
 
 namespace codedlm::api {
 

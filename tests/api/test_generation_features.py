@@ -116,7 +116,9 @@ def test_untidy_base_urls_reach_the_route(replica):
 
 def test_constrained_and_penalized_answers_survive_a_kill_and_replay(launch_station, tiny_model):
     station = launch_station("--coordinator-option", 'request_defaults={"presence_penalty": 0.5}')
-    schema = {"type": "array", "items": SCHEMA, "minItems": 20, "maxItems": 20}
+    # Random weights would end one of 20 listed strings early, which makes an answer invalid.
+    item = SCHEMA | {"properties": SCHEMA["properties"] | {"field": {"const": "north"}}}
+    schema = {"type": "array", "items": item, "minItems": 20, "maxItems": 20}
     base = make_request(max_tokens=900, logprobs=2, stream=True, **PENALTIES)
     response_format = {"type": "json_schema", "json_schema": {"schema": schema}}
     bodies = [

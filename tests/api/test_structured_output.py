@@ -49,16 +49,29 @@ def run_reference(model, bodies):
     return lines
 
 
+def is_valid_text(schema, text):
+    try:
+        return jsonschema.Draft202012Validator(schema).is_valid(json.loads(text))
+    except json.JSONDecodeError:
+        return False
+
+
 @pytest.mark.parametrize("schema", SCHEMAS)
 def test_answer_is_an_error_exactly_if_an_independent_validator_rejects_it(
     shared_station, tiny_model, schema
 ):
     replica = shared_station.replicas[0]
-    bodies = [make_schema_request(schema, seed) for seed in range(12)]
+    # The mask does not choose the characters of a pattern, so random weights need a bias.
+    bias = dict.fromkeys(b'abc"', 100) if "pattern" in schema else {}
+    bodies = [make_schema_request(schema, seed) | {"logit_bias": bias} for seed in range(100)]
+    cases = sorted(
+        zip(bodies, run_reference(tiny_model, bodies), strict=True),
+        key=lambda case: "error" in case[1],
+    )
     verdicts = set()
-    for body, expected in zip(bodies, run_reference(tiny_model, bodies), strict=True):
+    for body, expected in cases[:6] + cases[-6:]:
         stream = stream_completion(replica, body)
-        is_valid = jsonschema.Draft202012Validator(schema).is_valid(json.loads(stream.text))
+        is_valid = is_valid_text(schema, stream.text)
         verdicts.add(is_valid)
         assert stream.token_ids == expected["token_ids"]
         assert ("error" not in expected) == is_valid
@@ -91,7 +104,33 @@ def test_stored_request_names_its_mask_rules(shared_station, tiny_model):
     replica = shared_station.replicas[0]
     stream = stream_completion(replica, make_schema_request(LETTER))
     replay = call_api(replica, "GET", f"/v1/requests/{stream.request_id}").body["request"]
-    assert replay["mask_version"] == 2
-    same, older = run_reference(tiny_model, [replay, replay | {"mask_version": 1}])
+    assert replay["mask_version"] == 3
+    same, older = run_reference(tiny_model, [replay, replay | {"mask_version": 2}])
     assert same["token_ids"] == stream.token_ids
     assert "mask_version" in older["error"]["message"]
+
+
+def test_stream_has_no_call_that_breaks_its_schema(shared_station):
+    replica = shared_station.replicas[0]
+    schema = {
+        "properties": {"is_dry": {"type": "boolean"}},
+        "required": ["is_dry"],
+        "additionalProperties": False,
+        "not": {"properties": {"is_dry": {"const": False}}},
+    }
+    body = {
+        "messages": [{"role": "user", "content": "Rain?"}],
+        "tools": [{"type": "function", "function": {"name": "record", "parameters": schema}}],
+        "tool_choice": {"type": "function", "function": {"name": "record"}},
+        "seed": 1,
+    }
+    for letter, expected_status in (("t", 200), ("f", 422)):
+        request = body | {"logit_bias": {ord(letter): 100}}
+        assert call_api(replica, "POST", "/v1/chat/completions", request).status == expected_status
+        request["stream"] = True
+        with replica.send_request("POST", "/v1/chat/completions", request) as response:
+            path = f"/v1/requests/{response.headers['X-Request-Id']}"
+            stream_text = response.read().decode()
+        assert ('"tool_calls":[' in stream_text) == (expected_status == 200)
+        assert ("invalid_answer" in stream_text) == (expected_status == 422)
+        assert ("false" in replica.fetch_json(path)["text"]) == (expected_status == 422)

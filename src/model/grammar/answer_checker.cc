@@ -10,6 +10,40 @@ namespace {
 constexpr size_t kMaxCheckStepCount = 20'000'000;
 constexpr size_t kMaxAnswerDepth = 256;
 
+Status MakeCheckLimitError() {
+  return MakeError(StatusCode::kResourceExhausted,
+                   "the schema is too complex: checking the answer needs more than {} steps",
+                   kMaxCheckStepCount);
+}
+
+// Parsers differ in which value of a repeated name they keep, so each must be valid.
+Status ValidateText(const Grammar::JsonExpression& expression, std::string_view text,
+                    StepBudget& budget) {
+  for (size_t index = 0; budget.ChargeSteps(kStepsPerLookup * (text.size() + 10)); ++index) {
+    RepeatedNames repeated_names{.selected_index = index};
+    const std::optional<ExactJson> value = ParseExactJson(text, kMaxAnswerDepth, &repeated_names);
+    if (!value) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the answer is not one complete JSON value of at most {} levels",
+                       kMaxAnswerDepth);
+    }
+    SchemaValidator validator(expression.document, budget);
+    if (validator.IsValid(*expression.schema, *value)) {
+      if (repeated_names.has_later_value) continue;
+      return {};
+    }
+    if (budget.IsExceeded()) break;
+    const auto& [invalid_value, keyword] = validator.GetViolation();
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the answer is not valid for its schema: the value {}at {} {}",
+        IsNumber(*invalid_value) ? AbbreviateText(GetNumberText(*invalid_value)) + " " : "",
+        FormatLocation(*value, *invalid_value),
+        keyword.empty() ? "is not allowed" : fmt::format("breaks the keyword '{}'", keyword));
+  }
+  return MakeCheckLimitError();
+}
+
 // Searches the grammar's outermost rule for a path through the answer. In place of the rule of a
 // JSON expression, the validator decides whether the path continues.
 class AnswerChecker {
@@ -39,9 +73,7 @@ class AnswerChecker {
       }
     }
     if (!budget_.IsExceeded()) return MakeError(StatusCode::kInvalidArgument, "{}", problem_);
-    return MakeError(StatusCode::kResourceExhausted,
-                     "the schema is too complex: checking the answer needs more than {} steps",
-                     kMaxCheckStepCount);
+    return MakeCheckLimitError();
   }
 
  private:
@@ -73,25 +105,14 @@ class AnswerChecker {
     text.remove_prefix(offset);
     const size_t size = FindValueSize(text);
     text = text.substr(0, size);
-    budget_.ChargeSteps(kStepsPerLookup * (text.size() + 10));
-    if (size == std::string_view::npos && !is_complete_) return AddPosition(text_.size(), target);
-    if (text.empty()) return;
-    const std::optional<ExactJson> value = ParseExactJson(text, kMaxAnswerDepth);
-    if (!value) {
-      problem_ = fmt::format("the answer has more than {} levels, or a number of over 308 digits",
-                             kMaxAnswerDepth);
-      return;
+    if (size == std::string_view::npos && !is_complete_) {
+      budget_.ChargeSteps(kStepsPerLookup * text.size());
+      return AddPosition(text_.size(), target);
     }
-    const auto& [schema, document] = grammar_.json_expressions.at(target);
-    SchemaValidator validator(document, budget_);
-    if (validator.IsValid(*schema, *value)) return AddPosition(offset + text.size(), target);
-    if (budget_.IsExceeded()) return;
-    const auto& [invalid_value, keyword] = validator.GetViolation();
-    problem_ = fmt::format(
-        "the answer is not valid for its schema: the value {}at {} {}",
-        IsNumber(*invalid_value) ? AbbreviateText(GetNumberText(*invalid_value)) + " " : "",
-        FormatLocation(*value, *invalid_value),
-        keyword.empty() ? "is not allowed" : fmt::format("breaks the keyword '{}'", keyword));
+    if (text.empty()) return;
+    const Status status = ValidateText(grammar_.json_expressions.at(target), text, budget_);
+    if (status.IsOk()) return AddPosition(offset + text.size(), target);
+    problem_ = status.GetMessage();
   }
 
   const Grammar& grammar_;
@@ -109,6 +130,20 @@ Status CheckAnswer(const Grammar& grammar, const TokenVocabulary& vocabulary,
                    std::span<const TokenId> answer) {
   if (grammar.json_expressions.empty()) return {};
   return AnswerChecker(grammar, vocabulary, answer).FindPath();
+}
+
+Status CheckNamedValues(const Grammar& grammar, std::span<const NamedValue> values) {
+  StepBudget budget(kMaxCheckStepCount);
+  for (const NamedValue& value : values) {
+    Status status;
+    const auto [begin, end] = grammar.named_expressions.equal_range(value.name);
+    for (auto entry = begin; entry != end; ++entry) {
+      status = ValidateText(grammar.json_expressions.at(entry->second), value.text, budget);
+      if (status.IsOk()) break;
+    }
+    CODEDLM_RETURN_IF_ERROR(status);
+  }
+  return {};
 }
 
 }  // namespace codedlm::model::grammar

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cctype>
 #include <deque>
+#include <map>
 #include <vector>
 
 namespace codedlm::model::grammar {
@@ -13,8 +14,9 @@ namespace {
 constexpr size_t kMaxQuotedSize = 100;
 constexpr int64_t kMaxExponent = int64_t{1} << 60;
 
-// Returns the numbers of `text`, and overwrites their exponents in `parsed_text` with zeros,
-// because the parser refuses a number that overflows a double.
+// Returns the numbers of `text`, and shortens them in `parsed_text` to two digits before the point
+// and an exponent of zeros, which keeps their syntax errors. The parser refuses a number that
+// overflows a double.
 std::deque<std::string_view> ExtractNumbers(std::string_view text, std::string& parsed_text) {
   std::deque<std::string_view> numbers;
   for (size_t index = 0; (index = text.find_first_of("\"-0123456789", index)) < text.size();) {
@@ -24,6 +26,13 @@ std::deque<std::string_view> ExtractNumbers(std::string_view text, std::string& 
       numbers.push_back(text.substr(index, size));
       const size_t letter_index = std::min(numbers.back().find_first_of("eE"), end - index);
       std::replace_if(&parsed_text[index + letter_index], &parsed_text[end], isdigit, '0');
+      const size_t first_digit = index + (text[index] == '-' ? 1 : 0);
+      const size_t digit_end = std::min(text.find_first_not_of("0123456789", first_digit), end);
+      if (digit_end > first_digit + 2) {
+        parsed_text.replace(
+            index, digit_end - index,
+            fmt::format("{:>{}}", text.substr(index, first_digit + 2 - index), digit_end - index));
+      }
     }
     index = end;
   }
@@ -32,8 +41,12 @@ std::deque<std::string_view> ExtractNumbers(std::string_view text, std::string& 
 
 class ExactJsonBuilder final : public nlohmann::json_sax<ExactJson> {
  public:
-  ExactJsonBuilder(ExactJson& root, std::deque<std::string_view> numbers, size_t max_depth)
-      : numbers_(std::move(numbers)), next_member_(&root), max_depth_(max_depth) {}
+  ExactJsonBuilder(ExactJson& root, std::deque<std::string_view> numbers, size_t max_depth,
+                   RepeatedNames* repeated_names)
+      : numbers_(std::move(numbers)),
+        next_member_(&root),
+        max_depth_(max_depth),
+        repeated_names_(repeated_names) {}
 
   bool null() override { return AddValue(nullptr); }
   bool boolean(bool value) override { return AddValue(value); }
@@ -46,11 +59,18 @@ class ExactJsonBuilder final : public nlohmann::json_sax<ExactJson> {
   bool start_array(size_t /*size*/) override { return AddValue(ExactJson::array()); }
   bool end_object() override { return end_array(); }
   bool end_array() override {
+    repetition_counts_.erase(open_values_.back());
     open_values_.pop_back();
     return true;
   }
   bool key(std::string& name) override {
+    const bool is_repeated = open_values_.back()->contains(name);
     next_member_ = &(*open_values_.back())[name];
+    if (!is_repeated || repeated_names_ == nullptr) return true;
+    if (++repetition_counts_[open_values_.back()][name] > repeated_names_->selected_index) {
+      next_member_ = &skipped_values_.emplace_back();
+      repeated_names_->has_later_value = true;
+    }
     return true;
   }
   bool parse_error(size_t /*offset*/, const std::string& /*token*/,
@@ -78,6 +98,9 @@ class ExactJsonBuilder final : public nlohmann::json_sax<ExactJson> {
   std::vector<ExactJson*> open_values_;
   ExactJson* next_member_;
   size_t max_depth_;
+  RepeatedNames* repeated_names_;
+  std::map<const ExactJson*, std::map<std::string, size_t>> repetition_counts_;  // By open object.
+  std::deque<ExactJson> skipped_values_;
 };
 
 void AppendValueText(const ExactJson& value, bool is_canonical, std::string& text) {
@@ -133,10 +156,13 @@ size_t FindValueSize(std::string_view text) {
   return std::string_view::npos;
 }
 
-std::optional<ExactJson> ParseExactJson(std::string_view text, size_t max_depth) {
+std::optional<ExactJson> ParseExactJson(std::string_view text, size_t max_depth,
+                                        RepeatedNames* repeated_names) {
+  // The parser would take a NUL byte for the end of `text`.
+  if (text.find('\0') != std::string_view::npos) return std::nullopt;
   std::optional<ExactJson> root(std::in_place);
   std::string parsed_text(text);
-  ExactJsonBuilder builder(*root, ExtractNumbers(text, parsed_text), max_depth);
+  ExactJsonBuilder builder(*root, ExtractNumbers(text, parsed_text), max_depth, repeated_names);
   if (!ExactJson::sax_parse(parsed_text, &builder)) root.reset();
   return root;
 }

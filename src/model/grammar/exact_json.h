@@ -15,9 +15,16 @@ using ExactJson = nlohmann::json;
 // Returns the size of the JSON value that starts `text`, or npos if it might continue after `text`.
 size_t FindValueSize(std::string_view text);
 
-// Returns nullopt unless `text` is JSON of at most `max_depth` levels, whose numbers have at most
-// 308 digits before the point. Of two members with one name, the last one counts.
-std::optional<ExactJson> ParseExactJson(std::string_view text, size_t max_depth);
+// Selects among the values of a name that an object repeats.
+struct RepeatedNames {
+  size_t selected_index = 0;     // A name with fewer values gets its last one.
+  bool has_later_value = false;  // Set by the parser if a name has a value after `selected_index`.
+};
+
+// Returns nullopt unless `text` is JSON of at most `max_depth` levels. Without `repeated_names`,
+// the last value of a repeated name counts.
+std::optional<ExactJson> ParseExactJson(std::string_view text, size_t max_depth,
+                                        RepeatedNames* repeated_names = nullptr);
 
 inline bool IsNumber(const ExactJson& value) { return value.is_binary(); }
 std::string_view GetNumberText(const ExactJson& number);

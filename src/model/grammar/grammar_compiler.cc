@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/base64.h"
 #include "model/grammar/schema_checker.h"
 #include "model/grammar/schema_compiler.h"
 #include "model/grammar/text_rules.h"
@@ -29,6 +30,12 @@ class ExpressionCompiler {
   // Returns the node at the end of the expression's paths from `source`.
   Result<NodeId> AppendExpression(NodeId source, const Schema& expression) {
     CODEDLM_RETURN_IF_ERROR(network_.ChargeSteps(1));
+    if (const Schema& name = GetKeyword(expression, "name");
+        name.is_string() && expression.size() == 2 && expression.contains("json")) {
+      CODEDLM_ASSIGN_OR_RETURN(const NodeId end, AppendJson(source, expression["json"]));
+      grammar_.named_expressions.emplace(name.get<std::string>(), end);
+      return end;
+    }
     const std::string kind =
         expression.is_object() && expression.size() == 1 ? expression.begin().key() : "";
     const Schema& value = kind.empty() ? expression : expression.front();
@@ -100,6 +107,19 @@ class ExpressionCompiler {
   const TokenVocabulary& vocabulary_;
 };
 
+// Returns nullopt unless `root` has the form {"answer": ..., "options": ..., "content": ...}.
+std::optional<DeliveryFormat> ParseDeliveryFormat(const Schema& root) {
+  const Schema& options = GetKeyword(root, "options");
+  const Schema& content = GetKeyword(root, "content");
+  if (!root.contains("answer") || root.size() != 3 || !options.is_string() || !content.is_string())
+    return std::nullopt;
+  const auto* const name = std::ranges::find(kContentKindNames, content.get<std::string>());
+  std::optional<std::string> bytes = DecodeBase64(options.get<std::string>());
+  if (!bytes || name == kContentKindNames.end()) return std::nullopt;
+  return DeliveryFormat{*std::move(bytes),
+                        static_cast<ContentKind>(name - kContentKindNames.begin())};
+}
+
 }  // namespace
 
 Result<Grammar> CompileGrammar(std::string_view text, const TokenVocabulary& vocabulary) {
@@ -118,9 +138,12 @@ Result<Grammar> CompileGrammar(std::string_view text, const TokenVocabulary& voc
   }
   Grammar grammar{std::make_unique<ExactJson>(*std::move(expression))};
   Network& network = grammar.network;
+  const Schema& root = *grammar.source;
+  grammar.delivery_format = ParseDeliveryFormat(root);
   CODEDLM_ASSIGN_OR_RETURN(
       const NodeId end,
-      ExpressionCompiler(grammar, vocabulary).AppendExpression(kStartNode, *grammar.source));
+      ExpressionCompiler(grammar, vocabulary)
+          .AppendExpression(kStartNode, grammar.delivery_format ? root["answer"] : root));
   network.AddEmptyEdge(end, kFinalNode);
   CODEDLM_RETURN_IF_ERROR(network.ChargeSteps(0));
   if (!network.RemoveDeadEnds(vocabulary.GetSingleByteTokens())) {

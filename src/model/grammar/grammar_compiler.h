@@ -6,7 +6,7 @@
 
 #include "model/grammar/network.h"
 #include "model/grammar/schema_document.h"
-#include "model/grammar/token_vocabulary.h"
+#include "model/grammar/token_matcher.h"
 
 namespace codedlm::model::grammar {
 
@@ -18,7 +18,9 @@ struct Grammar {
 
   std::unique_ptr<const ExactJson> source;  // Owns the schemas.
   Network network;
-  std::map<NodeId, JsonExpression> json_expressions;  // By the target of the call of each.
+  std::map<NodeId, JsonExpression> json_expressions;     // By the target of the call of each.
+  std::multimap<std::string, NodeId> named_expressions;  // Keys of `json_expressions`.
+  std::optional<DeliveryFormat> delivery_format;
 };
 
 // Compiles the grammar `text`, which token_matcher.h describes. From every node that the result

@@ -46,6 +46,10 @@ struct Edge {
   uint64_t flags = 0;
 };
 
+// The JSON value that a node is inside of: after a number's first digit, or between the quotes of a
+// string. A fixed string is the only value of its schema, and a listed one is among several.
+enum class ValueKind : uint8_t { kNone, kNumber, kFixedString, kListedString, kString };
+
 struct Node {
   std::vector<Edge> edges;
   // If not 0, any characters may follow this node, as long as the counter stays within this value.
@@ -58,6 +62,8 @@ struct Node {
   // that a name reaches, only those with the highest priority continue.
   NodeId object_rule = 0;
   uint8_t priority = 0;
+  ValueKind value_kind = ValueKind::kNone;
+  bool is_after_name = false;  // A string rule that returns here reads a name, and not a value.
 };
 
 // A grammar as a recursive transition network over bytes. No rule reaches a call of itself before
@@ -87,6 +93,8 @@ class Network {
   void AddLastText(NodeId source, std::string_view text) {
     AddEmptyEdge(AppendText(source, text), kReturnNode);
   }
+
+  void SetValueKind(NodeId node, ValueKind kind) { nodes_[node].value_kind = kind; }
 
   // The budget of compilation, to which each node and edge is charged too.
   StepBudget& GetBudget() { return budget_; }

@@ -99,7 +99,7 @@ class SchemaCompiler {
     }
     if (types == 0 || BuildChoice(key, rule)) return {};
     if (const std::optional<SchemaList> values = FindListedValues(schemas)) {
-      BuildEnum(schemas, *values, types, rule);
+      BuildEnum(key, *values, types, rule);
       return {};
     }
     if ((types & kNullType) != 0) network_.AddLastText(rule, "null");
@@ -143,7 +143,9 @@ class SchemaCompiler {
     return true;
   }
 
-  void BuildEnum(const SchemaList& schemas, const SchemaList& values, TypeSet types, NodeId rule) {
+  void BuildEnum(const RuleKey& key, const SchemaList& values, TypeSet types, NodeId rule) {
+    const SchemaList& schemas = key.schemas;
+    const bool has_choice = values.size() > 1 || !key.resolved_choices.empty();
     const NodeId after_quote = network_.AppendText(rule, "\"");
     for (const Schema* value : values) {
       const bool is_allowed = std::ranges::all_of(schemas, [&](const Schema* schema) {
@@ -152,14 +154,16 @@ class SchemaCompiler {
       });
       if (!is_allowed || (document_.GetValueType(*value) & types) == 0) continue;
       if (value->is_string()) {
-        AddStringContent(after_quote, *value);
+        AddStringContent(after_quote, *value,
+                         has_choice ? ValueKind::kListedString : ValueKind::kFixedString);
       } else {
         AddConstant(rule, *value, document_.HasLiteralIntegers() && (types & kFractionType) == 0);
       }
     }
   }
 
-  void AddStringContent(NodeId after_quote, const std::string& text) {
+  void AddStringContent(NodeId after_quote, const std::string& text, ValueKind kind) {
+    network_.SetValueKind(after_quote, kind);
     network_.AddEmptyEdge(text_rules_.AppendStringContent(after_quote, text), kReturnNode);
   }
 
@@ -173,7 +177,7 @@ class SchemaCompiler {
     if (IsNumber(value)) {
       AddNumberSpellings(network_, rule, Decimal(value), is_literal_integer);
     } else if (value.is_string()) {
-      AddStringContent(network_.AppendText(rule, "\""), value);
+      AddStringContent(network_.AppendText(rule, "\""), value, ValueKind::kListedString);
     } else if (value.is_object()) {
       ObjectShape shape;
       for (const auto& member : value.items())

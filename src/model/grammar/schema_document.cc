@@ -54,10 +54,9 @@ TypeSet SchemaDocument::GetValueType(const ExactJson& value) const {
   if (!IsNumber(value)) return ParseTypeName(value.type_name());
   const std::string text(GetNumberText(value));
   // Clients read 1e999 as infinity.
-  const bool is_integer =
-      HasLiteralIntegers()
-          ? text.find_first_of(".eE") == std::string::npos
-          : Decimal(value).IsInteger() && std::isfinite(std::strtod(text.c_str(), nullptr));
+  const bool is_integer = text.find_first_of(".eE") == std::string::npos ||
+                          (!HasLiteralIntegers() && Decimal(value).IsInteger() &&
+                           std::isfinite(std::strtod(text.c_str(), nullptr)));
   return is_integer ? kIntegerType : kFractionType;
 }
 

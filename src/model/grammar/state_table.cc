@@ -85,7 +85,8 @@ StateId StateTable::CloseItems(std::vector<Item> pending_items) {
         const std::span<const Item> callers = GetItems(item.callers);
         pending_items.insert(pending_items.end(), callers.begin(), callers.end());
       }
-      bool is_kept = item.node == kFinalNode;
+      // A complete number has a kind even if no further digit is allowed.
+      bool is_kept = item.node == kFinalNode || nodes_[item.node].value_kind != ValueKind::kNone;
       for (const Edge& edge : nodes_[item.node].edges) {
         Item next_item{edge.target, item.count, item.flags, item.callers};
         const bool has_flags = (item.flags & edge.flags) == edge.flags;

@@ -187,10 +187,12 @@ Result<NodeId> TextRules::GetStringRule(const StringLimits& limits) {
   count_limit =
       std::max<int64_t>(count_limit + 1 - int64_t{TokenVocabulary::kMaxShortTokenSize}, 0);
   for (const uint32_t index : FindShortTextStates(states, max_length, network_.GetBudget())) {
-    network_.AddNode(limits.pattern == nullptr
-                         ? Node{.free_text_limit = max_length}
-                         : Node{.short_text_node = first_node + index,
-                                .short_text_count_limit = static_cast<uint32_t>(count_limit)});
+    const NodeId node =
+        network_.AddNode(limits.pattern == nullptr
+                             ? Node{.free_text_limit = max_length}
+                             : Node{.short_text_node = first_node + index,
+                                    .short_text_count_limit = static_cast<uint32_t>(count_limit)});
+    network_.SetValueKind(node, ValueKind::kString);
   }
   network_.AddByteEdge(rule, '"', '"', first_node);
   std::map<std::vector<bool>, NodeId> rules_by_symbols;
@@ -235,6 +237,7 @@ NodeId TextRules::AppendStringContent(NodeId source, std::string_view text) {
       const NodeId rule = GetCharacterRule(CharacterSet::MakeRange(character, character));
       target = network_.AppendEdge(source, {.kind = Edge::Kind::kCharacter, .argument = rule});
     }
+    network_.SetValueKind(target, network_.GetNodes()[source].value_kind);
     source = target;
   }
   return network_.AppendText(source, "\"");

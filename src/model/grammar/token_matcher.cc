@@ -1,10 +1,12 @@
 #include "model/grammar/token_matcher.h"
 
 #include <algorithm>
+#include <bit>
 #include <list>
 
 #include "model/grammar/answer_checker.h"
 #include "model/grammar/state_table.h"
+#include "model/grammar/value_guard.h"
 
 namespace codedlm::model {
 namespace grammar {
@@ -29,7 +31,7 @@ class NetworkMatcher final : public TokenMatcher {
   NetworkMatcher(Grammar grammar, std::shared_ptr<const TokenVocabulary> vocabulary)
       : grammar_(std::move(grammar)), vocabulary_(std::move(vocabulary)), table_(grammar_.network) {
     table_.StartTask(kMaxMaskStepCount);
-    state_ = table_.GetStartState();
+    position_.state = table_.GetStartState();
     ChargeAnswerSteps();
   }
 
@@ -38,7 +40,7 @@ class NetworkMatcher final : public TokenMatcher {
     mask_.assign((vocabulary_->GetTokenCount() + 63) / 64, 0);
     StepBudget budget(kMaxMaskStepCount);
     AllowPlainTokens(budget);
-    AllowTrieTokens(vocabulary_->GetOtherTrie(), table_.GetItems(state_), budget);
+    AllowTrieTokens(vocabulary_->GetOtherTrie(), table_.GetItems(position_.state), budget);
     if (budget.IsExceeded()) return MakeStepLimitError("one token mask", kMaxMaskStepCount);
     if (IsComplete()) {
       for (const TokenId token : vocabulary_->GetEndTokens()) AllowToken(mask_, token);
@@ -54,9 +56,35 @@ class NetworkMatcher final : public TokenMatcher {
     const std::string_view bytes = vocabulary_->GetTokenBytes(token);
     if (bytes.find('}') == std::string_view::npos || CanRead(token, bytes)) return token;
     // The bytes before the early end come one by one, and then white space and a comma.
-    uint8_t byte = follows_whitespace_ ? ',' : ' ';
+    const char last_byte = position_.last_byte;
+    uint8_t byte = last_byte == ' ' || last_byte == '\n' || last_byte == '\t' ? ',' : ' ';
     if (CanRead(TokenTrie::kNoToken, bytes.substr(0, 1))) byte = bytes[0];
     return vocabulary_->GetSingleByteTokens()[byte] ? vocabulary_->GetByteToken(byte) : token;
+  }
+
+  Result<TokenId> SelectToken(TokenId model_token, const TokenDraw& sample_token) override {
+    const bool is_allowed = IsTokenAllowed(mask_, model_token);
+    if (is_allowed && ReplaceEarlyEnd(model_token) == model_token) return model_token;
+    table_.StartTask(kMaxMaskStepCount);
+    const Result<ReplacementRule> rule =
+        FindReplacementRule(table_, position_, vocabulary_->GetTokenBytes(model_token),
+                            vocabulary_->IsEndToken(model_token));
+    if (table_.GetBudget().IsExceeded()) return MakeStepLimitError("one token", kMaxMaskStepCount);
+    CODEDLM_RETURN_IF_ERROR(rule.GetStatus());
+    const auto draw_token = [&](const auto& is_candidate) -> Result<TokenId> {
+      const TokenMask mask = FilterMask(
+          [&](std::string_view bytes) { return rule->AllowsBytes(bytes) && is_candidate(bytes); });
+      if (std::ranges::all_of(mask, std::logical_not<>())) return MakeValueEndError();
+      return sample_token(mask);
+    };
+    TokenId token = model_token;
+    if (!is_allowed) {
+      CODEDLM_ASSIGN_OR_RETURN(token, draw_token([](std::string_view /*bytes*/) { return true; }));
+    }
+    const TokenId replacement = ReplaceEarlyEnd(token);
+    if (replacement == token || rule->prefix.empty()) return replacement;
+    // After only a part of the prefix, the model could continue the value differently.
+    return draw_token([&](std::string_view bytes) { return bytes == rule->prefix; });
   }
 
   bool AcceptToken(TokenId token) override {
@@ -68,10 +96,9 @@ class NetworkMatcher final : public TokenMatcher {
       next_state = table_.InternItems({{kFinalNode}});
     if (next_state == kDeadState && !table_.GetBudget().IsExceeded()) return false;
     ChargeAnswerSteps();
-    state_ = next_state;
-    follows_whitespace_ = bytes.ends_with(' ') || bytes.ends_with('\n') || bytes.ends_with('\t');
+    position_.AppendBytes(table_, bytes, next_state);
     if (table_.GetByteCount() > 2 * needed_state_bytes_ + kMaxUnneededStateBytes) {
-      state_ = table_.CompactStates(state_);
+      position_.state = table_.CompactStates(position_.state);
       needed_state_bytes_ = table_.GetByteCount();
       cached_walks_.clear();
     }
@@ -82,6 +109,14 @@ class NetworkMatcher final : public TokenMatcher {
     return grammar::CheckAnswer(grammar_, *vocabulary_, answer);
   }
 
+  Status CheckNamedValues(std::span<const NamedValue> values) const override {
+    return grammar::CheckNamedValues(grammar_, values);
+  }
+
+  const std::optional<DeliveryFormat>& GetDeliveryFormat() const override {
+    return grammar_.delivery_format;
+  }
+
  private:
   struct CachedWalk {
     const TokenTrie* trie = nullptr;
@@ -90,7 +125,20 @@ class NetworkMatcher final : public TokenMatcher {
     TokenMask mask;
   };
 
-  bool IsComplete() const { return table_.GetItems(state_).front().node == kFinalNode; }
+  bool IsComplete() const { return table_.GetItems(position_.state).front().node == kFinalNode; }
+
+  // Returns the tokens of `mask_` whose bytes `is_kept` accepts.
+  template <typename Predicate>
+  TokenMask FilterMask(const Predicate& is_kept) const {
+    TokenMask mask(mask_.size());
+    for (size_t index = 0; index < mask_.size(); ++index) {
+      for (uint64_t word = mask_[index]; word != 0; word &= word - 1) {
+        const auto token = static_cast<TokenId>(64 * index + std::countr_zero(word));
+        if (is_kept(vocabulary_->GetTokenBytes(token))) AllowToken(mask, token);
+      }
+    }
+    return mask;
+  }
 
   void ChargeAnswerSteps() {
     if (table_.GetBudget().IsExceeded()) {
@@ -103,7 +151,7 @@ class NetworkMatcher final : public TokenMatcher {
   // Starts a task, and returns the state after the token without its early ends.
   StateId ReadToken(TokenId token, std::string_view bytes) {
     table_.StartTask(kMaxMaskStepCount);
-    const StateId state = table_.GetStateAfterToken(state_, token, bytes);
+    const StateId state = table_.GetStateAfterToken(position_.state, token, bytes);
     std::vector<Item> items(table_.GetItems(state).begin(), table_.GetItems(state).end());
     const size_t early_end_count =
         std::erase_if(items, [](const Item& item) { return item.node == kEarlyEndNode; });
@@ -119,7 +167,7 @@ class NetworkMatcher final : public TokenMatcher {
   void AllowPlainTokens(StepBudget& budget) {
     std::vector<Item> other_items;
     uint32_t free_character_count = 0;
-    for (const Item& item : table_.GetItems(state_)) {
+    for (const Item& item : table_.GetItems(position_.state)) {
       const Node& node = table_.GetNode(item.node);
       if (node.free_text_limit != 0) {
         free_character_count = std::max(free_character_count, node.free_text_limit - item.count);
@@ -185,10 +233,9 @@ class NetworkMatcher final : public TokenMatcher {
   Grammar grammar_;
   std::shared_ptr<const TokenVocabulary> vocabulary_;
   StateTable table_;
-  StateId state_ = kDeadState;
-  bool follows_whitespace_ = false;
+  TextPosition position_;
   StepBudget answer_budget_{kMaxAnswerStepCount};
-  Status failure_;  // If set, `state_` has no meaning.
+  Status failure_;  // If set, `position_` has no meaning.
   size_t needed_state_bytes_ = 0;
   TokenMask mask_;
   std::list<CachedWalk> cached_walks_;  // The most recently used one is first.

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <array>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/status.h"
@@ -9,12 +13,32 @@
 
 namespace codedlm::model {
 
+// What an answer that is not cut by its length limit must deliver.
+enum class ContentKind {
+  kText,  // Any content and any calls.
+  kJson,  // Only calls, or only content that is valid for the schema with the name "".
+  kNone,  // Only calls, and at least one.
+};
+inline constexpr std::array<std::string_view, 3> kContentKindNames = {"text", "json", "none"};
+
+// How the answer is split into the content and the calls that its client gets.
+struct DeliveryFormat {
+  std::string options;  // A result of EncodeResponseOptions.
+  ContentKind content_kind = ContentKind::kText;
+};
+
+struct NamedValue {
+  std::string name;
+  std::string text;
+};
+
 // Constrains one answer to a grammar. The mask is a function of the grammar, the vocabulary and the
 // accepted tokens, so a new matcher that accepts the same tokens continues identically. Any thread
 // may call a matcher, but only one at a time. docs/reference/structured-output.md lists the limits.
 //
 // A grammar is the JSON text of one expression.
 //   {"json": SCHEMA}       a JSON value that is valid for SCHEMA
+//   {"json": SCHEMA, "name": STRING}  the same, with a name for CheckNamedValues
 //   {"text": STRING}       these bytes; "" makes an alternative of a choice optional
 //   {"token": ID}          this token, which may be a special one
 //   {"whitespace": true}   nothing, one space, or up to two newlines and a short indentation
@@ -22,10 +46,14 @@ namespace codedlm::model {
 //   {"without": [...]}     any UTF-8 text, also an empty one, that has none of the ASCII strings
 //   {"sequence": [...]}, {"choice": [...]}
 //   {"repeat": EXPRESSION} one or more times
-// Requests store their grammar. Raise InferenceParameters::kMaskVersion with any change to what a
-// method returns for a grammar, which includes a change to the limits and to the steps charged.
+// The root may also be {"answer": EXPRESSION, "options": BASE64, "content": KIND}, a
+// DeliveryFormat. Requests store their grammar. Raise InferenceParameters::kMaskVersion with any
+// change to what a method returns for a grammar, which includes a change to the limits and to the
+// steps charged.
 class TokenMatcher {
  public:
+  using TokenDraw = std::function<TokenId(std::span<const uint64_t> mask)>;
+
   // Fails with kInvalidArgument, and names the keyword and its location, if a schema uses an
   // unsupported keyword, exceeds a limit or accepts no value.
   static Result<std::unique_ptr<TokenMatcher>> Create(
@@ -39,12 +67,20 @@ class TokenMatcher {
   // Returns the token to append for a `token` of the mask. That is `token` itself, unless it ends
   // an object that lacks a required property; its replacement then leads towards that property.
   virtual TokenId ReplaceEarlyEnd(TokenId token) = 0;
+  // Returns the token to append if the model chooses `model_token` without a mask. That is
+  // `model_token` if the grammar accepts it, and otherwise follows from `sample_token`, which gets
+  // the allowed tokens that keep the model's numbers and strings. Fails if there are none. Needs a
+  // successful ComputeMask after the last AcceptToken.
+  virtual Result<TokenId> SelectToken(TokenId model_token, const TokenDraw& sample_token) = 0;
   // Returns false, and changes nothing, unless `token` is a result of ReplaceEarlyEnd. Needs no
   // call of the other methods. Only end tokens may follow an end token.
   [[nodiscard]] virtual bool AcceptToken(TokenId token) = 0;
   // Fails if a JSON value in `answer` is not valid for its schema, which the masks do not ensure.
   // Without an end token, the last value may be incomplete, and is then not checked.
   virtual Status CheckAnswer(std::span<const TokenId> answer) const = 0;
+  // Fails if the grammar has schemas with the name of a value, and its text is valid for none.
+  virtual Status CheckNamedValues(std::span<const NamedValue> values) const = 0;
+  virtual const std::optional<DeliveryFormat>& GetDeliveryFormat() const = 0;
 };
 
 }  // namespace codedlm::model

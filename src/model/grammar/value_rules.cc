@@ -43,26 +43,14 @@ NodeId AppendDecimal(Network& network, NodeId source, std::string digits, size_t
                               '0');
 }
 
-}  // namespace
-
-void AddAnyNumber(Network& network, NodeId rule) {
-  const NodeId after_sign = AppendOptionalText(network, rule, "-");
-  const NodeId after_integer = network.AppendText(after_sign, "0");
-  const NodeId after_first_digit = network.AddNode();
-  network.AddByteEdge(after_sign, '1', '9', after_first_digit);
-  network.AddEmptyEdge(AppendOptionalDigits(network, after_first_digit, "", '9'), after_integer);
-  const NodeId after_fraction = AppendOptionalDigits(network, after_integer, ".", '9');
-  network.AddEmptyEdge(after_fraction, kReturnNode);
-  const NodeId after_letter = AppendExponentLetter(network, after_fraction);
-  const NodeId before_exponent = AppendOptionalText(network, after_letter, "-");
-  network.AddByteEdge(after_letter, '+', '+', before_exponent);
-  network.AddEmptyEdge(AppendDigits(network, before_exponent, '9'), kReturnNode);
+// Marks the nodes from `first_node` on, which were added after the first digit of a number.
+void MarkNumberNodes(Network& network, NodeId first_node) {
+  for (NodeId node = first_node; node < network.GetNodes().size(); ++node)
+    network.SetValueKind(node, ValueKind::kNumber);
 }
 
-void AddNumberSpellings(Network& network, NodeId rule, const Decimal& number,
-                        bool is_literal_integer) {
-  const NodeId start = number.sign == 0 ? AppendOptionalText(network, rule, "-")
-                                        : network.AppendText(rule, number.sign < 0 ? "-" : "");
+void AddUnsignedSpellings(Network& network, NodeId start, const Decimal& number,
+                          bool is_literal_integer) {
   const std::string digits = number.sign == 0 ? "0" : number.digits;
   const int64_t power = std::ssize(digits) + number.exponent - 1;  // Of the first digit.
   if (power >= -kMaxPaddingSize && number.exponent <= kMaxPaddingSize) {
@@ -79,6 +67,32 @@ void AddNumberSpellings(Network& network, NodeId rule, const Decimal& number,
                                       : AppendOptionalText(network, after_letter, "+");
   network.AddLastText(AppendOptionalText(network, after_sign, "0"),
                       std::to_string(std::abs(power)));
+}
+
+}  // namespace
+
+void AddAnyNumber(Network& network, NodeId rule) {
+  const NodeId after_sign = AppendOptionalText(network, rule, "-");
+  const NodeId after_integer = network.AppendText(after_sign, "0");
+  const NodeId after_first_digit = network.AddNode();
+  network.AddByteEdge(after_sign, '1', '9', after_first_digit);
+  network.AddEmptyEdge(AppendOptionalDigits(network, after_first_digit, "", '9'), after_integer);
+  const NodeId after_fraction = AppendOptionalDigits(network, after_integer, ".", '9');
+  network.AddEmptyEdge(after_fraction, kReturnNode);
+  const NodeId after_letter = AppendExponentLetter(network, after_fraction);
+  const NodeId before_exponent = AppendOptionalText(network, after_letter, "-");
+  network.AddByteEdge(after_letter, '+', '+', before_exponent);
+  network.AddEmptyEdge(AppendDigits(network, before_exponent, '9'), kReturnNode);
+  MarkNumberNodes(network, after_integer);
+}
+
+void AddNumberSpellings(Network& network, NodeId rule, const Decimal& number,
+                        bool is_literal_integer) {
+  const NodeId start = number.sign == 0 ? AppendOptionalText(network, rule, "-")
+                                        : network.AppendText(rule, number.sign < 0 ? "-" : "");
+  const NodeId first_node = network.GetNodes().size();
+  AddUnsignedSpellings(network, start, number, is_literal_integer);
+  MarkNumberNodes(network, first_node);
 }
 
 void AddObject(Network& network, TextRules& text_rules, NodeId rule, ObjectShape shape) {
@@ -100,7 +114,9 @@ void AddObject(Network& network, TextRules& text_rules, NodeId rule, ObjectShape
   };
   for (const auto& [name_rule, value_rule, priority] : shape.name_classes) {
     const NodeId name_start = network.AppendEdge(before_name, {});
-    add_value(network.AppendCall(name_start, name_rule), priority, value_rule);
+    const NodeId name_end = network.AddNode({.is_after_name = true});
+    network.AddEdge(name_start, {.kind = kCall, .target = name_end, .argument = name_rule});
+    add_value(name_end, priority, value_rule);
     network.AddEdge(after_comma, {.target = before_next_name, .argument = name_start});
   }
   uint64_t required_flags = 0;

@@ -7,6 +7,7 @@
 #include "base/digest.h"
 #include "base/utf8.h"
 #include "model/request/prompt_completeness.h"
+#include "model/text/text_search.h"
 
 namespace codedlm::model {
 namespace {
@@ -204,7 +205,8 @@ Result<OrderedJson> ReadTemplateVariables(ParameterReader& reader) {
 
 ReasoningStart LocateReasoning(const TextCodec& codec, std::span<const TokenId> prompt,
                                const ChatMessage& last_message, bool is_continued) {
-  if (is_continued) {
+  // A blank message is continued like a new reply.
+  if (is_continued && SkipWhitespace(last_message.content, 0) < last_message.content.size()) {
     const size_t start = last_message.content.rfind(kReasoningStartTag);
     const bool is_open = start != std::string::npos &&
                          last_message.content.find(kReasoningEndTag, start) == std::string::npos;

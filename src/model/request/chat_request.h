@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "model/request/response_options.h"
 #include "model/request/tool_offer.h"
+#include "model/sampling/response_options.h"
 
 namespace codedlm::model {
 

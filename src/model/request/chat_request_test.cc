@@ -7,10 +7,10 @@
 
 #include "base/parameter_error.h"
 #include "base/random.h"
-#include "model/request/answer_parser.h"
 #include "model/request/completion_request.h"
 #include "model/request/inference_request.h"
 #include "model/request/system_prompt.h"
+#include "model/sampling/answer_parser.h"
 #include "model/sampling/token_sampler.h"
 #include "model/text/test_codec.h"
 

@@ -143,8 +143,10 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const Te
     CODEDLM_ASSIGN_OR_RETURN(request.prompt_tokens, ReadPrompt(reader, codec));
     CODEDLM_ASSIGN_OR_RETURN(request.response.reasoning_start, ReadReasoningStart(reader));
   }
-  if (!request.parameters.stop_strings.empty())
+  if (!request.parameters.stop_strings.empty()) {
     request.parameters.reasoning_start = request.response.reasoning_start;
+    request.response.searches_leading_whitespace = true;
+  }
   CODEDLM_ASSIGN_OR_RETURN(request.parameters.grammar,
                            ReadOutputGrammar(reader, codec, offer, request.response));
   CODEDLM_RETURN_IF_ERROR(FitToContext(reader, codec.GetContextLength(), request));

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/status.h"
-#include "model/request/response_options.h"
 #include "model/sampling/inference_parameters.h"
+#include "model/sampling/response_options.h"
 #include "model/text/text_codec.h"
 
 namespace codedlm::model {

@@ -2,9 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "base/base64.h"
 #include "model/grammar/exact_json.h"
 #include "model/grammar/token_matcher.h"
-#include "model/request/tool_call_scanner.h"
+#include "model/sampling/tool_call_scanner.h"
 
 namespace codedlm::model {
 namespace {
@@ -43,11 +44,16 @@ Expression MakeList(const Expression& first, const Expression& next, bool repeat
   return MakeSequence({first, MakeOptional(MakeRepetition(next))});
 }
 
+// CheckDelivery validates each call of the function `name`, or for "" the content, against
+// `schema`.
+Expression MakeNamedJson(std::string_view name, std::string_view schema) {
+  return fmt::format(R"({{"json":{},"name":{}}})", schema, Json(name).dump());
+}
+
 // A call without its opening brace.
 Expression MakeCallMembers(ToolCallFormat format, const std::string& name,
-                           std::string_view schema) {
-  return MakeSequence({MakeText(FormatCallHead(format, name) + " "), MakeExpression("json", schema),
-                       MakeText("}")});
+                           const Expression& arguments) {
+  return MakeSequence({MakeText(FormatCallHead(format, name) + " "), arguments, MakeText("}")});
 }
 
 // With `is_only_strict`, the other functions may have any arguments.
@@ -57,8 +63,11 @@ Expression MakeToolCalls(const TextCodec& codec, const ToolOffer& offer,
   std::vector<Expression> alternatives;
   for (const ToolOffer::Function& function : offer.functions) {
     const bool is_enforced = function.is_strict || !is_only_strict;
-    alternatives.push_back(
-        MakeCallMembers(format, function.name, is_enforced ? function.schema : kObjectSchema));
+    const Expression arguments =
+        function.is_strict || offer.is_call_required
+            ? MakeNamedJson(function.name, function.schema)
+            : MakeExpression("json", is_enforced ? function.schema : kObjectSchema);
+    alternatives.push_back(MakeCallMembers(format, function.name, arguments));
   }
   Expression call = MakeSequence({MakeText("{"), MakeChoice(alternatives)});
   if (format == ToolCallFormat::kLlama) return call;
@@ -87,7 +96,8 @@ Expression MakeTextWithStrictCalls(const TextCodec& codec, const ToolOffer& offe
     for (const ToolOffer::Function& function : offer.functions) {
       if (!function.is_strict) continue;
       call_starts.push_back(FormatCallHead(format, function.name));
-      calls.push_back(MakeCallMembers(format, function.name, function.schema));
+      calls.push_back(
+          MakeCallMembers(format, function.name, MakeNamedJson(function.name, function.schema)));
     }
   } else {
     call_starts.emplace_back(GetToolCallTag(format));
@@ -138,6 +148,17 @@ Expression AllowReasoning(const TextCodec& codec, const ResponseOptions& respons
   return prefixes.size() == 1 ? text : MakeSequence({MakeChoice(prefixes), text});
 }
 
+// Returns the root of a grammar, which tells the sampler how `response` splits the answer.
+Expression MakeAnswer(const TextCodec& codec, ResponseOptions response, ContentKind content_kind,
+                      const Expression& text) {
+  // These change neither the content nor the calls.
+  response.is_streamed = response.includes_token_ids = response.includes_stream_usage = false;
+  return fmt::format(R"({{"answer":{},"options":"{}","content":"{}"}})",
+                     AllowReasoning(codec, response, text),
+                     EncodeBase64(EncodeResponseOptions(response)),
+                     kContentKindNames.at(static_cast<size_t>(content_kind)));
+}
+
 Result<std::string> CheckGrammar(const TextCodec& codec, std::string_view name,
                                  std::string grammar) {
   const Status status = TokenMatcher::Create(grammar, codec.GetTokenVocabulary()).GetStatus();
@@ -148,7 +169,7 @@ Result<std::string> CheckGrammar(const TextCodec& codec, std::string_view name,
 }  // namespace
 
 Result<std::string> ReadOutputGrammar(ParameterReader& reader, const TextCodec& codec,
-                                      const ToolOffer& offer, const ResponseOptions& response) {
+                                      const ToolOffer& offer, ResponseOptions& response) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string schema, ReadResponseSchema(reader));
   const bool is_constrained = offer.is_call_required || !schema.empty();
   if (const Json& grammar = reader.ReadValue("token_grammar"); !grammar.is_null()) {
@@ -158,22 +179,25 @@ Result<std::string> ReadOutputGrammar(ParameterReader& reader, const TextCodec& 
                                 "excludes response_format, a required tool call and strict tools");
     return CheckGrammar(codec, "token_grammar", grammar.get<std::string>());
   }
+  if (!is_constrained && !response.has_strict_functions) return std::string();
+  response.holds_tool_calls = !offer.functions.empty();
   if (!is_constrained) {
-    if (!response.has_strict_functions) return std::string();
     const Expression text = MakeTextWithStrictCalls(codec, offer, response.tool_call_format);
-    return CheckGrammar(codec, "tools", AllowReasoning(codec, response, text));
+    return CheckGrammar(codec, "tools", MakeAnswer(codec, response, ContentKind::kText, text));
   }
   if (response.continues_message) {
     return MakeParameterError("continue_final_message",
                               "excludes response_format and a required tool call");
   }
   std::vector<Expression> alternatives;
-  if (!offer.is_call_required) alternatives.push_back(MakeExpression("json", schema));
+  if (!offer.is_call_required) alternatives.push_back(MakeNamedJson("", schema));
   if (!offer.functions.empty()) alternatives.push_back(MakeToolCalls(codec, offer));
   const Expression text =
       alternatives.size() == 1 ? alternatives.front() : MakeChoice(alternatives);
-  return CheckGrammar(codec, offer.is_call_required ? "tools" : "response_format",
-                      AllowReasoning(codec, response, text));
+  return CheckGrammar(
+      codec, offer.is_call_required ? "tools" : "response_format",
+      MakeAnswer(codec, response, offer.is_call_required ? ContentKind::kNone : ContentKind::kJson,
+                 text));
 }
 
 }  // namespace codedlm::model

@@ -16,8 +16,9 @@ namespace codedlm::model {
 // request log, peer stations, the engine and the reference all hold this one type.
 struct InferenceParameters {
   static constexpr uint32_t kMaxTopLogprobCount = 20;
-  // Of the rules by which this program applies a grammar. Commit b24739b has version 1.
-  static constexpr uint32_t kMaskVersion = 2;
+  // Of the rules by which this program applies a grammar. Release 0.2.0 has version 1, and
+  // 0.3.0 has version 2.
+  static constexpr uint32_t kMaskVersion = 3;
 
   // The size of each token's TokenLogprobs.
   size_t GetLogprobCount() const { return top_logprob_count ? *top_logprob_count + 1 : 0; }

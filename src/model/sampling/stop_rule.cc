@@ -4,6 +4,7 @@
 
 #include "base/utf8.h"
 #include "model/text/answer_decoder.h"
+#include "model/text/text_search.h"
 
 namespace codedlm::model {
 namespace {
@@ -33,6 +34,18 @@ std::string DecodeTail(const TextCodec& codec, bool spells_special_tokens,
   return Utf8Decoder().DecodeBytes(bytes.substr(offset));
 }
 
+// Returns whether `answer` may still be whitespace and a start of the reasoning's tag. The next
+// token can then make that text content, with a stop string anywhere in it.
+bool MayPrecedeReasoning(const TextCodec& codec, std::span<const TokenId> answer) {
+  std::string text;
+  for (const TokenId token : answer) {
+    text += codec.GetTokenBytes(token);
+    text.erase(0, SkipWhitespace(text, 0));
+    if (text.size() > kReasoningStartTag.size() + kMaxContinuationBytes) return false;
+  }
+  return true;
+}
+
 bool CompletesStopString(const TextCodec& codec, const InferenceParameters& parameters,
                          std::span<const TokenId> answer, TokenId last_token) {
   const std::vector<std::string>& stop_strings = parameters.stop_strings;
@@ -43,7 +56,8 @@ bool CompletesStopString(const TextCodec& codec, const InferenceParameters& para
       DecodeTail(codec, parameters.spells_special_tokens, answer, last_token, max_size);
   const bool has_match = std::ranges::any_of(
       stop_strings, [&](const std::string& stop) { return tail.find(stop) != std::string::npos; });
-  if (!has_match || parameters.reasoning_start == ReasoningStart::kNone) return has_match;
+  if (parameters.reasoning_start == ReasoningStart::kNone) return has_match;
+  if (!has_match && !MayPrecedeReasoning(codec, answer)) return false;
   AnswerDecoder decoder(
       codec, {stop_strings, parameters.spells_special_tokens, parameters.reasoning_start});
   for (const TokenId token : answer) decoder.DecodeToken(token, /*is_last=*/false);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/sampling/delivery_checker.h"
 #include "model/sampling/sampler.h"
 #include "model/sampling/stop_rule.h"
 
@@ -13,6 +14,8 @@ namespace {
 // model's end tokens.
 constexpr size_t kMaxStopCount = 1024;
 constexpr size_t kMaxStopStringSize = 1024;
+// The draw within a mask follows a refused draw without it, and must not reuse its random number.
+constexpr size_t kReplacementPositionOffset = size_t{1} << 31;
 
 bool IsInRange(const SamplingParameters& sampling, uint32_t vocabulary_size) {
   using Limits = SamplingParameters;
@@ -77,7 +80,7 @@ TokenId TokenSampler::SampleAllowedToken(std::span<const int32_t> logits,
   const SamplingParameters& sampling = parameters_.sampling;
   return sampler.SampleToken(
       sampler.AdjustLogits(logits, sampling, tokens, prompt_token_count_, mask), sampling,
-      tokens.size());
+      mask.empty() ? tokens.size() : tokens.size() + kReplacementPositionOffset);
 }
 
 std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int32_t> logits,
@@ -94,9 +97,19 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
   if (!std::ranges::equal(*masks[0], *masks[1])) return std::nullopt;
   TokenMatcher& first_matcher = *matchers_[0].matcher;
   TokenMatcher& second_matcher = *matchers_[1].matcher;
-  const TokenId allowed_token = SampleAllowedToken(logits, tokens, *masks[0]);
-  SampledToken sampled{.token = first_matcher.ReplaceEarlyEnd(allowed_token)};
-  if (sampled.token != second_matcher.ReplaceEarlyEnd(allowed_token)) return std::nullopt;
+  const TokenMatcher::TokenDraw sample_token = [&](std::span<const uint64_t> mask) {
+    return SampleAllowedToken(logits, tokens, mask);
+  };
+  const TokenId model_token = sample_token({});
+  const std::array selections = {first_matcher.SelectToken(model_token, sample_token),
+                                 second_matcher.SelectToken(model_token, sample_token)};
+  const std::string& error = selections[0].GetStatus().GetMessage();
+  if (error != selections[1].GetStatus().GetMessage()) return std::nullopt;
+  if (!selections[0].IsOk())
+    return SampledToken{
+        .token = model_token, .finish_reason = FinishReason::kError, .error = error};
+  if (*selections[0] != *selections[1]) return std::nullopt;
+  SampledToken sampled{.token = *selections[0]};
   sampled.finish_reason = FindFinishReason(codec_, parameters_, answer, sampled.token);
   // With ignore_eos, the first end token completes the text without ending the answer.
   const auto is_end_token = [&](TokenId token) {
@@ -108,8 +121,14 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
   }
   std::vector<TokenId> whole_answer(answer.begin(), answer.end());
   whole_answer.push_back(sampled.token);
-  sampled.error = first_matcher.CheckAnswer(whole_answer).GetMessage();
-  if (sampled.error != second_matcher.CheckAnswer(whole_answer).GetMessage()) return std::nullopt;
+  const bool is_truncated =
+      sampled.finish_reason == FinishReason::kLength && !is_end_token(sampled.token);
+  const auto check_answer = [&](const TokenMatcher& matcher) {
+    CODEDLM_RETURN_IF_ERROR(matcher.CheckAnswer(whole_answer));
+    return CheckDelivery(codec_, parameters_, matcher, whole_answer, is_truncated);
+  };
+  sampled.error = check_answer(first_matcher).GetMessage();
+  if (sampled.error != check_answer(second_matcher).GetMessage()) return std::nullopt;
   if (!sampled.error.empty()) sampled.finish_reason = FinishReason::kError;
   return sampled;
 }

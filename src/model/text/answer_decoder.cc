@@ -62,6 +62,7 @@ void AnswerDecoder::ScanText(bool is_boundary) {
       state_ = State::kReasoning;
     } else if (is_boundary || !kReasoningStartTag.starts_with(text.substr(scan_offset_))) {
       state_ = State::kContent;
+      if (options_.searches_leading_whitespace) scan_offset_ = 0;
     }
   }
   if (state_ == State::kReasoning) ScanReasoning(is_boundary);

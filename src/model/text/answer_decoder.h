@@ -10,11 +10,14 @@
 namespace codedlm::model {
 
 struct DecodingOptions {
-  // Searched in the content only, and not in the whitespace that may precede or follow reasoning.
+  // Searched in the content only, and not in the whitespace that precedes or follows reasoning.
   std::vector<std::string> stop_strings;
   // Whether stop strings also match the names of special tokens.
   bool spells_special_tokens = false;
   ReasoningStart reasoning_start = ReasoningStart::kNone;
+  // Whether stop strings are searched in the whitespace at the start of an answer that could have
+  // had reasoning. Up to version 0.3.0 they were not, and an answer stored then must not be cut.
+  bool searches_leading_whitespace = true;
   // A chat reply is a new text rather than a continuation, so it loses the space that the tokenizer
   // puts before a first word.
   bool is_new_text = false;

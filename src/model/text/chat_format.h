@@ -28,7 +28,7 @@ inline constexpr std::string_view kMistralToolCallTag = "[TOOL_CALLS]";
 struct ToolCall {
   std::string id;
   std::string name;
-  std::string arguments;  // A JSON text that ParseOrderedJson accepts.
+  std::string arguments;  // JSON text. In a ChatMessage, one that ParseOrderedJson accepts.
 };
 
 // All strings are valid UTF-8.

@@ -64,13 +64,22 @@ Status TextCodec::LoadBundle(ByteView bytes) {
   };
   CODEDLM_ASSIGN_OR_RETURN(tokenizer_,
                            CreateBpeTokenizer(bundle.tokenizer, vocabulary_size_, is_turn_marker));
-  special_tokens_ =
-      std::make_shared<std::map<TokenId, std::string>>(tokenizer_->ListSpecialTokens());
   leading_tokens_ = bundle.leading_tokens;
   end_tokens_ = bundle.end_tokens;
   // The model cannot generate an id without an embedding, and a token mask has no bit for it.
   std::erase_if(end_tokens_, [&](TokenId token) { return token >= vocabulary_size_; });
+  std::map<TokenId, std::string> special_tokens = tokenizer_->ListSpecialTokens();
+  for (const TokenId token : end_tokens_) {
+    if (const std::string_view name = tokenizer_->GetTokenBytes(token); !name.empty())
+      special_tokens.emplace(token, name);
+  }
+  special_tokens_ = std::make_shared<std::map<TokenId, std::string>>(std::move(special_tokens));
   return {};
+}
+
+std::string_view TextCodec::GetTokenBytes(TokenId token) const {
+  return std::ranges::count(end_tokens_, token) > 0 ? std::string_view()
+                                                    : tokenizer_->GetTokenBytes(token);
 }
 
 std::shared_ptr<const TokenVocabulary> TextCodec::GetTokenVocabulary(size_t copy_index) const {

@@ -34,7 +34,8 @@ class TextCodec {
   uint32_t GetContextLength() const { return context_length_; }
   // The tokens that end an answer unless a request sets ignore_eos. Each is in the vocabulary.
   const std::vector<TokenId>& GetEndTokens() const { return end_tokens_; }
-  std::string_view GetTokenBytes(TokenId token) const { return tokenizer_->GetTokenBytes(token); }
+  // A special token has no bytes. Every end token is special, whatever the tokenizer says.
+  std::string_view GetTokenBytes(TokenId token) const;
   // As GetTokenBytes, but a special token gives its name.
   std::string_view GetTokenSpelling(TokenId token) const;
   // The names of the special tokens, by id.

@@ -1,4 +1,4 @@
-#include "model/request/response_options.h"
+#include "model/sampling/response_options.h"
 
 #include <array>
 
@@ -6,7 +6,7 @@ namespace codedlm::model {
 namespace {
 
 // Each option is one letter, so that other versions ignore the ones that they do not know.
-constexpr std::array<std::pair<char, bool ResponseOptions::*>, 7> kFlagLetters = {{
+constexpr std::array<std::pair<char, bool ResponseOptions::*>, 9> kFlagLetters = {{
     {'c', &ResponseOptions::is_chat},
     {'s', &ResponseOptions::is_streamed},
     {'t', &ResponseOptions::includes_token_ids},
@@ -14,6 +14,8 @@ constexpr std::array<std::pair<char, bool ResponseOptions::*>, 7> kFlagLetters =
     {'f', &ResponseOptions::continues_message},
     {'x', &ResponseOptions::has_strict_functions},
     {'o', &ResponseOptions::keeps_one_tool_call},
+    {'h', &ResponseOptions::holds_tool_calls},
+    {'w', &ResponseOptions::searches_leading_whitespace},
 }};
 constexpr std::array<std::pair<char, ToolCallFormat>, 3> kFormatLetters = {
     {{'T', ToolCallFormat::kTagged},

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "model/request/response_options.h"
+#include "model/sampling/response_options.h"
 #include "model/text/json_text.h"
 
 namespace codedlm::model {

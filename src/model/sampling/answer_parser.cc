@@ -1,4 +1,4 @@
-#include "model/request/answer_parser.h"
+#include "model/sampling/answer_parser.h"
 
 #include <algorithm>
 #include <utility>
@@ -11,6 +11,7 @@ DecodingOptions MakeDecodingOptions(const InferenceParameters& parameters,
   DecodingOptions options{.stop_strings = parameters.stop_strings,
                           .spells_special_tokens = parameters.spells_special_tokens,
                           .reasoning_start = response.reasoning_start,
+                          .searches_leading_whitespace = response.searches_leading_whitespace,
                           .is_new_text = response.is_chat && !response.continues_message,
                           .visible_tags = {GetToolCallTag(response.tool_call_format)}};
   if (response.tool_call_format == ToolCallFormat::kTagged)
@@ -31,10 +32,21 @@ void AnswerParser::ParseToken(TokenId token, bool is_last, AnswerDelta& delta) {
   ParseReasoning(token, is_last, delta);
   const std::string_view content = decoder_.GetContent();
   for (TextPart& part : content_scanner_.ScanText(response_, content, is_last)) {
-    if (TryAddToolCall(part, delta)) continue;
+    if (TryAddToolCall(part)) continue;
     delta.content += content.substr(part.begin, part.end - part.begin);
     decoder_.TakeContentTokens(part.begin, part.end, delta.content_token_indexes);
   }
+  if (response_.holds_tool_calls && !is_last) return;
+  for (TextPart& part : std::exchange(held_calls_, {})) {
+    if (part.call) delta.tool_calls.push_back(*std::move(part.call));
+  }
+}
+
+void AnswerParser::ReleaseCallsAsText(AnswerDelta& delta) {
+  tool_call_count_ -= held_calls_.size();
+  // Calls in the reasoning are found only at the last token, so these are in the content.
+  for (const TextPart& part : std::exchange(held_calls_, {}))
+    delta.content += decoder_.GetContent().substr(part.begin, part.end - part.begin);
 }
 
 // A call in the reasoning is a draft, unless the model ends its turn without closing the reasoning.
@@ -56,13 +68,13 @@ void AnswerParser::ParseReasoning(TokenId token, bool is_last, AnswerDelta& delt
   if (!is_last) return;
   for (TextPart& part : held_reasoning_parts_) {
     released_reasoning_size_ = part.begin;
-    if (!TryAddToolCall(part, delta)) release_text(part.end);
+    if (!TryAddToolCall(part)) release_text(part.end);
   }
 }
 
-bool AnswerParser::TryAddToolCall(TextPart& part, AnswerDelta& delta) {
+bool AnswerParser::TryAddToolCall(TextPart& part) {
   if (!part.call || (response_.keeps_one_tool_call && tool_call_count_ > 0)) return false;
-  delta.tool_calls.push_back(*std::move(part.call));
+  held_calls_.push_back(std::move(part));
   ++tool_call_count_;
   return true;
 }

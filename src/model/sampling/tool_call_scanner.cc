@@ -1,13 +1,20 @@
-#include "model/request/tool_call_scanner.h"
+#include "model/sampling/tool_call_scanner.h"
 
 #include <algorithm>
 #include <map>
 #include <utility>
 
+#include "base/utf8.h"
+#include "model/grammar/exact_json.h"
 #include "model/text/text_search.h"
 
 namespace codedlm::model {
 namespace {
+
+// The second parser accepts what the validator does, such as a number beyond a double.
+bool IsValidJson(std::string_view text) {
+  return ParseOrderedJson(text).IsOk() || grammar::ParseExactJson(text, kMaxJsonDepth).has_value();
+}
 
 // Returns the text that the JSON string `literal` holds, or else `literal` itself.
 std::string UnquoteJsonString(std::string_view literal) {
@@ -33,14 +40,14 @@ std::optional<ToolCall> ConvertToToolCall(const ResponseOptions& response, std::
   const std::string_view arguments = has_arguments ? members["arguments"] : "null";
   ToolCall call{.name = UnquoteJsonString(members["name"]),
                 .arguments = arguments == "null" && !is_bare ? "{}" : UnquoteJsonString(arguments)};
-  const Result<OrderedJson> value = ParseOrderedJson(call.arguments);
+  const std::string_view object = SkipByteOrderMark(call.arguments);
   const std::vector<std::string>& names = response.function_names;
-  if (!value.IsOk() || !value->is_object() ||
+  if (!IsValidJson(object) || object[SkipWhitespace(object, 0)] != '{' ||
       (!names.empty() && std::ranges::count(names, call.name) == 0)) {
     return std::nullopt;
   }
-  if (is_bare && response.has_strict_functions) {
-    // The mask has enforced the schema only after this spelling.
+  if (is_bare && response.has_strict_functions && !response.holds_tool_calls) {
+    // For a record of version 0.3.0, the schema was checked only after this spelling.
     const std::string_view head = json.substr(0, arguments.data() - json.data());
     if (!head.substr(0, FindTrimmedEnd(head, 0, 0))
              .ends_with(FormatCallHead(ToolCallFormat::kLlama, call.name))) {
@@ -122,7 +129,7 @@ bool ToolCallScanner::ReadCandidateJson(const ResponseOptions& response, std::st
   }
   if (is_open && !is_last) return false;
   const std::string_view json = text.substr(0, scan_offset_).substr(candidate.json_begin);
-  const bool is_valid = nesting.depth == 0 && json.size() > 1 && ParseOrderedJson(json).IsOk();
+  const bool is_valid = nesting.depth == 0 && json.size() > 1 && IsValidJson(json);
   if (is_valid) candidate.calls = ConvertToCallParts(response, text, json);
   if (!candidate.calls.empty()) return true;
   // An object inside a JSON answer is not a call.

@@ -1,5 +1,6 @@
 #include "base/utf8.h"
-#include "model/request/answer_parser.h"
+#include "model/grammar/exact_json.h"
+#include "model/sampling/answer_parser.h"
 
 // The first byte selects the options, and the others are the answer. All text must be valid UTF-8.
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer fixes the name.
@@ -16,7 +17,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     parser.ParseToken(data[index], index + 1 == size, delta);
     CODEDLM_CHECK(codedlm::IsValidUtf8(delta.content) && codedlm::IsValidUtf8(delta.reasoning));
     for (const codedlm::model::ToolCall& call : delta.tool_calls)
-      codedlm::model::FormatSpacedJson(call.arguments);
+      CODEDLM_CHECK(
+          codedlm::ParseOrderedJson(call.arguments).IsOk() ||
+          codedlm::model::grammar::ParseExactJson(call.arguments, codedlm::kMaxJsonDepth));
   }
   return 0;
 }

@@ -1,4 +1,4 @@
-#include "model/request/answer_parser.h"
+#include "model/sampling/answer_parser.h"
 
 #include <gmock/gmock.h>
 

@@ -3,9 +3,9 @@
 #include <string>
 #include <vector>
 
-#include "model/request/response_options.h"
-#include "model/request/tool_call_scanner.h"
 #include "model/sampling/inference_parameters.h"
+#include "model/sampling/response_options.h"
+#include "model/sampling/tool_call_scanner.h"
 #include "model/text/answer_decoder.h"
 
 namespace codedlm::model {
@@ -21,8 +21,8 @@ struct AnswerDelta {
 
 // Splits an answer into reasoning, content and tool calls. Nothing is ever retracted, and each
 // token's delta depends only on the tokens up to it, so a resumed stream repeats it exactly. A call
-// is released once it is complete, with its arguments as the model spelled them. Whatever cannot be
-// returned as a call is released as text.
+// is released once it is complete, or with `holds_tool_calls` by the last token, with its arguments
+// as the model spelled them. Whatever cannot be returned as a call is released as text.
 class AnswerParser {
  public:
   // `codec` must outlive this object.
@@ -31,12 +31,15 @@ class AnswerParser {
 
   // Appends what `token` releases to `delta`. The last token releases everything.
   void ParseToken(TokenId token, bool is_last, AnswerDelta& delta);
-  size_t GetToolCallCount() const { return tool_call_count_; }
+  // For an answer that failed its validation: appends the text of the held calls to the content.
+  void ReleaseCallsAsText(AnswerDelta& delta);
+  // Of the released calls.
+  size_t GetToolCallCount() const { return tool_call_count_ - held_calls_.size(); }
 
  private:
   void ParseReasoning(TokenId token, bool is_last, AnswerDelta& delta);
-  // Returns whether `part` is a call that the request permits, which it then adds to `delta`.
-  bool TryAddToolCall(TextPart& part, AnswerDelta& delta);
+  // Returns whether `part` is a call that the request permits, which it then holds.
+  bool TryAddToolCall(TextPart& part);
 
   ResponseOptions response_;
   std::vector<TokenId> stop_token_ids_;
@@ -45,7 +48,8 @@ class AnswerParser {
   ToolCallScanner content_scanner_;
   size_t released_reasoning_size_ = 0;
   std::vector<TextPart> held_reasoning_parts_;  // From the first call in the reasoning on.
-  size_t tool_call_count_ = 0;
+  std::vector<TextPart> held_calls_;
+  size_t tool_call_count_ = 0;  // Including the held ones.
 };
 
 }  // namespace codedlm::model

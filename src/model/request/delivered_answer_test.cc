@@ -1,0 +1,231 @@
+// The content and the calls that a client gets are what the sampler has validated.
+
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "model/request/completion_request.h"
+#include "model/request/inference_request.h"
+#include "model/sampling/answer_parser.h"
+#include "model/sampling/token_sampler.h"
+#include "model/text/test_codec.h"
+
+namespace codedlm::model {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr const char* kCallInTags = "'<tool_call>' + c|tojson + '</tool_call>'";
+constexpr const char* kBareCall = "{'name': c.name, 'parameters': c.arguments}|tojson";
+const std::string kDoseSchema = R"({"type": "object", "required": ["dose"],
+    "properties": {"dose": {"type": "integer", "maximum": 100}}})";
+const std::string kDoseFormat =
+    R"("response_format": {"type": "json_object", "schema": )" + kDoseSchema + "}";
+const std::string kDoseTools = R"("tools": [{"function": {"name": "note"}},
+    {"function": {"name": "apply", "strict": true, "parameters": )" +
+                               kDoseSchema + "}}]";
+const std::string kRequiredDoseTools = kDoseTools + R"(, "tool_choice": "required")";
+
+// The template mentions reasoning, and writes calls as `call`, an expression of the call `c`.
+Json MakeCallTemplate(const std::string& call) {
+  return {{"chat_template",
+           "{# </think> #}Chat:{{ tools|tojson if tools }}{% for m in messages %}{{ m.content }}"
+           "{% for c in m.tool_calls|map(attribute='function') %}{{ " +
+               call + " }}{% endfor %}{% endfor %}:"}};
+}
+
+TextCodec CreateCallCodec(const std::string& call = kCallInTags) {
+  return CreateTestCodec({"<s>", "</s>"}, {}, MakeCallTemplate(call));
+}
+
+struct DeliveredAnswer {
+  AnswerDelta delta;
+  SampledToken last_token;
+};
+
+// The model writes `model_text` and its end token. As the API does, this parses no token of an
+// invalid answer as the last one.
+DeliveredAnswer DeliverAnswer(const TextCodec& codec, const std::string& members,
+                              const std::string& model_text) {
+  const CompletionRequest request = *ParseCompletionRequest(
+      R"({"messages": [{"role": "user", "content": "Q"}], "temperature": 0, )" + members + "}",
+      codec);
+  const Json replay = FormatReplayRequest(codec, request.prompt_tokens, request.parameters);
+  TokenSampler sampler(codec, ParseCompletionRequest(FormatJson(replay), codec)->parameters,
+                       request.prompt_tokens.size());
+  AnswerParser parser(codec, request.parameters,
+                      DecodeResponseOptions(EncodeResponseOptions(request.response)));
+  std::vector<TokenId> model_tokens = *codec.EncodePrompt(model_text);
+  model_tokens.push_back(codec.GetEndTokens().front());
+  std::vector<TokenId> tokens = request.prompt_tokens;
+  DeliveredAnswer answer;
+  for (size_t index = 1; !answer.last_token.finish_reason; ++index) {
+    std::vector<int32_t> logits(codec.GetVocabularySize());
+    logits[model_tokens.at(index)] = 1 << 20;
+    answer.last_token = sampler.SampleToken(logits, tokens);
+    tokens.push_back(answer.last_token.token);
+    parser.ParseToken(tokens.back(),
+                      answer.last_token.finish_reason && answer.last_token.error.empty(),
+                      answer.delta);
+  }
+  if (!answer.last_token.error.empty()) parser.ReleaseCallsAsText(answer.delta);
+  return answer;
+}
+
+void ExpectOneCall(const DeliveredAnswer& answer, const std::string& arguments) {
+  EXPECT_EQ(answer.last_token.error, "");
+  EXPECT_EQ(answer.delta.content, "");
+  EXPECT_THAT(answer.delta.tool_calls,
+              ::testing::ElementsAre(::testing::Field(&ToolCall::arguments, arguments)));
+}
+
+void ExpectInvalidAnswer(const DeliveredAnswer& answer, const std::string& message) {
+  EXPECT_EQ(answer.last_token.finish_reason, FinishReason::kError) << answer.delta.content;
+  EXPECT_THAT(answer.last_token.error, HasSubstr(message));
+  EXPECT_THAT(answer.delta.tool_calls, ::testing::IsEmpty());
+}
+
+std::string FormatTaggedCall(const std::string& arguments) {
+  return "<tool_call>\n{\"name\": \"apply\", \"arguments\": " + arguments + "}\n</tool_call>";
+}
+
+TEST(DeliveredAnswerTest, BareStrictCallIsValidatedInEverySpelling) {
+  const TextCodec codec = CreateCallCodec(kBareCall);
+  for (const std::string& members :
+       {kDoseTools, kDoseTools + R"(, "response_format": {"type": "json_object"})"}) {
+    for (const char* call :
+         {R"({{"name": "apply", "parameters": {}}})", R"({{"name":"apply","parameters":{}}})",
+          "{{\n  \"name\": \"apply\",\n  \"arguments\": {}\n}}",
+          R"({{"args": {}, "name": "apply"}})"}) {
+      SCOPED_TRACE(members + call);
+      const auto deliver_call = [&](const char* arguments) {
+        return DeliverAnswer(codec, members, fmt::format(fmt::runtime(call), arguments));
+      };
+      ExpectOneCall(deliver_call(R"({"dose": 5})"), R"({"dose": 5})");
+      ExpectInvalidAnswer(deliver_call(R"({"dose": 5000})"), "'maximum'");
+    }
+    ExpectOneCall(DeliverAnswer(codec, members, R"({"name":"note","arguments":{"dose":5000}})"),
+                  R"({"dose":5000})");
+  }
+}
+
+TEST(DeliveredAnswerTest, CallIsNotReleasedBeforeItsValidation) {
+  const TextCodec codec = CreateCallCodec();
+  for (const std::string& members : {kDoseTools, kRequiredDoseTools}) {
+    ExpectOneCall(DeliverAnswer(codec, members, FormatTaggedCall(R"({"dose": 5})")),
+                  R"({"dose": 5})");
+    const DeliveredAnswer answer =
+        DeliverAnswer(codec, members, FormatTaggedCall(R"({"dose": 5000})"));
+    ExpectInvalidAnswer(answer, "'maximum'");
+    EXPECT_THAT(answer.delta.content, HasSubstr(R"({"dose": 5000})"));
+  }
+}
+
+TEST(DeliveredAnswerTest, CallOfATruncatedAnswerIsValidated) {
+  const TextCodec codec = CreateCallCodec(kBareCall);
+  const auto deliver_call = [&](const std::string& arguments) {
+    return DeliverAnswer(codec, kDoseTools + R"(, "max_tokens": 60)",
+                         R"({"name":"apply","args":)" + arguments + "}" + std::string(60, ' '));
+  };
+  ExpectOneCall(deliver_call(R"({"dose":5})"), R"({"dose":5})");
+  ExpectInvalidAnswer(deliver_call(R"({"dose":5000})"), "'maximum'");
+}
+
+TEST(DeliveredAnswerTest, RequiredCallIsACallOrAnError) {
+  const TextCodec codec = CreateCallCodec();
+  const auto deliver_call = [&](const std::string& value, const std::string& members = "") {
+    return DeliverAnswer(codec, kRequiredDoseTools + members,
+                         FormatTaggedCall(R"({"dose": 5, "x": )" + value + "}"));
+  };
+  ExpectOneCall(deliver_call("1e999"), R"({"dose": 5, "x": 1e999})");
+  ExpectOneCall(deliver_call("1", R"(, "stop": "</tool_call>")"), R"({"dose": 5, "x": 1})");
+  ExpectInvalidAnswer(deliver_call("1", R"(, "stop": "x")"), "incomplete");
+  ExpectInvalidAnswer(deliver_call(std::string(31, '[') + std::string(31, ']')), "32 levels");
+}
+
+TEST(DeliveredAnswerTest, StopInsideTheJsonValueIsAnError) {
+  const TextCodec codec = CreateCallCodec();
+  const std::string text = R"({"dose": 5, "x": 1})";
+  for (const char* stop : {R"("stop": ",")", R"("stop": "}")", R"("stop_token_ids": [44])"}) {
+    ExpectInvalidAnswer(DeliverAnswer(codec, kDoseFormat + ", " + stop, text),
+                        "not one complete JSON value");
+  }
+  EXPECT_EQ(DeliverAnswer(codec, kDoseFormat + R"(, "stop": "y")", text).last_token.finish_reason,
+            FinishReason::kStop);
+  EXPECT_EQ(
+      DeliverAnswer(codec, kDoseFormat + R"(, "max_tokens": 5)", text).last_token.finish_reason,
+      FinishReason::kLength);
+}
+
+TEST(DeliveredAnswerTest, EachValueOfARepeatedNameIsValidated) {
+  const auto deliver_doses = [](const std::array<int, 3>& doses) {
+    return DeliverAnswer(CreateCallCodec(), kDoseFormat,
+                         fmt::format(R"({{"dose": {}}})", fmt::join(doses, R"(, "dose": )")));
+  };
+  EXPECT_EQ(deliver_doses({1, 2, 3}).last_token.finish_reason, FinishReason::kStop);
+  for (const std::array<int, 3>& doses : {std::array{500, 2, 3}, {1, 500, 3}, {1, 2, 500}})
+    ExpectInvalidAnswer(deliver_doses(doses), "the value 500 at #/dose");
+}
+
+TEST(DeliveredAnswerTest, IntegerMayHaveAnyNumberOfDigits) {
+  const std::string digits(400, '9');
+  const DeliveredAnswer answer =
+      DeliverAnswer(CreateCallCodec(), kDoseFormat, R"({"dose": -)" + digits + "}");
+  EXPECT_EQ(answer.last_token.error, "");
+  EXPECT_THAT(answer.delta.content, HasSubstr(digits));
+  ExpectInvalidAnswer(DeliverAnswer(CreateCallCodec(), kDoseFormat, R"({"dose": )" + digits + "}"),
+                      "'maximum'");
+}
+
+TEST(DeliveredAnswerTest, EndTokenThatIsNotSpecialAddsNoText) {
+  Json bundle = MakeCallTemplate(kCallInTags);
+  bundle["end_tokens"] = {130};
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {"<|im_end|>"}, bundle);
+  EXPECT_EQ(codec.GetTokenSpelling(130), "<|im_end|>");
+  for (const std::string& members : {kDoseFormat, std::string(R"("seed": 1)")})
+    EXPECT_EQ(DeliverAnswer(codec, members, R"({"dose": 5})").delta.content, R"({"dose": 5})");
+}
+
+TEST(DeliveredAnswerTest, ContinuationOfABlankMessageMayStartWithReasoning) {
+  for (const std::string content : {R"("")", "null", R"("\n")"}) {
+    const DeliveredAnswer answer = DeliverAnswer(
+        CreateCallCodec(),
+        R"("continue_final_message": true, "stop": ".", "messages": [{"role": "assistant", "content": )" +
+            content + "}]",
+        "<think>900 kg. No</think>90 kg.");
+    EXPECT_EQ(answer.delta.reasoning, "900 kg. No");
+    EXPECT_EQ(answer.delta.content, "90 kg");
+  }
+}
+
+TEST(DeliveredAnswerTest, StopStringIsFoundInLeadingWhitespace) {
+  const TextCodec codec = CreateCallCodec();
+  EXPECT_EQ(DeliverAnswer(codec, R"("stop": "\nUser:")", "\n\nUser: more").delta.content, "\n");
+  const DeliveredAnswer answer =
+      DeliverAnswer(codec, R"("stop": "\n\n")", "\t\n\n" + std::string(40, ' ') + "ab");
+  EXPECT_EQ(answer.delta.content, "\t");
+  EXPECT_EQ(answer.last_token.token, 'a');
+  EXPECT_EQ(DeliverAnswer(codec, R"("stop": "\n\n")", "\n\n<think>a</think>\n\nb").delta.content,
+            "b");
+}
+
+TEST(DeliveredAnswerTest, AnswerStoredByAnEarlierVersionIsNotCutInItsLeadingWhitespace) {
+  const TextCodec codec = CreateCallCodec();
+  AnswerParser parser(codec, {.stop_strings = {"\n\n"}}, DecodeResponseOptions("cr"));
+  AnswerDelta delta;
+  for (const char byte : std::string_view("\n\nab")) parser.ParseToken(byte, byte == 'b', delta);
+  EXPECT_EQ(delta.content, "\n\nab");
+}
+
+// A model that adds undeclared properties without end never gets to the required one.
+TEST(DeliveredAnswerTest, KnownIssueOpenObjectGrowsUntilMaxTokens) {
+  std::string text = "{";
+  for (int index = 0; index < 100; ++index) text += fmt::format(R"("name{}":1,)", index);
+  const DeliveredAnswer answer =
+      DeliverAnswer(CreateCallCodec(), kDoseFormat + R"(, "max_tokens": 500)", text);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer.last_token.finish_reason, FinishReason::kLength),
+                          "finish_reason");
+}
+
+}  // namespace
+}  // namespace codedlm::model

@@ -1,0 +1,34 @@
+#include "model/sampling/delivery_checker.h"
+
+#include "model/sampling/answer_parser.h"
+#include "model/text/text_search.h"
+
+namespace codedlm::model {
+
+Status CheckDelivery(const TextCodec& codec, const InferenceParameters& parameters,
+                     const TokenMatcher& matcher, std::span<const TokenId> answer,
+                     bool is_truncated) {
+  const std::optional<DeliveryFormat>& format = matcher.GetDeliveryFormat();
+  if (!format) return {};
+  AnswerParser parser(codec, parameters, DecodeResponseOptions(format->options));
+  AnswerDelta delta;
+  for (size_t index = 0; index < answer.size(); ++index)
+    parser.ParseToken(answer[index], index + 1 == answer.size(), delta);
+  std::vector<NamedValue> values;
+  values.reserve(delta.tool_calls.size());
+  for (ToolCall& call : delta.tool_calls)
+    values.push_back({std::move(call.name), std::move(call.arguments)});
+  if (is_truncated || format->content_kind == ContentKind::kText)
+    return matcher.CheckNamedValues(values);
+  if (values.empty() && format->content_kind == ContentKind::kJson) {
+    values.push_back({"", std::move(delta.content)});
+  } else if (values.empty() || SkipWhitespace(delta.content, 0) < delta.content.size()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the answer has a tool call that is incomplete, or that nests more than {} "
+                     "levels",
+                     kMaxJsonDepth);
+  }
+  return matcher.CheckNamedValues(values);
+}
+
+}  // namespace codedlm::model
