@@ -7,7 +7,7 @@ import shutil
 import stat
 import subprocess
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -136,6 +136,62 @@ def test_directory_from_a_backup_revokes_a_later_key(cooperative, tiny_model, tm
         assert parse_keys(run_key_command(cooperative, "export")) == keys
         with pytest.raises(HttpStatusError, match="HTTP 403"):
             ApiClient(station.replicas[0].url, keys["Member 3"]).fetch_json("/v1/keys")
+
+
+def test_directory_from_a_backup_issues_no_key_for_a_known_name(cooperative, tiny_model, tmp_path):
+    with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR):
+        backup_file = shutil.copy(cooperative / "registry", tmp_path)
+        import_names(cooperative, ["Ayşe Iş\u0131k", "Li Na"])
+        run_key_command(cooperative, "revoke", "Ayşe Iş\u0131k")
+        shutil.copy(backup_file, cooperative)
+        assert not import_names(cooperative, ["AYŞE IŞIK", "Li Na"])
+        shutil.copy(backup_file, cooperative)
+        with pytest.raises(LoadToolError, match="already has a key"):
+            run_key_command(cooperative, "create", "Li Na")
+
+
+def test_copy_with_a_wrong_clock_undoes_no_revocation(cooperative, tiny_model, tmp_path):
+    laptop = shutil.copytree(cooperative, tmp_path / "laptop")
+    command = ("faketime", "-f", "+2h", get_binary_path(), "key", "create", "--cooperative", laptop)
+    keys = [run_command(*command, name).strip() for name in ("Ana", "Li")]
+    with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as station:
+        run_key_command(cooperative, "revoke", keys[0])
+        with pytest.raises(LoadToolError, match="it is revoked all the same"):
+            run_key_command(cooperative, "revoke", "Li")
+        shutil.copy(laptop / "registry", cooperative)
+        run_command(get_binary_path(), "enroll", "--directory", cooperative / "stations/north")
+        run_command(get_binary_path(), "cooperative", "sync", "--cooperative", cooperative)
+        assert [is_key_accepted(station, key) for key in keys] == [False, False]
+
+
+def test_revocation_is_confirmed_only_once_it_is_protected(cooperative, tiny_model):
+    layout = ("--devices", 4, "-k", 2, "-f", 1, "--no-restart")
+    with start_station(tiny_model, cooperative / "stations/north", layout) as station:
+        key = run_key_command(cooperative, "create", "Ana")
+        station.kill_nodes([station.coordinators[2], *station.devices], with_store_members=True)
+        # The second coordinator that the command tries finds the record in its mirror.
+        with pytest.raises(LoadToolError, match="saved, but no station has it yet"):
+            run_key_command(cooperative, "revoke", key)
+        for device in station.devices:
+            station.start_node(device)
+        sync = (get_binary_path(), "cooperative", "sync", "--cooperative", cooperative)
+        wait_until(lambda: subprocess.run(sync).returncode == 0, "the station confirms")
+        assert not is_key_accepted(station, key)
+
+
+def test_renewal_fails_for_a_station_whose_directory_is_missing(cooperative):
+    directory = cooperative / "stations/south"
+    run_command(get_binary_path(), "init", "--directory", directory, "--coordinator", "10.2.0.10")
+    shutil.rmtree(directory)
+    with pytest.raises(LoadToolError, match="1 of 1 certificates were not renewed"):
+        run_command(get_binary_path(), "cooperative", "renew", "--cooperative", cooperative)
+
+
+@pytest.mark.xfail(reason="a heading cannot be told from a name", raises=AssertionError)
+def test_heading_of_two_words_in_a_single_column_gets_no_key(cooperative):
+    with suppress(LoadToolError):
+        import_names(cooperative, ["Upper Valley", "Ana Ruiz", "Lower Valley", "Eva Huber"])
+    assert "Valley" not in run_key_command(cooperative, "list")
 
 
 def test_revocation_without_a_reachable_station_fails_and_is_kept(cooperative, tiny_model):

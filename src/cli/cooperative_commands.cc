@@ -93,10 +93,18 @@ Status RenewHttpsCertificates(station::CooperativeRegistry& cooperative) {
     rows[index + 1].push_back(text);
     failure_count += result.IsOk() ? 0 : 1;
   }
+  for (const auto& record :
+       cooperative.GetRegistry().ListRecords(cooperative::kStationRecordPrefix)) {
+    const std::string name = record.GetSubject();
+    if (record.is_revoked || cooperative.GetDirectory().GetStation(name).HasStation()) continue;
+    for (size_t id = 0; id < record.coordinators.size(); ++id, ++failure_count) {
+      rows.push_back({name, std::to_string(id), "NOT RENEWED: restore the station's directory"});
+    }
+  }
   fmt::print("{}", api::FormatTable(rows));
   if (failure_count == 0) return {};
   return MakeError(StatusCode::kUnavailable, "{} of {} certificates were not renewed",
-                   failure_count, renewals.size());
+                   failure_count, rows.size() - 1);
 }
 
 CommandRegistration::Action DefineCooperativeRenew(CLI::App& command) {

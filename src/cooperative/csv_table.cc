@@ -77,6 +77,7 @@ CsvTable SplitCsv(std::string_view text, char delimiter) {
       if (text.empty() || ConsumeLineEnd(text)) break;
       text.remove_prefix(1);
     }
+    row.last_line_number = line_number;
     while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
     follows_empty_row = row.cells.empty();
     if (!row.cells.empty()) table.rows.push_back(std::move(row));

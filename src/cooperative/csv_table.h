@@ -13,6 +13,7 @@ struct CsvRow {
   size_t line_number = 0;
   bool follows_empty_row = false;
   std::vector<std::string> cells;  // Normalized, without the empty ones at the end.
+  size_t last_line_number = 0;     // Above `line_number` if a quoted cell has a line break.
 };
 
 struct CsvTable {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 #include <memory>
 
@@ -104,6 +105,13 @@ Result<std::string> ParseMemberName(std::string_view text) {
 
 std::string FoldName(std::string_view name) {
   return MapUnicode(name, UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE | UTF8PROC_LUMP);
+}
+
+std::string FoldNameLoosely(std::string_view name) {
+  std::string folded = FoldName(name);
+  for (const char* variant : {"\u0131", "i\u0307"})
+    boost::algorithm::replace_all(folded, variant, "i");
+  return folded;
 }
 
 bool ContainsDigit(std::string_view text) {

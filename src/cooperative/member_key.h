@@ -24,6 +24,9 @@ Result<std::string> NormalizeText(std::string_view text);
 Result<std::string> ParseMemberName(std::string_view text);
 // Returns a value that is equal for normalized names that differ only in case or character width.
 std::string FoldName(std::string_view name);
+// As FoldName, and also equates the dotted and the dotless i, whose capitals depend on the
+// language. It finds repeated names. Signed records use FoldName.
+std::string FoldNameLoosely(std::string_view name);
 // Whether normalized `text` has a decimal digit of any script.
 bool ContainsDigit(std::string_view text);
 

@@ -127,7 +127,7 @@ MemberTable FindMemberTable(std::string_view text, const std::vector<std::string
                       -std::ssize(table.header.cells));
   };
   MemberTable best;
-  for (const char delimiter : {';', '\t', ','}) {
+  for (const char delimiter : {'\t', ';', ','}) {
     MemberTable table = SplitMemberTable(SplitCsv(text, delimiter), requested, first_line_number);
     if (get_rank(table) < get_rank(best)) best = std::move(table);
   }
@@ -212,6 +212,39 @@ std::string FindLineAmbiguity(const MemberTable& table, const std::vector<std::s
   return {};
 }
 
+bool SelectsLines(std::span<const LineRange> ranges, size_t first, size_t last) {
+  return ranges.empty() || std::ranges::any_of(ranges, [&](const LineRange& range) {
+           return range.first <= last && first <= range.last;
+         });
+}
+
+// Returns why a selected line may be misread although it is a member's, or an empty string.
+std::string FindLayoutAmbiguity(const MemberTable& table, const std::vector<std::string>& requested,
+                                std::span<const LineRange> ranges) {
+  std::optional<size_t> other_header_line_number;
+  for (const CsvRow& row : table.rows) {
+    // A stray quote or a ditto mark makes one cell of several rows.
+    if (row.last_line_number > row.line_number &&
+        SelectsLines(ranges, row.line_number + 1, row.last_line_number)) {
+      return fmt::format(
+          "a quote in line {} ends only in line {}; correct it, or pass --lines "
+          "without the lines that continue the cell",
+          row.line_number, row.last_line_number);
+    }
+    if (!SelectsLines(ranges, row.line_number, row.line_number)) {
+      const std::vector<size_t> columns = FindNameColumns(row, requested);
+      if (!columns.empty() && columns != table.name_columns)
+        other_header_line_number = row.line_number;
+    } else if (other_header_line_number) {
+      return fmt::format(
+          "line {} may be the header of a table with other columns; import each "
+          "table with its own --lines",
+          *other_header_line_number);
+    }
+  }
+  return {};
+}
+
 Result<std::string> ReadRowName(const CsvRow& row, const CsvRow& header,
                                 std::span<const size_t> columns) {
   if (row.cells.size() > header.cells.size()) {
@@ -236,7 +269,7 @@ Result<std::vector<ListedMember>> ReadMembers(const MemberTable& table) {
   for (const CsvRow& row : table.rows) {
     const Result<std::string> name = ReadRowName(row, table.header, table.name_columns);
     CODEDLM_RETURN_IF_ERROR(name.GetStatus().AddContext(fmt::format("line {}", row.line_number)));
-    const auto [first, is_new] = line_numbers.emplace(FoldName(*name), row.line_number);
+    const auto [first, is_new] = line_numbers.emplace(FoldNameLoosely(*name), row.line_number);
     if (!is_new) {
       return MakeError(
           StatusCode::kInvalidArgument,
@@ -278,15 +311,14 @@ Result<MemberList> ParseMemberList(std::string bytes, const MemberListOptions& o
     return MakeError(StatusCode::kInvalidArgument, "line {}: a quote is never closed",
                      *table.unclosed_quote_line_number);
   }
+  const std::string layout_ambiguity = FindLayoutAmbiguity(table, requested, ranges);
   std::erase_if(table.rows, [&](const CsvRow& row) {
-    return !ranges.empty() && std::ranges::none_of(ranges, [&](const LineRange& range) {
-      return range.first <= row.line_number && row.line_number <= range.last;
-    });
+    return !SelectsLines(ranges, row.line_number, row.line_number);
   });
   MemberList list;
   CODEDLM_ASSIGN_OR_RETURN(list.members, ReadMembers(table));
   list.ambiguities = {FindColumnAmbiguity(table, !requested.empty()),
-                      ranges.empty() ? FindLineAmbiguity(table, requested) : ""};
+                      ranges.empty() ? FindLineAmbiguity(table, requested) : "", layout_ambiguity};
   std::erase(list.ambiguities, "");
   return list;
 }

@@ -32,7 +32,7 @@ std::string GetAmbiguities(const std::string& bytes, const MemberListOptions& op
 TEST(MemberListTest, SpreadsheetDialectsGiveTheSameNames) {
   for (const char* text : {
            "name\nJosé García\nAna O'Neil\n",
-           "\ufeff\"Name\",\"Station\"\r\n\"José García\",\"a, \"\"b\"\"\r\nc\"\r\nAna O'Neil,d",
+           "\ufeff\"Name\",\"Station\"\r\n\"José García\",\"a, \"\"b\"\" c\"\r\nAna O'Neil,d",
            "sep=;\rMembers of 2027;;\r;;\rId;Full Name;\r;;\r1;José García;\r2;Ana O'Neil;\r;;\r",
            "id\tNAME \n1\t Jose\u0301\u00a0 García\u200b\nid\tNAME\n2\tAna O'Neil\n",
            "Last name, First name\nGarcía, José\n\"O'Neil\", \"Ana\"\n",
@@ -92,6 +92,31 @@ TEST(MemberListTest, TotalsHeadingsNotesAndFormsNeedLinesInAnyLanguage) {
                 HasSubstr("expected a range"))
         << range;
   }
+}
+
+TEST(MemberListTest, ACellOverSeveralLinesMayHideMembers) {
+  for (const char* text : {"Name,Station\nAna,\"north\nBo,south\nCy,\"east\"\n",
+                           "Name,Station\nAna,\"\nBo,\"\n", "Name\n\"Ana\nBo\"\n"}) {
+    EXPECT_THAT(GetAmbiguities(text), HasSubstr("a quote in line 2 ends")) << text;
+    EXPECT_THAT(GetAmbiguities(text, {.line_ranges = {"2-"}}), HasSubstr("a quote in")) << text;
+  }
+  EXPECT_THAT(
+      ReadCertainNames("Name,Station\r\nAna,\"a\r\nb\"\r\nLi,c", {.line_ranges = {"2", "4"}}),
+      ElementsAre("Ana", "Li"));
+  EXPECT_THAT(GetListError("Name\nAna Ruiz\tnorth\n"), HasSubstr("the row has 2 cells"));
+}
+
+TEST(MemberListTest, LinesOfASecondTableNeedTheSameColumns) {
+  const std::string text = "Name,Station\nAna,north\n\nStation,Name\nsouth,Li\n";
+  EXPECT_THAT(GetAmbiguities(text, {.line_ranges = {"2", "5"}}),
+              HasSubstr("line 4 may be the header"));
+  EXPECT_THAT(ReadCertainNames(text, {.line_ranges = {"2"}}), ElementsAre("Ana"));
+  EXPECT_THAT(ReadCertainNames(text, {.line_ranges = {"5"}}), ElementsAre("Li"));
+}
+
+TEST(MemberListTest, TurkishCapitalsDoNotTellNamesApart) {
+  EXPECT_THAT(GetListError("Name\nIşık\nIŞIK\n"), HasSubstr("lines 2 and 3"));
+  EXPECT_THAT(GetListError("Name\nİpek\nipek\n"), HasSubstr("lines 2 and 3"));
 }
 
 TEST(MemberListTest, OptionsSelectTheColumnsAndTheEncoding) {

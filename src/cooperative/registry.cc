@@ -96,6 +96,8 @@ Status Registry::SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_
   }
   record.serial =
       std::max<uint64_t>(unix_seconds, known == records_.end() ? 1 : known->second.serial + 1);
+  if (record.IsContestableRevocation())
+    record.serial = DivideRoundingUp(record.serial, kRevocationSerialStep) * kRevocationSerialStep;
   record.created_unix_seconds =
       known == records_.end() ? unix_seconds : known->second.created_unix_seconds;
   return MergeRecord(SignMessage(signing_key, kRecordPurpose, EncodeRecord(record)));

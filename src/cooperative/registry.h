@@ -24,10 +24,19 @@ inline constexpr std::string_view kIdRecordPrefix = "id/";
 inline constexpr std::string_view kNameRecordPrefix = "name/";
 // Revocations count too.
 inline constexpr size_t kMaxRegistryRecordCount = 5'000;
+// The serial of a key's revocation or a station's removal is the next multiple of this. It exceeds
+// any clock, so only a copy that has this record can sign a later one.
+inline constexpr uint64_t kRevocationSerialStep = uint64_t{1} << 40;
 
 // One statement of the cooperative about a member key or a station.
 struct RegistryRecord {
   std::string GetSubject() const { return name.substr(name.find('/') + 1); }
+
+  // Whether this is a revocation that an active record of the same name could replace.
+  bool IsContestableRevocation() const {
+    return is_revoked &&
+           (name.starts_with(kKeyRecordPrefix) || name.starts_with(kStationRecordPrefix));
+  }
 
   std::string name;
   uint64_t serial = 0;  // Of two records with one name, the higher serial counts.
@@ -57,7 +66,7 @@ class Registry {
   Status MergeRecord(std::string_view signed_bytes);
   Status MergeRecords(const std::vector<std::string>& signed_records);
   // Signs and merges `record`. Its serial is the time, so that it also replaces records that this
-  // copy lacks because it was restored from a backup.
+  // copy lacks because it was restored from a backup. See also kRevocationSerialStep.
   Status SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_t unix_seconds);
 
   Status MergeFile(const std::filesystem::path& path);

@@ -64,6 +64,23 @@ TEST_F(RegistryTest, AnOldCopyCannotUndoARevocationAndReceivesOneBucket) {
   EXPECT_EQ(old_copy.GetSummary(), registry_.GetSummary());
 }
 
+TEST_F(RegistryTest, OnlyACopyThatHasARevocationCanSignALaterRecord) {
+  for (const char* name : {"key/a", "station/south"}) {
+    for (const int64_t stale_time : {1000, 1'000'000}) {
+      Registry current(key_);
+      for (int repetition = 0; repetition < 2; ++repetition) {
+        Registry stale_copy = current;
+        ASSERT_TRUE(current.SignRecord(*key_, {.name = name, .is_revoked = true}, 1000).IsOk());
+        ASSERT_TRUE(stale_copy.SignRecord(*key_, {name}, stale_time).IsOk());
+        // The store and older stations compare only the serials.
+        EXPECT_GT(current.GetRecords().at(name).serial, stale_copy.GetRecords().at(name).serial);
+        ASSERT_TRUE(current.SignRecord(*key_, {name}, 1000).IsOk());
+        EXPECT_FALSE(current.GetRecords().at(name).is_revoked);
+      }
+    }
+  }
+}
+
 TEST_F(RegistryTest, ANameOrAnIdRevokesKeysThatHaveNoRecord) {
   ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "name/josé", .is_revoked = true}, 100).IsOk());
   ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "id/0000abcd", .is_revoked = true}, 1).IsOk());

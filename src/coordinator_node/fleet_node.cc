@@ -60,7 +60,8 @@ void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::Health
   if (!membership_.registry) return;
   registry_ = std::make_unique<coordinator::RegistryReplica>(
       *std::move(membership_.registry), links_.GetStationName(), loop_,
-      channels_.GetChannel(kRegistryChannel), log, [this](const cooperative::Registry& registry) {
+      channels_.GetChannel(kRegistryChannel), links_.GetPeerNames(), log,
+      [this](const cooperative::Registry& registry) {
         links_.SetPeers(membership_.ListPeers(registry));
         generator_.SetPeerNames(links_.GetPeerNames());
       });

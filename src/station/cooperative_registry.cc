@@ -118,8 +118,8 @@ std::vector<cooperative::RegistryRecord> CooperativeRegistry::ListKeys() const {
 Result<std::string> CooperativeRegistry::AddMember(const std::string& name) {
   const cooperative::RegistryRecord* revocation =
       registry_.FindRecord(cooperative::kNameRecordPrefix, cooperative::FoldName(name));
-  const uint32_t serial =
-      std::max<uint64_t>(std::time(nullptr), revocation != nullptr ? revocation->serial + 1 : 0);
+  // No clock is involved, so every revocation of the name that this copy lacks covers the key.
+  const uint32_t serial = revocation != nullptr ? revocation->serial + 1 : 0;
   std::string user = cooperative::DrawMemberUser(name, serial);
   CODEDLM_RETURN_IF_ERROR(SignRecord({.name = std::string(cooperative::kKeyRecordPrefix) + user}));
   return user;
@@ -127,6 +127,14 @@ Result<std::string> CooperativeRegistry::AddMember(const std::string& name) {
 
 Status CooperativeRegistry::SignRevocation(std::string_view prefix, const std::string& subject) {
   return SignRecord({.name = std::string(prefix) + subject, .is_revoked = true});
+}
+
+Status CooperativeRegistry::RenewRevocations() {
+  for (cooperative::RegistryRecord& record : registry_.ListRecords("")) {
+    if (record.IsContestableRevocation() && record.serial < cooperative::kRevocationSerialStep)
+      CODEDLM_RETURN_IF_ERROR(SignRecord(std::move(record)));
+  }
+  return {};
 }
 
 std::string CooperativeRegistry::GetKey(const std::string& user) const {

@@ -34,6 +34,8 @@ class CooperativeRegistry {
   Result<std::string> AddMember(const std::string& name);
   // `prefix` is kKeyRecordPrefix, kIdRecordPrefix or kNameRecordPrefix.
   Status SignRevocation(std::string_view prefix, const std::string& subject);
+  // Signs the revocations of versions up to 0.3.0 again, whose serials are only times.
+  Status RenewRevocations();
   std::string GetKey(const std::string& user) const;
 
  private:

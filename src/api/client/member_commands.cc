@@ -12,14 +12,17 @@
 namespace codedlm::api {
 namespace {
 
-// Returns whether each folded name that has or had a key has an active one.
-std::map<std::string, bool> MapNamesToActivity(station::CooperativeRegistry& cooperative) {
+// Returns whether each loosely folded name that has or had a key has an active one.
+Result<std::map<std::string, bool>> MapNamesToActivity(station::CooperativeRegistry& cooperative) {
+  // The stations may know keys and revocations that a directory from a backup lacks.
+  CODEDLM_RETURN_IF_ERROR(SynchronizeStations(cooperative).GetStatus());
   std::map<std::string, bool> names;
   for (const auto& record : cooperative.GetRegistry().ListRecords(cooperative::kNameRecordPrefix)) {
-    names[record.GetSubject()] = false;
+    names[cooperative::FoldNameLoosely(record.GetSubject())] = false;
   }
   for (const cooperative::RegistryRecord& key : cooperative.ListKeys()) {
-    names[cooperative::FoldName(cooperative::GetMemberName(key.GetSubject()))] |= !key.is_revoked;
+    names[cooperative::FoldNameLoosely(cooperative::GetMemberName(key.GetSubject()))] |=
+        !key.is_revoked;
   }
   return names;
 }
@@ -59,7 +62,7 @@ Status SaveAndWriteKeys(station::CooperativeRegistry& cooperative,
   return {};
 }
 
-// A restored backup can lack a revocation whose serial is ahead of this computer's clock.
+// A station that was unreachable before may have a revocation that this copy lacked.
 Status DeliverNewKeys(station::CooperativeRegistry& cooperative,
                       const std::vector<std::string>& users) {
   CODEDLM_RETURN_IF_ERROR(SynchronizeStations(cooperative).GetStatus());
@@ -129,7 +132,8 @@ Result<bool> RevokeListedKeys(station::CooperativeRegistry& cooperative,
 
 Status CreateMemberKey(station::CooperativeRegistry& cooperative, const std::string& name) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string normalized_name, cooperative::ParseMemberName(name));
-  if (MapNamesToActivity(cooperative)[cooperative::FoldName(normalized_name)]) {
+  CODEDLM_ASSIGN_OR_RETURN(auto known_names, MapNamesToActivity(cooperative));
+  if (known_names[cooperative::FoldNameLoosely(normalized_name)]) {
     return MakeError(StatusCode::kConflict,
                      "\"{}\" already has a key; revoke it first, or see `codedlm key export`",
                      normalized_name);
@@ -143,10 +147,10 @@ Status CreateMemberKey(station::CooperativeRegistry& cooperative, const std::str
 Status ImportMemberKeys(station::CooperativeRegistry& cooperative,
                         const std::vector<cooperative::ListedMember>& members,
                         const std::filesystem::path& output_file) {
-  const std::map<std::string, bool> known_names = MapNamesToActivity(cooperative);
+  CODEDLM_ASSIGN_OR_RETURN(const auto known_names, MapNamesToActivity(cooperative));
   std::vector<std::string> users;
   for (const auto& [line_number, name] : members) {
-    if (const auto known = known_names.find(cooperative::FoldName(name));
+    if (const auto known = known_names.find(cooperative::FoldNameLoosely(name));
         known == known_names.end()) {
       CODEDLM_ASSIGN_OR_RETURN(users.emplace_back(), cooperative.AddMember(name));
     } else {
@@ -212,6 +216,12 @@ Status RemoveMemberStation(station::CooperativeRegistry& cooperative,
   const std::string name = station.GetSubject();
   CODEDLM_RETURN_IF_ERROR(cooperative.RemoveStation(station));
   CODEDLM_ASSIGN_OR_RETURN(const SyncReport report, SynchronizeAndReport(cooperative));
+  if (!cooperative.GetRegistry().FindRecord(cooperative::kStationRecordPrefix, name)->is_revoked) {
+    return MakeError(StatusCode::kConflict,
+                     "another copy of the directory has replaced station {} with a new one; repeat "
+                     "the command to remove that too",
+                     name);
+  }
   if (report.removal_errors.contains(name) ||
       !cooperative.GetDirectory().GetStation(name).HasStation()) {
     return MakeError(StatusCode::kUnavailable,

@@ -20,11 +20,15 @@ Result<Json> PostRegistryUpdate(StationClient& client, const cooperative::Regist
   return client.FetchJson({"POST", "/v1/registry", {}, body});
 }
 
-Status DeliverRemoval(const station::StationDirectory& station, const std::string& signed_record) {
-  // The marker holds the record, so it does not apply to a later removal under the same name.
+Status DeliverRemoval(const station::StationDirectory& station,
+                      const cooperative::RegistryRecord& removal) {
+  const std::string& signed_record = removal.signed_bytes;
+  // The marker's record names the CA, so it does not apply to a later station of the same name.
   const std::filesystem::path marker_file = station.GetPath() / kRemovalMarkerFileName;
   const Result<Bytes> marker = ReadFile(marker_file);
-  if (!station.HasStation() || (marker.IsOk() && ViewText(*marker) == signed_record)) return {};
+  if (!station.HasStation() ||
+      (marker.IsOk() && ViewText(*marker).find(removal.coordinator_ca) != std::string_view::npos))
+    return {};
   CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath()}));
   CODEDLM_ASSIGN_OR_RETURN(const Json reply,
                            PostRegistryUpdate(client, {.signed_records = {signed_record}}));
@@ -37,6 +41,10 @@ Status DeliverRemoval(const station::StationDirectory& station, const std::strin
 // Returns the signed records of the station that `registry` may lack.
 Result<std::vector<std::string>> SynchronizeStation(const station::StationDirectory& station,
                                                     const cooperative::Registry& registry) {
+  if (!station.HasStation()) {
+    return MakeError(StatusCode::kNotFound, "{} is missing; restore it from a later backup",
+                     station.GetPath().string());
+  }
   CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath()}));
   CODEDLM_ASSIGN_OR_RETURN(const Json body, PostRegistryUpdate(client, {registry.GetSummary()}));
   CODEDLM_ASSIGN_OR_RETURN(
@@ -95,6 +103,8 @@ Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative
   for (bool has_changed = true; has_changed;) {
     const cooperative::RegistrySummary sent_summary = cooperative.GetRegistry().GetSummary();
     report = RunSyncRound(cooperative, report.errors);
+    // A station's reply tells whether a removed name has been used again meanwhile.
+    if (report.confirmed_count > 0) CODEDLM_RETURN_IF_ERROR(cooperative.RenewRevocations());
     CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
     has_changed = cooperative.GetRegistry().GetSummary() != sent_summary;
   }
@@ -103,9 +113,8 @@ Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative
   for (const cooperative::RegistryRecord& record :
        cooperative.GetRegistry().ListRecords(cooperative::kStationRecordPrefix)) {
     if (!record.is_revoked) continue;
-    removals[record.GetSubject()] =
-        std::async(std::launch::async, DeliverRemoval, directory.GetStation(record.GetSubject()),
-                   record.signed_bytes);
+    removals[record.GetSubject()] = std::async(std::launch::async, DeliverRemoval,
+                                               directory.GetStation(record.GetSubject()), record);
   }
   for (auto& [name, removal] : removals) {
     const Status status = removal.get();

@@ -15,11 +15,13 @@ constexpr size_t kMaxPendingCommitCount = 128;
 }  // namespace
 
 RegistryReplica::RegistryReplica(cooperative::Registry initial, std::string station_name,
-                                 EventLoop& loop, Transport& peers, RequestLog& log,
+                                 EventLoop& loop, Transport& peers,
+                                 const std::vector<std::string>& peer_names, RequestLog& log,
                                  ChangeListener on_changed)
     : registry_(std::move(initial)),
       station_name_(std::move(station_name)),
       transport_(peers),
+      peer_names_(peer_names),
       log_(log),
       on_changed_(std::move(on_changed)),
       timer_(loop, kRegistryTickInterval, [this] { RunTick(); }) {
@@ -49,16 +51,23 @@ void RegistryReplica::ExchangeRecords(
   auto send_reply = [this, summary = request.summary,
                      on_done = std::move(on_done)](const Status& status) {
     if (!status.IsOk()) return on_done(status);
-    MergeStoredRecords();
     cooperative::RegistryUpdate reply{registry_.GetSummary()};
     for (const auto& bucket : registry_.ListDifferingBuckets(summary.value_or(*reply.summary))) {
       reply.signed_records.insert(reply.signed_records.end(), bucket.begin(), bucket.end());
     }
     on_done(std::move(reply));
   };
-  log_.SynchronizeMirror(guard_.WrapCallback([this, send_reply](const Status& status) {
-    if (!status.IsOk()) return send_reply(status);
-    commit_waiters_.emplace_back(send_reply);
+  // The reply to a differing summary confirms nothing, and a failure would keep the records away.
+  const auto confirm_records = [this, send_reply, summary = request.summary,
+                                has_records =
+                                    !request.signed_records.empty()](const Status& status) {
+    MergeStoredRecords();
+    const bool is_confirmation = has_records || summary == registry_.GetSummary();
+    status.IsOk() && is_confirmation ? ProtectRecords(send_reply) : send_reply(status);
+  };
+  log_.SynchronizeMirror(guard_.WrapCallback([this, confirm_records](const Status& status) {
+    if (!status.IsOk()) return confirm_records(status);
+    commit_waiters_.emplace_back(confirm_records);
     CommitMissingRecords();
   }));
 }
@@ -130,11 +139,29 @@ void RegistryReplica::FinishCommit(const Status& status) {
   CommitMissingRecords();
 }
 
+// A record can be in the mirror although its commit was never protected. Writing any entry again
+// changes nothing, and protects the mirror's whole revision.
+void RegistryReplica::ProtectRecords(RequestLog::StatusCallback on_done) {
+  const RegistryEntries& entries = log_.GetRegistryEntries();
+  if (entries.empty()) return on_done({});
+  log_.PutRegistryEntry(entries.begin()->second, guard_.WrapCallback(std::move(on_done)));
+}
+
 void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
+  // A peer from a fleet file may be outside the cooperative, and must not learn its members.
+  const cooperative::RegistryRecord* station =
+      registry_.FindRecord(cooperative::kStationRecordPrefix, peer_names_.at(peer_index));
+  if (station == nullptr || station->is_revoked) return;
   const cooperative::RegistrySummary& summary = registry_.GetSummary();
   const bool has_changed = std::exchange(peer.sent_summary, summary) != summary;
-  if ((std::exchange(peer.has_new_summary, false) || has_changed) && peer.received_summary) {
-    for (auto& bucket : registry_.ListDifferingBuckets(*peer.received_summary)) {
+  if (peer.received_summary) {
+    // The peer's summary lags behind a slow link, but the buckets that were sent will arrive.
+    cooperative::RegistrySummary expected_summary = *peer.received_summary;
+    for (size_t index = 0; index < summary.size(); ++index) {
+      if (std::exchange(peer.sent_bucket_hashes[index], summary[index]) == summary[index])
+        expected_summary[index] = summary[index];
+    }
+    for (auto& bucket : registry_.ListDifferingBuckets(expected_summary)) {
       transport_.SendFrame(peer_index,
                            {cooperative::EncodeRegistryUpdate({{}, std::move(bucket)})});
     }
@@ -148,9 +175,7 @@ void RegistryReplica::OnFrame(uint32_t peer_index, Frame frame) {
   // A peer from a fleet file may belong to another cooperative.
   if (!update.IsOk() || !registry_.MergeRecords(update->signed_records).IsOk() || !update->summary)
     return;
-  Peer& peer = peers_[peer_index];
-  peer.received_summary = update->summary;
-  peer.has_new_summary = true;
+  peers_[peer_index].received_summary = update->summary;
 }
 
 }  // namespace codedlm::coordinator

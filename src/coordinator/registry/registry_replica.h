@@ -21,8 +21,10 @@ class RegistryReplica final : private TransportHandler {
 
   // Becomes the handler of `peers`. `on_changed` runs on `loop` once the store has been read, and
   // from then on soon after each change. Before that, `initial` may list stations that are removed.
+  // `peer_names` is by peer index, may change, and must outlive this object.
   RegistryReplica(cooperative::Registry initial, std::string station_name, EventLoop& loop,
-                  Transport& peers, RequestLog& log, ChangeListener on_changed);
+                  Transport& peers, const std::vector<std::string>& peer_names, RequestLog& log,
+                  ChangeListener on_changed);
 
   // Returns the user of a member key, unless this copy or the log's mirror has its revocation.
   // After a start, no key is valid until the store has been read.
@@ -32,8 +34,8 @@ class RegistryReplica final : private TransportHandler {
   // Also reads the log's mirror, so it knows of a removal before `on_changed` reports it.
   bool IsStationRemoved(const std::string& name);
 
-  // Merges an operator's `request`. Once the store has every record of this copy, replies with the
-  // summary, and with the records that the request's summary lacks.
+  // Merges an operator's `request`. Once the store has protected every record of this copy, replies
+  // with the summary, and with the records that the request's summary lacks.
   void ExchangeRecords(const cooperative::RegistryUpdate& request,
                        std::function<void(Result<cooperative::RegistryUpdate>)> on_done);
 
@@ -41,7 +43,7 @@ class RegistryReplica final : private TransportHandler {
   struct Peer {
     std::optional<cooperative::RegistrySummary> sent_summary;
     std::optional<cooperative::RegistrySummary> received_summary;
-    bool has_new_summary = false;
+    cooperative::RegistrySummary sent_bucket_hashes{};  // Of the buckets as they were last sent.
   };
 
   void RunTick();
@@ -50,6 +52,7 @@ class RegistryReplica final : private TransportHandler {
   void CancelRevokedRequests();
   void CommitMissingRecords();
   void FinishCommit(const Status& status);
+  void ProtectRecords(RequestLog::StatusCallback on_done);
   void UpdatePeer(uint32_t peer_index, Peer& peer);
 
   void OnConnected(const PeerIdentity& peer) override { peers_[peer.index] = {}; }
@@ -59,6 +62,7 @@ class RegistryReplica final : private TransportHandler {
   cooperative::Registry registry_;
   std::string station_name_;
   Transport& transport_;
+  const std::vector<std::string>& peer_names_;
   RequestLog& log_;
   ChangeListener on_changed_;
   std::optional<cooperative::RegistrySummary> reported_summary_;

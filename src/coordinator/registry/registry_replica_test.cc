@@ -8,6 +8,21 @@
 namespace codedlm::coordinator {
 namespace {
 
+// Counts the records that are sent to each peer.
+class RecordCounter final : public Transport {
+ public:
+  void SetHandler(TransportHandler& new_handler) override { handler = &new_handler; }
+  void SendFrame(uint32_t peer_index, Frame frame) override {
+    record_counts.at(peer_index) +=
+        cooperative::DecodeRegistryUpdate(frame.header)->signed_records.size();
+  }
+  size_t GetQueuedBytes(uint32_t /*peer_index*/) const override { return 0; }
+  void CloseConnection(uint32_t /*peer_index*/) override {}
+
+  TransportHandler* handler = nullptr;
+  std::array<size_t, 2> record_counts{};
+};
+
 // The three coordinators of a station without reachable peers.
 class RegistryReplicaTest : public RequestLogTest {
  protected:
@@ -21,8 +36,8 @@ class RegistryReplicaTest : public RequestLogTest {
   void StartRegistry(uint32_t id) {
     transports_[id] = network_.CreateTransport(loops_[id], {"station", "others", {.index = id}});
     registries_[id] = std::make_unique<RegistryReplica>(
-        cooperative::Registry(signing_key_), "north", loops_[id], *transports_[id], GetLog(id),
-        [this](const cooperative::Registry& registry) {
+        cooperative::Registry(signing_key_), "north", loops_[id], *transports_[id], peer_names_,
+        GetLog(id), [this](const cooperative::Registry& registry) {
           reported_registries_.push_back(registry);
         });
   }
@@ -39,6 +54,7 @@ class RegistryReplicaTest : public RequestLogTest {
   std::shared_ptr<EVP_PKEY> signing_key_{EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
                                          EVP_PKEY_free};
   std::string key_ = cooperative::IssueMemberKey(*signing_key_, kUser);
+  std::vector<std::string> peer_names_ = {"south", "foreign"};
   std::vector<cooperative::Registry> reported_registries_;
   std::array<std::unique_ptr<Transport>, 3> transports_;
   std::array<std::unique_ptr<RegistryReplica>, 3> registries_;
@@ -104,6 +120,26 @@ TEST_F(RegistryReplicaTest, ARestartedCoordinatorReportsItsPeersOnlyAfterReading
   RunFor(5);
   ASSERT_EQ(reported_registries_.size(), 1);
   EXPECT_TRUE(reported_registries_[0].GetRecords().at("station/south").is_revoked);
+}
+
+TEST_F(RegistryReplicaTest, OnlyAStationOfTheCooperativeGetsRecordsAndGetsThemOnce) {
+  cooperative::Registry registry(signing_key_);
+  for (const char* name : {"station/south", "key/Ana#01", "key/Li#02"})
+    ASSERT_TRUE(registry.SignRecord(*signing_key_, {name}, 1).IsOk());
+  RecordCounter counter;
+  const RegistryReplica replica(registry, "north", loops_[0], counter, peer_names_, GetLog(0),
+                                [](const cooperative::Registry&) {});
+  for (uint32_t index = 0; index < 2; ++index) counter.handler->OnConnected({.index = index});
+  // Behind a slow link, a peer sends new summaries while the records are still on their way.
+  for (uint64_t hash = 0; hash < 5; ++hash) {
+    for (uint32_t index = 0; index < 2; ++index)
+      counter.handler->OnFrame(index, {cooperative::EncodeRegistryUpdate({{{hash}}})});
+    RunFor(1);
+  }
+  EXPECT_EQ(counter.record_counts, (std::array<size_t, 2>{3, 0}));
+  ASSERT_TRUE(RevokeKey(1, "key/Li#02").IsOk());
+  RunFor(2);
+  EXPECT_EQ(counter.record_counts, (std::array<size_t, 2>{4, 0}));
 }
 
 TEST_F(RegistryReplicaTest, ACoordinatorWithoutTheStoreConfirmsNothingAndCommitsLater) {

@@ -1,0 +1,9 @@
+# A heading in a single column gets a key
+
+- **Found by.** An independent tester of the fleet (a model).
+- **How it showed.** In a list with only a name column, `Upper Valley` and `Lower Valley` got keys without a question.
+- **Cause.** Such a row has the same form as `Ana Ruiz`, and a CSV file has no formatting.
+- **Open.** No rule on the file can tell the two apart: the same bytes can be a list of people. A list of words for places would
+  fail in the next language. Asking about every list with one column would stop each script that imports one, and a
+  confirmation that always appears is not read. The surplus key goes only to the operator.
+- **Test.** `tests/test_member_keys.py`, `test_heading_of_two_words_in_a_single_column_gets_no_key`, which is expected to fail.
