@@ -46,6 +46,13 @@ std::string AdmissionPolicy::GetSerial(const station::NodeName& node) const {
   return admission != nullptr ? admission->board_serial : "";
 }
 
+bool AdmissionPolicy::HasSeparateBoard(uint32_t slot) const {
+  const std::string device_serial = GetSerial({net::NodeRole::kDevice, slot});
+  const std::string coordinator_serial = GetSerial({net::NodeRole::kCoordinator, slot});
+  return !device_serial.empty() && !coordinator_serial.empty() &&
+         device_serial != coordinator_serial;
+}
+
 std::vector<coordinator::AdmissionRecord> AdmissionPolicy::ListApprovals(
     const std::string& key_fingerprint) const {
   std::vector<coordinator::AdmissionRecord> approvals;

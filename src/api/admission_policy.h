@@ -23,6 +23,8 @@ struct AdmissionPolicy {
                                                     uint32_t generation) const;
   // Returns the serial number of the node's present board, or an empty string if it is unknown.
   std::string GetSerial(const station::NodeName& node) const;
+  // Whether the device is known to be on another board than the coordinator with the same id.
+  bool HasSeparateBoard(uint32_t slot) const;
   // Returns the approvals of this key that no later board has ended.
   std::vector<coordinator::AdmissionRecord> ListApprovals(const std::string& key_fingerprint) const;
   bool WasExcluded(const coordinator::AdmissionRecord& admission) const;

@@ -153,10 +153,12 @@ void AddStationRoutes(ApiContext& context, std::vector<Route>& routes) {
   };
   add_route("/healthz", Access::kPublic, [&](auto&) { return ReportHealth(context); });
   add_route("/metrics", Access::kPublic, [&](auto&) { return ReportMetrics(context); });
-  routes.push_back({"GET", "/v1/status", Access::kUser, [&](const RouteCall& call) {
-                      call.responder->SendResponse(MakeJsonResponse(FormatStatus(
-                          context.options, context.log.GetStationStatus(), call.request)));
-                    }});
+  routes.push_back(
+      {"GET", "/v1/status", Access::kUser, [&](const RouteCall& call) {
+         call.responder->SendResponse(MakeJsonResponse(FormatStatus(
+             context.options, {context.log.GetStationStatus(), context.log.GetAdmissions()},
+             call.request)));
+       }});
   add_route("/v1/status/history", Access::kUser,
             [recorder = std::make_shared<HistoryRecorder>(context)](auto&) {
               return MakeJsonResponse(recorder->history.FormatSamples());

@@ -28,8 +28,10 @@ uint32_t GetGeneration(const coordinator::StationStatus& status, size_t slot) {
   return slot < status.slots.size() ? status.slots[slot].generation : 0;
 }
 
-Json FormatDevice(const station::CoordinatorConfig& config,
-                  const coordinator::StationStatus& status, size_t slot) {
+Json FormatDevice(const station::CoordinatorConfig& config, const AdmissionPolicy& policy,
+                  size_t slot) {
+  const coordinator::StationStatus& status = policy.status;
+  const bool shares_board = slot < config.shared_board_count && !policy.HasSeparateBoard(slot);
   const coordinator::DeviceReport& device = status.devices[slot];
   const auto latency = std::chrono::round<std::chrono::microseconds>(device.round_latency);
   const bool is_in_use = device.state == coordinator::DeviceState::kReady ||
@@ -37,8 +39,7 @@ Json FormatDevice(const station::CoordinatorConfig& config,
   Json body = {
       {"id", slot},
       {"state", kDeviceStateNames.at(static_cast<size_t>(device.state))},
-      {"board",
-       fmt::format("{}-{}", slot < config.shared_board_count ? "coordinator" : "device", slot)},
+      {"board", fmt::format("{}-{}", shares_board ? "coordinator" : "device", slot)},
       {"generation", GetGeneration(status, slot)},
       {"latency_ms", is_in_use && latency.count() > 0 ? Json(latency.count() / 1e3) : Json()},
       {"round_trip_ms", FormatInUnit(device.round_trip, Milliseconds(1))},
@@ -166,8 +167,9 @@ Json FormatHealth(coordinator::StationHealth health, const net::HttpRequest& req
       {"margin", {{"devices", health.device_margin}, {"coordinators", health.coordinator_margin}}}};
 }
 
-Json FormatStatus(const ApiOptions& options, const coordinator::StationStatus& status,
+Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
                   const net::HttpRequest& request) {
+  const coordinator::StationStatus& status = policy.status;
   const station::CoordinatorConfig& config = options.config;
   Json body = {{"coordinator_id", status.coordinator_id},
                {"pause_reason", FormatOptionalText(status.pause_reason)},
@@ -188,7 +190,7 @@ Json FormatStatus(const ApiOptions& options, const coordinator::StationStatus& s
                {"exclusions", Json::array()}};
   body.update(FormatHealth(AssessHealth(config, status), request));
   for (size_t slot = 0; slot < status.devices.size(); ++slot) {
-    body["devices"].push_back(FormatDevice(config, status, slot));
+    body["devices"].push_back(FormatDevice(config, policy, slot));
   }
   for (uint32_t id = 0; id < status.coordinators.size(); ++id) {
     body["coordinators"].push_back(FormatCoordinator(config, status, id));

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "api/admission_policy.h"
 #include "api/api_options.h"
 #include "base/json.h"
 #include "coordinator/control/state/records.h"
@@ -35,7 +36,7 @@ Json FormatHealthReasons(const std::vector<coordinator::HealthReason>& reasons);
 Json FormatHealth(coordinator::StationHealth health, const net::HttpRequest& request);
 
 // Returns the body of GET /v1/status.
-Json FormatStatus(const ApiOptions& options, const coordinator::StationStatus& status,
+Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
                   const net::HttpRequest& request);
 
 // Returns the body of GET /metrics, in the Prometheus text format.

@@ -66,13 +66,15 @@ Status ConfirmApproval(const api::StationClient& client, const ApprovalArguments
 Result<std::string> DescribeEviction(api::StationClient& client,
                                      const ApprovalArguments& arguments) {
   CODEDLM_ASSIGN_OR_RETURN(const Json status, api::FetchBestStatus(client));
+  std::optional<uint32_t> replaced_id = arguments.device_id;
+  if (arguments.coordinator_id) {  // The new board gets both nodes, also if the device has moved.
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec,
+                             station::StationDirectory(arguments.directory).ReadEnrolledSpec());
+    if (*arguments.coordinator_id < spec.shared_board_count) replaced_id = arguments.coordinator_id;
+  }
   for (const Json& device : status.at("devices")) {
     const api::StatusNode node{false, device.at("id")};
-    const bool is_replaced = arguments.coordinator_id
-                                 ? api::GetText(device, "board") ==
-                                       fmt::format("coordinator-{}", *arguments.coordinator_id)
-                                 : arguments.device_id == node.id;
-    if (!is_replaced) continue;
+    if (replaced_id != node.id) continue;
     if (device.at("total_shards") == 0) {
       return fmt::format("Without a model, the station cannot tell whether {} works.\n",
                          node.GetName());

@@ -23,6 +23,8 @@ def list_roles(board):
 def test_repeated_setup_and_recovery_of_a_shared_board(network):
     network.create_station("--boards", 2, "--devices", 2, "-k", 1, "-f", 0, coordinator_count=1)
     secured, exposed = (network.add_board(serial).switch_on() for serial in ("secured", "exposed"))
+    for board in (secured, exposed):
+        board.wait_for_log("is blank")
     # With this timeout the command ends as soon as it has stored its plan.
     with pytest.raises(LoadToolError, match="have not confirmed their files"):
         network.run_on_station(*SETUP, "--coordinator-boards", "exposed", "--timeout-seconds", 0)
@@ -37,6 +39,21 @@ def test_repeated_setup_and_recovery_of_a_shared_board(network):
     secured.switch_on()
     network.run_on_station(*SETUP)
     assert list_roles(secured) == ["coordinator", "device"]
+
+    def fetch_device_board():
+        return network.connect_client().fetch_json("/v1/status")["devices"][0]["board"]
+
+    # Drains and updates restart the nodes that have the same board together.
+    network.wait_for_states()
+    assert fetch_device_board() == "coordinator-0"
+    network.add_board("separate").switch_on()
+    network.wait_for_pending("separate")
+    network.run_on_station("board", "approve", "separate", "--device", 0, "--yes")
+    wait_until(
+        lambda: all(node["serial"] for node in network.fetch_boards()["nodes"]),
+        "the station has recorded its boards",
+    )
+    assert fetch_device_board() == "device-0"
 
     secured.switch_off()
     network.add_board("spare").switch_on().wait_for_log("is blank")
@@ -61,16 +78,18 @@ def test_excluded_board_gets_no_secrets_of_another_station(network):
     network.run_codedlm(*setup, "south-a")
 
     wait_until(lambda: liar.serial in network.run_codedlm("board", "list", *south), "it is pending")
-    network.boards[0].switch_off()
+    network.boards[0].switch_off()  # The coordinator of north.
     with pytest.raises(LoadToolError, match=r"(?s)at station north is unknown.*y/N"):
         network.run_codedlm("board", "approve", liar.serial, "--coordinator", 0, *south)
     assert list_roles(liar) == []
 
 
 def test_page_keeps_the_selected_slot_and_replaces_only_the_device_that_it_shows(network, browser):
+    # Chromium aborts a navigation when a new link gets its IPv6 address, so these links come first.
+    spares = [network.add_board(serial) for serial in ("spare-a", "spare-b")]
     devices = network.set_up_small_station()
-    for serial in ("spare-a", "spare-b"):
-        network.add_board(serial).switch_on()
+    for board in spares:
+        board.switch_on()
     devices[0].switch_off()
     network.wait_for_states({"device-0": "unavailable"})
     network.wait_for_pending("spare-a", "spare-b")

@@ -152,7 +152,7 @@ class StationUpdate {
         !std::ranges::all_of(change_.boards, is_settled) ||
         std::ranges::any_of(change_.missing_nodes,
                             std::bind_front(&StationUpdate::IsChanged, this)) ||
-        !ResumeStation(client).IsOk()) {
+        !EndDrains(client).IsOk()) {
       return {};
     }
     CODEDLM_RETURN_IF_ERROR(RecordMissedNodes(change_.missing_nodes).GetStatus());
@@ -243,7 +243,7 @@ class StationUpdate {
       if (!unchecked_boards.empty() && ChangesAddresses(change_)) needs_drain_ = false;
     } else {
       CODEDLM_RETURN_IF_ERROR(WaitForNodes(unchecked_boards, former_client));
-      CODEDLM_RETURN_IF_ERROR(WaitForResumption(former_client));
+      CODEDLM_RETURN_IF_ERROR(EndDrains(former_client));
     }
     return DistributeFiles(change_.boards, former_client);
   }
@@ -310,13 +310,18 @@ class StationUpdate {
     CODEDLM_RETURN_IF_ERROR(RecordChangedBoards(outdated_boards));
     CODEDLM_RETURN_IF_ERROR(installer_.UpdateBoards(SelectChangedBoards(boards)));
     CODEDLM_RETURN_IF_ERROR(WaitForNodes(boards, client));
-    CODEDLM_RETURN_IF_ERROR(WaitForResumption(client));
+    CODEDLM_RETURN_IF_ERROR(EndDrains(client));
     // A voter can be ready briefly, before it finds that its disk is from an earlier epoch. The
     // write of ResumeStation succeeds only after that.
     return WaitForNodes(boards, client);
   }
 
-  Status WaitForResumption(StationClient& client) const {
+  // A rolling update drains only coordinators, so it leaves a drain of the station in effect.
+  Status EndDrains(StationClient& client) const {
+    if (!record_.is_all_at_once) {
+      for (size_t id = 0; id < client.GetUrlCount(); ++id) EndCoordinatorDrain(client, id);
+      return {};
+    }
     return WaitForCompletion(options_.timeout, [&]() -> Result<std::string> {
       CODEDLM_RETURN_IF_ERROR(ResumeStation(client));
       return std::string();
@@ -333,12 +338,18 @@ class StationUpdate {
     });
     for (const station::ReportingBoard& board : boards) {
       const StatusNode node = ConvertNodeName(board.nodes[0].name);
-      CODEDLM_RETURN_IF_ERROR(
-          DrainBoard(client, node, options_.timeout)
-              .GetStatus()
-              .AddContext("a station without a node to spare needs --all-at-once"));
-      CODEDLM_RETURN_IF_ERROR(RecordChangedBoards({board}));
-      CODEDLM_RETURN_IF_ERROR(installer_.UpdateBoards({board}));
+      const Result<StatusNodes> drained_nodes = DrainBoard(client, node, options_.timeout);
+      CODEDLM_RETURN_IF_ERROR(drained_nodes.GetStatus().AddContext(
+          "a station without a node to spare needs --all-at-once"));
+      Status result = RecordChangedBoards({board});
+      if (result.IsOk()) result = installer_.UpdateBoards({board});
+      // Only a restart ends a drain. A failed installation restarts nothing, and the status can
+      // name a coordinator on another board.
+      if (const StatusNode first = drained_nodes->front();
+          first.is_coordinator && (!result.IsOk() || first != node)) {
+        EndCoordinatorDrain(client, first.id);
+      }
+      CODEDLM_RETURN_IF_ERROR(result);
       CODEDLM_RETURN_IF_ERROR(WaitForNodes({board}, client));
       PrintProgress(fmt::format("Restarted the board of {}.", node.GetName()));
     }
