@@ -20,8 +20,10 @@ struct EngineHost::Instance {
   std::thread thread;
 };
 
-EngineHost::EngineHost(const station::CoordinatorConfig& config, EventLoop& control_loop)
-    : config_(config), status_timer_(control_loop, std::chrono::milliseconds(100), [this] {
+EngineHost::EngineHost(const station::CoordinatorConfig& config, net::AsioEventLoop& control_loop)
+    : config_(config),
+      control_loop_(control_loop),
+      status_timer_(control_loop, std::chrono::milliseconds(100), [this] {
         if (!instance_) listener_->OnStatus({.pause_reason = pause_reason_});
       }) {}
 
@@ -35,6 +37,7 @@ void EngineHost::SetListeners(coordinator::GeneratorListener& listener,
 
 Status EngineHost::StartEngine(coordinator::EngineOptions options) {
   CODEDLM_CHECK(!instance_);
+  witness_listener_.reset();
   auto instance = std::make_unique<Instance>();
   net::AsioEventLoop& loop = instance->loop;
   CODEDLM_ASSIGN_OR_RETURN(instance->devices, station::ListenForDevices(loop, config_));
@@ -77,11 +80,21 @@ void EngineHost::SetStandby(std::string request_id, std::optional<uint32_t> coor
 }
 
 void EngineHost::SetSlotRecords(std::vector<coordinator::SlotRecord> records) {
+  slot_records_ = records;
   if (instance_) instance_->bridge->SetSlotRecords(std::move(records));
 }
 
 void EngineHost::SendWitnessRequest(uint64_t request_id, const std::string& record) {
-  if (!instance_) return;
+  if (!instance_) {
+    if (!witness_listener_) {
+      auto listener =
+          WitnessListener::Create(control_loop_, config_, slot_records_, on_witness_reply_);
+      // The store repeats its request, and StartEngine reports a port that stays unusable.
+      if (!listener.IsOk()) return;
+      witness_listener_ = *std::move(listener);
+    }
+    return witness_listener_->SendWitnessRequest(request_id, record);
+  }
   instance_->loop.PostTask([&engine = *instance_->engine, request_id, record] {
     engine.SendWitnessRequest(request_id, record);
   });

@@ -3,15 +3,17 @@
 #include <memory>
 
 #include "coordinator/engine/engine.h"
+#include "coordinator_node/witness_listener.h"
 #include "station/config.h"
 
 namespace codedlm::coordinator_node {
 
 // A Generator on the control loop that runs an Engine on a thread of its own, together with the
-// connections to the devices. The engine can be replaced; without one, calls have no effect.
+// connections to the devices. The engine can be replaced; without one, only witness requests
+// have an effect.
 class EngineHost final : public coordinator::Generator {
  public:
-  EngineHost(const station::CoordinatorConfig& config, EventLoop& control_loop);
+  EngineHost(const station::CoordinatorConfig& config, net::AsioEventLoop& control_loop);
   ~EngineHost() override;
 
   // Call before StartEngine. Both are called on either thread, until StopEngine returns.
@@ -30,9 +32,12 @@ class EngineHost final : public coordinator::Generator {
   struct Instance;
 
   const station::CoordinatorConfig& config_;
+  net::AsioEventLoop& control_loop_;
   coordinator::GeneratorListener* listener_ = nullptr;
   coordinator::Engine::WitnessHandler on_witness_reply_;
   std::unique_ptr<Instance> instance_;
+  std::vector<coordinator::SlotRecord> slot_records_;
+  std::unique_ptr<WitnessListener> witness_listener_;  // Only without an instance.
   const char* pause_reason_ = "the coordinator has no model; run 'codedlm model install'";
   PeriodicTimer status_timer_;
 };

@@ -62,6 +62,7 @@ std::vector<EtcdMember> ReadMembers(const json& response) {
 EtcdMemberStatus ReadMemberStatus(const json& response) {
   EtcdMemberStatus status{.member_id = ReadIntegerField(response.at("header"), "member_id"),
                           .is_learner = response.value("isLearner", false),
+                          .applied_index = ReadIntegerField(response, "raftAppliedIndex"),
                           .database_bytes = ReadIntegerField(response, "dbSize"),
                           .used_database_bytes = ReadIntegerField(response, "dbSizeInUse")};
   const uint64_t leader_id = ReadIntegerField(response, "leader");
@@ -183,6 +184,18 @@ void EtcdClient::ReportFailure(size_t server_index) {
   if (server_index == server_index_) server_index_ = (server_index_ + 1) % servers_.size();
 }
 
+bool EtcdClient::SelectServer(const std::function<bool(size_t)>& is_usable) {
+  for (size_t count = 0; count < servers_.size(); ++count) {
+    if (is_usable(server_index_)) return true;
+    ReportFailure(server_index_);
+  }
+  return false;
+}
+
+void EtcdClient::CommitEmptyWrite(Callback<StorePosition> on_done) {
+  CommitTransaction({.deleted_prefixes = {"~unused/"}}, std::move(on_done));
+}
+
 void EtcdClient::CommitTransaction(const Transaction& transaction,
                                    Callback<StorePosition> on_done) {
   CallMethod<StorePosition>("/v3/kv/txn", EncodeTransaction(transaction), ReadHeader,
@@ -299,18 +312,19 @@ void EtcdClient::ClearSpaceAlarm(uint64_t member_id, StatusCallback on_done) {
   CallCommand("/v3/maintenance/alarm", request, std::move(on_done));
 }
 
-Result<std::vector<std::string>> FetchPeerUrls(const net::TlsCredentials& credentials,
-                                               const net::Endpoint& peer_endpoint) {
+Result<std::vector<EtcdMember>> FetchStoredMembers(const net::TlsCredentials& credentials,
+                                                   const net::Endpoint& peer_endpoint) {
   net::HttpClientOptions options{.timeout = std::chrono::milliseconds(500)};
   CODEDLM_ASSIGN_OR_RETURN(options.tls_context, net::CreateMutualTlsContext(
                                                     credentials, credentials.coordinator_ca_file));
   CODEDLM_ASSIGN_OR_RETURN(
       const auto call, net::HttpCall::Start({true, peer_endpoint}, {.path = "/members"}, options));
   CODEDLM_ASSIGN_OR_RETURN(const std::string body, call->ReadBody(kTargetPageBytes));
-  return ParseResponse<std::vector<std::string>>(body, [](const json& members) {
-    std::vector<std::string> urls;
-    for (const json& member : members) urls.push_back(member.at("peerURLs").at(0));
-    return urls;
+  return ParseResponse<std::vector<EtcdMember>>(body, [](const json& entries) {
+    std::vector<EtcdMember> members;
+    for (const json& entry : entries)
+      members.push_back({entry.at("id"), entry.value("name", ""), entry.at("peerURLs").at(0)});
+    return members;
   });
 }
 

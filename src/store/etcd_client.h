@@ -16,6 +16,7 @@ struct EtcdMemberStatus {
   bool has_leader = false;
   bool is_leader = false;
   bool is_learner = false;
+  uint64_t applied_index = 0;
   uint64_t database_bytes = 0;
   uint64_t used_database_bytes = 0;
   bool has_space_alarm = false;  // Raised for this member; it blocks all members' writes.
@@ -28,7 +29,7 @@ struct EtcdMember {
   bool is_learner = false;
 };
 
-// Calls etcd's JSON gateway, using only what versions 3.4 to 3.6 share. The first four methods have
+// Calls etcd's JSON gateway, using only what versions 3.4 to 3.6 share. The four data methods have
 // the contracts of KeyValueStore. After a failure, later calls go to the next server.
 class EtcdClient {
  public:
@@ -40,10 +41,16 @@ class EtcdClient {
                                                     const net::TlsCredentials& credentials,
                                                     const std::vector<net::Endpoint>& servers);
 
+  // Directs later calls to a server for whose index `is_usable` is true. Returns false if none is.
+  bool SelectServer(const std::function<bool(size_t)>& is_usable);
+
   void CommitTransaction(const Transaction& transaction, Callback<StorePosition> on_done);
   void ReadPosition(Callback<StorePosition> on_done);
   void ReadRange(const std::string& first_key, Revision revision, Callback<RangePage> on_done);
   void WatchChanges(Revision first_revision, Callback<std::vector<KeyChange>> on_changes);
+
+  // Commits a log entry that changes no key.
+  void CommitEmptyWrite(Callback<StorePosition> on_done);
 
   // These two answer from the server's own state, without a quorum.
   void GetMemberStatus(Callback<EtcdMemberStatus> on_done);
@@ -72,9 +79,10 @@ class EtcdClient {
   size_t page_key_count_ = 16;
 };
 
-// Returns the peer URLs of all members, as the member at `peer_endpoint` has stored them. Unlike
-// EtcdClient, this works on a member that has had no quorum since its start. It blocks.
-Result<std::vector<std::string>> FetchPeerUrls(const net::TlsCredentials& credentials,
-                                               const net::Endpoint& peer_endpoint);
+// Returns the ids, names and peer URLs of all members, as the member at `peer_endpoint` has stored
+// them. Unlike EtcdClient, this works on a member that has had no quorum since its start. It
+// blocks.
+Result<std::vector<EtcdMember>> FetchStoredMembers(const net::TlsCredentials& credentials,
+                                                   const net::Endpoint& peer_endpoint);
 
 }  // namespace codedlm::store

@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <utility>
 #include <vector>
@@ -49,14 +50,21 @@ std::string GetLocalHost(const EtcdOptions& options) {
   return address == "0.0.0.0" || address == "::" ? "127.0.0.1" : address;
 }
 
-std::optional<uint32_t> FindMemberOwner(const EtcdOptions& options, const EtcdMember& member) {
-  // The URL decides, because a process that runs on a cloned disk renames the original's member.
+std::optional<uint32_t> FindMemberOwner(const EtcdOptions& options, const VoterStates& voters,
+                                        const std::vector<EtcdMember>& members,
+                                        const EtcdMember& member) {
+  // The id decides, because a voter can move to another's former URL. The name comes last, because
+  // a process that runs on a cloned disk renames the original's member.
+  std::optional<uint32_t> addressed_id;
   std::optional<uint32_t> named_id;
-  for (uint32_t id = 0; id < GetVoterCount(options.coordinators.size()); ++id) {
-    if (member.peer_url == MakePeerUrl(options.coordinators[id])) return id;
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    const uint64_t member_id = voters[id] == nullptr ? 0 : voters[id]->member_id();
+    if (member_id == member.id) return id;
+    if (std::ranges::count(members, member_id, &EtcdMember::id) > 0) continue;
+    if (member.peer_url == MakePeerUrl(options.coordinators[id])) addressed_id = id;
     if (member.name == MakeMemberName(id)) named_id = id;
   }
-  return named_id;
+  return addressed_id ? addressed_id : named_id;
 }
 
 EtcdProcess::EtcdProcess(const EtcdOptions& options, std::filesystem::path data_directory,

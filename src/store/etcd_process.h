@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "store/etcd_client.h"
 #include "store/etcd_options.h"
+#include "store/member_exchange.h"
 
 namespace codedlm::store {
 
@@ -16,8 +17,10 @@ std::string MakeMemberName(uint32_t coordinator_id);
 std::string MakePeerUrl(const EtcdAddress& address);
 // Returns the host at which this process reaches its own member.
 std::string GetLocalHost(const EtcdOptions& options);
-// Returns the voter that `member` belongs to.
-std::optional<uint32_t> FindMemberOwner(const EtcdOptions& options, const EtcdMember& member);
+// Returns the voter that `member`, which is one of `members`, belongs to.
+std::optional<uint32_t> FindMemberOwner(const EtcdOptions& options, const VoterStates& voters,
+                                        const std::vector<EtcdMember>& members,
+                                        const EtcdMember& member);
 
 // What etcd does at start. It ignores the first two fields if its directory has data.
 struct EtcdLaunch {

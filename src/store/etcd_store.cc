@@ -1,6 +1,7 @@
 #include "store/etcd_store.h"
 
 #include <algorithm>
+#include <bitset>
 #include <optional>
 #include <utility>
 
@@ -51,6 +52,7 @@ class SupervisedEtcdStore final : public EtcdStore {
                       std::vector<std::unique_ptr<EtcdClient>> clients, Transport& control_peers,
                       WitnessSender send_witness_request)
       : options_(std::move(options)),
+        loop_(loop),
         clients_(std::move(clients)),
         client_(clients_[IsVoter(options_) ? options_.coordinator_id : 0].get()),
         exchange_(loop, control_peers, options_.coordinator_id, options_.coordinators.size(),
@@ -61,28 +63,41 @@ class SupervisedEtcdStore final : public EtcdStore {
             loop, exchange_, witnesses_,
             [this](Callback<StorePosition> on_done) { ReadPosition(std::move(on_done)); },
             [this] { OnMarkerRequested(); }),
-        admitter_(options_, *client_, exchange_),
         timer_(loop, kTickInterval, [this] {
           UpdateRequestedMarker();
-          admitter_.AdmitMembers();
+          UpdateAccess();
+          if (admitter_) admitter_->AdmitMembers();
         }) {
     if (!IsVoter(options_)) return;
     supervisor_.emplace(options_, loop, clients_, exchange_, witnesses_,
                         [this] { protector_.ReleaseWaiters(); });
     maintenance_.emplace(options_, loop, *client_, exchange_);
+    // A reload verifies the checksum of every value in this member's database.
+    admitter_.emplace(options_, loop, clients_, exchange_, [this] {
+      EndWatch({StatusCode::kNotFound, "a copy of this member's data is damaged"});
+    });
   }
 
   void CommitTransaction(Transaction transaction, Callback<StorePosition> on_done) override {
-    client_->CommitTransaction(transaction, std::move(on_done));
+    if (CheckAccess(on_done)) client_->CommitTransaction(transaction, std::move(on_done));
   }
   void ReadPosition(Callback<StorePosition> on_done) override {
-    client_->ReadPosition(std::move(on_done));
+    if (CheckAccess(on_done)) client_->ReadPosition(std::move(on_done));
   }
   void ReadRange(std::string first_key, Revision revision, Callback<RangePage> on_done) override {
-    client_->ReadRange(first_key, revision, std::move(on_done));
+    if (CheckAccess(on_done)) client_->ReadRange(first_key, revision, std::move(on_done));
   }
   void WatchChanges(Revision first_revision, Callback<std::vector<KeyChange>> on_changes) override {
-    client_->WatchChanges(first_revision, std::move(on_changes));
+    watch_guard_.emplace();
+    on_changes_ = std::move(on_changes);
+    const Callback<std::vector<KeyChange>> forward =
+        watch_guard_->WrapCallback([this](Result<std::vector<KeyChange>> changes) {
+          // The callback may replace the watch.
+          const auto callback = changes.IsOk() ? on_changes_ : std::exchange(on_changes_, nullptr);
+          if (callback) callback(std::move(changes));
+        });
+    if (!watch_error_.IsOk()) return EndWatch(std::exchange(watch_error_, {}));
+    if (CheckAccess(forward)) client_->WatchChanges(first_revision, forward);
   }
   void ProtectRevision(Revision revision, std::function<void(Status)> on_done) override {
     protector_.ProtectRevision(revision, std::move(on_done));
@@ -131,7 +146,47 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
 
  private:
+  // Returns whether a member may serve a call. If none may, `on_done` receives an error.
+  template <typename T>
+  bool CheckAccess(const Callback<T>& on_done) {
+    UpdateAccess();
+    const bool has_server = client_->SelectServer([this](size_t index) {
+      return serving_voters_[(options_.coordinator_id + index) %
+                             GetVoterCount(options_.coordinators.size())];
+    });
+    if (has_server) return true;
+    loop_.PostTask(guard_.WrapCallback([on_done] {
+      on_done(Status(StatusCode::kUnavailable, "no etcd member with verified data is available"));
+    }));
+    return false;
+  }
+
+  void UpdateAccess() {
+    const VoterStates voters = exchange_.GetVoterStates();
+    for (uint32_t id = 0; id < voters.size(); ++id) {
+      if (voters[id] != nullptr) serving_voters_[id] = IsServing(*voters[id]);
+    }
+    if (const uint32_t epoch = GetMarkerEpoch(FindHighestMarker(voters)); epoch > epoch_) {
+      epoch_ = epoch;
+      EndWatch(MakeError(StatusCode::kConflict, "the store continues in epoch {}", epoch));
+    }
+    const bool is_damaged = exchange_.GetOwnState().is_damaged();
+    if (!std::exchange(is_damaged_, is_damaged) && is_damaged)
+      EndWatch({StatusCode::kConflict, "this coordinator's member is damaged"});
+  }
+
+  // Fails the current watch with `error`, or else the next one.
+  void EndWatch(const Status& error) {
+    if (!watch_guard_) return;
+    if (watch_error_.GetCode() != StatusCode::kConflict) watch_error_ = error;
+    loop_.PostTask(watch_guard_->WrapCallback([this] {
+      if (on_changes_ && !watch_error_.IsOk())
+        std::exchange(on_changes_, nullptr)(std::exchange(watch_error_, {}));
+    }));
+  }
+
   void OnStateReceived() {
+    UpdateAccess();
     if (supervisor_) supervisor_->UpdateMarker();
     protector_.ReleaseWaiters();
   }
@@ -148,15 +203,24 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
 
   const EtcdOptions options_;
+  EventLoop& loop_;
   std::vector<std::unique_ptr<EtcdClient>> clients_;
   // A voter uses its own member only, so that its mirror and its marker describe its own disk.
   EtcdClient* client_;
   MemberExchange exchange_;
   WitnessClient witnesses_;
   RevisionProtector protector_;
-  MemberAdmitter admitter_;
-  std::optional<MemberSupervisor> supervisor_;  // These two exist on a voter.
+  std::optional<MemberSupervisor> supervisor_;  // These three exist on a voter.
   std::optional<MemberMaintenance> maintenance_;
+  std::optional<MemberAdmitter> admitter_;
+
+  std::bitset<GetVoterCount(3)> serving_voters_;  // By id, as each voter last reported it.
+  uint32_t epoch_ = 0;
+  bool is_damaged_ = false;
+  Callback<std::vector<KeyChange>> on_changes_;  // Empty once the watch has ended.
+  Status watch_error_;                           // Not yet delivered.
+  std::optional<CallbackGuard> watch_guard_;
+  CallbackGuard guard_;
   PeriodicTimer timer_;
 };
 

@@ -71,7 +71,7 @@ class KeyValueStore {
   virtual void ReadRange(std::string first_key, Revision revision, Callback<RangePage> on_done) = 0;
   // Delivers every change from `first_revision` onwards in order, in batches of whole revisions,
   // until an error ends the watch. Replaces the previous watch. The error is kNotFound if
-  // `first_revision` has been compacted.
+  // `first_revision` has been compacted, and kConflict if what was read so far may be wrong.
   virtual void WatchChanges(Revision first_revision,
                             Callback<std::vector<KeyChange>> on_changes) = 0;
 

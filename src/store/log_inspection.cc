@@ -51,4 +51,19 @@ std::optional<LogPosition> FindBlockedLogCall(pid_t pid) {
   return std::nullopt;
 }
 
+uint64_t MeasureDiskProgress(pid_t pid, const std::filesystem::path& snapshot_directory) {
+  uint64_t byte_count = FindLogEnd(pid).value_or(LogPosition()).offset;
+  for (const std::filesystem::path& path : ListReadableEntries(snapshot_directory)) {
+    std::error_code error;
+    const uint64_t file_bytes = std::filesystem::file_size(path, error);
+    if (!error) byte_count += file_bytes;
+  }
+  std::ifstream counters(fmt::format("/proc/{}/io", pid));
+  uint64_t value = 0;
+  for (std::string label; counters >> label >> value;) {
+    if (label == "read_bytes:") byte_count += value;
+  }
+  return byte_count;
+}
+
 }  // namespace codedlm::store

@@ -23,4 +23,8 @@ std::optional<LogPosition> FindLogEnd(pid_t pid);
 // Returns the position of the write or sync that a thread is blocked in.
 std::optional<LogPosition> FindBlockedLogCall(pid_t pid);
 
+// Returns a number that changes while the process appends to its log, reads from its disk, or
+// receives a database into `snapshot_directory`.
+uint64_t MeasureDiskProgress(pid_t pid, const std::filesystem::path& snapshot_directory);
+
 }  // namespace codedlm::store

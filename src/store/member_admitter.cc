@@ -5,8 +5,15 @@
 #include <algorithm>
 
 #include "store/etcd_process.h"
+#include "store/start_policy.h"
 
 namespace codedlm::store {
+namespace {
+
+// A busy coordinator is often silent for a moment. Two of them would displace each other's learner.
+constexpr Duration kAbsentLearnerTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 bool MemberAdmitter::IsJoining(const proto::MemberState& state) const {
   const uint64_t token = state.join_token();
@@ -26,8 +33,18 @@ void MemberAdmitter::AdmitMembers() {
     exchange_.GetOwnState().clear_admission();
     has_checked_urls_ = false;
   }
-  if (is_busy_ || !exchange_.GetOwnState().is_leader()) return;
   const VoterStates voters = exchange_.GetVoterStates();
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    if (voters[id] != nullptr) contact_times_[id] = loop_.GetTime();
+  }
+  if (admitted_id_ && voters[*admitted_id_] != nullptr && voters[*admitted_id_]->is_damaged() &&
+      voters[*admitted_id_]->join_token() == 0) {
+    admitted_id_.reset();
+    on_copy_damaged_();
+  }
+  // A new member copies the leader's database.
+  if (is_busy_ || !exchange_.GetOwnState().is_leader() || !IsServing(exchange_.GetOwnState()))
+    return;
   const bool has_learner = std::any_of(voters.begin(), voters.end(), [](const auto* state) {
     return state != nullptr && state->is_learner();
   });
@@ -41,8 +58,9 @@ void MemberAdmitter::AdmitMembers() {
 
 void MemberAdmitter::ChangeMembers(const std::vector<EtcdMember>& members) {
   const auto on_done = guard_.WrapCallback([this](const Status&) { is_busy_ = false; });
+  const VoterStates voters = exchange_.GetVoterStates();
   for (const EtcdMember& member : members) {
-    const std::optional<uint32_t> id = FindMemberOwner(options_, member);
+    const std::optional<uint32_t> id = FindMemberOwner(options_, voters, members, member);
     if (!id || member.peer_url == MakePeerUrl(options_.coordinators[*id])) continue;
     is_busy_ = true;
     return client_.UpdatePeerUrl(member.id, MakePeerUrl(options_.coordinators[*id]), on_done);
@@ -53,9 +71,12 @@ void MemberAdmitter::ChangeMembers(const std::vector<EtcdMember>& members) {
   const auto learner = std::find_if(members.begin(), members.end(),
                                     [](const EtcdMember& member) { return member.is_learner; });
   if (learner != members.end()) {
-    const std::optional<uint32_t> id = FindMemberOwner(options_, *learner);
-    const proto::MemberState* state = id ? exchange_.GetVoterStates()[*id] : nullptr;
-    if (joining_id && (state == nullptr || state->is_failing() || IsJoining(*state))) {
+    const std::optional<uint32_t> id = FindMemberOwner(options_, voters, members, *learner);
+    const proto::MemberState* state = id ? voters[*id] : nullptr;
+    const bool is_abandoned =
+        state != nullptr ? state->is_failing() || IsJoining(*state)
+                         : !id || loop_.GetTime() - contact_times_[*id] > kAbsentLearnerTimeout;
+    if (joining_id && is_abandoned) {
       is_busy_ = true;
       client_.RemoveMember(learner->id, on_done);
     } else if (state != nullptr && state->is_learner()) {
@@ -65,12 +86,31 @@ void MemberAdmitter::ChangeMembers(const std::vector<EtcdMember>& members) {
     return;
   }
   if (!joining_id) return;
-  is_busy_ = true;
   for (const EtcdMember& member : members) {
-    if (FindMemberOwner(options_, member) == joining_id)
-      return client_.RemoveMember(member.id, on_done);
+    if (FindMemberOwner(options_, voters, members, member) == joining_id)
+      return RemoveVoter(*joining_id, member.id);
   }
+  is_busy_ = true;
   AddLearner(*joining_id);
+}
+
+// A removal that lacks a quorum stays in the log. It commits when the stopped member restarts, and
+// then leaves the leader with a voter that is down. A write through the third member proves a
+// quorum.
+void MemberAdmitter::RemoveVoter(uint32_t coordinator_id, uint64_t member_id) {
+  const VoterStates voters = exchange_.GetVoterStates();
+  const uint32_t third_id = (0 + 1 + 2) - options_.coordinator_id - coordinator_id;
+  if (voters[third_id] == nullptr || !IsVoting(*voters[third_id])) return;
+  is_busy_ = true;
+  voter_clients_[third_id]->CommitEmptyWrite(guard_.WrapCallback(
+      [this, coordinator_id, member_id,
+       join_token = voters[coordinator_id]->join_token()](const Result<StorePosition>& position) {
+        const proto::MemberState* state = exchange_.GetVoterStates()[coordinator_id];
+        is_busy_ = position.IsOk() && state != nullptr && state->join_token() == join_token;
+        if (!is_busy_) return;
+        client_.RemoveMember(member_id,
+                             guard_.WrapCallback([this](const Status&) { is_busy_ = false; }));
+      }));
 }
 
 void MemberAdmitter::AddLearner(uint32_t coordinator_id) {
@@ -80,9 +120,11 @@ void MemberAdmitter::AddLearner(uint32_t coordinator_id) {
     is_busy_ = false;
     if (!members.IsOk()) return;
     spdlog::info("added coordinator {} to the store as a learner", coordinator_id);
+    admitted_id_ = coordinator_id;
+    const VoterStates voters = exchange_.GetVoterStates();
     std::string list;
     for (const EtcdMember& member : *members) {
-      const std::optional<uint32_t> id = FindMemberOwner(options_, member);
+      const std::optional<uint32_t> id = FindMemberOwner(options_, voters, *members, member);
       list += (list.empty() ? "" : ",") + (id ? MakeMemberName(*id) : member.name) + "=" +
               member.peer_url;
     }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
+#include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "store/etcd_client.h"
@@ -15,8 +18,17 @@ namespace codedlm::store {
 // change at a time.
 class MemberAdmitter {
  public:
-  MemberAdmitter(const EtcdOptions& options, EtcdClient& client, MemberExchange& exchange)
-      : options_(options), client_(client), exchange_(exchange) {}
+  // `voter_clients[id]` calls the member of voter `id` only. `on_copy_damaged` runs if a member
+  // that this leader has admitted turns out damaged, and so suggests damage to the leader's data.
+  MemberAdmitter(const EtcdOptions& options, const EventLoop& loop,
+                 const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
+                 MemberExchange& exchange, EventLoop::Task on_copy_damaged)
+      : options_(options),
+        loop_(loop),
+        voter_clients_(voter_clients),
+        client_(*voter_clients[options.coordinator_id]),
+        exchange_(exchange),
+        on_copy_damaged_(std::move(on_copy_damaged)) {}
 
   // Call periodically.
   void AdmitMembers();
@@ -26,11 +38,17 @@ class MemberAdmitter {
   bool IsJoining(const proto::MemberState& state) const;
   std::optional<uint32_t> FindJoiningVoter() const;
   void ChangeMembers(const std::vector<EtcdMember>& members);
+  void RemoveVoter(uint32_t coordinator_id, uint64_t member_id);
   void AddLearner(uint32_t coordinator_id);
 
   const EtcdOptions& options_;
+  const EventLoop& loop_;
+  const std::vector<std::unique_ptr<EtcdClient>>& voter_clients_;
   EtcdClient& client_;
   MemberExchange& exchange_;
+  EventLoop::Task on_copy_damaged_;
+  std::optional<uint32_t> admitted_id_;  // The latest voter that has copied this member.
+  std::array<TimePoint, GetVoterCount(3)> contact_times_;  // By voter id.
   bool is_busy_ = false;
   bool has_checked_urls_ = false;  // Since this member became the leader.
   CallbackGuard guard_;

@@ -12,24 +12,50 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMarkerMagic = "codedlm marker 1";
+constexpr std::string_view kLegacyMarkerMagic = "codedlm marker 1";
+constexpr std::string_view kMarkerMagic = "codedlm marker 2";
+constexpr std::string_view kTrustMagic = "codedlm state 1";
 constexpr std::string_view kEpochMagic = "codedlm epoch 1";
 constexpr std::string_view kOwnerMagic = "codedlm owner 1";
 
-// The magic text, the value as 8 bytes, and the digest of both.
-Bytes EncodeIntegerFile(std::string_view magic, int64_t value) {
+// The magic text, the payload, and the digest of both.
+Bytes EncodeFile(std::string_view magic, ByteView payload) {
   Bytes bytes = CopyBytes(ViewBytes(magic));
-  AppendBytes(bytes, ViewBytes(std::span(&value, 1)));
+  AppendBytes(bytes, payload);
   AppendBytes(bytes, ComputeDigest(bytes));
   return bytes;
 }
 
-std::optional<int64_t> ReadIntegerFile(const fs::path& path, std::string_view magic) {
+std::optional<std::string> ReadFilePayload(const fs::path& path, std::string_view magic) {
   const Result<Bytes> bytes = ReadFile(path);
+  if (!bytes.IsOk() || bytes->size() < magic.size() + sizeof(Digest)) return std::nullopt;
+  const ByteView payload =
+      ByteView(*bytes).first(bytes->size() - sizeof(Digest)).subspan(magic.size());
+  if (*bytes != EncodeFile(magic, payload)) return std::nullopt;
+  return std::string(ViewText(payload));
+}
+
+Bytes EncodeIntegerFile(std::string_view magic, int64_t value) {
+  return EncodeFile(magic, ViewBytes(std::span(&value, 1)));
+}
+
+std::optional<int64_t> ReadIntegerFile(const fs::path& path, std::string_view magic) {
+  const std::optional<std::string> payload = ReadFilePayload(path, magic);
   int64_t value = 0;
-  if (!bytes.IsOk() || bytes->size() < magic.size() + sizeof(value)) return std::nullopt;
-  std::memcpy(&value, bytes->data() + magic.size(), sizeof(value));
-  return *bytes == EncodeIntegerFile(magic, value) ? std::optional(value) : std::nullopt;
+  if (!payload || payload->size() != sizeof(value)) return std::nullopt;
+  std::memcpy(&value, payload->data(), sizeof(value));
+  return value;
+}
+
+template <typename Message>
+Message ReadMessageFile(const fs::path& path, std::string_view magic) {
+  Message message;
+  return message.ParseFromString(ReadFilePayload(path, magic).value_or("")) ? message : Message();
+}
+
+template <typename Message>
+Status WriteMessageFile(const fs::path& path, std::string_view magic, const Message& message) {
+  return WriteFileAtomically(path, {EncodeFile(magic, ViewBytes(message.SerializeAsString()))});
 }
 
 Status RemoveTree(const fs::path& path) {
@@ -42,7 +68,7 @@ Status RemoveTree(const fs::path& path) {
 }  // namespace
 
 fs::path MemberDirectory::FindWriteAheadLog(std::error_code& error) const {
-  for (fs::directory_iterator entry(GetDataDirectory() / "member" / "wal", error);
+  for (fs::directory_iterator entry(GetWriteAheadLogDirectory(), error);
        entry != fs::directory_iterator(); entry.increment(error)) {
     if (entry->path().extension() == ".wal") return entry->path();
   }
@@ -56,13 +82,25 @@ bool MemberDirectory::HasData() const {
   return error && error != std::errc::no_such_file_or_directory;
 }
 
-Marker MemberDirectory::ReadMarker() const {
-  return HasData() ? ReadIntegerFile(GetDataDirectory() / "marker", kMarkerMagic).value_or(0) : 0;
+proto::StoredMarker MemberDirectory::ReadStoredMarker() const {
+  if (!HasData()) return {};
+  const fs::path path = GetDataDirectory() / "marker";
+  auto marker = ReadMessageFile<proto::StoredMarker>(path, kMarkerMagic);
+  if (marker.marker() == 0)
+    marker.set_marker(ReadIntegerFile(path, kLegacyMarkerMagic).value_or(0));
+  return marker;
 }
 
-Status MemberDirectory::WriteMarker(Marker marker) const {
-  return WriteFileAtomically(GetDataDirectory() / "marker",
-                             {EncodeIntegerFile(kMarkerMagic, marker)});
+Status MemberDirectory::WriteMarker(const proto::StoredMarker& marker) const {
+  return WriteMessageFile(GetDataDirectory() / "marker", kMarkerMagic, marker);
+}
+
+proto::StoredTrust MemberDirectory::ReadTrust() const {
+  return ReadMessageFile<proto::StoredTrust>(root_ / "state", kTrustMagic);
+}
+
+Status MemberDirectory::WriteTrust(const proto::StoredTrust& trust) const {
+  return WriteMessageFile(root_ / "state", kTrustMagic, trust);
 }
 
 uint32_t MemberDirectory::ReadEpoch() const {

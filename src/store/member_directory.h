@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "store/etcd_identity.h"
 #include "store/marker.h"
+#include "store/stored_member.pb.h"
 
 namespace codedlm::store {
 
@@ -16,19 +17,30 @@ namespace codedlm::store {
 //   etcd/marker    a revision that this data is known to contain
 //   etcd/epoch     the lowest epoch in which this data may run
 //   etcd/owner     the coordinator whose member this data is
+//   state          what the voter knows about lost revisions; it outlasts the data
 //   etcd.log, etcd.log.1
 class MemberDirectory {
  public:
   explicit MemberDirectory(std::filesystem::path root) : root_(std::move(root)) {}
 
   std::filesystem::path GetDataDirectory() const { return root_ / "etcd"; }
+  std::filesystem::path GetWriteAheadLogDirectory() const {
+    return GetDataDirectory() / "member" / "wal";
+  }
+  std::filesystem::path GetSnapshotDirectory() const {
+    return GetDataDirectory() / "member" / "snap";
+  }
   std::filesystem::path GetLogFile() const { return root_ / "etcd.log"; }
 
   // Whether etcd would resume as an existing member, which it decides by its write-ahead log.
   bool HasData() const;
   // Returns 0 if there is no data, or the marker is missing or damaged.
-  Marker ReadMarker() const;
-  Status WriteMarker(Marker marker) const;
+  Marker ReadMarker() const { return ReadStoredMarker().marker(); }
+  proto::StoredMarker ReadStoredMarker() const;
+  Status WriteMarker(const proto::StoredMarker& marker) const;
+  // Returns an empty message if the file is missing or damaged.
+  proto::StoredTrust ReadTrust() const;
+  Status WriteTrust(const proto::StoredTrust& trust) const;
   // Returns 0 as ReadMarker does.
   uint32_t ReadEpoch() const;
   Status WriteEpoch(uint32_t epoch) const;

@@ -16,7 +16,9 @@ class MemberDirectoryTest : public ::testing::Test {
   void CreateData() {
     fs::create_directories(directory_.GetDataDirectory() / "member/wal");
     std::ofstream(directory_.GetDataDirectory() / "member/wal/0.wal") << "log";
-    ASSERT_TRUE(directory_.WriteMarker(42).IsOk());
+    proto::StoredMarker marker;
+    marker.set_marker(42);
+    ASSERT_TRUE(directory_.WriteMarker(marker).IsOk());
     ASSERT_EQ(directory_.ReadMarker(), 42);
   }
 

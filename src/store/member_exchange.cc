@@ -40,7 +40,13 @@ void MemberExchange::PublishState() {
 
 const proto::MemberState* MemberExchange::FindState(uint32_t id) const {
   if (id == coordinator_id_) return &own_state_;
-  return liveness_.IsAlive(id, loop_.GetTime()) ? &states_[id] : nullptr;
+  if (!liveness_.IsAlive(id, loop_.GetTime())) return nullptr;
+  // That voter declares its data obsolete as soon as it has the same information.
+  const bool is_rejected =
+      states_[id].has_legacy_marker() &&
+      (own_state_.rejects_legacy_markers() ||
+       std::ranges::any_of(states_, &proto::MemberState::rejects_legacy_markers));
+  return is_rejected ? nullptr : &states_[id];
 }
 
 VoterStates MemberExchange::GetVoterStates() const {

@@ -27,17 +27,16 @@ constexpr uint32_t kFailingExitCount = 2;
 constexpr Duration kRestartDelayPerFailure = milliseconds(200);
 constexpr Duration kMaxRestartDelay = seconds(5);
 constexpr Duration kStableUptime = seconds(10);
-// A member that cannot follow a live leader for this long is replaced.
-constexpr Duration kStuckTimeout = seconds(60);
+constexpr Duration kForcedStartTimeout = seconds(60);
 // How long a member that was stopped for replacement waits for the others to have a leader.
 constexpr Duration kReplacementTimeout = seconds(10);
-constexpr Duration kSoleSurvivorDelay = seconds(2);
 // Longer than an election, in which a member that has just been promoted can take part.
 constexpr Duration kStrandedLearnerDelay = seconds(8);
-// A member has replayed its log, and has had time for an election.
-constexpr Duration kUrlCheckInterval = seconds(3);
 constexpr Duration kSnapshotDelay = seconds(2);  // From a write until its snapshot is on disk.
-constexpr const char* kUnusedPrefix = "~unused/";
+// A longer gap between two ticks is a pause of this process, in which it observed nothing.
+constexpr Duration kMaxTickGap = seconds(1);
+constexpr Duration kProgressSampleInterval = seconds(2);
+constexpr Duration kLogRescanInterval = seconds(30);
 
 uint64_t DrawJoinToken() {
   uint64_t token = 0;
@@ -53,64 +52,95 @@ MemberSupervisor::MemberSupervisor(const EtcdOptions& options, EventLoop& loop,
                                    EventLoop::Task on_marker_changed)
     : options_(options),
       loop_(loop),
+      voter_clients_(voter_clients),
       client_(*voter_clients[options.coordinator_id]),
       exchange_(exchange),
-      witnesses_(witnesses),
       on_marker_changed_(std::move(on_marker_changed)),
       state_(exchange.GetOwnState()),
       directory_(options.directory),
       process_(options, directory_.GetDataDirectory(), directory_.GetLogFile()),
       trust_(options, loop, exchange, witnesses),
       owner_check_(options, loop, voter_clients),
-      shared_data_time_(loop.GetTime()),
+      marker_file_(options, loop, exchange),
+      epoch_change_(options, loop, exchange, witnesses, marker_file_, [this] { ClearFailures(); }),
+      tick_time_(loop.GetTime()),
       attached_time_(loop.GetTime()),
       timer_(loop, kSupervisionInterval, [this] { RunTick(); }) {
-  state_.set_is_obsolete(owner_check_.IsForeign());
-  if (state_.is_obsolete()) {
-    spdlog::warn("the store's data must be copied again: it is another coordinator's member");
-    return;
-  }
+  state_.set_is_unverified(true);
+  LoadData();
+}
+
+void MemberSupervisor::LoadData() {
+  if (owner_check_.IsForeign()) return MarkDataObsolete("it is another coordinator's member");
+  if (!marker_file_.LoadMarker()) return MarkDataObsolete("it belongs to another station");
+  superseding_epoch_ = 0;
+  state_.set_is_superseded(false);
+  state_.set_is_obsolete(false);
   state_.set_has_data(directory_.HasData());
-  state_.set_marker(directory_.ReadMarker());
-  state_.set_saved_epoch(directory_.ReadEpoch());
+  epoch_change_.LoadSavedEpoch();
 }
 
 Marker MemberSupervisor::GetRequestedMarker() const {
   return state_.is_trusted() ? 0 : trust_.GetRequiredMarker().value_or(0);
 }
 
+std::string MemberSupervisor::GetWaitReason() const {
+  if (!wait_reason_.empty()) return wait_reason_;
+  if (state_.is_damaged())
+    return "this disk's data is damaged, and is copied again once both other voters run";
+  if (!revision_check_ || revision_check_->GetDispute().empty()) return {};
+  return revision_check_->GetDispute() + "; waiting for all three voting coordinators";
+}
+
+void MemberSupervisor::ReportDivergence() {
+  // A single voter has no other copy.
+  if (voter_clients_.size() > 1 && state_.has_data()) state_.set_is_damaged(true);
+}
+
 void MemberSupervisor::RunTick() {
+  ExcludeOwnPause();
   if (const std::optional<std::string> description = process_.PollExit()) HandleExit(*description);
-  if (process_.IsStopping() || is_discarding_) return;
+  if (process_.IsStopping() || is_accessing_data_) return;
   const VoterStates voters = exchange_.GetVoterStates();
-  if (const std::string_view reason = FindObsoleteReason(voters); !reason.empty()) {
-    spdlog::warn("the store's data must be copied again: {}", reason);
-    state_.set_is_obsolete(true);
-    state_.set_has_data(false);
-    state_.set_marker(0);
-    state_.set_is_trusted(false);
-    state_.set_is_failing(false);
-    return StopMember({});
+  if (const std::string_view reason = FindObsoleteReason(voters); !reason.empty())
+    return MarkDataObsolete(reason);
+  // The disk that superseded this one was lost before it had been copied.
+  if (CountVotersInContact(voters) == voters.size() &&
+      GetMarkerEpoch(FindHighestMarker(voters)) < superseding_epoch_) {
+    LoadData();
   }
+  state_.set_member_id(state_.has_data() && owner_check_.IsOwnerKnown() ? member_id_ : 0);
   trust_.UpdateTrust(voters);
-  const bool must_save_epoch =
-      state_.marker() > 0 && state_.saved_epoch() < state_.accepted_epoch();
-  if (must_save_epoch || IsChosenSurvivor(voters, options_.coordinator_id)) {
-    if (process_.IsStarted()) return StopMember("the store continues in a new epoch");
-    if (std::exchange(is_starting_epoch_, true)) return;
-    if (must_save_epoch) return SaveAcceptedEpoch();
-    return WriteMarker(MakeMarker(FindEpoch(voters), GetMarkerRevision(state_.marker())), guard_);
-  }
-  if (state_.is_leader() || !IsSoleSurvivor(voters, options_.coordinator_id)) {
-    shared_data_time_ = std::max(shared_data_time_, loop_.GetTime());
-  }
+  if (state_.has_data() && !process_.IsStarted() && !log_) return ScanMemberLog();
+
   const std::optional<proto::StoreLoss> loss = FindLoss(voters);
+  std::string reason;
   if (loss) {
-    SetWaitReason(DescribeLoss(*loss) +
-                  ". Restore a newer disk, or continue with 'codedlm store accept-loss'");
+    reason = DescribeLoss(*loss) +
+             (state_.has_fork() ? ". Continue" : ". Restore a newer disk, or continue") +
+             " with 'codedlm store accept-loss'";
   }
-  if (process_.IsStarted()) return SuperviseRunningMember(voters);
-  if (!loss) SetWaitReason(SuperviseStoppedMember(voters));
+  if (state_.accepted_epoch() != 0 && FindHighestMarker(voters) > 0) {
+    if (process_.IsStarted()) return StopMember("the store continues in a new epoch");
+    if (state_.marker() > 0) {
+      const std::string epoch_reason = epoch_change_.ContinueEpoch(voters, *log_);
+      return SetWaitReason(loss ? reason : epoch_reason);
+    }
+  }
+  if (!loss) reason = epoch_change_.ProposeEpoch(voters);
+  if (process_.IsStarted()) {
+    if (!reason.empty()) SetWaitReason(reason);
+    return SuperviseRunningMember(voters);
+  }
+  const std::string start_reason = loss ? "" : SuperviseStoppedMember(voters);
+  SetWaitReason(reason.empty() ? start_reason : reason);
+}
+
+void MemberSupervisor::ExcludeOwnPause() {
+  const TimePoint time = loop_.GetTime();
+  if (time - std::exchange(tick_time_, time) < kMaxTickGap) return;
+  healthy_time_ = attached_time_ = forced_write_time_ = time;
+  epoch_change_.DeferProposal({});
 }
 
 std::string_view MemberSupervisor::FindObsoleteReason(const VoterStates& voters) {
@@ -120,25 +150,74 @@ std::string_view MemberSupervisor::FindObsoleteReason(const VoterStates& voters)
   // A new member has no log until etcd has written one, and has no marker before that.
   if (!process_.IsStarted() || state_.marker() > 0) owner_check_.CheckOwner(voters);
   if (owner_check_.IsForeign()) return "it is another coordinator's member, or a removed one";
-  if (state_.marker() > 0 &&
-      GetMarkerEpoch(state_.marker()) < GetMarkerEpoch(FindHighestMarker(voters))) {
+  const uint32_t epoch = GetMarkerEpoch(state_.marker());
+  for (const proto::MemberState* peer : voters) {
+    if (peer == nullptr || peer == &state_) continue;
+    if (state_.has_legacy_marker() && peer->rejects_legacy_markers())
+      return "it is another station's, or from before this station's upgrade";
+    if (state_.needs_new_cluster() && !peer->needs_new_cluster() &&
+        GetMarkerEpoch(peer->marker()) == epoch) {
+      return "another disk has continued its epoch";
+    }
+  }
+  if (state_.marker() > 0 && epoch < GetMarkerEpoch(FindHighestMarker(voters))) {
+    superseding_epoch_ = GetMarkerEpoch(FindHighestMarker(voters));
+    state_.set_is_superseded(state_.saved_epoch() == superseding_epoch_);
     return "it is from an earlier epoch";
+  }
+  // The other two still have every committed entry, and continue without this disk.
+  if ((state_.is_damaged() || (state_.is_failing() && !state_.lacks_space())) &&
+      AreOthersSuperseded(voters)) {
+    return "it was chosen to continue the store, but is damaged";
   }
   if (time - attached_time_ > kStrandedLearnerDelay)
     return "the cluster lost its quorum before this member could vote";
   return {};
 }
 
-void MemberSupervisor::SaveAcceptedEpoch() {
-  const uint32_t epoch = state_.accepted_epoch();
-  auto status = std::make_shared<Status>();
+void MemberSupervisor::MarkDataObsolete(std::string_view reason) {
+  spdlog::warn("the store's data must be copied again: {}", reason);
+  obsolete_reason_ = reason;
+  marker_file_.ClearMarker();
+  state_.set_is_obsolete(true);
+  state_.set_has_data(false);
+  state_.set_is_trusted(false);
+  ClearFailures();
+  state_.clear_member_id();
+  state_.clear_epoch_vote();
+  // An epoch that no other voter knows may be another station's.
+  if (superseding_epoch_ == 0) {
+    state_.clear_saved_epoch();
+    state_.clear_accepted_epoch();
+  }
+  StopMember({});
+}
+
+// A log that has lost its tail would let this member vote for a leader without those entries.
+void MemberSupervisor::ScanMemberLog() {
+  is_accessing_data_ = true;
+  auto log = std::make_shared<LogSummary>();
   loop_.RunInBackground(
-      [directory = directory_, status, epoch] { *status = directory.WriteEpoch(epoch); },
-      guard_.WrapCallback([this, status, epoch] {
-        is_starting_epoch_ = false;
-        if (!status->IsOk()) return SetWaitReason(status->GetMessage());
-        state_.set_saved_epoch(epoch);
+      [path = directory_.GetWriteAheadLogDirectory(), log] { *log = ScanLog(path); },
+      guard_.WrapCallback([this, log] {
+        is_accessing_data_ = false;
+        log_ = *log;
+        scan_time_ = loop_.GetTime();
+        member_id_ = log->member_id;
+        if (IsLogComplete()) return;
+        last_failure_ =
+            fmt::format("etcd's write-ahead log in {} ends at index {}, but had reached index {}",
+                        directory_.GetWriteAheadLogDirectory().string(), log->last_index,
+                        marker_file_.GetLogIndex());
+        spdlog::error("{}", last_failure_);
+        state_.set_is_failing(true);
       }));
+}
+
+void MemberSupervisor::ClearFailures() {
+  failure_count_ = 0;
+  state_.set_is_failing(false);
+  state_.set_is_damaged(false);
 }
 
 void MemberSupervisor::SetWaitReason(const std::string& reason) {
@@ -153,7 +232,7 @@ void MemberSupervisor::HandleExit(const std::string& description) {
   ++failure_count_;
   state_.set_has_data(directory_.HasData() && !state_.is_obsolete());
   state_.set_is_failing(state_.has_data() && failure_count_ >= kFailingExitCount);
-  if (!state_.has_data()) state_.set_marker(0);
+  if (!state_.has_data()) marker_file_.ClearMarker();
   earliest_start_time_ =
       loop_.GetTime() + std::min(failure_count_ * kRestartDelayPerFailure, kMaxRestartDelay);
 }
@@ -161,31 +240,35 @@ void MemberSupervisor::HandleExit(const std::string& description) {
 void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
   const TimePoint time = loop_.GetTime();
   if (state_.is_leader() || !HasLeader(voters)) healthy_time_ = time;
+  // Without a leader, staying up is all that a member can show.
+  if (!HasLeader(voters) && time - start_time_ > kStableUptime) state_.set_is_failing(false);
   if (!trust_.MayRun(voters)) return StopMember("it is behind, and no current member supports it");
-  if (time - healthy_time_ > kStuckTimeout) {
+  if (time - healthy_time_ > options_.stuck_timeout) {
     replacement_deadline_ = time + kReplacementTimeout;
     return StopMember("it does not follow the leader");
   }
-  if (time - shared_data_time_ > kSoleSurvivorDelay) {
-    forces_new_cluster_ = true;
-    // The replaced disks may return. An epoch hides the devices' records, so those must be known.
-    if (witnesses_.HasReadQuorum()) state_.set_accepted_epoch(FindEpoch(voters) + 1);
-    return StopMember("the other coordinators have lost their data");
-  }
-  if (is_divergent_ && AreAllVoting(voters)) {
-    is_divergent_ = false;
+  if (state_.is_damaged() && MayReplaceDamagedMember(voters, options_.coordinator_id)) {
     replacement_deadline_ = time + kReplacementTimeout;
     return StopMember("its content is damaged or differs from the others'");
   }
+  if (state_.is_damaged() || !revision_check_->GetDispute().empty()) YieldLeadership(voters);
   // A forced cluster's database can hold writes that were dropped from its log. After a restart
   // the log begins at a snapshot, so new members copy the database instead of replaying the log.
-  if (!is_forced_ || !is_marker_checked_) forced_write_time_ = time;
+  if (!is_forced_ || state_.needs_new_cluster()) forced_write_time_ = time;
   if (time - forced_write_time_ > kSnapshotDelay) return StopMember("it is now the only member");
-  CheckPeerUrls(voters);
   UpdateElectionHold();
   InitializeLogExtent();
+  MeasureProgress();
   ProbeMember();
+  revision_check_->CheckRevision();
+  state_.set_is_unverified(!revision_check_->IsVerified());
   UpdateMarker();
+}
+
+void MemberSupervisor::YieldLeadership(const VoterStates& voters) {
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    if (voters[id] != nullptr && IsServing(*voters[id])) TransferLeadership(id);
+  }
 }
 
 std::string MemberSupervisor::SuperviseStoppedMember(const VoterStates& voters) {
@@ -195,26 +278,46 @@ std::string MemberSupervisor::SuperviseStoppedMember(const VoterStates& voters) 
   const bool has_leader = HasLeader(voters);
   if (!state_.has_data() && IsFirstBoot(voters) && !(has_leader && failure_count_ > 0)) {
     if (trust_.GetRequiredMarker() != 0) return "waiting for the devices to confirm a first boot";
+    if (!trust_.IsCheckSaved()) return trust_.DescribeWait();
     state_.clear_join_token();
     DiscardDataAndStart({.creates_cluster = true});
     return {};
   }
   // A full disk explains a failing member, and a fresh copy would fail too.
   const bool is_suspected = state_.is_failing() && !state_.lacks_space();
-  if (has_leader && (!state_.has_data() || is_suspected || time < replacement_deadline_)) {
+  // A voter whose removal would end the quorum restarts instead.
+  const bool is_replaceable = state_.marker() == 0 || AreOthersVoting(voters, own_id);
+  if (has_leader && is_replaceable &&
+      (!state_.has_data() || is_suspected || time < replacement_deadline_)) {
     return JoinCluster(voters);
   }
   state_.clear_join_token();
+  if (state_.is_obsolete() && FindHighestMarker(voters) == 0) {
+    return fmt::format(
+        "the data in {} is unusable, because {}. Waiting for coordinators that have data; for a "
+        "first boot, delete that directory and restart",
+        options_.directory.string(), obsolete_reason_);
+  }
   if (!state_.has_data()) {
     return "this coordinator has no store data, and waits for two coordinators that have, or for "
            "all three";
   }
-  if (time < replacement_deadline_) return "waiting for a leader to copy the store from";
+  if (time < replacement_deadline_ && is_replaceable)
+    return "waiting for a leader to copy the store from";
+  if (!IsLogComplete()) {
+    if (time - scan_time_ > kLogRescanInterval) log_.reset();  // A read may have failed.
+    return last_failure_;
+  }
   if (!trust_.MayRun(voters)) return trust_.DescribeWait();
   if (has_leader && !owner_check_.IsOwnerKnown())
     return "asking the leader whether this disk holds this coordinator's member";
-  StartMember({.forces_new_cluster =
-                   std::exchange(forces_new_cluster_, false) && IsSoleSurvivor(voters, own_id)});
+  if (!state_.needs_new_cluster()) {
+    StartMember({});
+  } else if (voters.size() == 1 || HasOnlyData(voters, own_id)) {
+    ForceNewCluster();
+  } else {
+    return "waiting for all three voting coordinators, to continue from this disk";
+  }
   return state_.is_failing() ? last_failure_ : "";
 }
 
@@ -230,23 +333,39 @@ std::string MemberSupervisor::JoinCluster(const VoterStates& voters) {
 }
 
 void MemberSupervisor::DiscardDataAndStart(const EtcdLaunch& launch) {
-  is_discarding_ = true;
+  is_accessing_data_ = true;
   auto status = std::make_shared<Status>();
   auto on_discarded = [this, status, launch] {
-    is_discarding_ = false;
+    is_accessing_data_ = false;
     state_.clear_join_token();
-    state_.set_marker(0);
+    marker_file_.ClearMarker();
+    superseding_epoch_ = 0;
+    state_.set_is_superseded(false);
+    member_id_ = 0;
+    log_.reset();
     if (!status->IsOk()) return HandleExit(status->GetMessage());
     // A new member has promised nothing, so it has nothing to forget.
     state_.set_is_trusted(true);
     state_.set_is_failing(false);
     state_.set_is_obsolete(false);
     owner_check_.ResetOwner();
-    is_divergent_ = false;
+    state_.set_is_damaged(false);
     StartMember(launch);
   };
   loop_.RunInBackground([directory = directory_, status] { *status = directory.DiscardData(); },
                         guard_.WrapCallback(on_discarded));
+}
+
+void MemberSupervisor::ForceNewCluster() {
+  is_accessing_data_ = true;
+  auto status = std::make_shared<Status>();
+  loop_.RunInBackground(
+      [path = directory_.GetWriteAheadLogDirectory(), status] { *status = CommitLogTail(path); },
+      guard_.WrapCallback([this, status] {
+        is_accessing_data_ = false;
+        if (!status->IsOk()) return HandleExit(status->GetMessage());
+        StartMember({.forces_new_cluster = true});
+      }));
 }
 
 void MemberSupervisor::StartMember(const EtcdLaunch& launch) {
@@ -256,12 +375,27 @@ void MemberSupervisor::StartMember(const EtcdLaunch& launch) {
   process_guard_.emplace();
   is_probing_ = false;
   is_updating_marker_ = false;
-  is_marker_checked_ = false;
-  is_forced_ = launch.forces_new_cluster;
+  log_.reset();
   start_time_ = healthy_time_ = loop_.GetTime();
-  next_url_check_time_ = start_time_ + kUrlCheckInterval;
-  // A forced member needs time to replay its log and elect itself.
-  shared_data_time_ = start_time_ + (launch.forces_new_cluster ? kStuckTimeout : Duration::zero());
+  replacement_deadline_ = {};
+  // The only member of a forced cluster needs time to replay its log and elect itself.
+  const bool is_only_member = is_forced_ || launch.forces_new_cluster;
+  if (!state_.is_failing())
+    epoch_change_.DeferProposal(is_only_member ? kForcedStartTimeout : Duration::zero());
+  epoch_change_.RestartUrlCheck();
+  is_forced_ = launch.forces_new_cluster;
+  revision_check_.emplace(
+      options_.coordinator_id, loop_, voter_clients_, exchange_,
+      [this] {
+        state_.set_is_unverified(false);
+        exchange_.PublishState();
+        UpdateMarker();
+      },
+      [this](Marker kept_marker) {
+        if (AreOthersSuperseded(exchange_.GetVoterStates())) return ReportDivergence();
+        trust_.ReportFork(kept_marker, state_.marker());
+      });
+  state_.clear_epoch_vote();
   state_.set_has_data(true);
   state_.set_is_running(true);
 }
@@ -270,35 +404,14 @@ void MemberSupervisor::StopMember(std::string_view reason) {
   if (!reason.empty()) spdlog::warn("stopping the etcd member: {}", reason);
   process_.StopProcess();
   process_guard_.reset();
+  revision_check_.reset();
+  state_.set_is_unverified(true);
+  state_.clear_applied_marker();
   state_.set_is_running(false);
   state_.set_is_leader(false);
   state_.set_is_learner(false);
   state_.clear_voting_member_id();
   exchange_.PublishState();
-}
-
-// After all voters have moved, no member can reach another, and only a quorum could correct their
-// peer URLs. The newest disk then continues alone in a new epoch, and the others copy it.
-void MemberSupervisor::CheckPeerUrls(const VoterStates& voters) {
-  const uint32_t own_id = options_.coordinator_id;
-  if (HasLeader(voters)) next_url_check_time_ = loop_.GetTime() + kUrlCheckInterval;
-  if (loop_.GetTime() < next_url_check_time_ || !MayStartEpoch(voters, own_id)) return;
-  next_url_check_time_ = loop_.GetTime() + kUrlCheckInterval;
-  auto has_moved = std::make_shared<bool>();
-  auto compare_urls = [options = options_, own_id, has_moved] {
-    const auto urls = FetchPeerUrls(
-        options.credentials, {GetLocalHost(options), options.coordinators[own_id].peer_port});
-    *has_moved = urls.IsOk() && urls->size() > 1 &&
-                 std::ranges::none_of(options.coordinators, [&](const EtcdAddress& address) {
-                   return std::ranges::count(*urls, MakePeerUrl(address)) > 0;
-                 });
-  };
-  loop_.RunInBackground(compare_urls, process_guard_->WrapCallback([this, own_id, has_moved] {
-    const VoterStates states = exchange_.GetVoterStates();
-    if (!*has_moved || !MayStartEpoch(states, own_id)) return;
-    spdlog::info("all voters have new addresses, so the store continues from the newest disk");
-    state_.set_accepted_epoch(FindEpoch(states) + 1);
-  }));
 }
 
 void MemberSupervisor::UpdateElectionHold() {
@@ -334,6 +447,20 @@ void MemberSupervisor::InitializeLogExtent() {
       guard_.WrapCallback([this] { next_extent_time_ = loop_.GetTime() + seconds(1); }));
 }
 
+// A member answers no call while it replays its log or copies the leader's data.
+void MemberSupervisor::MeasureProgress() {
+  const TimePoint time = loop_.GetTime();
+  if (time - std::max(healthy_time_, progress_sample_time_) < kProgressSampleInterval) return;
+  progress_sample_time_ = time;
+  auto progress = std::make_shared<uint64_t>();
+  loop_.RunInBackground([pid = process_.GetProcessId(), path = directory_.GetSnapshotDirectory(),
+                         progress] { *progress = MeasureDiskProgress(pid, path); },
+                        process_guard_->WrapCallback([this, progress] {
+                          if (std::exchange(disk_progress_, *progress) != *progress)
+                            healthy_time_ = loop_.GetTime();
+                        }));
+}
+
 void MemberSupervisor::ProbeMember() {
   if (is_probing_ || loop_.GetTime() < next_probe_time_) return;
   is_probing_ = true;
@@ -346,6 +473,7 @@ void MemberSupervisor::ProbeMember() {
         state_.set_is_learner(status.IsOk() && status->is_learner);
         const bool is_voting = status.IsOk() && status->has_leader && !status->is_learner;
         state_.set_voting_member_id(is_voting ? status->member_id : 0);
+        if (status.IsOk()) member_id_ = status->member_id;
         if (!is_voting) return;
         if (HasLeader(exchange_.GetVoterStates())) next_probe_time_ = time + kProbeInterval;
         healthy_time_ = time;
@@ -357,52 +485,60 @@ void MemberSupervisor::ProbeMember() {
 }
 
 void MemberSupervisor::UpdateMarker() {
-  // The first marker ends the first boot. After each start, the old one is checked against the
-  // data.
-  const uint32_t epoch =
-      state_.marker() > 0 ? GetMarkerEpoch(state_.marker()) : FindEpoch(exchange_.GetVoterStates());
+  if (!revision_check_ || !revision_check_->IsVerified() || state_.is_damaged() ||
+      is_updating_marker_) {
+    return;
+  }
+  // The first marker ends the first boot.
+  const VoterStates voters = exchange_.GetVoterStates();
+  const uint32_t epoch = FindMemberEpoch(voters, options_.coordinator_id);
   const Marker requested = std::max({exchange_.GetRequestedMarker(), GetRequestedMarker(),
                                      state_.marker(), MakeMarker(epoch, 1)});
-  if (!process_guard_ || is_updating_marker_) return;
-  if (state_.marker() == requested && is_marker_checked_) return;
+  // A marker of version 1 gets this station's id only once the member is trusted.
+  const bool is_file_outdated = state_.needs_new_cluster() ||
+                                (state_.has_legacy_marker() && state_.is_trusted()) ||
+                                (!state_.rejects_legacy_markers() && HaveAllCurrentMarkers(voters));
+  if (state_.marker() == requested && !is_file_outdated) return;
   if (requested <= attempted_marker_ && loop_.GetTime() < marker_retry_time_) return;
   is_updating_marker_ = true;
   attempted_marker_ = requested;
   // A write that changes nothing, not a read: etcd syncs its commit index only together with a log
-  // entry, and --force-new-cluster drops every entry above the synced index. Once this entry is
-  // applied here, the synced index covers `requested`, which was committed before it.
-  auto on_applied = [this, requested, epoch](const Result<StorePosition>& position) {
+  // entry. Once this entry is applied here, the synced index covers `requested`, which was
+  // committed before it.
+  auto on_applied = [=, this](const Result<StorePosition>& position) {
     marker_retry_time_ = loop_.GetTime() + kMarkerRetryDelay;
-    is_marker_checked_ |= position.IsOk();
-    const Marker applied = position.IsOk() ? MakeMarker(epoch, position->revision) : 0;
-    is_updating_marker_ = position.IsOk() && std::min(applied, requested) != state_.marker();
-    if (!is_updating_marker_) return;
-    if (applied < state_.marker()) {
-      trust_.ReportFork(applied, state_.marker());
-      state_.set_marker(applied);
-    }
-    WriteMarker(std::min(applied, requested), *process_guard_);
+    is_updating_marker_ = false;
+    if (!position.IsOk()) return;
+    const Marker applied = MakeMarker(epoch, position->revision);
+    if (applied < state_.marker()) return revision_check_->RestartCheck();
+    const Marker marker = std::min(applied, requested);
+    if (marker != state_.marker() || is_file_outdated) WriteMarker(marker);
   };
-  client_.CommitTransaction({.deleted_prefixes = {kUnusedPrefix}},
-                            process_guard_->WrapCallback(on_applied));
+  client_.CommitEmptyWrite(process_guard_->WrapCallback(on_applied));
 }
 
-void MemberSupervisor::WriteMarker(Marker marker, CallbackGuard& guard) {
-  auto status = std::make_shared<Status>();
-  auto on_written = [this, status, marker] {
-    is_updating_marker_ = is_starting_epoch_ = false;
-    if (!status->IsOk()) {
+void MemberSupervisor::WriteMarker(Marker marker) {
+  is_updating_marker_ = true;
+  auto on_written = [this](const Status& status) {
+    is_updating_marker_ = false;
+    if (!status.IsOk()) {
       marker_retry_time_ = loop_.GetTime() + kMaxRestartDelay;
-      return spdlog::warn("{}", status->GetMessage());
+      return spdlog::warn("{}", status.GetMessage());
     }
-    state_.set_marker(marker);
-    exchange_.PublishState();
     on_marker_changed_();
     UpdateMarker();
   };
-  loop_.RunInBackground(
-      [directory = directory_, status, marker] { *status = directory.WriteMarker(marker); },
-      guard.WrapCallback(on_written));
+  client_.GetMemberStatus(process_guard_->WrapCallback(
+      [this, marker, on_written](const Result<EtcdMemberStatus>& status) {
+        is_updating_marker_ = status.IsOk();
+        if (!status.IsOk()) return;
+        proto::StoredMarker stored;
+        stored.set_marker(marker);
+        stored.set_log_index(status->applied_index);
+        stored.set_rejects_legacy_markers(state_.rejects_legacy_markers() ||
+                                          HaveAllCurrentMarkers(exchange_.GetVoterStates()));
+        marker_file_.WriteMarker(stored, *process_guard_, on_written);
+      }));
 }
 
 }  // namespace codedlm::store

@@ -7,14 +7,18 @@
 
 #include "base/event_loop.h"
 #include "store/election_hold.h"
+#include "store/epoch_change.h"
 #include "store/etcd_client.h"
+#include "store/etcd_log.h"
 #include "store/etcd_options.h"
 #include "store/etcd_process.h"
 #include "store/log_extents.h"
+#include "store/marker_file.h"
 #include "store/member_directory.h"
 #include "store/member_exchange.h"
 #include "store/member_trust.h"
 #include "store/owner_check.h"
+#include "store/revision_check.h"
 #include "store/witness_client.h"
 
 namespace codedlm::store {
@@ -34,38 +38,44 @@ class MemberSupervisor {
   void UpdateMarker();
   // The marker that this member needs the others to reach before it can run; 0 if none.
   Marker GetRequestedMarker() const;
-  // The member is replaced as soon as the other two can form a quorum.
-  void ReportDivergence() { is_divergent_ = true; }
+  // The member serves nothing, and is replaced as soon as the other two can form a quorum.
+  void ReportDivergence();
   void TransferLeadership(uint32_t successor_id);
   Result<std::string> AcceptLoss() { return trust_.AcceptLoss(); }
-  const std::string& GetWaitReason() const { return wait_reason_; }
+  std::string GetWaitReason() const;
 
  private:
+  void LoadData();
   void RunTick();
+  void ExcludeOwnPause();
   void HandleExit(const std::string& description);
   // Returns why this disk's data must never run again; empty if it may.
   std::string_view FindObsoleteReason(const VoterStates& voters);
-  // Requires a stopped member, so that the published marker is its last in the earlier epoch.
-  void SaveAcceptedEpoch();
+  void MarkDataObsolete(std::string_view reason);
+  void ScanMemberLog();
+  bool IsLogComplete() const { return log_ && log_->last_index >= marker_file_.GetLogIndex(); }
+  void ClearFailures();
   void SetWaitReason(const std::string& reason);
   void SuperviseRunningMember(const VoterStates& voters);
+  void YieldLeadership(const VoterStates& voters);
   // Returns the wait reason.
   std::string SuperviseStoppedMember(const VoterStates& voters);
   std::string JoinCluster(const VoterStates& voters);
   void DiscardDataAndStart(const EtcdLaunch& launch);
+  void ForceNewCluster();
   void StartMember(const EtcdLaunch& launch);
   void StopMember(std::string_view reason);
-  void CheckPeerUrls(const VoterStates& voters);
   void UpdateElectionHold();
   void InitializeLogExtent();
+  void MeasureProgress();
   void ProbeMember();
-  void WriteMarker(Marker marker, CallbackGuard& guard);
+  void WriteMarker(Marker marker);
 
   const EtcdOptions& options_;
   EventLoop& loop_;
+  const std::vector<std::unique_ptr<EtcdClient>>& voter_clients_;
   EtcdClient& client_;
   MemberExchange& exchange_;
-  WitnessClient& witnesses_;
   EventLoop::Task on_marker_changed_;
   proto::MemberState& state_;
   MemberDirectory directory_;
@@ -76,6 +86,16 @@ class MemberSupervisor {
   TimePoint next_extent_time_;
   MemberTrust trust_;
   OwnerCheck owner_check_;
+  MarkerFile marker_file_;
+  EpochChange epoch_change_;
+  std::optional<RevisionCheck> revision_check_;  // While the member runs.
+
+  std::optional<LogSummary> log_;  // From the scan of a stopped member until its start.
+  TimePoint scan_time_;
+  uint64_t member_id_ = 0;
+  std::string obsolete_reason_;
+  uint32_t superseding_epoch_ = 0;  // Nonzero if only this epoch makes the data obsolete.
+  TimePoint tick_time_;
 
   uint32_t failure_count_ = 0;  // Consecutive exits.
   std::string last_failure_;
@@ -84,23 +104,19 @@ class MemberSupervisor {
   TimePoint replacement_deadline_;
   TimePoint earliest_start_time_;
   TimePoint start_time_;
-  // When the member last knew its leader, or had none to follow.
+  // When the member last knew its leader, had none to follow, or made progress.
   TimePoint healthy_time_;
-  TimePoint shared_data_time_;       // When this was last not the sole survivor.
-  TimePoint attached_time_;          // When this was last not a stranded learner.
-  bool forces_new_cluster_ = false;  // At the next start.
-  bool is_forced_ = false;           // The running process was started so, and admits no member.
+  TimePoint progress_sample_time_;
+  uint64_t disk_progress_ = 0;
+  TimePoint attached_time_;  // When this was last not a stranded learner.
+  bool is_forced_ = false;   // The latest process forced a new cluster, and admits no member.
   TimePoint forced_write_time_;
-  bool is_divergent_ = false;
-  bool is_discarding_ = false;
+  bool is_accessing_data_ = false;  // On the background thread, while the member is stopped.
 
-  TimePoint next_url_check_time_;
   bool is_probing_ = false;
   TimePoint next_transfer_time_;
   TimePoint next_probe_time_;
   bool is_updating_marker_ = false;
-  bool is_starting_epoch_ = false;
-  bool is_marker_checked_ = false;
   Marker attempted_marker_ = 0;  // The request that the last update served.
   TimePoint marker_retry_time_;
 

@@ -3,19 +3,28 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "store/start_policy.h"
+#include "store/station_mac.h"
 
 namespace codedlm::store {
 namespace {
 
 // A new station may have no device yet. Devices that are running connect within this time.
 constexpr Duration kFirstBootWitnessTimeout = std::chrono::seconds(2);
+constexpr Duration kTrustSaveRetryDelay = std::chrono::seconds(2);
 
 }  // namespace
 
 std::string DescribeLoss(const proto::StoreLoss& loss) {
+  if (loss.kept_marker() >= loss.lost_marker()) {
+    return fmt::format(
+        "the only usable disk has revision {}. Any requests, new API keys, key revocations, "
+        "exclusions and board replacements that only the other disks have are lost",
+        GetMarkerRevision(loss.kept_marker()));
+  }
   const bool is_same_epoch =
       GetMarkerEpoch(loss.kept_marker()) == GetMarkerEpoch(loss.lost_marker());
   return fmt::format(
@@ -25,6 +34,19 @@ std::string DescribeLoss(const proto::StoreLoss& loss) {
       is_same_epoch ? "" : " of a later epoch");
 }
 
+std::string DescribePossibleLoss(const EtcdOptions& options, const proto::StoreLoss& loss) {
+  const std::string remedy =
+      loss.kept_marker() < loss.lost_marker()
+          ? fmt::format("no intact disk has revision {}; see store/etcd.log. Restore one",
+                        GetMarkerRevision(loss.lost_marker()))
+          : fmt::format(
+                "only one voter has usable data. Restore another's, start {} devices if the "
+                "others are empty",
+                std::max(options.data_shard_count + options.max_faulty_count,
+                         options.device_count - options.data_shard_count + 1));
+  return remedy + ", or continue with 'codedlm store accept-loss'";
+}
+
 MemberTrust::MemberTrust(const EtcdOptions& options, EventLoop& loop, MemberExchange& exchange,
                          WitnessClient& witnesses)
     : options_(options),
@@ -32,35 +54,48 @@ MemberTrust::MemberTrust(const EtcdOptions& options, EventLoop& loop, MemberExch
       exchange_(exchange),
       witnesses_(witnesses),
       state_(exchange.GetOwnState()),
-      start_time_(loop.GetTime()) {
+      start_time_(loop.GetTime()),
+      directory_(options.directory),
+      trust_(directory_.ReadTrust()) {
   state_.set_awaits_witnesses(true);
+  const std::string station_id = ComputeStationId(options.station_secret);
+  if (trust_.station_id() != station_id) trust_.Clear();
+  trust_.set_station_id(station_id);
+  written_bytes_ = trust_.SerializeAsString();
+  PublishTrust();
 }
 
 void MemberTrust::UpdateTrust(const VoterStates& voters) {
   AdoptPeerReports(voters);
-  // The lost voters may have confirmed writes without this one since it read the devices. Their
-  // replacements cannot find that out, because devices connect only once there is a model.
+  // The lost voters may have confirmed writes without this one since it read the devices.
   const bool has_only_data = HasOnlyData(voters, options_.coordinator_id);
   if (!std::exchange(has_only_data_, has_only_data) && has_only_data) {
     witnesses_.RestartRead();
     start_time_ = loop_.GetTime();
   }
-  const Marker witnessed_marker = witnesses_.GetHighestMarker();
+  const uint32_t valid_epoch = FindValidEpoch(voters);
+  const uint32_t epoch = FindEpoch(voters);
   state_.set_witnessed_marker(
-      GetMarkerEpoch(witnessed_marker) >= FindEpoch(voters) ? witnessed_marker : 0);
+      std::max(witnesses_.FindHighestRecord(valid_epoch, epoch),
+               RebaseMarker(trust_.witnessed_marker(), valid_epoch, epoch)));
   const Duration timeout =
       IsFirstBoot(voters) ? kFirstBootWitnessTimeout : options_.witness_timeout;
   state_.set_awaits_witnesses(!witnesses_.HasReadQuorum() &&
                               loop_.GetTime() - start_time_ < timeout);
   CheckLateWitnesses(voters);
-  if (state_.has_fork()) {
+  if (trust_.has_fork()) {
     state_.set_is_trusted(false);
     required_marker_.reset();
-  } else if (!state_.is_trusted()) {
-    UpdateRequiredMarker(voters);
-    state_.set_is_trusted(state_.has_data() && required_marker_ &&
-                          state_.marker() >= *required_marker_);
+  } else if (const std::optional<proto::StoreLoss> loss = FindLoss(voters)) {
+    trust_.set_witnessed_marker(std::max(trust_.witnessed_marker(), loss->lost_marker()));
   }
+  if (!trust_.has_fork() && !state_.is_trusted()) {
+    UpdateRequiredMarker(voters);
+    PublishTrust();
+    state_.set_is_trusted(state_.has_data() && required_marker_ && !FindUncheckedRecord(voters) &&
+                          std::max(state_.marker(), state_.applied_marker()) >= *required_marker_);
+  }
+  PublishTrust();
 }
 
 void MemberTrust::AdoptPeerReports(const VoterStates& voters) {
@@ -68,55 +103,141 @@ void MemberTrust::AdoptPeerReports(const VoterStates& voters) {
   state_.set_accepted_epoch(epoch > GetMarkerEpoch(FindHighestMarker(voters)) ? epoch : 0);
   for (const proto::MemberState* peer : voters) {
     if (peer == nullptr || peer == &state_) continue;
-    if (peer->has_fork() && !state_.has_fork()) *state_.mutable_fork() = peer->fork();
-    if (peer->has_unchecked_marker() && !state_.has_unchecked_marker() && !state_.is_trusted() &&
-        !state_.has_checked_marker()) {
-      state_.set_unchecked_marker(peer->unchecked_marker());
+    trust_.set_loss_epoch(std::max(trust_.loss_epoch(), peer->loss_epoch()));
+    if (peer->has_fork() && peer->fork().lost_marker() > 0 &&
+        (!trust_.has_fork() || GetMarkerEpoch(peer->fork().lost_marker()) >
+                                   GetMarkerEpoch(trust_.fork().lost_marker()))) {
+      *trust_.mutable_fork() = peer->fork();
     }
+    AdoptCheck(*peer);
   }
-  if (state_.has_fork() && GetMarkerEpoch(state_.fork().lost_marker()) < epoch) state_.clear_fork();
+  // No epoch starts during a fork, unless its loss has been accepted.
+  if (trust_.has_fork() && GetMarkerEpoch(trust_.fork().lost_marker()) < FindValidEpoch(voters))
+    trust_.clear_fork();
+  if (trust_.has_fork() || GetMarkerEpoch(trust_.check_marker()) < trust_.loss_epoch())
+    trust_.set_is_check_pending(false);
+  PublishTrust();
+}
+
+void MemberTrust::AdoptCheck(const proto::MemberState& peer) {
+  if (peer.check_number() > trust_.check_number()) {
+    const bool is_pending = peer.has_unchecked_marker();
+    StartCheck(peer.check_number(), is_pending ? peer.unchecked_marker() : peer.checked_marker());
+  }
+  // Versions up to 0.3.0 send no check_number, and identify a check by its marker.
+  const bool is_legacy = peer.check_number() == 0;
+  if (is_legacy && peer.has_unchecked_marker() && !trust_.is_check_pending() &&
+      (trust_.check_number() == 0 || peer.unchecked_marker() > trust_.check_marker())) {
+    StartCheck(trust_.check_number() + 1, peer.unchecked_marker());
+  }
+  if (peer.has_checked_marker() && (is_legacy ? peer.checked_marker() >= trust_.check_marker()
+                                              : peer.check_number() == trust_.check_number())) {
+    trust_.set_is_check_pending(false);
+  }
+}
+
+void MemberTrust::StartCheck(uint64_t check_number, Marker marker) {
+  trust_.set_check_number(check_number);
+  trust_.set_check_marker(marker);
+  trust_.set_is_check_pending(true);
+  if (state_.is_trusted()) witnesses_.RestartRead();
+}
+
+std::optional<Marker> MemberTrust::FindUncheckedRecord(const VoterStates& voters) const {
+  const Marker record =
+      witnesses_.FindHighestRecord(GetMarkerEpoch(trust_.check_marker()), FindEpoch(voters));
+  if (!trust_.is_check_pending() || record <= trust_.check_marker()) return std::nullopt;
+  return record;
 }
 
 // No coordinator writes to the devices while a voter has an unchecked marker, so a higher record
 // is from a history that these disks have lost.
 void MemberTrust::CheckLateWitnesses(const VoterStates& voters) {
-  if (!state_.has_unchecked_marker()) return;
-  const Marker marker = state_.unchecked_marker();
-  const bool is_checked_by_peer = std::ranges::any_of(voters, [&](const auto* voter) {
-    return voter != nullptr && voter->has_checked_marker() && voter->checked_marker() >= marker;
-  });
-  if (!is_checked_by_peer && state_.witnessed_marker() > marker) {
+  if (const std::optional<Marker> record = FindUncheckedRecord(voters)) {
     // A voter that is cut off cannot know whether the others have checked, and written since.
     if (CountVotersInContact(voters) > voters.size() / 2)
-      ReportFork(marker, state_.witnessed_marker());
-  } else if (is_checked_by_peer || witnesses_.HasReadQuorum() || witnesses_.HasWriteQuorum()) {
-    state_.set_checked_marker(marker);
-    state_.clear_unchecked_marker();
+      ReportFork(trust_.check_marker(), *record);
+  } else if (witnesses_.HasReadQuorum()) {
+    trust_.set_is_check_pending(false);
   }
 }
 
 void MemberTrust::UpdateRequiredMarker(const VoterStates& voters) {
   const uint32_t own_id = options_.coordinator_id;
   std::optional<Marker> marker = FindRequiredMarker(voters, own_id, witnesses_.HasReadQuorum());
-  if (!marker && !required_marker_ && HasAllMarkers(voters) &&
-      (!state_.awaits_witnesses() || state_.has_unchecked_marker() ||
-       state_.has_checked_marker())) {
-    marker = FindRequiredMarker(voters, own_id, /*has_read_quorum=*/true);
-    if (!state_.has_unchecked_marker() && !state_.has_checked_marker() && !FindLoss(voters))
-      state_.set_unchecked_marker(*marker);
-  }
-  if (!marker) {
-    if (state_.accepted_epoch() != 0) required_marker_.reset();
-    return;
+  if (required_marker_ && GetMarkerEpoch(*required_marker_) < FindValidEpoch(voters))
+    required_marker_.reset();
+  const bool has_stopped_waiting = std::ranges::any_of(voters, [&](const auto* voter) {
+    return voter != nullptr && !voter->awaits_witnesses() &&
+           (voter == &state_ || voter->has_unchecked_marker());
+  });
+  if (!marker && CountVotersInContact(voters) == voters.size() && !FindLoss(voters) &&
+      (has_stopped_waiting || IsLossAccepted(voters))) {
+    marker = std::max(*FindRequiredMarker(voters, own_id, /*has_read_quorum=*/true),
+                      FindHighestMarker(voters));
+    if (!required_marker_ && !trust_.is_check_pending() &&
+        GetMarkerEpoch(*marker) >= trust_.loss_epoch()) {
+      // The markers of a working cluster are no bound for the records that it writes.
+      if (HasLeader(voters) || !(state_.has_data() || IsFirstBoot(voters))) return;
+      StartCheck(trust_.check_number() + 1, FindHighestMarker(voters));
+    }
   }
   // Each result is sufficient by itself, and keeping the lowest avoids chasing a busy cluster.
-  required_marker_ = std::min(*marker, required_marker_.value_or(*marker));
+  if (marker) required_marker_ = std::min(*marker, required_marker_.value_or(*marker));
+}
+
+bool MemberTrust::IsTrustSaved() const {
+  return !is_saving_ && trust_.SerializeAsString() == written_bytes_;
+}
+
+bool MemberTrust::IsCheckSaved() const {
+  return !trust_.is_check_pending() || (IsTrustSaved() && save_status_.IsOk());
+}
+
+void MemberTrust::PublishTrust() {
+  state_.set_loss_epoch(trust_.loss_epoch());
+  state_.clear_fork();
+  if (trust_.has_fork()) *state_.mutable_fork() = trust_.fork();
+  // The end of a check lets the coordinators write higher records. After a restart, those would
+  // look like a loss to a voter whose file still has the check.
+  if (trust_.is_check_pending()) {
+    state_.set_check_number(trust_.check_number());
+    state_.set_unchecked_marker(trust_.check_marker());
+    state_.clear_checked_marker();
+  } else if (trust_.check_number() != 0 && IsTrustSaved()) {
+    state_.set_check_number(trust_.check_number());
+    state_.set_checked_marker(trust_.check_marker());
+    state_.clear_unchecked_marker();
+  }
+  if (is_saving_ ||
+      (IsTrustSaved() && (save_status_.IsOk() || loop_.GetTime() < save_retry_time_))) {
+    return;
+  }
+  is_saving_ = true;
+  written_bytes_ = trust_.SerializeAsString();
+  auto status = std::make_shared<Status>();
+  loop_.RunInBackground(
+      [directory = directory_, trust = trust_, status] { *status = directory.WriteTrust(trust); },
+      guard_.WrapCallback([this, status] {
+        is_saving_ = false;
+        if (!status->IsOk() && save_status_.IsOk()) spdlog::warn("{}", status->GetMessage());
+        save_status_ = *status;
+        save_retry_time_ = loop_.GetTime() + kTrustSaveRetryDelay;
+        PublishTrust();
+        exchange_.PublishState();
+      }));
 }
 
 bool MemberTrust::MayRun(const VoterStates& voters) const {
   // The survivor of an accepted loss first writes its marker.
   if (state_.accepted_epoch() != 0 && FindHighestMarker(voters) > 0 && !state_.is_running())
     return false;
+  if (!IsCheckSaved() && !state_.is_running()) return false;
+  // Only a peer can tell that a marker of version 1 is another station's.
+  if (state_.has_legacy_marker() && !state_.is_running() &&
+      CountVotersInContact(voters) <= voters.size() / 2) {
+    return false;
+  }
   return state_.is_trusted() ||
          (required_marker_ && MayCatchUp(voters, options_.coordinator_id, *required_marker_));
 }
@@ -124,6 +245,9 @@ bool MemberTrust::MayRun(const VoterStates& voters) const {
 std::string MemberTrust::DescribeWait() const {
   if (state_.accepted_epoch() != 0)
     return "waiting for all three voting coordinators, to continue from the newest disk";
+  if (!save_status_.IsOk()) return save_status_.GetMessage();
+  if (!IsCheckSaved()) return "recording that the store starts without its devices";
+  if (state_.is_trusted()) return "waiting for a second voting coordinator";
   if (!required_marker_) {
     return fmt::format(
         "waiting for all three voting coordinators, or for {} devices, to confirm "
@@ -137,8 +261,15 @@ std::string MemberTrust::DescribeWait() const {
 }
 
 void MemberTrust::ReportFork(Marker kept_marker, Marker lost_marker) {
-  state_.mutable_fork()->set_kept_marker(kept_marker);
-  state_.mutable_fork()->set_lost_marker(lost_marker);
+  // Both get the current epoch, so that only a later one ends the fork.
+  const Marker epoch_start = MakeMarker(FindEpoch(exchange_.GetVoterStates()), 0);
+  const auto raise_epoch = [&](Marker marker) {
+    return std::max(marker, epoch_start + GetMarkerRevision(marker));
+  };
+  trust_.mutable_fork()->set_kept_marker(raise_epoch(kept_marker));
+  trust_.mutable_fork()->set_lost_marker(raise_epoch(lost_marker));
+  trust_.set_is_check_pending(false);
+  PublishTrust();
 }
 
 Result<std::string> MemberTrust::AcceptLoss() {
@@ -149,11 +280,14 @@ Result<std::string> MemberTrust::AcceptLoss() {
                      "empty disk if need be, so that the newest disk can be chosen",
                      CountVotersInContact(voters), voters.size());
   }
-  const std::optional<proto::StoreLoss> loss = FindLoss(voters);
+  std::optional<proto::StoreLoss> loss = FindLoss(voters);
+  if (!loss) loss = FindPossibleLoss(voters);
   if (!loss) return MakeError(StatusCode::kConflict, "the store has lost no revision");
   const std::string description = DescribeLoss(*loss);
   spdlog::warn("the administrator has accepted a loss: {}", description);
-  state_.set_accepted_epoch(GetMarkerEpoch(loss->lost_marker()) + 1);
+  trust_.set_loss_epoch(std::max(GetMarkerEpoch(loss->lost_marker()), FindEpoch(voters)) + 1);
+  state_.set_accepted_epoch(trust_.loss_epoch());
+  PublishTrust();
   exchange_.PublishState();
   return description;
 }

@@ -6,6 +6,7 @@
 #include "base/event_loop.h"
 #include "store/etcd_options.h"
 #include "store/marker.h"
+#include "store/member_directory.h"
 #include "store/member_exchange.h"
 #include "store/witness_client.h"
 
@@ -13,6 +14,7 @@ namespace codedlm::store {
 
 // Decides whether this voter's disk holds every protected revision, and detects revisions that no
 // disk holds. It keeps is_trusted, and the fields about witnesses and losses, in the own state.
+// What restricts the store is also saved, so that a restart does not end the restriction.
 class MemberTrust {
  public:
   MemberTrust(const EtcdOptions& options, EventLoop& loop, MemberExchange& exchange,
@@ -24,6 +26,8 @@ class MemberTrust {
   std::optional<Marker> GetRequiredMarker() const { return required_marker_; }
   // Whether the member may run, as a trusted one or to catch up.
   bool MayRun(const VoterStates& voters) const;
+  // Whether a restart would remember that the store has started without its devices, if it has.
+  bool IsCheckSaved() const;
   // Why MayRun is false.
   std::string DescribeWait() const;
 
@@ -37,6 +41,13 @@ class MemberTrust {
   void AdoptPeerReports(const VoterStates& voters);
   void CheckLateWitnesses(const VoterStates& voters);
   void UpdateRequiredMarker(const VoterStates& voters);
+  void AdoptCheck(const proto::MemberState& peer);
+  void StartCheck(uint64_t check_number, Marker marker);
+  // Returns the highest record that the devices have shown, if it is above the unchecked marker.
+  std::optional<Marker> FindUncheckedRecord(const VoterStates& voters) const;
+  // Copies `trust_` to the own state, and to the disk.
+  void PublishTrust();
+  bool IsTrustSaved() const;
 
   const EtcdOptions& options_;
   EventLoop& loop_;
@@ -46,9 +57,19 @@ class MemberTrust {
   TimePoint start_time_;  // Of the latest read of the devices.
   bool has_only_data_ = false;
   std::optional<Marker> required_marker_;
+
+  MemberDirectory directory_;
+  proto::StoredTrust trust_;
+  std::string written_bytes_;  // `trust_` at the latest attempt to save it.
+  bool is_saving_ = false;
+  Status save_status_;
+  TimePoint save_retry_time_;
+  CallbackGuard guard_;
 };
 
 // Says which revisions are lost and what they may have held.
 std::string DescribeLoss(const proto::StoreLoss& loss);
+// Says why the store waits, for a result of FindPossibleLoss, and how it can continue.
+std::string DescribePossibleLoss(const EtcdOptions& options, const proto::StoreLoss& loss);
 
 }  // namespace codedlm::store

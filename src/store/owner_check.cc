@@ -36,7 +36,8 @@ void OwnerCheck::ResetOwner() {
 void OwnerCheck::HandleMembers(uint64_t member_id, const std::vector<EtcdMember>& members) {
   const uint32_t own_id = options_.coordinator_id;
   const auto member = std::ranges::find(members, member_id, &EtcdMember::id);
-  is_own_ = member != members.end() && FindMemberOwner(options_, *member) == own_id;
+  is_own_ = member != members.end() && FindMemberOwner(options_, VoterStates(voter_clients_.size()),
+                                                       members, *member) == own_id;
   if (IsForeign()) return;
   loop_.RunInBackground(
       [directory = directory_, own_id] {

@@ -6,9 +6,9 @@
 
 #include "base/file.h"
 #include "store/etcd_client.h"
-#include "store/etcd_cluster_fixture.h"
 #include "store/etcd_process.h"
 #include "store/member_directory.h"
+#include "store/recovery_fixture.h"
 
 namespace codedlm::store {
 namespace {
@@ -16,136 +16,6 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::Key;
-
-class RecoveryTest : public EtcdClusterTest {
- protected:
-  // Leaves all coordinators stopped. 0 and 1 have "new", 2 lags, and 1's saved disk lacks it too.
-  void SaveKeyWithoutCoordinator2() {
-    StartCluster(3);
-    SaveKey(0, "old");
-    StopCoordinator(1);
-    SaveDisk(1);
-    StartCoordinator(1);
-    ASSERT_TRUE(WaitForAccess(1));
-    StopCoordinator(2);
-    SaveKey(0, "new");
-    StopCoordinator(0);
-    StopCoordinator(1);
-  }
-
-  // Checks that `id` votes again, by needing it for a quorum.
-  void ExpectVotingMember(uint32_t id) {
-    ASSERT_TRUE(WaitForAccess(id));
-    const uint32_t stopped_id = (id + 1) % 3;
-    StopCoordinator(stopped_id);
-    SaveKey(id, "vote");
-  }
-
-  void StartAll() {
-    for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
-  }
-
-  void StopAll() {
-    for (uint32_t id = 0; id < 3; ++id) StopCoordinator(id);
-  }
-
-  // Leaves all coordinators stopped, each with a saved disk that has "old" but not "new".
-  void SaveKeyAfterBackup() {
-    StartCluster(3);
-    SaveKey(0, "old");
-    StopAll();
-    for (uint32_t id = 0; id < 3; ++id) SaveDisk(id);
-    StartAll();
-    for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
-    SaveKey(0, "new");
-    testing::RunLoopFor(loop_,
-                        std::chrono::milliseconds(1200));  // The devices learn it within a second.
-    StopAll();
-  }
-
-  void ExpectLossReport() {
-    for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForReason(id, "store accept-loss"));
-    ExpectNoAccess(0);
-  }
-
-  template <typename Matcher>
-  void ExpectContents(const Matcher& matcher) {
-    for (uint32_t id = 0; id < 3; ++id) EXPECT_THAT(ReadContents(GetStore(id)), matcher) << id;
-  }
-
-  // Replaces the disk of the running coordinator 1 by a copy of coordinator 0's.
-  void ExpectCloneToRejoin(bool has_owner_file) {
-    StartCluster(3);
-    SaveKey(0, "a");
-    const std::filesystem::path owner_file = GetDisk(0) / "etcd/owner";
-    ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return std::filesystem::exists(owner_file); }));
-    StopCoordinator(0);
-    SaveDisk(0);
-    StartCoordinator(0);
-    SaveKey(0, "b");
-    const uint64_t original_id = MemberDirectory(GetDisk(0)).ReadIdentity()->member_id();
-    StopCoordinator(1);
-    WipeDisk(1);
-    std::filesystem::rename(GetDisk(0).string() + ".old", GetDisk(1));
-    if (!has_owner_file) std::filesystem::remove(GetDisk(1) / "etcd/owner");
-    StartCoordinator(1);
-    ExpectContents(ElementsAre(Key("a"), Key("b")));
-    ExpectVotingMember(1);
-    EXPECT_EQ(MemberDirectory(GetDisk(0)).ReadIdentity()->member_id(), original_id);
-    EXPECT_NE(MemberDirectory(GetDisk(1)).ReadIdentity()->member_id(), original_id);
-  }
-
-  // Restarts all coordinators, the first `moved_count` of them with another peer port.
-  void RestartWithNewPorts(uint32_t moved_count) {
-    StopAll();
-    for (uint32_t id = 0; id < moved_count; ++id) {
-      const uint16_t port = network_.ReserveEndpoint().port;
-      for (Coordinator& node : coordinators_) node.options.coordinators[id].peer_port = port;
-    }
-    StartAll();
-  }
-
-  // Interrupts a move of all voters when the first has a marker of the new epoch, and restores the
-  // addresses. Returns that voter's id, with all coordinators stopped. No device learns the epoch.
-  uint32_t RollBackUnfinishedMove() {
-    StartCluster(3);
-    SaveKey(0, "old");
-    const std::vector<EtcdAddress> addresses = coordinators_[0].options.coordinators;
-    const uint32_t device_count = std::exchange(online_device_count_, 0);
-    RestartWithNewPorts(3);
-    uint32_t id = 0;
-    EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] {
-      id = (id + 1) % 3;
-      return GetMarkerEpoch(MemberDirectory(GetDisk(id)).ReadMarker()) == 1;
-    }));
-    StopAll();
-    for (Coordinator& node : coordinators_) node.options.coordinators = addresses;
-    online_device_count_ = device_count;
-    return id;
-  }
-
-  void ExpectStoreToFollowMove(uint32_t moved_count) {
-    const std::string key = fmt::format("before move {}", move_count_++);
-    SaveKey(0, key);
-    const Contents contents = ReadContents(GetStore(0));
-    RestartWithNewPorts(moved_count);
-    ExpectContents(contents);
-  }
-
-  // Only `survivor_id` has the continued store, and all are stopped. The other two voters must
-  // accept no write without it, because they discard their data when it returns.
-  void ExpectOldDisksToWait(uint32_t survivor_id) {
-    for (const uint32_t offset : {1, 2}) StartCoordinator((survivor_id + offset) % 3);
-    ExpectNoAccess((survivor_id + 1) % 3);
-  }
-
-  void ExpectNoAccess(uint32_t id) {
-    testing::RunLoopFor(loop_, std::chrono::seconds(3));  // Longer than a start and an election.
-    EXPECT_FALSE(ReadPosition(GetStore(id)).IsOk());
-  }
-
-  uint32_t move_count_ = 0;
-};
 
 // The hazard that the supervisor exists for: the same disks, with etcd started unconditionally.
 TEST_F(RecoveryTest, UnsupervisedEtcdLosesAnAcknowledgedWriteAfterARollback) {
@@ -236,6 +106,10 @@ TEST_F(RecoveryTest, TwoWipedMembersAreNotAFirstBootAndCopyTheSurvivor) {
   ASSERT_TRUE(WaitForReason(1, "has no store data"));
   ExpectNoAccess(1);
   StartCoordinator(0);
+  // Only the devices can tell whether the survivor is current.
+  ASSERT_TRUE(WaitForReason(0, "start 10 devices"));
+  ExpectNoAccess(0);
+  online_device_count_ = 10;
   for (uint32_t id = 0; id < 3; ++id) {
     EXPECT_THAT(ReadContents(GetStore(id)), ElementsAre(Key("new"), Key("old")));
   }

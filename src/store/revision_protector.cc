@@ -68,7 +68,16 @@ void RevisionProtector::ProtectCurrentRevision() {
 
 void RevisionProtector::ReleaseWaiters() {
   const VoterStates voters = exchange_.GetVoterStates();
-  epoch_ = std::max(epoch_, FindEpoch(voters));
+  if (const uint32_t epoch = FindEpoch(voters); epoch > epoch_) {
+    epoch_ = epoch;
+    // The new epoch may give the same revisions to other writes.
+    for (const Waiter& waiter : std::exchange(waiters_, {})) {
+      loop_.PostTask(guard_.WrapCallback([on_done = waiter.on_done, epoch] {
+        on_done(MakeError(StatusCode::kUnavailable,
+                          "the write was not confirmed before the store's epoch {}", epoch));
+      }));
+    }
+  }
   std::vector<Marker> markers;
   bool is_voter_missing = false;
   for (const proto::MemberState* state : voters) {
@@ -78,12 +87,7 @@ void RevisionProtector::ReleaseWaiters() {
   std::sort(markers.begin(), markers.end());
   const Marker majority_marker = markers[markers.size() / 2];
 
-  // A record of a new epoch stops disks that were absent when it started. It must not replace one
-  // that protects a revision of that epoch.
-  const uint32_t saved_epoch = exchange_.GetOwnState().saved_epoch();
-  const bool is_epoch_unknown =
-      witnesses_.HasReadQuorum() && GetMarkerEpoch(witnesses_.GetHighestMarker()) < saved_epoch;
-  Marker urgent_marker = is_epoch_unknown ? MakeMarker(saved_epoch, 1) : 0;
+  Marker urgent_marker = 0;
   std::vector<std::pair<Waiter, Status>> finished;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const Duration age = loop_.GetTime() - waiter->start_time;
@@ -113,10 +117,7 @@ void RevisionProtector::ReleaseWaiters() {
 }
 
 void RevisionProtector::WriteWitnesses(Marker urgent_marker) {
-  // A write would replace a record that may prove a loss.
-  for (const proto::MemberState* state : exchange_.GetVoterStates()) {
-    if (state != nullptr && (state->has_unchecked_marker() || state->has_fork())) return;
-  }
+  if (!MayWriteWitnesses(exchange_.GetVoterStates())) return;
   const bool is_due = loop_.GetTime() - witness_write_time_ >= kWitnessWriteInterval;
   const Marker marker = std::max(urgent_marker, is_due ? released_marker_ : 0);
   if (marker <= witnesses_.GetWrittenMarker()) return;

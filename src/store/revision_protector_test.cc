@@ -99,6 +99,38 @@ TEST_F(RevisionProtectorTest, KeepsTheRecordsWhileAVoterHasNotReadThem) {
   EXPECT_EQ(record_, MakeRecord(5, options_.station_secret));
 }
 
+TEST_F(RevisionProtectorTest, KeepsTheRecordsWhileAVoterThatHasNotReadThemIsOutOfContact) {
+  for (const uint32_t id : {1, 2}) exchanges_[id].GetOwnState().set_unchecked_marker(2);
+  for (uint32_t id = 0; id < 3; ++id) SetMarker(id, 5);
+  ProtectRevision(5);
+  scheduler_.RunFor(seconds(1));
+  ASSERT_TRUE(status_ && status_->IsOk());
+  while (exchanges_.size() > 1) {
+    exchanges_.pop_back();
+    transports_.pop_back();
+  }
+  scheduler_.RunFor(seconds(5));
+  EXPECT_EQ(record_, "");
+}
+
+TEST_F(RevisionProtectorTest, DeviceWithARecordOfALaterEpochConfirmsNoWrite) {
+  ProtectRevision(5);
+  for (const uint32_t id : {0, 1}) SetMarker(id, 5);
+  AnswerRequest(0, 8, {MakeRecord(MakeMarker(1, 3), options_.station_secret)});
+  AnswerRequest(8, 14);
+  EXPECT_FALSE(status_);
+  AnswerRequest(0, 1, {MakeRecord(MakeMarker(1, 3), {1})});  // Forged.
+  ASSERT_TRUE(status_);
+  EXPECT_TRUE(status_->IsOk());
+}
+
+TEST_F(RevisionProtectorTest, NewEpochDoesNotConfirmARevisionOfTheEarlierOne) {
+  ProtectRevision(5);
+  for (uint32_t id = 0; id < 3; ++id) SetMarker(id, MakeMarker(1, 5));
+  ASSERT_TRUE(status_);
+  EXPECT_EQ(status_->GetCode(), StatusCode::kUnavailable);
+}
+
 TEST_F(RevisionProtectorTest, WitnessesLearnARevisionOnlyAfterAMajorityOfMarkers) {
   ProtectRevision(5);
   SetMarker(0, 5);

@@ -1,6 +1,7 @@
 #include "store/start_policy.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace codedlm::store {
@@ -18,8 +19,38 @@ Value FindMaximum(const VoterStates& voters, Value (proto::MemberState::*field)(
 
 // Records from before an accepted loss are ignored.
 Marker FindWitnessedMarker(const VoterStates& voters) {
-  const Marker marker = FindMaximum(voters, &proto::MemberState::witnessed_marker);
-  return GetMarkerEpoch(marker) >= FindEpoch(voters) ? marker : 0;
+  Marker marker = 0;
+  for (const proto::MemberState* state : voters) {
+    if (state == nullptr) continue;
+    marker = std::max(
+        marker, RebaseMarker(state->witnessed_marker(), FindValidEpoch(voters), FindEpoch(voters)));
+  }
+  return marker;
+}
+
+// The highest marker of an intact disk, and the highest that any disk or device has.
+proto::StoreLoss CompareIntactMarkers(const VoterStates& voters) {
+  proto::StoreLoss markers;
+  for (const proto::MemberState* state : voters) {
+    if (state != nullptr && HasIntactData(*state))
+      markers.set_kept_marker(std::max(markers.kept_marker(), state->marker()));
+  }
+  markers.set_lost_marker(std::max(FindHighestMarker(voters), FindWitnessedMarker(voters)));
+  return markers;
+}
+
+bool HasIntactCopyOfAll(const VoterStates& voters) {
+  const proto::StoreLoss markers = CompareIntactMarkers(voters);
+  return markers.kept_marker() >= markers.lost_marker() && !FindLoss(voters);
+}
+
+size_t CountIntactVoters(const VoterStates& voters) {
+  return std::ranges::count_if(
+      voters, [](const auto* state) { return state != nullptr && HasIntactData(*state); });
+}
+
+Marker GetLogMarker(const proto::MemberState& state) {
+  return std::max(state.marker(), state.applied_marker());
 }
 
 }  // namespace
@@ -33,9 +64,34 @@ Marker FindHighestMarker(const VoterStates& voters) {
 }
 
 uint32_t FindEpoch(const VoterStates& voters) {
-  return std::max({GetMarkerEpoch(FindHighestMarker(voters)),
-                   FindMaximum(voters, &proto::MemberState::accepted_epoch),
+  return std::max({FindValidEpoch(voters), FindMaximum(voters, &proto::MemberState::accepted_epoch),
                    FindMaximum(voters, &proto::MemberState::saved_epoch)});
+}
+
+uint32_t FindMemberEpoch(const VoterStates& voters, uint32_t id) {
+  return voters[id]->marker() > 0 ? GetMarkerEpoch(voters[id]->marker()) : FindEpoch(voters);
+}
+
+uint32_t FindValidEpoch(const VoterStates& voters) {
+  return std::max(GetMarkerEpoch(FindHighestMarker(voters)),
+                  FindMaximum(voters, &proto::MemberState::loss_epoch));
+}
+
+bool IsLossAccepted(const VoterStates& voters) {
+  return FindValidEpoch(voters) > GetMarkerEpoch(FindHighestMarker(voters));
+}
+
+bool HasIntactData(const proto::MemberState& state) {
+  return state.marker() > 0 && !state.is_failing() && !state.is_damaged();
+}
+
+bool IsVoting(const proto::MemberState& state) {
+  return state.is_running() && state.is_trusted() && !state.is_learner() &&
+         (state.marker() > 0 || state.voting_member_id() != 0);
+}
+
+bool IsServing(const proto::MemberState& state) {
+  return state.is_trusted() && !state.is_unverified() && !state.is_damaged();
 }
 
 std::optional<uint32_t> FindLeader(const VoterStates& voters) {
@@ -47,10 +103,17 @@ std::optional<uint32_t> FindLeader(const VoterStates& voters) {
 
 bool HasLeader(const VoterStates& voters) { return FindLeader(voters).has_value(); }
 
-bool AreAllVoting(const VoterStates& voters) {
-  return voters.size() > 1 && std::all_of(voters.begin(), voters.end(), [](const auto* state) {
-           return state != nullptr && state->is_running() && state->marker() > 0;
-         });
+bool AreOthersVoting(const VoterStates& voters, uint32_t own_id) {
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    if (id != own_id && (voters[id] == nullptr || !IsVoting(*voters[id]))) return false;
+  }
+  return voters.size() > 1;
+}
+
+bool MayReplaceDamagedMember(const VoterStates& voters, uint32_t own_id) {
+  return AreOthersVoting(voters, own_id) &&
+         std::ranges::any_of(voters, [](const auto* state) { return IsServing(*state); }) &&
+         std::ranges::find_if(voters, &proto::MemberState::is_damaged) - voters.begin() == own_id;
 }
 
 bool IsFirstBoot(const VoterStates& voters) {
@@ -85,23 +148,59 @@ bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id) {
 
 bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id) {
   const Marker highest_marker = FindHighestMarker(voters);
+  const uint32_t epoch = FindEpoch(voters);
   if (CountVotersInContact(voters) < voters.size() || highest_marker == 0 ||
-      GetMarkerEpoch(highest_marker) == FindEpoch(voters)) {
+      GetMarkerEpoch(highest_marker) == epoch || FindLoss(voters) ||
+      !(IsLossAccepted(voters) || HasIntactCopyOfAll(voters))) {
     return false;
   }
-  const size_t unsaved_count = std::ranges::count_if(voters, [&](const auto* state) {
-    return state->marker() > 0 && state->saved_epoch() < FindEpoch(voters);
+  const bool have_all_voted = std::ranges::all_of(voters, [&](const auto* state) {
+    return state->marker() == 0 || state->epoch_vote().epoch() == epoch;
   });
-  if (unsaved_count > voters.size() / 2) return false;
-  return std::ranges::find(voters, highest_marker, &proto::MemberState::marker) - voters.begin() ==
-         own_id;
+  const auto get_rank = [](const proto::MemberState* state) {
+    return std::tuple(state->marker() > 0, GetMarkerEpoch(state->marker()), HasIntactData(*state),
+                      state->epoch_vote().log_term(), state->epoch_vote().log_index());
+  };
+  return have_all_voted &&
+         std::ranges::max_element(voters, {}, get_rank) - voters.begin() == own_id;
+}
+
+bool IsFencedByPeer(const VoterStates& voters, uint32_t own_id) {
+  return std::ranges::any_of(voters, [&](const auto* state) {
+    return state != nullptr && state != voters[own_id] && state->marker() > 0 &&
+           state->saved_epoch() == FindEpoch(voters);
+  });
+}
+
+bool AreOthersSuperseded(const VoterStates& voters) {
+  return std::ranges::count_if(voters, [](const auto* state) {
+           return state != nullptr && state->is_superseded();
+         }) == 2;
+}
+
+bool MayAbandonFailingVoters(const VoterStates& voters) {
+  return CountIntactVoters(voters) == 1 && HasIntactCopyOfAll(voters) &&
+         std::ranges::all_of(voters, [](const auto* state) {
+           return state != nullptr && (HasIntactData(*state) || !state->has_data() ||
+                                       (state->is_failing() && !state->lacks_space()));
+         });
 }
 
 bool MayStartEpoch(const VoterStates& voters, uint32_t own_id) {
   const proto::MemberState& own = *voters[own_id];
-  return HasAllMarkers(voters) && !HasLeader(voters) && !FindLoss(voters) && own.is_trusted() &&
-         own.marker() > 0 && own.marker() == FindHighestMarker(voters) &&
+  // An earlier version would choose the survivor by its marker, and would not save the epoch.
+  const bool can_all_vote = std::ranges::all_of(voters, [](const auto* state) {
+    return state != nullptr && (state->marker() == 0 || state->supports_epoch_votes());
+  });
+  return can_all_vote && HasIntactCopyOfAll(voters) && own.is_trusted() && HasIntactData(own) &&
          GetMarkerEpoch(own.marker()) == FindEpoch(voters);
+}
+
+bool HaveAllCurrentMarkers(const VoterStates& voters) {
+  return std::ranges::all_of(voters, [](const auto* state) {
+    return state != nullptr && state->marker() > 0 && state->supports_epoch_votes() &&
+           !state->has_legacy_marker();
+  });
 }
 
 bool HasAllMarkers(const VoterStates& voters) {
@@ -127,7 +226,7 @@ std::optional<Marker> FindRequiredMarker(const VoterStates& voters, uint32_t own
 std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters) {
   for (const proto::MemberState* state : voters) {
     if (state != nullptr && state->has_fork() &&
-        GetMarkerEpoch(state->fork().lost_marker()) >= FindEpoch(voters)) {
+        GetMarkerEpoch(state->fork().lost_marker()) >= FindValidEpoch(voters)) {
       return state->fork();
     }
   }
@@ -140,12 +239,32 @@ std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters) {
   return loss;
 }
 
+std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters) {
+  const bool has_intact_leader = std::ranges::any_of(voters, [](const auto* state) {
+    return state != nullptr && state->is_leader() && !state->is_damaged();
+  });
+  if (CountVotersInContact(voters) < voters.size() || has_intact_leader ||
+      FindHighestMarker(voters) == 0 ||
+      (CountIntactVoters(voters) > voters.size() / 2 && HasIntactCopyOfAll(voters))) {
+    return std::nullopt;
+  }
+  return CompareIntactMarkers(voters);
+}
+
+bool MayWriteWitnesses(const VoterStates& voters) {
+  // A majority includes a voter that knows of each unchecked start.
+  return CountVotersInContact(voters) > voters.size() / 2 &&
+         std::ranges::none_of(voters, [](const auto* state) {
+           return state != nullptr && (state->has_unchecked_marker() || state->has_fork());
+         });
+}
+
 bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_marker) {
   bool has_current_peer = false;
   for (uint32_t id = 0; id < voters.size(); ++id) {
     const proto::MemberState* state = voters[id];
     if (id == own_id || state == nullptr) continue;
-    if (state->marker() >= required_marker) {
+    if (GetLogMarker(*state) >= required_marker) {
       has_current_peer |= state->is_running();
       continue;
     }

@@ -18,13 +18,34 @@ size_t CountVotersInContact(const VoterStates& voters);
 Marker FindHighestMarker(const VoterStates& voters);
 uint32_t FindEpoch(const VoterStates& voters);
 
+// The epoch of the data that voter `id`, which is in contact, has or is about to copy.
+uint32_t FindMemberEpoch(const VoterStates& voters, uint32_t id);
+
+// The lowest epoch whose records and losses still count.
+uint32_t FindValidEpoch(const VoterStates& voters);
+
+// Whether the administrator has accepted a loss, and no marker has the resulting epoch yet.
+bool IsLossAccepted(const VoterStates& voters);
+
+// Whether the voter has a marker, and no known damage.
+bool HasIntactData(const proto::MemberState& state);
+
+// Whether the voter's member runs, is trusted and is no learner.
+bool IsVoting(const proto::MemberState& state);
+
+// Whether coordinators may read and write through the voter's member.
+bool IsServing(const proto::MemberState& state);
+
 std::optional<uint32_t> FindLeader(const VoterStates& voters);
 
 // Whether a voter in contact leads the cluster, which therefore has a quorum.
 bool HasLeader(const VoterStates& voters);
 
-// Whether there are three running voters, so that one can be spared.
-bool AreAllVoting(const VoterStates& voters);
+// Whether there are two other voters, and both vote, so that this one can be spared.
+bool AreOthersVoting(const VoterStates& voters, uint32_t own_id);
+
+// Whether this damaged voter may stop its member to be replaced. Two of them take turns.
+bool MayReplaceDamagedMember(const VoterStates& voters, uint32_t own_id);
 
 // Whether no store has ever worked here. It takes every voter's word, so that two blank disks
 // cannot outvote a coordinator that is merely down.
@@ -40,13 +61,26 @@ bool IsSoleSurvivor(const VoterStates& voters, uint32_t own_id);
 // quorum and has only one voter with a marker. That voter must become the sole survivor.
 bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id);
 
-// Whether this voter must carry its data into the epoch that has just been started. That waits
-// until enough voters have saved the epoch that no quorum of the earlier one can form, even after a
-// restart.
+// Whether this voter must carry its data into the epoch that has just been started. Of the intact
+// disks it has the most up-to-date log, which includes every committed entry that any of them has.
 bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id);
+
+// Whether another voter has saved that epoch. Once the survivor has a marker of it, no quorum of
+// the earlier epoch can then form, even after a restart.
+bool IsFencedByPeer(const VoterStates& voters, uint32_t own_id);
+
+// Whether two voters have given up their data for the survivor's, and have not yet discarded it.
+bool AreOthersSuperseded(const VoterStates& voters);
+
+// Whether one intact disk has every known revision, and the others are empty or fail with free
+// space.
+bool MayAbandonFailingVoters(const VoterStates& voters);
 
 // Whether this voter may start an epoch by itself, because that loses no protected revision.
 bool MayStartEpoch(const VoterStates& voters, uint32_t own_id);
+
+// Whether every voter is in contact, and has a marker that names this station.
+bool HaveAllCurrentMarkers(const VoterStates& voters);
 
 // Whether every voter is in contact, and none is failing.
 bool HasAllMarkers(const VoterStates& voters);
@@ -59,6 +93,13 @@ std::optional<Marker> FindRequiredMarker(const VoterStates& voters, uint32_t own
 
 // Returns the confirmed revisions that no voter has, if there are any.
 std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters);
+
+// Returns the highest intact marker and the highest known one, if the store may never continue
+// unless the administrator accepts a loss. The two can be equal, since absent disks may have more.
+std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters);
+
+// Whether a coordinator may replace its record on the devices, which may be the proof of a loss.
+bool MayWriteWitnesses(const VoterStates& voters);
 
 // Whether a member below `required_marker` may run now, to catch up. It may while every majority
 // that it can be part of has a member at that revision, which wins or blocks each election.

@@ -76,15 +76,57 @@ TEST_F(StartPolicyTest, LossNeedsEveryVoterAndEndsWithTheNextEpoch) {
   EXPECT_FALSE(FindLoss({&states_[0], &states_[1], nullptr}));
   EXPECT_FALSE(IsChosenSurvivor(voters_, 0));
   states_[1].set_accepted_epoch(1);
+  EXPECT_TRUE(FindLoss(voters_));  // Only the administrator's epoch ends a loss.
+  states_[1].set_loss_epoch(1);
   EXPECT_FALSE(FindLoss(voters_));
+  states_[0].mutable_epoch_vote()->set_epoch(1);
   EXPECT_FALSE(IsChosenSurvivor(voters_, 0));  // After a restart, 0 and 2 could form a quorum.
   states_[2].set_saved_epoch(1);
+  states_[2].mutable_epoch_vote()->set_epoch(1);
   EXPECT_TRUE(IsChosenSurvivor(voters_, 0));
   EXPECT_FALSE(IsChosenSurvivor(voters_, 2));
   states_[1].set_accepted_epoch(0);
   states_[0].set_marker(MakeMarker(1, 7));
   EXPECT_FALSE(FindLoss(voters_));
   EXPECT_FALSE(IsChosenSurvivor(voters_, 0));
+}
+
+TEST_F(StartPolicyTest, SurvivorIsTheIntactDiskWithTheMostUpToDateLog) {
+  SetMarkers({7, 7, 5});
+  const std::array<std::pair<uint64_t, uint64_t>, 3> log_ends = {{{2, 90}, {3, 40}, {3, 41}}};
+  for (size_t id = 0; id < 3; ++id) {
+    states_[id].set_saved_epoch(1);
+    states_[id].mutable_epoch_vote()->set_epoch(1);
+    states_[id].mutable_epoch_vote()->set_log_term(log_ends[id].first);
+    states_[id].mutable_epoch_vote()->set_log_index(log_ends[id].second);
+  }
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(IsChosenSurvivor(voters_, id), id == 2);
+  states_[2].set_is_failing(true);
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(IsChosenSurvivor(voters_, id), id == 1);
+  // A revision that only the failing disk has may have been confirmed.
+  states_[2].set_marker(8);
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(IsChosenSurvivor(voters_, id));
+  EXPECT_EQ(FindPossibleLoss(voters_)->lost_marker(), 8);
+}
+
+TEST_F(StartPolicyTest, VoterOfAnEarlierVersionBlocksAnEpoch) {
+  SetMarkers({7, 7, 7});
+  states_[0].set_is_trusted(true);
+  for (const size_t id : {0, 1}) states_[id].set_supports_epoch_votes(true);
+  EXPECT_FALSE(MayStartEpoch(voters_, 0));
+  states_[2].set_supports_epoch_votes(true);
+  EXPECT_TRUE(MayStartEpoch(voters_, 0));
+}
+
+TEST_F(StartPolicyTest, FailingVotersAreAbandonedOnlyWithFreeSpaceAndNoHigherMarker) {
+  SetMarkers({7, 7, 6});
+  for (const size_t id : {1, 2}) states_[id].set_is_failing(true);
+  EXPECT_TRUE(MayAbandonFailingVoters(voters_));
+  states_[2].set_lacks_space(true);
+  EXPECT_FALSE(MayAbandonFailingVoters(voters_));
+  states_[2].set_lacks_space(false);
+  states_[2].set_marker(8);
+  EXPECT_FALSE(MayAbandonFailingVoters(voters_));
 }
 
 TEST_F(StartPolicyTest, ExactlyOneOfTwoLaggingMembersCatchesUpBesideACurrentOne) {

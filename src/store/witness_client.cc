@@ -1,12 +1,13 @@
 #include "store/witness_client.h"
 
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
 
 #include <algorithm>
 #include <bit>
 #include <cstring>
 #include <utility>
+
+#include "store/station_mac.h"
 
 namespace codedlm::store {
 namespace {
@@ -35,10 +36,7 @@ WitnessClient::WitnessClient(const EtcdOptions& options, EventLoop& loop,
 std::string WitnessClient::EncodeRecord(Marker marker) const {
   std::string record(kRecordMagic);
   record += ViewText(ViewBytes(std::span(&marker, 1)));
-  Digest tag;
-  CODEDLM_CHECK(HMAC(EVP_sha256(), options_.station_secret.data(), options_.station_secret.size(),
-                     ViewBytes(record).data(), record.size(), tag.data(), nullptr) != nullptr);
-  return record += ViewText(tag);
+  return record += ViewText(ComputeStationMac(options_.station_secret, record));
 }
 
 void WitnessClient::WriteMarker(Marker marker) {
@@ -80,9 +78,11 @@ bool WitnessClient::HasReadQuorum() const {
                                 options_.data_shard_count + options_.max_faulty_count);
 }
 
-bool WitnessClient::HasWriteQuorum() const {
-  return std::cmp_greater(std::popcount(answered_mask_),
-                          options_.device_count - options_.data_shard_count);
+Marker WitnessClient::FindHighestRecord(uint32_t base_epoch, uint32_t last_epoch) const {
+  Marker highest = 0;
+  for (const auto& [epoch, marker] : highest_markers_)
+    highest = std::max(highest, RebaseMarker(marker, base_epoch, last_epoch));
+  return highest;
 }
 
 void WitnessClient::OnReply(uint32_t slot, uint64_t request_id,
@@ -92,16 +92,23 @@ void WitnessClient::OnReply(uint32_t slot, uint64_t request_id,
       records.size() > kMaxReplyRecords) {
     return;
   }
-  if (!HasReadQuorum()) {
-    answered_mask_ |= 1U << slot;
-    for (const std::string& record : records) {
-      Marker marker = 0;
-      if (record.size() != kRecordMagic.size() + sizeof(marker) + sizeof(Digest)) continue;
-      std::memcpy(&marker, record.data() + kRecordMagic.size(), sizeof(marker));
-      if (CRYPTO_memcmp(record.data(), EncodeRecord(marker).data(), record.size()) != 0) continue;
-      highest_marker_ = std::max(highest_marker_, marker);
+  const bool is_reading = !HasReadQuorum();
+  answered_mask_ |= 1U << slot;
+  bool has_later_epoch = false;
+  for (const std::string& record : records) {
+    Marker marker = 0;
+    if (record.size() != kRecordMagic.size() + sizeof(marker) + sizeof(Digest)) continue;
+    std::memcpy(&marker, record.data() + kRecordMagic.size(), sizeof(marker));
+    const uint32_t epoch = GetMarkerEpoch(marker);
+    const bool is_later = epoch > GetMarkerEpoch(request->second);
+    if (!(is_reading || is_later) ||
+        CRYPTO_memcmp(record.data(), EncodeRecord(marker).data(), record.size()) != 0) {
+      continue;
     }
+    has_later_epoch |= is_later;
+    if (is_reading) highest_markers_[epoch] = std::max(highest_markers_[epoch], marker);
   }
+  if (has_later_epoch) return;
   stored_markers_[slot] = std::max(stored_markers_[slot], request->second);
   // The k-th lowest marker is the highest that n - k + 1 devices have.
   std::vector<Marker> markers = stored_markers_;

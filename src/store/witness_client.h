@@ -18,7 +18,8 @@ using WitnessSender = std::function<void(uint64_t request_id, std::string record
 //
 // A record is authenticated, so a faulty device can only hide it or return an older one. A read
 // needs k + f devices and a write n - k + 1: together more than n + f, so one honest device is in
-// both. Requests are repeated until they have their quorum.
+// both. Requests are repeated until they have their quorum. A device that has a record of a later
+// epoch confirms no write.
 class WitnessClient {
  public:
   // `on_confirmed` runs when GetConfirmedMarker increases.
@@ -39,11 +40,11 @@ class WitnessClient {
 
   // Whether k + f devices have answered since this client was created, or since RestartRead.
   bool HasReadQuorum() const;
-  // Whether n - k + 1 have.
-  bool HasWriteQuorum() const;
   // The highest record in the answers up to the read quorum, or 0. With that quorum, it includes
   // every marker that any coordinator had confirmed when that read started.
-  Marker GetHighestMarker() const { return highest_marker_; }
+  Marker GetHighestMarker() const { return FindHighestRecord(0, 0); }
+  // The same, after RebaseMarker has been applied to each record.
+  Marker FindHighestRecord(uint32_t base_epoch, uint32_t last_epoch) const;
 
   void OnReply(uint32_t slot, uint64_t request_id, const std::vector<std::string>& records);
 
@@ -56,8 +57,8 @@ class WitnessClient {
   WitnessSender send_request_;
   EventLoop::Task on_confirmed_;
 
-  uint32_t answered_mask_ = 0;  // By slot.
-  Marker highest_marker_ = 0;
+  uint32_t answered_mask_ = 0;                  // By slot.
+  std::map<uint32_t, Marker> highest_markers_;  // By epoch.
 
   uint64_t next_request_id_ = 1;
   std::map<uint64_t, Marker> recent_requests_;  // The marker written, by request id.

@@ -254,7 +254,7 @@ void Mirror::HandleFeedError(const Status& error) {
   StopFeed();
   if (error.GetCode() == StatusCode::kUnavailable) return;
   is_loaded_ = false;
-  if (error.GetCode() == StatusCode::kNotFound) return;
+  if (error.GetCode() == StatusCode::kNotFound || error.GetCode() == StatusCode::kConflict) return;
   if (error.GetCode() == StatusCode::kCorruption) return RepairDivergence(error);
   if (content_error_.IsOk()) spdlog::error("cannot read the store: {}", error.GetMessage());
   content_error_ = error;

@@ -1,0 +1,121 @@
+// The store continues from one disk, with real etcd processes.
+
+#include "store/recovery_fixture.h"
+
+namespace codedlm::store {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Key;
+
+class EpochChangeTest : public RecoveryTest {
+ protected:
+  // Commits "last" as tokens are committed: no marker has it, and no entry follows it.
+  void CommitUnprotectedKey(uint32_t id) {
+    CommitTransaction(GetStore(id), {.conditions = {{"last", 0}}, .puts = {{"last", ""}}});
+  }
+
+  void DamageLogHeader(uint32_t id) {
+    const MemberDirectory disk(GetDisk(id));
+    for (const auto& entry : std::filesystem::directory_iterator(disk.GetWriteAheadLogDirectory()))
+      std::fstream(entry.path(), std::ios::in | std::ios::out).seekp(100) << std::string(200, 'x');
+  }
+};
+
+TEST_F(EpochChangeTest, MoveKeepsTheLastWriteAlthoughTheFirstVoterLags) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  StopCoordinator(0);
+  CommitUnprotectedKey(1);
+  RestartWithNewPorts(3);
+  ExpectContents(ElementsAre(Key("a"), Key("last")));
+}
+
+TEST_F(EpochChangeTest, SoleSurvivorKeepsItsLastWriteAndEndsItsWatch) {
+  StartCluster(4);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  CommitUnprotectedKey(0);
+  Status error;
+  WatchForError(3, error);
+  for (const uint32_t id : {1, 2}) {
+    StopCoordinator(id);
+    WipeDisk(id);
+  }
+  for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  ExpectContents(ElementsAre(Key("a"), Key("last")));
+  // A mirror resumes its watch after kUnavailable, and must learn of the epoch then.
+  if (error.GetCode() == StatusCode::kUnavailable) {
+    error = {};
+    WatchForError(3, error);
+  }
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return !error.IsOk(); }));
+  EXPECT_EQ(error.GetCode(), StatusCode::kConflict);
+}
+
+TEST_F(EpochChangeTest, VotersThatSwapTheirAddressesAllVoteAgain) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  StopAll();
+  for (Coordinator& node : coordinators_)
+    std::swap(node.options.coordinators[1].peer_port, node.options.coordinators[2].peer_port);
+  StartAll();
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    return std::ranges::all_of(coordinators_, [](const Coordinator& node) {
+      return GetMarkerEpoch(MemberDirectory(node.options.directory).ReadMarker()) > 0;
+    });
+  }));
+  ExpectContents(ElementsAre(Key("a")));
+  ExpectVotingMember(2);
+}
+
+TEST_F(EpochChangeTest, SoleSurvivorWithoutDevicesWaitsAndKeepsWhatTheOldDisksConfirm) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  for (const uint32_t id : {1, 2}) {
+    StopCoordinator(id);
+    SaveDisk(id);
+    WipeDisk(id);
+  }
+  for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
+  StopAll();
+  online_device_count_ = device_count;
+  for (const uint32_t id : {1, 2}) {
+    RestoreDisk(id);
+    StartCoordinator(id);
+  }
+  SaveKey(1, "b");
+  StartCoordinator(0);
+  ExpectContents(ElementsAre(Key("a"), Key("b")));
+}
+
+TEST_F(EpochChangeTest, IntactDiskReplacesTwoDamagedLogs) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  StopAll();
+  for (const uint32_t id : {0, 1}) DamageLogHeader(id);
+  StartAll();
+  ExpectContents(ElementsAre(Key("a")));
+}
+
+TEST_F(EpochChangeTest, LaggingDiskReplacesTwoDamagedLogsOnceTheLossIsAccepted) {
+  SaveKeyWithoutCoordinator2();
+  for (const uint32_t id : {0, 1}) DamageLogHeader(id);
+  StartAll();
+  for (const uint32_t id : {0, 1}) ASSERT_TRUE(WaitForReason(id, "write-ahead log"));
+  ExpectNoAccess(2);
+  Result<std::string> description = std::string();
+  ASSERT_TRUE(RetryUntilSuccess([&] { return (description = GetStore(2).AcceptLoss()).IsOk(); }));
+  EXPECT_THAT(*description, HasSubstr("but revision 3 was confirmed"));
+  ExpectContents(ElementsAre(Key("old")));
+}
+
+}  // namespace
+}  // namespace codedlm::store

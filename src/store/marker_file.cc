@@ -1,0 +1,47 @@
+#include "store/marker_file.h"
+
+#include <memory>
+#include <utility>
+
+#include "store/station_mac.h"
+
+namespace codedlm::store {
+
+MarkerFile::MarkerFile(const EtcdOptions& options, EventLoop& loop, MemberExchange& exchange)
+    : loop_(loop),
+      exchange_(exchange),
+      directory_(options.directory),
+      station_id_(ComputeStationId(options.station_secret)) {}
+
+bool MarkerFile::LoadMarker() {
+  const proto::StoredMarker marker = directory_.ReadStoredMarker();
+  if (!marker.station_id().empty() && marker.station_id() != station_id_) return false;
+  PublishMarker(marker);
+  return true;
+}
+
+void MarkerFile::WriteMarker(proto::StoredMarker marker, const CallbackGuard& guard,
+                             std::function<void(const Status&)> on_done) {
+  marker.set_station_id(station_id_);
+  auto status = std::make_shared<Status>();
+  loop_.RunInBackground(
+      [directory = directory_, status, marker] { *status = directory.WriteMarker(marker); },
+      guard.WrapCallback([this, status, marker, on_done = std::move(on_done)] {
+        if (status->IsOk()) {
+          PublishMarker(marker);
+          exchange_.PublishState();
+        }
+        on_done(*status);
+      }));
+}
+
+void MarkerFile::PublishMarker(const proto::StoredMarker& marker) {
+  proto::MemberState& state = exchange_.GetOwnState();
+  state.set_marker(marker.marker());
+  state.set_has_legacy_marker(marker.marker() > 0 && marker.station_id().empty());
+  state.set_needs_new_cluster(marker.needs_new_cluster());
+  state.set_rejects_legacy_markers(marker.rejects_legacy_markers());
+  log_index_ = marker.log_index();
+}
+
+}  // namespace codedlm::store

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/event_loop.h"
+#include "store/etcd_options.h"
+#include "store/member_directory.h"
+#include "store/member_exchange.h"
+
+namespace codedlm::store {
+
+// Keeps the marker file, and the fields of the own state that repeat its content.
+class MarkerFile {
+ public:
+  MarkerFile(const EtcdOptions& options, EventLoop& loop, MemberExchange& exchange);
+
+  // Blocks. Returns false, and publishes nothing, if the file names another station.
+  bool LoadMarker();
+  // Publishes that there is no marker. The file stays.
+  void ClearMarker() { PublishMarker({}); }
+  // Adds the station's id to `marker`. It is published after the write, unless `guard` has ended.
+  void WriteMarker(proto::StoredMarker marker, const CallbackGuard& guard,
+                   std::function<void(const Status&)> on_done);
+
+  uint64_t GetLogIndex() const { return log_index_; }
+
+ private:
+  void PublishMarker(const proto::StoredMarker& marker);
+
+  EventLoop& loop_;
+  MemberExchange& exchange_;
+  MemberDirectory directory_;
+  std::string station_id_;
+  uint64_t log_index_ = 0;
+};
+
+}  // namespace codedlm::store

@@ -1,0 +1,141 @@
+// Foreign disks, and losses that a restart must not hide, with real etcd processes.
+
+#include "base/file.h"
+#include "store/recovery_fixture.h"
+
+namespace codedlm::store {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Key;
+
+class MemberTrustTest : public RecoveryTest {
+ protected:
+  // Gives the disk the files of versions up to 0.3.0.
+  void WriteLegacyMarker(uint32_t id, uint32_t epoch) {
+    const Marker marker = MakeMarker(epoch, MemberDirectory(GetDisk(id)).ReadMarker());
+    Bytes bytes = CopyBytes(ViewBytes(std::string_view("codedlm marker 1")));
+    AppendBytes(bytes, ViewBytes(std::span(&marker, 1)));
+    ASSERT_TRUE(
+        WriteFileAtomically(GetDisk(id) / "etcd/marker", {bytes, ComputeDigest(bytes)}).IsOk());
+    std::filesystem::remove(GetDisk(id) / "state");
+  }
+
+  // Leaves the coordinators stopped with the key "own", but coordinator 1 with the disk of another
+  // station that has the same addresses, and so the same member ids, and a higher revision.
+  void InstallForeignDisk() {
+    StartCluster(3);
+    for (const std::string key : {"x", "y", "z"}) SaveKey(1, key);
+    WaitForAllMarkers();
+    StopAll();
+    SaveDisk(1);
+    device_records_.clear();
+    for (uint32_t id = 0; id < 3; ++id) {
+      WipeDisk(id);
+      coordinators_[id].options.station_secret = {1};
+    }
+    StartAll();
+    SaveKey(0, "own");
+    WaitForAllMarkers();
+    StopAll();
+    RestoreDisk(1);
+  }
+
+  // Leaves all coordinators stopped on disks that lack "new", which the devices know.
+  void RestoreBackup() {
+    StartCluster(3);
+    SaveKey(0, "old");
+    WaitForAllMarkers();
+    StopAll();
+    for (uint32_t id = 0; id < 3; ++id) SaveDisk(id);
+    StartAll();
+    SaveKey(0, "new");
+    WaitForDeviceRecords();
+    StopAll();
+    for (uint32_t id = 0; id < 3; ++id) RestoreDisk(id);
+  }
+
+  // Restarts the coordinators once each has saved the loss, and expects it again without devices.
+  void ExpectLossAfterRestart() {
+    for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForReason(id, "store accept-loss"));
+    StopAll();
+    online_device_count_ = 0;
+    StartAll();
+    testing::RunLoopFor(loop_, coordinators_[0].options.witness_timeout);
+    ExpectLossReport();
+  }
+};
+
+TEST_F(MemberTrustTest, DiskOfAnotherStationIsReplaced) {
+  InstallForeignDisk();
+  StartAll();
+  ExpectContents(ElementsAre(Key("own")));
+}
+
+TEST_F(MemberTrustTest, DiskOfAnotherStationWithALegacyMarkerOfALaterEpochIsReplaced) {
+  InstallForeignDisk();
+  WriteLegacyMarker(1, /*epoch=*/1);
+  StartAll();
+  ExpectContents(ElementsAre(Key("own")));
+  EXPECT_EQ(GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadMarker()), 0);
+}
+
+TEST_F(MemberTrustTest, FirstBootKeepsTheDiskOfAnotherStationAndNamesIt) {
+  StartCluster(1);
+  SaveKey(0, "a");
+  StopCoordinator(0);
+  coordinators_[0].options.station_secret = {1};
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForReason(0, "belongs to another station"));
+  StopCoordinator(0);
+  coordinators_[0].options.station_secret = {};
+  StartCoordinator(0);
+  EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("a")));
+}
+
+TEST_F(MemberTrustTest, LegacyMarkersAreRewrittenAndTheirMembersStay) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  StopAll();
+  std::vector<uint64_t> member_ids;
+  for (uint32_t id = 0; id < 3; ++id) {
+    WriteLegacyMarker(id, /*epoch=*/0);
+    member_ids.push_back(ReadMemberId(id));
+  }
+  StartAll();
+  WaitForAllMarkers();
+  ExpectContents(ElementsAre(Key("a")));
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(ReadMemberId(id), member_ids[id]);
+}
+
+TEST_F(MemberTrustTest, ReportedLossOutlastsARestartWithoutDevices) {
+  RestoreBackup();
+  StartAll();
+  ExpectLossAfterRestart();
+}
+
+TEST_F(MemberTrustTest, UncheckedStartAndItsForkOutlastRestarts) {
+  RestoreBackup();
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StartAll();
+  // The revision passes the witnessed one, on another history.
+  for (const std::string key : {"x", "y"}) SaveKey(0, key);
+  StopAll();
+  online_device_count_ = device_count;
+  StartAll();
+  ExpectLossAfterRestart();
+}
+
+TEST_F(MemberTrustTest, LateCheckContinuesUntilAReadQuorumHasAnswered) {
+  RestoreBackup();
+  online_device_count_ = 7;
+  for (uint32_t slot = 0; slot < online_device_count_; ++slot) device_records_.erase(slot);
+  StartAll();
+  for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
+  online_device_count_ = 8;
+  for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForReason(id, "store accept-loss"));
+}
+
+}  // namespace
+}  // namespace codedlm::store

@@ -1,0 +1,219 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+#include "store/etcd_client.h"
+#include "store/etcd_cluster_fixture.h"
+#include "store/etcd_process.h"
+#include "store/member_directory.h"
+
+namespace codedlm::store {
+
+// Three voters whose disks, addresses and etcd processes a test can change.
+class RecoveryTest : public EtcdClusterTest {
+ protected:
+  // Leaves all coordinators stopped. 0 and 1 have "new", 2 lags, and 1's saved disk lacks it too.
+  void SaveKeyWithoutCoordinator2() {
+    StartCluster(3);
+    SaveKey(0, "old");
+    StopCoordinator(1);
+    SaveDisk(1);
+    StartCoordinator(1);
+    ASSERT_TRUE(WaitForAccess(1));
+    StopCoordinator(2);
+    SaveKey(0, "new");
+    StopCoordinator(0);
+    StopCoordinator(1);
+  }
+
+  // Checks that `id` votes again, by needing it for a quorum.
+  void ExpectVotingMember(uint32_t id) {
+    ASSERT_TRUE(WaitForAccess(id));
+    const uint32_t stopped_id = (id + 1) % 3;
+    StopCoordinator(stopped_id);
+    SaveKey(id, "vote");
+  }
+
+  void StartAll() {
+    for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
+  }
+
+  void StopAll() {
+    for (uint32_t id = 0; id < 3; ++id) StopCoordinator(id);
+  }
+
+  // Leaves all coordinators stopped, each with a saved disk that has "old" but not "new".
+  void SaveKeyAfterBackup() {
+    StartCluster(3);
+    SaveKey(0, "old");
+    StopAll();
+    for (uint32_t id = 0; id < 3; ++id) SaveDisk(id);
+    StartAll();
+    for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
+    SaveKey(0, "new");
+    testing::RunLoopFor(loop_,
+                        std::chrono::milliseconds(1200));  // The devices learn it within a second.
+    StopAll();
+  }
+
+  void ExpectLossReport() {
+    for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForReason(id, "store accept-loss"));
+    ExpectNoAccess(0);
+  }
+
+  template <typename Matcher>
+  void ExpectContents(const Matcher& matcher) {
+    for (uint32_t id = 0; id < 3; ++id) EXPECT_THAT(ReadContents(GetStore(id)), matcher) << id;
+  }
+
+  // Replaces the disk of the running coordinator 1 by a copy of coordinator 0's.
+  void ExpectCloneToRejoin(bool has_owner_file) {
+    StartCluster(3);
+    SaveKey(0, "a");
+    const std::filesystem::path owner_file = GetDisk(0) / "etcd/owner";
+    ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return std::filesystem::exists(owner_file); }));
+    StopCoordinator(0);
+    SaveDisk(0);
+    StartCoordinator(0);
+    SaveKey(0, "b");
+    const uint64_t original_id = MemberDirectory(GetDisk(0)).ReadIdentity()->member_id();
+    StopCoordinator(1);
+    WipeDisk(1);
+    std::filesystem::rename(GetDisk(0).string() + ".old", GetDisk(1));
+    if (!has_owner_file) std::filesystem::remove(GetDisk(1) / "etcd/owner");
+    StartCoordinator(1);
+    ExpectContents(::testing::ElementsAre(::testing::Key("a"), ::testing::Key("b")));
+    ExpectVotingMember(1);
+    EXPECT_EQ(MemberDirectory(GetDisk(0)).ReadIdentity()->member_id(), original_id);
+    EXPECT_NE(MemberDirectory(GetDisk(1)).ReadIdentity()->member_id(), original_id);
+  }
+
+  // Restarts all coordinators, the first `moved_count` of them with another peer port.
+  void RestartWithNewPorts(uint32_t moved_count) {
+    StopAll();
+    for (uint32_t id = 0; id < moved_count; ++id) {
+      const uint16_t port = network_.ReserveEndpoint().port;
+      for (Coordinator& node : coordinators_) node.options.coordinators[id].peer_port = port;
+    }
+    StartAll();
+  }
+
+  // Interrupts a move of all voters when the first has a marker of the new epoch, and restores the
+  // addresses. Returns that voter's id, with all coordinators stopped. No device learns the epoch.
+  uint32_t RollBackUnfinishedMove() {
+    StartCluster(3);
+    SaveKey(0, "old");
+    const std::vector<EtcdAddress> addresses = coordinators_[0].options.coordinators;
+    const uint32_t device_count = std::exchange(online_device_count_, 0);
+    RestartWithNewPorts(3);
+    uint32_t id = 0;
+    EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] {
+      id = (id + 1) % 3;
+      return GetMarkerEpoch(MemberDirectory(GetDisk(id)).ReadMarker()) == 1;
+    }));
+    StopAll();
+    for (Coordinator& node : coordinators_) node.options.coordinators = addresses;
+    online_device_count_ = device_count;
+    return id;
+  }
+
+  void ExpectStoreToFollowMove(uint32_t moved_count) {
+    const std::string key = fmt::format("before move {}", move_count_++);
+    SaveKey(0, key);
+    const Contents contents = ReadContents(GetStore(0));
+    RestartWithNewPorts(moved_count);
+    ExpectContents(contents);
+  }
+
+  // Only `survivor_id` has the continued store, and all are stopped. The other two voters must
+  // accept no write without it, because they discard their data when it returns.
+  void ExpectOldDisksToWait(uint32_t survivor_id) {
+    for (const uint32_t offset : {1, 2}) StartCoordinator((survivor_id + offset) % 3);
+    ExpectNoAccess((survivor_id + 1) % 3);
+  }
+
+  void ExpectNoAccess(uint32_t id) {
+    testing::RunLoopFor(loop_, std::chrono::seconds(3));  // Longer than a start and an election.
+    EXPECT_FALSE(ReadPosition(GetStore(id)).IsOk());
+  }
+
+  uint32_t FindLeaderId() {
+    uint32_t id = 0;
+    EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] {
+      id = (id + 1) % 3;
+      return coordinators_[id].store && GetStore(id).IsLeader();
+    }));
+    return id;
+  }
+
+  // Returns 0 if coordinator `id` has no running etcd process.
+  pid_t FindMemberProcess(uint32_t id) {
+    std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
+    for (pid_t pid = 0; children >> pid;) {
+      std::string arguments;
+      std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", pid)), arguments);
+      if (arguments.find("--name=" + MakeMemberName(id)) != std::string::npos) return pid;
+    }
+    return 0;
+  }
+
+  void SignalMember(uint32_t id, int signal_number) {
+    const pid_t pid = FindMemberProcess(id);
+    ASSERT_GT(pid, 0);
+    ASSERT_EQ(kill(pid, signal_number), 0);
+  }
+
+  // Calls the member of coordinator `id`, whatever its supervisor thinks of it.
+  std::unique_ptr<EtcdClient> ConnectMember(uint32_t id) {
+    const EtcdOptions& options = coordinators_[id].options;
+    return *EtcdClient::Create(loop_, options.credentials,
+                               {{"127.0.0.1", options.coordinators[id].client_port}});
+  }
+
+  // Returns 0 while the disk has no data.
+  uint64_t ReadMemberId(uint32_t id) {
+    return MemberDirectory(GetDisk(id)).ReadIdentity().value_or(proto::EtcdIdentity()).member_id();
+  }
+
+  // Waits until all three markers have the current revision and name the station.
+  void WaitForAllMarkers() {
+    for (uint32_t id = 0; id < 3; ++id) {
+      ASSERT_TRUE(WaitForAccess(id));
+      const Revision revision = CommitTransaction(GetStore(id), {});
+      ASSERT_TRUE(RetryUntilSuccess([&] {
+        (void)AwaitResult<Status>(
+            [&](auto on_done) { GetStore(id).ProtectRevision(revision, on_done); });
+        const proto::StoredMarker marker = MemberDirectory(GetDisk(id)).ReadStoredMarker();
+        return GetMarkerRevision(marker.marker()) >= revision && marker.rejects_legacy_markers();
+      }));
+    }
+  }
+
+  // Waits until every online device has a record of the current revision.
+  void WaitForDeviceRecords() {
+    const Revision revision = CommitTransaction(GetStore(0), {});
+    ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] {
+      return std::ranges::any_of(device_records_[online_device_count_ - 1], [&](const auto& entry) {
+        Marker marker = 0;
+        std::memcpy(&marker, entry.second.data() + 8, sizeof(marker));
+        return GetMarkerRevision(marker) >= revision;
+      });
+    }));
+  }
+
+  // Records the error that ends a watch of coordinator `id`'s later changes.
+  void WatchForError(uint32_t id, Status& error) {
+    GetStore(id).WatchChanges(CommitTransaction(GetStore(id), {}) + 1,
+                              [&error](const auto& changes) { error = changes.GetStatus(); });
+  }
+
+  uint32_t move_count_ = 0;
+};
+
+}  // namespace codedlm::store
