@@ -25,6 +25,8 @@ struct ApiOptions {
   coordinator::ModelChanger* model_changer = nullptr;
   // Holds the files that this coordinator's accusations name.
   std::filesystem::path evidence_directory;
+  // As EvidenceReplicator::RecheckFile.
+  std::function<void(const std::string& name)> recheck_evidence;
   // Returns an error, with the numbers, if the station's memory cannot hold such a model.
   std::function<Status(const model::ModelConfig&)> check_model_fit;
   // Returns why this coordinator could not start with such a coordinator.toml.

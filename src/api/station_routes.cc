@@ -5,6 +5,7 @@
 #include "api/status_format.h"
 #include "api/status_history.h"
 #include "base/file.h"
+#include "coding/evidence.h"
 #include "model/request/completion_request.h"
 
 namespace codedlm::api {
@@ -110,12 +111,7 @@ Result<std::filesystem::path> FindEvidenceFile(const ApiContext& context, const 
     return MakeError(StatusCode::kNotFound, "no exclusion has the evidence file {}",
                      AbbreviateJson(name));
   }
-  const std::filesystem::path path = context.options.evidence_directory / name;
-  if (std::error_code error; std::filesystem::exists(path, error)) return path;
-  return MakeError(
-      StatusCode::kUnavailable,
-      "coordinator {} has no copy of the evidence file {} yet; coordinator {} wrote it",
-      status.coordinator_id, name, exclusion->coordinator_id);
+  return context.options.evidence_directory / name;
 }
 
 void SendEvidenceFile(const ApiContext& context, const RouteCall& call,
@@ -125,13 +121,21 @@ void SendEvidenceFile(const ApiContext& context, const RouteCall& call,
   const auto response = std::make_shared<net::HttpResponse>();
   context.loop.RunInBackground(
       [response, path = *path] {
-        const Result<Bytes> bytes = ReadFile(path);
-        *response = bytes.IsOk() ? net::HttpResponse{200,
-                                                     {{"content-type", "application/octet-stream"}},
-                                                     std::string(ViewText(*bytes))}
-                                 : MakeErrorResponse(bytes.GetStatus());
+        const Status check = coding::ReadEvidenceFile(path).GetStatus();
+        const Result<Bytes> bytes = check.IsOk() ? ReadFile(path) : check;
+        *response = bytes.IsOk()
+                        ? net::HttpResponse{200,
+                                            {{"content-type", "application/octet-stream"}},
+                                            std::string(ViewText(*bytes))}
+                        : MakeErrorResponse(MakeError(
+                              StatusCode::kUnavailable,
+                              "this coordinator has no intact copy of the evidence file {} yet",
+                              path.filename().string()));
       },
-      [response, responder = call.responder] { responder->SendResponse(std::move(*response)); });
+      [&context, response, name = call.path_argument, responder = call.responder] {
+        if (response->status != 200) context.options.recheck_evidence(name);
+        responder->SendResponse(std::move(*response));
+      });
 }
 
 struct HistoryRecorder {

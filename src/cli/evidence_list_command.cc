@@ -1,4 +1,5 @@
 #include "api/client/terminal_text.h"
+#include "api/maintenance/drain.h"
 #include "base/file.h"
 #include "cli/client_command.h"
 #include "coding/evidence.h"
@@ -59,26 +60,33 @@ std::string FormatExclusion(const Json& exclusion) {
 
 // A download that fails does not prevent the others or the listing.
 Status ListEvidence(api::StationClient& client, const EvidenceListOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json status, client.FetchJson({.path = "/v1/status"}));
+  CODEDLM_ASSIGN_OR_RETURN(const Json status, api::FetchBestStatus(client));
   Json exclusions = status.at("exclusions");
-  Status download_status;
+  Status outcome;
+  if (status.at("coordinators").at(status.at("coordinator_id").get<size_t>()).at("state") ==
+      "recovering") {
+    outcome =
+        MakeError(StatusCode::kUnavailable,
+                  "exclusions may be missing, because no coordinator that answers has the store");
+    if (exclusions.empty()) return outcome;
+  }
   for (Json& exclusion : exclusions) {
     if (options.download_directory.empty()) break;
     const auto path = DownloadEvidence(client, status, exclusion, options.download_directory);
     if (path.IsOk()) {
       exclusion["path"] = path->string();
     } else {
-      download_status = path.GetStatus().AddContext(
-          "cannot download " + exclusion.at("evidence_file").get<std::string>());
+      outcome = path.GetStatus().AddContext("cannot download " +
+                                            exclusion.at("evidence_file").get<std::string>());
     }
   }
   if (options.prints_json) {
     fmt::print("{}\n", FormatJson(exclusions));
-    return download_status;
+    return outcome;
   }
   if (exclusions.empty()) fmt::print("No device has been excluded.\n");
   for (const Json& exclusion : exclusions) fmt::print("{}", FormatExclusion(exclusion));
-  return download_status;
+  return outcome;
 }
 
 CommandRegistration::Action DefineEvidenceList(CLI::App& command) {

@@ -95,7 +95,7 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
   const std::unique_ptr<coordinator::RequestLog> log = coordinator::RequestLog::Create(
       std::move(log_options), control_loop, *store, channels.GetChannel(kLogChannel), generator);
   EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop,
-                              channels.GetChannel(kEvidenceChannel),
+                              channels.GetChannel(kEvidenceChannel), config.coordinators.size(),
                               [&] { return ListEvidenceFiles(*log); });
   ListenerBridge listener(
       control_loop, fleet ? static_cast<coordinator::GeneratorListener&>(*fleet_generator) : *log,
@@ -119,6 +119,7 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
                               .models = &*models,
                               .model_changer = &*models,
                               .evidence_directory = GetEvidenceDirectory(config)};
+  api_options.recheck_evidence = std::bind_front(&EvidenceReplicator::RecheckFile, &evidence);
   api_options.check_model_fit = [&](const model::ModelConfig& model) {
     return PlanStationMemory(config, model).GetStatus();
   };

@@ -18,8 +18,7 @@ constexpr Duration kFetchInterval = std::chrono::seconds(1);
 constexpr Duration kIntactFileCheckInterval = std::chrono::hours(1);
 // A copy shares its connection with heartbeats, so it must not be requested again while it travels.
 constexpr Duration kRequestRetryDelay = std::chrono::seconds(30);
-// Above the 1.6 s that an SD card stalls.
-constexpr Duration kReplicationTimeout = std::chrono::seconds(2);
+constexpr size_t kMinRedundantCoordinatorCount = 3;
 
 Frame MakeTransferFrame(EvidenceTransfer::Kind kind, const std::string& name,
                         SharedBytes payload = nullptr) {
@@ -32,10 +31,12 @@ Frame MakeTransferFrame(EvidenceTransfer::Kind kind, const std::string& name,
 }  // namespace
 
 EvidenceReplicator::EvidenceReplicator(std::filesystem::path directory, EventLoop& loop,
-                                       Transport& peers, FileLister list_files)
+                                       Transport& peers, size_t coordinator_count,
+                                       FileLister list_files)
     : directory_(std::move(directory)),
       loop_(loop),
       peers_(peers),
+      coordinator_count_(coordinator_count),
       list_files_(std::move(list_files)),
       timer_(loop, kFetchInterval, [this] { FetchMissingFiles(); }) {
   peers_.SetHandler(*this);
@@ -43,9 +44,22 @@ EvidenceReplicator::EvidenceReplicator(std::filesystem::path directory, EventLoo
 
 void EvidenceReplicator::ReplicateFile(const std::string& name, EventLoop::Task on_done) {
   waiters_.emplace(name, std::move(on_done));
-  loop_.ScheduleTask(peer_ids_.empty() ? Duration::zero() : kReplicationTimeout,
-                     guard_.WrapCallback([this, name] { FinishReplication(name); }));
+  RepeatReplication(name);
+  if (coordinator_count_ < kMinRedundantCoordinatorCount)
+    loop_.PostTask(guard_.WrapCallback([this, name] { FinishReplication(name); }));
+}
+
+void EvidenceReplicator::RepeatReplication(const std::string& name) {
+  if (!waiters_.contains(name)) return;
   SendFile(name, peer_ids_);
+  loop_.ScheduleTask(kRequestRetryDelay,
+                     guard_.WrapCallback([this, name] { RepeatReplication(name); }));
+}
+
+void EvidenceReplicator::RecheckFile(const std::string& name) {
+  // A file that is known to be damaged keeps its retry time.
+  TimePoint& check_time = next_check_times_[name];
+  if (check_time > loop_.GetTime() + kRequestRetryDelay) check_time = loop_.GetTime();
 }
 
 void EvidenceReplicator::FinishReplication(const std::string& name) {
@@ -112,6 +126,7 @@ void EvidenceReplicator::StoreFile(uint32_t peer_id, const std::string& name, Sh
 void EvidenceReplicator::OnConnected(const PeerIdentity& peer) {
   peer_ids_.insert(peer.index);
   next_check_times_.clear();  // The peer may have a missing file.
+  for (const auto& [name, waiter] : waiters_) SendFile(name, {peer.index});
 }
 
 void EvidenceReplicator::OnFrame(uint32_t peer_index, Frame frame) {

@@ -21,13 +21,16 @@ class EvidenceReplicator final : private TransportHandler {
 
   // Becomes the handler of `peers`. Missing and damaged files are fetched in the background.
   EvidenceReplicator(std::filesystem::path directory, EventLoop& loop, Transport& peers,
-                     FileLister list_files);
+                     size_t coordinator_count, FileLister list_files);
 
-  // Sends a new file to the connected coordinators. `on_done` runs once one of them has stored it,
-  // at once if none is connected, or after a timeout.
+  // Sends a new file to the other coordinators until one of them has stored it, and then runs
+  // `on_done`. A station of fewer than three keeps one copy of its data, and does not wait.
   void ReplicateFile(const std::string& name, EventLoop::Task on_done);
+  // Checks a file now that is not due for its check.
+  void RecheckFile(const std::string& name);
 
  private:
+  void RepeatReplication(const std::string& name);
   void FetchMissingFiles();
   void SendFile(const std::string& name, std::set<uint32_t> peer_ids);
   void StoreFile(uint32_t peer_id, const std::string& name, SharedBytes bytes);
@@ -40,6 +43,7 @@ class EvidenceReplicator final : private TransportHandler {
   std::filesystem::path directory_;
   EventLoop& loop_;
   Transport& peers_;
+  size_t coordinator_count_;
   FileLister list_files_;
   std::set<uint32_t> peer_ids_;                          // The connected ones.
   std::multimap<std::string, EventLoop::Task> waiters_;  // By file name.

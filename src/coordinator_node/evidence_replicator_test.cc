@@ -25,7 +25,7 @@ class EvidenceReplicatorTest : public ::testing::Test {
         : loop(test.scheduler_, id),
           transport(test.network_.CreateTransport(loop, {"peers", "peers", {.index = id}})),
           channels(*transport, 2),
-          replicator(directory.GetPath(), loop, channels.GetChannel(1),
+          replicator(directory.GetPath(), loop, channels.GetChannel(1), 3,
                      [&test] { return test.committed_names_; }) {
       channels.GetChannel(0).SetHandler(other_channel);
     }
@@ -74,15 +74,15 @@ TEST_F(EvidenceReplicatorTest, FinishesOnceASecondCoordinatorHasTheFile) {
   EXPECT_TRUE(HasCopy(2));
 }
 
-TEST_F(EvidenceReplicatorTest, UnreachablePeersDelayNoExclusionAndFetchTheFileLater) {
+TEST_F(EvidenceReplicatorTest, ExclusionWaitsUntilAPeerIsReachableAndHasTheFile) {
   network_.PartitionNodes(0, 1);
   network_.PartitionNodes(0, 2);
-  ASSERT_TRUE(ReplicateFile());
-  committed_names_ = {kName};
-  scheduler_.RunFor(seconds(10));
-  EXPECT_FALSE(HasCopy(1));
+  coordinators_[0].replicator.ReplicateFile(kName, [this] { committed_names_ = {kName}; });
+  scheduler_.RunFor(seconds(100));
+  EXPECT_TRUE(committed_names_.empty());
   network_.HealPartitions();
   scheduler_.RunFor(seconds(5));
+  EXPECT_FALSE(committed_names_.empty());
   EXPECT_TRUE(HasCopy(1) && HasCopy(2));
 }
 
