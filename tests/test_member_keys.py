@@ -4,6 +4,7 @@ import csv
 import os
 import re
 import shutil
+import signal
 import stat
 import subprocess
 import urllib.request
@@ -164,6 +165,20 @@ def test_copy_with_a_wrong_clock_undoes_no_revocation(cooperative, tiny_model, t
         assert [is_key_accepted(station, key) for key in keys] == [False, False]
 
 
+@pytest.mark.xfail(reason="only clocks order the two copies", raises=AssertionError)
+def test_name_covers_a_replacement_key_from_a_copy_with_a_wrong_clock(
+    cooperative, tiny_model, tmp_path
+):
+    run_key_command(cooperative, "create", "Ana")
+    laptop = shutil.copytree(cooperative, tmp_path / "laptop")
+    command = ("faketime", "-f", "+2h", get_binary_path(), "key")
+    run_command(*command, "revoke", "Ana", "--cooperative", laptop)
+    key = run_command(*command, "create", "Ana", "--cooperative", laptop).strip()
+    with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as station:
+        run_key_command(cooperative, "revoke", "Ana")
+        assert not is_key_accepted(station, key)
+
+
 def test_revocation_is_confirmed_only_once_it_is_protected(cooperative, tiny_model):
     layout = ("--devices", 4, "-k", 2, "-f", 1, "--no-restart")
     with start_station(tiny_model, cooperative / "stations/north", layout) as station:
@@ -271,6 +286,37 @@ def test_removed_station_refuses_members_once_a_command_reaches_it(cooperative, 
             assert is_key_accepted(station, station.replicas[0].api_key)
             station.kill_nodes([coordinator])
         run_command(*sync)  # The station has confirmed, so it is no longer needed.
+
+
+def test_renamed_station_gets_its_second_removal(cooperative, tiny_model):
+    key = run_key_command(cooperative, "create", "Ana")
+    for name in ("south", "east"):
+        with start_station(tiny_model, cooperative / "stations" / name, ONE_COORDINATOR) as station:
+            assert is_key_accepted(station, key)
+            remove = ("cooperative", "remove", name, "--yes", "--cooperative", cooperative)
+            run_command(get_binary_path(), *remove)
+            assert not is_key_accepted(station, key)
+        if name == "south":
+            directory = (cooperative / "stations/south").rename(cooperative / "stations/east")
+            run_command(get_binary_path(), "enroll", "--directory", directory)
+
+
+def test_directory_of_a_removed_station_does_not_stand_for_its_successor(cooperative, tiny_model):
+    key = run_key_command(cooperative, "create", "Ana")
+    directory, options = cooperative / "stations/south", ("--cooperative", cooperative)
+    with start_station(tiny_model, directory, ONE_COORDINATOR) as station:
+        run_command(get_binary_path(), "cooperative", "remove", "south", "--yes", *options)
+        station.signal_nodes(station.nodes, signal.SIGSTOP, with_store_members=True)
+        former_directory = directory.rename(cooperative / "former")
+        run_command(get_binary_path(), "init", "--directory", directory, "--coordinator=127.0.0.1")
+        shutil.rmtree(directory)
+        former_directory.rename(directory)
+        station.signal_nodes(station.nodes, signal.SIGCONT, with_store_members=True)
+        with pytest.raises(LoadToolError, match="that of another station"):
+            run_command(get_binary_path(), "cooperative", "sync", *options)
+        with pytest.raises(LoadToolError, match="has another station south"):
+            run_command(get_binary_path(), "enroll", "--directory", directory)
+        assert not is_key_accepted(station, key)
 
 
 def test_cancel_finds_a_member_by_name_and_fails_for_an_unknown_user(cooperative, tiny_model):

@@ -79,6 +79,8 @@ Status RenewHttpsCertificates(station::CooperativeRegistry& cooperative) {
       fmt::print(stderr, "Skipped {}, which was removed from the cooperative.\n", name);
       continue;
     }
+    if (record != nullptr && !station::MatchesRecord(station, *record))
+      continue;  // Reported below.
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadSpec());
     for (uint32_t id = 0; id < spec.coordinators.size(); ++id) {
       rows.push_back({name, std::to_string(id)});
@@ -96,7 +98,9 @@ Status RenewHttpsCertificates(station::CooperativeRegistry& cooperative) {
   for (const auto& record :
        cooperative.GetRegistry().ListRecords(cooperative::kStationRecordPrefix)) {
     const std::string name = record.GetSubject();
-    if (record.is_revoked || cooperative.GetDirectory().GetStation(name).HasStation()) continue;
+    if (record.is_revoked ||
+        station::MatchesRecord(cooperative.GetDirectory().GetStation(name), record))
+      continue;
     for (size_t id = 0; id < record.coordinators.size(); ++id, ++failure_count) {
       rows.push_back({name, std::to_string(id), "NOT RENEWED: restore the station's directory"});
     }

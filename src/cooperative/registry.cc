@@ -70,6 +70,8 @@ Status Registry::MergeRecord(std::string_view signed_bytes) {
   if (merged_digests_.contains(digest)) return {};
   CODEDLM_ASSIGN_OR_RETURN(RegistryRecord record, VerifyRecord(*public_key_, signed_bytes));
   merged_digests_.insert(digest);
+  if (record.is_revoked && record.name.starts_with(kStationRecordPrefix))
+    removed_stations_.emplace(record.name, record.coordinator_ca);
   RegistryRecord& known = records_[record.name];
   // The order is total, so that two records with one serial have the same winner everywhere.
   if (std::tie(record.serial, record.is_revoked, record.signed_bytes) <
@@ -96,7 +98,8 @@ Status Registry::SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_
   }
   record.serial =
       std::max<uint64_t>(unix_seconds, known == records_.end() ? 1 : known->second.serial + 1);
-  if (record.IsContestableRevocation())
+  if (record.is_revoked &&
+      (record.name.starts_with(kKeyRecordPrefix) || record.name.starts_with(kStationRecordPrefix)))
     record.serial = DivideRoundingUp(record.serial, kRevocationSerialStep) * kRevocationSerialStep;
   record.created_unix_seconds =
       known == records_.end() ? unix_seconds : known->second.created_unix_seconds;

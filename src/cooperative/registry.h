@@ -32,12 +32,6 @@ inline constexpr uint64_t kRevocationSerialStep = uint64_t{1} << 40;
 struct RegistryRecord {
   std::string GetSubject() const { return name.substr(name.find('/') + 1); }
 
-  // Whether this is a revocation that an active record of the same name could replace.
-  bool IsContestableRevocation() const {
-    return is_revoked &&
-           (name.starts_with(kKeyRecordPrefix) || name.starts_with(kStationRecordPrefix));
-  }
-
   std::string name;
   uint64_t serial = 0;  // Of two records with one name, the higher serial counts.
   bool is_revoked = false;
@@ -77,6 +71,11 @@ class Registry {
   const RegistryRecord* FindRecord(std::string_view prefix, std::string_view subject) const;
   std::vector<RegistryRecord> ListRecords(std::string_view prefix) const;
   bool IsKeyRevoked(std::string_view user) const;
+  // Whether this object has merged a removal with the name and the CA of `station`, even one that
+  // lost to a higher serial.
+  bool HasSeenRemoval(const RegistryRecord& station) const {
+    return removed_stations_.contains({station.name, station.coordinator_ca});
+  }
 
   const RegistrySummary& GetSummary() const { return summary_; }
   // Returns the signed records of each non-empty bucket that differs from `other`.
@@ -86,6 +85,7 @@ class Registry {
   std::shared_ptr<EVP_PKEY> public_key_;
   std::map<std::string, RegistryRecord> records_;
   RegistrySummary summary_{};
+  std::set<std::pair<std::string, std::string>> removed_stations_;  // Record names and CAs.
   std::set<Digest> merged_digests_;  // Saves a signature check for each repeated record.
 };
 

@@ -81,6 +81,17 @@ TEST_F(RegistryTest, OnlyACopyThatHasARevocationCanSignALaterRecord) {
   }
 }
 
+TEST_F(RegistryTest, ARemovalThatLosesIsRememberedOnlyForItsCa) {
+  const RegistryRecord station{.name = "station/south", .coordinator_ca = "old"};
+  Registry remover(key_);
+  ASSERT_TRUE(remover.SignRecord(*key_, {station.name, 0, true, 0, "old"}, 1).IsOk());
+  ASSERT_TRUE(registry_.SignRecord(*key_, station, 2 * kRevocationSerialStep).IsOk());
+  EXPECT_FALSE(registry_.HasSeenRemoval(station));
+  SendRecords(remover, registry_);
+  EXPECT_TRUE(registry_.HasSeenRemoval(registry_.GetRecords().at(station.name)));
+  EXPECT_FALSE(registry_.HasSeenRemoval({.name = station.name, .coordinator_ca = "new"}));
+}
+
 TEST_F(RegistryTest, ANameOrAnIdRevokesKeysThatHaveNoRecord) {
   ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "name/josé", .is_revoked = true}, 100).IsOk());
   ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "id/0000abcd", .is_revoked = true}, 1).IsOk());

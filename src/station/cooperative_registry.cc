@@ -88,6 +88,12 @@ Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
     if (known.name == record.name && has_same_ca && known.is_revoked) {
       return MakeError(StatusCode::kConflict, "station {} was removed from the cooperative", name);
     }
+    if (known.name == record.name && !has_same_ca && !known.is_revoked) {
+      return MakeError(StatusCode::kConflict,
+                       "the cooperative has another station {0}; if that one is gone for good, run "
+                       "`codedlm cooperative remove {0}`, and then `codedlm enroll`",
+                       name);
+    }
     if (known.name == record.name) {
       if (has_same_ca && known.coordinators == record.coordinators) return {};
     } else if (has_same_ca && !known.is_revoked) {
@@ -118,7 +124,7 @@ std::vector<cooperative::RegistryRecord> CooperativeRegistry::ListKeys() const {
 Result<std::string> CooperativeRegistry::AddMember(const std::string& name) {
   const cooperative::RegistryRecord* revocation =
       registry_.FindRecord(cooperative::kNameRecordPrefix, cooperative::FoldName(name));
-  // No clock is involved, so every revocation of the name that this copy lacks covers the key.
+  // The serial is not the time, so every later revocation of the name covers the key.
   const uint32_t serial = revocation != nullptr ? revocation->serial + 1 : 0;
   std::string user = cooperative::DrawMemberUser(name, serial);
   CODEDLM_RETURN_IF_ERROR(SignRecord({.name = std::string(cooperative::kKeyRecordPrefix) + user}));
@@ -130,9 +136,12 @@ Status CooperativeRegistry::SignRevocation(std::string_view prefix, const std::s
 }
 
 Status CooperativeRegistry::RenewRevocations() {
-  for (cooperative::RegistryRecord& record : registry_.ListRecords("")) {
-    if (record.IsContestableRevocation() && record.serial < cooperative::kRevocationSerialStep)
-      CODEDLM_RETURN_IF_ERROR(SignRecord(std::move(record)));
+  for (cooperative::RegistryRecord& key : registry_.ListRecords(cooperative::kKeyRecordPrefix)) {
+    if (key.is_revoked && key.serial < cooperative::kRevocationSerialStep)
+      CODEDLM_RETURN_IF_ERROR(SignRecord(std::move(key)));
+  }
+  for (const auto& station : registry_.ListRecords(cooperative::kStationRecordPrefix)) {
+    if (registry_.HasSeenRemoval(station)) CODEDLM_RETURN_IF_ERROR(RemoveStation(station));
   }
   return {};
 }
@@ -141,16 +150,19 @@ std::string CooperativeRegistry::GetKey(const std::string& user) const {
   return cooperative::IssueMemberKey(*signing_key_, user);
 }
 
+bool MatchesRecord(const StationDirectory& station, const cooperative::RegistryRecord& record) {
+  const auto authority = ReadCertificate(station.GetCaFile(net::NodeRole::kCoordinator));
+  return authority.IsOk() && FormatCertificate(**authority) == record.coordinator_ca;
+}
+
 Status CheckStationRegistered(const CooperativeDirectory& directory,
                               const StationDirectory& station) {
   CODEDLM_ASSIGN_OR_RETURN(const cooperative::Registry registry,
                            ReadRegistry(directory.GetPublicKeyFile(), directory.GetRegistryFile()));
-  CODEDLM_ASSIGN_OR_RETURN(const auto authority,
-                           ReadCertificate(station.GetCaFile(net::NodeRole::kCoordinator)));
   const std::string name = station.GetPath().filename();
   const cooperative::RegistryRecord* record =
       registry.FindRecord(cooperative::kStationRecordPrefix, name);
-  if (record == nullptr || record->coordinator_ca != FormatCertificate(*authority)) {
+  if (record == nullptr || !MatchesRecord(station, *record)) {
     return MakeError(StatusCode::kNotFound,
                      "the cooperative's registry does not list station {}; run codedlm enroll",
                      name);

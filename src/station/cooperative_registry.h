@@ -24,7 +24,8 @@ class CooperativeRegistry {
   cooperative::Registry& GetRegistry() { return registry_; }
   Status SaveChanges();
 
-  // Adds `station`, or updates its CA and addresses. Fails if it was removed.
+  // Adds `station`, or updates its CA and addresses. Fails if it was removed, or if another
+  // station has its name.
   Status RegisterStation(const StationDirectory& station, const StationSpec& spec);
   Status RemoveStation(const cooperative::RegistryRecord& station);
 
@@ -34,7 +35,9 @@ class CooperativeRegistry {
   Result<std::string> AddMember(const std::string& name);
   // `prefix` is kKeyRecordPrefix, kIdRecordPrefix or kNameRecordPrefix.
   Status SignRevocation(std::string_view prefix, const std::string& subject);
-  // Signs the revocations of versions up to 0.3.0 again, whose serials are only times.
+  // The revocations and removals of versions up to 0.3.0 have only a time as their serial. Signs
+  // each such revocation again, and each such removal that a stale copy has undone. Any other
+  // removal stays as it is, because a new station may have taken its name.
   Status RenewRevocations();
   std::string GetKey(const std::string& user) const;
 
@@ -49,6 +52,9 @@ class CooperativeRegistry {
   cooperative::Registry registry_;
   cooperative::RegistrySummary saved_summary_;
 };
+
+// Whether `station` is the directory of the station in `record`, and not of another with its name.
+bool MatchesRecord(const StationDirectory& station, const cooperative::RegistryRecord& record);
 
 // Fails unless the registry in `directory` lists `station` with its CA, and has not removed it.
 Status CheckStationRegistered(const CooperativeDirectory& directory,

@@ -216,14 +216,16 @@ Status RemoveMemberStation(station::CooperativeRegistry& cooperative,
   const std::string name = station.GetSubject();
   CODEDLM_RETURN_IF_ERROR(cooperative.RemoveStation(station));
   CODEDLM_ASSIGN_OR_RETURN(const SyncReport report, SynchronizeAndReport(cooperative));
-  if (!cooperative.GetRegistry().FindRecord(cooperative::kStationRecordPrefix, name)->is_revoked) {
+  const cooperative::RegistryRecord& record =
+      *cooperative.GetRegistry().FindRecord(cooperative::kStationRecordPrefix, name);
+  if (!record.is_revoked) {
     return MakeError(StatusCode::kConflict,
                      "another copy of the directory has replaced station {} with a new one; repeat "
                      "the command to remove that too",
                      name);
   }
   if (report.removal_errors.contains(name) ||
-      !cooperative.GetDirectory().GetStation(name).HasStation()) {
+      !station::MatchesRecord(cooperative.GetDirectory().GetStation(name), record)) {
     return MakeError(StatusCode::kUnavailable,
                      "the removal is saved, but {} itself has not confirmed it", name);
   }

@@ -23,11 +23,11 @@ Result<Json> PostRegistryUpdate(StationClient& client, const cooperative::Regist
 Status DeliverRemoval(const station::StationDirectory& station,
                       const cooperative::RegistryRecord& removal) {
   const std::string& signed_record = removal.signed_bytes;
-  // The marker's record names the CA, so it does not apply to a later station of the same name.
+  // The marker holds the record, so it does not apply to a later removal of this directory.
   const std::filesystem::path marker_file = station.GetPath() / kRemovalMarkerFileName;
   const Result<Bytes> marker = ReadFile(marker_file);
-  if (!station.HasStation() ||
-      (marker.IsOk() && ViewText(*marker).find(removal.coordinator_ca) != std::string_view::npos))
+  if (!station::MatchesRecord(station, removal) ||
+      (marker.IsOk() && ViewText(*marker) == signed_record))
     return {};
   CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath()}));
   CODEDLM_ASSIGN_OR_RETURN(const Json reply,
@@ -40,9 +40,11 @@ Status DeliverRemoval(const station::StationDirectory& station,
 
 // Returns the signed records of the station that `registry` may lack.
 Result<std::vector<std::string>> SynchronizeStation(const station::StationDirectory& station,
+                                                    const cooperative::RegistryRecord& record,
                                                     const cooperative::Registry& registry) {
-  if (!station.HasStation()) {
-    return MakeError(StatusCode::kNotFound, "{} is missing; restore it from a later backup",
+  if (!station::MatchesRecord(station, record)) {
+    return MakeError(StatusCode::kNotFound,
+                     "{} is missing, or is that of another station; restore it from a later backup",
                      station.GetPath().string());
   }
   CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath()}));
@@ -77,8 +79,9 @@ SyncReport RunSyncRound(station::CooperativeRegistry& cooperative,
       report.errors.insert(*error);
       continue;
     }
-    calls[name] = std::async(std::launch::async, SynchronizeStation,
-                             cooperative.GetDirectory().GetStation(name), std::cref(snapshot));
+    calls[name] =
+        std::async(std::launch::async, SynchronizeStation,
+                   cooperative.GetDirectory().GetStation(name), record, std::cref(snapshot));
   }
   for (auto& [name, call] : calls) {
     const Result<std::vector<std::string>> records = call.get();
@@ -103,8 +106,7 @@ Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative
   for (bool has_changed = true; has_changed;) {
     const cooperative::RegistrySummary sent_summary = cooperative.GetRegistry().GetSummary();
     report = RunSyncRound(cooperative, report.errors);
-    // A station's reply tells whether a removed name has been used again meanwhile.
-    if (report.confirmed_count > 0) CODEDLM_RETURN_IF_ERROR(cooperative.RenewRevocations());
+    CODEDLM_RETURN_IF_ERROR(cooperative.RenewRevocations());
     CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
     has_changed = cooperative.GetRegistry().GetSummary() != sent_summary;
   }
