@@ -152,7 +152,7 @@ class RequestRoutes {
     RouteCall call;
     model::RequestKind kind;
     std::optional<Result<ParsedRequest>> parsed;
-    std::optional<Digest> body_digest;  // Set unless the body is no JSON object.
+    std::optional<Digest> body_digest;  // Of a JSON object that is valid or has a key.
   };
 
   ComputeTask MakeParseTask(const std::shared_ptr<ParseJob>& job) {
@@ -164,7 +164,11 @@ class RequestRoutes {
                  defaults = context_.options.config.request_defaults](size_t) {
                   job->parsed = ParseRequest(job->call, model->codec,
                                              {job->kind, DrawSeed(), system_prompt, defaults});
-                  job->body_digest = ComputeBodyDigest(job->call.request.body);
+                  // A refused body may be large, so it is parsed only to find an earlier request.
+                  if (job->parsed->IsOk() ||
+                      !net::GetHeader(job->call.request.headers, "idempotency-key").empty()) {
+                    job->body_digest = ComputeBodyDigest(job->call.request.body);
+                  }
                 },
             .on_done =
                 [this, job, model] {

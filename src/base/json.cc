@@ -76,7 +76,10 @@ class OrderedJsonBuilder final : public nlohmann::json_sax<OrderedJson> {
   bool boolean(bool value) override { return AddValue(value); }
   bool number_integer(int64_t value) override { return AddValue(value); }
   bool number_unsigned(uint64_t value) override { return AddValue(value); }
-  bool number_float(double value, const std::string& /*text*/) override { return AddValue(value); }
+  bool number_float(double value, const std::string& text) override {
+    if (text.find_first_not_of("-0123456789") != std::string::npos) return AddValue(value);
+    return AddValue(OrderedJson::binary({text.begin(), text.end()}));
+  }
   bool string(std::string& value) override { return AddValue(std::move(value)); }
   bool binary(binary_t& value) override { return AddValue(std::move(value)); }
   bool start_array(size_t /*size*/) override { return OpenContainer(); }

@@ -28,7 +28,7 @@ bool HasTrueMember(std::string_view text, std::string_view key);
 
 // As ParseJsonObject, for any value with at most kMaxOrderedContainerCount arrays and objects. An
 // object has at most kMaxOrderedMemberCount members, repeated names included, because OrderedJson
-// finds a member by linear search.
+// finds a member by linear search. An integer beyond 64 bits becomes a binary value of its digits.
 Result<OrderedJson> ParseOrderedJson(std::string_view text);
 
 // Returns the value of an integer, or of a whole number such as 8.0. A value above INT64_MAX

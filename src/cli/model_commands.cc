@@ -47,25 +47,39 @@ CommandRegistration::Action DefineGenerate(CLI::App& command) {
   return [options] { return RunGenerate(*options); };
 }
 
-void PrintLoss(const model::QuantizationLoss& loss) {
+void PrintLoss(std::string_view subject, std::string_view text_kind,
+               const model::QuantizationLoss& loss) {
+  fmt::print(
+      "loss {} on {} {} tokens: KL divergence {:.4f} nats, perplexity {:+.1f}%, same top token "
+      "{:.1f}%\n",
+      subject, loss.GetTokenCount(), text_kind, loss.GetDivergence(),
+      100 * (loss.GetPerplexityRatio() - 1), 100 * loss.GetTopTokenAgreement());
+}
+
+void PrintImportLoss(const model::ImportLoss& loss) {
   constexpr double kMaxExpectedDivergence = 0.1;
-  if (loss.GetDivergence() > kMaxExpectedDivergence) {
+  const double float_divergence = loss.against_float.GetDivergence();
+  const double width_divergence =
+      loss.against_eight_bits ? loss.against_eight_bits->GetDivergence() : 0;
+  if (float_divergence > kMaxExpectedDivergence) {
+    fmt::print(stderr,
+               "warning: the KL divergence from the float model is above {} nats even at 8 bits; "
+               "this model does not fit the 8-bit activations, which every --weight-bits uses\n",
+               kMaxExpectedDivergence);
+  } else if (float_divergence + width_divergence > kMaxExpectedDivergence) {
     fmt::print(stderr, "warning: the KL divergence is above {} nats; --weight-bits 8 loses less\n",
                kMaxExpectedDivergence);
   }
-  fmt::print(
-      "loss against the 8-bit model on {} held-out tokens: KL divergence {:.4f} nats, perplexity "
-      "{:+.1f}%, same top token {:.1f}%\n",
-      loss.GetTokenCount(), loss.GetDivergence(), 100 * (loss.GetPerplexityRatio() - 1),
-      100 * loss.GetTopTokenAgreement());
+  PrintLoss("of the 8-bit model against the float model", "built-in", loss.against_float);
+  if (loss.against_eight_bits)
+    PrintLoss("against the 8-bit model", "held-out", *loss.against_eight_bits);
 }
 
 Status RunImport(const model::ImportOptions& options) {
   ThreadPool pool;
-  CODEDLM_ASSIGN_OR_RETURN(const std::optional<model::QuantizationLoss> loss,
-                           model::ImportModel(options, pool));
+  CODEDLM_ASSIGN_OR_RETURN(const model::ImportLoss loss, model::ImportModel(options, pool));
   CODEDLM_RETURN_IF_ERROR(PrintModelSummary(options.output_directory));
-  if (loss) PrintLoss(*loss);
+  PrintImportLoss(loss);
   return {};
 }
 

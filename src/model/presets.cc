@@ -10,6 +10,7 @@
 #include "kernels/fixed_point.h"
 #include "kernels/packed_matrix.h"
 #include "model/default_precision.h"
+#include "model/model_directory_lock.h"
 #include "model/model_sections.h"
 #include "model/weight_distribution.h"
 
@@ -221,6 +222,7 @@ Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits)
 
 Status GenerateModel(std::string_view name, const ModelConfig& config, uint64_t seed,
                      const std::filesystem::path& directory, ThreadPool& pool) {
+  CODEDLM_ASSIGN_OR_RETURN(const File lock, LockModelDirectory(directory));
   CODEDLM_ASSIGN_OR_RETURN(const auto writer, ModelFileWriter::Create(directory, name, config));
   CODEDLM_RETURN_IF_ERROR(writer->AddSection(kTextBundleSection, {}));
   CODEDLM_RETURN_IF_ERROR(WriteModelParameters(

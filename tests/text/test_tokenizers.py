@@ -133,6 +133,36 @@ def test_sentencepiece_model_matches_sentencepiece_and_transformers(tmp_path):
     assert_same_tokens(tmp_path, generate_texts(500, ["<s>", "</s>"]), tokenizer.encode)
 
 
+@pytest.mark.parametrize("eos_file", ["tokenizer_config.json", "special_tokens_map.json"])
+def test_added_tokens_file_matches_transformers(tmp_path, eos_file):
+    train_sentencepiece(tmp_path, "bpe")
+    files = {
+        "added_tokens.json": {"<|im_end|>": 700, "<|im_start|>": 701, "<think>": 702},
+        "special_tokens_map.json": {"additional_special_tokens": ["<|im_start|>"]},
+        "tokenizer_config.json": {
+            "tokenizer_class": "LlamaTokenizer",
+            "legacy": False,
+            "eos_token": "</s>",
+            "chat_template": "{% for m in messages %}<|im_start|>{{ m.content + eos_token }}"
+            "{% endfor %}<think>",
+        },
+    }
+    files[eos_file]["eos_token"] = "<|im_end|>"
+    for name, content in files.items():
+        (tmp_path / name).write_text(json.dumps(content))
+    chat = [{"role": "user", "content": "When should I sow?"}]
+    expected_ids = AutoTokenizer.from_pretrained(tmp_path).apply_chat_template(chat)["input_ids"]
+    [output] = tokenize_requests(tmp_path, [{"messages": chat}])
+    assert output["token_ids"] == expected_ids
+    assert [expected_ids[0], *expected_ids[-2:]] == [701, 700, 702]
+    assert output["stop_token_ids"] == [700]
+
+    (tmp_path / "added_tokens.json").unlink()
+    result = run_tokenize(tmp_path, [])
+    assert result.returncode == 1
+    assert b'eos_token "<|im_end|>" is neither in its vocabulary' in result.stderr
+
+
 def test_unigram_sentencepiece_model_is_refused_by_name(tmp_path):
     train_sentencepiece(tmp_path, "unigram")
     result = run_tokenize(tmp_path, [])

@@ -99,5 +99,7 @@ def test_continued_message_matches_transformers(family, tmp_path):
     for text in ("alpha, beta,", "alpha, "):
         chat = [{"role": "user", "content": text}, {"role": "assistant", "content": text}]
         [output] = tokenize_requests(tmp_path, [{"messages": chat, "continue_final_message": True}])
-        expected = tokenizer.apply_chat_template(chat, continue_final_message=True)
-        assert output["token_ids"] == expected["input_ids"]
+        prompt = tokenizer.apply_chat_template(chat, continue_final_message=True, tokenize=False)
+        # `transformers` drops the last spaces if the template trims, but the client keeps them.
+        expected = prompt.rstrip(" ") + text.removeprefix(text.rstrip(" "))
+        assert output["token_ids"] == tokenizer.encode(expected, add_special_tokens=False)

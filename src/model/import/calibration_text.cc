@@ -1,5 +1,7 @@
 #include "model/import/calibration_text.h"
 
+#include <fmt/ranges.h>
+
 #include <array>
 #include <boost/algorithm/string/replace.hpp>
 
@@ -133,6 +135,13 @@ Result<CalibrationText> SampleCalibrationText(const TextCodec& codec, BatchRunne
     progress.ReportProgress(static_cast<double>(step + 1) / static_cast<double>(step_count));
   }
   return SplitSequences(std::move(sequences));
+}
+
+Result<std::vector<TokenId>> EncodeComparisonText(const TextCodec& codec, size_t context_length) {
+  CODEDLM_ASSIGN_OR_RETURN(std::vector<TokenId> tokens,
+                           codec.EncodePrompt(fmt::to_string(fmt::join(kQuestions, "\n"))));
+  tokens.resize(std::max<size_t>(std::min({tokens.size(), kMaxExcerptLength, context_length}), 2));
+  return tokens;
 }
 
 Result<CalibrationText> ReadCalibrationText(const std::filesystem::path& path,

@@ -19,6 +19,10 @@ struct CalibrationText {
 Result<CalibrationText> SampleCalibrationText(const TextCodec& codec, BatchRunner& runner,
                                               ProgressReporter& progress);
 
+// Returns up to 256 tokens of built-in text for comparing a model with its checkpoint, and at
+// least 2.
+Result<std::vector<TokenId>> EncodeComparisonText(const TextCodec& codec, size_t context_length);
+
 // Takes 20 evenly spaced excerpts from a UTF-8 file of 4 KiB to 64 MiB.
 Result<CalibrationText> ReadCalibrationText(const std::filesystem::path& path,
                                             const TextCodec& codec, size_t context_length);

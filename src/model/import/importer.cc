@@ -5,9 +5,11 @@
 
 #include "model/default_precision.h"
 #include "model/import/calibration_text.h"
+#include "model/import/float_reference.h"
 #include "model/import/precision_selection.h"
 #include "model/import/source_directory.h"
 #include "model/import/tensor_importer.h"
+#include "model/model_directory_lock.h"
 #include "model/model_sections.h"
 
 namespace codedlm::model {
@@ -20,12 +22,13 @@ constexpr double kCalibrationCost = 28;
 constexpr double kRefinementCost = 12;
 constexpr double kConversionCost = 22;
 constexpr double kEvaluationCost = 4;
+constexpr double kFloatComparisonCost = 20;  // An estimate.
 
 double ComputeTotalCost(const ImportOptions& options) {
-  if (options.weight_bits == 8) return kConversionCost;
+  if (options.weight_bits == 8) return kConversionCost + kFloatComparisonCost;
   return kEightBitConversionCost + (options.calibration_path.empty() ? kSamplingCost : 0) +
          kCalibrationCost + (options.weight_bits == 5 ? kRefinementCost : 0) + kConversionCost +
-         2 * kEvaluationCost;
+         2 * kEvaluationCost + kFloatComparisonCost;
 }
 
 class Importer {
@@ -39,7 +42,7 @@ class Importer {
         pool_(pool),
         progress_(options.on_message, ComputeTotalCost(options)) {}
 
-  Result<std::optional<QuantizationLoss>> ImportModel() {
+  Result<ImportLoss> ImportModel() {
     // Calibration shortens its texts after encoding them, so the codec needs no context limit.
     CODEDLM_ASSIGN_OR_RETURN(const TextCodec codec,
                              TextCodec::Load(bundle_, config_.model.vocabulary_size,
@@ -48,14 +51,26 @@ class Importer {
       progress_.ReportMessage(fmt::format("warning: chat requests will be refused: {}",
                                           codec.GetChatSupport().GetMessage()));
     }
+    if (!options_.calibration_path.empty()) {
+      Result<CalibrationText> text =
+          ReadCalibrationText(options_.calibration_path, codec, config_.model.context_length);
+      CODEDLM_RETURN_IF_ERROR(text.GetStatus().AddContext(
+          fmt::format("calibration file {}", options_.calibration_path.string())));
+      text_ = *std::move(text);
+    }
+    CODEDLM_ASSIGN_OR_RETURN(comparison_tokens_,
+                             EncodeComparisonText(codec, config_.model.context_length));
+    CODEDLM_ASSIGN_OR_RETURN(const File lock, LockModelDirectory(options_.output_directory));
     if (options_.weight_bits != 8) CODEDLM_RETURN_IF_ERROR(CalibrateModel(codec));
     progress_.BeginPhase(fmt::format("converting to {} bits", options_.weight_bits),
                          kConversionCost);
     CODEDLM_RETURN_IF_ERROR(WriteModel(config_, options_.output_directory));
-    if (options_.weight_bits == 8) return std::optional<QuantizationLoss>();
     calibrations_.clear();
-    CODEDLM_ASSIGN_OR_RETURN(QuantizationLoss loss, MeasureLoss());
-    return std::optional(std::move(loss));
+    CODEDLM_ASSIGN_OR_RETURN(const auto runner,
+                             BatchRunner::Open(options_.output_directory, pool_));
+    CODEDLM_RETURN_IF_ERROR(options_.weight_bits == 8 ? CompareWithFloatModel(*runner)
+                                                      : MeasureLoss(*runner));
+    return std::move(loss_);
   }
 
  private:
@@ -85,14 +100,8 @@ class Importer {
   }
 
   Status CalibrateModel(const TextCodec& codec) {
-    if (!options_.calibration_path.empty()) {
-      Result<CalibrationText> text =
-          ReadCalibrationText(options_.calibration_path, codec, config_.model.context_length);
-      CODEDLM_RETURN_IF_ERROR(text.GetStatus().AddContext(
-          fmt::format("calibration file {}", options_.calibration_path.string())));
-      text_ = *std::move(text);
-    }
     CODEDLM_ASSIGN_OR_RETURN(const auto runner, CreateEightBitModel());
+    CODEDLM_RETURN_IF_ERROR(CompareWithFloatModel(*runner));
     if (options_.calibration_path.empty()) {
       progress_.BeginPhase("sampling calibration text", kSamplingCost);
       CODEDLM_ASSIGN_OR_RETURN(text_, SampleCalibrationText(codec, *runner, progress_));
@@ -114,17 +123,26 @@ class Importer {
     return {};
   }
 
-  Result<QuantizationLoss> MeasureLoss() {
+  // Queries, keys and values have 8 bits at every width, so only this comparison shows their loss.
+  Status CompareWithFloatModel(BatchRunner& runner) {
+    progress_.BeginPhase("comparing with the float model", kFloatComparisonCost);
+    CODEDLM_ASSIGN_OR_RETURN(
+        const std::vector<int32_t> float_logits,
+        ComputeFloatLogits(config_, checkpoint_, comparison_tokens_, pool_, progress_));
+    CODEDLM_RETURN_IF_ERROR(runner.RunSequences({comparison_tokens_}));
+    loss_.against_float.AddSequence(comparison_tokens_, float_logits, runner.GetLogits(0), pool_);
+    return {};
+  }
+
+  Status MeasureLoss(BatchRunner& runner) {
     progress_.BeginPhase("measuring the loss", kEvaluationCost);
-    CODEDLM_ASSIGN_OR_RETURN(const auto runner,
-                             BatchRunner::Open(options_.output_directory, pool_));
-    CODEDLM_RETURN_IF_ERROR(runner->RunSequences(text_.held_out));
-    QuantizationLoss loss;
+    CODEDLM_RETURN_IF_ERROR(runner.RunSequences(text_.held_out));
+    QuantizationLoss& loss = loss_.against_eight_bits.emplace();
     for (size_t index = 0; index < text_.held_out.size(); ++index) {
-      loss.AddSequence(text_.held_out[index], eight_bit_logits_[index], runner->GetLogits(index),
+      loss.AddSequence(text_.held_out[index], eight_bit_logits_[index], runner.GetLogits(index),
                        pool_);
     }
-    return loss;
+    return {};
   }
 
   const ImportOptions& options_;
@@ -134,6 +152,8 @@ class Importer {
   ThreadPool& pool_;
   ProgressReporter progress_;
   CalibrationText text_;
+  std::vector<TokenId> comparison_tokens_;
+  ImportLoss loss_;
   std::vector<MatrixCalibration> calibrations_;
   std::vector<std::vector<int32_t>> eight_bit_logits_;  // By held-out sequence.
 };
@@ -156,8 +176,7 @@ std::string GetDefaultModelName(const std::filesystem::path& source_directory) {
   return path.filename();
 }
 
-Result<std::optional<QuantizationLoss>> ImportModel(const ImportOptions& options,
-                                                    ThreadPool& pool) {
+Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
   if (options.weight_bits == 8 && !options.calibration_path.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "--weight-bits 8 uses no calibration; remove --calibration-file");

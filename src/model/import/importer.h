@@ -23,12 +23,17 @@ struct ImportOptions {
   std::function<void(const std::string& message)> on_message;
 };
 
+struct ImportLoss {
+  QuantizationLoss against_float;  // Of the 8-bit model, on built-in text.
+  // Of a model below 8 bits, on held-out text.
+  std::optional<QuantizationLoss> against_eight_bits;
+};
+
 // Returns "owner/name" for a snapshot in the Hugging Face cache, or else the directory's name.
 std::string GetDefaultModelName(const std::filesystem::path& source_directory);
 
-// Converts a Hugging Face safetensors directory (docs/guide/model-import.md). Below 8 bits, returns
-// the loss against the 8-bit model on held-out text. The output directory keeps any model that it
-// held until the new one is complete.
-Result<std::optional<QuantizationLoss>> ImportModel(const ImportOptions& options, ThreadPool& pool);
+// Converts a Hugging Face safetensors directory (docs/guide/model-import.md). The output directory
+// keeps any model that it held until the new one is complete.
+Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool);
 
 }  // namespace codedlm::model

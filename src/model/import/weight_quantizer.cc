@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <functional>
 #include <optional>
 
 #include "kernels/fixed_point.h"
@@ -17,31 +16,6 @@ namespace {
 constexpr size_t kRowsPerRead = 16;
 // Treating smaller magnitudes as this one keeps reciprocals finite.
 constexpr float kMinMagnitude = 0x1p-80F;
-
-using RowVisitor = std::function<void(size_t row, std::span<float> values, size_t thread_index)>;
-
-// Visits groups of up to `group_size` rows of the stacked `tensors` in parallel. The visitor may
-// overwrite `values`.
-Status VisitRowGroups(std::span<const SourceTensor> tensors, size_t group_size, ThreadPool& pool,
-                      const RowVisitor& visit) {
-  std::vector<Buffer<float>> values_by_thread(pool.GetThreadCount());
-  size_t first_row = 0;
-  for (const SourceTensor& tensor : tensors) {
-    const size_t row_count = tensor.shape[0];
-    const size_t column_count = tensor.shape[1];
-    std::vector<Status> statuses(DivideRoundingUp(row_count, group_size));
-    pool.ParallelFor(statuses.size(), [&](size_t task_index, size_t thread_index) {
-      const size_t begin = task_index * group_size;
-      Buffer<float>& values = values_by_thread[thread_index];
-      values.resize(std::min(group_size, row_count - begin) * column_count);
-      statuses[task_index] = tensor.ReadValues(begin * column_count, values);
-      if (statuses[task_index].IsOk()) visit(first_row + begin, values, thread_index);
-    });
-    for (const Status& status : statuses) CODEDLM_RETURN_IF_ERROR(status);
-    first_row += row_count;
-  }
-  return {};
-}
 
 // As VisitRowGroups, one row at a time.
 Status VisitRows(std::span<const SourceTensor> tensors, ThreadPool& pool, const RowVisitor& visit) {
@@ -105,6 +79,27 @@ float ChooseRowScale(std::span<const float> values, const RoundingRule& rule) {
 }
 
 }  // namespace
+
+Status VisitRowGroups(std::span<const SourceTensor> tensors, size_t group_size, ThreadPool& pool,
+                      const RowVisitor& visit) {
+  std::vector<Buffer<float>> values_by_thread(pool.GetThreadCount());
+  size_t first_row = 0;
+  for (const SourceTensor& tensor : tensors) {
+    const size_t row_count = tensor.shape[0];
+    const size_t column_count = tensor.shape[1];
+    std::vector<Status> statuses(DivideRoundingUp(row_count, group_size));
+    pool.ParallelFor(statuses.size(), [&](size_t task_index, size_t thread_index) {
+      const size_t begin = task_index * group_size;
+      Buffer<float>& values = values_by_thread[thread_index];
+      values.resize(std::min(group_size, row_count - begin) * column_count);
+      statuses[task_index] = tensor.ReadValues(begin * column_count, values);
+      if (statuses[task_index].IsOk()) visit(first_row + begin, values, thread_index);
+    });
+    for (const Status& status : statuses) CODEDLM_RETURN_IF_ERROR(status);
+    first_row += row_count;
+  }
+  return {};
+}
 
 Result<QuantizedMatrix> QuantizeMatrix(const MatrixRecipe& recipe, const RoundingRule& rule,
                                        ThreadPool& pool) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -47,5 +48,12 @@ Result<std::vector<float>> ComputeRowNorms(const SourceTensor& matrix,
                                            std::span<const float> column_factors, ThreadPool& pool);
 // Returns the Euclidean norm of each column after scaling every row to norm 1.
 Result<std::vector<float>> ComputeColumnNorms(const SourceTensor& matrix, ThreadPool& pool);
+
+using RowVisitor = std::function<void(size_t row, std::span<float> values, size_t thread_index)>;
+
+// Visits groups of up to `group_size` rows of the stacked `tensors` in parallel. The visitor may
+// overwrite `values`.
+Status VisitRowGroups(std::span<const SourceTensor> tensors, size_t group_size, ThreadPool& pool,
+                      const RowVisitor& visit);
 
 }  // namespace codedlm::model

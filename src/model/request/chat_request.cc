@@ -1,12 +1,15 @@
 #include "model/request/chat_request.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <cctype>
 
 #include "base/digest.h"
 #include "base/utf8.h"
 #include "model/request/prompt_completeness.h"
+#include "model/request/tool_results.h"
+#include "model/text/json_text.h"
 #include "model/text/text_search.h"
 
 namespace codedlm::model {
@@ -39,15 +42,24 @@ Result<std::string> ParseContent(const std::string& name, const Json& content) {
   return text;
 }
 
+std::string ParseCallId(const Json& value) {
+  if (value.is_string()) return value.get<std::string>();
+  return value.is_null() ? "" : FormatJson(value);
+}
+
 // Mistral's templates accept only ids of 9 letters or digits, whichever server made them.
-std::string ConvertCallId(const Json& value, ToolCallFormat format) {
+void ConvertToMistralIds(std::vector<ChatMessage>& messages) {
   constexpr size_t kMistralIdSize = 9;
-  std::string id = value.is_string() ? value.get<std::string>() : "";
-  const bool is_valid = id.size() == kMistralIdSize && std::ranges::all_of(id, [](uint8_t byte) {
-                          return std::isalnum(byte) != 0;
-                        });
-  if (is_valid || format != ToolCallFormat::kMistral) return id;
-  return FormatHex(ComputeDigest(ViewBytes(id))).substr(0, kMistralIdSize);
+  const auto convert_id = [](std::string& id) {
+    const bool is_valid = id.size() == kMistralIdSize && std::ranges::all_of(id, [](uint8_t byte) {
+                            return std::isalnum(byte) != 0;
+                          });
+    if (!is_valid) id = FormatHex(ComputeDigest(ViewBytes(id))).substr(0, kMistralIdSize);
+  };
+  for (ChatMessage& message : messages) {
+    if (message.role == "tool") convert_id(message.tool_call_id);
+    for (ToolCall& call : message.tool_calls) convert_id(call.id);
+  }
 }
 
 // Null is an empty string.
@@ -58,33 +70,47 @@ Result<std::string> ParseText(const std::string& name, const Json& object, std::
   return MakeParameterError(fmt::format("{}.{}", name, key), "a string", value);
 }
 
-Result<ToolCall> ParseToolCall(const std::string& name, const Json& call, ToolCallFormat format) {
+// Leaves the arguments to ReadArguments.
+Result<ToolCall> ParseToolCall(const std::string& name, const Json& call) {
   const Json& function = GetMember(call, "function");
   if (!function.is_object()) return MakeParameterError(name + ".function", "an object", function);
-  ToolCall result{.id = ConvertCallId(GetMember(call, "id"), format)};
+  ToolCall result{.id = ParseCallId(GetMember(call, "id"))};
   CODEDLM_ASSIGN_OR_RETURN(result.name, ParseText(name + ".function", function, "name"));
-  // Clients send a JSON text, as in OpenAI's API, or else the object itself.
-  const Json& value = GetMember(function, "arguments");
-  const std::string text = value.is_null() || value == Json("") ? "{}"
-                           : value.is_string()                  ? value.get<std::string>()
-                                                                : FormatJson(value);
-  // Malformed arguments become a string, so the model sees what its tool has rejected.
-  result.arguments = ParseOrderedJson(text).IsOk() ? SkipByteOrderMark(text) : FormatJson(text);
   return result;
 }
 
-Result<ChatMessage> ParseMessage(const std::string& name, const Json& value,
-                                 ToolCallFormat format) {
+// Clients add metadata to messages, so unknown members are ignored unless they may hold its text.
+Status CheckUnreadMembers(const std::string& name, const Json& value, const ChatMessage& message) {
+  for (const char* key :
+       {"function_call", "audio", "images", "attachments", "experimental_attachments", "toolCalls",
+        "toolCallId", "toolInvocations"}) {
+    if (!GetMember(value, key).empty())
+      return MakeParameterError(fmt::format("{}.{}", name, key), "is not implemented");
+  }
+  if (!message.content.empty()) return {};
+  constexpr std::array<std::string_view, 5> kIdentityKeys = {"role", "name", "tool_name",
+                                                             "tool_call_id", "id"};
+  const bool lacks_content = GetMember(value, "content").is_null() && message.tool_calls.empty() &&
+                             message.reasoning.empty();
+  for (const auto& [key, member] : value.items()) {
+    const bool has_data = !member.empty() && member != Json("") && !member.is_boolean();
+    const bool may_hold_text = key == "parts" || key == "text" ||
+                               (lacks_content && std::ranges::count(kIdentityKeys, key) == 0);
+    if (has_data && may_hold_text) {
+      return MakeParameterError(
+          name + ".content",
+          fmt::format("has no text, and the member {} is not read", AbbreviateJson(key)));
+    }
+  }
+  return {};
+}
+
+Result<ChatMessage> ParseMessage(const std::string& name, const Json& value) {
   if (!value.is_object()) return MakeParameterError(name, "an object", value);
   const Json& role = GetMember(value, "role");
   if (role != "system" && role != "developer" && role != "user" && role != "assistant" &&
       role != "tool") {
     return MakeParameterError(name + ".role", "system, developer, user, assistant or tool", role);
-  }
-  for (const char* key : {"function_call", "audio", "images"}) {
-    if (!GetMember(value, key).empty()) {
-      return MakeParameterError(fmt::format("{}.{}", name, key), "is not implemented");
-    }
   }
   ChatMessage message{role == "developer" ? "system" : role.get<std::string>()};
   CODEDLM_ASSIGN_OR_RETURN(message.content,
@@ -105,24 +131,67 @@ Result<ChatMessage> ParseMessage(const std::string& name, const Json& value,
   for (size_t index = 0; index < calls.size(); ++index) {
     CODEDLM_ASSIGN_OR_RETURN(
         message.tool_calls.emplace_back(),
-        ParseToolCall(fmt::format("{}.tool_calls[{}]", name, index), calls[index], format));
+        ParseToolCall(fmt::format("{}.tool_calls[{}]", name, index), calls[index]));
   }
-  if (role == "tool")
-    message.tool_call_id = ConvertCallId(GetMember(value, "tool_call_id"), format);
+  if (role == "tool") message.tool_call_id = ParseCallId(GetMember(value, "tool_call_id"));
+  if (role == "tool" && message.name.empty()) {  // Ollama's name.
+    CODEDLM_ASSIGN_OR_RETURN(message.name, ParseText(name, value, "tool_name"));
+  }
+  CODEDLM_RETURN_IF_ERROR(CheckUnreadMembers(name, value, message));
   return message;
 }
 
-Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, ToolCallFormat format,
-                                              Ending ending) {
+// Sets the arguments of each call of `messages`, which were parsed from the array `values`. Clients
+// send a JSON text, as in OpenAI's API, or else the value itself. Throws as FormatSpacedValue.
+Status ReadArguments(ParameterReader& reader, const Json& values,
+                     std::vector<ChatMessage>& messages) {
+  OrderedJson ordered_values;
+  size_t value_count = 0;
+  for (size_t index = 0; index < messages.size(); ++index) {
+    for (size_t call_index = 0; call_index < messages[index].tool_calls.size(); ++call_index) {
+      const Json& value =
+          GetMember(values[index]["tool_calls"][call_index]["function"], "arguments");
+      std::string text = "{}";
+      if (value.is_string()) {
+        if (value != Json("")) text = value.get<std::string>();
+      } else if (!value.is_null()) {
+        // `values` has sorted names and rounded numbers, and may start with the system prompt.
+        if (ordered_values.is_null()) {
+          CODEDLM_ASSIGN_OR_RETURN(ordered_values, reader.ReadOrderedValue("messages"));
+        }
+        OrderedJson& ordered_message =
+            ordered_values[index + ordered_values.size() - values.size()];
+        text =
+            FormatSpacedValue(ordered_message["tool_calls"][call_index]["function"]["arguments"]);
+      }
+      value_count += CountJsonValues(text);
+      if (value_count > kMaxRequestValueCount) {
+        return MakeParameterError(
+            "messages", fmt::format("has more than {} JSON values in the arguments of its calls",
+                                    kMaxRequestValueCount));
+      }
+      // Malformed arguments become a string, so the model sees what its tool has rejected.
+      messages[index].tool_calls[call_index].arguments =
+          ParseOrderedJson(text).IsOk() ? SkipByteOrderMark(text) : FormatJson(text);
+    }
+  }
+  return {};
+}
+
+Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, Ending ending) {
   const Json& value = reader.ReadValue("messages");
   if (value.is_null()) return MakeParameterError("messages", "is required");
   if (!value.is_array() || value.empty())
     return MakeParameterError("messages", "a non-empty array", value);
   std::vector<ChatMessage> messages;
   for (size_t index = 0; index < value.size(); ++index) {
-    CODEDLM_ASSIGN_OR_RETURN(
-        messages.emplace_back(),
-        ParseMessage(fmt::format("messages[{}]", index), value[index], format));
+    CODEDLM_ASSIGN_OR_RETURN(messages.emplace_back(),
+                             ParseMessage(fmt::format("messages[{}]", index), value[index]));
+  }
+  try {
+    CODEDLM_RETURN_IF_ERROR(ReadArguments(reader, value, messages));
+  } catch (const jinja::TemplateError& error) {
+    return MakeTemplateError(Status(StatusCode::kInvalidArgument, error.what()));
   }
   if (ending == Ending::kContinuation &&
       (messages.back().role != "assistant" || !messages.back().tool_calls.empty())) {
@@ -132,35 +201,6 @@ Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, ToolCallF
   for (size_t index = messages.size(); index-- > 0 && messages[index].role != "user";)
     messages[index].needs_reasoning = true;
   return messages;
-}
-
-// Most templates omit the ids, so only its position assigns a result to its call. Llama's templates
-// accept one call in a message, so with `splits_calls` each call gets a message and then its
-// result.
-std::vector<ChatMessage> OrderToolResults(std::vector<ChatMessage> messages, bool splits_calls) {
-  std::vector<ChatMessage> ordered;
-  for (size_t index = 0; index < messages.size();) {
-    ordered.push_back(std::move(messages[index++]));
-    if (ordered.back().tool_calls.size() <= 1) continue;
-    const size_t first_result_index = index;
-    std::multimap<std::string, size_t> result_indexes;
-    for (; index < messages.size() && messages[index].role == "tool"; ++index)
-      result_indexes.emplace(messages[index].tool_call_id, index);
-    const std::vector<ToolCall> calls = ordered.back().tool_calls;
-    if (splits_calls) ordered.back().tool_calls.resize(1);
-    for (const ToolCall& call : calls) {
-      if (splits_calls && &call != calls.data()) ordered.push_back({"assistant", "", {call}});
-      const auto entry = result_indexes.lower_bound(call.id);
-      if (entry == result_indexes.end() || entry->first != call.id) continue;
-      ordered.push_back(std::exchange(messages[entry->second], {}));
-      result_indexes.erase(entry);
-    }
-    for (size_t result_index = first_result_index; result_index < index; ++result_index) {
-      if (!messages[result_index].role.empty())
-        ordered.push_back(std::move(messages[result_index]));
-    }
-  }
-  return ordered;
 }
 
 Result<Ending> ReadEnding(ParameterReader& reader) {
@@ -231,8 +271,10 @@ Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const TextCodec& 
   ChatOptions options{.time = time};
   CODEDLM_ASSIGN_OR_RETURN(options.ending, ReadEnding(reader));
   CODEDLM_ASSIGN_OR_RETURN(options.variables, ReadTemplateVariables(reader));
-  CODEDLM_ASSIGN_OR_RETURN(auto messages, ReadMessages(reader, call_format, options.ending));
-  messages = OrderToolResults(std::move(messages), call_format == ToolCallFormat::kLlama);
+  CODEDLM_ASSIGN_OR_RETURN(auto messages, ReadMessages(reader, options.ending));
+  CODEDLM_ASSIGN_OR_RETURN(
+      messages, OrderToolResults(std::move(messages), call_format == ToolCallFormat::kLlama));
+  if (call_format == ToolCallFormat::kMistral) ConvertToMistralIds(messages);
   if (call_format == ToolCallFormat::kNone) {
     try {
       WriteToolsAsText(offer.tools, format.HasSystemRole(), messages);

@@ -144,7 +144,7 @@ TEST(ChatRequestTest, OversizedSchemaIsRefusedWithoutCopiesOfItsTree) {
 #endif
   const TextCodec codec = CreateChatCodec(kTaggedCall, "<think>");
   const std::string schema = fmt::format(
-      R"({{"enum":[{}]}})", fmt::join(std::vector<std::string_view>(600'000, "{}"), ","));
+      R"({{"enum":[{}]}})", fmt::join(std::vector<std::string_view>(99'000, "{}"), ","));
   Json tree;
   const int64_t tree_bytes = MeasurePeakBytes([&] { tree = Json::parse(schema); });
   const int64_t request_bytes = MeasurePeakBytes([&] {
@@ -409,7 +409,7 @@ TEST(ChatRequestTest, FinalMessageIsContinued) {
   const TextCodec codec = CreateChatCodec("", kThinkingSwitch);
   const std::string members = R"("messages": [{"role": "assistant", "content": "<think>a, "}], )";
   const std::string continued = members + R"("continue_final_message": true)";
-  EXPECT_EQ(RenderChat(codec, continued), "[assistant]<think>a,");
+  EXPECT_EQ(RenderChat(codec, continued), "[assistant]<think>a, ");
   EXPECT_EQ(ParseChat(codec, continued)->response.reasoning_start, ReasoningStart::kInPrompt);
   EXPECT_EQ(RenderChat(codec, members + R"("add_generation_prompt": false)"),
             "[assistant]<think>a,</s>");

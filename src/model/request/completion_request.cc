@@ -10,6 +10,7 @@
 #include "model/request/output_grammar.h"
 #include "model/request/parameter_reader.h"
 #include "model/request/system_prompt.h"
+#include "model/text/json_text.h"
 
 namespace codedlm::model {
 namespace {
@@ -29,6 +30,18 @@ constexpr std::array<std::string_view, 11> kDefaultableNames = {"temperature",
                                                                 "max_tokens",
                                                                 "chat_template_kwargs",
                                                                 "tool_prompt"};
+
+// A completion may also have a prompt of token ids.
+Status CheckValueCount(std::string_view body, const TextCodec& codec, RequestKind kind) {
+  const size_t max_count =
+      kMaxRequestValueCount + (kind == RequestKind::kChat ? 0 : codec.GetContextLength());
+  const size_t value_count = CountJsonValues(body);
+  if (value_count <= max_count) return {};
+  return MakeError(StatusCode::kResourceExhausted,
+                   "the body has {} JSON values, but the limit is {}, and this model's maximum "
+                   "context length is {} tokens",
+                   value_count, max_count, codec.GetContextLength());
+}
 
 Result<std::vector<TokenId>> ReadPrompt(ParameterReader& reader, const TextCodec& codec) {
   const Json& value = reader.ReadValue("prompt");
@@ -119,6 +132,7 @@ Result<Json> MergeRequestDefaults(const TextCodec& codec, std::string_view reque
 
 Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const TextCodec& codec,
                                                  const RequestParserOptions& options) {
+  CODEDLM_RETURN_IF_ERROR(CheckValueCount(body, codec, options.kind));
   CODEDLM_ASSIGN_OR_RETURN(Json root, ParseJsonObject(body));
   CODEDLM_ASSIGN_OR_RETURN(const Json defaults,
                            MergeRequestDefaults(codec, options.request_defaults));

@@ -118,6 +118,12 @@ Expression MakeTextWithStrictCalls(const TextCodec& codec, const ToolOffer& offe
 Result<std::string> ReadResponseSchema(ParameterReader& reader) {
   const Json& value = reader.ReadValue("response_format");
   const Json& type = GetMember(value, "type");
+  const bool has_schema = !GetMember(value, "schema").is_null();
+  const bool has_nested_schema = !GetMember(value, "json_schema").empty();
+  if (type == "text" && (has_schema || has_nested_schema))
+    return MakeParameterError("response_format.type", "json_schema if a schema is given", type);
+  if (has_schema && !GetMember(GetMember(value, "json_schema"), "schema").is_null())
+    return MakeParameterError("response_format", "has both schema and json_schema.schema");
   if (value.is_null() || type == "text") return std::string();
   if (type != "json_object" && type != "json_schema") {
     return MakeParameterError("response_format",
@@ -125,8 +131,8 @@ Result<std::string> ReadResponseSchema(ParameterReader& reader) {
   }
   const Json& format = reader.ReadExactValue("response_format");
   // llama-server takes the schema beside the type.
-  if (!GetMember(format, "schema").is_null()) return grammar::FormatExactJson(format["schema"]);
-  if (type == "json_object") return std::string(kObjectSchema);
+  if (has_schema) return grammar::FormatExactJson(format["schema"]);
+  if (type == "json_object" && !has_nested_schema) return std::string(kObjectSchema);
   const Json& schema = GetMember(GetMember(format, "json_schema"), "schema");
   if (schema.is_null())
     return MakeParameterError("response_format.json_schema.schema", "is required");

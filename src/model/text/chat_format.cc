@@ -4,10 +4,9 @@
 #include <array>
 #include <cctype>
 
+#include "base/bytes.h"
 #include "base/parameter_error.h"
 #include "model/text/jinja/serialization.h"
-#include "model/text/json_text.h"
-#include "model/text/text_search.h"
 
 namespace codedlm::model {
 namespace {
@@ -29,6 +28,7 @@ Value ConvertToValue(const OrderedJson& json) {
   if (json.is_number_float()) return Value::MakeFloat(json.get<double>());
   if (json.is_number_unsigned() && json.get<uint64_t>() > INT64_MAX)
     return Value::MakeLongInteger(json.dump());
+  if (json.is_binary()) return Value::MakeLongInteger(std::string(ViewText(json.get_binary())));
   if (json.is_number()) return Value::MakeInteger(json.get<int64_t>());
   if (json.is_null()) return Value::MakeNone();
   if (json.is_array()) {
@@ -41,26 +41,7 @@ Value ConvertToValue(const OrderedJson& json) {
   return Value::MakeMapping(std::move(members));
 }
 
-// As ConvertToValue, but an integer beyond 64 bits keeps its digits, as in Python.
-Value ConvertJsonText(std::string_view text) {
-  constexpr int kMinLongDigitCount = 19;
-  const auto is_digit = [](char byte, char /*unused*/) { return byte >= '0' && byte <= '9'; };
-  text = text.substr(0, FindTrimmedEnd(text, 0, 0)).substr(SkipWhitespace(text, 0));
-  if (std::search_n(text.begin(), text.end(), kMinLongDigitCount, '0', is_digit) == text.end() ||
-      (!text.starts_with('[') && !text.starts_with('{'))) {
-    const OrderedJson json = *ParseOrderedJson(text);
-    const bool is_rounded =
-        json.is_number_float() && text.find_first_of(".eE") == std::string::npos;
-    return is_rounded ? Value::MakeLongInteger(std::string(text)) : ConvertToValue(json);
-  }
-  jinja::List parts;
-  std::ranges::transform(SplitJsonContainer(text), std::back_inserter(parts), ConvertJsonText);
-  if (text.starts_with('[')) return Value::MakeList(std::move(parts));
-  jinja::Mapping members;
-  for (size_t index = 0; index < parts.size(); index += 2)
-    members[parts[index].GetText()] = parts[index + 1];
-  return Value::MakeMapping(std::move(members));
-}
+Value ConvertJsonText(std::string_view text) { return ConvertToValue(*ParseOrderedJson(text)); }
 
 Value ConvertToValue(const ChatMessage& message, std::string_view content_suffix) {
   jinja::Mapping members = {
@@ -89,7 +70,9 @@ Result<MarkedText> CutAtContinuationMark(const MarkedText& prompt) {
     return MakeError(StatusCode::kInvalidArgument, "its output omits the message to be continued");
   }
   const bool is_trimmed = !text.substr(offset).starts_with(kContinuationMark);
-  return prompt.GetSubstring(0, offset).StripCharacters(false, is_trimmed);
+  // The client appends the answer to its own text, so the model must see that text's last spaces.
+  const bool ends_with_content = offset > 0 && !prompt.IsMarkup(offset - 1, 1);
+  return prompt.GetSubstring(0, offset).StripCharacters(false, is_trimmed && !ends_with_content);
 }
 
 }  // namespace
@@ -162,6 +145,27 @@ void ChatFormat::DetectToolCallFormat() {
   } else if (has_text(R"({"name":"f","parameters":{"x":7}})")) {
     tool_call_format_ = ToolCallFormat::kLlama;
   }
+}
+
+std::vector<std::string> ChatFormat::ListTurnSeparators() const {
+  std::vector<ChatMessage> messages = {{"system", "system text"},
+                                       {"user", "first question"},
+                                       {"assistant", "first answer"},
+                                       {"user", "second question"}};
+  if (!has_system_role_) messages.erase(messages.begin());
+  const Result<MarkedText> sample = RenderMessages(messages);
+  if (!sample.IsOk()) return {};
+  const std::string& text = sample->GetText();
+  std::vector<std::string> separators;
+  for (size_t index = 1; index < messages.size(); ++index) {
+    const std::string& previous_content = messages[index - 1].content;
+    const size_t previous_offset = text.find(previous_content);
+    const size_t end = text.find(messages[index].content, previous_offset);
+    if (end == std::string::npos) continue;
+    const size_t start = previous_offset + previous_content.size();
+    separators.push_back(text.substr(start, end - start));
+  }
+  return separators;
 }
 
 bool ChatFormat::IsTurnMarker(std::string_view name) const {

@@ -86,6 +86,8 @@ class ChatFormat {
   // Whether the template writes the added token `name` to delimit turns. A message must not be
   // able to contain such a token, even if the tokenizer does not mark it as special.
   bool IsTurnMarker(std::string_view name) const;
+  // Returns the texts that the template writes between the messages of a plain conversation.
+  std::vector<std::string> ListTurnSeparators() const;
   // kNone if the template has no tools, or writes their calls in another format.
   ToolCallFormat GetToolCallFormat() const { return tool_call_format_; }
   bool HasReasoning() const { return markup_.find(kReasoningEndTag) != std::string::npos; }

@@ -17,6 +17,19 @@ bool JsonNesting::AcceptByte(char byte) {
   return kSyntaxBytes.find(byte) != std::string_view::npos;
 }
 
+size_t CountJsonValues(std::string_view text) {
+  size_t value_count = 1;
+  JsonNesting nesting;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char byte = text[offset];
+    nesting.AcceptByte(byte);
+    if (nesting.is_in_string || (byte != ',' && byte != '[' && byte != '{')) continue;
+    const std::string_view rest = text.substr(SkipWhitespace(text, offset + 1));
+    if (!rest.starts_with(']') && !rest.starts_with('}')) ++value_count;
+  }
+  return value_count;
+}
+
 std::vector<std::string_view> SplitJsonContainer(std::string_view text) {
   std::vector<std::string_view> parts;
   JsonNesting nesting;

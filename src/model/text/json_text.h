@@ -17,6 +17,12 @@ struct JsonNesting {
   bool is_escaped = false;
 };
 
+// Parsing and rendering take up to 500 bytes of memory for each value of a request.
+inline constexpr size_t kMaxRequestValueCount = 100'000;
+
+// Returns the number of scalars, arrays and objects in `text` if it is valid JSON.
+size_t CountJsonValues(std::string_view text);
+
 // Returns the elements of an array, or each name and then its value for an object, as parts of
 // `text`, which is valid JSON without surrounding whitespace.
 std::vector<std::string_view> SplitJsonContainer(std::string_view text);

@@ -1,6 +1,7 @@
 #include "model/text/text_bundle.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/file.h"
 #include "base/utf8.h"
@@ -22,6 +23,42 @@ Result<Json> ReadOptionalJsonFile(const fs::path& path) {
   Result<Json> json = ParseJsonObject(ViewText(bytes));
   CODEDLM_RETURN_IF_ERROR(json.GetStatus().AddContext(path.string()));
   return json;
+}
+
+std::string GetTokenContent(const Json& token) {
+  return token.is_object() ? token.at("content") : token;
+}
+
+// Returns the entries of added_tokens.json in the form of "added_tokens_decoder".
+Json ConvertAddedTokens(const Json& ids_by_name, const Json& config) {
+  std::set<std::string> special_names;
+  for (const char* key : {"bos_token", "eos_token", "unk_token", "pad_token", "sep_token",
+                          "cls_token", "mask_token"}) {
+    if (!GetMember(config, key).is_null()) special_names.insert(GetTokenContent(config[key]));
+  }
+  for (const char* key : {"additional_special_tokens", "extra_special_tokens"}) {
+    for (const Json& token : GetMember(config, key)) special_names.insert(GetTokenContent(token));
+  }
+  Json tokens = Json::object();
+  for (const auto& [name, id] : ids_by_name.items()) {
+    tokens[std::to_string(ReadTokenId(id))] = {{"content", name},
+                                               {"special", special_names.contains(name)}};
+  }
+  return tokens;
+}
+
+// Returns tokenizer_config.json. If it has no "added_tokens_decoder", it is of an older form, and
+// `transformers` lets special_tokens_map.json override it and reads added_tokens.json.
+Result<Json> ReadTokenizerConfig(const fs::path& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(Json config, ReadOptionalJsonFile(directory / "tokenizer_config.json"));
+  if (config.contains("added_tokens_decoder")) return config;
+  CODEDLM_ASSIGN_OR_RETURN(const Json token_map,
+                           ReadOptionalJsonFile(directory / "special_tokens_map.json"));
+  CODEDLM_ASSIGN_OR_RETURN(const Json added_tokens,
+                           ReadOptionalJsonFile(directory / "added_tokens.json"));
+  if (!token_map.is_null()) config.update(token_map);
+  config["added_tokens_decoder"] = ConvertAddedTokens(added_tokens, config);
+  return config;
 }
 
 Result<Json> ReadTokenizer(const fs::path& directory, const Json& config) {
@@ -70,23 +107,27 @@ Result<std::map<std::string, std::string>> ReadSpecialTokens(const fs::path& dir
                          : token_map.contains(name) ? token_map
                                                     : GetMember(tokenizer, "role_to_token");
     const Json& token = GetMember(source, name);
-    if (!token.is_null()) special_tokens[name] = token.is_object() ? token.at("content") : token;
+    if (!token.is_null()) special_tokens[name] = GetTokenContent(token);
   }
   return special_tokens;
 }
 
 // Appends the id of the special token `name`, such as "bos_token", if the model has one.
-void AppendSpecialToken(const TextBundle& bundle, const std::string& name,
-                        std::vector<TokenId>& tokens) {
+Status AppendSpecialToken(const TextBundle& bundle, const std::string& name,
+                          std::vector<TokenId>& tokens) {
   const auto content = bundle.special_tokens.find(name);
-  if (content == bundle.special_tokens.end()) return;
+  if (content == bundle.special_tokens.end() || content->second.empty()) return {};
   Json id = GetMember(bundle.tokenizer.at("model").at("vocab"), content->second);
   for (const Json& token : GetMember(bundle.tokenizer, "added_tokens")) {
     if (token.at("content") == content->second) id = token.at("id");
   }
-  if (!id.is_null() && std::ranges::count(tokens, ReadTokenId(id)) == 0) {
-    tokens.push_back(ReadTokenId(id));
+  if (id.is_null()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the tokenizer's {} {} is neither in its vocabulary nor an added token", name,
+                     AbbreviateJson(content->second));
   }
+  if (std::ranges::count(tokens, ReadTokenId(id)) == 0) tokens.push_back(ReadTokenId(id));
+  return {};
 }
 
 // Appends the tokens that the "post_processor" section puts before a text.
@@ -133,8 +174,7 @@ Result<Json> ReadSamplingDefaults(const fs::path& directory) {
 }
 
 Result<TextBundle> ReadSourceDirectory(const fs::path& directory) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json config,
-                           ReadOptionalJsonFile(directory / "tokenizer_config.json"));
+  CODEDLM_ASSIGN_OR_RETURN(const Json config, ReadTokenizerConfig(directory));
   TextBundle bundle;
   CODEDLM_ASSIGN_OR_RETURN(bundle.tokenizer, ReadTokenizer(directory, config));
   CODEDLM_ASSIGN_OR_RETURN(bundle.chat_template, ReadChatTemplate(directory, config, "default"));
@@ -151,10 +191,10 @@ Result<TextBundle> ReadSourceDirectory(const fs::path& directory) {
     // The defaults of the Llama tokenizer class.
     bundle.special_tokens.insert({{"bos_token", "<s>"}, {"eos_token", "</s>"}});
     if (GetMember(config, "add_bos_token") != false) {
-      AppendSpecialToken(bundle, "bos_token", bundle.leading_tokens);
+      CODEDLM_RETURN_IF_ERROR(AppendSpecialToken(bundle, "bos_token", bundle.leading_tokens));
     }
   }
-  AppendSpecialToken(bundle, "eos_token", bundle.end_tokens);
+  CODEDLM_RETURN_IF_ERROR(AppendSpecialToken(bundle, "eos_token", bundle.end_tokens));
   return bundle;
 }
 

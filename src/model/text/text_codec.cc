@@ -1,7 +1,9 @@
 #include "model/text/text_codec.h"
 
 #include <algorithm>
+#include <cctype>
 
+#include "base/parameter_error.h"
 #include "model/grammar/token_vocabulary.h"
 #include "model/text/bpe_tokenizer.h"
 #include "model/text/byte_tokenizer.h"
@@ -30,6 +32,19 @@ Result<ChatFormat> CreateChatFormat(const TextBundle& bundle) {
                    "the model's chat template is not supported ({}); use /v1/completions or "
                    "'ask --raw'",
                    format.GetStatus().GetMessage());
+}
+
+Status CheckMarkerIsMarkup(const MarkedText& prompt, const std::string& marker) {
+  const std::string& text = prompt.GetText();
+  for (size_t offset = text.find(marker); offset != std::string::npos;
+       offset = text.find(marker, offset + 1)) {
+    if (prompt.IsMarkup(offset, marker.size())) continue;
+    return MakeParameterError(
+        "messages", fmt::format("or 'tools' contains {}, which ends a turn in the model's chat "
+                                "template and cannot be escaped; change that text",
+                                AbbreviateJson(marker)));
+  }
+  return {};
 }
 
 }  // namespace
@@ -74,12 +89,30 @@ Status TextCodec::LoadBundle(ByteView bytes) {
       special_tokens.emplace(token, name);
   }
   special_tokens_ = std::make_shared<std::map<TokenId, std::string>>(std::move(special_tokens));
+  if (GetChatSupport().IsOk()) LoadTextMarkers();
   return {};
 }
 
 std::string_view TextCodec::GetTokenBytes(TokenId token) const {
   return std::ranges::count(end_tokens_, token) > 0 ? std::string_view()
                                                     : tokenizer_->GetTokenBytes(token);
+}
+
+void TextCodec::LoadTextMarkers() {
+  for (const std::string& separator : GetChatFormat().ListTurnSeparators()) {
+    const MarkedText markup = MarkedText::FromMarkup(separator);
+    const Result<std::vector<TokenId>> markup_tokens = tokenizer_->EncodeText(markup);
+    const Result<std::vector<TokenId>> content_tokens =
+        tokenizer_->EncodeText(MarkedText::FromContent(separator));
+    if (!markup_tokens.IsOk() || !content_tokens.IsOk() || *markup_tokens != *content_tokens)
+      continue;
+    const std::string marker = markup.StripCharacters(true, true).GetText();
+    if (!GetChatFormat().IsTurnMarker(marker)) continue;
+    // A marker such as "User:" is ordinary text unless it starts a line.
+    const bool starts_line = separator.find('\n') < separator.find(marker);
+    const bool is_word = std::isalpha(static_cast<uint8_t>(marker.front())) != 0;
+    text_markers_.push_back(starts_line && is_word ? '\n' + marker : marker);
+  }
 }
 
 std::shared_ptr<const TokenVocabulary> TextCodec::GetTokenVocabulary(size_t copy_index) const {
@@ -118,6 +151,8 @@ Result<std::vector<TokenId>> TextCodec::EncodeChat(std::span<const ChatMessage> 
   CODEDLM_RETURN_IF_ERROR(GetChatSupport());
   const Result<MarkedText> prompt = GetChatFormat().RenderMessages(messages, options);
   if (!prompt.IsOk()) return MakeTemplateError(prompt.GetStatus());
+  for (const std::string& marker : text_markers_)
+    CODEDLM_RETURN_IF_ERROR(CheckMarkerIsMarkup(*prompt, marker));
   return EncodeText(*prompt, {});
 }
 

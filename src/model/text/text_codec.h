@@ -47,7 +47,8 @@ class TextCodec {
   // `text`. The caller writes the whole prompt, so names of special tokens in it become those
   // tokens.
   Result<std::vector<TokenId>> EncodePrompt(std::string text) const;
-  // Encodes `messages` as the model's chat template writes them. Message content stays text.
+  // Encodes `messages` as the model's chat template writes them. Message content stays text, and
+  // is refused if it has a separator of turns that is only text too.
   Result<std::vector<TokenId>> EncodeChat(std::span<const ChatMessage> messages,
                                           const ChatOptions& options = {}) const;
   // Returns the error that EncodeChat gives if the model's chat template is absent or unknown.
@@ -72,6 +73,7 @@ class TextCodec {
   TextCodec(uint32_t vocabulary_size, uint32_t context_length)
       : vocabulary_size_(vocabulary_size), context_length_(context_length) {}
   Status LoadBundle(ByteView bytes);
+  void LoadTextMarkers();
   Result<std::vector<TokenId>> EncodeText(const MarkedText& text,
                                           std::span<const TokenId> leading_tokens) const;
 
@@ -83,6 +85,8 @@ class TextCodec {
   std::vector<TokenId> leading_tokens_;
   std::vector<TokenId> end_tokens_;
   std::shared_ptr<const Result<ChatFormat>> chat_format_;
+  // The separators of turns that have no token which only the template can write.
+  std::vector<std::string> text_markers_;
   Json sampling_defaults_;
   std::shared_ptr<LazyVocabulary> lazy_vocabulary_ = std::make_shared<LazyVocabulary>();
 };

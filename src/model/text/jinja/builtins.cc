@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <ctime>
 #include <optional>
 
@@ -70,7 +71,11 @@ Value JoinElements(const List& elements, const MarkedText& separator) {
 Value CapitalizeText(const MarkedText& text) {
   if (text.GetText().empty()) return Value::MakeString(text);
   const size_t first_size = text.GetCharacterOffsets()[1];
-  MarkedText result = text.GetSubstring(0, first_size).ConvertCase(true);
+  // The upper case of one character can have several, of which only the first stays upper case.
+  const MarkedText upper = text.GetSubstring(0, first_size).ConvertCase(true);
+  const size_t upper_size = upper.GetCharacterOffsets()[1];
+  MarkedText result = upper.GetSubstring(0, upper_size);
+  result.AppendText(upper.GetSubstring(upper_size).ConvertCase(false));
   result.AppendText(text.GetSubstring(first_size).ConvertCase(false));
   return Value::MakeString(std::move(result));
 }
@@ -87,17 +92,30 @@ std::optional<Value> TransformText(const Signature& call, const List& arguments)
   return std::nullopt;
 }
 
+// `attribute` is an index, or a path such as "function.name" or "calls.0".
+Value GetAttribute(Value value, const Value& attribute) {
+  if (attribute.GetType() != Type::kString) return GetItem(value, attribute);
+  for (const Value& part : SplitText(attribute.GetString(), ".")) {
+    const std::string_view text = part.GetText();
+    uint32_t index = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
+    const bool is_index = error == std::errc() && end == text.end();
+    value = GetItem(value, is_index ? Value::MakeInteger(index) : part);
+  }
+  return value;
+}
+
 // The arguments are the sequence, the attribute, and optionally a test's name and arguments.
 Value SelectByAttribute(const List& arguments, bool expected_result) {
   List selected;
   for (const Value& element : arguments[0].ListElements()) {
-    List test_arguments = {GetItem(element, arguments[1])};
+    List test_arguments = {GetAttribute(element, arguments[1])};
     if (arguments.size() > 3) test_arguments.push_back(arguments[3]);
     const bool result = arguments.size() == 2 ? test_arguments[0].IsTruthy()
                                               : ApplyTest(arguments[2].GetText(), test_arguments);
     if (result == expected_result) selected.push_back(element);
   }
-  return Value::MakeList(std::move(selected));
+  return Value::MakeGenerator(std::move(selected));
 }
 
 // The arguments are the sequence, and optionally a test's name and argument.
@@ -110,7 +128,7 @@ Value SelectElements(const List& arguments, bool expected_result) {
                                               : ApplyTest(arguments[1].GetText(), test_arguments);
     if (result == expected_result) selected.push_back(element);
   }
-  return Value::MakeList(std::move(selected));
+  return Value::MakeGenerator(std::move(selected));
 }
 
 template <typename Convert>
@@ -231,10 +249,11 @@ Value ApplyFilter(std::string_view name, const List& arguments, const Mapping& k
   if (call.IsCallOf("tojson")) return ConvertToJson(operand, keywords);
   const Value* attribute = keywords.FindMember("attribute");
   if (call.IsCallOf("map") && attribute != nullptr && keywords.size() == 1) {
-    return ConvertElements(operand, [&](const Value& item) { return GetItem(item, *attribute); });
+    const auto get_attribute = [&](const Value& item) { return GetAttribute(item, *attribute); };
+    return Value::MakeGenerator(ConvertElements(operand, get_attribute).GetList());
   }
   if (!keywords.empty()) throw TemplateError("unsupported keyword argument of '{}'", name);
-  if (call.IsCallOf("items")) return ListItems(operand);
+  if (call.IsCallOf("items")) return Value::MakeGenerator(ListItems(operand).GetList());
   if (call.IsCallOf("select", 1, 3)) return SelectElements(arguments, true);
   if (call.IsCallOf("reject", 1, 3)) return SelectElements(arguments, false);
   if (call.IsCallOf("trim", 1, 2)) return StripText(operand.ConvertToText(), true, true, arguments);
@@ -243,8 +262,11 @@ Value ApplyFilter(std::string_view name, const List& arguments, const Mapping& k
     return Value::MakeInteger(GetLength(operand));
   }
   if (call.IsCallOf("list")) return Value::MakeList(operand.ListElements());
-  if (call.IsCallOf("first")) return GetItem(operand, Value::MakeInteger(0));
-  if (call.IsCallOf("last")) return GetItem(operand, Value::MakeInteger(-1));
+  if (call.IsCallOf("first") || call.IsCallOf("last")) {
+    const Value sequence =
+        operand.GetType() == Type::kString ? operand : Value::MakeList(operand.ListElements());
+    return GetItem(sequence, Value::MakeInteger(name == "first" ? 0 : -1));
+  }
   if (call.IsCallOf("join", 1, 2)) {
     return JoinElements(operand.ListElements(),
                         arguments.size() > 1 ? arguments[1].GetString() : MarkedText());

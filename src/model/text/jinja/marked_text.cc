@@ -3,6 +3,7 @@
 #include <utf8proc.h>
 
 #include <array>
+#include <span>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -31,6 +32,31 @@ bool IsWhitespace(int32_t code_point) {
          property.bidi_class == UTF8PROC_BIDI_CLASS_WS ||
          property.bidi_class == UTF8PROC_BIDI_CLASS_B ||
          property.bidi_class == UTF8PROC_BIDI_CLASS_S;
+}
+
+bool IsCased(int32_t code_point) {
+  const utf8proc_category_t category = utf8proc_category(code_point);
+  return category == UTF8PROC_CATEGORY_LU || category == UTF8PROC_CATEGORY_LL ||
+         category == UTF8PROC_CATEGORY_LT;
+}
+
+// Unicode's full case mapping, without its rules that depend on the context. A character whose
+// other case has several characters, such as U+00DF, folds to their lower case.
+std::string ConvertCharacterCase(int32_t code_point, bool is_upper) {
+  constexpr int32_t kCapitalDottedI = 0x130;
+  const bool may_expand = is_upper ? utf8proc_category(code_point) != UTF8PROC_CATEGORY_LU
+                                   : code_point == kCapitalDottedI;
+  std::array<int32_t, 4> folded{};
+  const auto folded_count = may_expand
+                                ? utf8proc_decompose_char(code_point, folded.data(), folded.size(),
+                                                          UTF8PROC_CASEFOLD, nullptr)
+                                : 0;
+  std::string text;
+  for (const int32_t part :
+       folded_count > 1 ? std::span(folded.data(), folded_count) : std::span(&code_point, 1)) {
+    text += EncodeCodePoint((is_upper ? utf8proc_toupper : utf8proc_tolower)(part)).value();
+  }
+  return text;
 }
 
 }  // namespace
@@ -73,13 +99,20 @@ MarkedText MarkedText::StripCharacters(bool strips_start, bool strips_end,
 }
 
 MarkedText MarkedText::ConvertCase(bool is_upper) const {
+  constexpr int32_t kCapitalSigma = 0x3a3;
   MarkedText result;
+  bool follows_letter = false;
   for (size_t offset = 0; offset < text_.size();) {
     const Character character = ReadCharacter(text_, offset);
-    const int32_t converted =
-        (is_upper ? utf8proc_toupper : utf8proc_tolower)(character.code_point);
-    result.AppendText({EncodeCodePoint(converted).value(), marks_[offset]});
-    offset += character.bytes.size();
+    const size_t end = offset + character.bytes.size();
+    const bool is_final_sigma =
+        !is_upper && character.code_point == kCapitalSigma && follows_letter &&
+        (end == text_.size() || !IsCased(ReadCharacter(text_, end).code_point));
+    result.AppendText(
+        {is_final_sigma ? "\u03c2" : ConvertCharacterCase(character.code_point, is_upper),
+         marks_[offset]});
+    follows_letter = IsCased(character.code_point);
+    offset = end;
   }
   return result;
 }

@@ -26,6 +26,8 @@ Value MakeLoopState(const List& elements, size_t index) {
                              {"revindex", make_integer(count - index)},
                              {"revindex0", make_integer(count - index - 1)},
                              {"length", make_integer(count)},
+                             {"depth", make_integer(1)},
+                             {"depth0", make_integer(0)},
                              {"first", Value::MakeBoolean(index == 0)},
                              {"last", Value::MakeBoolean(index + 1 == count)},
                              {"previtem", index > 0 ? elements[index - 1] : Value()},
@@ -75,7 +77,9 @@ class Renderer {
         return {};
       case Kind::kCapture: {
         MarkedText outer_output = std::exchange(output_, {});
+        scopes_.emplace_back();
         evaluate_child(0);
+        scopes_.pop_back();
         return Value::MakeString(std::exchange(output_, std::move(outer_output)));
       }
       case Kind::kMacro:

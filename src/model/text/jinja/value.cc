@@ -70,6 +70,12 @@ Value Value::MakeList(List elements) {
   return value;
 }
 
+Value Value::MakeGenerator(List elements) {
+  Value value = MakeList(std::move(elements));
+  value.is_generator_ = true;
+  return value;
+}
+
 Value Value::MakeMapping(Mapping members) {
   Value value;
   for (const auto& [name, member] : members) {
@@ -99,7 +105,7 @@ bool Value::IsTruthy() const {
     case Type::kString:
       return !GetText().empty();
     case Type::kList:
-      return !GetList().empty();
+      return is_generator_ || !GetList().empty();
     case Type::kMapping:
       return !GetMapping().empty();
     case Type::kFloat:
@@ -112,6 +118,12 @@ bool Value::IsTruthy() const {
 bool Value::operator==(const Value& other) const {
   const auto is_number = [](Type type) { return type == Type::kBoolean || type == Type::kInteger; };
   if (is_number(GetType()) && is_number(other.GetType())) return GetInteger() == other.GetInteger();
+  if (GetType() == Type::kFloat && is_number(other.GetType())) {
+    const std::string& text = *GetAlternative<Type::kFloat>();
+    const std::string digits = std::to_string(other.GetInteger());
+    return text == digits + ".0" || (text == "-0.0" && digits == "0");
+  }
+  if (is_number(GetType()) && other.GetType() == Type::kFloat) return other.operator==(*this);
   if (GetType() != other.GetType()) return false;
   if (GetType() == Type::kString) return GetText() == other.GetText();
   if (GetType() == Type::kList) return GetList() == other.GetList();

@@ -55,6 +55,8 @@ class Value {
   static Value MakeString(MarkedText text);
   static Value MakeMarkup(std::string text);
   static Value MakeList(List elements);
+  // A list that is true even if it is empty, as the result of the filter "select" is.
+  static Value MakeGenerator(List elements);
   static Value MakeMapping(Mapping members);
   static Value MakeNamespace();
 
@@ -92,6 +94,7 @@ class Value {
   const auto& GetAlternative() const;
 
   Data data_;
+  bool is_generator_ = false;
   int depth_ = 0;
   size_t size_ = kScalarSize;
 };
