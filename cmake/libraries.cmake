@@ -1,5 +1,5 @@
 # The libraries that a package links statically. Their binary interfaces change between Debian
-# releases, and so do the Unicode tables of PCRE2 and utf8proc, on which tokenization depends.
+# releases.
 
 option(CODEDLM_STATIC_LIBRARIES "Link all but libc, libstdc++ and OpenSSL statically" OFF)
 

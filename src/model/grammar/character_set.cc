@@ -5,14 +5,18 @@
 #include <algorithm>
 #include <map>
 
+#include "base/unicode_version.h"
+
 namespace codedlm::model::grammar {
 namespace {
 
 // Returns the first character and the two-letter name of each run of one general category.
 std::vector<std::pair<char32_t, std::string_view>> ListCategoryRuns() {
   std::vector<std::pair<char32_t, std::string_view>> runs;
-  for (utf8proc_int32_t character = 0; character <= int32_t{kMaxCodePoint}; ++character) {
-    const std::string_view name(utf8proc_category_string(character), 2);
+  for (char32_t character = 0; character <= kMaxCodePoint; ++character) {
+    const char32_t stable_character = FindStableCharacter(character, UnicodeVersion::k15);
+    const std::string_view name(utf8proc_category_string(static_cast<int32_t>(stable_character)),
+                                2);
     if (runs.empty() || runs.back().second != name) runs.emplace_back(character, name);
   }
   return runs;

@@ -3,9 +3,13 @@
 #define PCRE2_CODE_UNIT_WIDTH 8
 #include <pcre2.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/bytes.h"
+#include "base/unicode_version.h"
+#include "model/grammar/character_set.h"
+#include "model/text/jinja/marked_text.h"
 
 namespace codedlm::model {
 namespace {
@@ -19,6 +23,28 @@ std::string TranslatePattern(std::string_view pattern) {
     pattern.remove_prefix(atom.size());
   }
   return translation;
+}
+
+bool UsesCategories(std::string_view pattern) {
+  constexpr std::array<std::string_view, 10> kClassStarts = {"\\p", "\\P", "\\w", "\\W", "\\d",
+                                                             "\\D", "\\b", "\\B", "\\X", "[:"};
+  return std::ranges::any_of(kClassStarts, [&](std::string_view start) {
+    return pattern.find(start) != std::string_view::npos;
+  });
+}
+
+// Each character keeps its offset.
+std::string ReplaceWithStableCharacters(std::string_view text) {
+  std::string stable_text(text);
+  for (std::string_view rest = text; !rest.empty();) {
+    const size_t offset = text.size() - rest.size();
+    const char32_t character = grammar::TakeCodePoint(rest);
+    const char32_t stable_character = FindStableCharacter(character, UnicodeVersion::k14);
+    if (stable_character == character) continue;
+    const std::string bytes = EncodeCodePoint(static_cast<int32_t>(stable_character)).value();
+    stable_text.replace(offset, bytes.size(), bytes);
+  }
+  return stable_text;
 }
 
 std::string GetErrorText(int error_code) {
@@ -40,15 +66,18 @@ Result<SplitPattern> SplitPattern::Compile(std::string_view pattern, bool keeps_
     return MakeError(StatusCode::kInvalidArgument, "invalid regular expression '{}': {}", pattern,
                      GetErrorText(error_code));
   }
-  return SplitPattern({code, pcre2_code_free}, keeps_gaps);
+  return SplitPattern({code, pcre2_code_free}, keeps_gaps, UsesCategories(pattern));
 }
 
 Status SplitPattern::SplitText(std::string_view text, std::vector<std::string>& pieces) const {
   const std::unique_ptr<pcre2_match_data, void (*)(pcre2_match_data*)> match(
       pcre2_match_data_create(1, nullptr), pcre2_match_data_free);
+  // A pattern of literal ranges must see the characters themselves.
+  const std::string subject =
+      uses_categories_ ? ReplaceWithStableCharacters(text) : std::string(text);
   size_t offset = 0;
   while (offset < text.size()) {
-    const int result = pcre2_match(code_.get(), ViewBytes(text).data(), text.size(), offset,
+    const int result = pcre2_match(code_.get(), ViewBytes(subject).data(), subject.size(), offset,
                                    PCRE2_NO_UTF_CHECK | PCRE2_NOTEMPTY, match.get(), nullptr);
     if (result == PCRE2_ERROR_NOMATCH) break;
     if (result < 0) {

@@ -7,7 +7,9 @@
 #include <map>
 
 #include "base/bytes.h"
+#include "base/unicode_version.h"
 #include "base/utf8.h"
+#include "model/grammar/character_set.h"
 #include "model/text/jinja/marked_text.h"
 #include "model/text/split_pattern.h"
 
@@ -41,7 +43,8 @@ Status CheckCombiningMarks(std::string_view text) {
   for (ByteView rest = ViewBytes(text); !rest.empty();) {
     int32_t code_point = 0;
     rest = rest.subspan(utf8proc_iterate(rest.data(), std::ssize(rest), &code_point));
-    const bool is_mark = utf8proc_category_string(code_point)[0] == 'M';
+    const bool is_mark = IsAssignedCharacter(code_point, UnicodeVersion::k15) &&
+                         utf8proc_category_string(code_point)[0] == 'M';
     mark_count = is_mark ? mark_count + 1 : 0;
     if (mark_count > kMaxMarkCount) {
       return MakeError(StatusCode::kInvalidArgument,
@@ -51,9 +54,8 @@ Status CheckCombiningMarks(std::string_view text) {
   return {};
 }
 
-Status NormalizeToNfc(const std::string& text, bool /*is_first*/,
-                      std::vector<std::string>& output) {
-  CODEDLM_RETURN_IF_ERROR(CheckCombiningMarks(text));
+Status AppendNfc(std::string_view text, std::string& output) {
+  if (text.empty()) return {};
   uint8_t* normalized = nullptr;
   const auto size =
       utf8proc_map(ViewBytes(text).data(), std::ssize(text), &normalized,
@@ -63,8 +65,23 @@ Status NormalizeToNfc(const std::string& text, bool /*is_first*/,
     return MakeError(StatusCode::kInvalidArgument, "cannot normalize the text: {}",
                      utf8proc_errmsg(size));
   }
-  output.emplace_back(ViewText({normalized, static_cast<size_t>(size)}));
+  output += ViewText({normalized, static_cast<size_t>(size)});
   return {};
+}
+
+// Normalizes as Unicode 15 does, where a character of a later version stays and combines with none.
+Status NormalizeToNfc(std::string_view text, bool /*is_first*/, std::vector<std::string>& output) {
+  CODEDLM_RETURN_IF_ERROR(CheckCombiningMarks(text));
+  std::string& normalized = output.emplace_back();
+  size_t start = 0;
+  for (std::string_view rest = text; !rest.empty();) {
+    const size_t offset = text.size() - rest.size();
+    if (IsAssignedCharacter(grammar::TakeCodePoint(rest), UnicodeVersion::k15)) continue;
+    CODEDLM_RETURN_IF_ERROR(AppendNfc(text.substr(start, offset - start), normalized));
+    start = text.size() - rest.size();
+    normalized += text.substr(offset, start - offset);
+  }
+  return AppendNfc(text.substr(start), normalized);
 }
 
 void AddPrefixSpace(std::string& piece, bool /*is_first*/) {

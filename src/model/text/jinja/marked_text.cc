@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "base/unicode_version.h"
 
 namespace codedlm::model {
 namespace {
@@ -35,7 +36,8 @@ bool IsWhitespace(int32_t code_point) {
 }
 
 bool IsCased(int32_t code_point) {
-  const utf8proc_category_t category = utf8proc_category(code_point);
+  const utf8proc_category_t category =
+      utf8proc_category(static_cast<int32_t>(FindStableCharacter(code_point, UnicodeVersion::k15)));
   return category == UTF8PROC_CATEGORY_LU || category == UTF8PROC_CATEGORY_LL ||
          category == UTF8PROC_CATEGORY_LT;
 }
@@ -54,7 +56,10 @@ std::string ConvertCharacterCase(int32_t code_point, bool is_upper) {
   std::string text;
   for (const int32_t part :
        folded_count > 1 ? std::span(folded.data(), folded_count) : std::span(&code_point, 1)) {
-    text += EncodeCodePoint((is_upper ? utf8proc_toupper : utf8proc_tolower)(part)).value();
+    const int32_t converted = (is_upper ? utf8proc_toupper : utf8proc_tolower)(part);
+    const bool is_in_version_15 = IsAssignedCharacter(part, UnicodeVersion::k15) &&
+                                  IsAssignedCharacter(converted, UnicodeVersion::k15);
+    text += EncodeCodePoint(is_in_version_15 ? converted : part).value();
   }
   return text;
 }
