@@ -352,6 +352,14 @@ TEST_F(ApiHandlerTest, OneUserCannotOccupyEveryConnection) {
   EXPECT_EQ(SendRequest({.path = "/v1/models"}, "key").status, 200);
 }
 
+TEST_F(ApiHandlerTest, CoordinatorWithoutTheInstalledModelIsNotReady) {
+  coordinator::StationStatus status{.coordinators = {{}}};
+  ON_CALL(log_, GetStationStatus).WillByDefault(::testing::ReturnPointee(&status));
+  EXPECT_EQ(SendRequest({.path = "/healthz"}).status, 200);
+  status.maintenance = {.model_digest = {9, 9}, .is_switching_model = true};
+  EXPECT_EQ(SendRequest({.path = "/healthz"}).status, 503);
+}
+
 TEST_F(ApiHandlerTest, PublicRouteTakesNoBody) {
   EXPECT_EQ(SendRequest({.path = "/healthz", .body = "x"}).status, 400);
 }

@@ -1,5 +1,7 @@
 #include "coordinator_node/changer_options.h"
 
+#include <atomic>
+
 #include "coordinator_node/node_options.h"
 
 namespace codedlm::coordinator_node {
@@ -8,13 +10,15 @@ coordinator::ModelChanger::Options MakeChangerOptions(const station::Coordinator
                                                       const std::shared_ptr<DamageCounter>& damage,
                                                       EngineHost& engine,
                                                       coordinator::FleetGenerator* fleet) {
+  const auto is_confirmed = std::make_shared<std::atomic<bool>>(false);
   auto load_model =
-      [&config, damage, &engine,
+      [&config, damage, is_confirmed, &engine,
        fleet](const coordinator::ModelLocation& location) -> Result<coordinator::LoadedModel> {
     CODEDLM_ASSIGN_OR_RETURN(coordinator::EngineOptions loaded,
                              LoadEngineOptions(config, location));
     const auto options = std::make_shared<coordinator::EngineOptions>(std::move(loaded));
     options->damage = damage;
+    options->is_model_confirmed = [is_confirmed] { return is_confirmed->load(); };
     const auto model = std::make_shared<const coordinator::ServedModel>(coordinator::ServedModel{
         options->model.GetName(), options->model.GetDigest(), options->codec,
         std::bind_front(&coordinator::MemoryPlan::CheckSessionFits, options->memory_plan),
@@ -31,10 +35,12 @@ coordinator::ModelChanger::Options MakeChangerOptions(const station::Coordinator
   };
   return {.library = {config.model_directory, config.data_directory},
           .load_model = std::move(load_model),
-          .stop_engine = [&engine, fleet] {
-            engine.StopEngine();
-            if (fleet != nullptr) fleet->ClearModel();
-          }};
+          .stop_engine =
+              [&engine, fleet] {
+                engine.StopEngine();
+                if (fleet != nullptr) fleet->ClearModel();
+              },
+          .set_model_confirmed = [is_confirmed](bool value) { *is_confirmed = value; }};
 }
 
 }  // namespace codedlm::coordinator_node

@@ -97,11 +97,18 @@ class ModelInstaller {
     return coordinator.at("copy").at("copied_bytes");
   }
 
+  // A coordinator that lacks the station's model gets that one first.
+  bool IsPreparingOtherModel(const Json& coordinator) const {
+    const Json& copy = coordinator.at("copy");
+    return !copy.is_null() && copy.at("digest") != digest_ &&
+           copy.at("installation_count") >= installation_count_;
+  }
+
   // Whether the coordinator may have a longer partial copy than any that is reported.
   bool MayHaveLongestCopy(const Json& coordinator) const {
     if (GetCopyOffset(coordinator) >= 0) return false;
     if (receiver_id_) return coordinator.at("id") == *receiver_id_;
-    return coordinator.at("state") != "unavailable";
+    return coordinator.at("state") != "unavailable" && !IsPreparingOtherModel(coordinator);
   }
 
   // Continues the longest partial copy. Returns an empty text if no coordinator expects a chunk.
@@ -158,6 +165,10 @@ class ModelInstaller {
       std::string text = state == "checking" ? "checks the model" : "has not started to copy";
       if (state == "copying") {
         text = "has " + FormatByteProgress(coordinator.at("copy").at("copied_bytes"));
+      } else if (IsPreparingOtherModel(coordinator) &&
+                 coordinator.at("copy").at("state") == "copying") {
+        text = fmt::format("has {:.1f} MB of the current model",
+                           coordinator.at("copy").at("copied_bytes").get<double>() / 1e6);
       }
       parts.push_back(fmt::format("coordinator {} {}", coordinator.at("id").dump(), text));
     }
@@ -166,7 +177,14 @@ class ModelInstaller {
 
   Result<std::string> DescribeSwitch(const Json& state) {
     if (const Json& count = state.at("former_model_requests"); count != 0) {
-      return fmt::format("draining: {} requests of the former model remain", count.dump());
+      if (state.at("is_station_drained") == false || state.at("running_requests") != 0) {
+        return fmt::format("draining: {} requests of the former model remain", count.dump());
+      }
+      report_ = fmt::format(
+          "The station has {} (digest {}), but is drained. After 'codedlm resume', it answers {} "
+          "waiting requests with the former model, and then switches. Uploaded {}.",
+          model_.GetIndex().name, digest_, count.dump(), FormatByteProgress(uploaded_bytes_));
+      return std::string();
     }
     CODEDLM_ASSIGN_OR_RETURN(const Json status, client_.FetchJson({.path = "/v1/status"}));
     const auto count_nodes = [&](const char* role, std::string_view name) {

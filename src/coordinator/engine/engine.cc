@@ -61,6 +61,7 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices,
   CODEDLM_CHECK(options_.tuning.max_pass_row_count <= protocol::kMaxRoundInputRows);
   while (answers_.size() < kMaxAnswerPassCount) answers_.emplace_back(lane_services_, *this);
   devices_.AddObserver(*this);
+  devices_.SetHelloEnabled(options_.is_model_confirmed());
   runner_.SetIdleLinkHandler(std::bind_front(&ShareWriter::SendBytes, &cache_.GetShareWriter()));
 }
 
@@ -99,6 +100,7 @@ void Engine::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
 }
 
 void Engine::HandleTick() {
+  devices_.SetHelloEnabled(options_.is_model_confirmed());
   devices_.HandleTick();
   proto::CoordinatorLoad load = sessions_.GetLoad();
   slice_server_.DescribeOffer(load);

@@ -45,6 +45,8 @@ struct EngineOptions {
   // The shared prefix that is computed before any question needs it. May be empty.
   std::vector<TokenId> system_prompt;
   EvidenceWriter write_evidence;
+  // Whether the devices may hold the shards of `model`. Polled on the engine's thread.
+  std::function<bool()> is_model_confirmed = [] { return true; };
   EngineTuning tuning;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
 };

@@ -156,23 +156,51 @@ void ModelChanger::RunTick() {
   if (!record || is_replacing_engine_) return;
   const Digest station_digest = FindStationDigest(*record);
   const SharedModel prepared = preparer_.GetPreparedModel();
-  const bool is_engine_outdated = GetEngineDigest() != station_digest;
+  UpdateModelConfirmation(station_digest);
   if (prepared && prepared->digest == station_digest) {
     known_models_[station_digest] = current_model_ = prepared;
-    if (is_engine_outdated && !HasActiveRequest(GetEngineDigest())) {
+    if (GetEngineDigest() == station_digest ? preparer_.TakeRepairFlag()
+                                            : !HasActiveRequest(GetEngineDigest())) {
       return ReplaceEngine(station_digest);
     }
     if (record->model_digest == GetEngineDigest()) RecordInstalledModel(station_digest);
   }
-  // Requests for the station's model need its engine before a further change can start.
-  const bool needs_station_model =
-      record->next_model_digest == kNoModel ||
-      (is_engine_outdated && ((engine_model_ && current_model_->digest == station_digest) ||
-                              HasActiveRequest(station_digest)));
-  preparer_.RequireModel(needs_station_model ? station_digest : record->next_model_digest, *record,
-                         engine_model_, station_digest);
-  exchange_.RunTick(known_models_);
+  preparer_.RequireModel(
+      NeedsStationModel(*record, station_digest) ? station_digest : record->next_model_digest,
+      *record, engine_model_, station_digest);
+  const proto::ModelProgress& progress = preparer_.GetProgress();
+  const std::optional<Digest> preparer_digest = ReadDigest(progress.model_digest());
+  if (preparer_digest == station_digest && progress.state() == proto::ModelProgress::FAILED) {
+    failed_digest_ = station_digest;
+  }
+  if (preparer_digest == GetEngineDigest()) {
+    has_engine_file_ = progress.state() == proto::ModelProgress::READY;
+  }
+  exchange_.RunTick(known_models_, has_engine_file_ ? GetEngineDigest() : kNoModel);
   AdvanceRecord(*record);
+}
+
+// A mirror that has lost the store may have missed a model change.
+void ModelChanger::UpdateModelConfirmation(const Digest& station_digest) {
+  if (!log_.CheckStoreAccess().IsOk()) return;
+  options_.set_model_confirmed(GetEngineDigest() == station_digest ||
+                               HasActiveRequest(GetEngineDigest()));
+}
+
+// The station's model goes before the next one, unless it may be lost or damaged.
+bool ModelChanger::NeedsStationModel(const MaintenanceRecord& record,
+                                     const Digest& station_digest) const {
+  if (record.next_model_digest == kNoModel) return true;
+  if (GetEngineDigest() == station_digest) return false;
+  if (engine_model_ && current_model_->digest == station_digest) return true;
+  bool has_station_source = false;
+  bool has_next_source = false;
+  for (const auto& [id, peer] : exchange_.GetCoordinatorProgress()) {
+    has_station_source |= ReadDigest(peer.engine_model_digest()) == station_digest;
+    has_next_source |= IsInstallationInState(record, peer, proto::ModelProgress::READY);
+  }
+  if (!has_station_source) return HasActiveRequest(station_digest);
+  return failed_digest_ != station_digest || !has_next_source;
 }
 
 Digest ModelChanger::FindStationDigest(const MaintenanceRecord& record) const {
@@ -222,6 +250,8 @@ void ModelChanger::ReplaceEngine(const Digest& digest) {
   is_replacing_engine_ = true;
   engine_model_.reset();
   options_.stop_engine();
+  options_.set_model_confirmed(true);
+  preparer_.TakeRepairFlag();
   log_.SetGeneratorModel(kNoModel, {}, {});
   RecordInstalledModel(digest);
   auto load_model = [this, digest]() -> Result<LoadedModel> {
@@ -239,6 +269,7 @@ Status ModelChanger::StartEngine(const Result<LoadedModel>& loaded) {
   CODEDLM_RETURN_IF_ERROR(loaded.GetStatus());
   CODEDLM_RETURN_IF_ERROR(loaded->start_engine());
   log_.SetGeneratorModel(loaded->model->digest, loaded->capacity, loaded->namer);
+  has_engine_file_ = true;
   known_models_[loaded->model->digest] = engine_model_ = current_model_ = loaded->model;
   return {};
 }

@@ -22,6 +22,8 @@ class ModelChanger final : public ModelCatalog {
     ModelLibrary library;
     ModelLoader load_model;
     std::function<void()> stop_engine;
+    // Whether the store permits the devices to hold the engine's model. False at first.
+    std::function<void(bool)> set_model_confirmed;
   };
 
   // Becomes the handler of `peers`. `disk` has one worker, which must end before this object.
@@ -49,6 +51,8 @@ class ModelChanger final : public ModelCatalog {
   Digest GetEngineDigest() const { return engine_model_ ? engine_model_->digest : kNoModel; }
   Digest FindStationDigest(const MaintenanceRecord& record) const;
   bool HasActiveRequest(const Digest& digest) const;
+  void UpdateModelConfirmation(const Digest& station_digest);
+  bool NeedsStationModel(const MaintenanceRecord& record, const Digest& station_digest) const;
   void AdvanceRecord(const MaintenanceRecord& record);
   void ReplaceEngine(const Digest& digest);
   Status StartEngine(const Result<LoadedModel>& loaded);
@@ -66,6 +70,8 @@ class ModelChanger final : public ModelCatalog {
   SharedModel current_model_;  // Differs from engine_model_ between steps 2 and 3.
   std::map<Digest, SharedModel> known_models_;
   Digest recorded_digest_ = kNoModel;  // The last argument of RecordInstalledModel.
+  Digest failed_digest_ = kNoModel;    // A station's model that the preparer has failed on.
+  bool has_engine_file_ = true;  // False while the preparer checks or repairs the engine's model.
   bool is_updating_record_ = false;
   bool is_replacing_engine_ = false;
   CallbackGuard guard_;

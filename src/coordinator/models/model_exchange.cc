@@ -23,12 +23,15 @@ ModelExchange::ModelExchange(EventLoop& loop, Transport& peers, TaskRunner& disk
   peers_.SetHandler(*this);
 }
 
-void ModelExchange::RunTick(const std::map<Digest, SharedModel>& readable_models) {
+void ModelExchange::RunTick(const std::map<Digest, SharedModel>& readable_models,
+                            const Digest& engine_digest) {
   proto::ModelMessage message;
   proto::ModelProgress& progress = *message.mutable_progress() = preparer_.GetProgress();
   for (const auto& [digest, model] : readable_models) {
     progress.add_readable_model_digests(std::string(ViewText(digest)));
   }
+  if (engine_digest != kNoModel)
+    progress.set_engine_model_digest(std::string(ViewText(engine_digest)));
   const std::string header = message.SerializeAsString();
   if (header != std::exchange(sent_message_, header)) {
     for (const auto& [id, peer] : peer_progress_) peers_.SendFrame(id, {.header = header});
@@ -45,7 +48,11 @@ void ModelExchange::RequestFragment() {
   if (own.state() != proto::ModelProgress::COPYING) return;
   std::vector<uint32_t> source_ids;
   for (const auto& [id, peer] : peer_progress_) {
-    if (peer.state() == proto::ModelProgress::READY && peer.model_digest() == own.model_digest()) {
+    // A new installation makes each coordinator check its file again.
+    if (peer.installation_count() < own.installation_count()) continue;
+    if (peer.engine_model_digest() == own.model_digest() ||
+        (peer.state() == proto::ModelProgress::READY &&
+         peer.model_digest() == own.model_digest())) {
       source_ids.push_back(id);
     }
   }
@@ -55,6 +62,7 @@ void ModelExchange::RequestFragment() {
   proto::ModelFragment& request = *message.mutable_fragment_request();
   request.set_model_digest(own.model_digest());
   request.set_offset(own.copied_bytes());
+  // Version 0.3.0 and earlier return this field unchanged.
   request.set_total_bytes(peer_progress_.at(source_id).copied_bytes());
   peers_.SendFrame(source_id, {.header = message.SerializeAsString()});
   request_time_ = loop_.GetTime();
@@ -65,15 +73,16 @@ void ModelExchange::SendFragment(uint32_t peer_id, const proto::ModelFragment& r
   if (!digest) return;
   RunDiskTask(
       disk_, [this, digest, request] { return library_.ReadFragment(*digest, request.offset()); },
-      guard_.WrapCallback([this, peer_id, request](Result<Bytes> bytes) {
-        if (!bytes.IsOk()) {
+      guard_.WrapCallback([this, peer_id, request](Result<FileFragment> fragment) {
+        if (!fragment.IsOk()) {
           return spdlog::warn("cannot send the model to coordinator {}: {}", peer_id,
-                              bytes.GetStatus().GetMessage());
+                              fragment.GetStatus().GetMessage());
         }
         proto::ModelMessage message;
         *message.mutable_fragment() = request;
-        peers_.SendFrame(peer_id,
-                         {message.SerializeAsString(), MakeSharedBytes(*std::move(bytes))});
+        message.mutable_fragment()->set_total_bytes(fragment->file_bytes);
+        peers_.SendFrame(
+            peer_id, {message.SerializeAsString(), MakeSharedBytes(std::move(fragment->bytes))});
       }));
 }
 

@@ -16,7 +16,8 @@ class ModelExchange final : private TransportHandler {
   ModelExchange(EventLoop& loop, Transport& peers, TaskRunner& disk, const ModelLibrary& library,
                 ModelPreparer& preparer, TextBundleReplicator& text_bundles);
 
-  void RunTick(const std::map<Digest, SharedModel>& readable_models);
+  // `engine_digest` is kNoModel unless the other coordinators may copy the engine's model.
+  void RunTick(const std::map<Digest, SharedModel>& readable_models, const Digest& engine_digest);
   // By coordinator id, for the connected ones. One that has reported nothing has no digest.
   const std::map<uint32_t, proto::ModelProgress>& GetCoordinatorProgress() const {
     return peer_progress_;

@@ -53,13 +53,13 @@ Status VerifyModelFile(const fs::path& directory, const Digest& digest) {
                    FormatHex(file.GetDigest()), FormatHex(digest));
 }
 
-Result<Bytes> ReadFileFragment(const fs::path& directory, uint64_t offset) {
+Result<FileFragment> ReadFileFragment(const fs::path& directory, uint64_t offset) {
   CODEDLM_ASSIGN_OR_RETURN(const File file,
                            File::OpenForReading(directory / model::kModelFileName));
   CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
   Bytes fragment(std::min(ModelLibrary::kFragmentBytes, size - std::min(size, offset)));
   CODEDLM_RETURN_IF_ERROR(file.ReadBytes(offset, fragment));
-  return fragment;
+  return FileFragment{std::move(fragment), size};
 }
 
 Status MakeMissingModelError(const Digest& digest) {
@@ -133,7 +133,7 @@ std::optional<ModelLocation> ModelLibrary::FindInstalledModel(const Digest& dige
 Result<uint64_t> ModelLibrary::StartCopy(const Digest& digest,
                                          const std::set<Digest>& kept_digests) const {
   DeleteDirectories(kWeightsKind, kept_digests);
-  DeleteDirectories(kPartialKind, {digest});
+  DeleteDirectories(kPartialKind, kept_digests);
   const fs::path directory = GetDirectory(kPartialKind, digest);
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory));
   CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForUpdate(directory / model::kModelFileName));
@@ -190,7 +190,7 @@ Result<ModelLocation> ModelLibrary::FinishCopy(const Digest& digest) const {
   return ModelLocation{directory, directory};
 }
 
-Result<Bytes> ModelLibrary::ReadFragment(const Digest& digest, uint64_t offset) const {
+Result<FileFragment> ModelLibrary::ReadFragment(const Digest& digest, uint64_t offset) const {
   const std::optional<ModelLocation> location = FindModel(digest);
   if (!location) return MakeMissingModelError(digest);
   return ReadFileFragment(location->model_directory, offset);
@@ -219,7 +219,7 @@ Result<SharedModel> ModelLibrary::LoadTextBundle(const Digest& digest) const {
   return LoadFormerModel(GetDirectory(kTextKind, digest), digest);
 }
 
-Result<Bytes> ModelLibrary::ReadTextFragment(const Digest& digest, uint64_t offset) const {
+Result<FileFragment> ModelLibrary::ReadTextFragment(const Digest& digest, uint64_t offset) const {
   return ReadFileFragment(GetDirectory(kTextKind, digest), offset);
 }
 

@@ -15,6 +15,11 @@ struct ModelLocation {
   std::filesystem::path cache_directory;  // For files that are derived from the model.
 };
 
+struct FileFragment {
+  Bytes bytes;
+  uint64_t file_bytes = 0;  // The size of the whole file.
+};
+
 // The models on a coordinator's disk: the one in model_directory, which is only read, and those in
 // data_directory/models:
 //
@@ -41,8 +46,8 @@ class ModelLibrary {
   // As FindModel, but ignores model_directory, which the operator may change at any time.
   std::optional<ModelLocation> FindInstalledModel(const Digest& digest) const;
 
-  // Deletes the weights of all other models but `kept_digests`, and returns the size from which
-  // the copy of `digest` continues.
+  // Deletes the files of all models but `kept_digests`, which has `digest`, and returns the size
+  // from which the copy of `digest` continues.
   Result<uint64_t> StartCopy(const Digest& digest, const std::set<Digest>& kept_digests) const;
   // Fails with kResourceExhausted if the rest of the model would leave the store too little space.
   Status AppendFragment(const Digest& digest, uint64_t offset, ByteView fragment,
@@ -56,14 +61,14 @@ class ModelLibrary {
   Result<ModelLocation> FinishCopy(const Digest& digest) const;
   // Does nothing for the model in model_directory. Returns whether it has deleted the model.
   bool DeleteModel(const ModelLocation& location) const;
-  Result<Bytes> ReadFragment(const Digest& digest, uint64_t offset) const;
+  Result<FileFragment> ReadFragment(const Digest& digest, uint64_t offset) const;
 
   // Extracts the bundle from the model of FindModel.
   Status SaveTextBundle(const Digest& digest) const;
   // `file` is what ReadTextFragment has returned on another coordinator.
   Status WriteTextBundle(const Digest& digest, ByteView file) const;
   Result<SharedModel> LoadTextBundle(const Digest& digest) const;
-  Result<Bytes> ReadTextFragment(const Digest& digest, uint64_t offset) const;
+  Result<FileFragment> ReadTextFragment(const Digest& digest, uint64_t offset) const;
   std::vector<SharedModel> LoadFormerModels(const Digest& current_digest) const;
   void DeleteTextBundles(const std::set<Digest>& kept_digests) const;
 

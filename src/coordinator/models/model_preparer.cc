@@ -19,6 +19,7 @@ struct StoredModel {
   uint64_t byte_count = 0;
   bool is_complete = false;
   bool is_new_copy = false;
+  bool was_damaged = false;
 };
 
 Result<StoredModel> FindOrStartCopy(const ModelLibrary& library, const Digest& digest,
@@ -35,6 +36,19 @@ Result<StoredModel> FindOrStartCopy(const ModelLibrary& library, const Digest& d
   return StoredModel{std::max(offset, size), /*is_complete=*/size > 0, /*is_new_copy=*/true};
 }
 
+// As FindOrStartCopy, but replaces a damaged file.
+Result<StoredModel> VerifyOrStartCopy(const ModelLibrary& library, const Digest& digest,
+                                      bool requires_copy, const std::set<Digest>& kept_digests) {
+  const Status status =
+      library.FindInstalledModel(digest) ? library.VerifyModel(digest).GetStatus() : Status();
+  if (!status.IsOk() && status.GetCode() != StatusCode::kCorruption) return status;
+  if (!status.IsOk()) spdlog::error("replacing the running model's file: {}", status.GetMessage());
+  CODEDLM_ASSIGN_OR_RETURN(StoredModel stored,
+                           FindOrStartCopy(library, digest, requires_copy, kept_digests));
+  stored.was_damaged = !status.IsOk();
+  return stored;
+}
+
 }  // namespace
 
 ModelPreparer::ModelPreparer(EventLoop& loop, TaskRunner& disk, const ModelLibrary& library,
@@ -45,37 +59,49 @@ void ModelPreparer::RequireModel(const Digest& digest, const MaintenanceRecord& 
                                  const SharedModel& running_model, const Digest& station_digest) {
   const uint32_t installation_count = record.installation_count;
   const bool requires_copy = digest == record.model_digest || digest == record.next_model_digest;
-  if (digest != digest_ || installation_count != progress_.installation_count()) retry_delay_ = {};
+  const bool is_new_installation =
+      std::exchange(installation_count_, installation_count).value_or(installation_count) !=
+      installation_count;
+  if (digest != digest_ || is_new_installation) retry_delay_ = {};
+  const bool is_running = running_model && running_model->digest == digest;
   const bool is_retry_due =
       progress_.state() == ModelProgress::FAILED && loop_.GetTime() - failure_time_ >= retry_delay_;
-  if (digest != digest_ || requires_copy != requires_copy_ || is_retry_due) {
+  // Requests wait for a switch, which is not delayed by a second check.
+  const bool is_check_due = is_new_installation && progress_.state() == ModelProgress::READY &&
+                            (is_running || digest != station_digest);
+  if (digest != digest_ || requires_copy != requires_copy_ || is_retry_due || is_check_due) {
     digest_ = digest;
     requires_copy_ = requires_copy;
-    StartPreparation(running_model, station_digest);
+    StartPreparation(running_model,
+                     {station_digest, record.next_model_digest,
+                      running_model ? running_model->digest : kNoModel},
+                     /*must_verify=*/is_running && (is_new_installation || is_retry_due));
   }
   progress_.set_installation_count(installation_count);
 }
 
 void ModelPreparer::StartPreparation(const SharedModel& running_model,
-                                     const Digest& station_digest) {
+                                     const std::set<Digest>& kept_digests, bool must_verify) {
   attempt_guard_.emplace();
   prepared_model_.reset();
   is_appending_ = false;
   progress_.Clear();
   if (digest_ == kNoModel) return;
   progress_.set_model_digest(std::string(ViewText(digest_)));
-  const std::set<Digest> kept_digests = {station_digest,
-                                         running_model ? running_model->digest : kNoModel};
+  if (must_verify) progress_.set_state(ModelProgress::CHECKING);
   RunDiskTask(
       disk_,
-      [this, digest = digest_, requires_copy = requires_copy_, kept_digests] {
-        return FindOrStartCopy(library_, digest, requires_copy, kept_digests);
+      [this, digest = digest_, requires_copy = requires_copy_, kept_digests, must_verify] {
+        return must_verify ? VerifyOrStartCopy(library_, digest, requires_copy, kept_digests)
+                           : FindOrStartCopy(library_, digest, requires_copy, kept_digests);
       },
       attempt_guard_->WrapCallback([this, running_model](const Result<StoredModel>& stored) {
         if (!stored.IsOk()) return RecordFailure(stored.GetStatus());
         progress_.set_copied_bytes(stored->byte_count);
+        const bool is_running = running_model && running_model->digest == digest_;
+        is_repaired_ |= is_running && (stored->was_damaged || !stored->is_complete);
         if (!stored->is_complete) return progress_.set_state(ModelProgress::COPYING);
-        if (stored->is_new_copy || !running_model || running_model->digest != digest_) {
+        if (stored->is_new_copy || !is_running) {
           return CheckModel(stored->is_new_copy);
         }
         prepared_model_ = running_model;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "base/event_loop.h"
 #include "base/task_runner.h"
@@ -29,9 +30,9 @@ class ModelPreparer {
 
   ModelPreparer(EventLoop& loop, TaskRunner& disk, const ModelLibrary& library, ModelLoader load);
 
-  // Call periodically. `running_model` is the engine's, which needs no preparation, or null. A copy
-  // deletes all models but that one and `station_digest`. A model that `record` names is copied
-  // even if model_directory has it.
+  // Call periodically. `running_model` is the engine's, or null. A copy deletes all models but that
+  // one, `station_digest` and the record's next one. A model that `record` names is copied even if
+  // model_directory has it, and each new installation checks its file again.
   void RequireModel(const Digest& digest, const MaintenanceRecord& record,
                     const SharedModel& running_model, const Digest& station_digest);
   // Fails with kConflict unless the fragment continues the required model's copy.
@@ -40,12 +41,16 @@ class ModelPreparer {
   // Reports `error`, and prepares the model again after a delay.
   void RecordFailure(const Status& error);
 
+  // Returns once whether the file of the running model was damaged or missing, and is replaced.
+  bool TakeRepairFlag() { return std::exchange(is_repaired_, false); }
+
   const proto::ModelProgress& GetProgress() const { return progress_; }
   // Null unless the state is READY.
   const SharedModel& GetPreparedModel() const { return prepared_model_; }
 
  private:
-  void StartPreparation(const SharedModel& running_model, const Digest& station_digest);
+  void StartPreparation(const SharedModel& running_model, const std::set<Digest>& kept_digests,
+                        bool must_verify);
   void CheckModel(bool is_new_copy);
 
   EventLoop& loop_;
@@ -54,6 +59,8 @@ class ModelPreparer {
   ModelLoader load_;
   Digest digest_ = kNoModel;
   bool requires_copy_ = false;
+  bool is_repaired_ = false;
+  std::optional<uint32_t> installation_count_;  // Of the last record.
   proto::ModelProgress progress_;
   SharedModel prepared_model_;
   bool is_appending_ = false;

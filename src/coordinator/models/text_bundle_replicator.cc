@@ -100,16 +100,16 @@ void TextBundleReplicator::SendFragment(uint32_t peer_id, const proto::ModelFrag
       [&library = library_, digest, request] {
         return library.ReadTextFragment(*digest, request.offset());
       },
-      guard_.WrapCallback([this, peer_id, digest, request](Result<Bytes> bytes) {
-        if (!bytes.IsOk()) {
+      guard_.WrapCallback([this, peer_id, digest, request](Result<FileFragment> fragment) {
+        if (!fragment.IsOk()) {
           stored_digests_.erase(*digest);
           return spdlog::warn("cannot send a text bundle to coordinator {}: {}", peer_id,
-                              bytes.GetStatus().GetMessage());
+                              fragment.GetStatus().GetMessage());
         }
         proto::ModelMessage message;
         *message.mutable_text_fragment() = request;
-        peers_.SendFrame(peer_id,
-                         {message.SerializeAsString(), MakeSharedBytes(*std::move(bytes))});
+        peers_.SendFrame(
+            peer_id, {message.SerializeAsString(), MakeSharedBytes(std::move(fragment->bytes))});
       }));
 }
 

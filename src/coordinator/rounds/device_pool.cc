@@ -162,10 +162,23 @@ void DevicePool::OnConnected(const PeerIdentity& peer) {
                     .message_tick = tick_};
   round_trips_.ResetSlot(slot);
   connected_slots_ |= coding::MakeSlotMask(slot);
-  SendMessage(coding::MakeSlotMask(slot), hello_);
   ReportReplacement(slot);
-  for (DeviceObserver* observer : observers_) observer->OnDeviceConnected(slot);
+  if (is_hello_enabled_) SendHello(slot);
   UpdateAvailability();
+}
+
+void DevicePool::SetHelloEnabled(bool is_enabled) {
+  if (std::exchange(is_hello_enabled_, is_enabled) || !is_enabled) return;
+  coding::ForEachSlot(connected_slots_, [&](uint32_t slot) {
+    if (!devices_[slot].has_hello) SendHello(slot);
+  });
+}
+
+void DevicePool::SendHello(uint32_t slot) {
+  devices_[slot].has_hello = true;
+  devices_[slot].connection_tick = tick_;
+  SendMessage(coding::MakeSlotMask(slot), hello_);
+  for (DeviceObserver* observer : observers_) observer->OnDeviceConnected(slot);
 }
 
 void DevicePool::OnFrame(uint32_t slot, Frame frame) {
@@ -212,7 +225,7 @@ void DevicePool::UpdateAvailability() {
     const Device& device = devices_[slot];
     if (slots_[slot].record.is_excluded) {
       excluded |= coding::MakeSlotMask(slot);
-    } else if (coding::HasSlot(connected_slots_, slot) &&
+    } else if (coding::HasSlot(connected_slots_, slot) && device.has_hello &&
                device.generation == slots_[slot].record.generation &&
                device.generation != slots_[slot].accused_generation &&
                tick_ - device.answered_tick < kPingTimeoutTicks) {

@@ -39,6 +39,8 @@ class DevicePool final : private TransportHandler {
   // `observer` must outlive the transport's last event.
   void AddObserver(DeviceObserver& observer) { observers_.push_back(&observer); }
   void SetSlotRecords(const std::vector<SlotRecord>& records);
+  // A hello can make a device replace its shards. Without one, the device is only a witness.
+  void SetHelloEnabled(bool is_enabled);
   // Pings every device, and stops using those that have not answered for 3 s.
   void HandleTick();
 
@@ -102,6 +104,7 @@ class DevicePool final : private TransportHandler {
     proto::DeviceStatus status;
     std::string address;
     std::optional<uint64_t> message_tick;
+    bool has_hello = false;
   };
   struct Slot {
     SlotRecord record;
@@ -113,6 +116,7 @@ class DevicePool final : private TransportHandler {
   void OnFrame(uint32_t slot, Frame frame) override;
   void OnDisconnected(uint32_t slot) override;
 
+  void SendHello(uint32_t slot);
   void ReportReplacement(uint32_t slot);
   void UpdateAvailability();
 
@@ -127,6 +131,7 @@ class DevicePool final : private TransportHandler {
   RoundTripTracker round_trips_;
   Duration round_trip_{};
   bool has_records_ = false;
+  bool is_hello_enabled_ = true;
   coding::SlotMask connected_slots_ = 0;
   coding::SlotMask usable_slots_ = 0;
   coding::SlotMask ready_slots_ = 0;
