@@ -1,0 +1,32 @@
+"""Drains of a paused station, and drains that are repeated or fail."""
+
+from api_support import LONG_REQUEST
+from test_maintenance import kill_devices, run_codedlm
+
+from load_tool.processes import wait_until
+
+
+def test_only_one_coordinator_of_a_paused_station_is_safe_to_restart(launch_station):
+    station = launch_station()
+    kill_devices(station, station.devices[:5])
+
+    def list_states():
+        statuses = station.fetch_statuses()
+        return [entry["state"] for status in statuses for entry in status["coordinators"]]
+
+    wait_until(lambda: list_states() == ["paused"] * 9, "the coordinators are paused")
+    run_codedlm(station, "drain", "--coordinator=0")
+    error = run_codedlm(station, "drain", "--coordinator=1", "--timeout-seconds=0", exit_code=1)
+    assert "coordinator 0 is drained" in error
+
+
+def test_failed_station_drain_ends_no_other_drain(launch_station):
+    station = launch_station()
+    replica = station.replicas[0]
+    run_codedlm(station, "drain", "--coordinator=2")
+    with replica.send_request("POST", "/v1/completions", LONG_REQUEST) as response:
+        while not response.readline().startswith(b"data:"):
+            pass
+        run_codedlm(station, "drain", "--station", "--timeout-seconds=0", exit_code=1)
+    assert not replica.fetch_json("/v1/maintenance")["is_station_drained"]
+    assert station.replicas[2].fetch_json("/v1/maintenance")["is_coordinator_drained"]

@@ -1,0 +1,165 @@
+"""`codedlm upgrade` against a mock station, whose nodes can have an earlier version."""
+
+import json
+import re
+import subprocess
+import threading
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+
+from load_tool.station import get_binary_path, run_command
+
+FORMER_VERSION = "0.2.0"
+DEVICE_COUNT = 14
+QUORUM_SIZE = 10
+
+
+class MockStation:
+    """Records each installation, and each start or end of the station's drain, in `events`."""
+
+    def __init__(self, version):
+        self.version = version
+        self.urls = []
+        self.events = []
+        self.upgraded_names = set()
+        self.drained_ids = set()
+        self.is_drained = False
+        self.has_one_protocol = True
+        # The requests with a former mask end after this many polls while coordinator 2 is drained.
+        self.former_poll_count = 0
+
+    def get_version(self, name):
+        return self.version if name in self.upgraded_names else FORMER_VERSION
+
+    def format_coordinator(self, coordinator_id):
+        version = self.get_version(f"coordinator {coordinator_id}")
+        device_ids = [
+            device_id
+            for device_id in range(DEVICE_COUNT)
+            if self.has_one_protocol or self.get_version(f"device {device_id}") == version
+        ]
+        return {
+            "state": "ready" if len(device_ids) >= QUORUM_SIZE else "paused",
+            "version": version,
+            "url": self.urls[coordinator_id],
+            "ready_devices": device_ids,
+            "is_drained": coordinator_id in self.drained_ids,
+        }
+
+    def format_status(self, coordinator_id):
+        devices = [
+            {
+                "state": "ready",
+                "address": "127.0.0.1",
+                "version": self.get_version(f"device {slot}"),
+            }
+            for slot in range(DEVICE_COUNT)
+        ]
+        return {
+            "coordinator_id": coordinator_id,
+            "code": {"n": DEVICE_COUNT, "k": 8, "f": 2},
+            "model": {"digest": "00"},
+            "coordinators": [self.format_coordinator(index) for index in range(3)],
+            "devices": devices,
+        }
+
+    def handle_call(self, coordinator_id, method, path):
+        if path == "/v1/status":
+            return self.format_status(coordinator_id)
+        if path.endswith("/station") and self.is_drained != (method == "POST"):
+            self.is_drained = method == "POST"
+            self.events.append("drain" if self.is_drained else "resume")
+        if path.endswith("/coordinator"):
+            (self.drained_ids.add if method == "POST" else self.drained_ids.discard)(coordinator_id)
+        if path == "/v1/boards" and 2 in self.drained_ids and self.former_poll_count > 0:
+            self.former_poll_count -= 1
+            if self.former_poll_count == 0:
+                self.events.append("former requests end")
+        return {
+            "is_station_drained": self.is_drained,
+            "is_coordinator_drained": coordinator_id in self.drained_ids,
+            "former_mask_requests": min(self.former_poll_count, 1),
+            "running_requests": 0,
+            "owned_requests": 0,
+            "open_answers": 0,
+        }
+
+    def install_packages(self, names):
+        self.events.append(names)
+        self.drained_ids -= {index for index in range(3) if f"coordinator {index}" in names}
+        self.upgraded_names = self.upgraded_names | set(names)
+
+
+def make_handler(station, coordinator_id):
+    class Handler(BaseHTTPRequestHandler):
+        def send_reply(self):
+            body = json.dumps(station.handle_call(coordinator_id, self.command, self.path)).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_GET = do_POST = do_DELETE = send_reply  # noqa: N815
+
+        def log_message(self, *arguments):
+            pass
+
+    return Handler
+
+
+@pytest.fixture
+def station():
+    mock = MockStation(run_command(get_binary_path(), "--version").split()[-1])
+    with ExitStack() as stack:
+        for coordinator_id in range(3):
+            server = HTTPServer(("127.0.0.1", 0), make_handler(mock, coordinator_id))
+            stack.enter_context(server)
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            stack.callback(server.shutdown)
+            mock.urls.append(f"http://127.0.0.1:{server.server_port}")
+        yield mock
+
+
+def run_upgrade(station, directory):
+    (directory / "package/DEBIAN").mkdir(parents=True, mode=0o755)
+    (directory / "package/DEBIAN/control").write_text(
+        f"Package: codedlm\nVersion: {station.version}\nArchitecture: all\n"
+        "Maintainer: none\nDescription: empty\n"
+    )
+    run_command("dpkg-deb", "--build", directory / "package", directory / "codedlm.deb")
+    command = [get_binary_path(), "upgrade", directory / "codedlm.deb", "--ssh", "true"]
+    command += ["--url", station.urls[0], "--api-key", "key"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as upgrade:
+        for line in upgrade.stderr:
+            if line.startswith("upgrading "):
+                station.install_packages(re.findall(r"\w+ \d+", line))
+    assert upgrade.returncode == 0
+
+
+def list_device_names(first_id):
+    return [f"device {device_id}" for device_id in range(first_id, DEVICE_COUNT)]
+
+
+def test_repeated_upgrade_keeps_the_drain_until_a_version_has_enough_devices(station, tmp_path):
+    station.has_one_protocol = False
+    station.upgraded_names = {"coordinator 0", "coordinator 1", *list_device_names(0)[:5]}
+    station.is_drained = True
+    run_upgrade(station, tmp_path)
+    assert station.events == [list_device_names(5), "resume", ["coordinator 2"]]
+
+
+def test_last_former_coordinator_finishes_the_requests_of_its_mask_version(station, tmp_path):
+    station.upgraded_names = set(list_device_names(0))
+    station.former_poll_count = 5
+    run_upgrade(station, tmp_path)
+    expected = [["coordinator 0"], ["coordinator 1"], "former requests end", ["coordinator 2"]]
+    assert station.events == expected
+
+
+def test_upgrade_does_not_end_an_earlier_drain_of_the_operator(station, tmp_path):
+    station.upgraded_names = set(list_device_names(0))
+    station.is_drained = True
+    run_upgrade(station, tmp_path)
+    assert station.events == [["coordinator 0"], ["coordinator 1"], ["coordinator 2"]]
