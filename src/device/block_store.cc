@@ -9,17 +9,30 @@ void BlockStore::SetBudget(uint64_t budget_bytes) {
   EvictToBudget();
 }
 
+void BlockStore::SetSilentHolders(uint32_t holders) {
+  const uint32_t changed_holders = std::exchange(silent_holders_, holders) ^ holders;
+  if (changed_holders == 0) return;
+  for (auto& item : entries_) {
+    if ((item.second.pins & changed_holders) != 0) RequeueEntry(item);
+  }
+}
+
 bool BlockStore::RetainBlock(const Digest& name, uint32_t holder) {
-  if (GetHolders(name) == 0 && entries_.size() - eviction_order_.size() >= kMaxHeldBlockCount) {
+  if (GetHolders(name) == 0 && entries_.size() - released_queue_.size() >= kMaxHeldBlockCount) {
     return false;
   }
-  Entry& entry = entries_[name];
-  if (entry.holders == 0 && entry.share) {
-    eviction_order_.erase(entry.eviction_position);
-    held_bytes_ += GetChargedBytes(entry.share);
-  }
-  entry.holders |= 1U << holder;
+  entries_[name].holders |= 1U << holder;
+  SetPinned(name, holder, true);
   return true;
+}
+
+void BlockStore::SetPinned(const Digest& name, uint32_t holder, bool is_pinned) {
+  const uint32_t mask = 1U << holder;
+  const auto position = entries_.find(name);
+  if (position == entries_.end() || (position->second.holders & mask) == 0) return;
+  uint32_t& pins = position->second.pins;
+  pins = is_pinned ? pins | mask : pins & ~mask;
+  RequeueEntry(*position);
 }
 
 void BlockStore::ReleaseBlock(const Digest& name, uint32_t holder) {
@@ -36,21 +49,19 @@ void BlockStore::ReleaseAllBlocks(uint32_t holder) {
 bool BlockStore::StoreBlock(const Digest& name, SharedBytes share) {
   const auto position = entries_.find(name);
   const bool is_new = position == entries_.end();
-  const bool is_held = !is_new && position->second.holders != 0;
   const uint64_t old_bytes = is_new ? 0 : GetChargedBytes(position->second.share);
   const uint64_t new_bytes = GetChargedBytes(share);
-  if (held_bytes_ - (is_held ? old_bytes : 0) + new_bytes > budget_bytes_) return false;
-
-  Entry& entry = entries_[name];
-  entry.share = std::move(share);
-  used_bytes_ += new_bytes - old_bytes;
-  if (is_held) {
-    held_bytes_ += new_bytes - old_bytes;
-  } else {
-    if (!is_new) eviction_order_.erase(entry.eviction_position);
-    entry.eviction_position = eviction_order_.insert(eviction_order_.end(), name);
+  const bool is_pinned = !is_new && position->second.eviction_queue == nullptr;
+  if (used_bytes_ - evictable_bytes_ - (is_pinned ? old_bytes : 0) + new_bytes > budget_bytes_) {
+    return false;
   }
+
+  auto& item = *entries_.try_emplace(name).first;
+  DequeueEntry(item.second);
+  item.second.share = std::move(share);
+  used_bytes_ += new_bytes - old_bytes;
   EvictToBudget();
+  RequeueEntry(item);
   return true;
 }
 
@@ -66,23 +77,45 @@ uint32_t BlockStore::GetHolders(const Digest& name) const {
 
 void BlockStore::RemoveHolder(EntryMap::iterator position, uint32_t holder) {
   Entry& entry = position->second;
-  if (entry.holders == 0) return;
-  entry.holders &= ~(1U << holder);
-  if (entry.holders != 0) return;
-  if (entry.share) {
-    held_bytes_ -= GetChargedBytes(entry.share);
-    entry.eviction_position = eviction_order_.insert(eviction_order_.end(), position->first);
-  } else {
+  const uint32_t mask = 1U << holder;
+  if ((entry.holders & mask) == 0) return;
+  const bool was_pinned = (entry.pins & mask) != 0;
+  entry.holders &= ~mask;
+  entry.pins &= ~mask;
+  if (entry.holders == 0 && !entry.share) {
     entries_.erase(position);
+  } else if (entry.holders == 0 || was_pinned) {
+    RequeueEntry(*position);
   }
 }
 
+void BlockStore::RequeueEntry(EntryMap::value_type& item) {
+  Entry& entry = item.second;
+  DequeueEntry(entry);
+  if (!entry.share || (entry.pins & ~silent_holders_) != 0) return;
+  entry.eviction_queue = entry.holders == 0 ? &released_queue_ : &unpinned_queue_;
+  entry.eviction_position = entry.eviction_queue->insert(entry.eviction_queue->end(), item.first);
+  evictable_bytes_ += GetChargedBytes(entry.share);
+}
+
+void BlockStore::DequeueEntry(Entry& entry) {
+  if (entry.eviction_queue == nullptr) return;
+  std::exchange(entry.eviction_queue, nullptr)->erase(entry.eviction_position);
+  evictable_bytes_ -= GetChargedBytes(entry.share);
+}
+
 void BlockStore::EvictToBudget() {
-  while (used_bytes_ > budget_bytes_ && !eviction_order_.empty()) {
-    const auto position = entries_.find(eviction_order_.front());
-    used_bytes_ -= GetChargedBytes(position->second.share);
-    entries_.erase(position);
-    eviction_order_.pop_front();
+  while (used_bytes_ > budget_bytes_ && evictable_bytes_ > 0) {
+    const auto position =
+        entries_.find((released_queue_.empty() ? unpinned_queue_ : released_queue_).front());
+    Entry& entry = position->second;
+    DequeueEntry(entry);
+    used_bytes_ -= GetChargedBytes(std::exchange(entry.share, nullptr));
+    if (entry.holders == 0) {
+      entries_.erase(position);
+    } else if (on_evicted_) {
+      on_evicted_(position->first, entry.holders);
+    }
   }
 }
 

@@ -46,6 +46,39 @@ TEST_F(BlockStoreTest, RefusesBlockUntilLastHolderReleasesAnother) {
   EXPECT_TRUE(HasBlock(1));
 }
 
+TEST_F(BlockStoreTest, EvictsReleasedBlocksBeforeUnpinnedOnesAndReportsThose) {
+  std::vector<std::pair<uint8_t, uint32_t>> evictions;
+  store_.SetEvictionHandler(
+      [&](const Digest& name, uint32_t holders) { evictions.emplace_back(name[0], holders); });
+  for (const uint8_t name : {1, 2, 3, 4}) store_.RetainBlock({name}, 2);
+  for (const uint8_t name : {1, 2}) ASSERT_TRUE(StoreBlock(name));
+  store_.SetPinned({1}, 2, false);
+  store_.ReleaseBlock({2}, 2);
+  ASSERT_TRUE(StoreBlock(3));
+  EXPECT_TRUE(HasBlock(1));
+  ASSERT_TRUE(StoreBlock(4));
+  EXPECT_FALSE(HasBlock(1));
+  EXPECT_EQ(evictions, (decltype(evictions){{1, 0b100}}));
+  EXPECT_EQ(store_.GetHolders({1}), 0b100);
+  EXPECT_FALSE(StoreBlock(1));
+}
+
+TEST_F(BlockStoreTest, PinsOfAHolderDoNotCountWhileItIsSilent) {
+  for (const uint8_t name : {1, 2}) {
+    store_.RetainBlock({name}, 0);
+    ASSERT_TRUE(StoreBlock(name));
+  }
+  store_.RetainBlock({1}, 1);
+  store_.RetainBlock({3}, 1);
+  store_.SetSilentHolders(0b01);
+  store_.SetSilentHolders(0);
+  EXPECT_FALSE(StoreBlock(3));
+  store_.SetSilentHolders(0b01);
+  EXPECT_TRUE(StoreBlock(3));
+  EXPECT_TRUE(HasBlock(1));
+  EXPECT_FALSE(HasBlock(2));
+}
+
 TEST_F(BlockStoreTest, RewriteNeedsNoExtraRoom) {
   store_.RetainBlock({1}, 0);
   for (const uint8_t name : {1, 2, 1, 2}) EXPECT_TRUE(StoreBlock(name));

@@ -20,6 +20,7 @@ Device::Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
       options_(options),
       read_board_(std::move(read_board)),
       connections_(options.coordinator_count),
+      liveness_(options.coordinator_count, kCoordinatorSilenceTimeout),
       rounds_(loop, transport, options.slot, options.coordinator_count, options.pool),
       witness_(loop, transport, storage),
       station_timer_(loop, std::chrono::seconds(1), [this] { FollowMajorityStation(); }) {
@@ -31,6 +32,7 @@ void Device::OnConnected(const PeerIdentity& peer) {
 }
 
 void Device::OnFrame(uint32_t coordinator_id, Frame frame) {
+  liveness_.RecordMessage(coordinator_id, loop_.GetTime());
   proto::CoordinatorMessage message;
   if (!message.ParseFromString(frame.header)) {
     spdlog::warn("coordinator {} sent a malformed frame header", coordinator_id);
@@ -103,6 +105,10 @@ void Device::HandleDataMessage(uint32_t coordinator_id, const proto::Coordinator
     RetainBlocks(coordinator_id, message.retain_blocks().names());
   } else if (message.has_release_blocks()) {
     ReleaseBlocks(coordinator_id, message.release_blocks().names());
+  } else if (message.has_pin_blocks()) {
+    SetBlocksPinned(coordinator_id, message.pin_blocks().names(), true);
+  } else if (message.has_unpin_blocks()) {
+    SetBlocksPinned(coordinator_id, message.unpin_blocks().names(), false);
   } else if (message.has_store_block()) {
     StoreBlock(coordinator_id, message.store_block(), std::move(payload));
   }
@@ -125,6 +131,12 @@ void Device::ReleaseBlocks(uint32_t coordinator_id, const std::string& names) {
   }
 }
 
+void Device::SetBlocksPinned(uint32_t coordinator_id, const std::string& names, bool is_pinned) {
+  for (const Digest& name : protocol::SplitBlockNames(names).value_or(std::vector<Digest>())) {
+    service_->GetBlocks().SetPinned(name, coordinator_id, is_pinned);
+  }
+}
+
 void Device::StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, SharedBytes share) {
   if (block.part_offset() > 0 || block.has_more_parts()) {
     Bytes& parts = connections_[coordinator_id].share_parts;
@@ -144,9 +156,18 @@ void Device::StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, 
     return;
   }
   const std::optional<Digest> digest = ReadDigest(name);
+  service_->GetBlocks().SetSilentHolders(FindSilentCoordinators());
   if (!digest || !service_->StoreBlock(*digest, std::move(share))) return;
   coding::ForEachSlot(service_->GetBlocks().GetHolders(*digest) | 1U << coordinator_id,
                       [&](uint32_t holder) { SendStoredBlocks(holder, name); });
+}
+
+uint32_t Device::FindSilentCoordinators() const {
+  uint32_t coordinators = 0;
+  for (uint32_t id = 0; id < connections_.size(); ++id) {
+    if (!liveness_.IsAlive(id, loop_.GetTime())) coordinators |= 1U << id;
+  }
+  return coordinators;
 }
 
 void Device::StartService(const ServiceSpec& spec) {
@@ -160,6 +181,7 @@ void Device::StartService(const ServiceSpec& spec) {
       if (connections_[id].is_served) SendStatus(id);
     }
   });
+  service_->GetBlocks().SetEvictionHandler(std::bind_front(&Device::ReportEviction, this));
 }
 
 void Device::UpdateDownloadSources() {
@@ -213,6 +235,14 @@ void Device::SendStoredBlocks(uint32_t coordinator_id, std::string names) {
   proto::DeviceMessage message;
   message.mutable_stored_blocks()->set_names(std::move(names));
   transport_.SendFrame(coordinator_id, protocol::MakeFrame(message));
+}
+
+void Device::ReportEviction(const Digest& name, uint32_t holders) {
+  proto::DeviceMessage message;
+  protocol::AppendBlockName(*message.mutable_evicted_blocks()->mutable_names(), name);
+  coding::ForEachSlot(holders, [&](uint32_t holder) {
+    transport_.SendFrame(holder, protocol::MakeFrame(message));
+  });
 }
 
 }  // namespace codedlm::device

@@ -8,6 +8,7 @@
 
 #include "base/board_readings.h"
 #include "base/event_loop.h"
+#include "base/liveness_detector.h"
 #include "base/transport.h"
 #include "device/device_storage.h"
 #include "device/round_server.h"
@@ -53,7 +54,10 @@ class Device final : private TransportHandler {
                          SharedBytes payload);
   void RetainBlocks(uint32_t coordinator_id, const std::string& names);
   void ReleaseBlocks(uint32_t coordinator_id, const std::string& names);
+  void SetBlocksPinned(uint32_t coordinator_id, const std::string& names, bool is_pinned);
   void StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, SharedBytes share);
+  // Returns a mask with one bit for each coordinator that the others no longer count as an owner.
+  uint32_t FindSilentCoordinators() const;
 
   void StartService(const ServiceSpec& spec);
   void UpdateDownloadSources();
@@ -61,6 +65,7 @@ class Device final : private TransportHandler {
 
   void SendStatus(uint32_t coordinator_id);
   void SendStoredBlocks(uint32_t coordinator_id, std::string names);
+  void ReportEviction(const Digest& name, uint32_t holders);
 
   EventLoop& loop_;
   Transport& transport_;
@@ -68,6 +73,7 @@ class Device final : private TransportHandler {
   const ShareService::Options options_;
   const BoardReader read_board_;
   std::vector<Connection> connections_;  // By coordinator id.
+  LivenessDetector liveness_;
   std::optional<ShareService> service_;
   TimePoint service_confirmation_time_;  // When no other spec last had more coordinators.
   RoundServer rounds_;

@@ -47,7 +47,8 @@ typename Map::node_type ExtractEntry(Map& map, const Digest& key, const CacheBlo
 
 BlockPin::BlockPin(BlockCache& cache, CacheBlock& block, Kind kind)
     : cache_(&cache), block_(&block), kind_(kind) {
-  ++GetPinCount();
+  if (++GetPinCount() == 1 && kind == Kind::kSession)
+    cache.changed_pin_names_.push_back(block.storage_name);
 }
 
 BlockPin::BlockPin(BlockPin&& other) noexcept
@@ -63,7 +64,9 @@ BlockPin& BlockPin::operator=(BlockPin&& other) noexcept {
 BlockPin::~BlockPin() {
   if (block_ == nullptr) return;
   --GetPinCount();
-  if (kind_ == Kind::kSession) block_->release_order = ++cache_->release_count_;
+  if (kind_ != Kind::kSession) return;
+  block_->release_order = ++cache_->release_count_;
+  if (block_->session_pin_count == 0) cache_->changed_pin_names_.push_back(block_->storage_name);
 }
 
 uint32_t& BlockPin::GetPinCount() const {
@@ -100,6 +103,7 @@ CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes
              .retain_tick = devices_.GetTick(),
              .release_order = ++release_count_};
     blocks_by_storage_name_[block.storage_name] = &block;
+    changed_pin_names_.push_back(block.storage_name);
     proto::CoordinatorMessage message;
     protocol::AppendBlockName(*message.mutable_retain_blocks()->mutable_names(),
                               block.storage_name);
@@ -117,6 +121,8 @@ bool BlockCache::AgreesWithKnownBlock(const Digest& name, const BlockSeal& seal)
 
 CacheBlock& BlockCache::AddSealedBlock(const Digest& name, uint32_t index, Bytes values,
                                        BlockSeal seal) {
+  // The devices may need the memory of a session that has just ended.
+  SendPinChanges();
   CacheBlock& block = AddBlock(name, index, MakeSharedBytes(std::move(seal.metadata)));
   MakeResident(block, MakeSharedBytes(std::move(values)));
   WriteShares(block, std::move(seal.shares), devices_.GetReadySlots() & ~block.stored_slots);
@@ -212,6 +218,7 @@ void BlockCache::EvictBlocks() {
                       IsEvictedEarlier);
     for (size_t i = 0; i < excess; ++i) RemoveBlock(*unpinned[i]);
   }
+  SendPinChanges();
   EvictValues();
 }
 
@@ -237,6 +244,12 @@ void BlockCache::OnDeviceConnected(uint32_t slot) {
     }
     devices_.SendMessage(coding::MakeSlotMask(slot), message);
   }
+  std::vector<const CacheBlock*> unpinned;
+  for (const auto& [name, block] : blocks_) {
+    if (!block.is_pinned_on_devices) unpinned.push_back(&block);
+  }
+  std::ranges::stable_sort(unpinned, IsEvictedEarlier);
+  SendPinState(coding::MakeSlotMask(slot), unpinned, false);
 }
 
 void BlockCache::OnDeviceDisconnected(uint32_t slot) {
@@ -249,14 +262,17 @@ void BlockCache::OnDeviceDisconnected(uint32_t slot) {
 
 void BlockCache::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
                                  const SharedBytes& /*payload*/) {
+  for (const Digest& name : protocol::SplitBlockNames(message.evicted_blocks().names())
+                                .value_or(std::vector<Digest>())) {
+    if (CacheBlock* block = FindByStorageName(name))
+      block->stored_slots &= ~coding::MakeSlotMask(slot);
+  }
   if (!message.has_stored_blocks()) return;
   bool has_new_candidate = false;
   for (const Digest& name :
        protocol::SplitBlockNames(message.stored_blocks().names()).value_or(std::vector<Digest>())) {
-    const auto entry = blocks_by_storage_name_.find(name);
-    if (entry == blocks_by_storage_name_.end()) continue;
-    CacheBlock* block = entry->second;
-    if (coding::HasSlot(block->failed_slots, slot)) continue;
+    CacheBlock* block = FindByStorageName(name);
+    if (block == nullptr || coding::HasSlot(block->failed_slots, slot)) continue;
     const bool was_evictable = IsEvictable(*block);
     if (coding::HasSlot(block->written_slots, slot))
       block->acknowledgement_tick = devices_.GetTick();
@@ -265,6 +281,40 @@ void BlockCache::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mess
     has_new_candidate |= !was_evictable && IsEvictable(*block);
   }
   if (has_new_candidate) EvictValues();
+}
+
+void BlockCache::SendPinChanges() {
+  std::vector<const CacheBlock*> pinned;
+  std::vector<const CacheBlock*> unpinned;
+  for (const Digest& name : std::exchange(changed_pin_names_, {})) {
+    CacheBlock* block = FindByStorageName(name);
+    if (block == nullptr) continue;
+    const bool is_pinned = block->session_pin_count > 0;
+    const bool was_pinned = std::exchange(block->is_pinned_on_devices, is_pinned);
+    if (is_pinned && !was_pinned) pinned.push_back(block);
+    // Unpinning a block again marks it as recently used.
+    if (!is_pinned) unpinned.push_back(block);
+  }
+  SendPinState(devices_.GetConnectedSlots(), pinned, true);
+  SendPinState(devices_.GetConnectedSlots(), unpinned, false);
+}
+
+void BlockCache::SendPinState(coding::SlotMask slots, std::span<const CacheBlock* const> blocks,
+                              bool is_pinned) {
+  for (size_t begin = 0; begin < blocks.size(); begin += protocol::kMaxBlockListNames) {
+    proto::CoordinatorMessage message;
+    proto::BlockList& list =
+        is_pinned ? *message.mutable_pin_blocks() : *message.mutable_unpin_blocks();
+    const size_t count = std::min(blocks.size() - begin, protocol::kMaxBlockListNames);
+    for (const CacheBlock* block : blocks.subspan(begin, count))
+      protocol::AppendBlockName(*list.mutable_names(), block->storage_name);
+    devices_.SendMessage(slots, message);
+  }
+}
+
+CacheBlock* BlockCache::FindByStorageName(const Digest& storage_name) {
+  const auto entry = blocks_by_storage_name_.find(storage_name);
+  return entry == blocks_by_storage_name_.end() ? nullptr : entry->second;
 }
 
 uint64_t BlockCache::GetResidentBudget() const {

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/digest.h"
@@ -37,6 +38,7 @@ struct CacheBlock {
 
   uint32_t session_pin_count = 0;
   uint32_t standby_pin_count = 0;
+  bool is_pinned_on_devices = true;  // As last sent to them; retain_blocks pins a block.
   // Higher for a block that a session released later. It is 0 for a copy of a block that a peer
   // used last: the peer keeps that on the devices, so the copy is evicted first.
   uint64_t release_order = 0;
@@ -44,7 +46,8 @@ struct CacheBlock {
 
 class BlockCache;
 
-// Keeps a block's metadata, and its shares on the devices, from being evicted.
+// Keeps a block's metadata from being evicted. A session's pin also keeps its shares on the
+// devices.
 class BlockPin {
  public:
   enum class Kind { kSession, kStandby };
@@ -131,6 +134,12 @@ class BlockCache final : private DeviceObserver {
   void OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
                        const SharedBytes& payload) override;
 
+  // Tells the devices which of `changed_pin_names_` sessions use now.
+  void SendPinChanges();
+  void SendPinState(coding::SlotMask slots, std::span<const CacheBlock* const> blocks,
+                    bool is_pinned);
+  CacheBlock* FindByStorageName(const Digest& storage_name);
+
   uint64_t GetResidentBudget() const;
   bool IsEvictable(const CacheBlock& block) const;
   void EvictValues();
@@ -150,6 +159,9 @@ class BlockCache final : private DeviceObserver {
   std::map<Digest, CacheBlock*> resident_;
   std::map<Digest, CacheBlock*> blocks_by_storage_name_;
   std::list<std::map<Digest, CacheBlock>::node_type> retired_blocks_;  // Until they are unpinned.
+  // Storage names of the blocks that were added, or got their first or lost their last session pin,
+  // since SendPinChanges.
+  std::vector<Digest> changed_pin_names_;
   uint32_t block_limit_;
   uint32_t open_block_count_ = 0;
   uint64_t release_count_ = 0;

@@ -4,12 +4,19 @@
 #include "protocol/frames.h"
 
 namespace codedlm::coordinator {
+namespace {
+
+// Longer than a failover that has to wait for an election in the store.
+constexpr uint64_t kOrphanedReservationTicks = ConvertToTicks(std::chrono::seconds(5));
+
+}  // namespace
 
 CoordinatorLinks::CoordinatorLinks(Transport& transport, uint32_t own_id,
                                    uint32_t coordinator_count)
     : transport_(transport),
       own_id_(own_id),
       peers_(coordinator_count),
+      last_reservations_(coordinator_count),
       liveness_(coordinator_count, kCoordinatorSilenceTimeout) {
   transport_.SetHandler(*this);
 }
@@ -18,6 +25,12 @@ void CoordinatorLinks::HandleTick(const proto::CoordinatorLoad& own_load) {
   ++tick_;
   proto::CacheExchangeMessage message;
   *message.mutable_load() = own_load;
+  for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
+    const std::optional<proto::RelayedLoad> load = FindLiveLoad(peer);
+    if (!load) continue;
+    last_reservations_[peer] = {load->reserved_block_count(), tick_ + kOrphanedReservationTicks};
+    if (IsResponsive(peer)) *message.mutable_load()->add_relayed_loads() = *load;
+  }
   for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
     if (CanSend(peer)) SendMessage(peer, message);
   }
@@ -39,16 +52,48 @@ bool CoordinatorLinks::CanSend(uint32_t peer, size_t max_queued_bytes) const {
   return peers_[peer].is_connected && transport_.GetQueuedBytes(peer) < max_queued_bytes;
 }
 
+std::optional<proto::RelayedLoad> CoordinatorLinks::FindLiveLoad(uint32_t peer) const {
+  if (peer == own_id_) return std::nullopt;
+  if (IsResponsive(peer)) {
+    proto::RelayedLoad load;
+    load.set_coordinator_id(peer);
+    load.set_reserved_block_count(peers_[peer].load.reserved_block_count());
+    load.set_session_count(peers_[peer].load.session_count());
+    return load;
+  }
+  for (uint32_t relay = 0; relay < peers_.size(); ++relay) {
+    if (!IsResponsive(relay)) continue;
+    for (const proto::RelayedLoad& load : peers_[relay].load.relayed_loads()) {
+      if (load.coordinator_id() == peer) return load;
+    }
+  }
+  return std::nullopt;
+}
+
+uint32_t CoordinatorLinks::CountLivePeers() const {
+  uint32_t count = 0;
+  for (uint32_t peer = 0; peer < peers_.size(); ++peer) count += FindLiveLoad(peer) ? 1 : 0;
+  return count;
+}
+
 proto::CoordinatorLoad CoordinatorLinks::SumCoordinatorLoads() const {
   proto::CoordinatorLoad sum;
   for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
-    if (!IsResponsive(peer)) continue;
-    const proto::CoordinatorLoad& load = peers_[peer].load;
-    sum.set_reserved_block_count(sum.reserved_block_count() + load.reserved_block_count());
-    sum.set_session_count(sum.session_count() + load.session_count());
-    sum.set_decoding_session_count(sum.decoding_session_count() + load.decoding_session_count());
+    const std::optional<proto::RelayedLoad> load = FindLiveLoad(peer);
+    if (!load) continue;
+    sum.set_reserved_block_count(sum.reserved_block_count() + load->reserved_block_count());
+    sum.set_session_count(sum.session_count() + load->session_count());
   }
   return sum;
+}
+
+uint32_t CoordinatorLinks::CountOrphanedBlocks() const {
+  uint32_t count = 0;
+  for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
+    const Reservation& reservation = last_reservations_[peer];
+    if (tick_ < reservation.expiry_tick && !FindLiveLoad(peer)) count += reservation.block_count;
+  }
+  return count;
 }
 
 bool CoordinatorLinks::IsPeerAllowed(const PeerIdentity& peer) {

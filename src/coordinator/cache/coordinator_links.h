@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/liveness_detector.h"
@@ -44,8 +45,13 @@ class CoordinatorLinks final : private TransportHandler {
   const proto::CoordinatorLoad& GetCoordinatorLoad(uint32_t peer) const {
     return peers_[peer].load;
   }
-  // Returns the sum of the loads of the responsive peers.
+  // A peer is live if it is responsive, or if a responsive peer relays its load.
+  uint32_t CountLivePeers() const;
+  // Returns the sums of reserved_block_count and of session_count over the live peers.
   proto::CoordinatorLoad SumCoordinatorLoads() const;
+  // Returns the blocks that were reserved by peers that failed in the last 5 s. Their sessions may
+  // still be taken over, without admission.
+  uint32_t CountOrphanedBlocks() const;
 
  private:
   struct Peer {
@@ -53,7 +59,14 @@ class CoordinatorLinks final : private TransportHandler {
     proto::CoordinatorLoad load;
   };
 
+  struct Reservation {
+    uint32_t block_count = 0;
+    uint64_t expiry_tick = 0;
+  };
+
   TimePoint GetTickTime() const;
+  // Returns nullopt unless the peer is live.
+  std::optional<proto::RelayedLoad> FindLiveLoad(uint32_t peer) const;
 
   bool IsPeerAllowed(const PeerIdentity& peer) override;
   void OnConnected(const PeerIdentity& peer) override;
@@ -63,6 +76,7 @@ class CoordinatorLinks final : private TransportHandler {
   Transport& transport_;
   uint32_t own_id_;
   std::vector<Peer> peers_;
+  std::vector<Reservation> last_reservations_;  // By peer, from when it was last live.
   LivenessDetector liveness_;
   std::vector<CoordinatorObserver*> observers_;
   uint64_t tick_ = 0;

@@ -89,7 +89,7 @@ class EngineFixture : public ::testing::Test {
           transport(owner.network_.CreateTransport(loop, {"devices", "device-port", identity})),
           faults(loop, *transport, identity.index),
           device(loop, faults.GetTransport(), owner.disks_[identity.index],
-                 {identity.index, kEngineCount, kMemoryBytes}) {}
+                 {identity.index, kEngineCount, owner.device_memory_bytes_}) {}
 
     testing::SimulatedLoop loop;
     std::unique_ptr<Transport> transport;
@@ -227,6 +227,7 @@ class EngineFixture : public ::testing::Test {
   std::vector<std::vector<TokenId>> shared_prefixes_;
   uint64_t resident_block_count_ = 1000;
   uint32_t block_capacity_ = 3000;
+  uint64_t device_memory_bytes_ = kMemoryBytes;  // For shards and block shares.
   bool is_disk_full_ = false;
   std::vector<TokenId> system_prompt_;
   coding::StationSecret secret_ = ComputeDigest(ViewBytes("secret"));

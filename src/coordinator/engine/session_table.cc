@@ -198,10 +198,7 @@ std::shared_ptr<Session> SessionTable::FindSession(const std::string& request_id
 }
 
 uint32_t SessionTable::GetOwnLimit(uint32_t capacity, uint32_t peer_usage) const {
-  uint32_t owner_count = 1;
-  for (uint32_t peer = 0; peer < peers_.GetCoordinatorCount(); ++peer) {
-    owner_count += peers_.IsResponsive(peer) ? 1 : 0;
-  }
+  const uint32_t owner_count = 1 + peers_.CountLivePeers();
   return std::min(capacity / owner_count, capacity - std::min(capacity, peer_usage));
 }
 
@@ -216,13 +213,18 @@ uint32_t SessionTable::GetSessionLimit() const {
 // In the order of `waiting_`, so that a long session is never overtaken indefinitely.
 void SessionTable::AdmitWaitingSessions() {
   if (waiting_.empty()) return;
-  const uint32_t block_limit = GetBlockLimit();
+  const uint32_t answer_block_limit = GetBlockLimit();
+  const uint32_t prompt_block_limit =
+      GetOwnLimit(plan_.block_capacity, peers_.SumCoordinatorLoads().reserved_block_count() +
+                                            peers_.CountOrphanedBlocks());
   const uint32_t session_limit = GetSessionLimit();
   uint32_t block_count = GetLoad().reserved_block_count();
   for (auto next = waiting_.begin(); next != waiting_.end() && admitted_.size() < session_limit;) {
     // A damaged token count could keep the job waiting forever.
     VerifyJob(**next, cache_.GetDamageCounter());
     const uint32_t token_count = (*next)->job.GetMaxTotalTokenCount();
+    const uint32_t block_limit =
+        HasStartedAnswer((*next)->job) ? answer_block_limit : prompt_block_limit;
     const bool is_over_limit = block_count + CountReservedBlocks(token_count) > block_limit;
     if (is_over_limit && token_count <= plan_.GetMaxSessionTokenCount()) return;
     if (is_over_limit) {
