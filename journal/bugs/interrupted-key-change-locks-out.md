@@ -10,8 +10,7 @@ key over the second.
 
 **Fix.** `unfinished-update/` is now a record (`UpdateRecord`) of everything that a later run needs: every key that a coordinator may
 have, the status from before the update, the nodes that may have received files, and those that were missed. Each entry is written
-before the step that it describes. A client of the station's directory tries all recorded keys, also after a 503, with which a
-coordinator without the store answers an unknown key. A first fix made the repeat reuse the interrupted run's key. That cured this
+before the step that it describes. A client of the station's directory tries all recorded keys. A first fix made the repeat reuse the interrupted run's key. That cured this
 trigger alone, and would have let `--new-api-key` keep a key that had leaked since, so each run draws a new one again.
 
 **Cost.** The record has two more files, and one of version 0.3.0 is still read. A repeated `--new-api-key` restarts the coordinators

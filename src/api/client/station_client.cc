@@ -130,15 +130,12 @@ Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(const net::Serve
   request = AuthorizeRequest(std::move(request));
   std::vector<std::string> keys = alternative_keys_;
   std::erase(keys, api_key_);
-  Status error;
   for (;; keys.pop_back()) {
     CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, request));
     net::HttpResponse response = call->GetResponse();
     if (response.status == 200) return call;
     CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxJsonBytes));
-    if (error.IsOk() || response.status != 401) error = ConvertErrorResponse(response, url);
-    // A coordinator without the store answers 503 to a key that is not its administrator's.
-    if (keys.empty() || (response.status != 401 && response.status != 503)) return error;
+    if (keys.empty() || response.status != 401) return ConvertErrorResponse(response, url);
     request.headers["authorization"] = "Bearer " + keys.back();
   }
 }
