@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "coordinator/engine/engine_fixture.h"
 
 namespace codedlm::coordinator {
@@ -70,6 +72,22 @@ TEST_F(EngineAdmissionTest, ReportsTheProgressOfAPrompt) {
   EXPECT_EQ(jobs[0].total_token_count, 2000);
   ExpectReferenceAnswers();
   EXPECT_THAT(jobs, IsEmpty());
+}
+
+TEST_F(EngineAdmissionTest, ReportsTheProgressWithinOneSlowPass) {
+  StartStation();
+  constexpr std::chrono::milliseconds kDelay(150);
+  network_.SetOptions({.delay = {kDelay, kDelay}});
+  StartJob(0, "job", MakePrompt(1, 30), 1);
+  std::set<uint32_t> positions;
+  WaitUntil([&] {
+    for (const JobProgress& job : engines_[0]->status.prefilling_jobs)
+      positions.insert(job.computed_token_count);
+    return !answers_["job"].empty();
+  });
+  ASSERT_GT(positions.size(), 4);
+  EXPECT_LT(*positions.rbegin(), 30);
+  ExpectReferenceAnswers();
 }
 
 TEST_F(EngineAdmissionTest, StandbyThatLagsByOnePositionDoesNotWaitForPrompts) {

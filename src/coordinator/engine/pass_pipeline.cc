@@ -137,6 +137,7 @@ void PassPipeline::StartReadyWork() {
     if (!is_paused_) lanes_[index].StartReadyWork();
     is_done = is_done && lanes_[index].IsDone();
   }
+  UpdatePartialRowCounts();
   if (chunks_.front().exchange) ReportSliceProgress();
   if (!is_done) return;
   for (size_t index = 0; index < active_group_count_; ++index) {
@@ -144,6 +145,18 @@ void PassPipeline::StartReadyWork() {
     if (group.NeedsToken()) FindChunk(*group.GetChunk().session).token = group.TakeToken();
   }
   on_end_(AbandonPass());
+}
+
+void PassPipeline::UpdatePartialRowCounts() {
+  size_t done_round_count = 0;
+  for (size_t index = 0; index < active_lane_count_; ++index) {
+    done_round_count += std::max(lanes_[index].GetStartedRoundCount(), 1U) - 1;
+  }
+  if (done_round_count == 0) return;
+  const size_t round_count = active_lane_count_ * services_.model.GetConfig().GetMatrixCount();
+  for (const SessionChunk& chunk : chunks_) {
+    chunk.session->partial_row_count = chunk.row_count * done_round_count / round_count;
+  }
 }
 
 void PassPipeline::ReportSliceProgress() {
@@ -157,7 +170,10 @@ void PassPipeline::ReportSliceProgress() {
 std::vector<SessionChunk> PassPipeline::AbandonPass() {
   for (size_t index = 0; index < active_lane_count_; ++index) lanes_[index].Cancel();
   active_lane_count_ = 0;
-  for (const SessionChunk& chunk : chunks_) chunk.session->is_in_pass = false;
+  for (const SessionChunk& chunk : chunks_) {
+    chunk.session->is_in_pass = false;
+    chunk.session->partial_row_count = 0;
+  }
   return std::exchange(chunks_, {});
 }
 

@@ -56,6 +56,7 @@ class PassPipeline {
   std::vector<std::vector<LaneChunk>> DivideRows(Duration network_wait) const;
   void AddGroups(Lane& lane, const LaneChunk& chunk);
   SessionChunk& FindChunk(const Session& session);
+  void UpdatePartialRowCounts();
   void ReportSliceProgress();
   void FailPass();
 

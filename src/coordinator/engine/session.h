@@ -57,6 +57,8 @@ struct Session {
   // Positions of the prompt that this owner computed, each counted once.
   uint32_t computed_prompt_count = 0;
   uint32_t pass_row_count = 0;  // See JobProgress.
+  // Its rows in the running pass, multiplied by the fraction of that pass's rounds that are done.
+  uint32_t partial_row_count = 0;
   // Positions below this were computed before, by this owner or by an earlier one.
   uint32_t furthest_position = 0;
   // For how long no quorum of devices has stored all its non-resident blocks.

@@ -167,9 +167,10 @@ std::vector<JobProgress> SessionTable::ListPrefillingJobs() const {
     if (session->IsDecoding()) continue;
     const bool has_turn = session->is_in_pass || session->unreadable_tick_count > 0 ||
                           devices_.GetTick() < session->retry_tick;
-    jobs.push_back({session->job.request_id, session->sequence->GetComputedCount(),
+    jobs.push_back({session->job.request_id,
+                    session->sequence->GetComputedCount() + session->partial_row_count,
                     static_cast<uint32_t>(session->sequence->GetTokens().size()),
-                    session->pass_row_count, has_turn});
+                    session->pass_row_count + session->partial_row_count, has_turn});
   }
   for (const auto& session : waiting_) {
     jobs.push_back({session->job.request_id, 0, static_cast<uint32_t>(session->job.tokens.size())});

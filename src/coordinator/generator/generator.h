@@ -93,7 +93,9 @@ struct PeerStationReport {
 // loss of the cache, of its answer too.
 struct JobProgress {
   std::string request_id;
-  uint32_t computed_token_count = 0;  // Includes cached tokens; 0 while the job waits for memory.
+  // Includes cached tokens; 0 while the job waits for memory. Here and in pass_row_count, the rows
+  // of a running pass count in proportion to its finished rounds.
+  uint32_t computed_token_count = 0;
   uint32_t total_token_count = 0;
   // The rows that passes have computed for it since StartJob, with each repetition.
   uint32_t pass_row_count = 0;

@@ -101,6 +101,12 @@ bool CoordinatorMonitor::HearsMajority() const {
   return alive_count > voter_count / 2;
 }
 
+bool CoordinatorMonitor::IsIdempotencyIndexSupported() const {
+  return std::ranges::all_of(peers_, [this](const Peer& peer) {
+    return peer.heartbeat_time ? peer.heartbeat.supports_idempotency_index() : HasListened();
+  });
+}
+
 bool CoordinatorMonitor::CanAssign() const {
   bool hears_all = true;
   for (uint32_t id = 0; id < peers_.size(); ++id) hears_all &= IsAlive(id);
@@ -167,6 +173,7 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
     heartbeat.set_checksum(mirror_.GetChecksum().FindChecksum(mirror_.GetRevision()).value_or(0));
   }
   heartbeat.set_mask_version(model::InferenceParameters::kMaskVersion);
+  heartbeat.set_supports_idempotency_index(true);
   heartbeat.set_differing_mask(differing_mask_);
   proto::HeartbeatCapacity& capacity = *heartbeat.mutable_capacity();
   capacity.set_block_count(options_.capacity.block_count);

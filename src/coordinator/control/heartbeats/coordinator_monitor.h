@@ -39,6 +39,8 @@ class CoordinatorMonitor final : public TransportHandler {
   bool IsAssigner() const;
   // Whether this coordinator has been listening, and hears no majority of the store's voters.
   bool IsMajoritySilent() const { return HasListened() && !HearsMajority(); }
+  // Whether no coordinator is known or still expected to have version 0.3.0 or earlier.
+  bool IsIdempotencyIndexSupported() const;
 
   void OnConnected(const PeerIdentity& peer) override;
   void OnFrame(uint32_t peer_index, Frame frame) override;

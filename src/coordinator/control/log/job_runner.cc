@@ -120,7 +120,6 @@ void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
                            : RequestState::kLengthReached;
     }
   });
-  if (job.output.outcome || job.output.answer.size() == 1) next_commit_time_ = {};
 }
 
 void JobRunner::CommitTokens() {
@@ -131,7 +130,7 @@ void JobRunner::CommitTokens() {
   }
   if (jobs.empty()) return;
   const TimePoint time = loop_.GetTime();
-  if (time < next_commit_time_) {
+  if (time < next_commit_time_ && std::ranges::none_of(jobs, &Job::HasUrgentToken)) {
     if (std::exchange(is_commit_scheduled_, true)) return;
     loop_.ScheduleTask(next_commit_time_ - time, guard_.WrapCallback([this] {
       is_commit_scheduled_ = false;
@@ -139,8 +138,8 @@ void JobRunner::CommitTokens() {
     }));
     return;
   }
-  std::stable_sort(jobs.begin(), jobs.end(), [](const Job* left, const Job* right) {
-    return left->last_commit_number < right->last_commit_number;
+  std::ranges::stable_sort(jobs, {}, [](const Job* job) {
+    return std::pair(!job->HasUrgentToken(), job->last_commit_number);
   });
   jobs.resize(std::min(jobs.size(), kMaxJobsPerCommit));
   store::Transaction transaction;

@@ -34,6 +34,12 @@ class JobRunner {
     uint32_t cached_prompt_token_count = 0;
   };
   struct Job {
+    // Whether its first or its last token awaits a commit.
+    bool HasUrgentToken() const {
+      return output.answer.size() > request->answer.size() &&
+             (output.outcome || request->answer.empty());
+    }
+
     std::shared_ptr<const RequestRecord> request;
     store::Revision spec_revision = 0;
     Output output;

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -67,7 +68,8 @@ class FakeGenerator final : public Generator {
   GeneratorListener* listener = nullptr;
   GeneratorStatus status;
   bool is_prefilling = false;
-  Duration row_time{};  // What each job adds to a pass.
+  std::set<std::string> blocked_request_ids;  // These jobs get no token.
+  Duration row_time{};                        // What each job adds to a pass.
   std::map<std::string, InferenceJob> jobs;
   std::map<std::string, std::optional<uint32_t>> standbys;
   std::vector<std::string> started_ids;
@@ -95,7 +97,8 @@ class FakeGenerator final : public Generator {
     pass_age_ %= GetPassTime();
     std::vector<GeneratedToken> tokens;
     for (auto& [id, job] : jobs) {
-      if (job.tokens.size() == job.GetMaxTotalTokenCount()) continue;
+      if (job.tokens.size() == job.GetMaxTotalTokenCount() || blocked_request_ids.contains(id))
+        continue;
       const auto index = static_cast<uint32_t>(job.tokens.size() - job.prompt_token_count);
       const TokenId token = ComputeFakeToken(job.parameters.sampling.seed, job.tokens.size());
       tokens.push_back({id, index, token, /*cached_prompt_token_count=*/2,
@@ -123,6 +126,7 @@ class InterceptedStore final : public store::KeyValueStore {
 
   void CommitTransaction(store::Transaction transaction,
                          Callback<store::StorePosition> on_done) override {
+    ++commit_count;
     RunOrHold(holds_commits, [=, this] { store_->CommitTransaction(transaction, on_done); });
   }
   void ReadPosition(Callback<store::StorePosition> on_done) override {
@@ -164,6 +168,7 @@ class InterceptedStore final : public store::KeyValueStore {
   std::function<void(std::vector<store::KeyChange>&)> alter_changes;
   int divergence_count = 0;
   int page_count = 0;
+  int commit_count = 0;
 
  private:
   void RunOrHold(bool is_held, EventLoop::Task call) {
@@ -326,7 +331,9 @@ class RequestLogTest : public ::testing::Test {
     return counts;
   }
 
-  testing::Scheduler scheduler_{1};
+  // With --gtest_shuffle, each --gtest_repeat iteration has another seed.
+  testing::Scheduler scheduler_{static_cast<uint64_t>(
+      GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() : 1)};
   testing::SimulatedNetwork network_{scheduler_};
   testing::SimulatedStoreOptions store_options_;
   RequestLogOptions options_{.device_count = kTestDeviceCount, .model_digest = {0, 0, 1}};

@@ -1,44 +1,116 @@
 #include "coordinator/control/log/queue_limits.h"
 
 #include <algorithm>
+#include <vector>
+
+#include "coordinator/control/scheduling/owner_loads.h"
 
 namespace codedlm::coordinator {
+namespace {
+
+// Returns the requests without an owner, oldest first, and then the uncommitted ones.
+std::vector<const RequestRecord*> ListWaitingRequests(
+    const StationState& state, const PendingSubmissions& pending_submissions) {
+  std::vector<const RequestRecord*> requests;
+  for (const auto& [order, entry] : state.GetActiveRequests()) {
+    if (!entry->assignment.owner_id) requests.push_back(entry->record.get());
+  }
+  for (const auto& [id, request] : pending_submissions) {
+    if (state.FindSubmission(id) == nullptr) requests.push_back(request.get());
+  }
+  return requests;
+}
+
+// Removes those of `requests` that the assigner is about to give an owner.
+void EraseAssignableRequests(const RequestLogOptions& options, const StationState& state,
+                             std::span<const CoordinatorView> views, const ReaderTracker& readers,
+                             std::vector<const RequestRecord*>& requests) {
+  OwnerLoads loads(views, options);
+  std::vector<bool> is_candidate;
+  const bool has_usable_owner = std::ranges::any_of(views, &CoordinatorView::is_usable);
+  for (const CoordinatorView& view : views)
+    is_candidate.push_back(view.is_usable || !has_usable_owner);
+  for (const auto& [order, entry] : state.GetActiveRequests()) {
+    const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
+    if (!owner_id || *owner_id >= views.size()) continue;
+    loads.AddRequest(*owner_id, *entry->record);
+    if (entry->run_record.crashes.count >= kIsolationCrashCount) is_candidate[*owner_id] = false;
+  }
+  for (const RequestRecord*& request : requests) {
+    const RequestEntry* entry = state.FindRequest(request->id);
+    if (readers.IsUnread(request->id) || request->IsHeldByDrain(state.GetMaintenance()) ||
+        request->IsHeldByModelChange(state.GetMaintenance()) ||
+        (entry != nullptr && entry->run_record.crashes.count >= kIsolationCrashCount)) {
+      continue;
+    }
+    uint32_t id = 0;
+    while (id < views.size() &&
+           !(is_candidate[id] && views[id].CanRun(*request) && loads.HasRoom(id, *request))) {
+      ++id;
+    }
+    if (id == views.size()) break;  // Later requests do not overtake it.
+    loads.AddRequest(id, *request);
+    request = nullptr;
+  }
+  std::erase(requests, nullptr);
+}
+
+}  // namespace
 
 Status CheckQueueLimits(const RequestLogOptions& options, const StationState& state,
                         std::span<const CoordinatorView> views, const ReaderTracker& readers,
-                        const std::map<std::string, std::string>& pending_submissions,
-                        const std::string& user) {
-  // Requests without an owner, less those that the assigner is about to give one.
-  int64_t total_count = 0;
-  int64_t user_count = 0;
-  for (const auto& [id, pending_user] : pending_submissions) {
-    if (state.FindRequest(id) != nullptr) continue;
-    ++total_count;
-    user_count += pending_user == user ? 1 : 0;
-  }
-  int64_t free_count = 0;
-  for (const CoordinatorView& view : views) {
-    free_count += view.IsAlive() ? options.max_jobs_per_owner : 0;
-  }
-  for (const auto& [order, entry] : state.GetActiveRequests()) {
-    if (entry->assignment.owner_id) {
-      free_count = std::max<int64_t>(free_count - 1, 0);
-      continue;
-    }
+                        const PendingSubmissions& pending_submissions,
+                        const RequestRecord& request) {
+  std::vector<const RequestRecord*> requests = ListWaitingRequests(state, pending_submissions);
+  requests.push_back(&request);
+  EraseAssignableRequests(options, state, views, readers, requests);
+  if (requests.empty() || requests.back() != &request) return {};
+  size_t total_count = 0;
+  size_t user_count = 0;
+  for (const RequestRecord* waiting : requests) {
     // The assigner refuses an unread request if another needs its room in the queue.
-    total_count += readers.IsUnread(entry->record->id) ? 0 : 1;
-    user_count += entry->record->spec.user == user ? 1 : 0;
+    total_count += readers.IsUnread(waiting->id) ? 0 : 1;
+    user_count += waiting->spec.user == request.spec.user ? 1 : 0;
   }
-  if (total_count - free_count >= options.max_queued_requests) {
+  if (total_count > options.max_queued_requests) {
     return MakeError(StatusCode::kResourceExhausted, "the queue is full: {} requests are waiting",
                      options.max_queued_requests);
   }
-  if (user_count - free_count >= options.max_queued_requests_per_user) {
+  if (user_count > options.max_queued_requests_per_user) {
     return MakeError(StatusCode::kResourceExhausted,
                      "this user has the maximum of {} waiting requests",
                      options.max_queued_requests_per_user);
   }
   return {};
+}
+
+Status CheckRecentBytes(const RequestLogOptions& options, const StationState& state,
+                        store::Revision loaded_revision, TimePoint time,
+                        const PendingSubmissions& pending_submissions,
+                        const RequestRecord& request) {
+  uint64_t total_bytes = 0;
+  uint64_t user_bytes = 0;
+  const auto add_request = [&](const RequestRecord& other, uint64_t bytes) {
+    total_bytes += bytes;
+    if (other.spec.user == request.spec.user) user_bytes += bytes;
+  };
+  add_request(request, EstimateRequestBytes(request));
+  for (const auto& [id, pending] : pending_submissions) {
+    if (state.FindSubmission(id) == nullptr) add_request(*pending, EstimateRequestBytes(*pending));
+  }
+  for (const auto& [order, entry] : state.GetActiveRequests())
+    add_request(*entry->record, entry->stored_bytes);
+  const StationState::RequestOrder& finished = state.GetFinishedRequests();
+  for (auto position = finished.rbegin(); position != finished.rend(); ++position) {
+    const auto& [order, entry] = *position;
+    if (order.first <= loaded_revision || time - entry->finish_time >= kMinRetentionPeriod) break;
+    add_request(*entry->record, entry->stored_bytes);
+  }
+  if (total_bytes + user_bytes <= options.max_recent_request_bytes) return {};
+  return MakeError(StatusCode::kResourceExhausted,
+                   "this user's requests that are active or finished in the last minute would take "
+                   "{} bytes, and those of all users {}; the limit for the sum of both is {}",
+                   user_bytes, total_bytes, options.max_recent_request_bytes);
 }
 
 }  // namespace codedlm::coordinator

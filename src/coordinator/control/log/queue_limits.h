@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -10,11 +11,22 @@
 
 namespace codedlm::coordinator {
 
-// Returns kResourceExhausted if the queue has no room for another request of `user`.
-// `pending_submissions` has the user of each uncommitted request, by request id.
+// The requests that this replica has not committed yet, by the argument of FindSubmission.
+using PendingSubmissions = std::map<std::string, std::shared_ptr<const RequestRecord>>;
+
+// Both return kResourceExhausted if the station has no room for `request`.
+
+// Checks max_queued_requests and max_queued_requests_per_user.
 Status CheckQueueLimits(const RequestLogOptions& options, const StationState& state,
                         std::span<const CoordinatorView> views, const ReaderTracker& readers,
-                        const std::map<std::string, std::string>& pending_submissions,
-                        const std::string& user);
+                        const PendingSubmissions& pending_submissions,
+                        const RequestRecord& request);
+
+// Checks max_recent_request_bytes. A request that finished at or before `loaded_revision`, at which
+// the mirror was loaded, has an unknown age and does not count.
+Status CheckRecentBytes(const RequestLogOptions& options, const StationState& state,
+                        store::Revision loaded_revision, TimePoint time,
+                        const PendingSubmissions& pending_submissions,
+                        const RequestRecord& request);
 
 }  // namespace codedlm::coordinator

@@ -8,6 +8,7 @@
 #include "coordinator/control/log/drain_timer.h"
 #include "coordinator/control/log/job_runner.h"
 #include "coordinator/control/log/queue_limits.h"
+#include "coordinator/control/log/raft_log_padder.h"
 #include "coordinator/control/log/station_status.h"
 #include "coordinator/control/log/subscription_set.h"
 #include "coordinator/control/scheduling/assigner.h"
@@ -50,6 +51,7 @@ class ReplicatedRequestLog final : public RequestLog {
         generator_(generator),
         mirror_(loop, store, options_.store_timeout, *options_.damage,
                 [this](const ChangeSummary& summary, bool is_reload) {
+                  RecordStoreWrites(summary, is_reload);
                   OnMirrorChanged(summary, is_reload);
                 }),
         peers_(options_, loop, peers, store, mirror_, [this] { assigner_.CommitDecisions(); }),
@@ -63,7 +65,6 @@ class ReplicatedRequestLog final : public RequestLog {
 
   void SubmitRequest(RequestSpec spec, std::string idempotency_key,
                      RequestCallback on_done) override {
-    const std::string id = MakeRequestId(spec.user, idempotency_key);
     if (Status access = mirror_.CheckRecentAccess(); !access.IsOk()) {
       return PostResult(std::move(on_done), std::move(access));
     }
@@ -75,17 +76,22 @@ class ReplicatedRequestLog final : public RequestLog {
     if (peers_.IsDrained()) {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
     }
-    const std::string user = spec.user;
     const Status compatibility = CheckCompatibility(spec.parameters);
     const Digest model_digest = spec.prompt_model_digest.value_or(options_.model_digest);
-    Mutation submission = MakeSubmission({.id = id,
-                                          .spec = std::move(spec),
-                                          .model_digest = model_digest,
-                                          .created_unix_seconds = GetUnixSeconds()});
-    RequireSameApiKey(mirror_.GetState(), user, submission);
-    const Status admission = compatibility.IsOk() ? CheckAdmission(user) : compatibility;
+    const std::string id =
+        idempotency_key.empty() ? MakeRequestId() : ComputeKeyDigest(spec.user, idempotency_key);
+    // With an id of its own, a request differs from an expired one with the same idempotency key.
+    const bool is_indexed = !idempotency_key.empty() && peers_.IsIdempotencyIndexSupported();
+    const auto request = std::make_shared<const RequestRecord>(
+        RequestRecord{.id = is_indexed ? MakeRequestId() : id,
+                      .spec = std::move(spec),
+                      .model_digest = model_digest,
+                      .created_unix_seconds = GetUnixSeconds()});
+    Mutation submission = MakeSubmission(*request, id);
+    RequireSameApiKey(mirror_.GetState(), request->spec.user, submission);
+    const Status admission = compatibility.IsOk() ? CheckAdmission(*request) : compatibility;
     if (admission.IsOk())
-      return StartSubmission(id, user, std::move(submission), std::move(on_done));
+      return StartSubmission(id, request, std::move(submission), std::move(on_done));
     if (idempotency_key.empty()) {
       if (compatibility.IsOk()) ++counters_.rejected_requests;
       return PostResult(std::move(on_done), admission);
@@ -93,8 +99,9 @@ class ReplicatedRequestLog final : public RequestLog {
     // A repeated submission needs no room, and another replica may have accepted the first.
     mirror_.WaitUntilCurrent([=, this](const Status& status) {
       if (!status.IsOk()) return on_done(status);
-      if (mirror_.GetState().FindRequest(id) != nullptr || writes_.HasSubject(submission.subject)) {
-        return StartSubmission(id, user, submission, on_done);
+      if (mirror_.GetState().FindSubmission(id) != nullptr ||
+          writes_.HasSubject(submission.subject)) {
+        return StartSubmission(id, request, submission, on_done);
       }
       if (compatibility.IsOk()) ++counters_.rejected_requests;
       on_done(admission);
@@ -112,7 +119,10 @@ class ReplicatedRequestLog final : public RequestLog {
 
   void GetKeyedRequest(const std::string& user, const std::string& idempotency_key,
                        RequestCallback on_done) override {
-    GetRequest(MakeRequestId(user, idempotency_key), std::move(on_done));
+    SynchronizeMirror([this, key_digest = ComputeKeyDigest(user, idempotency_key),
+                       on_done = std::move(on_done)](const Status& status) {
+      status.IsOk() ? GetRequest(ResolveRequestId(key_digest), on_done) : on_done(status);
+    });
   }
 
   void CancelRequest(std::string id, RequestCallback on_done) override {
@@ -251,11 +261,13 @@ class ReplicatedRequestLog final : public RequestLog {
  private:
   void RunTick() {
     std::vector<uint32_t> read_hashes = subscriptions_.ListReadRequests();
-    for (const auto& [id, user] : pending_submissions_) read_hashes.push_back(HashRequestId(id));
+    for (const auto& [id, request] : pending_submissions_)
+      read_hashes.push_back(HashRequestId(ResolveRequestId(id)));
     peers_.SetReadRequests(std::move(read_hashes));
     peers_.SendHeartbeats();
     mirror_.UpdateCutOff(peers_.IsMajoritySilent(), options_.cut_off_timeout);
     assigner_.RunTick();
+    padder_.RunTick(peers_.IsAssigner());
     progress_.InvalidateQueue();
     writes_.RunMutations();
     subscriptions_.SendUpdates(nullptr);
@@ -273,6 +285,16 @@ class ReplicatedRequestLog final : public RequestLog {
         if (record.drain_count == count) record.is_drained = false;
       }));
     }
+  }
+
+  void RecordStoreWrites(const ChangeSummary& summary, bool is_reload) {
+    const store::Revision revision = mirror_.GetRevision();
+    if (is_reload) {
+      loaded_revision_ = revision;
+    } else {
+      padder_.RecordWrites(revision - last_revision_, static_cast<int64_t>(summary.value_bytes));
+    }
+    last_revision_ = revision;
   }
 
   void OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
@@ -298,17 +320,26 @@ class ReplicatedRequestLog final : public RequestLog {
     }
   }
 
-  // An idempotency key determines the id, so the store needs no index of keys.
-  std::string MakeRequestId(const std::string& user, const std::string& idempotency_key) {
-    Hasher hasher;
-    if (idempotency_key.empty()) {
-      hasher.AddText("random").AddBytes(options_.random_seed).AddInteger(options_.coordinator_id);
-      hasher.AddInteger(++generated_id_count_);
-    } else {
-      hasher.AddText("keyed").AddInteger(user.size()).AddText(user).AddText(idempotency_key);
-    }
-    const Digest digest = hasher.FinishDigest();
+  static std::string FormatRequestId(const Digest& digest) {
     return FormatHex(ByteView(digest).first(kRequestIdBytes));
+  }
+
+  std::string MakeRequestId() {
+    Hasher hasher;
+    hasher.AddText("random").AddBytes(options_.random_seed).AddInteger(options_.coordinator_id);
+    return FormatRequestId(hasher.AddInteger(++generated_id_count_).FinishDigest());
+  }
+
+  static std::string ComputeKeyDigest(const std::string& user, const std::string& idempotency_key) {
+    Hasher hasher;
+    hasher.AddText("keyed").AddInteger(user.size()).AddText(user).AddText(idempotency_key);
+    return FormatRequestId(hasher.FinishDigest());
+  }
+
+  // Returns `submission_id` itself if the mirror has no such request.
+  std::string ResolveRequestId(const std::string& submission_id) const {
+    const RequestEntry* entry = mirror_.GetState().FindSubmission(submission_id);
+    return entry != nullptr ? entry->record->id : submission_id;
   }
 
   Status CheckCompatibility(const model::InferenceParameters& parameters) const {
@@ -323,23 +354,24 @@ class ReplicatedRequestLog final : public RequestLog {
     return {};
   }
 
-  Status CheckAdmission(const std::string& user) const {
+  Status CheckAdmission(const RequestRecord& request) const {
     CODEDLM_RETURN_IF_ERROR(store_.CheckFreeSpace());
+    CODEDLM_RETURN_IF_ERROR(CheckRecentBytes(options_, mirror_.GetState(), loaded_revision_,
+                                             loop_.GetTime(), pending_submissions_, request));
     return CheckQueueLimits(options_, mirror_.GetState(), peers_.GetViews(), readers_,
-                            pending_submissions_, user);
+                            pending_submissions_, request);
   }
 
-  void StartSubmission(const std::string& id, const std::string& user, Mutation submission,
+  // `id` is the argument of FindSubmission.
+  void StartSubmission(const std::string& id, const SharedRequest& request, Mutation submission,
                        RequestCallback on_done) {
-    const bool is_new = mirror_.GetState().FindRequest(id) == nullptr;
-    const bool is_first = pending_submissions_.emplace(id, user).second;
-    CommitMutation(
-        std::move(submission),
-        [=, this, reply = MakeRequestReply(id, std::move(on_done))](const Status& status) {
-          if (is_first) pending_submissions_.erase(id);
-          if (is_first && is_new && status.IsOk()) ++counters_.accepted_requests;
-          reply(status);
-        });
+    const bool is_new = mirror_.GetState().FindSubmission(id) == nullptr;
+    const bool is_first = pending_submissions_.emplace(id, request).second;
+    CommitMutation(std::move(submission), [=, this](const Status& status) {
+      if (is_first) pending_submissions_.erase(id);
+      if (is_first && is_new && status.IsOk()) ++counters_.accepted_requests;
+      MakeRequestReply(ResolveRequestId(id), on_done)(status);
+    });
   }
 
   // Reports success only when the change is committed, and protected against a rollback.
@@ -413,8 +445,10 @@ class ReplicatedRequestLog final : public RequestLog {
   Generator& generator_;
   LogCounters counters_;
   uint64_t generated_id_count_ = 0;
-  std::map<std::string, std::string> pending_submissions_;  // The user, by request id.
-  std::map<uint32_t, uint32_t> reported_generations_;       // By slot.
+  PendingSubmissions pending_submissions_;
+  store::Revision loaded_revision_ = 0;                // Of the mirror, after its last load.
+  store::Revision last_revision_ = 0;                  // Of the mirror, after its last change.
+  std::map<uint32_t, uint32_t> reported_generations_;  // By slot.
   DrainTimer coordinator_drain_timer_{options_.max_drain_time};
   DrainTimer station_drain_timer_{options_.max_drain_time};
   uint32_t station_drain_count_ = 0;  // Of the drain that station_drain_timer_ measures.
@@ -422,6 +456,7 @@ class ReplicatedRequestLog final : public RequestLog {
   Mirror mirror_;
   CoordinatorMonitor peers_;
   WriteQueue writes_;
+  RaftLogPadder padder_{store_};
   JobRunner jobs_;
   ReaderTracker readers_;
   Assigner assigner_;

@@ -45,6 +45,21 @@ TEST_F(RequestLogTest, CommitsLessOftenOnlyUnderASustainedLoad) {
   EXPECT_NEAR(count_commits(50), 50, 1);
 }
 
+TEST_F(RequestLogTest, ExhaustedCommitBudgetDoesNotDelayTheLastOfManyTokenRecords) {
+  StartStation(1);
+  for (int index = 0; index < 10; ++index) OpenStream(0, SubmitRequest(0, MakeSpec(10000)));
+  RunFor(75);
+  RequestSpec spec = MakeSpec(1000);
+  spec.parameters.top_logprob_count = 0;
+  const std::string id = SubmitRequest(0, spec);
+  const Stream& stream = OpenStream(0, id);
+  RunFor(1);
+  ASSERT_TRUE(RunUntil([&] { return !GetGenerator(0).jobs.contains(id); }));
+  ASSERT_LT(stream.tokens.size(), 900) << "the budget must have delayed the earlier tokens";
+  RunFor(0.2);
+  EXPECT_EQ(stream.outcome, RequestState::kLengthReached);
+}
+
 TEST_F(RequestLogTest, WorksWithOneCoordinator) {
   StartStation(1);
   const RequestSpec spec = MakeSpec(20);

@@ -98,6 +98,19 @@ class UpgradeTest : public RequestLogTest, public ::testing::WithParamInterface<
   std::optional<FormerCoordinator> former_;
 };
 
+TEST_P(UpgradeTest, IdempotencyKeyResolvesToOneRequestAcrossAnUpgrade) {
+  const std::string indexed_id = SubmitRequest(0, MakeSpec(5), "before");
+  StartFormerCoordinator(2);
+  const std::string id = SubmitRequest(0, MakeSpec(5), "key");
+  const Digest digest =
+      Hasher().AddText("keyed").AddInteger(size_t{4}).AddText("user").AddText("key").FinishDigest();
+  EXPECT_EQ(id, FormatHex(ByteView(digest).first(16))) << "the former coordinator derives this id";
+  EXPECT_EQ(SubmitRequest(1, MakeSpec(5), "before"), indexed_id);
+  UpgradeFormerCoordinator();
+  RunFor(3);
+  EXPECT_EQ(SubmitRequest(2, MakeSpec(5), "key"), id);
+}
+
 TEST_P(UpgradeTest, RequestWithAFormerMaskStaysOnTheDrainedFormerCoordinator) {
   StartFormerCoordinator(2);
   former_->heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);

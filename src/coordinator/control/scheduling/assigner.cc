@@ -9,15 +9,14 @@
 #include "coordinator/control/scheduling/outcome_planner.h"
 #include "coordinator/control/scheduling/owner_crashes.h"
 #include "coordinator/control/scheduling/pause_reasons.h"
+#include "coordinator/control/scheduling/retention_planner.h"
 
 namespace codedlm::coordinator {
 namespace {
 
-// A decision adds at most this many conditions, and one write.
+// A decision adds at most this many conditions, and two writes.
 constexpr size_t kMaxDecisionConditions = 4;
 constexpr size_t kMaxDeletionsPerCommit = 32;
-// The size limits never delete an answer before its client has had this long to read it.
-constexpr Duration kMinRetentionPeriod = std::chrono::seconds(60);
 
 bool HasRoom(const store::Transaction& transaction) {
   return transaction.conditions.size() + kMaxDecisionConditions <= store::kMaxTransactionOperations;
@@ -99,8 +98,8 @@ void Assigner::CommitDecisions(bool may_balance) {
   }
   std::vector<PlannedAssignment> plans = PlanAssignments(input);
   const bool has_isolated_request =
-      std::ranges::any_of(input.state.GetActiveRequests(), [](const auto& entry) {
-        return entry.second->run_record.crashes.count >= kIsolationCrashCount;
+      std::ranges::any_of(input.state.GetActiveRequests(), [&](const auto& entry) {
+        return CountOwnerCrashes(*entry.second, input.views, input.time) >= kIsolationCrashCount;
       });
   if (may_balance && plans.empty() && !has_isolated_request) {
     if (const auto move = balancer_.PlanMove(input.state, input.views)) plans.push_back(*move);
@@ -121,27 +120,29 @@ void Assigner::CommitDecisions(bool may_balance) {
 }
 
 RunRecord Assigner::PlanRunRecord(const PlannedAssignment& plan) const {
-  return {.progress = clock_.GetCheckpoint(*plan.entry),
-          .crashes = PlanCrashRecord(*plan.entry, plan.assignment.owner_id, peers_.GetViews(),
-                                     loop_.GetTime())};
+  const std::vector<CoordinatorView>& views = peers_.GetViews();
+  RunRecord record{
+      .progress = clock_.GetCheckpoint(*plan.entry),
+      .crashes = PlanCrashRecord(*plan.entry, plan.assignment.owner_id, views, loop_.GetTime())};
+  if (HasIdleCoordinatorCrashed(*plan.entry, mirror_.GetState(), views)) {
+    record.crashes.count = 0;
+    record.crashes.suspected_counts.clear();
+  }
+  return record;
 }
 
 void Assigner::PlanDeletions(store::Transaction& transaction) const {
   const StationState& state = mirror_.GetState();
-  size_t request_count = state.GetFinishedRequests().size();
-  uint64_t bytes = state.GetFinishedBytes();
-  for (const auto& [order, entry] : state.GetFinishedRequests()) {
-    if (!HasRoom(transaction) || transaction.deleted_prefixes.size() == kMaxDeletionsPerCommit)
-      break;
-    const Duration age = loop_.GetTime() - entry->finish_time;
-    const bool is_over_limit =
-        request_count > options_.max_retained_requests || bytes > options_.max_retained_bytes;
-    if (age < options_.retention_period && !(is_over_limit && age >= kMinRetentionPeriod)) break;
+  for (const RequestEntry* entry :
+       ListExpiredRequests(state, options_, loop_.GetTime(), kMaxDeletionsPerCommit)) {
+    if (!HasRoom(transaction)) break;
     const std::string& id = entry->record->id;
     transaction.conditions.push_back({MakeOutcomeKey(id), entry->outcome_revision});
     transaction.deleted_prefixes.push_back(MakeRequestPrefix(id));
-    --request_count;
-    bytes -= entry->stored_bytes;
+    if (const std::string* index_key = state.FindIdempotencyIndexKey(id)) {
+      transaction.conditions.push_back({*index_key, state.GetKeyRevision(*index_key)});
+      transaction.deleted_prefixes.push_back(*index_key);
+    }
   }
 }
 

@@ -51,20 +51,25 @@ class AssignmentPlanner {
       if (!plan.assignment.owner_id) {
         if (MayStartIsolated(plan) && (!next || CountCrashes(plan) < CountCrashes(*next)))
           next = &plan;
-      } else if (isolated_plan_ != nullptr || HasOwnerCrashed(*plan.entry, views_)) {
+      } else if (isolated_plan_ != nullptr || HasOwnerCrashed(*plan.entry, views_) ||
+                 CountCrashes(plan) >= kRefusalCrashCount) {
         SuspendRequest(plan, "its owners crash repeatedly");
       } else {
         MoveRequest(plan);
         if (plan.assignment.owner_id) isolated_plan_ = &plan;
       }
     }
-    if (isolated_plan_ != nullptr || next == nullptr) return;
+    // The crash of another isolated request's owner would make a request that awaits its refusal
+    // look innocent.
+    const bool awaits_refusal = std::ranges::any_of(
+        plans_, [this](const auto& plan) { return CountCrashes(plan) >= kRefusalCrashCount; });
+    if (isolated_plan_ != nullptr || next == nullptr || awaits_refusal) return;
     const std::vector<uint32_t> candidates = ListCandidates(*next);
     if (candidates.empty()) return;
-    // One faulty board must not get a request refused.
-    SetOwner(*next, *std::ranges::min_element(candidates, {}, [&](uint32_t id) {
-      return std::pair(id == next->entry->run_record.crashes.last_owner_id, loads_.GetJobCount(id));
-    }));
+    // Round robin from the last crashed owner, so that faulty boards do not get a request refused.
+    const size_t first_id = next->entry->run_record.crashes.last_owner_id.value_or(0) + 1;
+    SetOwner(*next, *std::ranges::min_element(
+                        candidates, {}, [&](uint32_t id) { return std::pair(id < first_id, id); }));
     isolated_plan_ = next;
   }
 
@@ -190,7 +195,8 @@ class AssignmentPlanner {
     // it, that time would count towards its refusal.
     const bool must_leave = is_owner_lost ||
                             (!candidates.empty() && !views_[owner_id].IsImpaired()) ||
-                            (views_[owner_id].IsPaused() && MustAvoidPausedOwner(plan));
+                            (views_[owner_id].IsPaused() && MustAvoidPausedOwner(plan)) ||
+                            AwaitsReservedOwner(owner_id, plan);
     SetOwner(plan, std::nullopt);
     // A started answer has its memory already, and so exceeds the limits of its successor.
     if (plan.GetRequest().answer.empty()) EraseFullOwners(candidates, plan);
@@ -202,6 +208,16 @@ class AssignmentPlanner {
 
   bool IsReserved(uint32_t id) const {
     return isolated_plan_ != nullptr && isolated_plan_->assignment.owner_id == id;
+  }
+
+  // Whether the coordinator `id` cannot answer `plan`, and the isolated request's owner can later.
+  bool AwaitsReservedOwner(uint32_t id, const PlannedAssignment& plan) const {
+    if (isolated_plan_ == nullptr || isolated_plan_ == &plan || !views_[id].IsPaused() ||
+        GetDelegationRank(views_[id], plan.GetRequest()) > 0) {
+      return false;
+    }
+    const CoordinatorView& reserved = views_[*isolated_plan_->assignment.owner_id];
+    return reserved.CanRun(plan.GetRequest()) && (reserved.is_usable || reserved.IsImpaired());
   }
 
   bool CanRun(uint32_t id, const PlannedAssignment& plan) const {
@@ -246,7 +262,7 @@ class AssignmentPlanner {
       if (id == skipped_id || !CanRun(id, plan)) continue;
       if (views_[id].is_usable) usable_ids.push_back(id);
       if (views_[id].IsImpaired()) impaired_ids.push_back(id);
-      if (views_[id].report.state == CoordinatorState::kPaused) paused_ids.push_back(id);
+      if (views_[id].IsPaused() && !AwaitsReservedOwner(id, plan)) paused_ids.push_back(id);
     }
     if (!usable_ids.empty()) return usable_ids;
     return impaired_ids.empty() && !MustAvoidPausedOwner(plan) ? paused_ids : impaired_ids;

@@ -15,11 +15,10 @@ double ConvertToSeconds(Duration duration) {
 }
 
 std::optional<std::string> FindCancellationReason(const PlanningInput& input,
-                                                  const RequestRecord& request,
-                                                  bool are_all_alive) {
+                                                  const RequestRecord& request) {
   if (input.state.IsUserRevoked(request.spec.user)) return kRevocationReason;
   // A coordinator that is only paused or cut off may still have the client's connection.
-  if (request.spec.is_bound_to_connection && are_all_alive && input.readers.IsUnread(request.id)) {
+  if (request.spec.is_bound_to_connection && input.readers.IsUnreadOnAllCoordinators(request.id)) {
     return "its client disconnected";
   }
   return std::nullopt;
@@ -34,7 +33,7 @@ std::optional<std::string> FindRefusalReason(const PlanningInput& input, const P
                                              const RequestEntry& entry, bool are_all_alive) {
   const RequestLogOptions& options = input.options;
   const RequestRecord& request = *entry.record;
-  if (CountOwnerCrashes(entry, input.views, input.time) >= kRefusalCrashCount) {
+  if (IsCrashCauseConfirmed(entry, input.views, input.time)) {
     return "its coordinators crashed repeatedly, also while it was their only request";
   }
   if (are_all_alive) {
@@ -70,7 +69,7 @@ std::vector<PlannedOutcome> PlanOutcomes(const PlanningInput& input, const Progr
   int64_t excess_count = -int64_t{input.options.GetMaxActiveRequestCount()};
   for (const auto& [order, entry] : input.state.GetActiveRequests()) {
     const RequestRecord& request = *entry->record;
-    if (auto cancellation = FindCancellationReason(input, request, are_all_alive)) {
+    if (auto cancellation = FindCancellationReason(input, request)) {
       outcomes.push_back({entry, RequestState::kCancelled, *std::move(cancellation)});
     } else if (auto refusal = FindRefusalReason(input, clock, *entry, are_all_alive)) {
       outcomes.push_back({entry, RequestState::kRefused, *std::move(refusal)});

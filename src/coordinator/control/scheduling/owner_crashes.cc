@@ -1,9 +1,21 @@
 #include "coordinator/control/scheduling/owner_crashes.h"
 
+#include <algorithm>
+
 #include "base/liveness_detector.h"
 
 namespace codedlm::coordinator {
 namespace {
+
+// A process can look alive for one silence timeout after its end, so only a recent heartbeat
+// refutes a suspicion, and the suspicion stays in the record for longer than that timeout.
+constexpr Duration kMaxRefutingHeartbeatAge = kCoordinatorSilenceTimeout / 3;
+constexpr Duration kSuspicionRemovalDelay = 2 * kCoordinatorSilenceTimeout;
+
+bool IsProcessHeard(const CoordinatorView& view, uint64_t process_id) {
+  return view.process_id == process_id &&
+         view.report.silence_time.value_or(Duration::zero()) <= kMaxRefutingHeartbeatAge;
+}
 
 bool HasOtherCoordinatorCrashed(const RequestEntry& entry, std::span<const CoordinatorView> views) {
   const CrashRecord& record = entry.run_record.crashes;
@@ -15,14 +27,74 @@ bool HasOtherCoordinatorCrashed(const RequestEntry& entry, std::span<const Coord
   return false;
 }
 
-// Two assigners can briefly disagree on whether a process is alive, and then return a request to it
-// after every commit. A process that really falls silent again is missed much later.
-bool IsCrashAlreadyCounted(const RequestEntry& entry, TimePoint time) {
+// Returns the proven crashes, and the suspected ones whose processes are still silent.
+uint32_t SumCrashCounts(const CrashRecord& record, std::span<const CoordinatorView> views) {
+  uint32_t count = record.count;
+  const size_t size =
+      std::min({views.size(), record.suspected_counts.size(), record.crashed_process_ids.size()});
+  for (size_t id = 0; id < size; ++id) {
+    if (!IsProcessHeard(views[id], record.crashed_process_ids[id]))
+      count += record.suspected_counts[id];
+  }
+  return count;
+}
+
+// Counts the suspected crashes that a new process proves, and removes the refuted ones.
+void ResolveSuspicions(CrashRecord& record, std::span<const CoordinatorView> views,
+                       Duration record_age) {
+  if (record.suspected_counts.empty()) return;
+  record.suspected_counts.resize(views.size());
+  record.crashed_process_ids.resize(views.size());
+  for (size_t id = 0; id < views.size(); ++id) {
+    if (views[id].process_id == 0) continue;
+    const bool has_restarted = views[id].process_id != record.crashed_process_ids[id];
+    if (has_restarted) record.count += record.suspected_counts[id];
+    const bool is_refuted = record_age >= kSuspicionRemovalDelay &&
+                            IsProcessHeard(views[id], record.crashed_process_ids[id]);
+    if (has_restarted || is_refuted) record.suspected_counts[id] = 0;
+  }
+}
+
+// Returns the stored record with what has happened since it was written, except for process_ids.
+CrashRecord UpdateCrashRecord(const RequestEntry& entry, std::span<const CoordinatorView> views,
+                              TimePoint time) {
+  CrashRecord record = entry.run_record.crashes;
+  const Duration record_age = time - entry.assignment_time;
+  const uint32_t stored_count = SumCrashCounts(record, views);
+  const bool has_other_cause = HasOtherCoordinatorCrashed(entry, views);
+  const bool has_new_token = entry.last_token_record_revision > entry.assignment_revision;
+  if (has_new_token && (has_other_cause || record_age >= kCrashWindow)) {
+    record.count = 0;
+    record.suspected_counts.clear();
+  } else if (has_other_cause && stored_count >= kRefusalCrashCount) {
+    record.count = kIsolationCrashCount;
+    record.suspected_counts.clear();
+  }
+  if (HasOwnerCrashed(entry, views)) {
+    const uint32_t id = *entry.assignment.owner_id;
+    record.last_owner_id = id;
+    record.crashed_process_ids.resize(views.size());
+    record.suspected_counts.resize(views.size());
+    if (record.crashed_process_ids[id] != record.process_ids[id])
+      record.count += record.suspected_counts[id];
+    record.crashed_process_ids[id] = record.process_ids[id];
+    // Before isolation, a crash counts in any case: several such requests can crash all owners.
+    // Later, one before any new token is stronger evidence, and counts twice.
+    const uint32_t isolated_count = has_other_cause ? 0 : (has_new_token ? 1 : 2);
+    record.suspected_counts[id] = stored_count < kIsolationCrashCount ? 1 : isolated_count;
+  }
+  ResolveSuspicions(record, views, record_age);
+  return record;
+}
+
+// Whether the process `process_id` of coordinator `id` owns the request, or ended as its owner.
+bool WasOwnedByProcess(const RequestEntry& entry, uint32_t id, uint64_t process_id) {
   const CrashRecord& record = entry.run_record.crashes;
-  const uint32_t id = *entry.assignment.owner_id;
-  return id < record.crashed_process_ids.size() &&
-         record.crashed_process_ids[id] == record.process_ids[id] &&
-         time - entry.assignment_time < kCoordinatorSilenceTimeout / 2;
+  const auto has_process = [&](const std::vector<uint64_t>& process_ids) {
+    return id < process_ids.size() && process_ids[id] == process_id;
+  };
+  return (entry.assignment.owner_id == id && has_process(record.process_ids)) ||
+         has_process(record.crashed_process_ids);
 }
 
 }  // namespace
@@ -35,33 +107,49 @@ bool HasOwnerCrashed(const RequestEntry& entry, std::span<const CoordinatorView>
 
 uint32_t CountOwnerCrashes(const RequestEntry& entry, std::span<const CoordinatorView> views,
                            TimePoint time) {
-  uint32_t count = entry.run_record.crashes.count;
-  const bool has_other_cause = HasOtherCoordinatorCrashed(entry, views);
-  const bool is_isolated = count >= kIsolationCrashCount;
-  const bool has_new_token = entry.last_token_record_revision > entry.assignment_revision;
-  if (has_new_token && (has_other_cause || time - entry.assignment_time >= kCrashWindow)) count = 0;
-  if (!HasOwnerCrashed(entry, views) || IsCrashAlreadyCounted(entry, time)) return count;
-  // Before isolation, a crash counts in any case: several such requests can crash all owners.
-  if (!is_isolated) return count + 1;
-  if (has_other_cause) return count;
-  // A crash before any new token is stronger evidence, and counts twice.
-  return count + (has_new_token ? 1 : 2);
+  const CrashRecord& stored = entry.run_record.crashes;
+  // Planners call this for every active request, so the usual case copies no record.
+  if (stored.count == 0 && stored.suspected_counts.empty() && !HasOwnerCrashed(entry, views))
+    return 0;
+  return SumCrashCounts(UpdateCrashRecord(entry, views, time), views);
+}
+
+bool IsCrashCauseConfirmed(const RequestEntry& entry, std::span<const CoordinatorView> views,
+                           TimePoint time) {
+  return !entry.assignment.owner_id && time - entry.assignment_time >= kCrashWindow &&
+         CountOwnerCrashes(entry, views, time) >= kRefusalCrashCount;
+}
+
+bool HasIdleCoordinatorCrashed(const RequestEntry& entry, const StationState& state,
+                               std::span<const CoordinatorView> views) {
+  const CrashRecord& record = entry.run_record.crashes;
+  if (entry.assignment.owner_id) return false;
+  for (uint32_t id = 0; id < views.size(); ++id) {
+    if (views[id].process_id == 0 || !record.HasProcessEnded(id, views[id].process_id)) continue;
+    const auto was_owned = [&](const auto& other) {
+      return WasOwnedByProcess(*other.second, id, record.process_ids[id]);
+    };
+    if (std::ranges::none_of(state.GetActiveRequests(), was_owned)) return true;
+  }
+  return false;
 }
 
 CrashRecord PlanCrashRecord(const RequestEntry& entry, std::optional<uint32_t> owner_id,
                             std::span<const CoordinatorView> views, TimePoint time) {
-  CrashRecord record = entry.run_record.crashes;
-  record.count = CountOwnerCrashes(entry, views, time);
-  const bool has_crashed = HasOwnerCrashed(entry, views);
-  if (has_crashed) {
-    const uint32_t id = *entry.assignment.owner_id;
-    record.last_owner_id = id;
-    record.crashed_process_ids.resize(views.size());
-    record.crashed_process_ids[id] = record.process_ids[id];
-  }
-  if (has_crashed || owner_id != entry.assignment.owner_id) record.process_ids.clear();
-  if (owner_id && record.process_ids.empty()) {
-    for (const CoordinatorView& view : views) record.process_ids.push_back(view.process_id);
+  CrashRecord record = UpdateCrashRecord(entry, views, time);
+  const uint32_t count = SumCrashCounts(record, views);
+  const bool is_reassigned = owner_id != entry.assignment.owner_id || HasOwnerCrashed(entry, views);
+  if (is_reassigned || (!owner_id && count < kIsolationCrashCount)) record.process_ids.clear();
+  if (!owner_id && count < kIsolationCrashCount) return record;
+  const bool is_new = record.process_ids.empty();
+  record.process_ids.resize(views.size());
+  for (uint32_t id = 0; id < views.size(); ++id) {
+    // A coordinator that was down at the assignment is compared from its return on.
+    const bool is_unknown = record.process_ids[id] == 0 && count > 0;
+    const bool is_suspected =
+        id != owner_id && id < record.suspected_counts.size() && record.suspected_counts[id] > 0;
+    if (views[id].process_id != 0 && !is_suspected && (is_new || is_unknown || !owner_id))
+      record.process_ids[id] = views[id].process_id;
   }
   return record;
 }

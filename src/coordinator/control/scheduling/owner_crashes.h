@@ -8,11 +8,12 @@
 
 // Finds a request that crashes its owners, whatever the cause. A crash cannot be told from a kill
 // or a power cut, so the evidence is that crashes follow this request, and spare the other
-// coordinators. Falling silent counts as a crash, as it does when memory runs out.
+// coordinators. Only a new process proves a crash: a silent owner counts until it is heard again.
 
 namespace codedlm::coordinator {
 
-// From kIsolationCrashCount on, a request runs alone on its owner. At this count it is refused.
+// From kIsolationCrashCount on, a request runs alone on its owner. At this count it runs nowhere,
+// and is refused unless a coordinator crashes within kCrashWindow nevertheless.
 inline constexpr uint32_t kRefusalCrashCount = kIsolationCrashCount + 6;
 // A request's crashes are forgotten when it gets a token, and its owner lasts this long.
 inline constexpr Duration kCrashWindow = std::chrono::seconds(10);
@@ -23,6 +24,14 @@ bool HasOwnerCrashed(const RequestEntry& entry, std::span<const CoordinatorView>
 // Returns the stored count, updated with what has happened since the request was assigned.
 uint32_t CountOwnerCrashes(const RequestEntry& entry, std::span<const CoordinatorView> views,
                            TimePoint time);
+
+// Whether the crashes have stopped since the request was suspended at kRefusalCrashCount.
+bool IsCrashCauseConfirmed(const RequestEntry& entry, std::span<const CoordinatorView> views,
+                           TimePoint time);
+
+// Whether a coordinator that owned no request has crashed while this one waited for its isolation.
+bool HasIdleCoordinatorCrashed(const RequestEntry& entry, const StationState& state,
+                               std::span<const CoordinatorView> views);
 
 // Returns the record to store when the request has, or keeps, the owner `owner_id`.
 CrashRecord PlanCrashRecord(const RequestEntry& entry, std::optional<uint32_t> owner_id,

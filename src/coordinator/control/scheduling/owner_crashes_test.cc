@@ -4,7 +4,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/liveness_detector.h"
 #include "coordinator/control/log/log_fixture.h"
 
 namespace codedlm::coordinator {
@@ -40,6 +39,12 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
   void RunWithCrashes(Duration duration, const std::function<bool()>& is_done = nullptr) {
     constexpr Duration kStep = std::chrono::milliseconds(10);
     for (Duration time{}; time < duration && !(is_done && is_done()); time += kStep) {
+      // Without a delay, the crash precedes the next token, although it is checked once per step.
+      for (auto& replica : replicas_) {
+        if (!replica || crash_delay_ > Duration::zero()) continue;
+        for (const Request& request : fatal_requests_)
+          replica->generator->blocked_request_ids.insert(request.id);
+      }
       scheduler_.RunFor(kStep);
       for (uint32_t id = 0; id < replicas_.size(); ++id) {
         const bool has_fatal_job =
@@ -61,6 +66,14 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
     for (const Request& request : other_requests_) {
       ExpectFullAnswer(OpenStream(0, request.id), request.spec);
     }
+  }
+
+  // Returns nullopt if no live coordinator runs the request.
+  std::optional<uint32_t> FindOwner(const Request& request) {
+    for (uint32_t id = 0; id < replicas_.size(); ++id) {
+      if (replicas_[id] && GetGenerator(id).jobs.contains(request.id)) return id;
+    }
+    return std::nullopt;
   }
 
   Duration restart_delay_ = std::chrono::seconds(2);
@@ -150,6 +163,73 @@ TEST_F(OwnerCrashTest, RandomKillsRefuseNoRequest) {
   EXPECT_EQ(GetLog(0).GetStationStatus().retained_request_count, 0);
 }
 
+TEST_F(OwnerCrashTest, KillsThatFollowARequestAndContinueWithoutItRefuseNoRequest) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(1, 15000, other_requests_);
+  for (uint32_t count = 0; count < 25; ++count) {
+    CrashReplica(FindOwner(other_requests_[0]).value_or(count % 3));
+    RunFor(5);
+  }
+  ExpectOutcomes({});
+}
+
+TEST_F(OwnerCrashTest, TwoFailingCoordinatorsRefuseNoRequestAndKeepNoneQueued) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(24, 100000, other_requests_);
+  std::vector<int> queued_counts(other_requests_.size());  // Consecutive samples, by request.
+  for (uint32_t count = 0; count < 24; ++count) {
+    for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).row_time = std::chrono::milliseconds(10);
+    CrashReplica(count % 2);
+    RunFor(4);
+    for (size_t index = 0; index < other_requests_.size(); ++index) {
+      queued_counts[index] = FindOwner(other_requests_[index]) ? 0 : queued_counts[index] + 1;
+    }
+    ASSERT_LE(std::ranges::max(queued_counts), 3) << count;
+  }
+}
+
+TEST_F(OwnerCrashTest, SilencesOfItsOwnersNeitherIsolateNorRefuseARequest) {
+  StartStation();
+  for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).is_prefilling = true;
+  SubmitRequests(1, 100, other_requests_);
+  RunFor(1);
+  for (int count = 0; count < 12; ++count) {
+    const std::optional<uint32_t> owner_id = FindOwner(other_requests_[0]);
+    ASSERT_TRUE(owner_id) << count;
+    ASSERT_LT(GetGenerator(*owner_id).jobs.begin()->second.crash_count, kIsolationCrashCount);
+    loops_[*owner_id].PauseTasks();
+    RunFor(2);
+    loops_[*owner_id].ResumeTasks();
+    RunFor(2);
+  }
+  for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).is_prefilling = false;
+  ExpectOutcomes({});
+}
+
+TEST_F(OwnerCrashTest, RequestWaitsInTheQueueWhileTheOnlyWorkingOwnerIsolatesAnother) {
+  options_.refusal_timeout = std::chrono::seconds(20);
+  StartStation();
+  GetGenerator(1).status.pause_reason = GetGenerator(2).status.pause_reason = "no devices";
+  RunFor(2);
+  SubmitRequests(1, 100, other_requests_);
+  RunFor(0.2);
+  for (int count = 0; count < 3; ++count) {
+    KillReplica(0);
+    StartReplica(0);
+    GetGenerator(0).is_prefilling = true;
+    RunFor(4);
+  }
+  ASSERT_EQ(GetGenerator(0).jobs.at(other_requests_[0].id).crash_count, kIsolationCrashCount);
+  const RequestSpec spec = MakeSpec(10, "other");
+  const Stream& stream = OpenStream(1, SubmitRequest(1, spec));
+  RunFor(60);
+  GetGenerator(0).is_prefilling = false;
+  ExpectFullAnswer(stream, spec);
+  ExpectOutcomes({});
+}
+
 TEST_F(OwnerCrashTest, PowerCutsRefuseNoRequestEvenBeforeItsFirstToken) {
   restart_delay_ = {};
   StartStation();
@@ -164,29 +244,37 @@ TEST_F(OwnerCrashTest, PowerCutsRefuseNoRequestEvenBeforeItsFirstToken) {
   ExpectOutcomes({});
 }
 
-// After a connection reset, two assigners can each take the other's choice of owner for lost.
-TEST(CrashRecordTest, OneProcessCountsAgainOnlyAfterAnotherSilenceTimeout) {
-  const auto make_views = [](uint32_t lost_id) {
+// After an outage of the network, assigners can each take the other's choice of owner for lost.
+TEST(CrashRecordTest, SilenceCountsOnceAndOnlyIfANewProcessFollows) {
+  const auto make_views = [](uint32_t changed_id, uint64_t process_id) {
     std::vector<CoordinatorView> views = {{.process_id = 1}, {.process_id = 2}, {.process_id = 3}};
-    views[lost_id].process_id = 0;
+    views[changed_id].process_id = process_id;
     return views;
   };
   RequestEntry entry;
-  const auto move_request = [&](uint32_t owner_id, Duration delay) {
+  const auto store_record = [&](uint32_t owner_id, const std::vector<CoordinatorView>& views,
+                                Duration delay) {
     const TimePoint time = entry.assignment_time + delay;
-    const RunRecord record{.crashes =
-                               PlanCrashRecord(entry, owner_id, make_views(2 - owner_id), time)};
+    const RunRecord record{.crashes = PlanCrashRecord(entry, owner_id, views, time)};
     const store::Transaction::Put put = EncodeAssignment("id", {.owner_id = owner_id}, record);
     ASSERT_TRUE(
         DecodeAssignment({.key = put.key, .value = put.value}, entry.assignment, entry.run_record)
             .IsOk());
     entry.assignment_time = time;
   };
-  for (uint32_t count = 0; count < 20; ++count)
-    move_request(count % 2 * 2, std::chrono::milliseconds(5));
-  EXPECT_EQ(entry.run_record.crashes.count, 2);
-  move_request(0, kCoordinatorSilenceTimeout);
-  EXPECT_EQ(entry.run_record.crashes.count, 3);
+  const auto count_crashes = [&](const std::vector<CoordinatorView>& views) {
+    return CountOwnerCrashes(entry, views, entry.assignment_time);
+  };
+  for (uint32_t count = 1; count <= 30; ++count) {
+    const std::vector<CoordinatorView> views = make_views((count + 2) % 3, 0);
+    store_record(count % 3, views, std::chrono::milliseconds(count < 20 ? 5 : 1000));
+    ASSERT_LE(count_crashes(views), 1) << count;
+  }
+  EXPECT_EQ(count_crashes(make_views(2, 3)), 0);
+  EXPECT_EQ(count_crashes(make_views(2, 4)), 1);
+  // A later restart of a process that was heard again does not count.
+  store_record(0, make_views(2, 3), std::chrono::seconds(2));
+  EXPECT_EQ(count_crashes(make_views(2, 4)), 0);
 }
 
 }  // namespace

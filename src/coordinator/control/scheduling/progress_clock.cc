@@ -38,6 +38,15 @@ bool ProgressClock::Clock::RecordPosition(uint32_t position) {
   return true;
 }
 
+void ProgressClock::Clock::ApplyCheckpoint(const ProgressCheckpoint& stored) {
+  checkpoint = stored;
+  unsaved_prefill_time = {};
+  if (stored.furthest_position < furthest_position) return;
+  RecordPosition(stored.furthest_position);
+  stalled_time = std::max(stalled_time, stored.stalled_time);
+  recomputed_row_count = std::max(recomputed_row_count, stored.recomputed_row_count);
+}
+
 void ProgressClock::AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
                                 Duration elapsed) {
   const bool has_other_request_advanced = std::exchange(has_any_request_advanced_, false);
@@ -49,11 +58,7 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
     const RequestRecord& request = *entry->record;
     Clock& clock = clocks[request.id] = clocks_[request.id];
     const ProgressCheckpoint& stored = entry->run_record.progress;
-    if (std::exchange(clock.checkpoint, stored) != stored &&
-        stored.furthest_position >= clock.furthest_position) {
-      clock.RecordPosition(stored.furthest_position);
-      clock.stalled_time = std::max(clock.stalled_time, stored.stalled_time);
-    }
+    if (clock.checkpoint != stored) clock.ApplyCheckpoint(stored);
 
     const bool is_held = !FindMaintenanceReason(request, state.GetMaintenance(), views).empty();
     clock.maintenance_time = is_held ? clock.maintenance_time + elapsed : Duration();
@@ -72,6 +77,7 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
     const GeneratorStatus* owner = FindOwnerStatus(request, views);
     if (const JobProgress* job = owner ? owner->FindPrefillingJob(request.id) : nullptr) {
       position = std::max(position, job->computed_token_count);
+      if (job->has_turn) clock.unsaved_prefill_time += elapsed;
       has_any_request_recomputed |= DeductRecomputation(*job, clock);
     }
     has_any_request_advanced_ |= clock.RecordPosition(position);
@@ -118,8 +124,13 @@ ProgressCheckpoint ProgressClock::GetCheckpoint(const RequestEntry& entry) const
   if (position == clocks_.end() || position->second.checkpoint != stored) return stored;
   const Clock& clock = position->second;
   const Duration time = clock.stalled_time - clock.stalled_time % GetCheckpointInterval();
-  return time == Duration::zero() ? ProgressCheckpoint()
-                                  : ProgressCheckpoint{clock.furthest_position, time};
+  const bool is_obsolete =
+      clock.furthest_position > stored.furthest_position &&
+      (stored.stalled_time > Duration::zero() || stored.recomputed_row_count > 0);
+  const bool is_due = time != stored.stalled_time || is_obsolete ||
+                      clock.unsaved_prefill_time >= GetCheckpointInterval();
+  return is_due ? ProgressCheckpoint{clock.furthest_position, time, clock.recomputed_row_count}
+                : stored;
 }
 
 }  // namespace codedlm::coordinator

@@ -26,14 +26,15 @@ class ProgressClock {
   bool HasTimedOut(const std::string& id) const;
   // The time for which FindMaintenanceReason has applied.
   Duration GetMaintenanceTime(const std::string& id) const;
-  // Returns what the store should have. It changes only in steps of a quarter of the refusal
-  // timeout, so a request that advances causes no write.
+  // Returns what the store should have. It changes after each quarter of the refusal timeout that
+  // the request stalls or prefills, so a request that decodes causes no write.
   ProgressCheckpoint GetCheckpoint(const RequestEntry& entry) const;
 
  private:
   struct Clock {
     // Returns whether `position` is a new furthest position, which restarts the clock.
     bool RecordPosition(uint32_t position);
+    void ApplyCheckpoint(const ProgressCheckpoint& stored);
 
     uint32_t furthest_position = 0;
     Duration stalled_time{};
@@ -42,7 +43,8 @@ class ProgressClock {
     // The time for which some request has stalled and none has advanced. It is not stored.
     Duration blocked_time{};
     Duration maintenance_time{};
-    ProgressCheckpoint checkpoint;  // The last stored one.
+    ProgressCheckpoint checkpoint;    // The last stored one.
+    Duration unsaved_prefill_time{};  // With its turn, since `checkpoint` changed.
   };
 
   Duration GetCheckpointInterval() const { return options_.refusal_timeout / 4; }

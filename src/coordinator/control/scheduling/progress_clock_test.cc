@@ -119,6 +119,22 @@ TEST_F(ProgressClockTest, StalledTimeSurvivesRestartsOfAllCoordinators) {
   EXPECT_TRUE(IsRefused());
 }
 
+TEST_F(ProgressClockTest, RestartsOfAllCoordinatorsDoNotRenewTheRecomputationLimit) {
+  StartPrompt();
+  ComputeRows(0, 1500);
+  int restart_count = 0;
+  for (; restart_count < 20 && !IsRefused(); ++restart_count) {
+    for (uint32_t id = 0; id < 3; ++id) KillReplica(id);
+    for (uint32_t id = 0; id < 3; ++id) StartReplica(id);
+    job_.computed_token_count = job_.pass_row_count = 0;
+    ReportProgress(0);
+    ASSERT_TRUE(RunUntil([&] { return GetLog(0).CheckStoreAccess().IsOk(); }));
+    ComputeRows(0, 900);
+  }
+  EXPECT_GE(restart_count, 3 * 1500 / 900);
+  EXPECT_LE(restart_count, 10);
+}
+
 TEST_F(ProgressClockTest, PromptOnAPausedEngineIsRefusedAlthoughAPeerStationIsReady) {
   StartPrompt();
   job_.has_turn = false;

@@ -130,6 +130,42 @@ TEST_F(QueueingTest, RequestIsCancelledOnceItsConnectionIsKnownToBeLost) {
   EXPECT_EQ(GetState(id), RequestState::kCancelled);
 }
 
+TEST_F(QueueingTest, ConnectionResetRightAfterAPauseCancelsNoRequest) {
+  StartStation();
+  RequestSpec spec = MakeSpec(100000);
+  spec.is_bound_to_connection = true;
+  const std::string id = SubmitRequest(2, spec);
+  OpenStream(2, id);
+  for (int delay_ms = 1; delay_ms < 100; delay_ms += 10) {
+    loops_[2].PauseTasks();
+    RunFor(13);
+    loops_[2].ResumeTasks();
+    RunFor(delay_ms / 1000.0);
+    network_.ResetConnections(0, 2);
+    RunFor(2);
+    ASSERT_EQ(GetState(id), RequestState::kRunning) << delay_ms;
+  }
+}
+
+TEST_F(QueueingTest, QueueLimitCountsRequestsThatWaitForMemoryOrForADrain) {
+  options_.capacity = {.block_count = 3 * 40, .max_request_token_count = 40 * 64};
+  options_.max_queued_requests = 5;
+  StartStation();
+  const auto count_accepted = [&] {
+    int count = 0;
+    while (count < 200 && AwaitReply(StartSubmission(0, MakeSpec(30 * 64))).IsOk()) ++count;
+    return count;
+  };
+  EXPECT_EQ(count_accepted(), 3 + 5);
+  EXPECT_EQ(GetLog(0).GetStationStatus().queued_request_count, 5);
+  ASSERT_TRUE(RunUntil([&] { return GetLog(0).GetStationStatus().active_request_counts.empty(); }));
+  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(0).UpdateMaintenanceRecord([](auto& record) { record.is_drained = true; },
+                                                  on_done);
+              }).IsOk());
+  EXPECT_EQ(count_accepted(), 5);
+}
+
 TEST_F(QueueingTest, NothingIsUnreadBesideACoordinatorThatReportsNoReaders) {
   StartStation();
   KillReplica(2);

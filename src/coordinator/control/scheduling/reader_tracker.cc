@@ -23,6 +23,7 @@ void ReaderTracker::AdvanceTime(const StationState& state, std::span<const Coord
     if (!is_read) unread_times[id] = GetUnreadTime(id) + elapsed;
   }
   unread_times_ = std::move(unread_times);
+  were_all_alive_ = std::ranges::all_of(views, &CoordinatorView::IsAlive);
 }
 
 Duration ReaderTracker::GetUnreadTime(const std::string& id) const {

@@ -24,10 +24,15 @@ class ReaderTracker {
                    Duration elapsed);
   Duration GetUnreadTime(const std::string& id) const;
   bool IsUnread(const std::string& id) const { return GetUnreadTime(id) >= unread_timeout_; }
+  // Whether it is unread, and no coordinator was silent in the last call of AdvanceTime.
+  bool IsUnreadOnAllCoordinators(const std::string& id) const {
+    return were_all_alive_ && IsUnread(id);
+  }
 
  private:
   Duration unread_timeout_;
   std::map<std::string, Duration> unread_times_;
+  bool were_all_alive_ = false;
 };
 
 }  // namespace codedlm::coordinator

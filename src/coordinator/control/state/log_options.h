@@ -25,6 +25,9 @@ inline CacheCapacity GetCacheCapacity(const MemoryPlan& plan) {
           static_cast<uint32_t>(plan.GetMaxSessionTokenCount())};
 }
 
+// The size limits never delete an answer before its client has had this long to read it.
+inline constexpr Duration kMinRetentionPeriod = std::chrono::seconds(60);
+
 struct RequestLogOptions {
   uint32_t GetMaxActiveRequestCount() const {
     return max_queued_requests + coordinator_count * max_jobs_per_owner;
@@ -67,7 +70,11 @@ struct RequestLogOptions {
   // A request that waits for a drain or a model change is refused after this long.
   Duration max_maintenance_wait = std::chrono::hours(1);
 
-  // The oldest finished requests are deleted when any of these limits is exceeded.
+  // For the requests that cannot be deleted: the active ones, and those finished within
+  // kMinRetentionPeriod. One user's may take at most as many bytes as remain free.
+  uint64_t max_recent_request_bytes = uint64_t{48} << 20;
+
+  // Finished requests are deleted when any of these limits is exceeded; see ListExpiredRequests.
   Duration retention_period = std::chrono::hours(24);
   uint32_t max_retained_requests = 10000;
   uint64_t max_retained_bytes = uint64_t{32} << 20;

@@ -36,16 +36,25 @@ Status MakeUnknownRequestError(const std::string& id) {
   return MakeError(StatusCode::kNotFound, "no request has the id {}", id);
 }
 
-Mutation MakeSubmission(const RequestRecord& request) {
-  auto plan = [id = request.id, body_digest = request.spec.body_digest,
+Mutation MakeSubmission(const RequestRecord& request, const std::string& submission_id) {
+  auto plan = [submission_id, id = request.id, body_digest = request.spec.body_digest,
                model_digest = request.model_digest, put = EncodeSpec(request)](
                   const StationState& state, store::Transaction& transaction) -> PlanResult {
-    const RequestEntry* entry = state.FindRequest(id);
-    if (entry == nullptr) return PlanSpec(state, model_digest, put, transaction);
-    if (entry->record->spec.body_digest == body_digest) return Status();
-    return MakeError(StatusCode::kConflict, "the idempotency key was used with a different body");
+    if (const RequestEntry* entry = state.FindSubmission(submission_id)) {
+      if (entry->record->spec.body_digest == body_digest) return Status();
+      return MakeError(StatusCode::kConflict, "the idempotency key was used with a different body");
+    }
+    if (PlanResult error = PlanSpec(state, model_digest, put, transaction)) return error;
+    // Another replica may store the same idempotency key, with or without an index entry.
+    const std::string index_key = MakeIdempotencyIndexKey(submission_id);
+    transaction.conditions.push_back({index_key, state.GetKeyRevision(index_key)});
+    if (id != submission_id) {
+      transaction.conditions.push_back({MakeSpecKey(submission_id), 0});
+      transaction.puts.push_back(EncodeIdempotencyIndex(submission_id, id));
+    }
+    return std::nullopt;
   };
-  return {.subject = MakeRequestPrefix(request.id), .plan = std::move(plan)};
+  return {.subject = MakeRequestPrefix(submission_id), .plan = std::move(plan)};
 }
 
 Mutation MakeCancellation(const std::string& id, const std::string& reason) {

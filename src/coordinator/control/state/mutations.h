@@ -13,8 +13,9 @@ inline constexpr const char* kRevocationReason = "its API key was revoked";
 
 // Each function returns a mutation without a deadline or a callback.
 
-// Succeeds once a request with this id and body digest exists.
-Mutation MakeSubmission(const RequestRecord& request);
+// Succeeds once StationState::FindSubmission(submission_id) has the body digest of `request`.
+// `submission_id` is the digest of the idempotency key, or without one the id of `request`.
+Mutation MakeSubmission(const RequestRecord& request, const std::string& submission_id);
 // Succeeds once the request has any outcome.
 Mutation MakeCancellation(const std::string& id, const std::string& reason);
 // Succeeds once the device has an exclusion, with any coordinator's evidence.

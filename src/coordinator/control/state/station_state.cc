@@ -5,9 +5,8 @@
 #include "coordinator/control/state/record_checksum.h"
 
 namespace codedlm::coordinator {
-namespace {
 
-size_t EstimateBytes(const RequestRecord& request) {
+size_t EstimateRequestBytes(const RequestRecord& request) {
   const RequestSpec& spec = request.spec;
   size_t bytes = sizeof(RequestEntry) + sizeof(RequestRecord) + spec.api_options.size();
   bytes += (spec.prompt.size() + request.answer.size()) * sizeof(TokenId);
@@ -15,8 +14,6 @@ size_t EstimateBytes(const RequestRecord& request) {
   bytes += request.logprobs.size() * sizeof(model::TokenLogprob);
   return bytes;
 }
-
-}  // namespace
 
 void RequestEntry::RequireSameAssignment(store::Transaction& transaction) const {
   transaction.conditions.push_back({MakeOutcomeKey(record->id), 0});
@@ -37,8 +34,10 @@ void RequestEntry::RequireSameAnswer(store::Transaction& transaction) const {
 Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
                                  ChangeSummary& summary) {
   const std::optional<ParsedKey> key = ParseKey(change.key);
+  if (change.value) summary.value_bytes += change.value->size();
   if (key && !key->request_id.empty()) return ApplyRequestChange(*key, change, time, summary);
-  if (!change.value) return {};  // Only requests are ever deleted.
+  if (key && key->kind == KeyKind::kIdempotency) return ApplyIdempotencyChange(change);
+  if (!change.value) return {};  // Only requests and their index are ever deleted.
   if (!key) {
     // The checksum tells a damaged key from a key of another format version.
     return DecodeSlot(change).GetStatus();
@@ -113,11 +112,27 @@ Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyCh
   return {};
 }
 
+Status StationState::ApplyIdempotencyChange(const store::KeyChange& change) {
+  if (const auto previous = indexed_request_ids_.extract(change.key)) {
+    index_keys_.erase(previous.mapped());
+    key_revisions_.erase(change.key);
+  }
+  if (!change.value) return {};
+  CODEDLM_ASSIGN_OR_RETURN(const std::string id, DecodeIdempotencyIndex(change));
+  indexed_request_ids_[change.key] = id;
+  index_keys_[id] = change.key;
+  key_revisions_[change.key] = change.revision;
+  return {};
+}
+
 void StationState::RemoveFromIndexes(const RequestEntry& entry) {
   active_requests_.erase({entry.spec_revision, entry.record->id});
-  if (finished_requests_.erase({entry.outcome_revision, entry.record->id}) > 0) {
-    finished_bytes_ -= entry.stored_bytes;
-  }
+  const auto finished = finished_requests_.extract({entry.outcome_revision, entry.record->id});
+  if (!finished) return;
+  const auto history = user_histories_.find(entry.record->spec.user);
+  history->second.finished_requests.erase(finished.key());
+  history->second.finished_bytes -= entry.stored_bytes;
+  if (history->second.finished_requests.empty()) user_histories_.erase(history);
 }
 
 Status StationState::IndexRequests(const ChangeSummary& summary) {
@@ -132,9 +147,11 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
     entry.record_checksum = ComputeRecordChecksum(*entry.record);
     store::Revision& start_revision = start_revisions_[entry.record->spec.user];
     start_revision = std::max(start_revision, entry.start_revision);
+    entry.stored_bytes = EstimateRequestBytes(*entry.record);
     if (entry.record->IsFinished()) {
-      entry.stored_bytes = EstimateBytes(*entry.record);
-      finished_bytes_ += entry.stored_bytes;
+      UserHistory& history = user_histories_[entry.record->spec.user];
+      history.finished_bytes += entry.stored_bytes;
+      history.finished_requests[{entry.outcome_revision, id}] = &entry;
       finished_requests_[{entry.outcome_revision, id}] = &entry;
     } else {
       active_requests_[{entry.spec_revision, id}] = &entry;
@@ -146,6 +163,18 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
 const RequestEntry* StationState::FindRequest(const std::string& id) const {
   const auto position = requests_.find(id);
   return position == requests_.end() ? nullptr : &position->second;
+}
+
+const RequestEntry* StationState::FindSubmission(const std::string& key_digest) const {
+  const auto position = indexed_request_ids_.find(MakeIdempotencyIndexKey(key_digest));
+  const RequestEntry* entry =
+      position == indexed_request_ids_.end() ? nullptr : FindRequest(position->second);
+  return entry != nullptr ? entry : FindRequest(key_digest);
+}
+
+const std::string* StationState::FindIdempotencyIndexKey(const std::string& id) const {
+  const auto position = index_keys_.find(id);
+  return position == index_keys_.end() ? nullptr : &position->second;
 }
 
 store::Revision StationState::GetLastStartRevision(const std::string& user) const {

@@ -32,14 +32,18 @@ struct RequestEntry {
   // When this replica learned the assignment and the outcome.
   TimePoint assignment_time;
   TimePoint finish_time;
-  size_t stored_bytes = 0;
+  size_t stored_bytes = 0;  // See EstimateRequestBytes.
   uint64_t record_checksum = 0;
 };
+
+// Returns the approximate memory of `request` in a mirror.
+size_t EstimateRequestBytes(const RequestRecord& request);
 
 // What a sequence of changes affected.
 struct ChangeSummary {
   std::set<std::string> request_ids;
   std::vector<RequestState> outcomes;
+  uint64_t value_bytes = 0;
   bool has_slot_changes = false;
   // Whether a request was added, assigned or finished.
   bool has_assignment_changes = false;
@@ -51,6 +55,11 @@ class StationState {
   // Ordered by revision, and then by id.
   using RequestOrder = std::map<std::pair<store::Revision, std::string>, const RequestEntry*>;
 
+  struct UserHistory {
+    RequestOrder finished_requests;  // By outcome; never empty.
+    uint64_t finished_bytes = 0;
+  };
+
   StationState() = default;
   StationState(StationState&&) = default;
   StationState& operator=(StationState&&) = default;
@@ -61,12 +70,16 @@ class StationState {
   Status IndexRequests(const ChangeSummary& summary);
 
   const RequestEntry* FindRequest(const std::string& id) const;
+  // Returns the request with this digest of a user and an idempotency key, or else with this id.
+  // A request of version 0.3.0 or earlier has the digest as its id.
+  const RequestEntry* FindSubmission(const std::string& key_digest) const;
+  // Returns the store key that leads to the request `id` from its idempotency key, or null.
+  const std::string* FindIdempotencyIndexKey(const std::string& id) const;
   const RequestOrder& GetActiveRequests() const { return active_requests_; }      // By submission.
   const RequestOrder& GetFinishedRequests() const { return finished_requests_; }  // By outcome.
   // When a request of `user` last left the queue; 0 if none has.
   store::Revision GetLastStartRevision(const std::string& user) const;
-  // The approximate memory of the finished requests.
-  uint64_t GetFinishedBytes() const { return finished_bytes_; }
+  const std::map<std::string, UserHistory>& GetUserHistories() const { return user_histories_; }
 
   SlotRecord GetSlotRecord(uint32_t slot) const;
   std::vector<SlotRecord> GetSlotRecords(uint32_t device_count) const;
@@ -83,12 +96,15 @@ class StationState {
  private:
   Status ApplyRequestChange(const ParsedKey& key, const store::KeyChange& change, TimePoint time,
                             ChangeSummary& summary);
+  Status ApplyIdempotencyChange(const store::KeyChange& change);
   void RemoveFromIndexes(const RequestEntry& entry);
 
   std::map<std::string, RequestEntry> requests_;
   RequestOrder active_requests_;
   RequestOrder finished_requests_;
-  uint64_t finished_bytes_ = 0;
+  std::map<std::string, UserHistory> user_histories_;       // By user.
+  std::map<std::string, std::string> indexed_request_ids_;  // By idempotency index key.
+  std::map<std::string, std::string> index_keys_;           // The inverse.
   std::map<std::string, store::Revision> start_revisions_;  // By user.
   std::map<uint32_t, SlotGeneration> slot_generations_;
   std::vector<AdmissionRecord> admissions_;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kChecksumBytes = 8;
 constexpr std::string_view kRequestPrefix = "request/";
+constexpr std::string_view kIdempotencyPrefix = "idempotency/";
 
 // By proto::OutcomeValue::Kind.
 constexpr std::array kFinalStates = {RequestState::kStopped, RequestState::kLengthReached,
@@ -61,6 +62,7 @@ Result<Message> DecodeValue(const store::KeyChange& change) {
 }  // namespace
 
 std::optional<ParsedKey> ParseKey(std::string_view key) {
+  if (key.starts_with(kIdempotencyPrefix)) return ParsedKey{KeyKind::kIdempotency};
   if (key.starts_with("slot/")) return ParsedKey{KeyKind::kSlot};
   if (key.starts_with("admission/")) return ParsedKey{KeyKind::kAdmission};
   if (key.starts_with("exclusion/")) return ParsedKey{KeyKind::kExclusion};
@@ -88,6 +90,10 @@ std::string MakeSpecKey(std::string_view id) { return MakeRequestPrefix(id) + "s
 std::string MakeAssignmentKey(std::string_view id) { return MakeRequestPrefix(id) + "assignment"; }
 
 std::string MakeOutcomeKey(std::string_view id) { return MakeRequestPrefix(id) + "outcome"; }
+
+std::string MakeIdempotencyIndexKey(std::string_view key_digest) {
+  return fmt::format("{}{}", kIdempotencyPrefix, key_digest);
+}
 
 std::string MakeTokenRecordKey(const RequestRecord& request, size_t token_index) {
   return fmt::format("{}tokens/{:08}", MakeRequestPrefix(request.id),
@@ -141,12 +147,15 @@ store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& 
   if (assignment.standby_id) value.set_standby_id(*assignment.standby_id);
   value.set_furthest_position(run_record.progress.furthest_position);
   value.set_stalled_nanoseconds(run_record.progress.stalled_time.count());
+  value.set_recomputed_row_count(run_record.progress.recomputed_row_count);
   const CrashRecord& crashes = run_record.crashes;
   value.set_crash_count(crashes.count);
   if (crashes.last_owner_id) value.set_last_crashed_owner_id(*crashes.last_owner_id);
   value.mutable_process_ids()->Add(crashes.process_ids.begin(), crashes.process_ids.end());
   value.mutable_crashed_process_ids()->Add(crashes.crashed_process_ids.begin(),
                                            crashes.crashed_process_ids.end());
+  value.mutable_suspected_crash_counts()->Add(crashes.suspected_counts.begin(),
+                                              crashes.suspected_counts.end());
   return EncodeValue(MakeAssignmentKey(id), value);
 }
 
@@ -156,11 +165,14 @@ Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
   assignment = {};
   if (value.has_owner_id()) assignment.owner_id = value.owner_id();
   if (value.has_standby_id()) assignment.standby_id = value.standby_id();
-  run_record = {.progress = {value.furthest_position(), Duration(value.stalled_nanoseconds())},
+  run_record = {.progress = {value.furthest_position(), Duration(value.stalled_nanoseconds()),
+                             value.recomputed_row_count()},
                 .crashes = {.count = value.crash_count(),
                             .process_ids = {value.process_ids().begin(), value.process_ids().end()},
                             .crashed_process_ids = {value.crashed_process_ids().begin(),
-                                                    value.crashed_process_ids().end()}}};
+                                                    value.crashed_process_ids().end()},
+                            .suspected_counts = {value.suspected_crash_counts().begin(),
+                                                 value.suspected_crash_counts().end()}}};
   if (value.has_last_crashed_owner_id())
     run_record.crashes.last_owner_id = value.last_crashed_owner_id();
   return {};
@@ -224,6 +236,17 @@ Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request) {
       value.is_answer_invalid() ? RequestState::kInvalidAnswer : kFinalStates[value.kind()];
   request.outcome_reason = value.outcome_reason();
   return {};
+}
+
+store::Transaction::Put EncodeIdempotencyIndex(std::string_view key_digest, std::string_view id) {
+  proto::IdempotencyValue value;
+  value.set_request_id(std::string(id));
+  return EncodeValue(MakeIdempotencyIndexKey(key_digest), value);
+}
+
+Result<std::string> DecodeIdempotencyIndex(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::IdempotencyValue>(change));
+  return value.request_id();
 }
 
 store::Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation,

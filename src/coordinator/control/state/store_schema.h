@@ -18,6 +18,7 @@
 //   request/ID/assignment    AssignmentValue, whose revision fences the owner's commits
 //   request/ID/tokens/INDEX  TokenRecordValue, rewritten until it is full
 //   request/ID/outcome       OutcomeValue, immutable
+//   idempotency/DIGEST       IdempotencyValue, written and deleted with its request
 //   slot/SLOT                SlotValue
 //   exclusion/SLOT/GENERATION  ExclusionValue, immutable
 //   admission/ROLE/ID/GENERATION  AdmissionValue, immutable
@@ -42,6 +43,7 @@ enum class KeyKind {
   kAssignment,
   kTokenRecord,
   kOutcome,
+  kIdempotency,
   kSlot,
   kExclusion,
   kAdmission,
@@ -61,6 +63,7 @@ std::string MakeRequestPrefix(std::string_view id);
 std::string MakeSpecKey(std::string_view id);
 std::string MakeAssignmentKey(std::string_view id);
 std::string MakeOutcomeKey(std::string_view id);
+std::string MakeIdempotencyIndexKey(std::string_view key_digest);
 // The key of the token record that holds token `token_index` of the answer.
 std::string MakeTokenRecordKey(const RequestRecord& request, size_t token_index);
 
@@ -74,6 +77,7 @@ struct Assignment {
 struct ProgressCheckpoint {
   uint32_t furthest_position = 0;
   Duration stalled_time{};
+  uint32_t recomputed_row_count = 0;
   bool operator==(const ProgressCheckpoint&) const = default;
 };
 
@@ -86,13 +90,16 @@ struct CrashRecord {
   }
   bool operator==(const CrashRecord&) const = default;
 
-  uint32_t count = 0;
+  uint32_t count = 0;                     // Without suspected_counts.
   std::optional<uint32_t> last_owner_id;  // The last one that crashed.
   // CoordinatorView::process_id by coordinator id, when the request got its owner. A restarted
-  // owner waits for a new assignment, so no crash goes uncounted.
+  // owner waits for a new assignment, so no crash goes uncounted. For a request that waits for its
+  // isolation, the latest known ids.
   std::vector<uint64_t> process_ids;
-  // By coordinator id: its last process that crashed as the owner, or 0.
+  // By coordinator id: its last process that crashed or fell silent as the owner, or 0.
   std::vector<uint64_t> crashed_process_ids;
+  // By coordinator id: what that silence adds to `count` once a new process proves the crash.
+  std::vector<uint32_t> suspected_counts;
 };
 
 // What the assigner must remember about an active request, across restarts of all coordinators.
@@ -112,6 +119,7 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           size_t token_index, uint32_t cached_prompt_token_count);
 store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
                                       std::string_view outcome_reason = {});
+store::Transaction::Put EncodeIdempotencyIndex(std::string_view key_digest, std::string_view id);
 store::Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation,
                                    uint32_t reinstatement_count = 0);
 store::Transaction::Put EncodeAdmission(const AdmissionRecord& admission);
@@ -133,6 +141,7 @@ Status DecodeTokenRecord(const store::KeyChange& change, RequestRecord& request)
 Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request);
 Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
                         RunRecord& run_record);
+Result<std::string> DecodeIdempotencyIndex(const store::KeyChange& change);  // The request id.
 Result<SlotGeneration> DecodeSlot(const store::KeyChange& change);
 Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change);
 Result<ExclusionRecord> DecodeExclusion(const store::KeyChange& change);

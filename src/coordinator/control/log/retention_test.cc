@@ -1,0 +1,106 @@
+// What the request log deletes, and what it refuses in order to bound its memory.
+
+#include <gmock/gmock.h>
+
+#include "coordinator/control/log/log_fixture.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+class RetentionTest : public RequestLogTest {
+ protected:
+  RequestSpec MakeLargeSpec(size_t bytes, const std::string& user) {
+    RequestSpec spec = MakeSpec(1, user);
+    spec.api_options.resize(bytes);
+    return spec;
+  }
+
+  // Submits `spec` until it gets kResourceExhausted, at most `max_count` times.
+  size_t CountAcceptedRequests(const RequestSpec& spec, size_t max_count) {
+    for (size_t count = 0; count < max_count; ++count) {
+      const Status status = AwaitReply(StartSubmission(1, spec)).GetStatus();
+      if (status.IsOk()) continue;
+      EXPECT_EQ(status.GetCode(), StatusCode::kResourceExhausted);
+      return count;
+    }
+    return max_count;
+  }
+
+  size_t CountRequests(const std::string& user) {
+    return std::ranges::count(GetLog(2).ListRequests(), user,
+                              [](const auto& listed) { return listed.request->spec.user; });
+  }
+};
+
+TEST_F(RetentionTest, BatchEvictsOnlyItsOwnRequestsByCount) {
+  options_.max_retained_requests = 10;
+  StartStation();
+  const RequestSpec spec = MakeSpec(50, "ana");
+  const std::string id = SubmitRequest(0, spec, "key");
+  RunFor(70);
+  ASSERT_EQ(CountAcceptedRequests(MakeSpec(1, "batch"), 30), 30);
+  RunFor(65);
+  EXPECT_EQ(CountRequests("batch"), 9);
+  ASSERT_EQ(CountRequests("ana"), 1);
+  ExpectFullAnswer(OpenStream(1, id), spec);
+  EXPECT_EQ(SubmitRequest(2, spec, "key"), id);
+}
+
+TEST_F(RetentionTest, UsersKeepEqualQuotasOfTheBytes) {
+  options_.max_retained_bytes = 1'000'000;
+  StartStation();
+  for (const auto& [user, count] : {std::pair("ana", 2), {"ben", 10}, {"batch", 30}}) {
+    ASSERT_EQ(CountAcceptedRequests(MakeLargeSpec(95'000, user), count), count);
+  }
+  RunFor(65);
+  EXPECT_EQ(CountRequests("ana"), 2);
+  EXPECT_EQ(CountRequests("ben"), 4);
+  EXPECT_EQ(CountRequests("batch"), 4);
+}
+
+TEST_F(RetentionTest, ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry) {
+  options_.retention_period = std::chrono::seconds(5);
+  StartStation();
+  const std::string first_id = SubmitRequest(0, MakeSpec(5), "key");
+  RunFor(10);
+  EXPECT_EQ(store_->CountKeys(), 0);
+  const std::string second_id = SubmitRequest(0, MakeSpec(5), "key");
+  EXPECT_NE(second_id, first_id);
+  EXPECT_EQ(GetRequest(1, first_id).GetStatus().GetCode(), StatusCode::kNotFound);
+  KillReplica(2);
+  StartReplica(2);
+  RunFor(2);
+  EXPECT_EQ(SubmitRequest(2, MakeSpec(5), "key"), second_id);
+}
+
+TEST_F(RetentionTest, LargeRequestsAreRefusedByBytesAndLeaveRoomForOtherUsers) {
+  StartStation();
+  const RequestSpec spec = MakeLargeSpec(1'000'000, "batch");
+  EXPECT_EQ(CountAcceptedRequests(spec, 100), 25);
+  EXPECT_EQ(CountAcceptedRequests(MakeLargeSpec(1'000'000, "ben"), 100), 12);
+  EXPECT_EQ(CountAcceptedRequests(MakeSpec(1, "ana"), 100), 100);
+  EXPECT_EQ(CountAcceptedRequests(spec, 1), 0);
+  KillReplica(1);
+  StartReplica(1);
+  RunFor(3);
+  EXPECT_EQ(CountAcceptedRequests(spec, 100), 25) << "loaded requests have no known age";
+  RunFor(61);
+  EXPECT_EQ(CountAcceptedRequests(spec, 1), 1);
+}
+
+// etcd keeps 7,000 log entries in memory, whatever their size.
+TEST_F(RetentionTest, OnlyLargeWritesAreFollowedByEmptyTransactions) {
+  StartStation();
+  const auto count_commits = [&](const RequestSpec& spec) {
+    for (uint32_t id = 0; id < 3; ++id) GetStore(id).commit_count = 0;
+    EXPECT_EQ(CountAcceptedRequests(spec, 100), 100);
+    RunFor(20);
+    return GetStore(0).commit_count + GetStore(1).commit_count + GetStore(2).commit_count;
+  };
+  EXPECT_LE(count_commits(MakeLargeSpec(8000, "ana")), 3 * 100);
+  // One for each 4 KiB beyond the first 4 MiB.
+  EXPECT_NEAR(count_commits(MakeLargeSpec(200'000, "ana")), (20'000'000 - (4 << 20)) / 4096, 50);
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator

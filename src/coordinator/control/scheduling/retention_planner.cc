@@ -1,0 +1,52 @@
+#include "coordinator/control/scheduling/retention_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace codedlm::coordinator {
+namespace {
+
+// Returns the highest quota for which the sum of min(usage, quota) is at most `limit`.
+uint64_t ComputeUserQuota(std::vector<uint64_t> usages, uint64_t limit) {
+  std::ranges::sort(usages);
+  for (size_t index = 0; index < usages.size(); ++index) {
+    const uint64_t quota = limit / (usages.size() - index);
+    if (usages[index] > quota) return quota;
+    limit -= usages[index];
+  }
+  return UINT64_MAX;
+}
+
+}  // namespace
+
+std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
+                                                     const RequestLogOptions& options,
+                                                     TimePoint time, size_t max_count) {
+  std::vector<uint64_t> request_counts;
+  std::vector<uint64_t> byte_counts;
+  for (const auto& [user, history] : state.GetUserHistories()) {
+    request_counts.push_back(history.finished_requests.size());
+    byte_counts.push_back(history.finished_bytes);
+  }
+  const uint64_t count_quota =
+      ComputeUserQuota(std::move(request_counts), options.max_retained_requests);
+  const uint64_t byte_quota = ComputeUserQuota(std::move(byte_counts), options.max_retained_bytes);
+
+  std::vector<const RequestEntry*> entries;
+  for (const auto& [user, history] : state.GetUserHistories()) {
+    size_t request_count = history.finished_requests.size();
+    uint64_t bytes = history.finished_bytes;
+    for (const auto& [order, entry] : history.finished_requests) {
+      if (entries.size() == max_count) return entries;
+      const Duration age = time - entry->finish_time;
+      const bool is_over_quota = request_count > count_quota || bytes > byte_quota;
+      if (age < options.retention_period && !(is_over_quota && age >= kMinRetentionPeriod)) break;
+      entries.push_back(entry);
+      --request_count;
+      bytes -= entry->stored_bytes;
+    }
+  }
+  return entries;
+}
+
+}  // namespace codedlm::coordinator

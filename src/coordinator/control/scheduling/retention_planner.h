@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "coordinator/control/state/log_options.h"
+#include "coordinator/control/state/station_state.h"
+
+namespace codedlm::coordinator {
+
+// Returns at most `max_count` finished requests to delete: those older than retention_period, and
+// each user's oldest beyond that user's quota of max_retained_requests and max_retained_bytes.
+// Users have equal quotas, and what one does not use is divided among the others.
+std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
+                                                     const RequestLogOptions& options,
+                                                     TimePoint time, size_t max_count);
+
+}  // namespace codedlm::coordinator
