@@ -20,3 +20,4 @@ in the program would keep their wrong answers.
 token. If that coordinator stays down, the refusal comes after an hour. A rewritten request goes to the end of the queue.
 
 **Tests.** `UpgradeTest` and `UpgradeFromFirstMaskTest`, and `test_last_former_coordinator_finishes_the_requests_of_its_mask_version`.
+`KnownIssueStartedAnswerNeedsACoordinatorOfItsVersion` is expected to fail, and shows the case that remains.

@@ -1,6 +1,7 @@
 // Stations of mixed versions. Scripted heartbeats stand for a coordinator of an earlier version.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/heartbeats/heartbeat.pb.h"
 #include "coordinator/control/log/log_fixture.h"
@@ -123,10 +124,8 @@ TEST_P(UpgradeTest, RequestWithAFormerMaskStaysOnTheDrainedFormerCoordinator) {
 
 TEST_P(UpgradeTest, NoAnswerStartsOnTheLastFormerCoordinatorIfItCanDecodeTheCurrentMask) {
   StartFormerCoordinator(2);
-  std::vector<PendingReply> replies;
-  for (int index = 0; index < 5; ++index) {
-    replies.push_back(StartSubmission(1, MakeConstrainedSpec(GetParam())));
-  }
+  std::vector<PendingReply> replies(5);
+  for (PendingReply& reply : replies) reply = StartSubmission(1, MakeConstrainedSpec(GetParam()));
   uint32_t max_owned_count = 0;
   for (int step = 0; step < 2000; ++step) {
     RunFor(0.001);
@@ -173,6 +172,15 @@ TEST_P(UpgradeTest, StartedAnswerIsRefusedIfItsVersionNeverReturns) {
   former_->is_stalled = true;
   RunFor(105);
   EXPECT_EQ(stream.outcome, RequestState::kRefused);
+}
+
+// No upgraded coordinator has the rules under which the answer has started.
+TEST_P(UpgradeTest, KnownIssueStartedAnswerNeedsACoordinatorOfItsVersion) {
+  StartFormerCoordinator(2);
+  const Stream& stream = OpenStream(0, CommitStartedAnswer());
+  UpgradeFormerCoordinator();
+  ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stream.outcome, RequestState::kLengthReached), "outcome");
 }
 
 TEST_P(UpgradeTest, UnreadRequestWithAFormerMaskDoesNotYield) {
