@@ -33,6 +33,8 @@ struct ApiOptions {
   std::function<Status(const std::string& text)> check_config;
   // As EtcdStore::AcceptLoss.
   std::function<Result<std::string>()> accept_store_loss;
+  // As EtcdStore::IsReplaced.
+  std::function<bool(uint32_t id, uint32_t generation)> is_coordinator_replaced;
   // As HealthExchange::ListMembers.
   std::function<std::vector<coordinator::FleetMember>()> list_fleet_members;
 };

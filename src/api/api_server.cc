@@ -20,7 +20,7 @@ Result<std::unique_ptr<ApiServer>> ApiServer::Start(net::AsioEventLoop& loop,
           {"access-control-expose-headers", "x-model-digest, x-request-id, retry-after"},
           {"cache-control", "no-store"},
           {"x-content-type-options", "nosniff"}}};
-  std::unique_ptr<ApiServer> server(new ApiServer(loop, log, config));
+  std::unique_ptr<ApiServer> server(new ApiServer(loop, log, options));
   if (config.use_https) {
     CODEDLM_ASSIGN_OR_RETURN(http_options.tls_context, server->certificate_->CreateServerContext());
   }
@@ -34,11 +34,11 @@ Result<std::unique_ptr<ApiServer>> ApiServer::Start(net::AsioEventLoop& loop,
   return server;
 }
 
-ApiServer::ApiServer(EventLoop& loop, coordinator::RequestLog& log,
-                     const station::CoordinatorConfig& config)
+ApiServer::ApiServer(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options)
     : worker_(loop, 1),
-      certificate_(std::make_unique<HttpsCertificate>(config)),
-      boards_(std::make_unique<BoardService>(log, config)) {}
+      certificate_(std::make_unique<HttpsCertificate>(options.config)),
+      boards_(
+          std::make_unique<BoardService>(log, options.config, options.is_coordinator_replaced)) {}
 
 ApiServer::~ApiServer() = default;
 

@@ -26,8 +26,7 @@ class ApiServer {
   std::optional<int64_t> GetCertificateExpiry() const;  // In Unix seconds.
 
  private:
-  ApiServer(EventLoop& loop, coordinator::RequestLog& log,
-            const station::CoordinatorConfig& config);
+  ApiServer(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options);
 
   WorkerPool worker_;  // Its work uses no other member.
   std::unique_ptr<HttpsCertificate> certificate_;

@@ -105,9 +105,21 @@ void BoardService::RecordSetup(const station::ReportingBoard& board,
 }
 
 Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingBoard& board) {
-  CODEDLM_RETURN_IF_ERROR(log_.CheckStoreAccess());
-  const AdmissionPolicy policy = GetPolicy();
   proto::EnrollmentReply reply;
+  if (const Status access = log_.CheckStoreAccess(); !access.IsOk()) {
+    // A replaced coordinator holds the address that its successor, and so the store, may need.
+    for (const station::ReportedNode& node : board.nodes) {
+      if (node.name.role != net::NodeRole::kCoordinator ||
+          !is_coordinator_replaced_(node.name.id, node.generation)) {
+        continue;
+      }
+      reply.set_is_coordinator_replaced(true);
+      reply.set_message("this board is replaced as " + station::FormatNodeName(node.name));
+      return reply;
+    }
+    return access;
+  }
+  const AdmissionPolicy policy = GetPolicy();
   reply.set_is_settled(!board.nodes.empty());
   std::string states;
   const auto add_state = [&](const station::NodeName& node, std::string_view state) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -23,8 +24,12 @@ struct ApprovalRequest {
 // a cooperative. Use it on the loop of `log`.
 class BoardService {
  public:
-  BoardService(coordinator::RequestLog& log, const station::CoordinatorConfig& config)
-      : log_(log), config_(config) {}
+  // Answers without the store.
+  using ReplacementCheck = std::function<bool(uint32_t coordinator_id, uint32_t generation)>;
+
+  BoardService(coordinator::RequestLog& log, const station::CoordinatorConfig& config,
+               ReplacementCheck is_coordinator_replaced)
+      : log_(log), config_(config), is_coordinator_replaced_(std::move(is_coordinator_replaced)) {}
 
   Status StartEnrollmentServer(net::AsioEventLoop& loop);
 
@@ -49,6 +54,7 @@ class BoardService {
 
   coordinator::RequestLog& log_;
   const station::CoordinatorConfig config_;
+  ReplacementCheck is_coordinator_replaced_;
   std::unique_ptr<station::EnrollmentServer> server_;
   std::set<std::string> nodes_being_recorded_;
   CallbackGuard guard_;

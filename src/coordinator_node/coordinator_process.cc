@@ -40,6 +40,19 @@ std::vector<std::string> ListEvidenceFiles(const coordinator::RequestLog& log) {
   return names;
 }
 
+constexpr Duration kGenerationSaveInterval = std::chrono::milliseconds(200);
+
+// Returns the generations by id. The list ends at the last coordinator that has been replaced.
+std::vector<uint32_t> ListCoordinatorGenerations(const coordinator::RequestLog& log) {
+  std::vector<uint32_t> generations;
+  for (const coordinator::AdmissionRecord& admission : log.GetAdmissions()) {
+    if (!admission.is_coordinator || admission.generation == 0) continue;
+    generations.resize(std::max<size_t>(generations.size(), admission.node_id + 1));
+    generations[admission.node_id] = std::max(generations[admission.node_id], admission.generation);
+  }
+  return generations;
+}
+
 // For the etcd member, and for growth between two checks of the resident set.
 constexpr uint64_t kHeapReserveBytes = 200'000'000;
 
@@ -128,6 +141,12 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
   };
   if (fleet) api_options.registry = fleet->GetRegistry();
   api_options.accept_store_loss = [&] { return store->AcceptLoss(); };
+  api_options.is_coordinator_replaced = [&](uint32_t id, uint32_t generation) {
+    return store->IsReplaced({.index = id, .generation = generation});
+  };
+  const PeriodicTimer generation_timer(control_loop, kGenerationSaveInterval, [&] {
+    if (log->CheckStoreAccess().IsOk()) store->SaveGenerations(ListCoordinatorGenerations(*log));
+  });
   api_options.list_fleet_members = [&] { return health.ListMembers(); };
   CODEDLM_ASSIGN_OR_RETURN(const auto api,
                            api::ApiServer::Start(control_loop, *log, std::move(api_options)));

@@ -145,6 +145,13 @@ class SupervisedEtcdStore final : public EtcdStore {
                      options_.coordinator_id);
   }
 
+  void SaveGenerations(const std::vector<uint32_t>& generations) override {
+    exchange_.SetGenerations(generations);
+  }
+  bool IsReplaced(const PeerIdentity& coordinator) const override {
+    return exchange_.IsReplaced(coordinator);
+  }
+
  private:
   // Returns whether a member may serve a call. If none may, `on_done` receives an error.
   template <typename T>

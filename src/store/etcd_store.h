@@ -31,6 +31,13 @@ class EtcdStore : public KeyValueStore {
   // of those. Fails with kConflict if nothing is lost, and with kUnavailable on a coordinator that
   // does not vote or while a voter is out of contact.
   virtual Result<std::string> AcceptLoss() = 0;
+
+  // Takes each coordinator's generation, by id, from the store's current content. A voter saves
+  // them, because a replaced board can keep its successor from joining, and so the store from
+  // running.
+  virtual void SaveGenerations(const std::vector<uint32_t>& generations) = 0;
+  // Whether the saved generation of that coordinator is higher. Its connections are then refused.
+  virtual bool IsReplaced(const PeerIdentity& coordinator) const = 0;
 };
 
 }  // namespace codedlm::store

@@ -17,7 +17,7 @@ namespace codedlm::store {
 //   etcd/marker    a revision that this data is known to contain
 //   etcd/epoch     the lowest epoch in which this data may run
 //   etcd/owner     the coordinator whose member this data is
-//   state          what the voter knows about lost revisions; it outlasts the data
+//   state          lost revisions and replaced boards; it outlasts the data
 //   etcd.log, etcd.log.1
 class MemberDirectory {
  public:

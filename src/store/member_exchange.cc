@@ -63,11 +63,25 @@ int64_t MemberExchange::GetRequestedMarker() const {
   return marker;
 }
 
-bool MemberExchange::IsPeerAllowed(const PeerIdentity& peer) {
-  return peer.index < states_.size() && peer.index != coordinator_id_;
+void MemberExchange::SetGenerations(std::vector<uint32_t> generations) {
+  generations_ = std::move(generations);
+  for (const auto& [id, peer] : connected_peers_) {
+    if (IsReplaced(peer)) transport_.CloseConnection(id);
+  }
 }
 
-void MemberExchange::OnConnected(const PeerIdentity& /*peer*/) { PublishState(); }
+bool MemberExchange::IsReplaced(const PeerIdentity& peer) const {
+  return peer.index < generations_.size() && peer.generation < generations_[peer.index];
+}
+
+bool MemberExchange::IsPeerAllowed(const PeerIdentity& peer) {
+  return peer.index < states_.size() && peer.index != coordinator_id_ && !IsReplaced(peer);
+}
+
+void MemberExchange::OnConnected(const PeerIdentity& peer) {
+  connected_peers_[peer.index] = peer;
+  PublishState();
+}
 
 void MemberExchange::OnFrame(uint32_t peer_index, Frame frame) {
   proto::MemberState state;
@@ -78,6 +92,7 @@ void MemberExchange::OnFrame(uint32_t peer_index, Frame frame) {
 }
 
 void MemberExchange::OnDisconnected(uint32_t peer_index) {
+  connected_peers_.erase(peer_index);
   liveness_.RecordDisconnection(peer_index);
 }
 

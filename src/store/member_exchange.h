@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -27,6 +28,11 @@ class MemberExchange final : private TransportHandler {
   // The highest among all coordinators in contact, including this one.
   int64_t GetRequestedMarker() const;
 
+  // By coordinator id. A peer whose certificate has a lower generation is refused.
+  void SetGenerations(std::vector<uint32_t> generations);
+  const std::vector<uint32_t>& GetGenerations() const { return generations_; }
+  bool IsReplaced(const PeerIdentity& peer) const;
+
  private:
   const proto::MemberState* FindState(uint32_t id) const;
 
@@ -41,6 +47,8 @@ class MemberExchange final : private TransportHandler {
   EventLoop::Task on_state_received_;
   proto::MemberState own_state_;
   std::vector<proto::MemberState> states_;  // By id; current while the peer is alive.
+  std::vector<uint32_t> generations_;
+  std::map<uint32_t, PeerIdentity> connected_peers_;  // By id.
   LivenessDetector liveness_;
   PeriodicTimer timer_;
 };

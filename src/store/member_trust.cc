@@ -62,10 +62,13 @@ MemberTrust::MemberTrust(const EtcdOptions& options, EventLoop& loop, MemberExch
   if (trust_.station_id() != station_id) trust_.Clear();
   trust_.set_station_id(station_id);
   written_bytes_ = trust_.SerializeAsString();
+  exchange_.SetGenerations({trust_.generations().begin(), trust_.generations().end()});
   PublishTrust();
 }
 
 void MemberTrust::UpdateTrust(const VoterStates& voters) {
+  const std::vector<uint32_t>& generations = exchange_.GetGenerations();
+  trust_.mutable_generations()->Assign(generations.begin(), generations.end());
   AdoptPeerReports(voters);
   // The lost voters may have confirmed writes without this one since it read the devices.
   const bool has_only_data = HasOnlyData(voters, options_.coordinator_id);
