@@ -1,0 +1,32 @@
+# One card from another station replaced the whole store
+
+An independent tester of the store (a model) found it. The two intact voters discarded their data and copied the foreign card's.
+Acknowledged requests gave 404, and the other station's key was accepted.
+
+## Cause
+
+No file named its station. The foreign marker made the intact voters look lagging, and the foreign peer URLs looked like a change of
+addresses, which started an epoch from that card.
+
+## Fix
+
+Marker format 2 has an HMAC under the station secret. Data with another one is obsolete, and its marker is never published.
+
+Cards of earlier versions have format 1, which must stay valid for an upgrade. So each marker also records that all three voters have had
+format 2. From then on a marker of format 1 is old or foreign, and the peers ignore its voter until it says so itself.
+`codedlm-install-node` refuses such a card when the secret changes, which covers a station that is made of reused cards only.
+
+## Rejected approaches
+
+etcd's cluster and member ids derive from the first peer URLs, so two stations with the same addresses share them.
+
+## Cost
+
+Earlier versions read the new marker as 0, so a downgrade goes one voter at a time. The station secret can never change. A first boot waits
+until foreign data is deleted. Until a station has run three voters of this version, only the installer notices a foreign marker of format
+1.
+
+## Tests
+
+`MemberTrustTest.DiskOfAnotherStationIsReplaced`, `DiskOfAnotherStationWithALegacyMarkerOfALaterEpochIsReplaced`,
+`FirstBootKeepsTheDiskOfAnotherStationAndNamesIt` and `LegacyMarkersAreRewrittenAndTheirMembersStay`.

@@ -1,0 +1,30 @@
+# The survivor of an interrupted recovery later evicted the two voters that had served without it
+
+An independent tester of boards and the operator's commands (a model) found it. The survivor had become a cluster of one and lost power. The
+old boards then served, and it returned and had them erase themselves.
+
+## Cause
+
+A sole survivor started no epoch unless it had read the devices, and did not wait until they had stored it. Two histories then had
+comparable markers.
+
+## Fix
+
+Every forced cluster starts an epoch. If no second voter has saved it, the survivor stores it on max(k + f, n - k + 1) devices first, and
+takes a higher revision in their replies for a loss. A device that has a later epoch confirms no write. The old pair can therefore neither
+start nor, if it is still running, acknowledge anything.
+
+## Rejected approaches
+
+Continuing without devices, and comparing the histories when they meet, can only report that one of two sets of acknowledged writes is lost.
+
+## Cost
+
+The recovery from two broken coordinators needs those devices, or `accept-loss`. It used to continue without them after 20 s, although only
+they can show that the survivor is current. `RecoveryTest.TwoWipedMembersAreNotAFirstBootAndCopyTheSurvivor` expected that, and now expects
+the wait. After `accept-loss` without devices, the old pair is not fenced until they return.
+
+## Tests
+
+`EpochChangeTest.SoleSurvivorWithoutDevicesWaitsAndKeepsWhatTheOldDisksConfirm`,
+`RecoveryTest.OldDisksFormNoQuorumAfterAnUnfinishedReplacement` and `RevisionProtectorTest.DeviceWithARecordOfALaterEpochConfirmsNoWrite`.
