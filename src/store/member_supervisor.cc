@@ -453,12 +453,14 @@ void MemberSupervisor::MeasureProgress() {
   if (time - std::max(healthy_time_, progress_sample_time_) < kProgressSampleInterval) return;
   progress_sample_time_ = time;
   auto progress = std::make_shared<uint64_t>();
-  loop_.RunInBackground([pid = process_.GetProcessId(), path = directory_.GetSnapshotDirectory(),
-                         progress] { *progress = MeasureDiskProgress(pid, path); },
-                        process_guard_->WrapCallback([this, progress] {
-                          if (std::exchange(disk_progress_, *progress) != *progress)
-                            healthy_time_ = loop_.GetTime();
-                        }));
+  // On a slow link, a new member can receive duplicates of its first entries for minutes, because
+  // the leader repeats them with each heartbeat until the first copy has arrived.
+  auto measure = [pid = process_.GetProcessId(), path = directory_.GetSnapshotDirectory(),
+                  is_new = state_.marker() == 0,
+                  progress] { *progress = MeasureMemberProgress(pid, path, is_new); };
+  loop_.RunInBackground(measure, process_guard_->WrapCallback([this, progress] {
+    if (std::exchange(member_progress_, *progress) != *progress) healthy_time_ = loop_.GetTime();
+  }));
 }
 
 void MemberSupervisor::ProbeMember() {

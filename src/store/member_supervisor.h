@@ -107,7 +107,7 @@ class MemberSupervisor {
   // When the member last knew its leader, had none to follow, or made progress.
   TimePoint healthy_time_;
   TimePoint progress_sample_time_;
-  uint64_t disk_progress_ = 0;
+  uint64_t member_progress_ = 0;
   TimePoint attached_time_;  // When this was last not a stranded learner.
   bool is_forced_ = false;   // The latest process forced a new cluster, and admits no member.
   TimePoint forced_write_time_;
