@@ -209,6 +209,17 @@ TEST_F(ApiHandlerTest, RouteThatParsesOnTheLoopTakesOnlyASmallBody) {
   EXPECT_EQ(SendRequest({"POST", "/v1/keys", {}, std::string(65537, ' ')}).status, 413);
 }
 
+TEST_F(ApiHandlerTest, ResumeBeyondTheStoredTokensCanBeRetriedWhileTheAnswerRuns) {
+  record_->spec.parameters.max_token_count = 5;
+  const auto resume_stream = [&](const std::string& event_id) {
+    return SendRequest({"GET", "/v1/requests/id/stream", {{"last-event-id", event_id}}}).status;
+  };
+  EXPECT_EQ(resume_stream("5"), 503);
+  EXPECT_EQ(resume_stream("6"), 400);
+  record_->state = coordinator::RequestState::kRefused;
+  EXPECT_EQ(resume_stream("5"), 400);
+}
+
 TEST_F(ApiHandlerTest, LostStoreAbortsTheStreamWithoutAnOutcome) {
   const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;
   SendUpdate({.status = store_error_});

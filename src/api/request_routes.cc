@@ -73,12 +73,19 @@ net::HttpResponse MakeValidationResponse(const Status& error) {
       {400, "context_length_exceeded", error.GetMessage(), GetParameterName(error)});
 }
 
-Result<size_t> ParseLastEventId(const net::HttpRequest& request, size_t token_count) {
+Result<size_t> ParseLastEventId(const net::HttpRequest& request,
+                                const coordinator::RequestRecord& record) {
+  const size_t token_count = record.answer.size();
   const std::string_view text = net::GetHeader(request.headers, "last-event-id");
   size_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (text.empty() || (error == std::errc() && end == text.end() && value <= token_count)) {
-    return value;
+  const bool is_integer = error == std::errc() && end == text.end();
+  if (text.empty() || (is_integer && value <= token_count)) return value;
+  // After a disk's rollback, the client can have tokens that are still being computed again.
+  if (is_integer && !record.IsFinished() && value <= record.spec.parameters.max_token_count) {
+    return MakeError(StatusCode::kUnavailable,
+                     "Last-Event-ID is {}, but the answer has only {} tokens so far", value,
+                     token_count);
   }
   return MakeParameterError("Last-Event-ID",
                             fmt::format("an integer from 0 to the answer's {} tokens", token_count),
@@ -277,7 +284,7 @@ class RequestRoutes {
 
   void StartStream(const RouteCall& call, const coordinator::SharedRequest& request) {
     if (RejectOtherModel(call, *request)) return;
-    const Result<size_t> offset = ParseLastEventId(call.request, request->answer.size());
+    const Result<size_t> offset = ParseLastEventId(call.request, *request);
     if (!offset.IsOk()) return call.responder->SendResponse(MakeErrorResponse(offset.GetStatus()));
     StreamAnswer(context_, call, request, *offset);
   }

@@ -1,5 +1,7 @@
 // Foreign disks, and losses that a restart must not hide, with real etcd processes.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/file.h"
 #include "store/recovery_fixture.h"
 
@@ -125,6 +127,35 @@ TEST_F(MemberTrustTest, UncheckedStartAndItsForkOutlastRestarts) {
   online_device_count_ = device_count;
   StartAll();
   ExpectLossAfterRestart();
+}
+
+// While the devices are silent, the restored disks cannot be told from current ones.
+TEST_F(MemberTrustTest, KnownIssueRestoredBackupServesUntilADeviceAnswers) {
+  RestoreBackup();
+  online_device_count_ = 0;
+  StartAll();
+  const Contents contents = ReadContents(GetStore(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("new")), "new");
+}
+
+// Tokens and refusals are delivered like this write, although no device can record them.
+TEST_F(MemberTrustTest, KnownIssueUnprotectedWriteOnTwoDisksVanishes) {
+  StartCluster(3);
+  SaveKey(0, "old");
+  WaitForAllMarkers();
+  StopCoordinator(1);
+  SaveDisk(1);
+  StartCoordinator(1);
+  ASSERT_TRUE(WaitForAccess(1));
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StopCoordinator(2);
+  CommitTransaction(GetStore(0), {.puts = {{"outcome", ""}}});
+  StopAll();
+  RestoreDisk(1);
+  online_device_count_ = device_count;
+  for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  const Contents contents = ReadContents(GetStore(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("outcome")), "outcome");
 }
 
 TEST_F(MemberTrustTest, LateCheckContinuesUntilAReadQuorumHasAnswered) {

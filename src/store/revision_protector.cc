@@ -14,7 +14,7 @@ constexpr Duration kWitnessDelay = std::chrono::milliseconds(50);
 // Limits the devices' disk writes for revisions that every voter already has.
 constexpr Duration kWitnessWriteInterval = std::chrono::seconds(1);
 constexpr Duration kTimeout = std::chrono::seconds(10);
-// Writes that nobody waits for, such as tokens and exclusions, are protected this often.
+// Writes that nobody waits for, such as tokens, are protected this often.
 constexpr Duration kBackgroundInterval = std::chrono::seconds(30);
 constexpr Duration kBackgroundRetryDelay = std::chrono::milliseconds(500);
 

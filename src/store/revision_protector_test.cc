@@ -2,6 +2,7 @@
 
 #include "store/revision_protector.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -155,6 +156,17 @@ TEST_F(RevisionProtectorTest, TimesOutWithoutTheThirdVoterAndTheDevices) {
   scheduler_.RunFor(seconds(10));
   ASSERT_TRUE(status_);
   EXPECT_EQ(status_->GetCode(), StatusCode::kUnavailable);
+}
+
+// A peer station could run the request, but a write on two disks leaves no trace if one of them is
+// rolled back and the other fails.
+TEST_F(RevisionProtectorTest, KnownIssueNoAcknowledgementWithoutAVoterAndMostDevices) {
+  ProtectRevision(5);
+  for (const uint32_t id : {0, 1}) SetMarker(id, 5);
+  AnswerRequest(0, 6);
+  scheduler_.RunFor(seconds(10));
+  ASSERT_TRUE(status_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status_->IsOk()), "IsOk");
 }
 
 TEST_F(RevisionProtectorTest, ReadIgnoresForgedRecordsAndFindsTheOneHonestWitness) {

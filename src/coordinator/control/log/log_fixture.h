@@ -147,6 +147,7 @@ class InterceptedStore final : public store::KeyValueStore {
     });
   }
   void ProtectRevision(store::Revision revision, std::function<void(Status)> on_done) override {
+    protected_revision = std::max(protected_revision, revision);
     RunOrHold(holds_protection, [=, this] { store_->ProtectRevision(revision, on_done); });
   }
   void ReportDivergence() override { ++divergence_count; }
@@ -166,6 +167,7 @@ class InterceptedStore final : public store::KeyValueStore {
   bool holds_protection = false;
   bool compacts_next_changes = false;
   std::function<void(std::vector<store::KeyChange>&)> alter_changes;
+  store::Revision protected_revision = 0;
   int divergence_count = 0;
   int page_count = 0;
   int commit_count = 0;

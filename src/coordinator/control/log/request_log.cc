@@ -302,6 +302,9 @@ class ReplicatedRequestLog final : public RequestLog {
       generator_.SetSlotRecords(mirror_.GetState().GetSlotRecords(options_.device_count));
     }
     if (!is_reload) CountOutcomes(summary.outcomes);
+    // Nothing waits for this: a refusal must also be delivered while no device can confirm it.
+    if (!summary.outcomes.empty() && store_.IsLeader())
+      store_.ProtectRevision(mirror_.GetRevision(), [](const Status&) {});
     jobs_.OnMirrorChanged(summary, is_reload);
     if (is_reload || summary.has_assignment_changes) progress_.InvalidateQueue();
     if (summary.has_assignment_changes) assigner_.CommitDecisions();

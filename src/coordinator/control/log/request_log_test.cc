@@ -66,6 +66,15 @@ TEST_F(RequestLogTest, WorksWithOneCoordinator) {
   ExpectFullAnswer(OpenStream(0, SubmitRequest(0, spec)), spec);
 }
 
+TEST_F(RequestLogTest, ProtectsAnOutcomeAtOnce) {
+  StartStation(1);
+  const RequestSpec spec = MakeSpec(20);
+  const std::string id = SubmitRequest(0, spec);
+  const store::Revision submission_revision = GetStore(0).protected_revision;
+  ExpectFullAnswer(OpenStream(0, id), spec);
+  EXPECT_GT(GetStore(0).protected_revision, submission_revision);
+}
+
 TEST_F(RequestLogTest, AcknowledgesOnlyAfterTheCommitAndItsProtection) {
   StartStation();
   GetStore(0).holds_commits = GetStore(0).holds_protection = true;
