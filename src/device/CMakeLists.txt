@@ -1,3 +1,3 @@
 codedlm_add_module(device
   DEPENDS codedlm_coding codedlm_kernels codedlm_model codedlm_net codedlm_protocol codedlm_station
-  TEST_DEPENDS codedlm_device_fixtures)
+  TEST_DEPENDS codedlm_device_fixtures codedlm_fakes)

@@ -38,10 +38,16 @@ void ShardDownloader::HandleFragment(uint32_t coordinator_id, const proto::Shard
   const uint32_t matrix_index = fragment.matrix_index();
   const auto position = downloads_.find(matrix_index);
   const std::optional<Digest> shard_digest = ReadDigest(fragment.shard_digest());
+  // A connection delivers in order, so the source's other downloads were waiting behind this one.
+  for (auto& [index, other] : downloads_) {
+    if (other.source == coordinator_id) other.progress_time = loop_.GetTime();
+  }
+  if (position == downloads_.end() || position->second.source != coordinator_id) {
+    min_timeout_ = IncreaseBackoff(min_timeout_, kInitialTimeout, kMaxTimeout);
+  }
   if (position == downloads_.end() || !shard_digest) return;
   Download& download = position->second;
-  if (download.source != coordinator_id || fragment.offset() != download.received_bytes ||
-      fragment.offset() >= fragment.shard_bytes() ||
+  if (fragment.offset() != download.received_bytes || fragment.offset() >= fragment.shard_bytes() ||
       bytes.size() !=
           std::min(protocol::kShardFragmentBytes, fragment.shard_bytes() - fragment.offset())) {
     return;
@@ -63,7 +69,7 @@ void ShardDownloader::HandleFragment(uint32_t coordinator_id, const proto::Shard
             download.file.GetBytes().data() + kFileHeaderBytes + fragment.offset());
   download.received_bytes += bytes.size();
   if (download.received_bytes < download.shard_bytes) {
-    SendRequests(matrix_index, download);
+    if (download.source) SendRequests(matrix_index, download);
     return;
   }
   ShardBuffer file = std::move(download.file);
@@ -105,6 +111,8 @@ bool ShardDownloader::AssignDownload(uint32_t source) {
 
 void ShardDownloader::SendRequests(uint32_t matrix_index, Download& download) {
   download.progress_time = loop_.GetTime();
+  // A former source may have delivered more than this one was asked for.
+  download.requested_bytes = std::max(download.requested_bytes, download.received_bytes);
   // The shard's size is unknown before its first fragment.
   const uint64_t end = download.received_bytes == 0
                            ? protocol::kShardFragmentBytes
@@ -121,7 +129,9 @@ void ShardDownloader::SendRequests(uint32_t matrix_index, Download& download) {
 }
 
 void ShardDownloader::ReassignStalledDownloads() {
+  if (downloads_.empty()) min_timeout_ = kInitialTimeout;
   for (auto& [matrix_index, download] : downloads_) {
+    download.timeout = std::max(download.timeout, min_timeout_);
     if (!download.source || loop_.GetTime() - download.progress_time < download.timeout) continue;
     spdlog::warn("coordinator {} sent no part of shard {} for {} s; requesting it again",
                  *download.source, matrix_index, download.timeout / std::chrono::seconds(1));

@@ -17,8 +17,9 @@ namespace codedlm::device {
 // stalls, continues from the same offset on another one. It checks no digests.
 class ShardDownloader {
  public:
-  // A download moves to another coordinator after this long without a fragment. The timeout doubles
-  // each time, so that slow coordinators finish too.
+  // A download moves to another coordinator after its own has sent no fragment of any shard for
+  // this long. The timeout doubles each time, so that slow coordinators finish too. A fragment that
+  // arrives after its download has moved shows a slow link, and doubles the timeout of all.
   static constexpr Duration kInitialTimeout = std::chrono::seconds(4);
   static constexpr Duration kMaxTimeout = std::chrono::seconds(32);
 
@@ -64,6 +65,7 @@ class ShardDownloader {
   Listener& listener_;
   uint32_t coordinator_count_;
   uint32_t sources_ = 0;
+  Duration min_timeout_ = kInitialTimeout;
   std::map<uint32_t, Download> downloads_;  // By matrix index.
   PeriodicTimer stall_timer_;
 };
