@@ -64,6 +64,11 @@ ShareVerdict ShareCollector::CollectPieces(const TileLayout& layout,
   }
   verdict.is_accepted = true;
   verdict.wrong_tiles = ListWrongTiles(result);
+  std::erase_if(verdict.wrong_tiles, [&](const WrongTile& wrong) {
+    if (IsShareAsReceived(wrong, pieces)) return false;
+    verdict.damaged_slots |= MakeSlotMask(wrong.slot);
+    return true;
+  });
   return verdict;
 }
 
@@ -212,6 +217,29 @@ std::vector<WrongTile> ShareCollector::ListWrongTiles(const CheckedResult& resul
     });
   }
   return wrong_tiles;
+}
+
+// Decodes the piece a second time, which also covers `share_values_` and `wide_shares_`. The
+// checksum comes last, so that it vouches for both readings.
+bool ShareCollector::IsShareAsReceived(const WrongTile& wrong,
+                                       std::span<const SharePiece> pieces) const {
+  const uint32_t tile = layout_.is_packed ? 0 : wrong.rows.first_row / layout_.tile_length;
+  const auto piece = std::ranges::find_if(pieces, [&](const SharePiece& candidate) {
+    return candidate.slot == wrong.slot && HasSlot(candidate.tiles.shares, tile);
+  });
+  if (piece == pieces.end()) return false;
+  Buffer<int64_t> values(layout_.CountValues(piece->tiles.shares));
+  if (layout_.is_packed) {
+    Result<Buffer<int64_t>> unpacked = UnpackIntegers(piece->values, values.size());
+    if (!unpacked.IsOk()) return false;
+    values = *std::move(unpacked);
+  } else if (!ReadPieceValues(*piece, values)) {
+    return false;
+  }
+  const size_t offset = layout_.CountValues(piece->tiles.shares & (MakeSlotMask(tile) - 1));
+  return PackIntegers(std::span(values).subspan(offset, wrong.value_count)) ==
+             wrong.shares.at(wrong.slot) &&
+         ComputePieceChecksum(*piece) == piece->checksum;
 }
 
 Buffer<int64_t> ShareCollector::CopyShare(uint32_t tile, uint32_t role) const {

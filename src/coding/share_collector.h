@@ -41,6 +41,8 @@ struct ShareVerdict {
   SlotMask malformed_slots = 0;
   SlotMask wrong_digest_slots = 0;     // Not evidence: ask these slots for their shares.
   std::vector<WrongTile> wrong_tiles;  // Only if accepted, and at most one for each slot.
+  // Only if accepted: slots whose share differs, but has changed in this coordinator's memory.
+  SlotMask damaged_slots = 0;
 };
 
 // Applies the two acceptance rules of docs/design/coding.md to the pieces of any kind of round. It
@@ -76,6 +78,8 @@ class ShareCollector {
   bool CompareDigests(const SharePiece& piece, CheckedResult& result);
   Bytes EncodeTile(std::span<const int32_t> values, uint32_t tile, uint32_t role);
   std::vector<WrongTile> ListWrongTiles(const CheckedResult& result);
+  // Returns whether the wrong share of `wrong` is the one that its slot sent in one of `pieces`.
+  bool IsShareAsReceived(const WrongTile& wrong, std::span<const SharePiece> pieces) const;
   Buffer<int64_t> CopyShare(uint32_t tile, uint32_t role) const;
 
   Decoder decoder_;

@@ -138,6 +138,53 @@ TEST_F(ShareCollectorTilesTest, ShareThatIsDamagedAfterItsComparisonIsNoEvidence
   }
 }
 
+TEST_F(ShareCollectorTilesTest, ShareThatIsDamagedBeforeItsComparisonIsNoEvidence) {
+  for (uint32_t slot = 0; slot < 11; ++slot) AddPiece(slot, {kAllTiles});
+  AddPiece(11, {kAllTiles}, 1, 4);
+  size_t well_formed_count = 0;
+  for (const uint8_t& byte : pieces_[3].values) {
+    const_cast<uint8_t&>(byte) ^= 2;
+    const ShareVerdict verdict = CollectPieces();
+    const_cast<uint8_t&>(byte) ^= 2;
+    ASSERT_TRUE(verdict.is_accepted);
+    ASSERT_THAT(verdict.wrong_tiles,
+                ::testing::ElementsAre(::testing::Field(&WrongTile::slot, 11)));
+    if (verdict.damaged_slots == MakeSlotMask(3)) ++well_formed_count;
+  }
+  EXPECT_GT(well_formed_count, 0);
+}
+
+// The check runs after the pieces have been decoded into the collector's memory.
+TEST_F(ShareCollectorTilesTest, ShareThatWasDamagedWhileItWasReadIsNoEvidence) {
+  for (uint32_t slot = 0; slot < 10; ++slot) AddPiece(slot, {kAllTiles});
+  AddPiece(10, {kAllTiles});
+  const SharePiece intact_piece = pieces_.back();
+  pieces_.pop_back();
+  AddPiece(10, {kAllTiles}, 1);
+
+  struct RestoringCheck final : ResultCheck {
+    bool IsResultCorrect(std::span<const int32_t> result) const override {
+      restore_piece();
+      return inner->IsResultCorrect(result);
+    }
+    FieldElement ComputeFingerprint(std::span<const int64_t> share) const override {
+      return inner->ComputeFingerprint(share);
+    }
+    std::vector<FingerprintEquation> ComputeEquations() const override {
+      return inner->ComputeEquations();
+    }
+    std::unique_ptr<ResultCheck> inner;
+    std::function<void()> restore_piece;
+  } check;
+  check.inner = keys_.MakeCheck(kMatrixIndex, input_);
+  check.restore_piece = [&] { pieces_.back() = intact_piece; };
+  CheckedResult result;
+  const ShareVerdict verdict = collector_.CollectPieces(layout_, pieces_, 0, check, result);
+  EXPECT_TRUE(verdict.is_accepted);
+  EXPECT_THAT(verdict.wrong_tiles, IsEmpty());
+  EXPECT_EQ(verdict.damaged_slots, MakeSlotMask(10));
+}
+
 TEST_F(ShareCollectorTilesTest, MalformedPieceIsIgnored) {
   for (uint32_t slot = 0; slot < 12; ++slot) AddPiece(slot, {kAllTiles});
   pieces_[2].values = pieces_[2].values.first(pieces_[2].values.size() - 1);

@@ -5,6 +5,7 @@
 #include "base/digest.h"
 #include "coding/packed_integers.h"
 #include "coding/rice_code.h"
+#include "kernels/checksum.h"
 
 namespace codedlm::coding {
 namespace {
@@ -75,6 +76,10 @@ ShareDigest ComputeShareDigest(ByteView share) {
   return digest;
 }
 
+uint64_t ComputePieceChecksum(const SharePiece& piece) {
+  return kernels::ComputeChecksum(piece.values, uint64_t{piece.slot} << 32 | piece.tiles.shares);
+}
+
 void AppendPiece(const TileLayout& layout, uint32_t group, std::span<const int32_t> share,
                  TileSelection tiles, Bytes& payload) {
   AppendTiles(layout, group, share, tiles, payload);
@@ -107,6 +112,7 @@ std::optional<std::vector<SharePiece>> ParsePieces(uint32_t slot, const SharedBy
                       bytes.first(digest_bytes),
                       bytes.subspan(digest_bytes, header.value_bytes),
                       payload});
+    pieces.back().checksum = ComputePieceChecksum(pieces.back());
     bytes = bytes.subspan(digest_bytes + header.value_bytes);
   }
   return pieces;

@@ -25,10 +25,14 @@ struct SharePiece {
   uint32_t slot = 0;
   uint32_t group = 0;
   TileSelection tiles;
-  ByteView digests;     // One ShareDigest for each of `tiles.digests`.
-  ByteView values;      // Untrusted. [tile][vector][value] for `tiles.shares`, as one code.
-  SharedBytes payload;  // Owns both.
+  ByteView digests;       // One ShareDigest for each of `tiles.digests`.
+  ByteView values;        // Untrusted. [tile][vector][value] for `tiles.shares`, as one code.
+  SharedBytes payload;    // Owns both.
+  uint64_t checksum = 0;  // ComputePieceChecksum at its arrival.
 };
+
+// Covers the slot, the share tiles and the values, which are what evidence takes from a piece.
+uint64_t ComputePieceChecksum(const SharePiece& piece);
 
 // Appends a piece to the payload of a reply. `share` is [vector][segment_length].
 void AppendPiece(const TileLayout& layout, uint32_t group, std::span<const int32_t> share,
@@ -38,7 +42,7 @@ void AppendPiece(const TileLayout& layout, uint32_t group, std::span<const int64
 // The same for the one tile of a cache round, whose `share` is packed already.
 void AppendPackedPiece(ByteView share, TileSelection tiles, Bytes& payload);
 
-// Splits the untrusted payload of a reply, or returns nullopt. It does not read the values.
+// Splits the untrusted payload of a reply, or returns nullopt. It does not decode the values.
 std::optional<std::vector<SharePiece>> ParsePieces(uint32_t slot, const SharedBytes& payload);
 
 // Returns a size that the `values` of no correct piece with the share tiles `tiles` exceed.

@@ -45,6 +45,16 @@ class AttentionBatch {
   // Writes the wide output of all heads.
   void ComputeOutput(size_t row, std::span<int64_t> output) const;
 
+  // What SetPositions, QuantizeHeads and Attend have written, in that order.
+  ByteView ViewRopeFactors() const { return ViewBytes(rope_factors_); }
+  void ListHeadMemory(std::vector<ByteView>& ranges) const {
+    ranges.insert(ranges.end(),
+                  {ViewBytes(queries_), query_steps_, ViewBytes(cache_entries_), cache_steps_});
+  }
+  void ListValueSumMemory(std::vector<ByteView>& ranges) const {
+    ranges.insert(ranges.end(), {ViewBytes(value_sums_), ViewBytes(sum_scales_)});
+  }
+
  private:
   // Consecutive rows of one request, for the query heads of one KV head.
   struct Task {

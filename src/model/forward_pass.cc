@@ -312,4 +312,26 @@ std::span<const int32_t> ForwardPass::GetLogits(size_t chunk_index) const {
           chunk.logit_row_count * vocabulary_size};
 }
 
+ByteView ForwardPass::ViewResidual() const { return ViewBytes(graph_->residual_); }
+
+bool ForwardPass::UpdatesResidual() const {
+  const MatrixKind kind = graph_->config_.GetMatrixKind(GetMatrixIndex());
+  return GetStage() == Stage::kLinear &&
+         (kind == MatrixKind::kAttentionOutput || kind == MatrixKind::kDown);
+}
+
+void ForwardPass::ListStageMemory(std::vector<ByteView>& ranges) const {
+  if (GetStage() == Stage::kDone) return;
+  ranges.push_back(graph_->attention_.ViewRopeFactors());
+  if (GetStage() == Stage::kLinear) {
+    ranges.push_back(ViewBytes(graph_->input_scales_));
+  } else {
+    graph_->attention_.ListHeadMemory(ranges);
+  }
+}
+
+void ForwardPass::ListValueSumMemory(std::vector<ByteView>& ranges) const {
+  graph_->attention_.ListValueSumMemory(ranges);
+}
+
 }  // namespace codedlm::model

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/thread_pool.h"
 #include "base/token_id.h"
@@ -88,6 +89,16 @@ class ForwardPass {
   //
   // [vocabulary_size], or [token][vocabulary_size] with needs_all_logits, in units of 2^-16 nats.
   std::span<const int32_t> GetLogits(size_t chunk_index) const;
+
+  // The activations that later calls read, for a caller that checks them across its waits.
+  //
+  // Only Start, and CompleteLinear while UpdatesResidual, use or change the residual stream.
+  ByteView ViewResidual() const;
+  bool UpdatesResidual() const;
+  // Appends those of the current stage, without GetLinearInput and the value sums.
+  void ListStageMemory(std::vector<ByteView>& ranges) const;
+  // Appends what Attend leaves for AddRemoteValueSums and CompleteAttention.
+  void ListValueSumMemory(std::vector<ByteView>& ranges) const;
 
  private:
   class Graph;

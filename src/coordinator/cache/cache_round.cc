@@ -87,6 +87,7 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
   spec.reply_bytes = shape.GetShareValueCount() * cache.GetCodec().GetCode().GetDataShardCount() *
                      (round.operation == coding::CacheOperation::kFetch ? 1 : 2);
   spec.parity_cost = kParityCost;
+  spec.damage = &cache.GetDamageCounter();
   spec.consume = [consume = std::move(callbacks.consume)](size_t /*group_index*/,
                                                           RoundResult result) { consume(result); };
   spec.on_accepted = std::move(callbacks.on_accepted);

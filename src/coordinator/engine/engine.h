@@ -77,6 +77,8 @@ class Engine final : public Generator, private DeviceObserver {
   const BlockCache& GetCache() const { return cache_; }
   const SessionTable& GetSessions() const { return sessions_; }
   const SliceServer& GetSliceServer() const { return slice_server_; }
+  const PassPipeline& GetPromptPipeline() const { return prompts_; }
+  const PassPipeline& GetFirstAnswerPipeline() const { return answers_.front().pipeline; }
 
  private:
   struct AnswerPipeline {

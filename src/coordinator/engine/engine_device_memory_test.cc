@@ -35,6 +35,15 @@ class EngineDeviceMemoryTest : public EngineFixture {
     ExpectReferenceAnswers();
   }
 
+  // A standby keeps its copy until StopJob, and no owner's limit counts those blocks.
+  void FillDevicesWithStandbyCopies() {
+    for (uint32_t owner = 0; owner < kEngineCount; ++owner) {
+      const std::string id = StartJobWithBlocks(owner, kOwnerBlockCount, 10);
+      engines_[owner]->engine.SetStandby(id, (owner + 1) % kEngineCount);
+    }
+    ExpectReferenceAnswers();
+  }
+
   void ExpectAnswersWithoutPause() {
     std::string pause_reasons;
     WaitUntil([&] {
@@ -52,7 +61,7 @@ class EngineDeviceMemoryTest : public EngineFixture {
 
 TEST_F(EngineDeviceMemoryTest, BlocksOfFinishedJobsDelayNoWrite) {
   StartStation();
-  FillDevices();
+  FillDevicesWithStandbyCopies();
   for (uint32_t i = 0; i < 2 * kEngineCount; ++i)
     StartJobWithBlocks(i % kEngineCount, kOwnerBlockCount);
   ExpectAnswersWithoutPause();
@@ -96,7 +105,7 @@ TEST_F(EngineDeviceMemoryTest, OwnerLearnsThatAnUnusedBlockWasEvicted) {
 
 TEST_F(EngineDeviceMemoryTest, ReconnectionLeavesUnusedBlocksEvictable) {
   StartStation();
-  FillDevices();
+  FillDevicesWithStandbyCopies();
   for (uint32_t owner = 0; owner < kEngineCount; ++owner) {
     for (uint32_t slot = 0; slot < kDeviceCount; ++slot)
       network_.ResetConnections(owner, kEngineCount + slot);

@@ -88,6 +88,50 @@ TEST_F(EngineIntegrityTest, RestoresResidentBlocksFromTheDevicesAndReportsRepeat
   EXPECT_EQ(engines_[0]->status.impairment_reason, "");
 }
 
+// The parameter is the resident budget in blocks. With 0, activations also wait for cache rounds.
+class DamagedActivationsTest : public EngineIntegrityTest,
+                               public ::testing::WithParamInterface<uint64_t> {
+ protected:
+  DamagedActivationsTest() { resident_block_count_ = GetParam(); }
+
+  // Damages one of the pipeline's buffers at a random time. Returns false if it has none then.
+  bool DamageRandomBuffer(const PassPipeline& pipeline) {
+    scheduler_.RunFor(std::chrono::microseconds(random_.DrawBelow(40'000)));
+    const std::vector<ByteView> ranges = pipeline.ListMemory();
+    if (ranges.empty()) return false;
+    DamageRange(ranges[random_.DrawBelow(ranges.size())]);
+    return true;
+  }
+};
+
+TEST_P(DamagedActivationsTest, ChangeNoTokenOfAnAnswer) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 100), 300);
+  uint64_t damage_count = 0;
+  while (answers_["job"].size() < 290 && !HasFailure()) {
+    WaitForTokens("job", answers_["job"].size() + 1);
+    if (DamageRandomBuffer(engines_[0]->engine.GetFirstAnswerPipeline())) ++damage_count;
+  }
+  ExpectNoWrongAnswerOrAccusation();
+  // The residual stream is not read after the last layer.
+  EXPECT_GT(GetDamageCount(0, DamageKind::kRoundState), damage_count / 2);
+  EXPECT_LE(GetDamageCount(0, DamageKind::kRoundState), damage_count);
+}
+
+TEST_P(DamagedActivationsTest, DoNotReachTheCacheOfAPrompt) {
+  StartStation();
+  StartJob(0, "first", MakePrompt(1, 600), 20);
+  for (int count = 0; count < 30; ++count)
+    DamageRandomBuffer(engines_[0]->engine.GetPromptPipeline());
+  ExpectReferenceAnswers();
+  StartJob(1, "repeated", jobs_["first"].tokens, 20);
+  ExpectNoWrongAnswerOrAccusation();
+  EXPECT_GE(cached_counts_["repeated"], 9 * model::kBlockPositions);
+  EXPECT_GT(GetDamageCount(0, DamageKind::kRoundState), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(BlockCounts, DamagedActivationsTest, ::testing::Values(0, 100));
+
 TEST_F(EngineIntegrityTest, RepairsAJobWhosePassCannotFinish) {
   StartAnswer();
   for (const auto& [slot, device] : devices_) device->loop.PauseTasks();

@@ -75,6 +75,7 @@ bool Lane::TryStartRound() {
   const uint32_t row_count = std::reduce(row_counts.begin(), row_counts.end());
   if (open_round_count_ >= std::max(2U, kMaxOpenRowCount / row_count)) return false;
   RoundSpec spec = services_.weight_rounds.MakeSpec(request_, next_matrix_index_++, row_counts);
+  spec.damage = &services_.cache.GetDamageCounter();
 
   // By group of the round: its row groups, with their row counts.
   const auto members = std::make_shared<std::vector<std::vector<std::pair<RowGroup*, uint32_t>>>>();

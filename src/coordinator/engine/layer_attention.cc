@@ -54,6 +54,13 @@ void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundReques
 void LayerAttention::ReleaseValues() {
   viewed_bytes_.clear();
   fetched_values_ = Bytes();
+  weights_ = nullptr;
+}
+
+void LayerAttention::ListMemory(std::vector<ByteView>& ranges) const {
+  if (weights_ == nullptr) return;
+  ranges.emplace_back(*weights_);
+  pass_.ListValueSumMemory(ranges);
 }
 
 // Compares the bytes per position. A fetched byte counts double, because it is also decoded and
@@ -89,19 +96,24 @@ void LayerAttention::StartScoresRound() {
       coding::CacheOperation::kScores, remote_blocks_,
       MakeSharedBytes(CopyBytes(ViewBytes(pass_.GetQueries(0)))),
       [this](RoundResult result) {
+        if (!callbacks_.verify_activations()) return;
         const std::span<const int32_t> scores = RemovePadding(result, model::kBlockPositions);
-        weights_ = Bytes(scores.size() * sizeof(uint16_t));
+        Bytes weights(scores.size() * sizeof(uint16_t));
         pass_.StoreKeysAndValues(0, views_);
         pass_.Attend(0, views_, scores,
-                     {reinterpret_cast<uint16_t*>(weights_.data()), scores.size()});
+                     {reinterpret_cast<uint16_t*>(weights.data()), scores.size()});
+        weights_ = MakeSharedBytes(std::move(weights));
+        callbacks_.save_checksum();
       },
-      [this] { StartValuesRound(); });
+      [this] { weights_ == nullptr ? EndLayer() : StartValuesRound(); });
 }
 
 void LayerAttention::StartValuesRound() {
   StartRound(
-      coding::CacheOperation::kValues, remote_blocks_, MakeSharedBytes(std::move(weights_)),
+      coding::CacheOperation::kValues, remote_blocks_, weights_,
       [this](RoundResult sums) {
+        if (!callbacks_.verify_activations()) return;
+        weights_ = nullptr;
         pass_.AddRemoteValueSums(0, RemovePadding(sums, config_.head_size));
         callbacks_.finish_layer();
       },
@@ -144,6 +156,7 @@ void LayerAttention::AttendLocally() {
                      .is_small = byte_count < kMinWorkerBytes,
                      .work =
                          [this](size_t /*thread_index*/) {
+                           if (!callbacks_.verify_activations()) return;
                            pass_.StoreKeysAndValues(0, views_);
                            pass_.Attend(0, views_);
                            callbacks_.finish_layer();

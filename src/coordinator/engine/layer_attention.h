@@ -19,6 +19,11 @@ class LayerAttention {
  public:
   // None is called from inside StartLayer.
   struct Callbacks {
+    // Runs at the start of each task that uses the pass, on any thread. After it has returned
+    // false, the layer computes nothing more, and `on_done` follows.
+    std::function<bool()> verify_activations;
+    // Runs at the end of such a task if it is not the last one.
+    std::function<void()> save_checksum;
     // Runs in the layer's last task, on any thread, and `on_done` follows on the loop.
     std::function<void()> finish_layer;
     std::function<void()> on_done;
@@ -33,6 +38,8 @@ class LayerAttention {
   void StartLayer(const LaneChunk& chunk, const proto::RoundRequest& request);
   // Releases the values that a layer holds, which no memory budget counts.
   void ReleaseValues();
+  // Appends the activations that wait for the values round, if there are any.
+  void ListMemory(std::vector<ByteView>& ranges) const;
 
  private:
   bool IsFetchCheaper() const;
@@ -60,8 +67,8 @@ class LayerAttention {
   std::vector<model::KvLayerView> views_;
   std::vector<CacheBlock*> remote_blocks_;
   std::vector<SharedBytes> viewed_bytes_;  // Outlive an eviction or a repair during the layer.
-  Bytes weights_;                          // The softmax's, for the remote blocks.
-  Bytes fetched_values_;                   // [remote block][layer values]
+  SharedBytes weights_;   // The softmax's, for the remote blocks. Null before the scores.
+  Bytes fetched_values_;  // [remote block][layer values]
   size_t requested_block_count_ = 0;
   size_t active_fetch_count_ = 0;
   Buffer<int32_t> unpadded_values_;

@@ -1,6 +1,7 @@
 #include "coordinator/engine/pass_pipeline.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace codedlm::coordinator {
 namespace {
@@ -97,6 +98,13 @@ double PassPipeline::GetProgress() const {
   return 1.0 * lanes_.front().GetStartedRoundCount() / services_.model.GetConfig().GetMatrixCount();
 }
 
+std::vector<ByteView> PassPipeline::ListMemory() const {
+  std::vector<ByteView> ranges;
+  for (size_t index = 0; !IsIdle() && index < active_group_count_; ++index)
+    std::ranges::copy(groups_[index].ListMemory(), std::back_inserter(ranges));
+  return ranges;
+}
+
 // Returns the chunks of each lane, in order and with nearly equal row counts.
 std::vector<std::vector<LaneChunk>> PassPipeline::DivideRows(Duration network_wait) const {
   uint32_t remaining_count = CountOwnRows();
@@ -132,6 +140,11 @@ void PassPipeline::SetPaused(bool is_paused) {
 }
 
 void PassPipeline::StartReadyWork() {
+  // Several groups end a step together, and the first may have failed the pass.
+  if (IsIdle()) return;
+  for (size_t index = 0; index < active_group_count_; ++index) {
+    if (groups_[index].GetState() == RowGroup::State::kDamaged) return FailPass();
+  }
   bool is_done = true;
   for (size_t index = 0; index < active_lane_count_; ++index) {
     if (!is_paused_) lanes_[index].StartReadyWork();
@@ -142,7 +155,10 @@ void PassPipeline::StartReadyWork() {
   if (!is_done) return;
   for (size_t index = 0; index < active_group_count_; ++index) {
     RowGroup& group = groups_[index];
-    if (group.NeedsToken()) FindChunk(*group.GetChunk().session).token = group.TakeToken();
+    if (!group.NeedsToken()) continue;
+    std::optional<model::SampledToken> token = group.TakeToken();
+    if (!token) return FailPass();
+    FindChunk(*group.GetChunk().session).token = std::move(*token);
   }
   on_end_(AbandonPass());
 }

@@ -27,8 +27,8 @@ std::vector<SessionChunk> FillPass(const std::vector<std::shared_ptr<Session>>& 
 // others' waits. A prompt can span several lanes.
 class PassPipeline {
  public:
-  // Receives the chunks of a complete pass. If a round has failed there are none, and the sequences
-  // are unchanged. The pipeline is idle again.
+  // Receives the chunks of a complete pass. If a round or a checksum has failed there are none, and
+  // the sequences are unchanged. The pipeline is idle again.
   using EndHandler = std::function<void(std::vector<SessionChunk> chunks)>;
 
   PassPipeline(const LaneServices& services, LaneTuning tuning, EndHandler on_end);
@@ -51,6 +51,8 @@ class PassPipeline {
   uint32_t CountOwnRows() const;
   // Returns the fraction of the model that the running pass has reached.
   double GetProgress() const;
+  // For tests of memory damage: see RowGroup::ListMemory.
+  std::vector<ByteView> ListMemory() const;
 
  private:
   std::vector<std::vector<LaneChunk>> DivideRows(Duration network_wait) const;

@@ -1,5 +1,7 @@
 #include "coordinator/engine/row_group.h"
 
+#include "kernels/checksum.h"
+
 namespace codedlm::coordinator {
 
 RowGroup::RowGroup(const LaneServices& services, std::function<void()> on_progress,
@@ -8,7 +10,9 @@ RowGroup::RowGroup(const LaneServices& services, std::function<void()> on_progre
       on_progress_(std::move(on_progress)),
       pass_(services.model, calling_thread_),
       attention_(services.tasks, services.runner, services.cache, services.model.GetConfig(), pass_,
-                 {.finish_layer =
+                 {.verify_activations = [this] { return VerifyActivations(); },
+                  .save_checksum = [this] { stage_checksum_ = ComputeStageChecksum(); },
+                  .finish_layer =
                       [this] {
                         pass_.CompleteAttention();
                         PrepareStage();
@@ -27,6 +31,7 @@ void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, 
   request_ = request;
   state_ = State::kComputing;
   attended_layer_count_ = 0;
+  is_damaged_ = false;
   const std::span tokens = chunk.session->sequence->GetTokens();
   needs_token_ = chunk.first_position + chunk.row_count == tokens.size();
   sealed_row_count_ = ends_chunk ? chunk.first_position + chunk.row_count -
@@ -40,6 +45,8 @@ void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, 
                               .work =
                                   [this, rows](size_t /*thread_index*/) {
                                     pass_.Start({&rows, 1});
+                                    residual_checksum_ =
+                                        kernels::ComputeChecksum(pass_.ViewResidual());
                                     PrepareStage();
                                   },
                               .on_done = [this] { EndStep(); }});
@@ -52,7 +59,10 @@ void RowGroup::SubmitInput(uint64_t round_id) {
 }
 
 void RowGroup::ConsumeProducts(RoundResult result) {
+  if (!VerifyActivations()) return;
+  const bool updates_residual = pass_.UpdatesResidual();
   pass_.CompleteLinear(result.values, result.stride);
+  if (updates_residual) residual_checksum_ = kernels::ComputeChecksum(pass_.ViewResidual());
   PrepareStage();
 }
 
@@ -68,6 +78,7 @@ void RowGroup::EndStep() {
       state_ = State::kDone;
       break;
   }
+  if (is_damaged_) state_ = State::kDamaged;
   on_progress_();
 }
 
@@ -92,6 +103,49 @@ void RowGroup::PrepareStage() {
     if (needs_token_)
       token_ = chunk_.session->sampler.SampleToken(pass_.GetLogits(0), sequence.GetTokens());
   }
+  stage_checksum_ = ComputeStageChecksum();
+}
+
+std::optional<model::SampledToken> RowGroup::TakeToken() {
+  if (!VerifyActivations()) return std::nullopt;
+  return std::move(token_);
+}
+
+std::vector<ByteView> RowGroup::ListMemory() const {
+  std::vector<ByteView> ranges = ListStageMemory();
+  ranges.push_back(pass_.ViewResidual());
+  return ranges;
+}
+
+// The input of a weight round is not listed: its two forms would no longer agree.
+std::vector<ByteView> RowGroup::ListStageMemory() const {
+  std::vector<ByteView> ranges;
+  ranges.reserve(8);
+  pass_.ListStageMemory(ranges);
+  attention_.ListMemory(ranges);
+  if (pass_.GetStage() == model::ForwardPass::Stage::kDone && needs_token_) {
+    ranges.push_back(ViewBytes(std::span(&token_.token, 1)));
+    ranges.push_back(ViewBytes(token_.logprobs));
+  }
+  return ranges;
+}
+
+uint64_t RowGroup::ComputeStageChecksum() const {
+  uint64_t checksum = token_.finish_reason ? 1 + static_cast<uint64_t>(*token_.finish_reason) : 0;
+  for (const ByteView range : ListStageMemory())
+    checksum = kernels::ComputeChecksum(range, checksum);
+  return checksum;
+}
+
+bool RowGroup::VerifyActivations() {
+  is_damaged_ = ComputeStageChecksum() != stage_checksum_ ||
+                (pass_.UpdatesResidual() &&
+                 kernels::ComputeChecksum(pass_.ViewResidual()) != residual_checksum_);
+  if (!is_damaged_) return true;
+  services_.cache.GetDamageCounter().ReportDamage(
+      DamageKind::kRoundState,
+      fmt::format("the activations of position {} are computed again", chunk_.first_position));
+  return false;
 }
 
 }  // namespace codedlm::coordinator

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "base/task_runner.h"
 #include "coordinator/engine/layer_attention.h"
@@ -29,6 +30,7 @@ class RowGroup {
     kInputReady,    // For the lane's next weight round.
     kAwaitingTurn,  // To attend, which the preceding rows of its session must do first.
     kDone,
+    kDamaged,  // An activation has changed during a wait, so the pass must run again.
   };
 
   // `on_progress` is called after each change of state, and `on_failed` if a cache round of the
@@ -61,12 +63,21 @@ class RowGroup {
   // Starts the attention if the state is kAwaitingTurn and the turn has come.
   void TryStartAttention();
 
-  // State kDone, with NeedsToken.
-  model::SampledToken TakeToken() { return std::move(token_); }
+  // State kDone, with NeedsToken. Returns nullopt if the token has changed since it was sampled.
+  std::optional<model::SampledToken> TakeToken();
+
+  // Returns the memory that has a checksum between tasks. No task of the group may be running.
+  std::vector<ByteView> ListMemory() const;
 
  private:
   // Prepares what the graph's next stage needs. Runs at the end of each task.
   void PrepareStage();
+  // As ListMemory, without the residual stream, which has its own checksum: only two of a layer's
+  // five steps need to read it.
+  std::vector<ByteView> ListStageMemory() const;
+  uint64_t ComputeStageChecksum() const;
+  // Runs at the start of each task. Reports damage, after which the task must do nothing.
+  bool VerifyActivations();
 
   const LaneServices& services_;
   std::function<void()> on_progress_;
@@ -86,6 +97,9 @@ class RowGroup {
   // Written by tasks.
   Bytes encoded_input_;
   model::SampledToken token_;
+  uint64_t stage_checksum_ = 0;
+  uint64_t residual_checksum_ = 0;
+  bool is_damaged_ = false;
 };
 
 }  // namespace codedlm::coordinator

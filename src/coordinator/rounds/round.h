@@ -50,6 +50,7 @@ struct RoundAttempt {
   coding::SlotMask late_slots = 0;
   coding::SlotMask failed_slots = 0;    // Those that were not ready or sent something unusable.
   coding::SlotMask reported_slots = 0;  // Those whose wrong share has been counted.
+  coding::SlotMask damaged_slots = 0;   // Those whose share has been counted as damaged.
   bool has_rejection = false;
 
   TimePoint input_time;    // When the last input was sent.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "base/memory_damage.h"
 #include "coding/evidence.h"
 #include "protocol/device.pb.h"
 
@@ -31,6 +32,8 @@ struct RoundSpec {
   std::vector<uint32_t> group_row_counts;
   // The devices that store the round's data.
   coding::SlotMask candidate_slots = ~coding::SlotMask{0};
+  // Optional. Counts the shares that change in memory, and outlives the runner.
+  DamageCounter* damage = nullptr;
 
   // Estimates, which affect speed only: the bytes of k plain shares, the time that a device needs
   // for a whole plain share, and how many times longer a parity share takes.

@@ -6,6 +6,16 @@ namespace {
 // A round whose results have fewer values is verified on the loop's thread.
 constexpr size_t kMinWorkerValueCount = 8192;
 
+void ReportDamagedShares(Round& round, coding::SlotMask slots) {
+  if (round.spec.damage == nullptr) return;
+  coding::ForEachSlot(slots & ~round.attempt.damaged_slots, [&](uint32_t slot) {
+    round.spec.damage->ReportDamage(
+        DamageKind::kRoundState,
+        fmt::format("a share of device {} has changed since its arrival, and is ignored", slot));
+  });
+  round.attempt.damaged_slots |= slots;
+}
+
 }  // namespace
 
 void RoundVerifier::StartVerifications(const std::shared_ptr<Round>& round) {
@@ -61,6 +71,7 @@ void RoundVerifier::StartVerification(const std::shared_ptr<Round>& round, size_
   const auto end_verification = [this, verification] {
     auto& [own_round, index, epoch, pieces, generations, verdict] = *verification;
     own_round->groups[index].is_verifying = false;
+    ReportDamagedShares(*own_round, verdict.damaged_slots);
     for (const coding::WrongTile& tile : verdict.wrong_tiles) {
       verdict.wrong_digest_slots &= ~coding::MakeSlotMask(tile.slot);  // Its share says more.
       AccuseDevice(*own_round, own_round->groups[index], tile, generations[tile.slot]);
