@@ -25,8 +25,8 @@ first one it favoured the neighbours of refused tokens. This is mask version 3.
 - **The longest token that an `enum` forces**, so that the model meets fewer half words. That saved 1 of 78 requests in one set, and lost 8
   in another, where `cels` never became `celsius`.
 
-An `enum` still replaces a string that it does not list, since that is its purpose. `1,200` as the last member of a closed object is still
-read as 1: at the comma, nothing tells it from a separator.
+An `enum` still replaces a string that it does not list, since that is its purpose. This fix also
+[cut `1,200` to 1](mask-cuts-number-at-separator.md), and the figures below are from before that was corrected.
 
 ## Cost
 
@@ -47,4 +47,4 @@ A refused token costs a second draw and a pass over the allowed tokens, for each
 
 ## Tests
 
-`src/model/sampling/model_value_test.cc`. `CompleteAnswerHasTheValueThatTheModelWrote` draws 1,500 schemas and documents that leave them.
+`src/model/sampling/model_value_test.cc`. `CompleteAnswerHasTheValueThatTheModelWrote` draws schemas and documents that leave them.

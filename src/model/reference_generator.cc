@@ -5,6 +5,7 @@
 #include <list>
 #include <optional>
 #include <unordered_map>
+#include <utility>
 
 #include "kernels/matrix_multiply.h"
 #include "model/forward_pass.h"
@@ -69,7 +70,9 @@ struct Sequence {
   ReferenceJob job;
   std::optional<TokenSampler> sampler;
   std::vector<TokenId> tokens;  // The prompt, then the answer so far.
-  size_t computed_count = 0;    // Positions whose keys and values are stored.
+  // While this is set, `tokens` ends with its lookahead token, whose position is not stored.
+  std::optional<SampledToken> provisional_token;
+  size_t computed_count = 0;  // Positions whose keys and values are stored.
   std::vector<std::shared_ptr<Block>> blocks;
   Digest prefix_name{};  // Of the last full block.
   std::vector<KvLayerView> layer_views;
@@ -221,13 +224,19 @@ class ReferenceGenerator::Scheduler {
     const Chunk& chunk = chunks_[chunk_index];
     Sequence& sequence = *scheduled_[chunk_index];
     const ReferenceJob& job = sequence.job;
+    const size_t vocabulary_size = model_.GetConfig().vocabulary_size;
+    if (auto provisional = std::exchange(sequence.provisional_token, {})) {
+      const SampledToken sampled = sequence.sampler->ResolveLookahead(
+          *std::move(provisional), pass_.GetLogits(chunk_index), sequence.tokens);
+      sequence.tokens.pop_back();
+      return AppendToken(sequence, sampled);
+    }
     sequence.computed_count += chunk.tokens.size();
     for (size_t block = chunk.first_position / kBlockPositions;
          block < sequence.computed_count / kBlockPositions; ++block) {
       sequence.prefix_name = sequence.ComputeBlockName(block);
       prefix_cache_.AddBlock(sequence.prefix_name, sequence.blocks[block]);
     }
-    const size_t vocabulary_size = model_.GetConfig().vocabulary_size;
     if (job.on_logits) {
       for (uint32_t row = 0; row < chunk.tokens.size(); ++row) {
         job.on_logits(chunk.first_position + row,
@@ -237,6 +246,13 @@ class ReferenceGenerator::Scheduler {
     if (!chunk.needs_logits) return;
     const SampledToken sampled = sequence.sampler->SampleToken(
         pass_.GetLogits(chunk_index).last(vocabulary_size), sequence.tokens);
+    if (!sampled.lookahead) return AppendToken(sequence, sampled);
+    sequence.tokens.push_back(sampled.lookahead->token);
+    sequence.provisional_token = sampled;
+  }
+
+  static void AppendToken(Sequence& sequence, const SampledToken& sampled) {
+    const ReferenceJob& job = sequence.job;
     sequence.tokens.push_back(sampled.token);
     if (job.on_token) job.on_token(sampled);
     sequence.is_finished = sampled.finish_reason.has_value();

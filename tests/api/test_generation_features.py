@@ -21,6 +21,8 @@ SCHEMA = {
     "additionalProperties": False,
 }
 TOOLS = [{"type": "function", "function": {"name": "read_gauge", "parameters": SCHEMA}}]
+# Random weights would end a listed string early or continue it, which makes an answer invalid.
+NEWLINE_BIAS = {ord("\n"): 100}
 PENALTIES = {"top_k": 30, "min_p": 0.01, "repetition_penalty": 1.3, "frequency_penalty": 0.2}
 
 
@@ -43,7 +45,8 @@ def run_reference(model, body):
 def test_streamed_tool_call_equals_the_whole_one_and_its_result_is_accepted(client):
     request = {"model": "any", "messages": QUESTION, "tools": TOOLS, "seed": 1}
     named_request = request | {
-        "tool_choice": {"type": "function", "function": {"name": "read_gauge"}}
+        "tool_choice": {"type": "function", "function": {"name": "read_gauge"}},
+        "logit_bias": NEWLINE_BIAS,
     }
     [choice] = client.chat.completions.create(**named_request).choices
     [call] = choice.message.tool_calls
@@ -116,14 +119,14 @@ def test_untidy_base_urls_reach_the_route(replica):
 
 def test_constrained_and_penalized_answers_survive_a_kill_and_replay(launch_station, tiny_model):
     station = launch_station("--coordinator-option", 'request_defaults={"presence_penalty": 0.5}')
-    # Random weights would end one of 20 listed strings early, which makes an answer invalid.
-    item = SCHEMA | {"properties": SCHEMA["properties"] | {"field": {"const": "north"}}}
-    schema = {"type": "array", "items": item, "minItems": 20, "maxItems": 20}
+    schema = {"type": "array", "items": SCHEMA, "minItems": 20, "maxItems": 20}
     base = make_request(max_tokens=900, logprobs=2, stream=True, **PENALTIES)
     response_format = {"type": "json_schema", "json_schema": {"schema": schema}}
     bodies = [
         base,
-        base | {"response_format": response_format, "ignore_eos": False, "max_tokens": 4000},
+        base
+        | {"response_format": response_format, "ignore_eos": False, "max_tokens": 4000}
+        | {"logit_bias": NEWLINE_BIAS},
     ]
     for body in bodies:
         with station.replicas[0].send_request("POST", "/v1/completions", body) as response:

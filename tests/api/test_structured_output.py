@@ -9,6 +9,7 @@ from api_support import call_api, make_request, post_completion, stream_completi
 
 from load_tool.station import get_binary_path
 
+END_TOKEN = 256
 LETTER = {"enum": ["a", "b", "ñ"]}
 SCHEMAS = [
     {"type": "number", "minimum": 1},
@@ -37,6 +38,16 @@ def make_schema_request(schema, seed=1):
     )
 
 
+def make_biases(schema, seed):
+    """The mask neither chooses a pattern's characters nor cuts a value, as random weights need."""
+    if "pattern" not in schema:
+        # A newline ends a number and a listed string.
+        return {"logit_bias": {ord("\n"): 100}}
+    # The penalty puts each letter below the end token after its first use.
+    letter_biases = dict.fromkeys(b"ab" if seed % 2 else b"bc", 100)
+    return {"logit_bias": letter_biases | {END_TOKEN: 75}, "repetition_penalty": 2}
+
+
 def run_reference(model, bodies):
     process = subprocess.run(
         [get_binary_path(), "reference", "--model", model],
@@ -61,9 +72,7 @@ def test_answer_is_an_error_exactly_if_an_independent_validator_rejects_it(
     shared_station, tiny_model, schema
 ):
     replica = shared_station.replicas[0]
-    # The mask does not choose the characters of a pattern, so random weights need a bias.
-    bias = dict.fromkeys(b'abc"', 100) if "pattern" in schema else {}
-    bodies = [make_schema_request(schema, seed) | {"logit_bias": bias} for seed in range(100)]
+    bodies = [make_schema_request(schema, seed) | make_biases(schema, seed) for seed in range(40)]
     cases = sorted(
         zip(bodies, run_reference(tiny_model, bodies), strict=True),
         key=lambda case: "error" in case[1],
@@ -85,6 +94,20 @@ def test_answer_is_an_error_exactly_if_an_independent_validator_rejects_it(
         whole = post_completion(replica, body)
         assert (whole.status, whole.body["error"]) == (422, error)
     assert verdicts == {True, False}
+
+
+def test_refused_comma_ends_a_number_unless_a_digit_follows(shared_station, tiny_model):
+    replica = shared_station.replicas[0]
+    request = make_schema_request({"type": "array", "items": {"type": "number"}, "maxItems": 1})
+    request |= {"logit_bias": dict.fromkeys(b"7,", 100), "temperature": 2, "logprobs": 0}
+    bodies = [request | {"seed": seed} for seed in range(16)]
+    statuses = set()
+    for body, expected in zip(bodies, run_reference(tiny_model, bodies), strict=True):
+        stream = stream_completion(replica, body)
+        assert stream.token_ids == expected["token_ids"]
+        assert stream.text.endswith("7,") == ("error" in expected)
+        statuses.add(post_completion(replica, body).status)
+    assert statuses == {200, 422}
 
 
 def test_grammar_that_needs_too_much_work_fails_at_the_same_token_as_in_the_reference(

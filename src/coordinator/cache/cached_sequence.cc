@@ -37,6 +37,12 @@ void CachedSequence::AppendToken(TokenId token) {
   cache_.GetNamer().ExtendNames(scope_key_, *tokens_, names_);
 }
 
+void CachedSequence::RemoveLastToken() {
+  CODEDLM_CHECK(GetPendingCount() > 0 && tokens_->size() > 1);
+  token_copies_->ApplyChange(*tokens_, [](auto& tokens) { tokens.pop_back(); });
+  names_.resize(tokens_->size() / model::kBlockPositions);
+}
+
 std::span<const Digest> CachedSequence::GetReusableNames() const {
   const size_t reusable_count = (tokens_->size() - 1) / model::kBlockPositions;
   return std::span(names_).first(reusable_count).subspan(std::min(reusable_count, blocks_.size()));

@@ -26,6 +26,8 @@ class CachedSequence {
   ~CachedSequence() { TruncateBlocks(0); }
 
   void AppendToken(TokenId token);
+  // The last token must be pending, and must not be the only one.
+  void RemoveLastToken();
   const std::vector<TokenId>& GetTokens() const { return *tokens_; }
   // The reader outlives this object.
   TokenReader GetTokenReader() const {

@@ -237,11 +237,21 @@ void Engine::EndPass(std::vector<SessionChunk> chunks) {
   for (size_t i = 0; i < chunks.size(); ++i) {
     Session& session = *chunks[i].session;
     if (session.is_stopped || chunks[i].row_count == 0) continue;
+    if (session.provisional_token && chunks[i].row_count == session.sequence->GetPendingCount()) {
+      // The chunk is not committed, so the next one overwrites the lookahead token's position.
+      session.SetProvisionalToken(std::nullopt);
+      session.sequence->RemoveLastToken();
+      tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
+      continue;
+    }
     CountChunk(session, chunks[i].row_count);
     session.sequence->CommitChunk(chunks[i].row_count);
     if (session.sequence->GetPendingCount() > 0) continue;
     if (session.job.request_id == kSystemPromptRequestId) {
       sessions_.FinishSession(session);
+    } else if (const auto& lookahead = chunks[i].token.lookahead) {
+      session.SetProvisionalToken(chunks[i].token);
+      session.sequence->AppendToken(lookahead->token);
     } else {
       tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
     }

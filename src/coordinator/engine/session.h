@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -30,6 +31,16 @@ struct Session {
   uint32_t CountAnswerTokens() const {
     return sequence->GetTokens().size() - job.prompt_token_count;
   }
+  // `logits` follow the last token of the sequence.
+  model::SampledToken SampleToken(std::span<const int32_t> logits) {
+    return provisional_token
+               ? sampler.ResolveLookahead(*provisional_token, logits, sequence->GetTokens())
+               : sampler.SampleToken(logits, sequence->GetTokens());
+  }
+  void SetProvisionalToken(const std::optional<model::SampledToken>& token) {
+    provisional_token = token;
+    provisional_token_copies = RedundantCopies(token);
+  }
   // The delay doubles, so that a session that keeps failing leaves the passes to the others.
   void RecordCacheFailure(uint64_t tick) {
     retry_tick = tick + ComputeBackoff<uint64_t>(cache_failure_count++, 1, 32);
@@ -38,6 +49,9 @@ struct Session {
   InferenceJob job;
   RedundantCopies<InferenceJob> job_copies{job};
   model::TokenSampler sampler;
+  // While this is set, the sequence ends with its lookahead token, which is never committed.
+  std::optional<model::SampledToken> provisional_token;
+  RedundantCopies<std::optional<model::SampledToken>> provisional_token_copies{std::nullopt};
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
   bool is_stopped = false;

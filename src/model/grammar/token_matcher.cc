@@ -59,12 +59,15 @@ class NetworkMatcher final : public TokenMatcher {
     const char last_byte = position_.last_byte;
     uint8_t byte = last_byte == ' ' || last_byte == '\n' || last_byte == '\t' ? ',' : ' ';
     if (CanRead(TokenTrie::kNoToken, bytes.substr(0, 1))) byte = bytes[0];
+    // Unlike a space, a newline ends the value, whatever the model writes next.
+    if (byte == ' ' && position_.suffix != ValueSuffix::kNone) byte = '\n';
     return vocabulary_->GetSingleByteTokens()[byte] ? vocabulary_->GetByteToken(byte) : token;
   }
 
-  Result<TokenId> SelectToken(TokenId model_token, const TokenDraw& sample_token) override {
+  Result<TokenSelection> SelectToken(TokenId model_token, const TokenDraw& sample_token) override {
     const bool is_allowed = IsTokenAllowed(mask_, model_token);
-    if (is_allowed && ReplaceEarlyEnd(model_token) == model_token) return model_token;
+    if (is_allowed && ReplaceEarlyEnd(model_token) == model_token)
+      return TokenSelection{model_token};
     table_.StartTask(kMaxMaskStepCount);
     const Result<ReplacementRule> rule =
         FindReplacementRule(table_, position_, vocabulary_->GetTokenBytes(model_token),
@@ -81,10 +84,13 @@ class NetworkMatcher final : public TokenMatcher {
     if (!is_allowed) {
       CODEDLM_ASSIGN_OR_RETURN(token, draw_token([](std::string_view /*bytes*/) { return true; }));
     }
-    const TokenId replacement = ReplaceEarlyEnd(token);
-    if (replacement == token || rule->prefix.empty()) return replacement;
+    TokenId replacement = ReplaceEarlyEnd(token);
     // After only a part of the prefix, the model could continue the value differently.
-    return draw_token([&](std::string_view bytes) { return bytes == rule->prefix; });
+    if (replacement != token && !rule->prefix.empty()) {
+      CODEDLM_ASSIGN_OR_RETURN(
+          replacement, draw_token([&](std::string_view bytes) { return bytes == rule->prefix; }));
+    }
+    return TokenSelection{replacement, rule->needs_lookahead};
   }
 
   bool AcceptToken(TokenId token) override {
@@ -95,8 +101,8 @@ class NetworkMatcher final : public TokenMatcher {
     if (vocabulary_->IsEndToken(token) && IsComplete())
       next_state = table_.InternItems({{kFinalNode}});
     if (next_state == kDeadState && !table_.GetBudget().IsExceeded()) return false;
-    ChargeAnswerSteps();
     position_.AppendBytes(table_, bytes, next_state);
+    ChargeAnswerSteps();
     if (table_.GetByteCount() > 2 * needed_state_bytes_ + kMaxUnneededStateBytes) {
       position_.state = table_.CompactStates(position_.state);
       needed_state_bytes_ = table_.GetByteCount();

@@ -32,6 +32,14 @@ struct NamedValue {
   std::string text;
 };
 
+struct TokenSelection {
+  TokenId token = 0;
+  // If set, `token` stands only if CheckLookaheadBytes passes for the model's next token.
+  bool needs_lookahead = false;
+
+  bool operator==(const TokenSelection&) const = default;
+};
+
 // Constrains one answer to a grammar. The mask is a function of the grammar, the vocabulary and the
 // accepted tokens, so a new matcher that accepts the same tokens continues identically. Any thread
 // may call a matcher, but only one at a time. docs/reference/structured-output.md lists the limits.
@@ -71,7 +79,8 @@ class TokenMatcher {
   // `model_token` if the grammar accepts it, and otherwise follows from `sample_token`, which gets
   // the allowed tokens that keep the model's numbers and strings. Fails if there are none. Needs a
   // successful ComputeMask after the last AcceptToken.
-  virtual Result<TokenId> SelectToken(TokenId model_token, const TokenDraw& sample_token) = 0;
+  virtual Result<TokenSelection> SelectToken(TokenId model_token,
+                                             const TokenDraw& sample_token) = 0;
   // Returns false, and changes nothing, unless `token` is a result of ReplaceEarlyEnd. Needs no
   // call of the other methods. Only end tokens may follow an end token.
   [[nodiscard]] virtual bool AcceptToken(TokenId token) = 0;

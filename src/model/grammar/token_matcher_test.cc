@@ -231,7 +231,7 @@ TEST(TokenMatcherTest, EarlyEndLeadsToAMissingProperty) {
   const auto matcher = *TokenMatcher::Create(grammar, vocabulary);
   for (const char byte : std::string_view(R"({"x":"y)")) ASSERT_TRUE(matcher->AcceptToken(byte));
   for (const auto& [token, replacement] :
-       {std::pair<TokenId, TokenId>(quote_and_brace, '"'), {'}', ' '}, {'}', ','}, {'"', '"'}}) {
+       {std::pair<TokenId, TokenId>(quote_and_brace, '"'), {'}', '\n'}, {'}', ','}, {'"', '"'}}) {
     EXPECT_TRUE(IsTokenAllowed(*matcher->ComputeMask(), token));
     ASSERT_EQ(matcher->ReplaceEarlyEnd(token), replacement);
     ASSERT_TRUE(matcher->AcceptToken(replacement));

@@ -1,14 +1,23 @@
 #include "model/grammar/value_guard.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 namespace codedlm::model::grammar {
 namespace {
 
 constexpr std::string_view kNumberBytes = "0123456789+-.eE";
+constexpr std::string_view kDigitBytes = "0123456789";
+// Each changes the meaning of the digits that follow it.
+constexpr std::string_view kNumberPrefixBytes = "-.<>";
 
 bool IsDigitByte(char byte) { return byte >= '0' && byte <= '9'; }
+
+// Byte 0 stands for a token without text.
+bool IsValueEndByte(char byte) {
+  return byte == '}' || byte == ']' || byte == '\n' || byte == '\r' || byte == '\0';
+}
 
 bool IsStringKind(ValueKind kind) { return kind >= ValueKind::kFixedString; }
 
@@ -32,33 +41,90 @@ Status MakeValueError(std::string_view problem) {
                    problem);
 }
 
-// Fails if another byte in place of the refused `byte` would change a value of `kind`.
-Status CheckRefusedByte(const TextPosition& position, ValueKind kind, char byte) {
-  if (kind == ValueKind::kFixedString) return {};
-  const bool continues_number =
-      kind == ValueKind::kNumber ? kNumberBytes.find(byte) != std::string_view::npos
-      : kind == ValueKind::kNone ? position.is_after_number && IsDigitByte(byte)
-                                 : IsDigitByte(position.last_byte) && IsDigitByte(byte);
-  if (continues_number) {
-    return MakeValueError(fmt::format(
-        "the model continued a number with '{}', which JSON or the schema does not allow", byte));
+// Returns the suffix after `byte`, or nullopt if `byte` continues the value that `suffix` follows.
+std::optional<ValueSuffix> AdvanceSuffix(ValueSuffix suffix, char byte) {
+  using enum ValueSuffix;
+  if (suffix == kNone) return kNone;
+  if (suffix == kNumberComma) return IsDigitByte(byte) ? std::nullopt : std::optional(kNone);
+  if (byte == ' ' || byte == '\t') return suffix;
+  if (suffix == kNumber && byte == ',') return kNumberComma;
+  // A model that meant the number as a string ends it with a quote.
+  if (IsValueEndByte(byte) || byte == ',' || (suffix == kNumber && byte == '"')) return kNone;
+  return std::nullopt;
+}
+
+// Returns the suffix after the refused `bytes`, or fails if they continue the value.
+Result<ValueSuffix> SkipRefusedBytes(ValueSuffix suffix, std::string_view bytes) {
+  for (const char byte : bytes) {
+    const std::optional<ValueSuffix> next_suffix = AdvanceSuffix(suffix, byte);
+    if (!next_suffix) {
+      return MakeValueError(fmt::format(
+          "the model continued {} with {}, which JSON or the schema does not allow",
+          suffix == ValueSuffix::kString ? "a string after an unescaped quote" : "a number",
+          byte > ' ' && byte <= '~' ? fmt::format("'{}'", byte) : "a character"));
+    }
+    suffix = *next_suffix;
   }
+  return suffix;
+}
+
+// Fails if another byte in place of the refused `byte` would change a value of `kind`.
+Status CheckRefusedByte(StateTable& table, const TextPosition& position, ValueKind kind,
+                        char byte) {
+  if (kind == ValueKind::kFixedString || kind == ValueKind::kNumber) return {};
   if (IsStringKind(kind) && byte == '"') return MakeValueEndError();
+  const auto is_accepted = [&](char next_byte) {
+    return table.GetNextState(position.state, next_byte) != kDeadState;
+  };
   const bool is_string_empty = position.last_byte == '"' && position.previous_byte != '\\';
-  if (kind != ValueKind::kString || is_string_empty) return {};
+  if (kind == ValueKind::kNone || is_string_empty) {
+    if (kNumberPrefixBytes.find(byte) == std::string_view::npos ||
+        std::ranges::none_of(kDigitBytes, is_accepted)) {
+      return {};
+    }
+    return MakeValueError(fmt::format(
+        "the model began a value with '{}', which JSON or the schema does not allow", byte));
+  }
+  if (kind == ValueKind::kString) {
+    return MakeValueError(
+        "the model continued a string with a character that its 'maxLength', 'pattern' or "
+        "'format', or JSON, does not allow");
+  }
+  // After a complete string, the model may leave out the closing quote.
+  const bool is_cut = is_accepted('"') && !IsValueEndByte(byte);
+  const bool changes_number =
+      IsDigitByte(byte) || (position.has_digit_after_quote && !is_accepted('"'));
+  if (!is_cut && !changes_number) return {};
   return MakeValueError(
-      "the model continued a string with a character that its 'maxLength', 'pattern' or 'format', "
-      "or JSON, does not allow");
+      "the model continued a complete string of an 'enum', or one with a number, with a character "
+      "that the 'enum' does not allow");
 }
 
 }  // namespace
 
-void TextPosition::AppendBytes(const StateTable& table, std::string_view bytes,
-                               StateId next_state) {
-  is_after_number =
-      (bytes == "," || bytes == " ") && FindValueKind(table, state) == ValueKind::kNumber;
-  previous_byte = bytes.size() > 1 ? bytes[bytes.size() - 2] : last_byte;
-  last_byte = bytes.empty() ? '\0' : bytes.back();
+void TextPosition::AppendBytes(StateTable& table, std::string_view bytes, StateId next_state) {
+  // Most tokens cannot end in a suffix, and need no states between their bytes.
+  const size_t last_offset = bytes.find_last_not_of(" \t,");
+  const bool may_have_suffix = last_offset == std::string_view::npos ||
+                               IsDigitByte(bytes[last_offset]) || bytes[last_offset] == '"';
+  if (bytes.empty() || !may_have_suffix) suffix = ValueSuffix::kNone;
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    const char byte = bytes[offset];
+    has_digit_after_quote = byte != '"' && (has_digit_after_quote || IsDigitByte(byte));
+    previous_byte = std::exchange(last_byte, byte);
+    if (!may_have_suffix) continue;
+    const ValueKind previous_kind = FindValueKind(table, state);
+    state = offset + 1 == bytes.size() ? next_state : table.GetNextState(state, byte);
+    const ValueKind kind = FindValueKind(table, state);
+    if (kind == ValueKind::kNumber) {
+      suffix = ValueSuffix::kNumber;
+    } else if (previous_kind == ValueKind::kString && !IsStringKind(kind)) {
+      suffix = ValueSuffix::kString;
+    } else {
+      suffix = AdvanceSuffix(suffix, byte).value_or(ValueSuffix::kNone);
+    }
+  }
+  if (bytes.empty()) previous_byte = std::exchange(last_byte, '\0');
   state = next_state;
 }
 
@@ -66,6 +132,8 @@ bool ReplacementRule::AllowsBytes(std::string_view bytes) const {
   if (!bytes.starts_with(prefix)) return false;
   // The prefix alone would leave a number open.
   if (bytes.size() == prefix.size()) return prefix.empty() || next_bytes.empty();
+  // After a space from the mask, the model's next token would count as a part of the value.
+  if (follows_value && bytes.substr(prefix.size()) == " ") return false;
   return next_bytes.find(bytes[prefix.size()]) == std::string_view::npos;
 }
 
@@ -82,7 +150,12 @@ Result<ReplacementRule> FindReplacementRule(StateTable& table, TextPosition posi
     const StateId next_state = table.GetNextState(position.state, byte);
     if (std::ranges::all_of(table.GetItems(next_state),
                             [](const Item& item) { return item.node == kEarlyEndNode; })) {
-      CODEDLM_RETURN_IF_ERROR(CheckRefusedByte(position, kind, byte));
+      CODEDLM_ASSIGN_OR_RETURN(const ValueSuffix suffix,
+                               SkipRefusedBytes(position.suffix, bytes.substr(offset)));
+      CODEDLM_RETURN_IF_ERROR(CheckRefusedByte(table, position, kind, byte));
+      rule.follows_value =
+          position.suffix == ValueSuffix::kNumber || position.suffix == ValueSuffix::kString;
+      rule.needs_lookahead = suffix != ValueSuffix::kNone;
       // The string that the model began must not become an empty one.
       if (kind == ValueKind::kString && offset == 0) rule.next_bytes = "\"";
       break;
@@ -92,6 +165,17 @@ Result<ReplacementRule> FindReplacementRule(StateTable& table, TextPosition posi
       rule = {std::string(bytes.substr(0, offset + 1))};
   }
   return rule;
+}
+
+Status CheckLookaheadBytes(std::string_view bytes, std::string_view next_bytes) {
+  const bool has_comma = bytes.ends_with(',');
+  // After a space, a string and a number end at the same bytes, other than a quote.
+  const Result<ValueSuffix> suffix =
+      SkipRefusedBytes(has_comma ? ValueSuffix::kNumberComma : ValueSuffix::kString, next_bytes);
+  if (has_comma) return suffix.GetStatus();
+  if (suffix.IsOk() && (*suffix == ValueSuffix::kNone || next_bytes.empty())) return {};
+  return MakeValueError(
+      "the model continued a number or a string after a space, which JSON does not allow");
 }
 
 Status MakeValueEndError() {

@@ -164,10 +164,10 @@ TEST(ChatRequestTest, SchemaAppliesAfterTheReasoning) {
       codec,
       *ParseChat(
           codec,
-          R"("response_format": {"type": "json_schema", "json_schema": {"schema": {"const": 5}}})"),
+          R"("response_format": {"type": "json_schema", "json_schema": {"schema": {"const": true}}})"),
       1);
   EXPECT_NE(answer.reasoning, "");
-  EXPECT_EQ(answer.content, "5");
+  EXPECT_EQ(answer.content, "true");
 }
 
 TEST(ChatRequestTest, StrictFunctionConstrainsItsCallsButNotTheText) {

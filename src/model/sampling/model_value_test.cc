@@ -43,17 +43,26 @@ GeneratedAnswer GenerateAnswer(const std::string& schema, const std::string& mod
   TokenSampler sampler(codec, parameters, 1);
   std::vector<TokenId> tokens = {model_tokens.front()};
   GeneratedAnswer answer;
-  while (!answer.last_token.finish_reason) {
+  const auto compute_logits = [&] {
     std::vector<int32_t> logits(codec.GetVocabularySize());
     for (int32_t& logit : logits) logit = static_cast<int32_t>(random.DrawBelow(4 * kLogitUnit));
     const bool is_on_script = std::ranges::mismatch(tokens, model_tokens).in1 == tokens.end();
     for (const char byte : std::string_view(is_on_script ? "0.ab" : "0ab\"]}"))
       logits[byte] += 10 * kLogitUnit;
     if (is_on_script) logits[model_tokens[tokens.size()]] = 100 * kLogitUnit;
+    return logits;
+  };
+  while (!answer.last_token.finish_reason) {
+    const std::vector<int32_t> logits = compute_logits();
     answer.last_token = sampler.SampleToken(logits, tokens);
     // As after a failover.
-    EXPECT_EQ(TokenSampler(codec, parameters, 1).SampleToken(logits, tokens).token,
-              answer.last_token.token);
+    EXPECT_TRUE(TokenSampler(codec, parameters, 1).SampleToken(logits, tokens) ==
+                answer.last_token);
+    if (answer.last_token.lookahead) {
+      tokens.push_back(answer.last_token.lookahead->token);
+      answer.last_token = sampler.ResolveLookahead(answer.last_token, compute_logits(), tokens);
+      tokens.pop_back();
+    }
     tokens.push_back(answer.last_token.token);
     answer.text += codec.GetTokenBytes(tokens.back());
   }
@@ -77,7 +86,15 @@ class ValueCaseGenerator {
   ValueCase GenerateNumber() {
     const std::string text = DrawText({"5", "12", "0", "-40", "2.5", "125", "1e3"});
     const Json longer_number = Json::parse(text.starts_with('0') ? "0.5" : text + "0");
-    switch (random_.DrawBelow(5)) {
+    switch (random_.DrawBelow(9)) {
+      case 4:
+      case 5:
+        return {DrawText({"1", "12", "5", "-3", "2.5"}) +
+                    DrawText({",200", ",5", " 250", "\t250", "/4", ":30", "_000", "'000", "k", "%",
+                              " million", " * 3"}),
+                {{"type", "number"}}};
+      case 6:
+        return {DrawText({"-5", ".5", "<5", "5,5", "5/5"}), {{"enum", {5, 10}}}};
       case 0:
         return {text, {{"enum", {Json::parse(text), longer_number}}}, true};
       case 1:
@@ -97,7 +114,16 @@ class ValueCaseGenerator {
       value += DrawText({"a", "b", ".", "5", " ", "\"", "\n"});
     const std::string text = Json(value).dump();
     const size_t length = 1 + random_.DrawBelow(5);
-    switch (random_.DrawBelow(8)) {
+    switch (random_.DrawBelow(12)) {
+      case 7:  // The model does not escape a quote.
+        return {text + DrawText({"b\"", " b\"", "5\"", "\"\"", " + \"b\""}), {{"type", "string"}}};
+      case 8:
+        return {Json(value + DrawText({"-b", " b", "t", ",5"})).dump(), {{"enum", {value, "x"}}}};
+      case 9:
+        return {DrawText({R"("5 b")", R"("5.5")", R"("5,0")", R"("-5")", R"("1.7")", R"("5 a")"}),
+                {{"enum", {"50", "55", "1.5", "5 kg"}}}};
+      case 10:
+        return {DrawText({R"("-5")", R"(".5")", R"("<5")", R"("1,200")"}), {{"pattern", "^\\d+$"}}};
       case 0:
         return {text, {{"minLength", length}}, value.size() >= length};
       case 1:
@@ -148,7 +174,7 @@ class ValueCaseGenerator {
 TEST(ModelValueTest, CompleteAnswerHasTheValueThatTheModelWrote) {
   size_t restructured_count = 0;
   size_t invalid_count = 0;
-  for (uint64_t seed = 0; seed < 1500; ++seed) {
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
     ValueCaseGenerator generator(seed);
     const ValueCase value = seed % 3 == 0 ? generator.GenerateNumber() : generator.GenerateString();
     ValueCase document = value;
@@ -179,12 +205,15 @@ TEST(ModelValueTest, ValueEndsWhereTheSchemaForbidsTheModelsSeparator) {
       {closed_object, R"({"v":7,"w":1})", R"({"v":7})"},
       {closed_object, R"({"v":"a.","w":1})", R"({"v":"a."})"},
       {closed_object, R"({"v":"a)", R"({"v":"a"})"},
-      {R"({"maxItems":1})", "[12,15]", "[12]"},
+      {R"({"maxItems":1})", "[12, 15]", "[12]"},
+      {closed_object, R"({"v":5, "w":1})", R"({"v":5})"},
+      {closed_object, R"({"v":5,"w":1})", R"({"v":5})"},
       {R"({"items":{"enum":["a","ab"]},"maxItems":1})", R"(["a","a"])", R"(["a"])"},
       {R"({"prefixItems":[{},{"const":true}],"items":false,"minItems":2})", "[7]", "[7,true]"},
       {R"({"required":["v","w"],"properties":{"v":{},"w":{"const":true}},"additionalProperties":false})",
        R"({"v":7})", R"({"v":7,"w":true})"},
-      {R"({"type":"number"})", "7 kg", "7"},
+      {R"({"type":"number"})", "7, or so", "7"},
+      {R"({"type":"number"})", "7 \nkg", "7"},
       // These are structure: a name, and the only value of a schema.
       {R"({"propertyNames":{"pattern":"^vw$"},"minProperties":1,"additionalProperties":{"const":true}})",
        R"({"v":true})", R"({"vw":true})"},
@@ -200,11 +229,25 @@ TEST(ModelValueTest, ErrorEndsWithTheModelsTokenAndNamesTheCause) {
   const std::vector<std::array<std::string, 3>> cases = {
       {R"({"maxLength":2})", R"("xyz)", "'maxLength'"},
       {R"({"minLength":2})", R"("x")", "'minLength'"},
-      {R"({"enum":["x1","y"]})", R"("x13)", "continued a number with '3'"},
+      {R"({"enum":["x1","y"]})", R"("x13)", "'enum'"},
+      {R"({"type":"number"})", "3/", "continued a number with '/'"},
+      {R"({"type":"number"})", ".", "began a value with '.'"},
+      {R"({"type":"string"})", R"("x"y)", "unescaped quote with 'y'"},
       {R"({"type":"object"})", R"({"v":1,2)", "continued a number with '2'"}};
   for (const auto& [schema, model_text, expected_message] : cases) {
     const auto [text, last_token] = GenerateAnswer(schema, model_text);
     EXPECT_EQ(text, model_text);
+    EXPECT_THAT(last_token.error, HasSubstr(expected_message));
+  }
+}
+
+TEST(ModelValueTest, LookaheadErrorEndsWithTheModelsSeparator) {
+  const std::vector<std::array<std::string, 4>> cases = {
+      {R"({"maxItems":1})", "[1,200]", "[1,", "continued a number with '2'"},
+      {R"({"type":"number"})", "1 250", "1 ", "after a space"}};
+  for (const auto& [schema, model_text, expected_text, expected_message] : cases) {
+    const auto [text, last_token] = GenerateAnswer(schema, model_text);
+    EXPECT_EQ(text, expected_text);
     EXPECT_THAT(last_token.error, HasSubstr(expected_message));
   }
 }

@@ -25,11 +25,23 @@ struct TokenLogprob {
 // The sampled token, then the most probable tokens in decreasing order.
 using TokenLogprobs = std::vector<TokenLogprob>;
 
+// The model's own token, which the mask has refused, and which may or may not end a value.
+struct LookaheadToken {
+  TokenId token = 0;
+  TokenLogprobs logprobs;
+
+  bool operator==(const LookaheadToken&) const = default;
+};
+
 struct SampledToken {
   TokenId token = 0;
   std::optional<FinishReason> finish_reason;  // Set for the last token of the answer.
   TokenLogprobs logprobs;                     // Empty unless the parameters ask for them.
   std::string error;                          // For kError: the cause, written for users.
+  // If set, this result is provisional; see TokenSampler::ResolveLookahead.
+  std::optional<LookaheadToken> lookahead;
+
+  bool operator==(const SampledToken&) const = default;
 };
 
 }  // namespace codedlm::model

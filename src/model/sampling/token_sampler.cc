@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/grammar/value_guard.h"
 #include "model/sampling/delivery_checker.h"
 #include "model/sampling/sampler.h"
 #include "model/sampling/stop_rule.h"
@@ -16,6 +17,7 @@ constexpr size_t kMaxStopCount = 1024;
 constexpr size_t kMaxStopStringSize = 1024;
 // The draw within a mask follows a refused draw without it, and must not reuse its random number.
 constexpr size_t kReplacementPositionOffset = size_t{1} << 31;
+constexpr size_t kLookaheadPositionOffset = size_t{1} << 30;
 
 bool IsInRange(const SamplingParameters& sampling, uint32_t vocabulary_size) {
   using Limits = SamplingParameters;
@@ -75,12 +77,13 @@ Result<std::span<const uint64_t>> TokenSampler::AdvanceMatcher(size_t index,
 
 TokenId TokenSampler::SampleAllowedToken(std::span<const int32_t> logits,
                                          std::span<const TokenId> tokens,
-                                         std::span<const uint64_t> mask) const {
+                                         std::span<const uint64_t> mask,
+                                         size_t position_offset) const {
   Sampler& sampler = GetThreadSampler();
   const SamplingParameters& sampling = parameters_.sampling;
   return sampler.SampleToken(
       sampler.AdjustLogits(logits, sampling, tokens, prompt_token_count_, mask), sampling,
-      mask.empty() ? tokens.size() : tokens.size() + kReplacementPositionOffset);
+      tokens.size() + position_offset);
 }
 
 std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int32_t> logits,
@@ -98,9 +101,9 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
   TokenMatcher& first_matcher = *matchers_[0].matcher;
   TokenMatcher& second_matcher = *matchers_[1].matcher;
   const TokenMatcher::TokenDraw sample_token = [&](std::span<const uint64_t> mask) {
-    return SampleAllowedToken(logits, tokens, mask);
+    return SampleAllowedToken(logits, tokens, mask, kReplacementPositionOffset);
   };
-  const TokenId model_token = sample_token({});
+  const TokenId model_token = SampleAllowedToken(logits, tokens, {});
   const std::array selections = {first_matcher.SelectToken(model_token, sample_token),
                                  second_matcher.SelectToken(model_token, sample_token)};
   const std::string& error = selections[0].GetStatus().GetMessage();
@@ -109,7 +112,8 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
     return SampledToken{
         .token = model_token, .finish_reason = FinishReason::kError, .error = error};
   if (*selections[0] != *selections[1]) return std::nullopt;
-  SampledToken sampled{.token = *selections[0]};
+  SampledToken sampled{.token = selections[0]->token};
+  if (selections[0]->needs_lookahead) sampled.lookahead = {.token = model_token};
   sampled.finish_reason = FindFinishReason(codec_, parameters_, answer, sampled.token);
   // With ignore_eos, the first end token completes the text without ending the answer.
   const auto is_end_token = [&](TokenId token) {
@@ -149,10 +153,28 @@ SampledToken TokenSampler::SampleToken(std::span<const int32_t> logits,
     was_repaired_ = true;
   }
   if (parameters_.top_logprob_count) {
-    sampled->logprobs =
-        GetThreadSampler().ComputeLogprobs(logits, sampled->token, *parameters_.top_logprob_count);
+    const auto compute_logprobs = [&](TokenId token) {
+      return GetThreadSampler().ComputeLogprobs(logits, token, *parameters_.top_logprob_count);
+    };
+    sampled->logprobs = compute_logprobs(sampled->token);
+    if (auto& lookahead = sampled->lookahead)
+      lookahead->logprobs = compute_logprobs(lookahead->token);
   }
   return *std::move(sampled);
+}
+
+SampledToken TokenSampler::ResolveLookahead(SampledToken provisional,
+                                            std::span<const int32_t> logits,
+                                            std::span<const TokenId> tokens) const {
+  LookaheadToken lookahead = std::exchange(provisional.lookahead, {}).value_or(LookaheadToken{});
+  const TokenId next_token = SampleAllowedToken(logits, tokens, {}, kLookaheadPositionOffset);
+  const Status status = grammar::CheckLookaheadBytes(codec_.GetTokenBytes(lookahead.token),
+                                                     codec_.GetTokenBytes(next_token));
+  if (status.IsOk()) return provisional;
+  return {.token = lookahead.token,
+          .finish_reason = FinishReason::kError,
+          .logprobs = std::move(lookahead.logprobs),
+          .error = status.GetMessage()};
 }
 
 Status CheckInferenceParameters(const TextCodec& codec, const InferenceParameters& parameters) {

@@ -24,6 +24,11 @@ class TokenSampler {
   // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token. An answer
   // that breaks its grammar or a limit of the matcher ends with FinishReason::kError.
   SampledToken SampleToken(std::span<const int32_t> logits, std::span<const TokenId> tokens);
+  // Returns the final result for a `provisional` one that has a lookahead token. `tokens` are those
+  // of that SampleToken call and then the lookahead token, and `logits` follow them. The result
+  // takes the position of the lookahead token.
+  SampledToken ResolveLookahead(SampledToken provisional, std::span<const int32_t> logits,
+                                std::span<const TokenId> tokens) const;
 
   // Returns whether the sampler's copies of the constructor's arguments equal these.
   bool HasArguments(const InferenceParameters& parameters, uint32_t prompt_token_count) const {
@@ -39,7 +44,7 @@ class TokenSampler {
   };
 
   TokenId SampleAllowedToken(std::span<const int32_t> logits, std::span<const TokenId> tokens,
-                             std::span<const uint64_t> mask) const;
+                             std::span<const uint64_t> mask, size_t position_offset = 0) const;
   // Returns nullopt if the two matchers disagree.
   std::optional<SampledToken> SampleWithMatchers(std::span<const int32_t> logits,
                                                  std::span<const TokenId> tokens);

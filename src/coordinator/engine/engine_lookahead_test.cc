@@ -1,0 +1,107 @@
+#include <gmock/gmock.h>
+
+#include "coordinator/engine/engine_fixture.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+// The model writes only commas, so each 7 needs a lookahead. The letters depend on the cache.
+constexpr std::string_view kLookaheadGrammar = R"({"repeat": {"sequence": [{"json": {"const": [7]}},
+    {"choice": [{"text": "a"}, {"text": "b"}, {"text": "c"}, {"text": "d"}, {"text": "e"}]}]}})";
+
+class EngineLookaheadTest : public EngineFixture {
+ protected:
+  static constexpr uint32_t kAnswerLength = 80;
+
+  void StartConstrainedJob(const std::string& id, size_t prompt_length) {
+    constexpr int32_t kBias = model::SamplingParameters::kMaxBias;
+    model::InferenceParameters parameters{
+        .max_token_count = kAnswerLength,
+        .sampling = {.seed = prompt_length, .logit_bias = {{',', kBias}}},
+        .grammar = std::string(kLookaheadGrammar)};
+    for (const TokenId token : codec_.GetEndTokens())
+      parameters.sampling.logit_bias[token] = -kBias;
+    jobs_[id] = {.request_id = id,
+                 .tokens = MakePrompt(prompt_length, prompt_length),
+                 .prompt_token_count = static_cast<uint32_t>(prompt_length),
+                 .parameters = parameters};
+    ResumeJob(0, id);
+  }
+
+  // Compares each answer with the reference, and with a sampler on the logits of one pass over the
+  // final tokens, which no lookahead token can have affected.
+  void ExpectConstrainedAnswers() {
+    model::ReferenceGenerator reference = *model::ReferenceGenerator::Create(model_, pool_);
+    for (const auto& entry : jobs_) {
+      const InferenceJob& job = entry.second;
+      WaitForTokens(job.request_id, kAnswerLength);
+      const std::vector<TokenId>& answer = answers_[job.request_id];
+      reference.AddJob({.prompt = job.tokens,
+                        .parameters = job.parameters,
+                        .on_answer = [&](const auto& expected) { EXPECT_EQ(answer, expected); }});
+      std::vector<TokenId> tokens = job.tokens;
+      tokens.insert(tokens.end(), answer.begin(), answer.end());
+      model::TokenSampler sampler(codec_, job.parameters, job.prompt_token_count);
+      size_t lookahead_count = 0;
+      const auto check_token = [&](uint32_t position, std::span<const int32_t> logits) {
+        if (position + 1 < job.prompt_token_count || position + 1 == tokens.size()) return;
+        const model::SampledToken sampled =
+            sampler.SampleToken(logits, std::span(tokens).first(position + 1));
+        EXPECT_EQ(sampled.token, tokens[position + 1]) << position;
+        if (sampled.lookahead) ++lookahead_count;
+      };
+      reference.AddJob({.prompt = tokens,
+                        .parameters = {.max_token_count = 1},
+                        .on_logits = check_token,
+                        .on_answer = [](const auto& /*answer*/) {}});
+      while (reference.GetUnfinishedJobCount() > 0) ASSERT_TRUE(reference.RunStep().IsOk());
+      EXPECT_GE(lookahead_count, 3);
+    }
+  }
+
+  // Returns the only session of engine 0, during a lookahead after `token_count` tokens of "job".
+  Session& WaitForLookahead(size_t token_count) {
+    const auto& sessions = engines_[0]->engine.GetSessions().GetAdmittedSessions();
+    WaitUntil([&] {
+      return answers_["job"].size() >= token_count && sessions.at(0)->provisional_token.has_value();
+    });
+    return *sessions.at(0);
+  }
+
+  model::TextCodec codec_ = *model::LoadTextCodec(model_);
+};
+
+TEST_F(EngineLookaheadTest, LookaheadTokenLeavesNoTraceAtAnyOffsetInABlock) {
+  StartStation();
+  for (size_t length = model::kBlockPositions - 12; length <= model::kBlockPositions; ++length)
+    StartConstrainedJob(fmt::format("job{}", length), length);
+  ExpectConstrainedAnswers();
+}
+
+TEST_F(EngineLookaheadTest, StandbyTakesOverDuringALookahead) {
+  StartStation();
+  StartConstrainedJob("job", 50);
+  engines_[0]->engine.SetStandby("job", 1);
+  WaitForLookahead(20);
+  engines_[0]->engine.StopJob("job");
+  ResumeJob(1, "job");
+  ExpectConstrainedAnswers();
+}
+
+TEST_F(EngineLookaheadTest, DamagedProvisionalTokenIsRepaired) {
+  StartStation();
+  StartConstrainedJob("job", 50);
+  WaitForLookahead(20).provisional_token->token ^= 1;
+  ExpectConstrainedAnswers();
+}
+
+TEST_F(EngineLookaheadTest, DamagedBlockIsComputedAgainDuringALookahead) {
+  StartStation();
+  StartConstrainedJob("job", 10);
+  WaitForLookahead(10).sequence->GetOpenBlock().GetLayerView(1).values[0] ^= 0x40;
+  ExpectConstrainedAnswers();
+  EXPECT_GT(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator
