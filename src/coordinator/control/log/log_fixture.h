@@ -135,7 +135,8 @@ class InterceptedStore final : public store::KeyValueStore {
   void ReadRange(std::string first_key, store::Revision revision,
                  Callback<store::RangePage> on_done) override {
     ++page_count;
-    store_->ReadRange(first_key, revision, on_done);
+    RunOrHold(page_count == held_page_number,
+              [=, this] { store_->ReadRange(first_key, revision, on_done); });
   }
   void WatchChanges(store::Revision first_revision,
                     Callback<std::vector<store::KeyChange>> on_changes) override {
@@ -170,6 +171,7 @@ class InterceptedStore final : public store::KeyValueStore {
   store::Revision protected_revision = 0;
   int divergence_count = 0;
   int page_count = 0;
+  int held_page_number = 0;  // The value of page_count for the read that is held.
   int commit_count = 0;
 
  private:

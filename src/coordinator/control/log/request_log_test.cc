@@ -433,6 +433,40 @@ TEST_F(RequestLogTest, LoadOfManyPagesSurvivesCompactionsAndConcurrentChanges) {
   EXPECT_EQ(GetStore(2).divergence_count, 0);
 }
 
+TEST_F(RequestLogTest, LoadRepeatsAStalledPageReadAndIgnoresItsLateReply) {
+  store_options_.page_entry_count = 1;
+  StartStation();
+  const RequestSpec spec = MakeSpec(500);
+  const std::string id = SubmitRequest(0, spec);
+  for (const int page_number : {1, 2}) {
+    KillReplica(2);
+    StartReplica(2);
+    GetStore(2).held_page_number = page_number;
+    RunFor(1.5);
+    ASSERT_TRUE(GetLog(2).CheckStoreAccess().IsOk());
+    GetStore(2).RunHeldCalls();
+    RunFor(0.1);
+  }
+  ExpectFullAnswer(OpenStream(2, id), spec);
+  EXPECT_EQ(GetStore(2).divergence_count, 0);
+}
+
+TEST_F(RequestLogTest, LoadAfterALostWatchReadsRangesConcurrentlyAndMissesNoChange) {
+  store_options_.page_entry_count = 1;
+  StartStation();
+  for (int index = 0; index < 200; ++index) SubmitRequest(0, MakeSpec(1), std::to_string(index));
+  const RequestSpec spec = MakeSpec(100);
+  for (int index = 0; index < 20; ++index) OpenStream(2, SubmitRequest(0, spec));
+  GetStore(2).compacts_next_changes = true;
+  // Each of the 1,000 keys takes about 3 ms.
+  RunFor(1.8);
+  for (const Stream& stream : streams_) EXPECT_EQ(stream.tokens, ComputeFakeAnswer(spec));
+  RunFor(2);
+  EXPECT_GT(GetStore(2).page_count, 1000);
+  EXPECT_EQ(GetLog(2).ListRequests().size(), 220);
+  EXPECT_EQ(GetStore(2).divergence_count, 0);
+}
+
 TEST_F(RequestLogTest, ReplicaWithACompactedWatchStaysAvailableAndReadsAheadOfTheNextWatch) {
   store_options_.page_entry_count = 1;
   StartStation();

@@ -73,6 +73,22 @@ TEST_F(RetentionTest, ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry) {
   EXPECT_EQ(SubmitRequest(2, MakeSpec(5), "key"), second_id);
 }
 
+TEST_F(RetentionTest, ExpiredRequestStaysUntilALaggingReplicaHasStreamedIt) {
+  options_.retention_period = std::chrono::seconds(1);
+  StartStation();
+  const RequestSpec spec = MakeSpec(50);
+  const Stream& stream = OpenStream(2, SubmitRequest(0, spec));
+  GetStore(2).holds_changes = true;
+  RunFor(2.5);
+  ASSERT_FALSE(stream.outcome);
+  ASSERT_EQ(GetLog(0).GetStationStatus().retained_request_count, 1);
+  GetStore(2).holds_changes = false;
+  GetStore(2).RunHeldCalls();
+  ExpectFullAnswer(stream, spec);
+  RunFor(1);
+  EXPECT_EQ(store_->CountKeys(), 0);
+}
+
 TEST_F(RetentionTest, LargeRequestsAreRefusedByBytesAndLeaveRoomForOtherUsers) {
   StartStation();
   const RequestSpec spec = MakeLargeSpec(1'000'000, "batch");

@@ -133,8 +133,8 @@ RunRecord Assigner::PlanRunRecord(const PlannedAssignment& plan) const {
 
 void Assigner::PlanDeletions(store::Transaction& transaction) const {
   const StationState& state = mirror_.GetState();
-  for (const RequestEntry* entry :
-       ListExpiredRequests(state, options_, loop_.GetTime(), kMaxDeletionsPerCommit)) {
+  for (const RequestEntry* entry : ListExpiredRequests(state, peers_.GetViews(), options_,
+                                                       loop_.GetTime(), kMaxDeletionsPerCommit)) {
     if (!HasRoom(transaction)) break;
     const std::string& id = entry->record->id;
     transaction.conditions.push_back({MakeOutcomeKey(id), entry->outcome_revision});

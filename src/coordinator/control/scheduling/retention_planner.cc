@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/control/scheduling/reader_tracker.h"
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -17,9 +19,16 @@ uint64_t ComputeUserQuota(std::vector<uint64_t> usages, uint64_t limit) {
   return UINT64_MAX;
 }
 
+bool HasReportedReader(const RequestEntry& entry, std::span<const CoordinatorView> views) {
+  return std::ranges::any_of(views, [hash = HashRequestId(entry.record->id)](const auto& view) {
+    return view.read_request_hashes && view.MayHaveReader(hash);
+  });
+}
+
 }  // namespace
 
 std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
+                                                     std::span<const CoordinatorView> views,
                                                      const RequestLogOptions& options,
                                                      TimePoint time, size_t max_count) {
   std::vector<uint64_t> request_counts;
@@ -41,7 +50,7 @@ std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
       const Duration age = time - entry->finish_time;
       const bool is_over_quota = request_count > count_quota || bytes > byte_quota;
       if (age < options.retention_period && !(is_over_quota && age >= kMinRetentionPeriod)) break;
-      entries.push_back(entry);
+      if (!HasReportedReader(*entry, views)) entries.push_back(entry);
       --request_count;
       bytes -= entry->stored_bytes;
     }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
+#include "coordinator/control/heartbeats/coordinator_view.h"
 #include "coordinator/control/state/log_options.h"
 #include "coordinator/control/state/station_state.h"
 
@@ -9,8 +11,10 @@ namespace codedlm::coordinator {
 
 // Returns at most `max_count` finished requests to delete: those older than retention_period, and
 // each user's oldest beyond that user's quota of max_retained_requests and max_retained_bytes.
-// Users have equal quotas, and what one does not use is divided among the others.
+// Users have equal quotas, and what one does not use is divided among the others. A request stays
+// while a coordinator of `views` reports a reader, whose mirror may not have the outcome yet.
 std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
+                                                     std::span<const CoordinatorView> views,
                                                      const RequestLogOptions& options,
                                                      TimePoint time, size_t max_count);
 

@@ -22,6 +22,8 @@ constexpr Duration kWatchStallTimeout = milliseconds(3000);
 constexpr Duration kContentErrorRetryDelay = milliseconds(2000);
 // A load that waited for the watch after each page would last long enough to lose that watch.
 constexpr size_t kMaxWaitingPageCount = 16;
+// The first digits of the request ids at which a concurrent load divides the keys.
+constexpr std::string_view kRangeBoundaries = "48c";
 
 }  // namespace
 
@@ -77,9 +79,9 @@ void Mirror::RunTick() {
   if (time - feed_progress_time_ > kWatchStallTimeout) StopFeed();
   if (!feed_guard_ && time >= feed_restart_time_) {
     feed_guard_.emplace();
-    if (!is_loaded_ || is_compacted_) load_ = Load();
-    load_ ? LoadPage() : StartWatch(content_.revision + 1);
+    (!is_loaded_ || is_compacted_) ? StartLoad() : StartWatch(content_.revision + 1);
   }
+  if (load_) RepeatSlowPageReads();
   if (time - read_start_time_ >= (is_reading_ ? kReadRetryDelay : kReadInterval)) StartRead();
   ReleaseWaiters();
 }
@@ -144,45 +146,95 @@ Status Mirror::Content::ApplyChange(const store::KeyChange& change, TimePoint ti
   return {};
 }
 
+void Mirror::StartLoad() {
+  load_.emplace(Load());
+  std::string first_key;
+  // After a watch was lost, ranges are read concurrently, so that the next must last less long.
+  for (const char digit : is_compacted_ ? kRangeBoundaries : std::string_view()) {
+    std::string end_key = MakeRequestPrefix({&digit, 1});
+    load_->ranges.push_back({.end_key = end_key, .unread_key = first_key});
+    first_key = std::move(end_key);
+  }
+  load_->ranges.push_back({.unread_key = first_key});
+  LoadPage();
+}
+
 void Mirror::LoadPage() {
-  if (!load_->unread_key || load_->pages.size() == kMaxWaitingPageCount) return;
-  const std::string first_key = *std::exchange(load_->unread_key, std::nullopt);
-  auto on_page = [this, is_first = first_key.empty()](Result<store::RangePage> page) {
+  // The first page starts the watch.
+  const size_t range_count = load_->page_revision ? load_->ranges.size() : 1;
+  for (size_t index = 0; index < range_count; ++index) {
+    KeyRange& range = load_->ranges[index];
+    if (!range.unread_key || load_->pages.size() >= kMaxWaitingPageCount) continue;
+    range.read = std::make_unique<PageRead>();
+    range.read->first_key = *std::exchange(range.unread_key, std::nullopt);
+    range.read->min_revision = load_->page_revision.value_or(0);
+    range.read->retry_time = loop_.GetTime() + kReadRetryDelay;
+    StartPageRead(index);
+  }
+}
+
+void Mirror::RepeatSlowPageReads() {
+  for (size_t index = 0; index < load_->ranges.size(); ++index) {
+    PageRead* read = load_->ranges[index].read.get();
+    if (read == nullptr || loop_.GetTime() < read->retry_time) continue;
+    read->retry_time = TimePoint::max();
+    StartPageRead(index);
+  }
+}
+
+void Mirror::StartPageRead(size_t range_index) {
+  auto on_page = [this, range_index](Result<store::RangePage> page) {
     if (!page.IsOk()) return HandleFeedError(page.GetStatus());
-    if (is_first) {
+    KeyRange& range = load_->ranges[range_index];
+    range.read.reset();
+    if (!load_->page_revision) {
       load_->content.revision = page->revision;
       StartWatch(page->revision + 1);
     }
-    if (page->has_more) load_->unread_key = page->entries.back().key + '\0';
-    load_->pages.push_back(*std::move(page));
+    load_->page_revision = std::max(load_->page_revision.value_or(0), page->revision);
+    const auto is_beyond = [&](const store::KeyChange& entry) {
+      return range.EndsBefore(entry.key);
+    };
+    if (std::erase_if(page->entries, is_beyond) > 0) page->has_more = false;
+    if (page->has_more) range.unread_key = page->entries.back().key + '\0';
+    const auto position =
+        std::ranges::upper_bound(load_->pages, page->revision, {}, &LoadedPage::revision);
+    load_->pages.insert(position, {*std::move(page), range_index});
     const Status status = ContinueLoad();
     status.IsOk() ? ReleaseWaiters() : HandleFeedError(status);
   };
-  store_.ReadRange(first_key, /*revision=*/0, feed_guard_->WrapCallback(on_page));
+  PageRead& read = *load_->ranges[range_index].read;
+  store_.ReadRange(read.first_key, /*revision=*/0, read.guard.WrapCallback(on_page));
 }
 
 Status Mirror::ContinueLoad() {
   Load& load = *load_;
   const store::Revision watched_revision =
       load.changes.empty() ? load.content.revision : load.changes.back().revision;
-  for (; !load.pages.empty() && load.pages.front().revision <= watched_revision;
+  store::Revision max_revision = watched_revision;
+  for (const KeyRange& range : load.ranges) {
+    if (range.read) max_revision = std::min(max_revision, range.read->min_revision);
+  }
+  for (; !load.pages.empty() && load.pages.front().revision <= max_revision;
        load.pages.pop_front()) {
     CODEDLM_RETURN_IF_ERROR(ApplyPage(load.pages.front()));
     feed_progress_time_ = loop_.GetTime();
-    if (!load.pages.front().has_more) return FinishLoad();
+    if (std::ranges::all_of(load.ranges, &KeyRange::is_complete)) return FinishLoad();
   }
   LoadPage();
   return {};
 }
 
-Status Mirror::ApplyPage(const store::RangePage& page) {
+Status Mirror::ApplyPage(const LoadedPage& page) {
   Load& load = *load_;
   store::Revision& revision = load.content.revision;
   auto change = load.changes.begin();
   for (; change != load.changes.end() && change->revision <= page.revision; ++change) {
     if (change->revision > revision + 1) break;
     revision = change->revision;
-    if (change->key >= load.next_key) continue;
+    const KeyRange& range = *std::ranges::find_if(
+        load.ranges, [&](const KeyRange& other) { return !other.EndsBefore(change->key); });
+    if (!range.is_complete && change->key >= range.next_key) continue;
     CODEDLM_RETURN_IF_ERROR(load.content.ApplyChange(*change, loop_.GetTime(), load.summary));
   }
   load.changes.erase(load.changes.begin(), change);
@@ -193,7 +245,9 @@ Status Mirror::ApplyPage(const store::RangePage& page) {
   for (const store::KeyChange& entry : page.entries) {
     CODEDLM_RETURN_IF_ERROR(load.content.ApplyChange(entry, loop_.GetTime(), load.summary));
   }
-  if (page.has_more) load.next_key = page.entries.back().key + '\0';
+  KeyRange& range = load.ranges[page.range_index];
+  range.is_complete = !page.has_more;
+  if (page.has_more) range.next_key = page.entries.back().key + '\0';
   return {};
 }
 

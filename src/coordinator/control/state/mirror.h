@@ -67,16 +67,37 @@ class Mirror {
     ContentChecksum checksum;
     store::Revision revision = 0;
   };
+  // A slow read is repeated once beside the first, because a long load can lose its watch.
+  struct PageRead {
+    std::string first_key;
+    store::Revision min_revision = 0;  // Of its page, because reads are linearizable.
+    TimePoint retry_time;
+    CallbackGuard guard;  // Drops the later reply.
+  };
+  // A part of the keys, whose pages are read one after another. It has whole requests.
+  struct KeyRange {
+    bool EndsBefore(const std::string& key) const { return end_key && *end_key <= key; }
+
+    std::optional<std::string> end_key;
+    // Starts the next read; nullopt during one, and after the last.
+    std::optional<std::string> unread_key;
+    std::unique_ptr<PageRead> read;
+    std::string next_key;      // Load::content has the range's keys below it,
+    bool is_complete = false;  // or all of them.
+  };
+  struct LoadedPage : store::RangePage {
+    size_t range_index = 0;
+  };
   // Each page is read at the latest revision, so that a compaction does not restart a long load.
   // The watch runs from the first page on, and brings the earlier pages to that revision.
   struct Load {
     Content content;
     ChangeSummary summary;
-    std::string next_key;                // `content` has the keys below it.
-    std::deque<store::RangePage> pages;  // These wait for the watch to reach their revisions.
-    std::optional<std::string> unread_key =
-        "";  // Starts the next read; nullopt during one, and after the last.
-    std::vector<store::KeyChange> changes;  // Those after content.revision.
+    std::vector<KeyRange> ranges;  // In key order.
+    // By revision. These wait for the watch and for all pending reads to reach their revisions.
+    std::deque<LoadedPage> pages;
+    std::optional<store::Revision> page_revision;  // The highest that a page has had.
+    std::vector<store::KeyChange> changes;         // Those after content.revision.
   };
   struct Waiter {
     std::optional<store::Revision> revision;  // Until a read supplies it, nullopt.
@@ -93,10 +114,13 @@ class Mirror {
   bool IsConfirmedWithin(Duration max_age) const;
   Status MakeUnavailableError() const;
 
+  void StartLoad();
   void LoadPage();
+  void RepeatSlowPageReads();
+  void StartPageRead(size_t range_index);
   // Applies the pages that the watch has reached, and then loads the next or finishes.
   Status ContinueLoad();
-  Status ApplyPage(const store::RangePage& page);
+  Status ApplyPage(const LoadedPage& page);
   Status FinishLoad();
   void StartWatch(store::Revision first_revision);
   Status ApplyChanges(const std::vector<store::KeyChange>& changes);
