@@ -34,7 +34,7 @@ class MockRequestLog : public coordinator::RequestLog {
               (const, override));
   MOCK_METHOD(void, PutRegistryEntry, (coordinator::RegistryEntry, StatusCallback), (override));
   MOCK_METHOD(const coordinator::RegistryEntries&, GetRegistryEntries, (), (const, override));
-  MOCK_METHOD(void, AddApiKey, (std::string, const Digest&, StatusCallback), (override));
+  MOCK_METHOD(void, AddApiKey, (const coordinator::ApiKeyRecord&, StatusCallback), (override));
   MOCK_METHOD(void, RevokeApiKey, (std::string, StatusCallback), (override));
   MOCK_METHOD(std::optional<coordinator::ApiKeyRecord>, FindApiKey, (const Digest&),
               (const, override));

@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "api/api_key.h"
 #include "api/json_response.h"
 #include "api/route.h"
@@ -28,27 +30,44 @@ Result<std::string> ParseKeyRequest(std::string_view text) {
 }
 
 // The administrator's key is an input, so the result is secret even if the nonce is not.
-std::string DeriveUserKey(const net::HttpRequest& request, std::string_view user) {
-  const std::string_view nonce = net::GetHeader(request.headers, kKeyNonceHeader);
+std::string DeriveUserKey(const net::HttpHeaders& headers,
+                          const coordinator::ApiKeyRecord& record) {
+  const std::string_view nonce = net::GetHeader(headers, kKeyNonceHeader);
   if (nonce.empty()) return GenerateUserKey();
   Hasher hasher;
   for (const std::string_view part :
-       {net::GetHeader(request.headers, "authorization"), nonce, user})
+       {net::GetHeader(headers, "authorization"), nonce, std::string_view(record.user)})
     hasher.AddInteger(part.size()).AddText(part);
-  const Digest digest = hasher.FinishDigest();
+  const Digest digest = hasher.AddInteger(record.created_unix_seconds).FinishDigest();
   return std::string(kUserKeyPrefix) + FormatHex(std::span(digest).first(kUserKeySecretSize));
+}
+
+// A repeated call derives the active key again, and no call derives a revoked one.
+int64_t ChooseCreationTime(const coordinator::RequestLog& log, const std::string& user) {
+  const int64_t unix_seconds = std::time(nullptr);
+  for (const coordinator::ApiKeyRecord& key : log.ListApiKeys()) {
+    if (key.user != user) continue;
+    return key.is_revoked ? std::max(unix_seconds, key.created_unix_seconds + 1)
+                          : key.created_unix_seconds;
+  }
+  return unix_seconds;
 }
 
 void CreateKey(coordinator::RequestLog& log, const RouteCall& call) {
   const Result<std::string> user = ParseKeyRequest(call.request.body);
   if (!user.IsOk()) return call.responder->SendResponse(MakeErrorResponse(user.GetStatus()));
-  const std::string key = DeriveUserKey(call.request, *user);
-  log.AddApiKey(*user, ComputeKeyDigest(key),
-                [responder = call.responder, user = *user, key](const Status& status) {
-                  responder->SendResponse(status.IsOk()
-                                              ? MakeJsonResponse({{"user", user}, {"key", key}})
-                                              : MakeErrorResponse(status));
-                });
+  log.SynchronizeMirror([&log, responder = call.responder, headers = call.request.headers,
+                         user = *user](const Status& store_status) {
+    if (!store_status.IsOk()) return responder->SendResponse(MakeErrorResponse(store_status));
+    coordinator::ApiKeyRecord record{.user = user,
+                                     .created_unix_seconds = ChooseCreationTime(log, user)};
+    const std::string key = DeriveUserKey(headers, record);
+    record.key_digest = ComputeKeyDigest(key);
+    log.AddApiKey(record, [responder, user, key](const Status& status) {
+      responder->SendResponse(status.IsOk() ? MakeJsonResponse({{"user", user}, {"key", key}})
+                                            : MakeErrorResponse(status));
+    });
+  });
 }
 
 void RevokeKey(coordinator::RequestLog& log, const RouteCall& call) {

@@ -1,5 +1,6 @@
 """`codedlm proxy` and `codedlm ask` with unusual requests, and with coordinators that misbehave."""
 
+import json
 import os
 import ssl
 import subprocess
@@ -24,8 +25,12 @@ TIMEOUT_S = 120
 class CoordinatorHandler(BaseHTTPRequestHandler):
     """Answers GET and DELETE with 200, and other methods as `server.handle_call` decides."""
 
+    request_id = None
+
     def send_status(self, status):
         self.send_response(status)
+        if self.request_id:
+            self.send_header("X-Request-Id", self.request_id)
         self.send_header("Content-Length", "2")
         self.end_headers()
         self.wfile.write(b"{}")
@@ -177,6 +182,30 @@ def test_key_is_printed_although_its_first_response_is_lost(cleanups, launch_sta
     assert keys[0] != keys[1]
     for key in keys:
         assert ApiClient(replica.url, key).fetch_json("/v1/requests")["data"] == []
+
+
+def test_repeated_nonce_does_not_restore_a_revoked_key(launch_station):
+    replica = launch_station("--devices", 4, "-k", 2, "-f", 1).replicas[0]
+    keys = set()
+    for nonce in "abab":
+        headers = {"X-Key-Nonce": nonce}
+        with replica.send_request("POST", "/v1/keys", {"user": "ada"}, headers) as response:
+            keys.add(json.load(response)["key"])
+        replica.fetch_json("/v1/keys/ada", "DELETE")
+    assert len(keys) == 4
+
+
+def test_acknowledged_call_gets_a_new_retry_time(cleanups):
+    statuses = iter([503, 503, 200])
+
+    def acknowledge_and_fail(call):
+        call.request_id = "r"
+        time.sleep(1.2)
+        return next(statuses)
+
+    coordinator = start_coordinator(cleanups, acknowledge_and_fail)
+    _, url = start_proxy_process(cleanups, coordinator, "--retry-seconds=1")
+    assert send_call(url) == 200
 
 
 def test_coordinator_with_an_expired_certificate_is_skipped(cleanups, tmp_path):

@@ -65,6 +65,8 @@ Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
   if (!result.IsOk() && waiting_time > kMaxAcknowledgementTime) failure_count_ = 0;
   CODEDLM_ASSIGN_OR_RETURN(auto call, std::move(result));
   net::HttpResponse response = call->GetResponse();
+  // An error that names a request ends a call that the station had acknowledged.
+  if (response.status == 503 && response.headers.contains("x-request-id")) failure_count_ = 0;
   if (response.status != 200 ||
       !net::GetHeader(response.headers, "content-type").starts_with("text/event-stream")) {
     CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxResponseBytes));

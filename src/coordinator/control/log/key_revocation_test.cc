@@ -8,7 +8,9 @@ namespace {
 TEST_F(RequestLogTest, SubmissionFailsIfItsKeyIsReplacedBeforeTheCommit) {
   StartStation();
   const auto add_key = [&](uint8_t byte) {
-    return AwaitResult<Status>([&](auto on_done) { GetLog(0).AddApiKey("user", {byte}, on_done); });
+    return AwaitResult<Status>([&](auto on_done) {
+      GetLog(0).AddApiKey({"user", {byte}}, on_done);
+    });
   };
   ASSERT_TRUE(add_key(1).IsOk());
   RunFor(1);

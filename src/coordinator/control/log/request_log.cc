@@ -159,9 +159,8 @@ class ReplicatedRequestLog final : public RequestLog {
     return mirror_.GetState().GetRegistryEntries();
   }
 
-  void AddApiKey(std::string user, const Digest& key_digest, StatusCallback on_done) override {
-    CommitUserMutation(MakeApiKeyAddition({std::move(user), key_digest, GetUnixSeconds()}),
-                       std::move(on_done));
+  void AddApiKey(const ApiKeyRecord& api_key, StatusCallback on_done) override {
+    CommitUserMutation(MakeApiKeyAddition(api_key), std::move(on_done));
   }
 
   void RevokeApiKey(std::string user, StatusCallback on_done) override {

@@ -91,8 +91,8 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   virtual void PutRegistryEntry(RegistryEntry entry, StatusCallback on_done) = 0;
   virtual const RegistryEntries& GetRegistryEntries() const = 0;  // Reads the mirror.
 
-  // Fails with kConflict if `user` has another key that is not revoked.
-  virtual void AddApiKey(std::string user, const Digest& key_digest, StatusCallback on_done) = 0;
+  // Fails with kConflict if the user has another key that is not revoked.
+  virtual void AddApiKey(const ApiKeyRecord& api_key, StatusCallback on_done) = 0;
   // Also cancels the requests of `user`. Fails with kNotFound if `user` has no key.
   virtual void RevokeApiKey(std::string user, StatusCallback on_done) = 0;
   // These two read the mirror, which may lag; revoked keys are included.
