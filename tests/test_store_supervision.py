@@ -1,5 +1,6 @@
-"""The store's supervisor draws no conclusion from its own pause, or from a missing model."""
+"""The store's supervisor beside a whole coordinator: its pauses, its model and its mirror."""
 
+import re
 import shutil
 import signal
 import time
@@ -48,3 +49,31 @@ def test_coordinators_without_a_model_read_the_devices(launch_station, tiny_mode
         return len(statuses) == 3 and all("store accept-loss" in str(one) for one in statuses)
 
     wait_until(is_loss_reported, "every coordinator reports the loss")
+
+
+def test_damaged_database_serves_nothing_beside_one_intact_voter(launch_station):
+    station = launch_station(*SMALL_STATION)
+    damaged_node, intact_node, absent_node = station.coordinators
+    station.replicas[0].fetch_json("/v1/keys", "POST", {"user": "agronomist"})
+    run_checked_workload(station, {"requests": make_requests(2)})
+    database_path = damaged_node.data_directory / "store/etcd/member/snap/db"
+    wait_until(lambda: b"agronomist" in database_path.read_bytes(), "etcd writes its database")
+    station.kill_nodes(station.coordinators, with_store_members=True)
+    # The entry's creation revision is now 0, and its modification revision 127. No value changes.
+    database, count = re.subn(
+        rb"(agronomist\x10).\x18.", b"\\1\x00\x18\x7f", database_path.read_bytes(), flags=re.S
+    )
+    assert count > 0
+    database_path.write_bytes(database)
+
+    for node in (damaged_node, intact_node):
+        station.start_node(node)
+    wait_until(lambda: station.has_joined(intact_node), "the intact coordinator serves")
+    wait_until(
+        lambda: "is damaged" in str(station.replicas[0].fetch_json("/v1/status")["pause_reason"]),
+        "coordinator 0 reports its damage",
+    )
+    assert not station.has_joined(damaged_node)
+    station.start_node(absent_node)
+    wait_until(lambda: station.has_joined(damaged_node), "coordinator 0 has been copied again")
+    run_checked_workload(station, {"requests": make_requests(2)})

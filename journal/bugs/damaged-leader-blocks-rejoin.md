@@ -9,12 +9,12 @@ A running coordinator never reads its database again, and a new member always co
 
 ## Fix
 
-When a member that it has admitted reports damage, the leader reloads its mirror, which verifies every value. A damaged member hands over
-the leadership and admits nobody, so both are then copied from the intact one.
+When a member that it has admitted reports damage, the leader reads its whole database again, and compares it with its mirror's checksum. A
+damaged member hands over the leadership and admits nobody, so both are then copied from the intact one.
 
 ## Cost
 
-One reload on the leader, during which it keeps serving.
+One full read on the leader, during which it keeps serving.
 
 ## Tests
 

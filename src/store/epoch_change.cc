@@ -37,7 +37,9 @@ bool AreUrlsIrreparable(const EtcdOptions& options, const VoterStates& voters,
       peer_member_count += member != members.end();
     }
     if (holder == members.end()) continue;
-    ++current_count;
+    // A URL is of use only while its own member runs there.
+    current_count += voters[id]->is_running() && voters[id]->marker() > 0 &&
+                     (voters[id]->member_id() == 0 || member == holder);
     has_misdirected_member |= FindMemberOwner(options, voters, members, *holder) != id;
   }
   // A list without the peers' members describes another cluster.
@@ -82,13 +84,14 @@ std::string EpochChange::ProposeEpoch(const VoterStates& voters) {
   const uint32_t own_id = options_.coordinator_id;
   const TimePoint time = loop_.GetTime();
   CheckPeerUrls(voters);
-  if (state_.is_leader()) quorum_time_ = time;
+  if (state_.is_leader() && !state_.is_damaged()) quorum_time_ = time;
   const std::optional<proto::StoreLoss> loss = FindPossibleLoss(voters);
   const bool is_survivor_starting = std::ranges::any_of(voters, [](const auto* state) {
-    return state != nullptr && state->needs_new_cluster() && !state->is_failing();
+    return state != nullptr && state->needs_new_cluster() && HasIntactData(*state);
   });
   if (!loss || is_survivor_starting) DeferProposal({});
   if (!loss || state_.marker() == 0) return {};
+  if (state_.is_damaged() && loss->kept_marker() == 0) return DescribePossibleLoss(options_, *loss);
 
   if (HasOnlyData(voters, own_id) && HasIntactData(state_)) {
     if (!state_.is_running() || !IsSoleSurvivor(voters, own_id)) DeferProposal({});
@@ -178,6 +181,7 @@ std::string EpochChange::ContinueEpoch(const VoterStates& voters, const LogSumma
     return loss && is_overdue ? DescribePossibleLoss(options_, *loss)
                               : "recording the new epoch on the devices";
   }
+  if (is_accepted) state_.clear_content_digest();
   WriteSurvivorMarker(marker, log.last_index);
   return reason;
 }
@@ -214,6 +218,7 @@ void EpochChange::WriteSurvivorMarker(Marker marker, uint64_t log_index) {
   stored.set_marker(marker);
   stored.set_log_index(log_index);
   stored.set_needs_new_cluster(true);
+  if (state_.has_content_digest()) *stored.mutable_content_digest() = state_.content_digest();
   stored.set_rejects_legacy_markers(state_.rejects_legacy_markers());
   marker_file_.WriteMarker(stored, guard_, [this, marker](const Status& status) {
     is_writing_ = false;

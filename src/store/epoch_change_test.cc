@@ -55,6 +55,16 @@ TEST_F(EpochChangeTest, SoleSurvivorKeepsItsLastWriteAndEndsItsWatch) {
   EXPECT_EQ(error.GetCode(), StatusCode::kConflict);
 }
 
+TEST_F(EpochChangeTest, TwoVotersMoveWhileTheThirdKeepsItsAddressWithAnEmptyDisk) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  StopCoordinator(2);
+  WipeDisk(2);
+  RestartWithNewPorts(2);
+  ExpectContents(ElementsAre(Key("a")));
+}
+
 TEST_F(EpochChangeTest, VotersThatSwapTheirAddressesAllVoteAgain) {
   StartCluster(3);
   SaveKey(0, "a");

@@ -27,7 +27,7 @@ struct EtcdOptions {
   std::chrono::milliseconds election_timeout{500};
   // All voters together start after this time even if too few devices have confirmed their disks.
   std::chrono::milliseconds witness_timeout{20000};
-  // A member that neither follows a live leader nor makes progress for this long is replaced.
+  // A member that neither follows a live leader nor makes progress for this long is stopped.
   std::chrono::milliseconds stuck_timeout{60000};
   // New requests are refused while most voters have less free disk space than this.
   uint64_t reserved_disk_bytes = uint64_t{256} << 20;

@@ -72,10 +72,7 @@ class SupervisedEtcdStore final : public EtcdStore {
     supervisor_.emplace(options_, loop, clients_, exchange_, witnesses_,
                         [this] { protector_.ReleaseWaiters(); });
     maintenance_.emplace(options_, loop, *client_, exchange_);
-    // A reload verifies the checksum of every value in this member's database.
-    admitter_.emplace(options_, loop, clients_, exchange_, [this] {
-      EndWatch({StatusCode::kNotFound, "a copy of this member's data is damaged"});
-    });
+    admitter_.emplace(options_, loop, clients_, exchange_, [this] { supervisor_->CheckContent(); });
   }
 
   void CommitTransaction(Transaction transaction, Callback<StorePosition> on_done) override {
@@ -104,6 +101,14 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
   void ReportDivergence() override {
     if (supervisor_) supervisor_->ReportDivergence();
+  }
+
+  void RecordChecksum(Revision revision, uint64_t checksum) override {
+    proto::MemberState& state = exchange_.GetOwnState();
+    // A watch that is about to fail may describe a history that has been replaced.
+    if (!supervisor_ || !IsServing(state) || !watch_error_.IsOk()) return;
+    state.mutable_content_digest()->set_revision(revision);
+    state.mutable_content_digest()->set_checksum(checksum);
   }
 
   bool IsLeader() const override { return exchange_.GetOwnState().is_leader(); }
@@ -185,7 +190,7 @@ class SupervisedEtcdStore final : public EtcdStore {
   // Fails the current watch with `error`, or else the next one.
   void EndWatch(const Status& error) {
     if (!watch_guard_) return;
-    if (watch_error_.GetCode() != StatusCode::kConflict) watch_error_ = error;
+    watch_error_ = error;
     loop_.PostTask(watch_guard_->WrapCallback([this] {
       if (on_changes_ && !watch_error_.IsOk())
         std::exchange(on_changes_, nullptr)(std::exchange(watch_error_, {}));

@@ -80,6 +80,9 @@ class KeyValueStore {
   virtual void ProtectRevision(Revision revision, std::function<void(Status)> on_done) = 0;
   // Reports that this replica's content differs from the majority's, so that it is copied again.
   virtual void ReportDivergence() = 0;
+  // Reports the checksum (content_hash.h) of what this replica has read up to `revision`. A store
+  // with a disk verifies that disk against it after a restart.
+  virtual void RecordChecksum(Revision /*revision*/, uint64_t /*checksum*/) {}
 
   // Whether this coordinator's member leads the consensus group.
   virtual bool IsLeader() const = 0;

@@ -51,8 +51,7 @@ std::optional<LogPosition> FindBlockedLogCall(pid_t pid) {
   return std::nullopt;
 }
 
-uint64_t MeasureMemberProgress(pid_t pid, const std::filesystem::path& snapshot_directory,
-                               bool counts_sockets) {
+uint64_t MeasureDiskProgress(pid_t pid, const std::filesystem::path& snapshot_directory) {
   uint64_t byte_count = FindLogEnd(pid).value_or(LogPosition()).offset;
   for (const std::filesystem::path& path : ListReadableEntries(snapshot_directory)) {
     std::error_code error;
@@ -62,7 +61,7 @@ uint64_t MeasureMemberProgress(pid_t pid, const std::filesystem::path& snapshot_
   std::ifstream counters(fmt::format("/proc/{}/io", pid));
   uint64_t value = 0;
   for (std::string label; counters >> label >> value;) {
-    if (label == (counts_sockets ? "rchar:" : "read_bytes:")) byte_count += value;
+    if (label == "read_bytes:") byte_count += value;
   }
   return byte_count;
 }

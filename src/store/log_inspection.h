@@ -24,8 +24,7 @@ std::optional<LogPosition> FindLogEnd(pid_t pid);
 std::optional<LogPosition> FindBlockedLogCall(pid_t pid);
 
 // Returns a number that changes while the process appends to its log, reads from its disk, or
-// receives a database into `snapshot_directory`. With `counts_sockets`, any read changes it.
-uint64_t MeasureMemberProgress(pid_t pid, const std::filesystem::path& snapshot_directory,
-                               bool counts_sockets);
+// receives a database into `snapshot_directory`.
+uint64_t MeasureDiskProgress(pid_t pid, const std::filesystem::path& snapshot_directory);
 
 }  // namespace codedlm::store

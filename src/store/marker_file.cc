@@ -6,6 +6,11 @@
 #include "store/station_mac.h"
 
 namespace codedlm::store {
+namespace {
+
+constexpr Duration kDigestSaveInterval = std::chrono::seconds(20);  // etcd keeps 60 s of history.
+
+}  // namespace
 
 MarkerFile::MarkerFile(const EtcdOptions& options, EventLoop& loop, MemberExchange& exchange)
     : loop_(loop),
@@ -17,7 +22,19 @@ bool MarkerFile::LoadMarker() {
   const proto::StoredMarker marker = directory_.ReadStoredMarker();
   if (!marker.station_id().empty() && marker.station_id() != station_id_) return false;
   PublishMarker(marker);
+  if (marker.has_content_digest())
+    *exchange_.GetOwnState().mutable_content_digest() = marker.content_digest();
   return true;
+}
+
+void MarkerFile::ClearMarker() {
+  PublishMarker({});
+  exchange_.GetOwnState().clear_content_digest();
+}
+
+bool MarkerFile::IsDigestOverdue() const {
+  return exchange_.GetOwnState().content_digest().revision() != digest_revision_ &&
+         (digest_revision_ == 0 || loop_.GetTime() - write_time_ > kDigestSaveInterval);
 }
 
 void MarkerFile::WriteMarker(proto::StoredMarker marker, const CallbackGuard& guard,
@@ -42,6 +59,8 @@ void MarkerFile::PublishMarker(const proto::StoredMarker& marker) {
   state.set_needs_new_cluster(marker.needs_new_cluster());
   state.set_rejects_legacy_markers(marker.rejects_legacy_markers());
   log_index_ = marker.log_index();
+  digest_revision_ = marker.content_digest().revision();
+  write_time_ = loop_.GetTime();
 }
 
 }  // namespace codedlm::store

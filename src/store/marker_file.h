@@ -18,12 +18,15 @@ class MarkerFile {
   // Blocks. Returns false, and publishes nothing, if the file names another station.
   bool LoadMarker();
   // Publishes that there is no marker. The file stays.
-  void ClearMarker() { PublishMarker({}); }
+  void ClearMarker();
   // Adds the station's id to `marker`. It is published after the write, unless `guard` has ended.
   void WriteMarker(proto::StoredMarker marker, const CallbackGuard& guard,
                    std::function<void(const Status&)> on_done);
 
   uint64_t GetLogIndex() const { return log_index_; }
+  // Whether the own state's content_digest has been newer than the file's for a while. The saved
+  // one is useful only until etcd compacts its revision.
+  bool IsDigestOverdue() const;
 
  private:
   void PublishMarker(const proto::StoredMarker& marker);
@@ -33,6 +36,8 @@ class MarkerFile {
   MemberDirectory directory_;
   std::string station_id_;
   uint64_t log_index_ = 0;
+  Revision digest_revision_ = 0;
+  TimePoint write_time_;
 };
 
 }  // namespace codedlm::store

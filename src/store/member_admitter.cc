@@ -38,7 +38,7 @@ void MemberAdmitter::AdmitMembers() {
     if (voters[id] != nullptr) contact_times_[id] = loop_.GetTime();
   }
   if (admitted_id_ && voters[*admitted_id_] != nullptr && voters[*admitted_id_]->is_damaged() &&
-      voters[*admitted_id_]->join_token() == 0) {
+      voters[*admitted_id_]->join_token() != admitted_token_) {
     admitted_id_.reset();
     on_copy_damaged_();
   }
@@ -121,6 +121,7 @@ void MemberAdmitter::AddLearner(uint32_t coordinator_id) {
     if (!members.IsOk()) return;
     spdlog::info("added coordinator {} to the store as a learner", coordinator_id);
     admitted_id_ = coordinator_id;
+    admitted_token_ = join_token;
     const VoterStates voters = exchange_.GetVoterStates();
     std::string list;
     for (const EtcdMember& member : *members) {

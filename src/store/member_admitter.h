@@ -48,6 +48,7 @@ class MemberAdmitter {
   MemberExchange& exchange_;
   EventLoop::Task on_copy_damaged_;
   std::optional<uint32_t> admitted_id_;  // The latest voter that has copied this member.
+  uint64_t admitted_token_ = 0;  // That voter publishes it while it still has its former data.
   std::array<TimePoint, GetVoterCount(3)> contact_times_;  // By voter id.
   bool is_busy_ = false;
   bool has_checked_urls_ = false;  // Since this member became the leader.

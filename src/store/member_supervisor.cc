@@ -21,7 +21,6 @@ constexpr Duration kProbeInterval = milliseconds(500);
 constexpr Duration kUnsettledProbeInterval = milliseconds(100);
 // A transfer that fails blocks all writes for an election timeout.
 constexpr Duration kTransferRetryDelay = seconds(5);
-constexpr Duration kMarkerRetryDelay = milliseconds(200);
 // One exit may be a signal or a busy port; after this many, the data is suspected.
 constexpr uint32_t kFailingExitCount = 2;
 constexpr Duration kRestartDelayPerFailure = milliseconds(200);
@@ -80,16 +79,20 @@ void MemberSupervisor::LoadData() {
   epoch_change_.LoadSavedEpoch();
 }
 
-Marker MemberSupervisor::GetRequestedMarker() const {
-  return state_.is_trusted() ? 0 : trust_.GetRequiredMarker().value_or(0);
+void MemberSupervisor::UpdateMarker() {
+  if (verifier_) verifier_->UpdateMarker();
+}
+
+void MemberSupervisor::CheckContent() {
+  if (verifier_) verifier_->CheckContent();
 }
 
 std::string MemberSupervisor::GetWaitReason() const {
   if (!wait_reason_.empty()) return wait_reason_;
   if (state_.is_damaged())
     return "this disk's data is damaged, and is copied again once both other voters run";
-  if (!revision_check_ || revision_check_->GetDispute().empty()) return {};
-  return revision_check_->GetDispute() + "; waiting for all three voting coordinators";
+  if (!verifier_ || verifier_->GetDispute().empty()) return {};
+  return verifier_->GetDispute() + "; waiting for all three voting coordinators";
 }
 
 void MemberSupervisor::ReportDivergence() {
@@ -129,7 +132,7 @@ void MemberSupervisor::RunTick() {
   }
   if (!loss) reason = epoch_change_.ProposeEpoch(voters);
   if (process_.IsStarted()) {
-    if (!reason.empty()) SetWaitReason(reason);
+    if (std::exchange(needs_operator_, !reason.empty()) || needs_operator_) SetWaitReason(reason);
     return SuperviseRunningMember(voters);
   }
   const std::string start_reason = loss ? "" : SuperviseStoppedMember(voters);
@@ -165,9 +168,9 @@ std::string_view MemberSupervisor::FindObsoleteReason(const VoterStates& voters)
     state_.set_is_superseded(state_.saved_epoch() == superseding_epoch_);
     return "it is from an earlier epoch";
   }
-  // The other two still have every committed entry, and continue without this disk.
+  // The other disks then start another epoch.
   if ((state_.is_damaged() || (state_.is_failing() && !state_.lacks_space())) &&
-      AreOthersSuperseded(voters)) {
+      HasSupersededCopy(voters)) {
     return "it was chosen to continue the store, but is damaged";
   }
   if (time - attached_time_ > kStrandedLearnerDelay)
@@ -204,6 +207,11 @@ void MemberSupervisor::ScanMemberLog() {
         log_ = *log;
         scan_time_ = loop_.GetTime();
         member_id_ = log->member_id;
+        // A restart is enough for a stuck member whose log has grown. On a slow link it also drops
+        // the duplicates that the leader has queued, one with each heartbeat.
+        if (std::exchange(scanned_index_, log->last_index) < log->last_index &&
+            !state_.is_damaged())
+          replacement_deadline_ = {};
         if (IsLogComplete()) return;
         last_failure_ =
             fmt::format("etcd's write-ahead log in {} ends at index {}, but had reached index {}",
@@ -251,8 +259,8 @@ void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
     replacement_deadline_ = time + kReplacementTimeout;
     return StopMember("its content is damaged or differs from the others'");
   }
-  if (state_.is_damaged() || !revision_check_->GetDispute().empty()) YieldLeadership(voters);
-  // A forced cluster's database can hold writes that were dropped from its log. After a restart
+  if (state_.is_damaged() || !verifier_->GetDispute().empty()) YieldLeadership(voters);
+  // After a loss, a forced cluster's database can hold writes that its log lacks. After a restart
   // the log begins at a snapshot, so new members copy the database instead of replaying the log.
   if (!is_forced_ || state_.needs_new_cluster()) forced_write_time_ = time;
   if (time - forced_write_time_ > kSnapshotDelay) return StopMember("it is now the only member");
@@ -260,9 +268,7 @@ void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
   InitializeLogExtent();
   MeasureProgress();
   ProbeMember();
-  revision_check_->CheckRevision();
-  state_.set_is_unverified(!revision_check_->IsVerified());
-  UpdateMarker();
+  verifier_->VerifyMember();
 }
 
 void MemberSupervisor::YieldLeadership(const VoterStates& voters) {
@@ -292,7 +298,8 @@ std::string MemberSupervisor::SuperviseStoppedMember(const VoterStates& voters) 
     return JoinCluster(voters);
   }
   state_.clear_join_token();
-  if (state_.is_obsolete() && FindHighestMarker(voters) == 0) {
+  if (state_.is_obsolete() && CountVotersInContact(voters) == voters.size() &&
+      FindHighestMarker(voters) == 0 && FindEpoch(voters) == 0) {
     return fmt::format(
         "the data in {} is unusable, because {}. Waiting for coordinators that have data; for a "
         "first boot, delete that directory and restart",
@@ -341,7 +348,7 @@ void MemberSupervisor::DiscardDataAndStart(const EtcdLaunch& launch) {
     marker_file_.ClearMarker();
     superseding_epoch_ = 0;
     state_.set_is_superseded(false);
-    member_id_ = 0;
+    member_id_ = scanned_index_ = 0;
     log_.reset();
     if (!status->IsOk()) return HandleExit(status->GetMessage());
     // A new member has promised nothing, so it has nothing to forget.
@@ -374,7 +381,6 @@ void MemberSupervisor::StartMember(const EtcdLaunch& launch) {
   if (!status.IsOk()) return HandleExit(status.GetMessage());
   process_guard_.emplace();
   is_probing_ = false;
-  is_updating_marker_ = false;
   log_.reset();
   start_time_ = healthy_time_ = loop_.GetTime();
   replacement_deadline_ = {};
@@ -384,17 +390,8 @@ void MemberSupervisor::StartMember(const EtcdLaunch& launch) {
     epoch_change_.DeferProposal(is_only_member ? kForcedStartTimeout : Duration::zero());
   epoch_change_.RestartUrlCheck();
   is_forced_ = launch.forces_new_cluster;
-  revision_check_.emplace(
-      options_.coordinator_id, loop_, voter_clients_, exchange_,
-      [this] {
-        state_.set_is_unverified(false);
-        exchange_.PublishState();
-        UpdateMarker();
-      },
-      [this](Marker kept_marker) {
-        if (AreOthersSuperseded(exchange_.GetVoterStates())) return ReportDivergence();
-        trust_.ReportFork(kept_marker, state_.marker());
-      });
+  verifier_.emplace(options_.coordinator_id, loop_, voter_clients_, exchange_, trust_, marker_file_,
+                    on_marker_changed_);
   state_.clear_epoch_vote();
   state_.set_has_data(true);
   state_.set_is_running(true);
@@ -404,7 +401,7 @@ void MemberSupervisor::StopMember(std::string_view reason) {
   if (!reason.empty()) spdlog::warn("stopping the etcd member: {}", reason);
   process_.StopProcess();
   process_guard_.reset();
-  revision_check_.reset();
+  verifier_.reset();
   state_.set_is_unverified(true);
   state_.clear_applied_marker();
   state_.set_is_running(false);
@@ -453,11 +450,8 @@ void MemberSupervisor::MeasureProgress() {
   if (time - std::max(healthy_time_, progress_sample_time_) < kProgressSampleInterval) return;
   progress_sample_time_ = time;
   auto progress = std::make_shared<uint64_t>();
-  // On a slow link, a new member can receive duplicates of its first entries for minutes, because
-  // the leader repeats them with each heartbeat until the first copy has arrived.
   auto measure = [pid = process_.GetProcessId(), path = directory_.GetSnapshotDirectory(),
-                  is_new = state_.marker() == 0,
-                  progress] { *progress = MeasureMemberProgress(pid, path, is_new); };
+                  progress] { *progress = MeasureDiskProgress(pid, path); };
   loop_.RunInBackground(measure, process_guard_->WrapCallback([this, progress] {
     if (std::exchange(member_progress_, *progress) != *progress) healthy_time_ = loop_.GetTime();
   }));
@@ -479,67 +473,10 @@ void MemberSupervisor::ProbeMember() {
         if (!is_voting) return;
         if (HasLeader(exchange_.GetVoterStates())) next_probe_time_ = time + kProbeInterval;
         healthy_time_ = time;
-        wait_reason_.clear();
+        if (!needs_operator_) wait_reason_.clear();
         if (time - start_time_ < kStableUptime) return;
         failure_count_ = 0;
         state_.set_is_failing(false);
-      }));
-}
-
-void MemberSupervisor::UpdateMarker() {
-  if (!revision_check_ || !revision_check_->IsVerified() || state_.is_damaged() ||
-      is_updating_marker_) {
-    return;
-  }
-  // The first marker ends the first boot.
-  const VoterStates voters = exchange_.GetVoterStates();
-  const uint32_t epoch = FindMemberEpoch(voters, options_.coordinator_id);
-  const Marker requested = std::max({exchange_.GetRequestedMarker(), GetRequestedMarker(),
-                                     state_.marker(), MakeMarker(epoch, 1)});
-  // A marker of version 1 gets this station's id only once the member is trusted.
-  const bool is_file_outdated = state_.needs_new_cluster() ||
-                                (state_.has_legacy_marker() && state_.is_trusted()) ||
-                                (!state_.rejects_legacy_markers() && HaveAllCurrentMarkers(voters));
-  if (state_.marker() == requested && !is_file_outdated) return;
-  if (requested <= attempted_marker_ && loop_.GetTime() < marker_retry_time_) return;
-  is_updating_marker_ = true;
-  attempted_marker_ = requested;
-  // A write that changes nothing, not a read: etcd syncs its commit index only together with a log
-  // entry. Once this entry is applied here, the synced index covers `requested`, which was
-  // committed before it.
-  auto on_applied = [=, this](const Result<StorePosition>& position) {
-    marker_retry_time_ = loop_.GetTime() + kMarkerRetryDelay;
-    is_updating_marker_ = false;
-    if (!position.IsOk()) return;
-    const Marker applied = MakeMarker(epoch, position->revision);
-    if (applied < state_.marker()) return revision_check_->RestartCheck();
-    const Marker marker = std::min(applied, requested);
-    if (marker != state_.marker() || is_file_outdated) WriteMarker(marker);
-  };
-  client_.CommitEmptyWrite(process_guard_->WrapCallback(on_applied));
-}
-
-void MemberSupervisor::WriteMarker(Marker marker) {
-  is_updating_marker_ = true;
-  auto on_written = [this](const Status& status) {
-    is_updating_marker_ = false;
-    if (!status.IsOk()) {
-      marker_retry_time_ = loop_.GetTime() + kMaxRestartDelay;
-      return spdlog::warn("{}", status.GetMessage());
-    }
-    on_marker_changed_();
-    UpdateMarker();
-  };
-  client_.GetMemberStatus(process_guard_->WrapCallback(
-      [this, marker, on_written](const Result<EtcdMemberStatus>& status) {
-        is_updating_marker_ = status.IsOk();
-        if (!status.IsOk()) return;
-        proto::StoredMarker stored;
-        stored.set_marker(marker);
-        stored.set_log_index(status->applied_index);
-        stored.set_rejects_legacy_markers(state_.rejects_legacy_markers() ||
-                                          HaveAllCurrentMarkers(exchange_.GetVoterStates()));
-        marker_file_.WriteMarker(stored, *process_guard_, on_written);
       }));
 }
 

@@ -17,8 +17,8 @@
 #include "store/member_directory.h"
 #include "store/member_exchange.h"
 #include "store/member_trust.h"
+#include "store/member_verifier.h"
 #include "store/owner_check.h"
-#include "store/revision_check.h"
 #include "store/witness_client.h"
 
 namespace codedlm::store {
@@ -36,10 +36,11 @@ class MemberSupervisor {
 
   // Raises the marker if any coordinator requests a higher one.
   void UpdateMarker();
-  // The marker that this member needs the others to reach before it can run; 0 if none.
-  Marker GetRequestedMarker() const;
+  Marker GetRequestedMarker() const { return trust_.GetRequestedMarker(); }
   // The member serves nothing, and is replaced as soon as the other two can form a quorum.
   void ReportDivergence();
+  // Starts a ContentCheck of the running member, which is damaged if that fails.
+  void CheckContent();
   void TransferLeadership(uint32_t successor_id);
   Result<std::string> AcceptLoss() { return trust_.AcceptLoss(); }
   std::string GetWaitReason() const;
@@ -69,7 +70,6 @@ class MemberSupervisor {
   void InitializeLogExtent();
   void MeasureProgress();
   void ProbeMember();
-  void WriteMarker(Marker marker);
 
   const EtcdOptions& options_;
   EventLoop& loop_;
@@ -88,10 +88,11 @@ class MemberSupervisor {
   OwnerCheck owner_check_;
   MarkerFile marker_file_;
   EpochChange epoch_change_;
-  std::optional<RevisionCheck> revision_check_;  // While the member runs.
+  std::optional<MemberVerifier> verifier_;  // While the member runs.
 
   std::optional<LogSummary> log_;  // From the scan of a stopped member until its start.
   TimePoint scan_time_;
+  uint64_t scanned_index_ = 0;  // The log's last index at that time.
   uint64_t member_id_ = 0;
   std::string obsolete_reason_;
   uint32_t superseding_epoch_ = 0;  // Nonzero if only this epoch makes the data obsolete.
@@ -100,6 +101,7 @@ class MemberSupervisor {
   uint32_t failure_count_ = 0;  // Consecutive exits.
   std::string last_failure_;
   std::string wait_reason_;
+  bool needs_operator_ = false;  // The running member's wait_reason_ outlasts a successful probe.
   // Until this time, the member stays stopped unless it can be replaced.
   TimePoint replacement_deadline_;
   TimePoint earliest_start_time_;
@@ -116,9 +118,6 @@ class MemberSupervisor {
   bool is_probing_ = false;
   TimePoint next_transfer_time_;
   TimePoint next_probe_time_;
-  bool is_updating_marker_ = false;
-  Marker attempted_marker_ = 0;  // The request that the last update served.
-  TimePoint marker_retry_time_;
 
   std::optional<CallbackGuard> process_guard_;  // For calls to the current process.
   CallbackGuard guard_;

@@ -1,6 +1,7 @@
 // One voter's damage or failure must not stop the others. These use real etcd processes.
 
 #include "base/file.h"
+#include "store/content_hash.h"
 #include "store/etcd_log.h"
 #include "store/recovery_fixture.h"
 
@@ -22,27 +23,47 @@ class MemberSupervisorTest : public RecoveryTest {
     return key;
   }
 
+  // A defragmentation writes the database, which etcd otherwise does every 10 s.
+  void FlushDatabase(uint32_t id) {
+    ASSERT_TRUE(WaitForAccess(id));
+    const auto client = ConnectMember(id);
+    ASSERT_TRUE(RetryUntilSuccess([&] {
+      return AwaitResult<Status>([&](auto on_done) { client->DefragmentDatabase(on_done); }).IsOk();
+    }));
+  }
+
+  // Changes the file in place, so that a running member sees it too.
+  void OverwriteDatabase(uint32_t id, const std::string& old_bytes, const std::string& new_bytes) {
+    const std::filesystem::path path = GetDisk(id) / "etcd/member/snap/db";
+    const std::string database(ViewText(*ReadFile(path)));
+    const File file = *File::OpenForUpdate(path);
+    ASSERT_NE(database.find(old_bytes), std::string::npos);
+    for (size_t index = 0; (index = database.find(old_bytes, index)) != std::string::npos; ++index)
+      ASSERT_TRUE(file.WriteBytes(index, ViewBytes(new_bytes)).IsOk());
+  }
+
   // Stops the coordinators, and adds `offset` to the revision of their databases' last write.
   void ShiftDatabaseRevision(const std::vector<uint32_t>& ids, Revision offset) {
-    Revision revision = 0;
-    for (const uint32_t id : ids) {
-      revision = CommitTransaction(GetStore(id), {});
-      // A defragmentation writes the database, which etcd otherwise does every 10 s.
-      const auto client = ConnectMember(id);
-      ASSERT_TRUE(RetryUntilSuccess([&] {
-        return AwaitResult<Status>([&](auto on_done) { client->DefragmentDatabase(on_done); })
-            .IsOk();
-      }));
-    }
+    const Revision revision = CommitTransaction(GetStore(ids[0]), {});
+    for (const uint32_t id : ids) FlushDatabase(id);
     for (const uint32_t id : ids) {
       StopCoordinator(id);
-      const std::filesystem::path path = GetDisk(id) / "etcd/member/snap/db";
-      std::string database(ViewText(*ReadFile(path)));
-      const std::string key = EncodeRevisionKey(revision, 0);
-      ASSERT_NE(database.find(key), std::string::npos);
-      for (size_t index = 0; (index = database.find(key, index)) != std::string::npos;)
-        database.replace(index, key.size(), EncodeRevisionKey(revision + offset, 1));
-      ASSERT_TRUE(WriteFileAtomically(path, {ViewBytes(database)}).IsOk());
+      OverwriteDatabase(id, EncodeRevisionKey(revision, 0),
+                        EncodeRevisionKey(revision + offset, 1));
+    }
+  }
+
+  // Saves "revoked", and gives each voter the checksum that its mirror would report.
+  void StartClusterWithChecksums(uint32_t coordinator_count) {
+    StartCluster(coordinator_count);
+    SaveKey(0, "revoked");
+    const KeyChange entry{"revoked", "revoked", 2};
+    for (uint32_t id = 0; id < coordinator_count; ++id) {
+      ASSERT_TRUE(RetryUntilSuccess([&] {
+        GetStore(id).RecordChecksum(entry.revision, HashEntry(HashKey(entry.key), entry));
+        return MemberDirectory(GetDisk(id)).ReadStoredMarker().has_content_digest();
+      }));
+      FlushDatabase(id);
     }
   }
 
@@ -126,27 +147,55 @@ TEST_F(MemberSupervisorTest, OnlyDatabaseBelowItsMarkerIsALoss) {
   SaveKey(0, "c");
 }
 
+TEST_F(MemberSupervisorTest, SurvivorOfAMoveWithOtherContentYieldsToTheOtherDisks) {
+  StartClusterWithChecksums(3);
+  // Coordinator 1 gets no entry without coordinator 0, which therefore has the best log.
+  StopCoordinator(2);
+  SaveKey(0, "last");
+  StopCoordinator(0);
+  OverwriteDatabase(0, "revoked", "revived");
+  RestartWithNewPorts(3);
+  ExpectContents(ElementsAre(Key("last"), Key("revoked")));
+}
+
+TEST_F(MemberSupervisorTest, OnlyDatabaseWithOtherContentIsALoss) {
+  StartClusterWithChecksums(1);
+  StopCoordinator(0);
+  OverwriteDatabase(0, "revoked", "revived");
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
+  EXPECT_FALSE(ReadPosition(GetStore(0)).IsOk());
+  ASSERT_TRUE(GetStore(0).AcceptLoss().IsOk());
+  EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("revived")));
+}
+
 TEST_F(MemberSupervisorTest, LeaderRereadsItsDataAfterADamagedCopyAndIsReplacedToo) {
-  StartClusterWithKeys();
-  const uint32_t copy_id = (FindLeaderId() + 1) % 3;
-  StopCoordinator(copy_id);
-  WipeDisk(copy_id);
-  StartCoordinator(copy_id);
-  ASSERT_TRUE(WaitForAccess(copy_id));
-  // An election may have changed which voter has admitted the copy.
-  std::array<Status, 3> errors;
-  for (uint32_t id = 0; id < 3; ++id) WatchForError(id, errors[id]);
-  const std::vector<uint64_t> member_ids = {ReadMemberId(0), ReadMemberId(1), ReadMemberId(2)};
-  GetStore(copy_id).ReportDivergence();
-  uint32_t source_id = 0;
-  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] {
-    source_id = (source_id + 1) % 3;
-    return errors[source_id].GetCode() == StatusCode::kNotFound;
+  StartClusterWithChecksums(3);
+  uint32_t leader_id = 0;
+  uint32_t copy_id = 0;
+  // After an election, another voter may have admitted the copy.
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    const Result<StorePosition> before = ReadPosition(GetStore(0));
+    leader_id = FindLeaderId();
+    const auto status = AwaitResult<Result<EtcdMemberStatus>>(
+        [client = std::shared_ptr(ConnectMember(leader_id))](auto on_done) {
+          client->GetMemberStatus(on_done);
+        });
+    if (!before.IsOk() || !status.IsOk() || !status->is_leader) return false;
+    copy_id = (leader_id + 1) % 3;
+    StopCoordinator(copy_id);
+    WipeDisk(copy_id);
+    StartCoordinator(copy_id);
+    WaitForAllMarkers();
+    const Result<StorePosition> after = ReadPosition(GetStore(copy_id));
+    return after.IsOk() && after->term == before->term;
   }));
-  GetStore(source_id).ReportDivergence();  // As a mirror does if its reload fails a checksum.
-  for (const uint32_t id : {copy_id, source_id}) WaitForReplacement(id, member_ids[id]);
-  ExpectContents(ElementsAre(Key("a"), Key("b")));
-  StopAll();
+  const uint64_t member_id = ReadMemberId(leader_id);
+  // This copy has come from the leader's log. In an older station it would have the same damage.
+  OverwriteDatabase(leader_id, "revoked", "revived");
+  GetStore(copy_id).ReportDivergence();
+  WaitForReplacement(leader_id, member_id);
+  ExpectContents(ElementsAre(Key("revoked")));
 }
 
 TEST_F(MemberSupervisorTest, LogThatEndsBeforeItsMarkerDoesNotVote) {
@@ -179,7 +228,7 @@ TEST_F(MemberSupervisorTest, UnwritableMarkerBlocksNoOtherVoter) {
   SaveKey(2, "d");
 }
 
-TEST_F(MemberSupervisorTest, UnresponsiveMemberIsReplacedOnlyOnceItsFilesStopGrowing) {
+TEST_F(MemberSupervisorTest, UnresponsiveMemberRestartsOnlyOnceItsFilesStopGrowing) {
   constexpr auto kStuckTimeout = std::chrono::seconds(5);
   StartClusterWithKeys();
   const uint32_t id = (FindLeaderId() + 1) % 3;
@@ -198,7 +247,8 @@ TEST_F(MemberSupervisorTest, UnresponsiveMemberIsReplacedOnlyOnceItsFilesStopGro
     testing::RunLoopFor(loop_, 2 * kStuckTimeout);
   }
   EXPECT_EQ(FindMemberProcess(id), pid);
-  WaitForReplacement(id, member_id);
+  ASSERT_TRUE(WaitForAccess(id));
+  EXPECT_EQ(ReadMemberId(id), member_id) << "its log had grown, so it must keep its data";
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ std::string DescribeLoss(const proto::StoreLoss& loss) {
 std::string DescribePossibleLoss(const EtcdOptions& options, const proto::StoreLoss& loss) {
   const std::string remedy =
       loss.kept_marker() < loss.lost_marker()
-          ? fmt::format("no intact disk has revision {}; see store/etcd.log. Restore one",
+          ? fmt::format("no intact disk has revision {}. Restore one",
                         GetMarkerRevision(loss.lost_marker()))
           : fmt::format(
                 "only one voter has usable data. Restore another's, start {} devices if the "

@@ -24,6 +24,10 @@ class MemberTrust {
   void UpdateTrust(const VoterStates& voters);
   // The marker that this member must reach to be trusted; nullopt until it is known.
   std::optional<Marker> GetRequiredMarker() const { return required_marker_; }
+  // The marker that this member needs the others to reach before it can run; 0 if none.
+  Marker GetRequestedMarker() const {
+    return state_.is_trusted() ? 0 : required_marker_.value_or(0);
+  }
   // Whether the member may run, as a trusted one or to catch up.
   bool MayRun(const VoterStates& voters) const;
   // Whether a restart would remember that the store has started without its devices, if it has.

@@ -172,10 +172,10 @@ bool IsFencedByPeer(const VoterStates& voters, uint32_t own_id) {
   });
 }
 
-bool AreOthersSuperseded(const VoterStates& voters) {
-  return std::ranges::count_if(voters, [](const auto* state) {
-           return state != nullptr && state->is_superseded();
-         }) == 2;
+bool HasSupersededCopy(const VoterStates& voters) {
+  return CountVotersInContact(voters) == voters.size() &&
+         std::ranges::count_if(voters, &proto::MemberState::has_data) == 1 &&
+         std::ranges::any_of(voters, &proto::MemberState::is_superseded);
 }
 
 bool MayAbandonFailingVoters(const VoterStates& voters) {

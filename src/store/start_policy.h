@@ -69,8 +69,8 @@ bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id);
 // the earlier epoch can then form, even after a restart.
 bool IsFencedByPeer(const VoterStates& voters, uint32_t own_id);
 
-// Whether two voters have given up their data for the survivor's, and have not yet discarded it.
-bool AreOthersSuperseded(const VoterStates& voters);
+// Whether nobody has copied the survivor yet, and a voter still has the data that it superseded.
+bool HasSupersededCopy(const VoterStates& voters);
 
 // Whether one intact disk has every known revision, and the others are empty or fail with free
 // space.

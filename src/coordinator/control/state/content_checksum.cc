@@ -1,6 +1,6 @@
 #include "coordinator/control/state/content_checksum.h"
 
-#include "base/digest.h"
+#include "store/content_hash.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -10,18 +10,14 @@ constexpr size_t kMaxHistoryLength = 1024;
 }  // namespace
 
 void ContentChecksum::ApplyChange(const store::KeyChange& change) {
-  const uint64_t key_hash = DigestHash()(ComputeDigest(ViewBytes(change.key)));
+  const uint64_t key_hash = store::HashKey(change.key);
   uint64_t& term = terms_[key_hash];
   sum_ -= term;
   if (!change.value) {
     terms_.erase(key_hash);
     return;
   }
-  term = DigestHash()(Hasher()
-                          .AddInteger(key_hash)
-                          .AddInteger(change.revision)
-                          .AddText(*change.value)
-                          .FinishDigest());
+  term = store::HashEntry(key_hash, change);
   sum_ += term;
 }
 

@@ -260,6 +260,7 @@ Status Mirror::FinishLoad() {
   is_compacted_ = false;
   content_error_ = {};
   RefreshTerm();  // The read also confirms the mirror.
+  RecordChecksum();
   on_changed_(load.summary, /*is_reload=*/true);
   return load.changes.empty() || !feed_guard_ ? Status() : ApplyChanges(load.changes);
 }
@@ -300,8 +301,13 @@ Status Mirror::ApplyChanges(const std::vector<store::KeyChange>& changes) {
   }
   CODEDLM_RETURN_IF_ERROR(content_.state.IndexRequests(summary));
   feed_progress_time_ = loop_.GetTime();
+  RecordChecksum();
   on_changed_(summary, /*is_reload=*/false);
   return {};
+}
+
+void Mirror::RecordChecksum() {
+  store_.RecordChecksum(content_.revision, *content_.checksum.FindChecksum(content_.revision));
 }
 
 void Mirror::HandleFeedError(const Status& error) {

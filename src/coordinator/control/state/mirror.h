@@ -124,6 +124,7 @@ class Mirror {
   Status FinishLoad();
   void StartWatch(store::Revision first_revision);
   Status ApplyChanges(const std::vector<store::KeyChange>& changes);
+  void RecordChecksum();
   void HandleFeedError(const Status& error);
   void StopFeed();
 

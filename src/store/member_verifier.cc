@@ -1,0 +1,120 @@
+#include "store/member_verifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "store/start_policy.h"
+
+namespace codedlm::store {
+namespace {
+
+constexpr Duration kMarkerRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kMarkerWriteRetryDelay = std::chrono::seconds(5);
+
+}  // namespace
+
+MemberVerifier::MemberVerifier(uint32_t own_id, EventLoop& loop,
+                               const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
+                               MemberExchange& exchange, MemberTrust& trust,
+                               MarkerFile& marker_file, EventLoop::Task on_marker_changed)
+    : own_id_(own_id),
+      loop_(loop),
+      client_(*voter_clients[own_id]),
+      exchange_(exchange),
+      trust_(trust),
+      marker_file_(marker_file),
+      on_marker_changed_(std::move(on_marker_changed)),
+      state_(exchange.GetOwnState()),
+      revision_check_(
+          own_id, loop, voter_clients, exchange, [this] { CheckContent(); },
+          [this](Marker kept_marker) { HandleLoss(kept_marker); }) {}
+
+void MemberVerifier::VerifyMember() {
+  revision_check_.CheckRevision();
+  PublishVerification();
+}
+
+void MemberVerifier::CheckContent() {
+  content_check_.emplace(
+      loop_, client_, exchange_.GetVoterStates(), own_id_, [this](const Status& status) {
+        if (!status.IsOk()) {
+          spdlog::error("this replica of the store must be copied again: {}", status.GetMessage());
+          state_.set_is_damaged(true);
+        }
+        is_content_verified_ = status.IsOk();
+        PublishVerification();
+      });
+}
+
+void MemberVerifier::PublishVerification() {
+  if (state_.is_unverified() == IsVerified()) {
+    state_.set_is_unverified(!IsVerified());
+    exchange_.PublishState();
+  }
+  UpdateMarker();
+}
+
+void MemberVerifier::HandleLoss(Marker kept_marker) {
+  if (HasSupersededCopy(exchange_.GetVoterStates())) return state_.set_is_damaged(true);
+  trust_.ReportFork(kept_marker, state_.marker());
+}
+
+void MemberVerifier::UpdateMarker() {
+  if (!IsVerified() || state_.is_damaged() || is_updating_marker_) return;
+  // The first marker ends the first boot.
+  const VoterStates voters = exchange_.GetVoterStates();
+  const uint32_t epoch = FindMemberEpoch(voters, own_id_);
+  const Marker requested = std::max({exchange_.GetRequestedMarker(), trust_.GetRequestedMarker(),
+                                     state_.marker(), MakeMarker(epoch, 1)});
+  // A marker of version 1 gets this station's id only once the member is trusted.
+  const bool is_file_outdated = state_.needs_new_cluster() || marker_file_.IsDigestOverdue() ||
+                                (state_.has_legacy_marker() && state_.is_trusted()) ||
+                                (!state_.rejects_legacy_markers() && HaveAllCurrentMarkers(voters));
+  if (state_.marker() == requested && !is_file_outdated) return;
+  if (requested <= attempted_marker_ && loop_.GetTime() < marker_retry_time_) return;
+  is_updating_marker_ = true;
+  attempted_marker_ = requested;
+  // A write that changes nothing, not a read: etcd syncs its commit index only together with a log
+  // entry. Once this entry is applied here, the synced index covers `requested`, which was
+  // committed before it.
+  auto on_applied = [=, this](const Result<StorePosition>& position) {
+    marker_retry_time_ = loop_.GetTime() + kMarkerRetryDelay;
+    is_updating_marker_ = false;
+    if (!position.IsOk()) return;
+    const Marker applied = MakeMarker(epoch, position->revision);
+    if (applied < state_.marker()) return revision_check_.RestartCheck();
+    const Marker marker = std::min(applied, requested);
+    if (marker != state_.marker() || is_file_outdated) WriteMarker(marker);
+  };
+  client_.CommitEmptyWrite(guard_.WrapCallback(on_applied));
+}
+
+void MemberVerifier::WriteMarker(Marker marker) {
+  is_updating_marker_ = true;
+  auto on_written = [this](const Status& status) {
+    is_updating_marker_ = false;
+    if (!status.IsOk()) {
+      marker_retry_time_ = loop_.GetTime() + kMarkerWriteRetryDelay;
+      return spdlog::warn("{}", status.GetMessage());
+    }
+    on_marker_changed_();
+    UpdateMarker();
+  };
+  // The log's index is read last, so that it covers the marker and the digest.
+  proto::StoredMarker stored;
+  stored.set_marker(marker);
+  if (state_.has_content_digest()) *stored.mutable_content_digest() = state_.content_digest();
+  stored.set_rejects_legacy_markers(state_.rejects_legacy_markers() ||
+                                    HaveAllCurrentMarkers(exchange_.GetVoterStates()));
+  auto on_status = [this, stored, on_written](const Result<EtcdMemberStatus>& status) mutable {
+    is_updating_marker_ = status.IsOk();
+    if (!status.IsOk()) return;
+    stored.set_log_index(status->applied_index);
+    marker_file_.WriteMarker(stored, guard_, on_written);
+  };
+  client_.GetMemberStatus(guard_.WrapCallback(on_status));
+}
+
+}  // namespace codedlm::store

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/content_check.h"
+#include "store/marker_file.h"
+#include "store/member_trust.h"
+#include "store/revision_check.h"
+
+namespace codedlm::store {
+
+// Verifies the data of one etcd process, and only then advances its marker. It keeps is_unverified
+// in the own state, and reports damage there or a loss to `trust`.
+class MemberVerifier {
+ public:
+  // `voter_clients[id]` calls the member of voter `id` only. `on_marker_changed` runs after a
+  // write.
+  MemberVerifier(uint32_t own_id, EventLoop& loop,
+                 const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
+                 MemberExchange& exchange, MemberTrust& trust, MarkerFile& marker_file,
+                 EventLoop::Task on_marker_changed);
+
+  // Call periodically.
+  void VerifyMember();
+  // Starts another ContentCheck. A verified member keeps serving unless it fails.
+  void CheckContent();
+  // Raises the marker if any coordinator requests a higher one.
+  void UpdateMarker();
+
+  const std::string& GetDispute() const { return revision_check_.GetDispute(); }
+
+ private:
+  bool IsVerified() const { return revision_check_.IsVerified() && is_content_verified_; }
+  void PublishVerification();
+  void HandleLoss(Marker kept_marker);
+  void WriteMarker(Marker marker);
+
+  uint32_t own_id_;
+  EventLoop& loop_;
+  EtcdClient& client_;
+  MemberExchange& exchange_;
+  MemberTrust& trust_;
+  MarkerFile& marker_file_;
+  EventLoop::Task on_marker_changed_;
+  proto::MemberState& state_;
+  RevisionCheck revision_check_;
+  std::optional<ContentCheck> content_check_;
+  bool is_content_verified_ = false;
+
+  bool is_updating_marker_ = false;
+  Marker attempted_marker_ = 0;  // The request that the last update served.
+  TimePoint marker_retry_time_;
+  CallbackGuard guard_;
+};
+
+}  // namespace codedlm::store
