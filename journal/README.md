@@ -106,3 +106,182 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [speed-targets](speed-targets.md): a long prompt beside answers, loss, slow cores, `small` and traffic
 - [separate-machines](separate-machines.md): the main job on 17 machines
 - [larger-stations](larger-stations.md): stations of 24 and 32 devices
+
+## Bugs
+
+One file for each bug: who found it, its cause, the fix with its cost, and its test. The [README](../README.md#known-issues) lists the open ones.
+
+- [accept-loss-leaves-stale-mirrors](bugs/accept-loss-leaves-stale-mirrors.md): After `accept-loss`, two coordinators kept serving the former history
+- [activation-bit-flip-changes-tokens](bugs/activation-bit-flip-changes-tokens.md): One flipped bit in a waiting pass changed the answer, and the wrong block stayed in the cache
+- [added-tokens-file-ignored](bugs/added-tokens-file-ignored.md): The import ignored `added_tokens.json`, so a chat's turn markers became plain text
+- [address-change-drops-outcomes](bugs/address-change-drops-outcomes.md): A change of addresses dropped streamed tokens and outcomes, without any fault
+- [address-change-forks-store](bugs/address-change-forks-store.md): A power cut during a change of addresses later discarded acknowledged writes
+- [ask-alters-question](bugs/ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
+- [ask-ignores-write-error](bugs/ask-ignores-write-error.md): `ask` reported a cut output as complete
+- [ask-url-does-not-retry](bugs/ask-url-does-not-retry.md): `ask` with one URL gave up at once while that coordinator restarted
+- [batch-evicts-unread-answer](bugs/batch-evicts-unread-answer.md): One user's batch deleted another user's unread answer, and its id then named a different answer
+- [broken-link-fills-devices](bugs/broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
+- [cancelled-model-change-refuses-requests](bugs/cancelled-model-change-refuses-requests.md): Cancelling a model change refused the requests that waited for it
+- [chat-request-aborts-coordinator](bugs/chat-request-aborts-coordinator.md): One chat request of 250 bytes ended the coordinator that parsed it
+- [chat-storage-full](bugs/chat-storage-full.md): A full browser storage blocked the sign-in, and a reload discarded unsaved turns
+- [chat-table-shifts-columns](bugs/chat-table-shifts-columns.md): A number in a table stood under the wrong header
+- [commit-budget-delays-last-token](bugs/commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds
+- [continue-breaks-character](bugs/continue-breaks-character.md): Continue corrupted a character that the token limit had cut
+- [continue-splits-number](bugs/continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
+- [coordinator-kills-refuse-request](bugs/coordinator-kills-refuse-request.md): Nine kills of one coordinator at a time refused a request that had caused none of them
+- [damaged-database-stops-station](bugs/damaged-database-stops-station.md): One flipped bit in one voter's database stopped all three
+- [damaged-evidence-is-downloaded](bugs/damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
+- [damaged-leader-blocks-rejoin](bugs/damaged-leader-blocks-rejoin.md): An empty voter copied the leader's damaged database again and again
+- [diverged-voter-is-never-detected](bugs/diverged-voter-is-never-detected.md): A voter whose revision had jumped ahead served its own history unnoticed
+- [drain-allows-two-coordinators](bugs/drain-allows-two-coordinators.md): `drain` called two paused coordinators safe to restart at once
+- [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
+- [drained-station-starts-request](bugs/drained-station-starts-request.md): An answer started after `drain --station` had succeeded
+- [empty-continuation-exposes-reasoning](bugs/empty-continuation-exposes-reasoning.md): The continuation of an empty message returned its reasoning as content
+- [end-token-beyond-vocabulary-corrupts-heap](bugs/end-token-beyond-vocabulary-corrupts-heap.md): An end token without an embedding made each token mask write outside its memory
+- [end-token-text-in-answer](bugs/end-token-text-in-answer.md): The end token's name was appended to every answer of some models
+- [enroll-disables-update-rollback](bugs/enroll-disables-update-rollback.md): After `codedlm enroll`, a failed `station update` rolled back to the same faulty configuration
+- [environment-overrides-directory](bugs/environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
+- [equal-serial-revocation-is-not-stored](bugs/equal-serial-revocation-is-not-stored.md): A revocation with the serial of an active record was never stored
+- [evidence-list-hides-exclusions](bugs/evidence-list-hides-exclusions.md): `evidence list` said that nobody was excluded while a liar was
+- [evidence-on-one-disk](bugs/evidence-on-one-disk.md): An exclusion outlived its only evidence file
+- [excluded-board-becomes-coordinator](bugs/excluded-board-becomes-coordinator.md): A board that one station had excluded became a coordinator of another
+- [failed-install-switches-later](bugs/failed-install-switches-later.md): A failed `model install` changed the model later by itself
+- [false-loss-after-late-devices](bugs/false-loss-after-late-devices.md): A partition of 1 s made an intact station report lost revisions
+- [foreign-disk-overwrites-store](bugs/foreign-disk-overwrites-store.md): A replacement host that had served another station overwrote the store of a running one
+- [foreign-disk-replaces-store](bugs/foreign-disk-replaces-store.md): One card from another station replaced the whole store
+- [foreign-peer-gets-member-list](bugs/foreign-peer-gets-member-list.md): A peer outside the cooperative received the members' names
+- [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
+- [full-cache-pauses-healthy-station](bugs/full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
+- [full-disk-blocks-other-voter](bugs/full-disk-blocks-other-voter.md): One voter's full disk kept another from rejoining after a reboot
+- [headers-fill-body-quota](bugs/headers-fill-body-quota.md): Uploads that had sent only headers used up the quota of bodies
+- [heading-gets-key](bugs/heading-gets-key.md): A heading in a single column gets a key
+- [hosted-batch-blocks-local-user](bugs/hosted-batch-blocks-local-user.md): Another station's batch kept a station's own user waiting for memory
+- [hosted-schemas-stall-peer](bugs/hosted-schemas-stall-peer.md): One member's schemas stalled all coordinators of a peer station
+- [http10-stream-ends-cleanly](bugs/http10-stream-ends-cleanly.md): A broken stream looked complete over HTTP/1.0
+- [idempotent-repeat-after-model-change](bugs/idempotent-repeat-after-model-change.md): A repeated `Idempotency-Key` got 400 after a model change
+- [impaired-coordinator-hosts-jobs](bugs/impaired-coordinator-hosts-jobs.md): An impaired coordinator lost its own requests, and then took those of other stations
+- [import-hides-attention-loss](bugs/import-hides-attention-loss.md): An import could be far from the float model without a warning
+- [install-cannot-repair-damaged-model](bugs/install-cannot-repair-damaged-model.md): `model install` could not replace the damaged file of the running model
+- [install-waits-on-drained-station](bugs/install-waits-on-drained-station.md): `model install` on a drained station waited until its timeout
+- [interrupted-key-change-locks-out](bugs/interrupted-key-change-locks-out.md): An interrupted `station update --new-api-key` could not be repeated, and discarded a key that a coordinator used
+- [interrupted-rollback-loses-edit](bugs/interrupted-rollback-loses-edit.md): A kill during a rollback lost the operator's edit of `station.toml`
+- [interrupted-update-test-misses-key-change](bugs/interrupted-update-test-misses-key-change.md): A test of an interrupted `station update` waited for a file that exists for 40 ms, and so sometimes never interrupted the command
+- [interrupted-upgrade-refuses-requests](bugs/interrupted-upgrade-refuses-requests.md): A repeated `codedlm upgrade` ended the drain while neither version had enough devices
+- [invalid-answer-finishes-with-stop](bugs/invalid-answer-finishes-with-stop.md): JSON that a stop string had cut, or with a repeated name, finished with `stop`
+- [isolation-takes-only-working-coordinator](bugs/isolation-takes-only-working-coordinator.md): A request was refused on a paused coordinator while an isolated request had the only working one
+- [key-create-response-lost](bugs/key-create-response-lost.md): A lost response to `key create` left a key that nobody had
+- [key-output-error-ignored](bugs/key-output-error-ignored.md): The key commands succeeded although no key was written
+- [large-body-memory](bugs/large-body-memory.md): One request of 2 MB raised a coordinator's memory by up to 333 MB
+- [large-requests-exceed-memory-plan](bugs/large-requests-exceed-memory-plan.md): One user's large requests took every coordinator far beyond its memory plan
+- [late-check-ends-at-half-the-devices](bugs/late-check-ends-at-half-the-devices.md): Seven silent witnesses of fourteen hid a restored backup
+- [leftover-update-restores-old-key](bugs/leftover-update-restores-old-key.md): The rollback of an unrelated update restored a key that an interrupted update had replaced long before
+- [link-reset-cancels-connected-client](bugs/link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client
+- [long-integer-refused](bugs/long-integer-refused.md): A valid integer of 309 digits was refused
+- [long-pass-is-refused](bugs/long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout
+- [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
+- [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
+- [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
+- [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
+- [member-list-misread](bugs/member-list-misread.md): `key import` misread stray quotes, a second table and Turkish capitals
+- [message-text-outside-content-dropped](bugs/message-text-outside-content-dropped.md): A message whose text was not in `content` reached the model empty
+- [mirror-reload-keeps-failing](bugs/mirror-reload-keeps-failing.md): A mirror's reload could keep losing its watch, so its replica broke streams or missed a deleted answer
+- [mixed-pipes-shift-table-columns](bugs/mixed-pipes-shift-table-columns.md): A row whose outer pipes differed from the table's was shifted
+- [model-install-refuses-with-peer](bugs/model-install-refuses-with-peer.md): A peer station with the new model ended a model switch before any device had its shards
+- [moved-data-directories-empty-store](bugs/moved-data-directories-empty-store.md): `station update --all-at-once` with another `data_directory` started the station with an empty store
+- [moved-data-fork-report-stays](bugs/moved-data-fork-report-stays.md): An empty store that ran for minutes left three intact disks stopped with a loss
+- [moved-data-restores-old-certificate](bugs/moved-data-restores-old-certificate.md): Moving the coordinators' `data_directory` brought their expired HTTPS certificates back
+- [name-revocation-misses-reissued-key](bugs/name-revocation-misses-reissued-key.md): A revocation by name misses a replacement key from a computer whose clock is ahead
+- [no-acknowledgement-with-peer](bugs/no-acknowledgement-with-peer.md): With one voter and most devices down, no request is acknowledged, although a peer station could run it
+- [node-id-reinterpreted](bugs/node-id-reinterpreted.md): `--device 010` named device 8, and an empty id named device 0
+- [object-arguments-altered-in-prompt](bugs/object-arguments-altered-in-prompt.md): Arguments that a client sent as an object were sorted and rounded in the prompt
+- [one-link-outage-pins-jobs](bugs/one-link-outage-pins-jobs.md): One outage of a station's uplink counted as three crashes, and got a started answer refused
+- [one-user-fills-store-quota](bugs/one-user-fills-store-quota.md): One user's large requests filled the store's database, and every other user got 429
+- [open-object-never-closes](bugs/open-object-never-closes.md): A small model adds undeclared properties to an open object until `max_tokens`
+- [other-model-directory-stops-station](bugs/other-model-directory-stops-station.md): After a return to the first model, another model in `model_directory` stopped the station
+- [outcome-and-tokens-vanish](bugs/outcome-and-tokens-vanish.md): A refused request ran again after a rollback, and a resume got a final 400
+- [paused-coordinator-fills-devices](bugs/paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
+- [paused-coordinator-holds-device-cache](bugs/paused-coordinator-holds-device-cache.md): The blocks of a paused coordinator filled the devices, and the others refused admitted requests
+- [paused-coordinator-removes-member](bugs/paused-coordinator-removes-member.md): A coordinator that woke from a pause of 60 s had its healthy member removed
+- [peer-ends-model-switch-early](bugs/peer-ends-model-switch-early.md): A model switch ended without devices because a busy peer station had the new model
+- [peer-holds-job](bugs/peer-holds-job.md): A peer station with full memory accepted jobs, and computed nothing for them
+- [peer-identifies-user](bugs/peer-identifies-user.md): A peer station could tell which user had sent a delegated prompt
+- [pending-install-starves-new-coordinator](bugs/pending-install-starves-new-coordinator.md): While an installation was pending, a new coordinator never got the station's model
+- [power-cuts-reset-recomputation-limit](bugs/power-cuts-reset-recomputation-limit.md): Repeated power cuts kept a request running that never passed its furthest position
+- [proxy-descriptor-crash](bugs/proxy-descriptor-crash.md): The proxy aborted when it ran out of descriptors
+- [proxy-memory-without-key](bugs/proxy-memory-without-key.md): Requests without a valid key made the proxy allocate gigabytes
+- [proxy-retries-without-end](bugs/proxy-retries-without-end.md): The proxy and `ask` never gave up after a power strip failed
+- [proxy-retry-time-includes-service](bugs/proxy-retry-time-includes-service.md): The proxy counted a call's time in service as retry time
+- [proxy-stuck-on-expired-certificate](bugs/proxy-stuck-on-expired-certificate.md): One expired certificate stopped the proxy and the commands
+- [proxy-trace-crash](bugs/proxy-trace-crash.md): One TRACE request ended the proxy
+- [proxy-trailing-slash-loses-failover](bugs/proxy-trailing-slash-loses-failover.md): A final slash in the path turned off the proxy's failover
+- [proxy-waits-on-dead-connection](bugs/proxy-waits-on-dead-connection.md): The proxy waited for ever on a connection that had died silently
+- [queue-limit-ignores-memory](bugs/queue-limit-ignores-memory.md): The queue grew far beyond `max_queued_requests` when memory limited the running requests
+- [ready-peer-hides-paused-owner](bugs/ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
+- [recovery-drops-completed-answer](bugs/recovery-drops-completed-answer.md): The recovery from two broken coordinators dropped the end of a delivered answer
+- [registry-resends-clog-link](bugs/registry-resends-clog-link.md): Repeated registry records delayed a revocation on a slow link
+- [reinstall-deleted-model](bugs/reinstall-deleted-model.md): The first model could not be installed again after `model_directory` was deleted
+- [relative-data-directory-erased](bugs/relative-data-directory-erased.md): `station update` deleted the data of every node whose `data_directory` was a relative path
+- [removal-without-quorum](bugs/removal-without-quorum.md): With one voter down, two exits of another's etcd stopped the store for good
+- [removed-coordinator-stops-store](bugs/removed-coordinator-stops-store.md): Deleting the third coordinator from `station.toml` left the store dependent on a board that the station no longer listed
+- [removed-station-gets-prompts](bugs/removed-station-gets-prompts.md): After a restart, a station sent prompts to a station that had been removed
+- [renamed-station-misses-removal](bugs/renamed-station-misses-removal.md): The removal of a renamed station was confirmed but never sent
+- [renew-skips-station-after-restore](bugs/renew-skips-station-after-restore.md): `cooperative renew` omitted a station that a restored directory lacked
+- [renewed-removal-removes-successor](bugs/renewed-removal-removes-successor.md): Signing an old removal again removed the station that had taken its name
+- [renewed-removal-skips-removed-station](bugs/renewed-removal-skips-removed-station.md): A re-signed removal never reached the removed station
+- [repeated-drain-is-not-renewed](bugs/repeated-drain-is-not-renewed.md): A repeated `drain` did not renew its 30 minutes
+- [repeated-nonce-restores-revoked-key](bugs/repeated-nonce-restores-revoked-key.md): A repeated key creation made a revoked key valid again
+- [repeated-update-skips-rollback](bugs/repeated-update-skips-rollback.md): A repeated `station update --all-at-once` exited 0 while every device kept exiting
+- [replaced-model-file-loses-answers](bugs/replaced-model-file-loses-answers.md): Installing a model that had overwritten `model_directory` lost all former answers
+- [replaced-pair-blocks-station](bugs/replaced-pair-blocks-station.md): Replaced coordinators that booted first kept their successors from their addresses
+- [replacement-inherits-exclusion](bugs/replacement-inherits-exclusion.md): A new device was excluded for the wrong share of the device that it replaced
+- [replay-rounds-seed](bugs/replay-rounds-seed.md): The manual's replay command gave other tokens for a large seed
+- [reported-loss-ends-at-restart](bugs/reported-loss-ends-at-restart.md): A restart ended the stop for lost revisions
+- [required-call-returned-as-content](bugs/required-call-returned-as-content.md): A required call arrived as content with `stop`
+- [restore-without-model-accepts-revoked-key](bugs/restore-without-model-accepts-revoked-key.md): Restored coordinators without a model ignored their running devices
+- [restored-backup-serves-without-devices](bugs/restored-backup-serves-without-devices.md): Three restored voters serve their old content until a device answers
+- [resumed-setup-ignores-named-boards](bugs/resumed-setup-ignores-named-boards.md): A repeated `station setup` ignored the boards that it named, and gave the secrets to another
+- [retry-timeout-ignored](bugs/retry-timeout-ignored.md): The proxy and `ask` retried for ever when each 503 was slow
+- [returned-coordinator-keeps-old-key](bugs/returned-coordinator-keeps-old-key.md): A coordinator that was off during a key change kept the former key, and no repeat of the command ended that
+- [reused-name-undoes-removal](bugs/reused-name-undoes-removal.md): A backup undid a removal after a new station had taken the name
+- [revocation-undone-by-older-record](bugs/revocation-undone-by-older-record.md): A copy of the registry with a clock ahead undid a revocation
+- [revoked-key-runs-after-store-outage](bugs/revoked-key-runs-after-store-outage.md): A revoked key started and cancelled requests at a coordinator whose store had stalled
+- [rollback-reaches-no-board](bugs/rollback-reaches-no-board.md): `station update` reported a rollback that had reached no board, and deleted the only copy of the new key
+- [second-approval-revokes-first](bugs/second-approval-revokes-first.md): Two clicks on the station page gave two spares the same slot, so the second revoked the first without a question
+- [second-import-damages-model](bugs/second-import-damages-model.md): Two imports into one directory destroyed its model
+- [setup-omits-shared-device](bugs/setup-omits-shared-device.md): `station setup` succeeded without the device of a shared board that had lost power between its two installations
+- [share-bit-flip-excludes-honest-device](bugs/share-bit-flip-excludes-honest-device.md): One flipped bit in a received share got an honest device excluded
+- [slow-learner-never-rejoins](bugs/slow-learner-never-rejoins.md): A voter whose copy of the store took over 60 s never rejoined
+- [slow-link-shard-download-collapses](bugs/slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
+- [stale-directory-restores-api-key](bugs/stale-directory-restores-api-key.md): `station update` from a restored backup made a replaced administrator's key valid again
+- [stale-enroll-undoes-removal](bugs/stale-enroll-undoes-removal.md): A stale copy of the directory undid a station's removal
+- [stale-import-reissues-revoked-member](bugs/stale-import-reissues-revoked-member.md): An import from a restored backup gave a revoked member a new key
+- [stale-model-directory-overwrites-shards](bugs/stale-model-directory-overwrites-shards.md): A coordinator with a former model made every device overwrite its shards
+- [stale-survivor-evicts-current-voters](bugs/stale-survivor-evicts-current-voters.md): The survivor of an interrupted recovery later evicted the two voters that had served without it
+- [stale-tab-overwrites-answer](bugs/stale-tab-overwrites-answer.md): A frozen tab overwrote a finished answer with its first characters
+- [station-page-resets-slot](bugs/station-page-resets-slot.md): The station page reset a chosen slot to the default whenever any device changed its state
+- [stop-during-outage-sends-no-cancel](bugs/stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
+- [stop-string-missed-in-leading-whitespace](bugs/stop-string-missed-in-leading-whitespace.md): A stop string that began in an answer's leading whitespace was missed
+- [storeless-approval-revokes-device](bugs/storeless-approval-revokes-device.md): The approval of a coordinator without a store revoked a working device and did not say so
+- [stream-delivers-invalid-strict-call](bugs/stream-delivers-invalid-strict-call.md): A stream delivered a strict call before it was validated
+- [strict-call-skips-schema-with-response-format](bugs/strict-call-skips-schema-with-response-format.md): A strict call was delivered unchecked if the request also had a `response_format`
+- [strict-tool-turns-calls-into-content](bugs/strict-tool-turns-calls-into-content.md): One strict tool turned valid bare calls into content
+- [swapped-addresses-lose-redundancy](bugs/swapped-addresses-lose-redundancy.md): After two voters swapped addresses, the store did not start or had no spare voter
+- [swapped-coordinators-lose-former-answers](bugs/swapped-coordinators-lose-former-answers.md): Replacing the coordinators' disks one at a time lost the answers of a former model
+- [switch-outage-isolates-answers](bugs/switch-outage-isolates-answers.md): A short outage of the switch counted as three crashes, and stalled running answers for minutes
+- [sync-confirms-stale-station](bugs/sync-confirms-stale-station.md): `cooperative sync` confirmed a station that lacked a revocation which the command had just fetched
+- [template-dotted-attribute-is-empty](bugs/template-dotted-attribute-is-empty.md): Some template constructs silently gave other text than Jinja2
+- [text-marker-ends-turn](bugs/text-marker-ends-turn.md): A user could end a turn by writing a marker that is not a token
+- [tool-result-assigned-to-other-call](bugs/tool-result-assigned-to-other-call.md): A tool result stood in the prompt where another call's result belonged
+- [truncated-log-stops-station](bugs/truncated-log-stops-station.md): A log that had lost its tail elected a leader without confirmed writes
+- [two-damaged-voters](bugs/two-damaged-voters.md): With the logs of two voters damaged, the intact third waited for ever
+- [two-replaced-coordinators-drop-streamed-tokens](bugs/two-replaced-coordinators-drop-streamed-tokens.md): A running survivor lost streamed tokens when the other two voters came back empty
+- [unicode-tables-change-tokens](bugs/unicode-tables-change-tokens.md): A build with newer Unicode tables gave other tokens and masks
+- [unprotected-revocation-is-confirmed](bugs/unprotected-revocation-is-confirmed.md): `key revoke` confirmed a revocation that a rollback could lose
+- [update-leaves-coordinator-drained](bugs/update-leaves-coordinator-drained.md): A rolling `station update` left a coordinator drained, if its board's device had moved to a board of its own
+- [upgrade-ends-constrained-requests](bugs/upgrade-ends-constrained-requests.md): An upgrade ended constrained requests of the former version with `invalid_answer`
+- [upgrade-former-assigner-refuses-request](bugs/upgrade-former-assigner-refuses-request.md): A coordinator of 0.2.0 refused a constrained request that waited for the upgrade
+- [upgrade-loses-requests-with-peer](bugs/upgrade-loses-requests-with-peer.md): Beside an upgraded peer station, `codedlm upgrade` took the wrong order and ended constrained requests
+- [upgrade-refuses-chat-with-stop](bugs/upgrade-refuses-chat-with-stop.md): The upgrade from 0.2.0 refused a reasoning model's chat with `stop`
+- [upgrade-refuses-schema-with-peer](bugs/upgrade-refuses-schema-with-peer.md): During an upgrade, a peer station of the former version got a waiting constrained request refused
+- [upgrade-stalls-on-constrained-request](bugs/upgrade-stalls-on-constrained-request.md): A short stall of the last former coordinator blocked the upgrade until a request was refused
+- [upload-restarts-from-zero](bugs/upload-restarts-from-zero.md): A restart of the receiving coordinator repeated the whole upload of a model

@@ -13,6 +13,9 @@
   [The guarantees](../../docs/reference/guarantees.md#memory-damage) give their sizes. The 1 MB for each thread is calculated for groups of 4
   rows: 0.5 MB of decoded results, 0.26 MB of scratch rows, 0.18 MB of scores and weights, and 0.13 MB of logits.
 - **Cost.** For each row and layer of `13b`, the checksums read about 180 kB, of which 160 kB are the residual stream. Coded attention adds
-  twice the softmax weights and value sums. No format changes.
+  twice the softmax weights and value sums. No format changes. With the checksums of the shares (d01f101 against 10bc71d), three alternating
+  runs of `scripts/benchmark --seed 7301 --tokens 24 --measures decode prefill` on `13b`, gigabit links and an idle Zen 3 showed no loss beyond
+  the noise: 25 answers ran at 31.4, 33.8 and 34.5 tokens/s against 33.1, 32.6 and 33.1, and prompts at 51.5, 53.3 and 54.7 against 50.6, 48.7
+  and 54.0. Those tokens were not compared with the reference.
 - **Test.** `DamagedActivationsTest`, which damages random buffers at random times, with and without resident blocks. All four cases fail
   without the verification.

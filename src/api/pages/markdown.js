@@ -3,7 +3,7 @@
 //
 // It departs from CommonMark wherever that would change a quantity. "2*3*4" keeps its asterisks,
 // quotations and list items keep their markers, because "> 5 mm" and "- 20" have signs, and a table
-// row with surplus cells stays as written.
+// row whose columns are uncertain stays as written.
 
 import {createElement} from "./page.js";
 
@@ -128,28 +128,43 @@ function parseList(lines, index, depth) {
   return [list, index];
 }
 
-// Unless the delimiter row starts with a pipe too, a leading pipe follows a blank first cell.
-function splitTableRow(line, delimiterRow = line) {
-  const cells = line.trim().replace(/(?<!\\)\|$/, "").split(/(?<!\\)\|/).map((cell) => cell.trim());
-  return cells[0] === "" && delimiterRow.trim().startsWith("|") ? cells.slice(1) : cells;
+// The first cell is blank if the row starts with a pipe.
+function splitAtPipes(line) {
+  return line.trim().replace(/(?<!\\)\|$/, "").split(/(?<!\\)\|/).map((cell) => cell.trim());
+}
+
+function splitDelimiterRow(line) {
+  return splitAtPipes(line).slice(line.trim().startsWith("|") ? 1 : 0);
+}
+
+// A leading pipe is a border, or follows a blank cell. Returns null unless the column of each cell is certain.
+function splitTableRow(line, delimiterRow) {
+  const columnCount = splitDelimiterRow(delimiterRow).length;
+  let cells = splitAtPipes(line);
+  if (cells[0] === "") {
+    const isComplete = cells.length === columnCount + 1;
+    if (!isComplete && line.trim().endsWith("|") !== delimiterRow.trim().endsWith("|")) return null;
+    if (isComplete || delimiterRow.trim().startsWith("|")) cells = cells.slice(1);
+  }
+  return cells.length <= columnCount ? cells : null;
 }
 
 function isTableStart(lines, index) {
   if (!lines[index].includes("|") || !lines[index + 1]?.includes("|")) return false;
-  const delimiters = splitTableRow(lines[index + 1]);
+  const delimiters = splitDelimiterRow(lines[index + 1]);
   return (
     delimiters.every((cell) => TABLE_DELIMITER_PATTERN.test(cell)) &&
-    splitTableRow(lines[index], lines[index + 1]).length === delimiters.length
+    splitTableRow(lines[index], lines[index + 1])?.length === delimiters.length
   );
 }
 
 function parseTable(lines, index, depth) {
   if (!isTableStart(lines, index)) return null;
-  const columnCount = splitTableRow(lines[index + 1]).length;
+  const columnCount = splitDelimiterRow(lines[index + 1]).length;
   const createRow = (line, cellTag) => {
     const createCell = (text, properties) => createElement(cellTag, properties, ...createInlineNodes(text, depth));
     const cells = splitTableRow(line, lines[index + 1]);
-    if (cells.length > columnCount) return createElement("tr", {}, createCell(line, {colSpan: columnCount}));
+    if (!cells) return createElement("tr", {}, createCell(line, {colSpan: columnCount}));
     return createElement("tr", {}, ...cells.map((text) => createCell(text, {})));
   };
   const endIndex = findEndIndex(lines, index + 2, (line) => line.includes("|"));
