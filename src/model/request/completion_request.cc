@@ -11,6 +11,7 @@
 #include "model/request/parameter_reader.h"
 #include "model/request/system_prompt.h"
 #include "model/text/json_text.h"
+#include "model/text/text_search.h"
 
 namespace codedlm::model {
 namespace {
@@ -149,6 +150,7 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const Te
                            ReadInferenceParameters(reader, codec, is_chat, options.default_seed));
   CODEDLM_ASSIGN_OR_RETURN(request.response, ReadResponseOptions(reader, is_chat));
   ToolOffer offer;
+  bool searches_leading_whitespace = true;
   if (is_chat) {
     CODEDLM_ASSIGN_OR_RETURN(offer, ReadToolOffer(reader, codec));
     CODEDLM_ASSIGN_OR_RETURN(request.prompt_tokens,
@@ -156,10 +158,16 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const Te
   } else {
     CODEDLM_ASSIGN_OR_RETURN(request.prompt_tokens, ReadPrompt(reader, codec));
     CODEDLM_ASSIGN_OR_RETURN(request.response.reasoning_start, ReadReasoningStart(reader));
+    CODEDLM_ASSIGN_OR_RETURN(searches_leading_whitespace,
+                             reader.ReadFlag("searches_leading_whitespace"));
   }
   if (!request.parameters.stop_strings.empty()) {
     request.parameters.reasoning_start = request.response.reasoning_start;
-    request.response.searches_leading_whitespace = true;
+    request.parameters.searches_leading_whitespace =
+        searches_leading_whitespace &&
+        request.response.reasoning_start == ReasoningStart::kInAnswer &&
+        std::ranges::any_of(request.parameters.stop_strings,
+                            [](const std::string& stop) { return SkipWhitespace(stop, 0) > 0; });
   }
   CODEDLM_ASSIGN_OR_RETURN(request.parameters.grammar,
                            ReadOutputGrammar(reader, codec, offer, request.response));

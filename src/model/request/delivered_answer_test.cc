@@ -4,8 +4,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <cstring>
+#include <functional>
+
 #include "model/request/completion_request.h"
 #include "model/request/inference_request.h"
+#include "model/sampling/answer_grammar.h"
 #include "model/sampling/answer_parser.h"
 #include "model/sampling/token_sampler.h"
 #include "model/text/test_codec.h"
@@ -43,13 +47,16 @@ struct DeliveredAnswer {
   SampledToken last_token;
 };
 
-// The model writes `model_text` and its end token. As the API does, this parses no token of an
-// invalid answer as the last one.
-DeliveredAnswer DeliverAnswer(const TextCodec& codec, const std::string& members,
-                              const std::string& model_text) {
-  const CompletionRequest request = *ParseCompletionRequest(
+CompletionRequest ParseGreedyChat(const TextCodec& codec, const std::string& members) {
+  return *ParseCompletionRequest(
       R"({"messages": [{"role": "user", "content": "Q"}], "temperature": 0, )" + members + "}",
       codec);
+}
+
+// The model writes `model_text` and its end token. As the API does, this parses no token of an
+// invalid answer as the last one.
+DeliveredAnswer DeliverAnswer(const TextCodec& codec, const CompletionRequest& request,
+                              const std::string& model_text) {
   const Json replay = FormatReplayRequest(codec, request.prompt_tokens, request.parameters);
   TokenSampler sampler(codec, ParseCompletionRequest(FormatJson(replay), codec)->parameters,
                        request.prompt_tokens.size());
@@ -70,6 +77,31 @@ DeliveredAnswer DeliverAnswer(const TextCodec& codec, const std::string& members
   }
   if (!answer.last_token.error.empty()) parser.ReleaseCallsAsText(answer.delta);
   return answer;
+}
+
+DeliveredAnswer DeliverAnswer(const TextCodec& codec, const std::string& members,
+                              const std::string& model_text) {
+  return DeliverAnswer(codec, ParseGreedyChat(codec, members), model_text);
+}
+
+// Returns the request as release 0.3.0 stores it: without names, a delivery format and held calls.
+CompletionRequest MakeFormerRequest(CompletionRequest request) {
+  request.response.holds_tool_calls = false;
+  Json expression = Json::parse(request.parameters.grammar)["answer"];
+  const std::function<void(Json&)> remove_names = [&](Json& part) {
+    if (part.contains("json")) return static_cast<void>(part.erase("name"));
+    if (part.is_structured()) std::for_each(part.begin(), part.end(), remove_names);
+  };
+  remove_names(expression);
+  request.parameters.grammar = expression.dump();
+  return request;
+}
+
+DeliveredAnswer DeliverUpgradedAnswer(const TextCodec& codec, const std::string& members,
+                                      const std::string& model_text) {
+  CompletionRequest request = MakeFormerRequest(ParseGreedyChat(codec, members));
+  request.parameters.grammar = UpgradeGrammar(request.parameters.grammar, request.response);
+  return DeliverAnswer(codec, request, model_text);
 }
 
 void ExpectOneCall(const DeliveredAnswer& answer, const std::string& arguments) {
@@ -209,12 +241,72 @@ TEST(DeliveredAnswerTest, StopStringIsFoundInLeadingWhitespace) {
             "b");
 }
 
-TEST(DeliveredAnswerTest, AnswerStoredByAnEarlierVersionIsNotCutInItsLeadingWhitespace) {
+TEST(DeliveredAnswerTest, RequestOfAnEarlierVersionKeepsItsStopRule) {
   const TextCodec codec = CreateCallCodec();
-  AnswerParser parser(codec, {.stop_strings = {"\n\n"}}, DecodeResponseOptions("cr"));
-  AnswerDelta delta;
-  for (const char byte : std::string_view("\n\nab")) parser.ParseToken(byte, byte == 'b', delta);
-  EXPECT_EQ(delta.content, "\n\nab");
+  CompletionRequest request = ParseGreedyChat(codec, R"("stop": "\n\n")");
+  EXPECT_TRUE(DecodeInferenceParameters(EncodeInferenceParameters(request.parameters))
+                  ->searches_leading_whitespace);
+  request.parameters.searches_leading_whitespace = false;
+  EXPECT_EQ(DeliverAnswer(codec, request, "\n\nab\n\nc").delta.content, "\n\nab");
+  // Both rules end this request at the same token, so an earlier version may run it.
+  EXPECT_FALSE(ParseGreedyChat(codec, R"("stop": ".\n")").parameters.searches_leading_whitespace);
+}
+
+TEST(DeliveredAnswerTest, UpgradedGrammarHasTheContentKindAndTheNamesOfANewOne) {
+  for (const char* call : {kCallInTags, kBareCall, "'[TOOL_CALLS]' + [c]|tojson", "''"}) {
+    for (const char* prompt_end : {"", "{# </think> #}", "{# </think> #}<think>"}) {
+      Json bundle = MakeCallTemplate(call);
+      bundle["chat_template"] =
+          bundle["chat_template"].get<std::string>().substr(std::strlen("{# </think> #}")) +
+          prompt_end;
+      const TextCodec codec = CreateTestCodec({"<s>", "</s>", "[TOOL_CALLS]"}, {}, bundle);
+      const std::string tools = R"("tools": [{"function": {"name": "apply", "strict": true,
+          "parameters": )" + kDoseSchema +
+                                "}}]";
+      for (const std::string& members :
+           {kDoseFormat, tools, tools + R"(, "parallel_tool_calls": false)", kRequiredDoseTools,
+            kRequiredDoseTools + R"(, "parallel_tool_calls": false)", tools + "," + kDoseFormat}) {
+        const CompletionRequest request = ParseGreedyChat(codec, members);
+        const std::string grammar = MakeFormerRequest(request).parameters.grammar;
+        EXPECT_EQ(Json::parse(UpgradeGrammar(grammar, request.response)),
+                  Json::parse(request.parameters.grammar));
+      }
+    }
+  }
+}
+
+TEST(DeliveredAnswerTest, UpgradeNamesTheCallsOfTheFirstMaskVersion) {
+  const std::string grammar = R"({"choice": [{"sequence": [
+      {"text": "{\"name\": \"apply\", \"parameters\": "}, {"json": {}}, {"text": "}"}]}]})";
+  const Json root =
+      Json::parse(UpgradeGrammar(grammar, {.tool_call_format = ToolCallFormat::kLlama}));
+  EXPECT_EQ(root["content"], "none");
+  EXPECT_EQ(root["answer"]["choice"][0]["sequence"][1]["name"], "apply");
+}
+
+TEST(DeliveredAnswerTest, UpgradeLeavesAClientsOwnGrammarUnchanged) {
+  for (const std::string grammar :
+       {R"({"text": "maize"})", R"({"choice": [{"json": {}}, {"text": "none"}]})",
+        R"({"sequence": [{"choice": [{"text": ""}, {"text": "Dose: "}]}, {"json": {}}]})", "["}) {
+    EXPECT_EQ(UpgradeGrammar(grammar, {.tool_call_format = ToolCallFormat::kTagged}), grammar);
+  }
+}
+
+TEST(DeliveredAnswerTest, UpgradedRequestDeliversOnlyValidCallsAndContent) {
+  const TextCodec codec = CreateCallCodec();
+  const std::string valid_call = FormatTaggedCall(R"({"dose": 5})");
+  ExpectOneCall(DeliverUpgradedAnswer(codec, kDoseTools, valid_call), R"({"dose": 5})");
+  ExpectInvalidAnswer(
+      DeliverUpgradedAnswer(codec, kDoseTools, FormatTaggedCall(R"({"dose": 500})") + " Done."),
+      "'maximum'");
+  ExpectInvalidAnswer(
+      DeliverUpgradedAnswer(CreateCallCodec(kBareCall),
+                            kDoseTools + R"(, "response_format": {"type": "json_object"})",
+                            R"({"name": "apply", "parameters": {"dose": 500}})"),
+      "'maximum'");
+  ExpectInvalidAnswer(
+      DeliverUpgradedAnswer(codec, kDoseFormat + R"(, "stop": "5")", R"({"dose": 15})"),
+      "not one complete JSON value");
 }
 
 // A model that adds undeclared properties without end never gets to the required one.

@@ -266,6 +266,7 @@ Json FormatReplayRequest(const TextCodec& codec, std::span<const TokenId> prompt
   }
   if (parameters.reasoning_start != ReasoningStart::kNone)
     body["reasoning_start"] = kReasoningStartNames[static_cast<size_t>(parameters.reasoning_start)];
+  if (parameters.searches_leading_whitespace) body["searches_leading_whitespace"] = true;
   if (parameters.top_logprob_count) body["logprobs"] = *parameters.top_logprob_count;
   if (!parameters.grammar.empty()) {
     body["token_grammar"] = parameters.grammar;

@@ -2,9 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include "base/base64.h"
 #include "model/grammar/exact_json.h"
 #include "model/grammar/token_matcher.h"
+#include "model/sampling/answer_grammar.h"
 #include "model/sampling/tool_call_scanner.h"
 
 namespace codedlm::model {
@@ -154,15 +154,9 @@ Expression AllowReasoning(const TextCodec& codec, const ResponseOptions& respons
   return prefixes.size() == 1 ? text : MakeSequence({MakeChoice(prefixes), text});
 }
 
-// Returns the root of a grammar, which tells the sampler how `response` splits the answer.
-Expression MakeAnswer(const TextCodec& codec, ResponseOptions response, ContentKind content_kind,
-                      const Expression& text) {
-  // These change neither the content nor the calls.
-  response.is_streamed = response.includes_token_ids = response.includes_stream_usage = false;
-  return fmt::format(R"({{"answer":{},"options":"{}","content":"{}"}})",
-                     AllowReasoning(codec, response, text),
-                     EncodeBase64(EncodeResponseOptions(response)),
-                     kContentKindNames.at(static_cast<size_t>(content_kind)));
+Expression MakeAnswer(const TextCodec& codec, const ResponseOptions& response,
+                      ContentKind content_kind, const Expression& text) {
+  return FormatAnswerGrammar(AllowReasoning(codec, response, text), response, content_kind);
 }
 
 Result<std::string> CheckGrammar(const TextCodec& codec, std::string_view name,

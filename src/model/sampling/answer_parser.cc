@@ -11,7 +11,7 @@ DecodingOptions MakeDecodingOptions(const InferenceParameters& parameters,
   DecodingOptions options{.stop_strings = parameters.stop_strings,
                           .spells_special_tokens = parameters.spells_special_tokens,
                           .reasoning_start = response.reasoning_start,
-                          .searches_leading_whitespace = response.searches_leading_whitespace,
+                          .searches_leading_whitespace = parameters.searches_leading_whitespace,
                           .is_new_text = response.is_chat && !response.continues_message,
                           .visible_tags = {GetToolCallTag(response.tool_call_format)}};
   if (response.tool_call_format == ToolCallFormat::kTagged)

@@ -16,4 +16,10 @@ Status CheckDelivery(const TextCodec& codec, const InferenceParameters& paramete
                      const TokenMatcher& matcher, std::span<const TokenId> answer,
                      bool is_truncated);
 
+// A request of release 0.3.0 or earlier does not hold its calls. Fails if `last_token`, which
+// follows `answer`, would release an invalid call of such a request.
+Status CheckReleasedCalls(const TextCodec& codec, const InferenceParameters& parameters,
+                          const TokenMatcher& matcher, std::span<const TokenId> answer,
+                          TokenId last_token);
+
 }  // namespace codedlm::model

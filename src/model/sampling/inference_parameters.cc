@@ -17,6 +17,7 @@ std::string EncodeInferenceParameters(const InferenceParameters& parameters) {
   if (parameters.spells_special_tokens) message.set_spells_special_tokens(true);
   if (parameters.reasoning_start != ReasoningStart::kNone)
     message.set_reasoning_start(static_cast<uint32_t>(parameters.reasoning_start));
+  if (parameters.searches_leading_whitespace) message.set_searches_leading_whitespace(true);
   if (sampling.top_k != 0) message.set_top_k(sampling.top_k);
   if (sampling.min_p != 0) message.set_min_p(sampling.min_p);
   if (sampling.repetition_penalty != SamplingParameters::kOne)
@@ -62,6 +63,7 @@ Result<InferenceParameters> DecodeInferenceParameters(std::string_view bytes) {
                    .presence_penalty = message.presence_penalty()},
       .spells_special_tokens = message.spells_special_tokens(),
       .reasoning_start = static_cast<ReasoningStart>(message.reasoning_start()),
+      .searches_leading_whitespace = message.searches_leading_whitespace(),
       .grammar = message.grammar()};
   for (const auto& entry : message.logit_bias())
     parameters.sampling.logit_bias[entry.token()] = entry.bias();

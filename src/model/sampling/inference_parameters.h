@@ -32,6 +32,8 @@ struct InferenceParameters {
   bool spells_special_tokens = false;
   // Stop strings do not apply to the reasoning. kNone if there are no stop strings.
   ReasoningStart reasoning_start = ReasoningStart::kNone;
+  // See DecodingOptions. Set only if it can matter, because release 0.3.0 declines such a job.
+  bool searches_leading_whitespace = false;
   // If set, each token has its log-probability and those of this many most probable tokens.
   std::optional<uint32_t> top_logprob_count;
   std::string grammar;  // See token_matcher.h; empty if the answer is unconstrained.

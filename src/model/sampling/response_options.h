@@ -19,10 +19,9 @@ struct ResponseOptions {
   ReasoningStart reasoning_start = ReasoningStart::kNone;
   bool keeps_one_tool_call = false;
   bool has_strict_functions = false;
-  // The sampler validates the calls at the end of the answer, so none is released before. This and
-  // the next option are false in a record of version 0.3.0 or earlier.
+  // The sampler validates the calls at the end of the answer, so none is released before. False in
+  // a record of version 0.3.0 or earlier.
   bool holds_tool_calls = false;
-  bool searches_leading_whitespace = false;                 // See DecodingOptions.
   ToolCallFormat tool_call_format = ToolCallFormat::kNone;  // kNone leaves all text as content.
   // The ASCII names that a call may have. Empty in a record of version 0.2.0, which permits any.
   std::vector<std::string> function_names;

@@ -57,9 +57,11 @@ bool CompletesStopString(const TextCodec& codec, const InferenceParameters& para
   const bool has_match = std::ranges::any_of(
       stop_strings, [&](const std::string& stop) { return tail.find(stop) != std::string::npos; });
   if (parameters.reasoning_start == ReasoningStart::kNone) return has_match;
-  if (!has_match && !MayPrecedeReasoning(codec, answer)) return false;
-  AnswerDecoder decoder(
-      codec, {stop_strings, parameters.spells_special_tokens, parameters.reasoning_start});
+  if (!has_match && !(parameters.searches_leading_whitespace && MayPrecedeReasoning(codec, answer)))
+    return false;
+  AnswerDecoder decoder(codec,
+                        {stop_strings, parameters.spells_special_tokens, parameters.reasoning_start,
+                         parameters.searches_leading_whitespace});
   for (const TokenId token : answer) decoder.DecodeToken(token, /*is_last=*/false);
   decoder.DecodeToken(last_token, /*is_last=*/false);
   return decoder.HasStopString();

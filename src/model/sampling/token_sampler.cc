@@ -91,12 +91,13 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
   const std::span answer = tokens.subspan(prompt_token_count_);
   const std::array masks = {AdvanceMatcher(0, answer), AdvanceMatcher(1, answer)};
   if (masks[0].GetStatus().GetMessage() != masks[1].GetStatus().GetMessage()) return std::nullopt;
-  if (!masks[0].IsOk()) {
-    // The request log and the peer protocol end an answer only together with a token.
+  // The request log and the peer protocol end an answer only together with a token.
+  const auto end_without_text = [&](const Status& status) {
     return SampledToken{.token = codec_.GetEndTokens().empty() ? 0 : codec_.GetEndTokens().front(),
                         .finish_reason = FinishReason::kError,
-                        .error = masks[0].GetStatus().GetMessage()};
-  }
+                        .error = status.GetMessage()};
+  };
+  if (!masks[0].IsOk()) return end_without_text(masks[0].GetStatus());
   if (!std::ranges::equal(*masks[0], *masks[1])) return std::nullopt;
   TokenMatcher& first_matcher = *matchers_[0].matcher;
   TokenMatcher& second_matcher = *matchers_[1].matcher;
@@ -113,6 +114,12 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
         .token = model_token, .finish_reason = FinishReason::kError, .error = error};
   if (*selections[0] != *selections[1]) return std::nullopt;
   SampledToken sampled{.token = selections[0]->token};
+  const auto check_calls = [&](const TokenMatcher& matcher) {
+    return CheckReleasedCalls(codec_, parameters_, matcher, answer, sampled.token);
+  };
+  const Status call_status = check_calls(first_matcher);
+  if (call_status.GetMessage() != check_calls(second_matcher).GetMessage()) return std::nullopt;
+  if (!call_status.IsOk()) return end_without_text(call_status);
   if (selections[0]->needs_lookahead) sampled.lookahead = {.token = model_token};
   sampled.finish_reason = FindFinishReason(codec_, parameters_, answer, sampled.token);
   // With ignore_eos, the first end token completes the text without ending the answer.

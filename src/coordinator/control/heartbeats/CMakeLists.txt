@@ -1,1 +1,1 @@
-codedlm_add_module(heartbeats DEPENDS codedlm_generator codedlm_protocol codedlm_state)
+codedlm_add_module(heartbeats DEPENDS codedlm_generator codedlm_protocol codedlm_sampling codedlm_state)

@@ -6,6 +6,7 @@
 
 #include "coordinator/control/state/log_options.h"
 #include "coordinator/control/state/records.h"
+#include "model/sampling/response_options.h"
 
 namespace codedlm::coordinator {
 
@@ -19,11 +20,19 @@ struct CoordinatorView {
   bool IsDelegating() const { return IsPaused() && report.generator.HasWorkingPeer(); }
   bool HasModel(const Digest& digest) const { return IsAlive() && report.model_digest == digest; }
   // Version 0.2.0, which has mask version 1, takes a request with a later parameter for one of an
-  // unknown model. It answers 410 for such a request, and refuses it as the assigner.
+  // unknown model. It answers 410 for such a request, and refuses it as the assigner. So does
+  // version 0.3.0, which has mask version 2.
   bool CanDecode(const model::InferenceParameters& parameters) const {
     if (!supports_extended_parameters) return !model::HasExtendedParameters(parameters);
+    if (parameters.searches_leading_whitespace) return mask_version > 2;
     return mask_version > 1 || ((parameters.grammar.empty() || parameters.mask_version == 1) &&
                                 parameters.reasoning_start == model::ReasoningStart::kNone);
+  }
+  // Up to version 0.3.0, a stream has each call at its closing tag. A stream that is resumed across
+  // versions would lose or repeat a held call.
+  bool CanServe(const RequestSpec& spec) const {
+    return CanDecode(spec.parameters) &&
+           (mask_version > 2 || !model::DecodeResponseOptions(spec.api_options).holds_tool_calls);
   }
   bool HasRulesFor(const model::InferenceParameters& parameters) const {
     return CanDecode(parameters) &&

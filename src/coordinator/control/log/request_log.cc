@@ -76,7 +76,7 @@ class ReplicatedRequestLog final : public RequestLog {
     if (peers_.IsDrained()) {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
     }
-    const Status compatibility = CheckCompatibility(spec.parameters);
+    const Status compatibility = CheckCompatibility(spec);
     const Digest model_digest = spec.prompt_model_digest.value_or(options_.model_digest);
     const std::string id =
         idempotency_key.empty() ? MakeRequestId() : ComputeKeyDigest(spec.user, idempotency_key);
@@ -344,10 +344,10 @@ class ReplicatedRequestLog final : public RequestLog {
     return entry != nullptr ? entry->record->id : submission_id;
   }
 
-  Status CheckCompatibility(const model::InferenceParameters& parameters) const {
+  Status CheckCompatibility(const RequestSpec& spec) const {
     const std::vector<CoordinatorView>& views = peers_.GetViews();
     for (size_t id = 0; id < views.size(); ++id) {
-      if (views[id].CanDecode(parameters)) continue;
+      if (views[id].CanServe(spec)) continue;
       return MakeError(
           StatusCode::kUnavailable,
           "this coordinator accepts the request's parameters only after coordinator {} is upgraded",

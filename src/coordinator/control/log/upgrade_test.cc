@@ -6,6 +6,7 @@
 #include "coordinator/control/heartbeats/heartbeat.pb.h"
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/store_schema.h"
+#include "model/sampling/response_options.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -223,6 +224,18 @@ TEST_P(UpgradeTest, RequestWithTheCurrentMaskGetsNoPausedOwnerDuringAStall) {
   ExpectFullAnswer(stream, spec);
 }
 
+TEST_P(UpgradeTest, RequestThatAFormerCoordinatorWouldServeDifferentlyIsNotAcknowledged) {
+  std::vector<RequestSpec> specs(2, MakeSpec(10));
+  specs[0].parameters.searches_leading_whitespace = true;
+  specs[1].api_options = model::EncodeResponseOptions({.holds_tool_calls = true});
+  StartFormerCoordinator(2);
+  for (const RequestSpec& spec : specs)
+    EXPECT_EQ(AwaitReply(StartSubmission(0, spec)).GetStatus().GetCode(), StatusCode::kUnavailable);
+  UpgradeFormerCoordinator();
+  RunFor(3);
+  for (const RequestSpec& spec : specs) EXPECT_TRUE(AwaitReply(StartSubmission(0, spec)).IsOk());
+}
+
 INSTANTIATE_TEST_SUITE_P(, UpgradeTest, ::testing::Range(1U, kCurrentMaskVersion));
 
 class UpgradeFromFirstMaskTest : public UpgradeTest {};
@@ -262,6 +275,7 @@ TEST_P(UpgradeFromFirstMaskTest, RequestWithoutATokenWaitsForTheUpgradeAndGetsTh
   UpgradeFormerCoordinator();
   ExpectFullAnswer(stream, spec);
   EXPECT_EQ((*GetRequest(1, id))->spec.parameters.mask_version, kCurrentMaskVersion);
+  EXPECT_THAT((*GetRequest(1, id))->spec.parameters.grammar, HasSubstr(R"("content":"json")"));
 }
 
 INSTANTIATE_TEST_SUITE_P(, UpgradeFromFirstMaskTest, ::testing::Values(1U));
