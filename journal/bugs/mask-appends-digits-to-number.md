@@ -24,6 +24,8 @@ first one it favoured the neighbours of refused tokens. This is mask version 3.
   requests. A schema's only value holds no choice of the model, so it counts as structure.
 - **The longest token that an `enum` forces**, so that the model meets fewer half words. That saved 1 of 78 requests in one set, and lost 8
   in another, where `cels` never became `celsius`.
+- **Escaping a raw newline**, so that a poem or a letter need not be invalid. SmolLM2 has no token for `\n`, so the mask wrote the backslash, and the model had
+  to add the `n`. None of 7 such requests finished: the model chose another escape, or repeated `\n` until `max_tokens`. It was removed again.
 
 An `enum` still replaces a string that it does not list, since that is its purpose. This fix also
 [cut `1,200` to 1](mask-cuts-number-at-separator.md), and the figures below are from before that was corrected.

@@ -15,6 +15,8 @@ it lengthens one name without end, and it repeats a list of members. Each of tho
 - **A limit on undeclared members**, by count or by size, was not built. One that ends these answers within 300 tokens also cuts a long
   valid member, and reports the result as complete.
 - **Closing the object shortly before `max_tokens`** was not built either: it would report a truncated answer with an invented value as `stop`.
+- **A `repetition_penalty`.** At 1.1, two of the three finished. At 1.3, all three became invalid. It also changes the values that the client asked for.
+- **The schema in the prompt.** All three finished within 60 tokens, but by copying the schema as their members. The station would also be adding to the client's prompt.
 
 A mask that allows every valid answer must allow every start of one, so it cannot end these. Setting `additionalProperties` to false
 does, and [no longer extends numbers](mask-appends-digits-to-number.md).
