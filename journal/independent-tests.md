@@ -1,0 +1,55 @@
+# Independent tests before version 0.4.0
+
+Each tester was a model that had the code, the brief and the list of promises, but not the developers' notes. A find had to repeat on the
+unchanged programs, and pass without its trigger. Each has a file in [the list of bugs](README.md#bugs). This page records what was tried
+and showed nothing, and what nobody has run. All runs had many nodes on one loaded machine, and small models.
+
+## Suspicions, at 88f8237
+
+| Suspicion | Result |
+|---|---|
+| The recovery from two broken coordinators drops the last write | Reproduced. 23 further recoveries under load lost no acknowledged request. A 24th reported a loss, and was not examined |
+| A killed rollback loses the edit; a leftover update restores an old key; a moved data directory restores an old certificate | All reproduced |
+| A lost response to `key create`; chats beyond the browser's quota; misread member lists | All reproduced |
+| An approval without a store revokes a device; a set-up omits a shared board's device; the station page resets a slot | All reproduced |
+| Tokens depend on the Unicode tables | Reproduced with PCRE2 10.47, for 9,392 code points |
+| One large body takes 250 MB; uploads without bodies cause a 429; a 429 comes 96 requests late | All reproduced |
+| A slow copy of the store never ends; shards barely download at 400 kbit/s; isolation takes the only working coordinator; `model install` waits for a drain | All reproduced |
+| `replace --coordinator` from a backup reuses a generation | It does, and the node joins (1 run) |
+| Bulk tasks starve | Not in 2 runs |
+| A lower MTU slows a running station | By 3 to 5 times, and every request completed (1 run) |
+| Rounds stay unaccepted far beyond the budget with more than 18 devices | No wrong token or false exclusion in the runs under load |
+| One current voter and one empty disk wait for the third | They wait as documented, and then recover (1 run) |
+
+## Promises that had no independent check, at 88f8237
+
+| Promise | Result |
+|---|---|
+| A disk stall of up to 2 s causes no election | 16 stalls of 1.7 s changed no leader |
+| Commits never delay the last token | Broken with log probabilities under load |
+| The repair's rate; impairment after five damage events; waiting in the queue stops the clock; a lowered memory limit | Held, 1 run each |
+| `/metrics` | 14 scrapes passed `promtool` |
+| An adopted station; an unknown store format; a restored `up` directory | Held: 1 run, 1 run, and 4 ways |
+| Requests of the three releases | 28 stored and 28 pending ones opened |
+
+## Runs under load
+
+| Code | Run | Result |
+|---|---|---|
+| 88f8237 | Seven runs with over 200 faults and 2,000 completed requests, with lost unsynced data, disk errors, long outages and 4 liars at f = 1 | No wrong token, lost request or false exclusion. A revoked key once worked for 4.3 s |
+| 88f8237 | 661 requests through the proxy beside a peer, with 12 kills and 8 pauses; 9,261 mutated bodies | All answers equal the reference. One further request missed a stop string of U+FFFD at its last token |
+| 88f8237 | 105 random operator actions with reboots, and about 1,340 requests | Only the known 410 after a model change |
+| 06eaf67 | Three stations of one or two versions, with kills, pauses, link cuts and drains | All 924 acknowledged requests completed, and equal the reference |
+| After 88cbb8d | 1,500 constrained requests with 21 coordinator kills; 1,500 grammars and 7,020 mutated chats | Equal to the reference, nothing invalid delivered, no crash |
+| After e2bbcff | 120 published templates with 12 histories each; 208,514 code points on 4 tokenizers; 14 imports | Differences from 0.3.0 only where intended |
+| 7697249 | Two peers upgraded from 0.2.0 three times and from 0.3.0 twice, with model changes under structured load; 38 interrupted installations | All 1,301 answers right, none refused |
+| After 39408ed | 22 runs with 148 disk faults, 253 other faults, 33 address changes and 11 restores; 5,334 requests and 2,474 revocations | No loss. Five runs ended without a serving station: one bug, one documented wait, and three mistakes of the harness |
+| After 39408ed | Stations stored by each release; six rolling upgrades with faults between the voters' versions | Nothing lost |
+
+## Not run
+
+- `13b` itself, in 4 GB or with a rebuild; Open WebUI, LangChain and the ARM kernels on hardware; clock jumps; the store's quota of 1 GiB.
+- A damaged database during the first upgrade, before it has a checksum, and an upgrade after a downgrade with a voter down.
+- An upgrade of boards that run a coordinator and a device, by an independent tester.
+- `accept-loss` while coordinators have another model; a stray quote in the header of a member list; the back-forward cache of Safari and Firefox.
+- Non-voting coordinators once stalled for 6 s during a one-way cut at a voter. The cause is unknown.
