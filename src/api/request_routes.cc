@@ -168,9 +168,14 @@ class RequestRoutes {
     if (!model || !job->call.responder->IsWritable()) return {};
     return {.work =
                 [job, model, system_prompt = context_.options.config.system_prompt,
-                 defaults = context_.options.config.request_defaults](size_t) {
+                 defaults = context_.options.config.request_defaults,
+                 prefixes = context_.options.config.shared_prefixes](size_t) {
                   job->parsed = ParseRequest(job->call, model->codec,
-                                             {job->kind, DrawSeed(), system_prompt, defaults});
+                                             {.kind = job->kind,
+                                              .default_seed = DrawSeed(),
+                                              .system_prompt = system_prompt,
+                                              .request_defaults = defaults,
+                                              .shared_prefixes = prefixes});
                   // A refused body may be large, so it is parsed only to find an earlier request.
                   if (job->parsed->IsOk() ||
                       !net::GetHeader(job->call.request.headers, "idempotency-key").empty()) {

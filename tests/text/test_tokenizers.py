@@ -163,6 +163,46 @@ def test_added_tokens_file_matches_transformers(tmp_path, eos_file):
     assert b'eos_token "<|im_end|>" is neither in its vocabulary' in result.stderr
 
 
+@pytest.mark.parametrize("layout", ["added_tokens.json", "added_tokens_decoder", "names"])
+@pytest.mark.parametrize("tokenizer_file", ["tokenizer.json", "tokenizer.model"])
+def test_tokens_outside_the_tokenizer_file_match_transformers(tmp_path, tokenizer_file, layout):
+    if tokenizer_file == "tokenizer.json":
+        tokenizer = build_tokenizer("qwen")
+        tokenizer.save(str(tmp_path / tokenizer_file))
+        first_id = tokenizer.get_vocab_size()
+        config = {"tokenizer_class": "PreTrainedTokenizerFast"}
+    else:
+        train_sentencepiece(tmp_path, "bpe")
+        first_id = 700
+        config = {"tokenizer_class": "LlamaTokenizer", "legacy": False}
+    ids_by_name = {"<|pad|>": first_id, "<|turn|>": first_id + 1, "<|end|>": first_id + 2}
+    config |= {
+        "pad_token": "<|pad|>",
+        "additional_special_tokens": ["<|turn|>", "<|end|>"],
+        "chat_template": "{% for m in messages %}<|turn|>{{ m.content }}<|end|>{% endfor %}",
+    }
+    if layout == "added_tokens.json":
+        (tmp_path / layout).write_text(json.dumps(ids_by_name))
+    elif layout == "added_tokens_decoder":
+        config[layout] = {
+            token_id: {"content": name, "special": True} for name, token_id in ids_by_name.items()
+        }
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps(config))
+    chat = [{"role": "user", "content": "When should I sow?"}]
+    expected_ids = AutoTokenizer.from_pretrained(tmp_path).apply_chat_template(chat)["input_ids"]
+    [output] = tokenize_requests(tmp_path, [{"messages": chat}])
+    assert output["token_ids"] == expected_ids
+    assert [expected_ids[0], expected_ids[-1]] == [first_id + 1, first_id + 2]
+
+
+def test_added_token_with_the_id_of_another_token_is_refused(tmp_path):
+    build_tokenizer("qwen").save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / "added_tokens.json").write_text(json.dumps({"<|turn|>": 1}))
+    result = run_tokenize(tmp_path, [])
+    assert result.returncode == 1
+    assert b'gives "<|turn|>" the id 1, which tokenizer.json gives to "<s>"' in result.stderr
+
+
 def test_unigram_sentencepiece_model_is_refused_by_name(tmp_path):
     train_sentencepiece(tmp_path, "unigram")
     result = run_tokenize(tmp_path, [])

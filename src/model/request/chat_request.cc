@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <cctype>
+#include <map>
 
 #include "base/digest.h"
 #include "base/utf8.h"
@@ -70,11 +71,40 @@ Result<std::string> ParseText(const std::string& name, const Json& object, std::
   return MakeParameterError(fmt::format("{}.{}", name, key), "a string", value);
 }
 
+bool HasData(const Json& member) {
+  return !member.empty() && member != Json("") && !member.is_boolean();
+}
+
+// A call without `arguments` has none, unless another member may hold them.
+Status CheckUnreadArguments(const std::string& name, const Json& call) {
+  const Json& function = call["function"];
+  const Json& arguments = GetMember(function, "arguments");
+  if (!arguments.is_null() && arguments != Json("")) return {};
+  constexpr std::array<std::string_view, 5> kArgumentKeys = {"arguments", "args", "parameters",
+                                                             "params", "input"};
+  for (const Json* object : {&function, &call}) {
+    for (const auto& [key, member] : object->items()) {
+      const bool may_hold_arguments =
+          std::ranges::count(kArgumentKeys, key) > 0 ||
+          (object == &function && arguments.is_null() && !member.is_number() && key != "name" &&
+           key != "description");
+      if (HasData(member) && may_hold_arguments) {
+        return MakeParameterError(
+            name + ".function.arguments",
+            fmt::format("is missing, and the member {} is not read", AbbreviateJson(key)));
+      }
+    }
+  }
+  return {};
+}
+
 // Leaves the arguments to ReadArguments.
 Result<ToolCall> ParseToolCall(const std::string& name, const Json& call) {
   const Json& function = GetMember(call, "function");
   if (!function.is_object()) return MakeParameterError(name + ".function", "an object", function);
+  CODEDLM_RETURN_IF_ERROR(CheckUnreadArguments(name, call));
   ToolCall result{.id = ParseCallId(GetMember(call, "id"))};
+  if (result.id.empty()) result.id = ParseCallId(GetMember(call, "call_id"));
   CODEDLM_ASSIGN_OR_RETURN(result.name, ParseText(name + ".function", function, "name"));
   return result;
 }
@@ -88,15 +118,20 @@ Status CheckUnreadMembers(const std::string& name, const Json& value, const Chat
       return MakeParameterError(fmt::format("{}.{}", name, key), "is not implemented");
   }
   if (!message.content.empty()) return {};
-  constexpr std::array<std::string_view, 5> kIdentityKeys = {"role", "name", "tool_name",
-                                                             "tool_call_id", "id"};
+  constexpr std::array<std::string_view, 7> kIdentityKeys = {
+      "role", "name", "tool_name", "tool_call_id", "call_id", "tool_use_id", "id"};
+  // In a message of the assistant, these are a client's own records.
+  constexpr std::array<std::string_view, 12> kDataKeys = {
+      "output", "result", "results",  "response", "error", "data",
+      "value",  "body",   "contents", "message",  "input", "prompt"};
   const bool lacks_content = GetMember(value, "content").is_null() && message.tool_calls.empty() &&
                              message.reasoning.empty();
   for (const auto& [key, member] : value.items()) {
-    const bool has_data = !member.empty() && member != Json("") && !member.is_boolean();
-    const bool may_hold_text = key == "parts" || key == "text" ||
-                               (lacks_content && std::ranges::count(kIdentityKeys, key) == 0);
-    if (has_data && may_hold_text) {
+    const bool may_hold_text =
+        key == "parts" || key == "text" ||
+        (message.role != "assistant" && std::ranges::count(kDataKeys, key) > 0) ||
+        (lacks_content && std::ranges::count(kIdentityKeys, key) == 0);
+    if (HasData(member) && may_hold_text) {
       return MakeParameterError(
           name + ".content",
           fmt::format("has no text, and the member {} is not read", AbbreviateJson(key)));
@@ -178,6 +213,33 @@ Status ReadArguments(ParameterReader& reader, const Json& values,
   return {};
 }
 
+// Gives each result without a tool_call_id the id that it has under the Responses API's or
+// Anthropic's name. Its `id` may be the message's own, so that counts only if a call has it.
+void ReadAlternativeCallIds(const Json& values, std::vector<ChatMessage>& messages) {
+  std::map<std::string, std::string> call_ids;  // By each call's `id` and `call_id`.
+  for (size_t index = 0; index < messages.size(); ++index) {
+    ChatMessage& message = messages[index];
+    if (index > 0 && !message.tool_calls.empty() && messages[index - 1].tool_calls.empty())
+      call_ids.clear();
+    for (size_t call_index = 0; call_index < message.tool_calls.size(); ++call_index) {
+      for (const char* key : {"id", "call_id"}) {
+        call_ids[ParseCallId(GetMember(values[index]["tool_calls"][call_index], key))] =
+            message.tool_calls[call_index].id;
+      }
+    }
+    if (message.role != "tool") continue;
+    for (const std::string_view key : {"call_id", "tool_use_id", "id"}) {
+      const std::string id = ParseCallId(GetMember(values[index], key));
+      if (id.empty() || !message.tool_call_id.empty()) continue;
+      if (const auto call = call_ids.find(id); call != call_ids.end()) {
+        message.tool_call_id = call->second;
+      } else if (key != "id") {
+        message.tool_call_id = id;
+      }
+    }
+  }
+}
+
 Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, Ending ending) {
   const Json& value = reader.ReadValue("messages");
   if (value.is_null()) return MakeParameterError("messages", "is required");
@@ -188,6 +250,7 @@ Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, Ending en
     CODEDLM_ASSIGN_OR_RETURN(messages.emplace_back(),
                              ParseMessage(fmt::format("messages[{}]", index), value[index]));
   }
+  ReadAlternativeCallIds(value, messages);
   try {
     CODEDLM_RETURN_IF_ERROR(ReadArguments(reader, value, messages));
   } catch (const jinja::TemplateError& error) {
@@ -261,32 +324,92 @@ ReasoningStart LocateReasoning(const TextCodec& codec, std::span<const TokenId> 
   return tail.ends_with(kReasoningEndTag) ? ReasoningStart::kNone : ReasoningStart::kInAnswer;
 }
 
+// Masks the separators of turns in the start of `first_message` that the operator wrote. Returns
+// whether it had one.
+bool MaskOperatorPrefix(const TextCodec& codec, const RequestParserOptions& options,
+                        ChatMessage& first_message) {
+  if (first_message.role != "system") return false;
+  std::string prefix(options.system_prompt);
+  for (const std::string& text : options.shared_prefixes) {
+    std::string candidate =
+        options.system_prompt.empty() ? text : fmt::format("{}\n\n{}", options.system_prompt, text);
+    if (candidate.size() > prefix.size() && first_message.content.starts_with(candidate))
+      prefix = std::move(candidate);
+  }
+  const size_t prefix_size = prefix.size();
+  if (!codec.MaskSeparators(prefix)) return false;
+  first_message.content.replace(0, prefix_size, prefix);
+  return true;
+}
+
+// As MaskOperatorPrefix, for the strings of `value` that equal the operator's `default_value`.
+bool MaskOperatorVariables(const TextCodec& codec, const Json& default_value, OrderedJson& value) {
+  if (value.is_string()) {
+    auto& text = value.get_ref<std::string&>();
+    return default_value == Json(text) && codec.MaskSeparators(text);
+  }
+  bool has_separator = false;
+  if (value.is_object() && default_value.is_object()) {
+    for (const auto& [name, member] : default_value.items()) {
+      if (value.contains(name)) has_separator |= MaskOperatorVariables(codec, member, value[name]);
+    }
+  } else if (value.is_array() && default_value.is_array()) {
+    for (size_t index = 0; index < std::min(value.size(), default_value.size()); ++index)
+      has_separator |= MaskOperatorVariables(codec, default_value[index], value[index]);
+  }
+  return has_separator;
+}
+
+// Rewrites `messages` so that the template omits no part of them, and returns their prompt.
+Result<std::vector<TokenId>> EncodeWholeChat(const TextCodec& codec, const ToolOffer& offer,
+                                             ChatOptions options, bool checks_separators,
+                                             std::vector<ChatMessage>& messages) {
+  const ChatFormat& format = codec.GetChatFormat();
+  if (format.GetToolCallFormat() == ToolCallFormat::kNone) {
+    try {
+      WriteToolsAsText(offer.tools, format.HasSystemRole(), messages);
+    } catch (const jinja::TemplateError& error) {
+      return MakeTemplateError(Status(StatusCode::kInvalidArgument, error.what()));
+    }
+  } else {
+    options.tools = offer.tools;
+  }
+  CODEDLM_RETURN_IF_ERROR(MoveOmittedParts(format, options, messages));
+  return codec.EncodeChat(messages, options, checks_separators);
+}
+
 }  // namespace
 
 Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const TextCodec& codec,
-                                      const ToolOffer& offer, std::time_t time,
+                                      const ToolOffer& offer,
+                                      const RequestParserOptions& parser_options,
                                       ResponseOptions& response) {
   const ChatFormat& format = codec.GetChatFormat();
   ToolCallFormat call_format = format.GetToolCallFormat();
-  ChatOptions options{.time = time};
+  ChatOptions options{.time = parser_options.time};
   CODEDLM_ASSIGN_OR_RETURN(options.ending, ReadEnding(reader));
   CODEDLM_ASSIGN_OR_RETURN(options.variables, ReadTemplateVariables(reader));
   CODEDLM_ASSIGN_OR_RETURN(auto messages, ReadMessages(reader, options.ending));
   CODEDLM_ASSIGN_OR_RETURN(
       messages, OrderToolResults(std::move(messages), call_format == ToolCallFormat::kLlama));
   if (call_format == ToolCallFormat::kMistral) ConvertToMistralIds(messages);
-  if (call_format == ToolCallFormat::kNone) {
-    try {
-      WriteToolsAsText(offer.tools, format.HasSystemRole(), messages);
-    } catch (const jinja::TemplateError& error) {
-      return MakeTemplateError(Status(StatusCode::kInvalidArgument, error.what()));
-    }
-    call_format = ToolCallFormat::kTagged;
-  } else {
-    options.tools = offer.tools;
+  if (call_format == ToolCallFormat::kNone) call_format = ToolCallFormat::kTagged;
+
+  // The operator may write separators of turns, so the chat is checked with those masked.
+  ChatMessage masked_message = messages.front();
+  ChatOptions masked_options = options;
+  bool has_operator_separator = MaskOperatorPrefix(codec, parser_options, masked_message);
+  has_operator_separator |= MaskOperatorVariables(codec, reader.GetDefault("chat_template_kwargs"),
+                                                  masked_options.variables);
+  if (has_operator_separator) {
+    std::vector<ChatMessage> masked_messages = messages;
+    masked_messages.front() = std::move(masked_message);
+    CODEDLM_RETURN_IF_ERROR(
+        EncodeWholeChat(codec, offer, masked_options, true, masked_messages).GetStatus());
   }
-  CODEDLM_RETURN_IF_ERROR(MoveOmittedParts(format, options, messages));
-  CODEDLM_ASSIGN_OR_RETURN(std::vector<TokenId> prompt, codec.EncodeChat(messages, options));
+  CODEDLM_ASSIGN_OR_RETURN(
+      std::vector<TokenId> prompt,
+      EncodeWholeChat(codec, offer, options, !has_operator_separator, messages));
 
   response.continues_message = options.ending == Ending::kContinuation;
   if (format.HasReasoning()) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "model/request/completion_request.h"
 #include "model/request/tool_offer.h"
 #include "model/sampling/response_options.h"
 
@@ -10,7 +11,8 @@ namespace codedlm::model {
 // Reads the messages and the parameters of the chat template, and returns the prompt. Sets the
 // members of `response` that say how to split the answer. The model must support chats.
 Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const TextCodec& codec,
-                                      const ToolOffer& offer, std::time_t time,
+                                      const ToolOffer& offer,
+                                      const RequestParserOptions& parser_options,
                                       ResponseOptions& response);
 
 }  // namespace codedlm::model

@@ -154,7 +154,7 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body, const Te
   if (is_chat) {
     CODEDLM_ASSIGN_OR_RETURN(offer, ReadToolOffer(reader, codec));
     CODEDLM_ASSIGN_OR_RETURN(request.prompt_tokens,
-                             ReadChat(reader, codec, offer, options.time, request.response));
+                             ReadChat(reader, codec, offer, options, request.response));
   } else {
     CODEDLM_ASSIGN_OR_RETURN(request.prompt_tokens, ReadPrompt(reader, codec));
     CODEDLM_ASSIGN_OR_RETURN(request.response.reasoning_start, ReadReasoningStart(reader));

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <ctime>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,8 @@ struct RequestParserOptions {
   std::string_view request_defaults;
   // For a chat template that writes the date. It becomes part of prompt_tokens, which are stored.
   std::time_t time = std::time(nullptr);
+  // The operator's texts with which a chat's own system message may start.
+  std::span<const std::string> shared_prefixes;
 };
 
 // Returns the model's defaults, overridden by the operator's `request_defaults`.

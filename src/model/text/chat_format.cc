@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/parameter_error.h"
 #include "model/text/jinja/serialization.h"
+#include "model/text/text_search.h"
 
 namespace codedlm::model {
 namespace {
@@ -75,6 +76,20 @@ Result<MarkedText> CutAtContinuationMark(const MarkedText& prompt) {
   return prompt.GetSubstring(0, offset).StripCharacters(false, is_trimmed && !ends_with_content);
 }
 
+// Returns `reply` as content, except for the tags that start and end its reasoning.
+MarkedText MarkReasoningTags(std::string_view reply) {
+  MarkedText text;
+  for (const std::string_view tag : {kReasoningStartTag, kReasoningEndTag}) {
+    const size_t offset = reply.find(tag);
+    if (offset == std::string_view::npos) break;
+    text.AppendText(MarkedText::FromContent(std::string(reply.substr(0, offset))));
+    text.AppendText(MarkedText::FromMarkup(std::string(tag)));
+    reply.remove_prefix(offset + tag.size());
+  }
+  text.AppendText(MarkedText::FromContent(std::string(reply)));
+  return text;
+}
+
 }  // namespace
 
 std::string FormatSpacedJson(std::string_view text) {
@@ -114,6 +129,13 @@ Result<ChatFormat> ChatFormat::Create(std::string_view chat_template,
   if (!tool_template.empty() && parsed_tool_template.IsOk())
     format.tool_template_ = *std::move(parsed_tool_template);
   format.DetectToolCallFormat();
+  const std::array<ChatMessage, 2> turn = {
+      {{"user", "question"},
+       {.role = "assistant", .content = "answer", .reasoning = "sample_text"}}};
+  const Result<MarkedText> sample =
+      format.RenderMessages(turn, {.ending = ChatOptions::Ending::kClosedTurn});
+  format.writes_last_reasoning_ =
+      sample.IsOk() && sample->GetText().find(turn.back().reasoning) != std::string::npos;
   return format;
 }
 
@@ -179,9 +201,38 @@ bool ChatFormat::IsTurnMarker(std::string_view name) const {
          std::ranges::count(kContentTags, name) == 0 && markup_.find(name) != std::string::npos;
 }
 
+// Templates write a message as a finished turn: they close its reasoning, or leave it out.
+std::optional<MarkedText> ChatFormat::RenderContinuedReasoning(
+    std::span<const ChatMessage> messages, ChatOptions options) const {
+  if (!HasReasoning() || messages.size() < 2 || !messages.back().name.empty()) return std::nullopt;
+  const ChatMessage& message = messages.back();
+  std::string reply = message.content;
+  if (SkipWhitespace(message.reasoning, 0) < message.reasoning.size()) {
+    if (writes_last_reasoning_) return std::nullopt;
+    reply = fmt::format(
+        "{}\n{}\n{}\n\n{}", kReasoningStartTag,
+        MarkedText::FromContent(message.reasoning).StripCharacters(true, true, "\n").GetText(),
+        kReasoningEndTag, message.content);
+  }
+  if (reply.find(kReasoningStartTag) != SkipWhitespace(reply, 0)) return std::nullopt;
+  options.ending = ChatOptions::Ending::kReplyStart;
+  Result<MarkedText> prompt = RenderMessages(messages.first(messages.size() - 1), options);
+  if (!prompt.IsOk()) return std::nullopt;
+  // The start of a reply may switch the reasoning off, or may already open it.
+  const std::string text = prompt->StripCharacters(false, true).GetText();
+  if (text.ends_with(kReasoningEndTag)) return std::nullopt;
+  if (text.ends_with(kReasoningStartTag))
+    prompt = prompt->GetSubstring(0, text.size() - kReasoningStartTag.size());
+  prompt->AppendText(MarkReasoningTags(reply));
+  return *std::move(prompt);
+}
+
 Result<MarkedText> ChatFormat::RenderMessages(std::span<const ChatMessage> messages,
                                               const ChatOptions& options) const {
   const bool is_continued = options.ending == ChatOptions::Ending::kContinuation;
+  if (is_continued) {
+    if (auto prompt = RenderContinuedReasoning(messages, options)) return *std::move(prompt);
+  }
   bool has_tools = !options.tools.is_null();
   jinja::List message_values;
   for (const ChatMessage& message : messages) {

@@ -100,6 +100,10 @@ class ChatFormat {
   std::string RenderSample(const std::vector<ChatMessage>& messages,
                            const ChatOptions& options = {});
   void DetectToolCallFormat();
+  // Renders the last message as the start of a reply plus its reasoning and content, which is how
+  // the model wrote it. Returns nullopt if the template must write that message instead.
+  std::optional<MarkedText> RenderContinuedReasoning(std::span<const ChatMessage> messages,
+                                                     ChatOptions options) const;
 
   jinja::Template template_;
   std::optional<jinja::Template> tool_template_;
@@ -108,6 +112,7 @@ class ChatFormat {
   std::string markup_;
   ToolCallFormat tool_call_format_ = ToolCallFormat::kNone;
   bool has_system_role_ = false;
+  bool writes_last_reasoning_ = false;  // Whether the template writes the last message's reasoning.
 };
 
 }  // namespace codedlm::model

@@ -29,16 +29,93 @@ std::string GetTokenContent(const Json& token) {
   return token.is_object() ? token.at("content") : token;
 }
 
+// Returns the special tokens of `config`, in the order in which `transformers` gives them ids.
+std::vector<Json> ListConfiguredSpecialTokens(const Json& config) {
+  std::vector<Json> tokens;
+  for (const char* key : {"bos_token", "eos_token", "unk_token", "sep_token", "pad_token",
+                          "cls_token", "mask_token"}) {
+    if (!GetMember(config, key).is_null()) tokens.push_back(config[key]);
+  }
+  for (const char* key : {"additional_special_tokens", "extra_special_tokens"}) {
+    for (const Json& token : GetMember(config, key)) tokens.push_back(token);
+  }
+  return tokens;
+}
+
+// The vocabulary and the added tokens of a tokenizer.
+struct TokenIndex {
+  std::map<std::string, TokenId> ids_by_name;
+  std::map<TokenId, std::string> names_by_id;
+  std::set<std::string> added_names;
+
+  void AddToken(const std::string& name, TokenId id) {
+    ids_by_name[name] = id;
+    names_by_id[id] = name;
+  }
+};
+
+TokenIndex BuildTokenIndex(const Json& tokenizer) {
+  TokenIndex index;
+  // Loading the tokenizer reports a model of another type.
+  if (const Json& vocabulary = GetMember(GetMember(tokenizer, "model"), "vocab");
+      vocabulary.is_object()) {
+    for (const auto& [name, id] : vocabulary.items()) index.AddToken(name, ReadTokenId(id));
+  }
+  for (const Json& token : GetMember(tokenizer, "added_tokens")) {
+    index.AddToken(GetTokenContent(token), ReadTokenId(token.at("id")));
+    index.added_names.insert(GetTokenContent(token));
+  }
+  return index;
+}
+
+// Adds the entries of "added_tokens_decoder" that tokenizer.json lacks, as `transformers` does.
+Status AppendListedTokens(const Json& config, Json& tokenizer) {
+  TokenIndex index = BuildTokenIndex(tokenizer);
+  for (const auto& [listed_id, token] : GetMember(config, "added_tokens_decoder").items()) {
+    const std::string name = GetTokenContent(token);
+    if (!index.added_names.insert(name).second) continue;
+    if (!index.ids_by_name.contains(name)) {
+      const TokenId id = ReadTokenId(Json::parse(listed_id));
+      if (index.names_by_id.contains(id)) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "added_tokens_decoder or added_tokens.json gives {} the id {}, which "
+                         "tokenizer.json gives to {}",
+                         AbbreviateJson(name), id, AbbreviateJson(index.names_by_id[id]));
+      }
+      index.AddToken(name, id);
+    }
+    tokenizer["added_tokens"].emplace_back(token)["id"] = index.ids_by_name[name];
+  }
+  return {};
+}
+
+// Adds the special tokens that `config` only names. As in `transformers`, each has its id in the
+// vocabulary, or else the next unused id.
+void AppendNamedSpecialTokens(const Json& config, Json& tokenizer) {
+  TokenIndex index = BuildTokenIndex(tokenizer);
+  if (index.names_by_id.empty()) return;
+  for (const Json& token : ListConfiguredSpecialTokens(config)) {
+    const std::string name = GetTokenContent(token);
+    if (name.empty() || index.added_names.contains(name)) continue;
+    if (!index.ids_by_name.contains(name)) {
+      index.AddToken(name, index.names_by_id.rbegin()->first + 1);
+    } else if (token == GetMember(config, "pad_token") && token != GetMember(config, "eos_token")) {
+      continue;  // Padding may reuse an ordinary token, which must keep its text in an answer.
+    }
+    index.added_names.insert(name);
+    tokenizer["added_tokens"].push_back({{"id", index.ids_by_name[name]},
+                                         {"content", name},
+                                         {"special", true},
+                                         {"lstrip", GetMember(token, "lstrip") == true},
+                                         {"rstrip", GetMember(token, "rstrip") == true}});
+  }
+}
+
 // Returns the entries of added_tokens.json in the form of "added_tokens_decoder".
 Json ConvertAddedTokens(const Json& ids_by_name, const Json& config) {
   std::set<std::string> special_names;
-  for (const char* key : {"bos_token", "eos_token", "unk_token", "pad_token", "sep_token",
-                          "cls_token", "mask_token"}) {
-    if (!GetMember(config, key).is_null()) special_names.insert(GetTokenContent(config[key]));
-  }
-  for (const char* key : {"additional_special_tokens", "extra_special_tokens"}) {
-    for (const Json& token : GetMember(config, key)) special_names.insert(GetTokenContent(token));
-  }
+  for (const Json& token : ListConfiguredSpecialTokens(config))
+    special_names.insert(GetTokenContent(token));
   Json tokens = Json::object();
   for (const auto& [name, id] : ids_by_name.items()) {
     tokens[std::to_string(ReadTokenId(id))] = {{"content", name},
@@ -63,7 +140,9 @@ Result<Json> ReadTokenizerConfig(const fs::path& directory) {
 
 Result<Json> ReadTokenizer(const fs::path& directory, const Json& config) {
   if (fs::exists(directory / "tokenizer.json")) {
-    return ReadOptionalJsonFile(directory / "tokenizer.json");
+    CODEDLM_ASSIGN_OR_RETURN(Json tokenizer, ReadOptionalJsonFile(directory / "tokenizer.json"));
+    CODEDLM_RETURN_IF_ERROR(AppendListedTokens(config, tokenizer));
+    return tokenizer;
   }
   const fs::path path = directory / "tokenizer.model";
   if (!fs::exists(path)) {
@@ -195,6 +274,7 @@ Result<TextBundle> ReadSourceDirectory(const fs::path& directory) {
     }
   }
   CODEDLM_RETURN_IF_ERROR(AppendSpecialToken(bundle, "eos_token", bundle.end_tokens));
+  AppendNamedSpecialTokens(config, bundle.tokenizer);
   return bundle;
 }
 

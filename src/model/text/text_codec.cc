@@ -1,6 +1,7 @@
 #include "model/text/text_codec.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <cctype>
 
 #include "base/parameter_error.h"
@@ -147,13 +148,24 @@ Result<std::vector<TokenId>> TextCodec::EncodePrompt(std::string text) const {
 }
 
 Result<std::vector<TokenId>> TextCodec::EncodeChat(std::span<const ChatMessage> messages,
-                                                   const ChatOptions& options) const {
+                                                   const ChatOptions& options,
+                                                   bool checks_separators) const {
   CODEDLM_RETURN_IF_ERROR(GetChatSupport());
   const Result<MarkedText> prompt = GetChatFormat().RenderMessages(messages, options);
   if (!prompt.IsOk()) return MakeTemplateError(prompt.GetStatus());
-  for (const std::string& marker : text_markers_)
-    CODEDLM_RETURN_IF_ERROR(CheckMarkerIsMarkup(*prompt, marker));
+  if (checks_separators) {
+    for (const std::string& marker : text_markers_)
+      CODEDLM_RETURN_IF_ERROR(CheckMarkerIsMarkup(*prompt, marker));
+  }
   return EncodeText(*prompt, {});
+}
+
+bool TextCodec::MaskSeparators(std::string& text) const {
+  const std::string original_text = text;
+  // The template may write the newline that precedes a marker at the start of `text`.
+  for (const std::string_view marker : text_markers_)
+    boost::algorithm::replace_all(text, marker.substr(marker.starts_with('\n') ? 1 : 0), "_");
+  return text != original_text;
 }
 
 Result<std::vector<TokenId>> TextCodec::EncodeText(const MarkedText& text,

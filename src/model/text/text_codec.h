@@ -48,9 +48,12 @@ class TextCodec {
   // tokens.
   Result<std::vector<TokenId>> EncodePrompt(std::string text) const;
   // Encodes `messages` as the model's chat template writes them. Message content stays text, and
-  // is refused if it has a separator of turns that is only text too.
+  // with `checks_separators` is refused if it has a separator of turns that is only text too.
   Result<std::vector<TokenId>> EncodeChat(std::span<const ChatMessage> messages,
-                                          const ChatOptions& options = {}) const;
+                                          const ChatOptions& options = {},
+                                          bool checks_separators = true) const;
+  // Replaces each separator in `text` that EncodeChat could refuse. Returns whether it had one.
+  bool MaskSeparators(std::string& text) const;
   // Returns the error that EncodeChat gives if the model's chat template is absent or unknown.
   const Status& GetChatSupport() const { return chat_format_->GetStatus(); }
   // GetChatSupport must be OK.
