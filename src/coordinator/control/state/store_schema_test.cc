@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "coordinator/control/state/stored_spec.pb.h"
+#include "model/sampling/response_options.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -24,6 +25,26 @@ TEST(StoreSchemaTest, ExtendedParametersHideTheModelFromVersion1) {
     ASSERT_TRUE(DecodeSpec({.key = put.key, .value = put.value}, decoded).IsOk());
     EXPECT_EQ(decoded.model_digest, request.model_digest);
     EXPECT_EQ(decoded.spec.parameters, request.spec.parameters);
+  }
+}
+
+// Release 0.3.0 passes each field that its SpecValue lacks to DecodeInferenceParameters.
+TEST(StoreSchemaTest, HeldToolCallsAreAnUnknownParameterForAnEarlierVersion) {
+  constexpr size_t kHeaderSize = 9;
+  for (const bool holds_tool_calls : {false, true}) {
+    const RequestRecord request{
+        .id = "id",
+        .spec = {.parameters = {.max_token_count = 1, .grammar = R"({"json":{}})"},
+                 .api_options =
+                     model::EncodeResponseOptions({.holds_tool_calls = holds_tool_calls})},
+        .model_digest = {1}};
+    const store::Transaction::Put put = EncodeSpec(request);
+    proto::SpecValue value;
+    ASSERT_TRUE(value.ParseFromString(put.value.substr(kHeaderSize)));
+    EXPECT_EQ(value.has_holds_tool_calls(), holds_tool_calls);
+    RequestRecord decoded;
+    ASSERT_TRUE(DecodeSpec({.key = put.key, .value = put.value}, decoded).IsOk());
+    EXPECT_EQ(decoded.model_digest, request.model_digest);
   }
 }
 
