@@ -63,7 +63,8 @@ struct Node {
   NodeId object_rule = 0;
   uint8_t priority = 0;
   ValueKind value_kind = ValueKind::kNone;
-  bool is_after_name = false;  // A string rule that returns here reads a name, and not a value.
+  bool is_after_name = false;    // A string rule that returns here reads a name, and not a value.
+  bool is_fixed_number = false;  // Inside a number that is the only value of its schema.
 };
 
 // A grammar as a recursive transition network over bytes. No rule reaches a call of itself before
@@ -95,6 +96,7 @@ class Network {
   }
 
   void SetValueKind(NodeId node, ValueKind kind) { nodes_[node].value_kind = kind; }
+  void MarkFixedNumber(NodeId node) { nodes_[node].is_fixed_number = true; }
 
   // The budget of compilation, to which each node and edge is charged too.
   StepBudget& GetBudget() { return budget_; }

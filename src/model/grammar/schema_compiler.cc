@@ -157,7 +157,10 @@ class SchemaCompiler {
         AddStringContent(after_quote, *value,
                          has_choice ? ValueKind::kListedString : ValueKind::kFixedString);
       } else {
+        const NodeId first_node = network_.GetNodes().size();
         AddConstant(rule, *value, document_.HasLiteralIntegers() && (types & kFractionType) == 0);
+        for (NodeId node = first_node; !has_choice && node < network_.GetNodes().size(); ++node)
+          network_.MarkFixedNumber(node);
       }
     }
   }

@@ -68,6 +68,57 @@ Result<ValueSuffix> SkipRefusedBytes(ValueSuffix suffix, std::string_view bytes)
   return suffix;
 }
 
+bool IsNumberPrefixByte(char byte) {
+  return kNumberPrefixBytes.find(byte) != std::string_view::npos;
+}
+
+std::string RemoveWhitespace(std::string_view bytes) {
+  std::string text(bytes);
+  std::erase_if(text, [](char byte) { return byte == ' ' || byte == '\t' || byte == '\n'; });
+  return text;
+}
+
+// Returns whether a digit or a minus sign at `state` starts or continues a value that is not the
+// only one of its schema.
+bool HasNumberChoice(StateTable& table, StateId state) {
+  return std::ranges::any_of(kDigitBytes, [&](char digit) {
+    const auto is_choice = [&](StateId next_state) {
+      const ValueKind kind = FindValueKind(table, next_state);
+      if (kind != ValueKind::kNumber) return kind > ValueKind::kFixedString;
+      return std::ranges::any_of(table.GetItems(next_state), [&](const Item& item) {
+        const Node& node = table.GetNode(item.node);
+        return node.value_kind == ValueKind::kNumber && !node.is_fixed_number;
+      });
+    };
+    return is_choice(table.GetNextState(state, digit)) ||
+           is_choice(table.GetNextState(table.GetNextState(state, '-'), digit));
+  });
+}
+
+Status MakeValueStartError(char byte) {
+  return MakeValueError(fmt::format(
+      "the model began a value with '{}', which JSON or the schema does not allow", byte));
+}
+
+// Restricts `rule` if the refused byte at `offset` starts a number where the schema has a string,
+// or a string where it has a number. The replacement adds or drops the quote, and keeps the sign.
+void KeepNumberStart(StateTable& table, StateId state, std::string_view bytes, size_t offset,
+                     ReplacementRule& rule) {
+  const char byte = bytes[offset];
+  const std::string accepted_bytes = RemoveWhitespace(bytes.substr(0, offset));
+  if (IsDigitByte(byte) || IsNumberPrefixByte(byte)) {
+    if (!HasNumberChoice(table, table.GetNextState(state, '"'))) return;
+    rule.value_start = accepted_bytes + '"';
+    if (!IsDigitByte(byte)) rule.value_start += byte;
+  } else if (byte == '"' && HasNumberChoice(table, state)) {
+    if (offset + 1 == bytes.size()) {
+      rule.needs_lookahead = true;
+    } else if (IsDigitByte(bytes[offset + 1]) || IsNumberPrefixByte(bytes[offset + 1])) {
+      rule.value_start = accepted_bytes + bytes[offset + 1];
+    }
+  }
+}
+
 // Fails if another byte in place of the refused `byte` would change a value of `kind`.
 Status CheckRefusedByte(StateTable& table, const TextPosition& position, ValueKind kind,
                         char byte) {
@@ -78,12 +129,9 @@ Status CheckRefusedByte(StateTable& table, const TextPosition& position, ValueKi
   };
   const bool is_string_empty = position.last_byte == '"' && position.previous_byte != '\\';
   if (kind == ValueKind::kNone || is_string_empty) {
-    if (kNumberPrefixBytes.find(byte) == std::string_view::npos ||
-        std::ranges::none_of(kDigitBytes, is_accepted)) {
-      return {};
-    }
-    return MakeValueError(fmt::format(
-        "the model began a value with '{}', which JSON or the schema does not allow", byte));
+    const bool starts_number = IsDigitByte(byte) || IsNumberPrefixByte(byte);
+    if (starts_number && HasNumberChoice(table, position.state)) return MakeValueStartError(byte);
+    return {};
   }
   if (kind == ValueKind::kString) {
     return MakeValueError(
@@ -130,6 +178,7 @@ void TextPosition::AppendBytes(StateTable& table, std::string_view bytes, StateI
 
 bool ReplacementRule::AllowsBytes(std::string_view bytes) const {
   if (!bytes.starts_with(prefix)) return false;
+  if (!value_start.empty()) return RemoveWhitespace(bytes) == value_start;
   // The prefix alone would leave a number open.
   if (bytes.size() == prefix.size()) return prefix.empty() || next_bytes.empty();
   // After a space from the mask, the model's next token would count as a part of the value.
@@ -156,6 +205,7 @@ Result<ReplacementRule> FindReplacementRule(StateTable& table, TextPosition posi
       rule.follows_value =
           position.suffix == ValueSuffix::kNumber || position.suffix == ValueSuffix::kString;
       rule.needs_lookahead = suffix != ValueSuffix::kNone;
+      if (kind == ValueKind::kNone) KeepNumberStart(table, position.state, bytes, offset, rule);
       // The string that the model began must not become an empty one.
       if (kind == ValueKind::kString && offset == 0) rule.next_bytes = "\"";
       break;
@@ -168,6 +218,10 @@ Result<ReplacementRule> FindReplacementRule(StateTable& table, TextPosition posi
 }
 
 Status CheckLookaheadBytes(std::string_view bytes, std::string_view next_bytes) {
+  if (bytes.ends_with('"')) {
+    if (next_bytes.empty() || !IsNumberPrefixByte(next_bytes.front())) return {};
+    return MakeValueStartError(next_bytes.front());
+  }
   const bool has_comma = bytes.ends_with(',');
   // After a space, a string and a number end at the same bytes, other than a quote.
   const Result<ValueSuffix> suffix =
@@ -181,7 +235,7 @@ Status CheckLookaheadBytes(std::string_view bytes, std::string_view next_bytes) 
 Status MakeValueEndError() {
   return MakeValueError(
       "the model ended a number or a string that is incomplete for JSON or for its 'minLength', "
-      "'pattern', 'format' or 'enum', or no token ends it there");
+      "'pattern', 'format' or 'enum', or no token keeps that value");
 }
 
 }  // namespace codedlm::model::grammar

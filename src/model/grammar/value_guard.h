@@ -35,8 +35,10 @@ struct ReplacementRule {
   // An end token has no bytes.
   bool AllowsBytes(std::string_view bytes) const;
 
-  std::string prefix;            // The model's bytes through the end of its last value.
-  std::string_view next_bytes;   // None of these may follow `prefix`.
+  std::string prefix;           // The model's bytes through the end of its last value.
+  std::string_view next_bytes;  // None of these may follow `prefix`.
+  // If not empty, the whole replacement without its white space: the start of the model's number.
+  std::string value_start;
   bool follows_value = false;    // The refused byte follows a number or a string.
   bool needs_lookahead = false;  // The replacement is valid only if CheckLookaheadBytes passes.
 };
@@ -48,7 +50,7 @@ Result<ReplacementRule> FindReplacementRule(StateTable& table, TextPosition posi
                                             std::string_view bytes, bool is_end_token);
 
 // Fails unless `next_bytes`, the model's token after the refused token with `bytes`, shows that the
-// value has ended. The ReplacementRule for `bytes` had `needs_lookahead`.
+// replacement keeps the value. The ReplacementRule for `bytes` had `needs_lookahead`.
 Status CheckLookaheadBytes(std::string_view bytes, std::string_view next_bytes);
 
 // The error for a rule that no token of the mask meets.

@@ -16,10 +16,10 @@ constexpr int32_t kLogitUnit = 1 << 16;
 
 // As in real vocabularies, some tokens span the end of a value.
 const TextCodec& GetBoundaryCodec() {
-  static const TextCodec kCodec =
-      CreateTestCodec({"<s>", "</s>"}, {"\",",  "\"}",  "\"]",  "\"\"", "\"\",", ".\"", ".\",",
-                                        ".\"}", ".\"]", "b\",", "ab",   "12",    "00",  ".5",
-                                        "5,",   "5}",   ", ",   "}}",   "]}",    "\":", " \""});
+  static const TextCodec kCodec = CreateTestCodec(
+      {"<s>", "</s>"},
+      {"\",", "\"}", "\"]", "\"\"", "\"\",", ".\"", ".\",", ".\"}", ".\"]", "b\",", "ab",
+       "12",  "00",  ".5",  "5,",   "5}",    ", ",  "}}",   "]}",   "\":",  " \"",  "\"-"});
   return kCodec;
 }
 
@@ -50,6 +50,8 @@ GeneratedAnswer GenerateAnswer(const std::string& schema, const std::string& mod
     for (const char byte : std::string_view(is_on_script ? "0.ab" : "0ab\"]}"))
       logits[byte] += 10 * kLogitUnit;
     if (is_on_script) logits[model_tokens[tokens.size()]] = 100 * kLogitUnit;
+    // The model repeats its end token, so that it does not continue a value that the mask closed.
+    if (tokens.size() >= model_tokens.size()) logits[model_tokens.back()] = 100 * kLogitUnit;
     return logits;
   };
   while (!answer.last_token.finish_reason) {
@@ -94,7 +96,8 @@ class ValueCaseGenerator {
                               " million", " * 3"}),
                 {{"type", "number"}}};
       case 6:
-        return {DrawText({"-5", ".5", "<5", "5,5", "5/5"}), {{"enum", {5, 10}}}};
+        return {DrawText({"-5", ".5", "<5", "7", R"(".5")", R"("<5")", "5,5", "5/5"}),
+                {{"enum", {5, 10}}}};
       case 0:
         return {text, {{"enum", {Json::parse(text), longer_number}}}, true};
       case 1:
@@ -120,7 +123,8 @@ class ValueCaseGenerator {
       case 8:
         return {Json(value + DrawText({"-b", " b", "t", ",5"})).dump(), {{"enum", {value, "x"}}}};
       case 9:
-        return {DrawText({R"("5 b")", R"("5.5")", R"("5,0")", R"("-5")", R"("1.7")", R"("5 a")"}),
+        return {DrawText({R"("5 b")", R"("5.5")", R"("5,0")", R"("-5")", R"("1.7")", R"("5 a")",
+                          R"("7")", "-5"}),
                 {{"enum", {"50", "55", "1.5", "5 kg"}}}};
       case 10:
         return {DrawText({R"("-5")", R"(".5")", R"("<5")", R"("1,200")"}), {{"pattern", "^\\d+$"}}};
@@ -250,6 +254,26 @@ TEST(ModelValueTest, LookaheadErrorEndsWithTheModelsSeparator) {
     EXPECT_EQ(text, expected_text);
     EXPECT_THAT(last_token.error, HasSubstr(expected_message));
   }
+}
+
+TEST(ModelValueTest, ReplacementOfAnotherTypeKeepsTheStartOfTheModelsNumber) {
+  const std::vector<std::array<std::string, 3>> cases = {{R"({"type":"string"})", "-120", "\"-"},
+                                                         {R"({"type":"number"})", "\"-120", "-"},
+                                                         {R"({"const":5})", "7", "5"}};
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    for (const auto& [schema, model_text, expected_start] : cases) {
+      const std::string text = GenerateAnswer(schema, model_text, seed).text;
+      EXPECT_THAT(text.substr(text.find_first_not_of(' ')), ::testing::StartsWith(expected_start));
+    }
+  }
+  // The token `",` is the best one that the grammar allows, and would write a comma into the value.
+  const TextCodec& codec = GetBoundaryCodec();
+  std::vector<int32_t> logits(codec.GetVocabularySize());
+  logits['3'] = 100 * kLogitUnit;
+  logits[codec.EncodePrompt("\",")->back()] = 50 * kLogitUnit;
+  TokenSampler sampler(codec, {.max_token_count = 9, .grammar = R"({"json":{"type":"string"}})"},
+                       1);
+  EXPECT_EQ(sampler.SampleToken(logits, std::vector<TokenId>{0, ' '}).token, '"');
 }
 
 // The model's token is the forbidden 'x' in a third of the draws, which must not bias the result.
