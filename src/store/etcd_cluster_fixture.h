@@ -45,6 +45,8 @@ class EtcdClusterTest : public ::testing::Test {
           .credentials = network_.IssueCredentials(net::NodeRole::kCoordinator, {.index = id}),
           .directory = directory_.GetPath() / std::to_string(id),
           .witness_timeout = std::chrono::seconds(3),
+          // Tests read and watch past revisions, however slow the machine is.
+          .history_retention = std::chrono::hours(24),
           .reserved_disk_bytes = 0,
           .device_count = testing::TestNetwork::kDeviceCount,
           .data_shard_count = 8,

@@ -113,7 +113,7 @@ std::vector<std::string> EtcdProcess::BuildArguments(const EtcdLaunch& launch) c
       "--max-snapshots=2",
       "--max-wals=2",
       "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=1m",
+      fmt::format("--auto-compaction-retention={}m", options_.history_retention.count()),
       "--logger=zap",
       "--log-level=warn",
   };

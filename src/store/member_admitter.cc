@@ -20,8 +20,7 @@ bool MemberAdmitter::IsJoining(const proto::MemberState& state) const {
   return token != 0 && token != exchange_.GetOwnState().admission().join_token();
 }
 
-std::optional<uint32_t> MemberAdmitter::FindJoiningVoter() const {
-  const VoterStates voters = exchange_.GetVoterStates();
+std::optional<uint32_t> MemberAdmitter::FindJoiningVoter(const VoterStates& voters) const {
   for (uint32_t id = 0; id < voters.size(); ++id) {
     if (id != options_.coordinator_id && voters[id] != nullptr && IsJoining(*voters[id])) return id;
   }
@@ -48,7 +47,7 @@ void MemberAdmitter::AdmitMembers() {
   const bool has_learner = std::any_of(voters.begin(), voters.end(), [](const auto* state) {
     return state != nullptr && state->is_learner();
   });
-  if (has_checked_urls_ && !has_learner && !FindJoiningVoter()) return;
+  if (has_checked_urls_ && !has_learner && !FindJoiningVoter(voters)) return;
   is_busy_ = true;
   client_.ListMembers(guard_.WrapCallback([this](const Result<std::vector<EtcdMember>>& members) {
     is_busy_ = false;
@@ -66,7 +65,7 @@ void MemberAdmitter::ChangeMembers(const std::vector<EtcdMember>& members) {
     return client_.UpdatePeerUrl(member.id, MakePeerUrl(options_.coordinators[*id]), on_done);
   }
   has_checked_urls_ = true;
-  const std::optional<uint32_t> joining_id = FindJoiningVoter();
+  const std::optional<uint32_t> joining_id = FindJoiningVoter(voters);
   // etcd allows one learner, so it is promoted, or removed if its coordinator is gone, first.
   const auto learner = std::find_if(members.begin(), members.end(),
                                     [](const EtcdMember& member) { return member.is_learner; });
@@ -88,17 +87,17 @@ void MemberAdmitter::ChangeMembers(const std::vector<EtcdMember>& members) {
   if (!joining_id) return;
   for (const EtcdMember& member : members) {
     if (FindMemberOwner(options_, voters, members, member) == joining_id)
-      return RemoveVoter(*joining_id, member.id);
+      return RemoveVoter(voters, *joining_id, member.id);
   }
   is_busy_ = true;
-  AddLearner(*joining_id);
+  AddLearner(*joining_id, voters[*joining_id]->join_token());
 }
 
 // A removal that lacks a quorum stays in the log. It commits when the stopped member restarts, and
 // then leaves the leader with a voter that is down. A write through the third member proves a
 // quorum.
-void MemberAdmitter::RemoveVoter(uint32_t coordinator_id, uint64_t member_id) {
-  const VoterStates voters = exchange_.GetVoterStates();
+void MemberAdmitter::RemoveVoter(const VoterStates& voters, uint32_t coordinator_id,
+                                 uint64_t member_id) {
   const uint32_t third_id = (0 + 1 + 2) - options_.coordinator_id - coordinator_id;
   if (voters[third_id] == nullptr || !IsVoting(*voters[third_id])) return;
   is_busy_ = true;
@@ -113,8 +112,7 @@ void MemberAdmitter::RemoveVoter(uint32_t coordinator_id, uint64_t member_id) {
       }));
 }
 
-void MemberAdmitter::AddLearner(uint32_t coordinator_id) {
-  const uint64_t join_token = exchange_.GetVoterStates()[coordinator_id]->join_token();
+void MemberAdmitter::AddLearner(uint32_t coordinator_id, uint64_t join_token) {
   auto on_added = [this, coordinator_id,
                    join_token](const Result<std::vector<EtcdMember>>& members) {
     is_busy_ = false;

@@ -36,10 +36,10 @@ class MemberAdmitter {
  private:
   // Whether a voter asks to join and has no admission yet.
   bool IsJoining(const proto::MemberState& state) const;
-  std::optional<uint32_t> FindJoiningVoter() const;
+  std::optional<uint32_t> FindJoiningVoter(const VoterStates& voters) const;
   void ChangeMembers(const std::vector<EtcdMember>& members);
-  void RemoveVoter(uint32_t coordinator_id, uint64_t member_id);
-  void AddLearner(uint32_t coordinator_id);
+  void RemoveVoter(const VoterStates& voters, uint32_t coordinator_id, uint64_t member_id);
+  void AddLearner(uint32_t coordinator_id, uint64_t join_token);
 
   const EtcdOptions& options_;
   const EventLoop& loop_;

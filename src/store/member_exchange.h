@@ -23,7 +23,8 @@ class MemberExchange final : private TransportHandler {
   const proto::MemberState& GetOwnState() const { return own_state_; }
   // Sends the own state. Call it after an urgent change; it also runs periodically.
   void PublishState();
-  // Includes the own state if this coordinator votes. Valid until the next loop task.
+  // Includes the own state if this coordinator votes. Valid until the next loop task. Contact can
+  // time out between two calls, so never index one result with what another has shown.
   VoterStates GetVoterStates() const;
   // The highest among all coordinators in contact, including this one.
   int64_t GetRequestedMarker() const;

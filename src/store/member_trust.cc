@@ -143,12 +143,14 @@ void MemberTrust::StartCheck(uint64_t check_number, Marker marker) {
   trust_.set_check_number(check_number);
   trust_.set_check_marker(marker);
   trust_.set_is_check_pending(true);
+  trust_.clear_unchecked_record();
   if (state_.is_trusted()) witnesses_.RestartRead();
 }
 
 std::optional<Marker> MemberTrust::FindUncheckedRecord(const VoterStates& voters) const {
-  const Marker record =
-      witnesses_.FindHighestRecord(GetMarkerEpoch(trust_.check_marker()), FindEpoch(voters));
+  const Marker record = std::max(
+      trust_.unchecked_record(),
+      witnesses_.FindHighestRecord(GetMarkerEpoch(trust_.check_marker()), FindEpoch(voters)));
   if (!trust_.is_check_pending() || record <= trust_.check_marker()) return std::nullopt;
   return record;
 }
@@ -157,9 +159,12 @@ std::optional<Marker> MemberTrust::FindUncheckedRecord(const VoterStates& voters
 // is from a history that these disks have lost.
 void MemberTrust::CheckLateWitnesses(const VoterStates& voters) {
   if (const std::optional<Marker> record = FindUncheckedRecord(voters)) {
-    // A voter that is cut off cannot know whether the others have checked, and written since.
-    if (CountVotersInContact(voters) > voters.size() / 2)
-      ReportFork(trust_.check_marker(), *record);
+    trust_.set_unchecked_record(*record);
+    // An absent voter may have ended the check, and written since. The peer that it did so with
+    // may have lost its disk, so even a majority can only stop and wait.
+    const size_t contact_count = CountVotersInContact(voters);
+    if (contact_count > voters.size() / 2) state_.set_is_trusted(false);
+    if (contact_count == voters.size()) ReportFork(trust_.check_marker(), *record);
   } else if (witnesses_.HasReadQuorum()) {
     trust_.set_is_check_pending(false);
   }
@@ -236,6 +241,7 @@ bool MemberTrust::MayRun(const VoterStates& voters) const {
   if (state_.accepted_epoch() != 0 && FindHighestMarker(voters) > 0 && !state_.is_running())
     return false;
   if (!IsCheckSaved() && !state_.is_running()) return false;
+  if (!state_.is_trusted() && FindUncheckedRecord(voters)) return false;
   // Only a peer can tell that a marker of version 1 is another station's.
   if (state_.has_legacy_marker() && !state_.is_running() &&
       CountVotersInContact(voters) <= voters.size() / 2) {
@@ -250,6 +256,12 @@ std::string MemberTrust::DescribeWait() const {
     return "waiting for all three voting coordinators, to continue from the newest disk";
   if (!save_status_.IsOk()) return save_status_.GetMessage();
   if (!IsCheckSaved()) return "recording that the store starts without its devices";
+  if (trust_.is_check_pending() && trust_.unchecked_record() != 0) {
+    return fmt::format(
+        "the store started at revision {} without its devices, which know revision {}; waiting for "
+        "all three voting coordinators to tell whether that is a loss",
+        GetMarkerRevision(trust_.check_marker()), GetMarkerRevision(trust_.unchecked_record()));
+  }
   if (state_.is_trusted()) return "waiting for a second voting coordinator";
   if (!required_marker_) {
     return fmt::format(

@@ -158,6 +158,42 @@ TEST_F(MemberTrustTest, KnownIssueUnprotectedWriteOnTwoDisksVanishes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("outcome")), "outcome");
 }
 
+TEST_F(MemberTrustTest, CheckThatEndedWithoutOneVoterIsNoLossBesideAnEmptyDisk) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  StopAll();
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StartAll();
+  for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
+  StopCoordinator(0);
+  online_device_count_ = device_count;
+  SaveKey(1, "b");
+  StopAll();
+  WipeDisk(2);
+  for (const uint32_t id : {0, 2}) StartCoordinator(id);
+  ASSERT_TRUE(WaitForReason(2, "has no store data"));
+  ASSERT_TRUE(WaitForReason(0, "to tell whether that is a loss"));
+  ExpectNoAccess(0);
+  StartCoordinator(1);
+  ExpectContents(ElementsAre(Key("a"), Key("b")));
+}
+
+TEST_F(MemberTrustTest, TwoRestoredVotersStopWhenADeviceAnswersAndReportTheLossWithTheThird) {
+  RestoreBackup();
+  online_device_count_ = 0;
+  StartAll();
+  for (const std::string key : {"x", "y"}) SaveKey(0, key);
+  StopCoordinator(2);
+  online_device_count_ = 1;
+  for (const uint32_t id : {0, 1}) ASSERT_TRUE(WaitForReason(id, "to tell whether that is a loss"));
+  ExpectNoAccess(0);
+  online_device_count_ = 0;
+  StopAll();
+  StartAll();
+  ExpectLossReport();
+}
+
 TEST_F(MemberTrustTest, LateCheckContinuesUntilAReadQuorumHasAnswered) {
   RestoreBackup();
   online_device_count_ = 7;

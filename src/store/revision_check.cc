@@ -51,7 +51,7 @@ void RevisionCheck::CheckRevision() {
         ++round_->empty_count;
       } else if (states[id]->is_running() && !states[id]->is_damaged() &&
                  FindMemberEpoch(states, id) == round_->epoch) {
-        ComparePeer(id);
+        ComparePeer(id, *states[id]);
       }
     }
     if (round_->pending_count == 0) EvaluateRound();
@@ -64,9 +64,8 @@ void RevisionCheck::RestartCheck() {
   round_.reset();
 }
 
-void RevisionCheck::ComparePeer(uint32_t peer_id) {
+void RevisionCheck::ComparePeer(uint32_t peer_id, const proto::MemberState& peer) {
   ++round_->pending_count;
-  const proto::MemberState& peer = *exchange_.GetVoterStates()[peer_id];
   auto on_peer_position = [this, peer_revision = GetMarkerRevision(peer.marker()),
                            is_serving = IsServing(peer)](const Result<StorePosition>& position) {
     if (!position.IsOk()) return AddResult(std::nullopt);

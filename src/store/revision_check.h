@@ -55,7 +55,7 @@ class RevisionCheck {
     std::vector<PeerResult> results;
   };
 
-  void ComparePeer(uint32_t peer_id);
+  void ComparePeer(uint32_t peer_id, const proto::MemberState& peer);
   // `result` is nullopt if a read has failed.
   void AddResult(const std::optional<PeerResult>& result);
   void EvaluateRound();
