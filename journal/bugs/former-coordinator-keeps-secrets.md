@@ -12,7 +12,7 @@ directory. Each start of a board finishes that work, and erases the data under `
 covers boards that earlier versions left. A new node also starts empty in a custom `data_directory`. There the board removes only the
 entries that a node writes, because the operator may have named a directory with other content.
 
-**Cost.** A replaced coordinator's disk is no longer a last copy of the store or of evidence. The files are unlinked and not
+**Cost.** The first version of this fix could [erase a current store](stale-replacement-erases-store.md). A replaced coordinator's disk is no longer a last copy of the store or of evidence. The files are unlinked and not
 overwritten. Data that an earlier version left in a custom directory cannot be found, because its configuration is gone.
 
 **Tests.** `BoardDirectoryTest.StartErasesOnlyTheDataOfAFormerCoordinator`, and

@@ -8,6 +8,9 @@ namespace codedlm::api {
 
 Status BoardService::StartEnrollmentServer(net::AsioEventLoop& loop) {
   if (!config_.has_https_chain) return {};
+  CODEDLM_ASSIGN_OR_RETURN(const auto certificate,
+                           station::ReadCertificate(config_.credentials.certificate_file));
+  own_key_fingerprint_ = station::GetKeyFingerprint(*certificate);
   station::EnrollmentServerOptions options{
       .listen_address = config_.listen_address,
       .coordinator_directory = config_.directory,
@@ -109,12 +112,13 @@ Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingB
   if (const Status access = log_.CheckStoreAccess(); !access.IsOk()) {
     // A replaced coordinator holds the address that its successor, and so the store, may need.
     for (const station::ReportedNode& node : board.nodes) {
-      if (node.name.role != net::NodeRole::kCoordinator ||
-          !is_coordinator_replaced_(node.name.id, node.generation)) {
-        continue;
-      }
+      if (node.name.role != net::NodeRole::kCoordinator) continue;
+      const bool is_configured = node.name.id < config_.coordinators.size();
+      if (is_configured && !is_coordinator_replaced_(node.name.id, node.generation)) continue;
       reply.set_is_coordinator_replaced(true);
-      reply.set_message("this board is replaced as " + station::FormatNodeName(node.name));
+      reply.set_message(fmt::format("this board is {} as {}",
+                                    is_configured ? "replaced" : "not configured",
+                                    station::FormatNodeName(node.name)));
       return reply;
     }
     return access;
@@ -130,17 +134,24 @@ Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingB
     const bool is_device = node.name.role == net::NodeRole::kDevice;
     if (!policy.HasNode(node.name)) {
       add_state(node.name, "not configured");
+      if (!is_device) reply.set_is_coordinator_replaced(true);
     } else if (policy.IsReplaced(node.name, node.generation)) {
       add_state(node.name, "replaced");
       is_device ? reply.set_is_device_replaced(true) : reply.set_is_coordinator_replaced(true);
+      if (is_device) continue;
+      const coordinator::CoordinatorState state = policy.status.coordinators[node.name.id].state;
+      reply.set_is_successor_serving(state == coordinator::CoordinatorState::kReady ||
+                                     state == coordinator::CoordinatorState::kImpaired);
     } else {
       const bool is_excluded = is_device && policy.status.slots[node.name.id].is_excluded;
       add_state(node.name, is_excluded ? "excluded" : "in use");
       if (policy.FindAdmission(node.name, node.generation) != nullptr) continue;
       // A device's generation enters the store when it connects, and the record must not precede
-      // it.
-      if (!is_device || node.generation <= policy.GetGeneration(node.name))
+      // it. A coordinator records its own, because the board of an abandoned approval reports too.
+      if (node.generation <= policy.GetGeneration(node.name) ||
+          (!is_device && board.key_fingerprint == own_key_fingerprint_)) {
         RecordSetup(board, node);
+      }
       reply.set_is_settled(false);
     }
   }

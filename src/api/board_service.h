@@ -56,6 +56,7 @@ class BoardService {
   const station::CoordinatorConfig config_;
   ReplacementCheck is_coordinator_replaced_;
   std::unique_ptr<station::EnrollmentServer> server_;
+  std::string own_key_fingerprint_;
   std::set<std::string> nodes_being_recorded_;
   CallbackGuard guard_;
 };

@@ -1,6 +1,8 @@
+#include <ctime>
 #include <memory>
 
 #include "api/client/station_client.h"
+#include "api/maintenance/drain.h"
 #include "api/maintenance/update_check.h"
 #include "cli/layout_options.h"
 #include "station/enrollment.h"
@@ -94,11 +96,28 @@ Result<uint32_t> FetchSlotGeneration(const std::filesystem::path& directory, uin
   return slot < devices.size() ? devices[slot].at("generation").get<uint32_t>() : 0;
 }
 
+// The voters refuse a coordinator whose generation is below that of an approved board.
+Result<uint32_t> FetchCoordinatorGeneration(const std::filesystem::path& directory, uint32_t id) {
+  if (!station::StationDirectory(directory).CheckCooperativeMembership().IsOk()) return 0;
+  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client, api::StationClient::Create({directory}));
+  const Result<Json> status = api::FetchBestStatus(client);
+  const Result<Json> boards = status.IsOk() ? client.FetchJsonOnce({.path = "/v1/boards"}) : status;
+  // As in an approval without the store.
+  if (!boards.IsOk()) return static_cast<uint32_t>(std::time(nullptr));
+  for (const Json& node : boards->at("nodes")) {
+    if (node.at("role") == "coordinator" && node.at("id") == id)
+      return node.at("generation").get<uint32_t>();
+  }
+  return 0;
+}
+
 Status ReplaceSelectedNode(const NodeSelection& selection) {
   CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(station::StationDirectory(selection.directory)));
   const station::NodeName& node = *selection.node;
   const Result<uint32_t> stored_generation =
-      node.role == net::NodeRole::kDevice ? FetchSlotGeneration(selection.directory, node.id) : 0;
+      node.role == net::NodeRole::kDevice
+          ? FetchSlotGeneration(selection.directory, node.id)
+          : FetchCoordinatorGeneration(selection.directory, node.id);
   CODEDLM_RETURN_IF_ERROR(
       PrintReport(station::EnrollReplacement(station::StationDirectory(selection.directory), node,
                                              stored_generation.IsOk() ? *stored_generation : 0)));

@@ -56,15 +56,18 @@ Result<station::SetupPlan> ResumeSetupPlan(const station::StationSpec& spec,
                                            const std::filesystem::path& plan_file,
                                            station::StationInstaller& installer) {
   CODEDLM_ASSIGN_OR_RETURN(station::SetupPlan former_plan, station::ReadSetupPlan(spec, plan_file));
-  if (station::MatchesSelection(spec, former_plan, selection)) return former_plan;
-  CODEDLM_ASSIGN_OR_RETURN(
-      station::SetupPlan plan,
-      station::ReviseSetupPlan(spec, selection, former_plan, installer.DiscoverBoards()));
+  const std::vector<station::ReportingBoard> boards = installer.DiscoverBoards();
+  station::SetupPlan plan = former_plan;
+  if (!station::MatchesSelection(spec, plan, selection)) {
+    CODEDLM_ASSIGN_OR_RETURN(plan, station::ReviseSetupPlan(spec, selection, former_plan, boards));
+  }
+  station::ReplaceReimagedBoards(spec, selection, boards, plan);
   for (size_t id = 0; id < spec.coordinators.size(); ++id) {
     if (plan[id].generation == former_plan[id].generation) continue;
-    api::PrintProgress(fmt::format(
-        "Board {} does not report, and may have received the station's secrets as coordinator {}.",
-        former_plan[id].serial, id));
+    api::PrintProgress(
+        fmt::format("Board {} does not report with its planned key, and may have received the "
+                    "station's secrets as coordinator {}.",
+                    former_plan[id].serial, id));
   }
   return plan;
 }

@@ -158,6 +158,16 @@ def test_last_former_coordinator_finishes_the_requests_of_its_mask_version(stati
     assert station.events == expected
 
 
+def test_upgrade_without_an_outdated_node_ends_no_drain(station, tmp_path):
+    station.upgraded_names = {
+        *(f"coordinator {index}" for index in range(3)),
+        *list_device_names(0),
+    }
+    station.is_drained = True
+    run_upgrade(station, tmp_path)
+    assert station.events == []
+
+
 def test_upgrade_does_not_end_an_earlier_drain_of_the_operator(station, tmp_path):
     station.upgraded_names = set(list_device_names(0))
     station.is_drained = True

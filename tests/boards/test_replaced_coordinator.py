@@ -30,7 +30,17 @@ def test_replaced_board_learns_of_its_replacement_without_a_store(network):
         cut_power(board)
     old_board.switch_on()
     survivor.switch_on()
-    wait_until(lambda: not (old_board.directory / "coordinator").exists(), "it has no credentials")
+    wait_until(
+        lambda: (
+            "this board is replaced" in old_board.read_log()
+            and len(old_board.list_addresses()) == 1
+        ),
+        "it has released the coordinator's address",
+    )
+    assert (old_board.directory / "data/coordinator/store").exists()
     spare.switch_on()
     network.wait_for_states({"coordinator-2": "unavailable"})
+    network.wait_for_pending(old_board.serial)
+    assert not (old_board.directory / "coordinator").exists()
+    assert not (old_board.directory / "data/coordinator/store").exists()
     assert network.connect_client(1).fetch_json(f"/v1/requests/{request_id}")["id"] == request_id

@@ -222,6 +222,11 @@ Status DrainStation(StationClient& client, Duration timeout) {
   return status;
 }
 
+Status RenewStationDrain(StationClient& client) {
+  CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
+  return client.FetchJson({"POST", kStationDrainPath}).GetStatus();
+}
+
 Status ResumeStation(StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json best_status, FetchBestStatus(client));
   VisitCoordinators(client, [&](const Json& status) {

@@ -43,7 +43,9 @@ class RollingUpgrade {
     CODEDLM_RETURN_IF_ERROR(
         RunOnBoards(checked_nodes, options_.check_login).AddContext("no board was changed"));
     // A drain of a partly upgraded station is that of an interrupted run.
-    must_resume_ = IsStationDrained() && IsUpgraded(kFirstCoordinator);
+    must_resume_ = IsStationDrained() && IsUpgraded(kFirstCoordinator) && !checked_nodes.empty();
+    if (must_resume_)
+      PrintProgress("the station is partly upgraded, so this command ends its drain");
     if (Status status = UpgradeReachableNodes(); !status.IsOk()) {
       if (UpdateStatus().IsOk()) static_cast<void>(ResumeIfServing());
       if (must_resume_) {

@@ -105,7 +105,8 @@ class StationUpdate {
     return client;
   }
 
-  // Sets `change_.status` and `key_refusal_`. Returns a client with the addresses that answer.
+  // Sets `change_.status`, `key_refusal_` and `record_.has_operator_drain`. Returns a client with
+  // the addresses that answer.
   Result<StationClient> ContactStation() {
     const bool is_resumed = record_.IsInProgress();
     CODEDLM_ASSIGN_OR_RETURN(StationClient client,
@@ -119,6 +120,11 @@ class StationUpdate {
       if (std::ranges::none_of(replies, &Status::IsOk)) return;
       if (Result<Json> status = FetchBestStatus(client); status.IsOk())
         change_.status = *std::move(status);
+      // Any other drain is that of the interrupted run.
+      if (is_resumed && !record_.has_operator_drain) return;
+      if (const Result<Json> state = client.FetchJsonOnce({.path = "/v1/maintenance"});
+          state.IsOk())
+        record_.has_operator_drain = GetMember(*state, "is_station_drained") == true;
     };
     fetch_status();
     if (!change_.status.is_null() || !is_resumed) return client;
@@ -178,12 +184,30 @@ class StationUpdate {
     } else if (const Result<Json> reply = client.FetchJson({.path = "/v1/boards/spec"});
                reply.IsOk()) {
       return GetText(*reply, "station_toml");
-    } else if (!options_.is_all_at_once) {
+    } else {
       return reply.GetStatus().AddContext(
           "the coordinators have other files than this directory and do not report them, so the "
-          "update needs --all-at-once");
+          "change cannot be checked; if they have version 0.3.0 or earlier, run `codedlm upgrade` "
+          "first");
     }
     return ReadSpecText(template_directory_);
+  }
+
+  // A rollback or an undone edit returns the coordinators to their outdated stores, which is safe
+  // only for one at a time.
+  Status CheckInterruptedMove() {
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec enrolled_spec,
+                             directory_.ReadEnrolledSpec());
+    record_.has_moved_store |=
+        ChangesStoreDirectory(change_.former_spec, enrolled_spec) &&
+        std::ranges::any_of(enrolled_spec.ListNodes(), [this](const station::NodeName& node) {
+          return node.role == net::NodeRole::kCoordinator && IsChanged(node);
+        });
+    if (!record_.has_moved_store || !options_.is_all_at_once) return {};
+    return MakeError(StatusCode::kConflict,
+                     "an interrupted update has changed the coordinators' data_directory, so "
+                     "--all-at-once would start them with outdated stores; finish or undo that "
+                     "change in an update without that option");
   }
 
   // Checks the change, and records it.
@@ -205,6 +229,7 @@ class StationUpdate {
     }
     CODEDLM_ASSIGN_OR_RETURN(change_.former_spec,
                              station::ParseSpecText(former_text, "the former station.toml"));
+    if (is_resumed_) CODEDLM_RETURN_IF_ERROR(CheckInterruptedMove());
     // The boards of an interrupted --all-at-once may have different codes or addresses.
     record_.is_all_at_once |= options_.is_all_at_once;
     if (!key_refusal_.IsOk() && !record_.is_all_at_once) {
@@ -255,8 +280,11 @@ class StationUpdate {
     NodeNames unreached_nodes = missing_nodes;
     std::erase_if(unreached_nodes, [&](const station::NodeName& node) { return !IsChanged(node); });
     if (!boards.empty() || unreached_nodes.empty()) {
+      const bool moves_store =
+          record_.has_moved_store || ChangesStoreDirectory(change_.former_spec, change_.spec);
       CODEDLM_RETURN_IF_ERROR(DistributeFormerFiles(boards).AddContext(
-          "the rollback failed too; correct station.toml, and run the command with --all-at-once"));
+          fmt::format("the rollback failed too; correct station.toml, and run the command {}",
+                      moves_store ? "again" : "with --all-at-once")));
     }
     if (!unreached_nodes.empty()) {
       return MakeError(StatusCode::kUnavailable,
@@ -312,7 +340,7 @@ class StationUpdate {
     CODEDLM_RETURN_IF_ERROR(WaitForNodes(boards, client));
     CODEDLM_RETURN_IF_ERROR(EndDrains(client));
     // A voter can be ready briefly, before it finds that its disk is from an earlier epoch. The
-    // write of ResumeStation succeeds only after that.
+    // write of EndDrains succeeds only after that.
     return WaitForNodes(boards, client);
   }
 
@@ -323,7 +351,8 @@ class StationUpdate {
       return {};
     }
     return WaitForCompletion(options_.timeout, [&]() -> Result<std::string> {
-      CODEDLM_RETURN_IF_ERROR(ResumeStation(client));
+      CODEDLM_RETURN_IF_ERROR(record_.has_operator_drain ? RenewStationDrain(client)
+                                                         : ResumeStation(client));
       return std::string();
     });
   }
@@ -436,8 +465,31 @@ class StationUpdate {
     return missed_nodes;
   }
 
+  // A coordinator without a [[coordinators]] table gets no files, so it keeps the former key. Its
+  // board stops it on the reply of an updated coordinator.
+  Status WaitForRemovedCoordinators() const {
+    const size_t count = change_.spec.coordinators.size();
+    if (count >= change_.former_spec.coordinators.size()) return {};
+    CODEDLM_ASSIGN_OR_RETURN(const StationClient client,
+                             CreateClient(record_.GetFormerDirectory()));
+    return WaitForCompletion(options_.timeout, [&]() -> Result<std::string> {
+      const std::vector<Status> replies = ProbeCoordinators(client);
+      for (size_t id = count; id < replies.size(); ++id) {
+        if (replies[id].IsOk())
+          return fmt::format("waiting for the removed coordinator {} to stop", id);
+      }
+      return std::string();
+    });
+  }
+
   // Fails if a node that has no running board lacks a change.
   Result<std::string> FinishUpdate() {
+    CODEDLM_RETURN_IF_ERROR(
+        WaitForRemovedCoordinators().AddContext("all other boards are updated; switch off the "
+                                                "removed coordinator, and run the command again"));
+    if (record_.has_operator_drain) {
+      PrintProgress("The station was drained before the update; run 'codedlm resume'.");
+    }
     CODEDLM_ASSIGN_OR_RETURN(
         const std::string former_key,
         station::ReadSecretFile(record_.GetFormerDirectory().GetTemplateDirectory() /

@@ -52,15 +52,15 @@ Status CheckRunningNodes(const StationChange& change) {
                    required_count, device_count);
 }
 
+std::filesystem::path GetOptionPath(const station::StationSpec& spec, net::NodeRole role,
+                                    const char* key) {
+  const toml::table& options =
+      role == net::NodeRole::kDevice ? spec.device_options : spec.coordinator_options;
+  return (std::filesystem::path(options[key].value_or("/")) / "").lexically_normal();
+}
+
 Status CheckDataDirectories(const StationChange& change, bool is_all_at_once) {
-  const auto get_path = [](const station::StationSpec& spec, net::NodeRole role, const char* key) {
-    const toml::table& options =
-        role == net::NodeRole::kDevice ? spec.device_options : spec.coordinator_options;
-    return (std::filesystem::path(options[key].value_or("/")) / "").lexically_normal();
-  };
-  if (is_all_at_once &&
-      get_path(change.former_spec, net::NodeRole::kCoordinator, "data_directory") !=
-          get_path(change.spec, net::NodeRole::kCoordinator, "data_directory")) {
+  if (is_all_at_once && ChangesStoreDirectory(change.former_spec, change.spec)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "with --all-at-once, another data_directory would start every coordinator "
                      "with an empty store; change it in an update without that option");
@@ -69,8 +69,8 @@ Status CheckDataDirectories(const StationChange& change, bool is_all_at_once) {
     if (board.keeps_relative_directories) continue;
     for (const station::ReportedNode& node : board.nodes) {
       for (const char* key : {"data_directory", "model_directory"}) {
-        if (get_path(change.former_spec, node.name.role, key).is_absolute() &&
-            get_path(change.spec, node.name.role, key).is_absolute()) {
+        if (GetOptionPath(change.former_spec, node.name.role, key).is_absolute() &&
+            GetOptionPath(change.spec, node.name.role, key).is_absolute()) {
           continue;
         }
         return MakeError(StatusCode::kConflict,
@@ -96,6 +96,12 @@ bool ChangesAddresses(const StationChange& change) {
       std::ranges::mismatch(change.former_spec.coordinators, change.spec.coordinators, is_same);
   return former != change.former_spec.coordinators.end() &&
          address != change.spec.coordinators.end();
+}
+
+bool ChangesStoreDirectory(const station::StationSpec& former_spec,
+                           const station::StationSpec& spec) {
+  return GetOptionPath(former_spec, net::NodeRole::kCoordinator, "data_directory") !=
+         GetOptionPath(spec, net::NodeRole::kCoordinator, "data_directory");
 }
 
 Status CheckVoterCount(const station::StationSpec& former_spec, const station::StationSpec& spec) {

@@ -19,6 +19,10 @@ struct StationChange {
 // Whether a coordinator's host, or a port that this station uses, changes.
 bool ChangesAddresses(const StationChange& change);
 
+// Whether the two specs differ in the coordinators' data_directory.
+bool ChangesStoreDirectory(const station::StationSpec& former_spec,
+                           const station::StationSpec& spec);
+
 // Fails if the two specs differ in the store's number of voters, which etcd's members keep.
 Status CheckVoterCount(const station::StationSpec& former_spec, const station::StationSpec& spec);
 

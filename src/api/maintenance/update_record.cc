@@ -55,6 +55,8 @@ Status UpdateRecord::ReadProgress() {
   read_names("changed_nodes", changed_nodes);
   former_status = GetMember(progress, "former_status");
   is_all_at_once = GetMember(progress, "is_all_at_once") == true;
+  has_moved_store = GetMember(progress, "has_moved_store") == true;
+  has_operator_drain = GetMember(progress, "has_operator_drain") == true;
   return {};
 }
 
@@ -81,10 +83,13 @@ Status UpdateRecord::SaveProgress() const {
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(former_directory_.GetPath()));
   CODEDLM_RETURN_IF_ERROR(WriteRecordFile(directory_.GetUpdateKeysFile(),
                                           fmt::format("{}\n", fmt::join(api_keys, "\n"))));
-  return WriteRecordFile(GetProgressFile(), FormatJson({{"missed_nodes", missed_nodes},
-                                                        {"changed_nodes", changed_nodes},
-                                                        {"former_status", former_status},
-                                                        {"is_all_at_once", is_all_at_once}}));
+  return WriteRecordFile(GetProgressFile(),
+                         FormatJson({{"missed_nodes", missed_nodes},
+                                     {"changed_nodes", changed_nodes},
+                                     {"former_status", former_status},
+                                     {"is_all_at_once", is_all_at_once},
+                                     {"has_moved_store", has_moved_store},
+                                     {"has_operator_drain", has_operator_drain}}));
 }
 
 Status UpdateRecord::EndUpdate() {
@@ -94,6 +99,7 @@ Status UpdateRecord::EndUpdate() {
   changed_nodes.clear();
   former_status = {};
   is_all_at_once = false;
+  has_moved_store = false;
   return missed_nodes.empty() ? RemoveRecordEntry(former_directory_.GetPath()) : Status();
 }
 

@@ -41,6 +41,8 @@ class UpdateRecord {
   std::set<std::string> changed_nodes;  // Those that may have received files.
   Json former_status;  // The body of GET /v1/status before it, or null if it is unknown.
   bool is_all_at_once = false;
+  bool has_moved_store = false;     // A coordinator may have another data_directory than before it.
+  bool has_operator_drain = false;  // The station was drained before it, and still is.
 
  private:
   explicit UpdateRecord(const station::StationDirectory& directory)

@@ -24,6 +24,10 @@ constexpr Duration kSettledReportPeriod = std::chrono::seconds(10);
 constexpr Duration kReportTimeout = std::chrono::seconds(5);
 constexpr Duration kAnnouncementLifetime = std::chrono::seconds(5);
 constexpr Duration kAddressCheckPeriod = std::chrono::seconds(2);
+// A coordinator restarts if no server has reported its replacement for this long.
+constexpr Duration kSuspensionTimeout = std::chrono::seconds(15);
+// After this time, no reply can rest on a heartbeat or a vote of a stopped coordinator.
+constexpr Duration kErasureDelay = 2 * kReportTimeout;
 constexpr size_t kMaxAnnouncedServerCount = 64;
 constexpr size_t kMaxReplyBytes = 8 << 20;
 
@@ -79,10 +83,7 @@ class BoardAgent {
     const TimePoint now = loop_.GetTime();
     UpdateServers(now);
     for (auto& [host, server] : servers_) CODEDLM_RETURN_IF_ERROR(PollServer(host, server, now));
-    if (!coordinator_host_.empty() && now >= address_check_time_) {
-      address_check_time_ = now + kAddressCheckPeriod;
-      LogChange("coordinator", AddHostAddress(coordinator_host_).GetMessage(), address_error_);
-    }
+    CODEDLM_RETURN_IF_ERROR(UpdateSupervisor(now));
     for (const NodeSupervisor::NodeExit& exit : supervisor_->CollectExits(now)) {
       spdlog::warn("{}", exit.description);
       if (++exit_count_ > 1) exit_error_ = exit.description + " repeatedly; see the board's log";
@@ -105,21 +106,48 @@ class BoardAgent {
     fixed_hosts_ = {join_addresses_.begin(), join_addresses_.end()};
     const std::string former_host = std::exchange(coordinator_host_, "");
     address_check_time_ = {};
+    has_address_conflict_ = false;
     address_error_.clear();
     exit_error_.clear();
     exit_count_ = 0;
-    std::vector<NodeProcess> processes;
     for (const net::NodeRole role : directory_.ListRoles()) {
       CODEDLM_RETURN_IF_ERROR(ReadStationHosts(role));
-      const std::string name(net::GetRoleName(role));
-      processes.push_back({name, {executable_, name, "--config", directory_.GetConfigFile(role)}});
     }
     if (former_host != coordinator_host_) CODEDLM_RETURN_IF_ERROR(RemoveHostAddress(former_host));
-    supervisor_.emplace(std::move(processes));
     for (auto& [host, server] : servers_) server.is_reply_stale = true;
     if (report_.nodes().empty()) {
       spdlog::info("board {} is blank, and searches for a station", report_.serial());
     }
+    return {};
+  }
+
+  // The coordinator does not run while it is suspended or another machine has its address, because
+  // the voters would take it for the coordinator that runs there.
+  Status UpdateSupervisor(TimePoint now) {
+    const bool is_suspended = now < suspension_end_time_;
+    if (!is_suspended && !coordinator_host_.empty() && now >= address_check_time_) {
+      address_check_time_ = now + kAddressCheckPeriod;
+      const Status status = AddHostAddress(coordinator_host_);
+      has_address_conflict_ = status.GetCode() == StatusCode::kConflict;
+      LogChange("coordinator", status.GetMessage(), address_error_);
+    }
+    const bool was_enabled =
+        std::exchange(is_coordinator_enabled_, !is_suspended && !has_address_conflict_);
+    if (is_coordinator_enabled_) erasure_time_ = TimePoint::max();
+    if (supervisor_ && was_enabled == is_coordinator_enabled_) return {};
+    supervisor_.reset();
+    if (!is_coordinator_enabled_) {
+      erasure_time_ = std::min(erasure_time_, loop_.GetTime() + kErasureDelay);
+      address_check_time_ = now + kAddressCheckPeriod;
+      CODEDLM_RETURN_IF_ERROR(RemoveHostAddress(coordinator_host_));
+    }
+    std::vector<NodeProcess> processes;
+    for (const net::NodeRole role : directory_.ListRoles()) {
+      if (role == net::NodeRole::kCoordinator && !is_coordinator_enabled_) continue;
+      const std::string name(net::GetRoleName(role));
+      processes.push_back({name, {executable_, name, "--config", directory_.GetConfigFile(role)}});
+    }
+    supervisor_.emplace(std::move(processes));
     return {};
   }
 
@@ -162,12 +190,12 @@ class BoardAgent {
     const Result<proto::EnrollmentReply> reply = server.reply.get();
     if (server.is_reply_stale) return {};
     const bool is_settled = reply.IsOk()
-                                ? reply->is_settled()
+                                ? reply->is_settled() && !reply->is_coordinator_replaced()
                                 : reply.GetStatus().GetCode() == StatusCode::kPermissionDenied;
     server.report_time = now + (is_settled ? kSettledReportPeriod : kReportPeriod);
     const Status status = reply.IsOk() ? CheckReply(*reply) : reply.GetStatus();
     LogChange(host, status.IsOk() ? reply->message() : status.GetMessage(), server.last_message);
-    return status.IsOk() ? ApplyReply(*reply) : Status();
+    return status.IsOk() ? ApplyReply(*reply, now) : Status();
   }
 
   Status CheckReply(const proto::EnrollmentReply& reply) const {
@@ -177,18 +205,21 @@ class BoardAgent {
     return {};
   }
 
-  Status ApplyReply(const proto::EnrollmentReply& reply) {
-    if (reply.nodes_to_install().empty() && !reply.is_device_replaced() &&
-        !reply.is_coordinator_replaced()) {
+  // A coordinator's data may be the only copy until the station serves without it.
+  Status ApplyReply(const proto::EnrollmentReply& reply, TimePoint now) {
+    if (reply.is_coordinator_replaced()) suspension_end_time_ = now + kSuspensionTimeout;
+    const bool removes_coordinator =
+        reply.is_coordinator_replaced() && reply.is_successor_serving() && now >= erasure_time_;
+    if (reply.nodes_to_install().empty() && !reply.is_device_replaced() && !removes_coordinator) {
       return {};
     }
     supervisor_.reset();
     if (reply.is_device_replaced()) {
       CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kDevice));
     }
-    if (reply.is_coordinator_replaced()) {
-      CODEDLM_RETURN_IF_ERROR(RemoveHostAddress(coordinator_host_));
+    if (removes_coordinator) {
       CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kCoordinator));
+      suspension_end_time_ = {};
     }
     for (const proto::NodeFiles& files : reply.nodes_to_install()) {
       CODEDLM_RETURN_IF_ERROR(directory_.InstallNode(files));
@@ -207,6 +238,10 @@ class BoardAgent {
   std::string coordinator_host_;           // Empty unless this board is a coordinator.
   TimePoint address_check_time_;
   std::string address_error_;
+  bool has_address_conflict_ = false;
+  bool is_coordinator_enabled_ = true;
+  TimePoint suspension_end_time_;
+  TimePoint erasure_time_;   // The earliest at which the coordinator may be removed.
   uint32_t exit_count_ = 0;  // Of the nodes, since their files last changed.
   std::string exit_error_;
   std::optional<NodeSupervisor> supervisor_;

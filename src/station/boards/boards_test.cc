@@ -84,6 +84,27 @@ TEST(SetupPlanTest, InterruptedPlanFollowsTheNamedBoards) {
   EXPECT_EQ(describe_revision({{"a"}, {"d", "c"}}), "a0d1c0");
 }
 
+TEST(SetupPlanTest, ReimagedBoardGetsTheNextGeneration) {
+  const StationSpec spec{{2, 2, 0}, {{.host = "10.0.0.99"}}};
+  std::vector<ReportingBoard> boards = MakeBoards({"a", "b", "c"});
+  const SetupPlan former_plan = *MakeSetupPlan(spec, {{"a"}}, boards);
+  const auto describe_plan = [&](const BoardSelection& selection) {
+    SetupPlan plan = former_plan;
+    ReplaceReimagedBoards(spec, selection, boards, plan);
+    std::string text;
+    for (const PlannedBoard& board : plan)
+      text += fmt::format("{}:{} ", board.key_fingerprint, board.generation);
+    return text;
+  };
+  EXPECT_EQ(describe_plan({}), "0:0 1:0 2:0 ");
+  boards[0] = {.serial = "a", .address = "10.0.0.7", .key_fingerprint = "7"};
+  boards[1].key_fingerprint = "8";
+  EXPECT_EQ(describe_plan({}), "0:0 8:1 2:0 ");
+  EXPECT_EQ(describe_plan({{"a"}, {"key_1", "c"}}), "7:1 1:0 2:0 ");
+  boards.push_back({.serial = "b", .key_fingerprint = "1"});
+  EXPECT_EQ(describe_plan({}), "0:0 1:0 2:0 ");
+}
+
 TEST(BoardRosterTest, IsBoundedAndKeepsOneRecentBoardPerAddress) {
   BoardRoster roster;
   auto boards = MakeBoards(std::vector<std::string>(BoardRoster::kMaxBoardCount + 1, "a"));

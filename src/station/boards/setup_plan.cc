@@ -129,6 +129,24 @@ Result<SetupPlan> ReviseSetupPlan(const StationSpec& spec, const BoardSelection&
   return plan;
 }
 
+void ReplaceReimagedBoards(const StationSpec& spec, const BoardSelection& selection,
+                           const std::vector<ReportingBoard>& boards, SetupPlan& plan) {
+  for (size_t index = 0; index < plan.size(); ++index) {
+    const Result<ReportingBoard> board = FindBoard(boards, plan[index].serial);
+    if (!board.IsOk() || !board->nodes.empty() ||
+        std::ranges::count(plan, board->key_fingerprint, &PlannedBoard::key_fingerprint) > 0) {
+      continue;
+    }
+    const std::string name = GetSelectedName(spec, selection, index);
+    const bool is_selected =
+        name.empty() ? index >= spec.coordinators.size() || board->address == plan[index].address
+                     : HasBoardName(*board, name);
+    if (!is_selected) continue;
+    plan[index] = {board->serial, board->address, board->key_fingerprint,
+                   plan[index].generation + 1};
+  }
+}
+
 Result<SetupPlan> MakeSetupPlan(const StationSpec& spec, const BoardSelection& selection,
                                 std::vector<ReportingBoard> pending_boards) {
   CODEDLM_RETURN_IF_ERROR(CheckSelection(spec, selection));

@@ -39,6 +39,10 @@ bool MatchesSelection(const StationSpec& spec, const SetupPlan& plan,
 // all that report. Fails if a board that is no longer named has received its nodes.
 Result<SetupPlan> ReviseSetupPlan(const StationSpec& spec, const BoardSelection& selection,
                                   SetupPlan plan, std::vector<ReportingBoard> boards);
+// Replaces each planned board that does not report by the only blank board with its serial number.
+// A coordinator's board that `selection` does not name must also have its former address.
+void ReplaceReimagedBoards(const StationSpec& spec, const BoardSelection& selection,
+                           const std::vector<ReportingBoard>& boards, SetupPlan& plan);
 
 Status WriteSetupPlan(const SetupPlan& plan, const std::filesystem::path& path);
 Result<SetupPlan> ReadSetupPlan(const StationSpec& spec, const std::filesystem::path& path);
