@@ -276,6 +276,16 @@ TEST(ModelValueTest, ReplacementOfAnotherTypeKeepsTheStartOfTheModelsNumber) {
   EXPECT_EQ(sampler.SampleToken(logits, std::vector<TokenId>{0, ' '}).token, '"');
 }
 
+TEST(ModelValueTest, DigitOfALiteralTextReplacesAnyToken) {
+  const TextCodec& codec = GetBoundaryCodec();
+  for (const char byte : std::string_view("-.<7\"")) {
+    std::vector<int32_t> logits(codec.GetVocabularySize());
+    logits[byte] = 100 * kLogitUnit;
+    TokenSampler sampler(codec, {.max_token_count = 9, .grammar = R"({"text":"3 cm"})"}, 1);
+    EXPECT_TRUE(sampler.SampleToken(logits, std::vector<TokenId>{0}) == SampledToken{.token = '3'});
+  }
+}
+
 // The model's token is the forbidden 'x' in a third of the draws, which must not bias the result.
 TEST(ModelValueTest, ReplacementFollowsTheModelsDistribution) {
   const TextCodec& codec = GetBoundaryCodec();
