@@ -14,7 +14,9 @@ entry is written and deleted in the same transactions as the request.
 user out. A seed derived from the id repeats the answer only for the same body, model and date. Tombstones for expired keys need a bound
 of their own.
 
-**Cost.** A user who holds more than an equal quota still loses the oldest requests when other users claim theirs. A keyed request
+**Cost.** A user who holds more than an equal quota still loses the oldest requests, read or not, once
+[the limit has followed them](quota-evicts-newest-answer.md). Bounded storage cannot keep every answer for a day, and refusing new requests instead
+would let one batch lock the station; `RetentionTest.KnownIssueBatchEvictsAnUnreadAnswerOfAUserAboveTheQuota` shows the loss. A keyed request
 has one more store key. Earlier versions ignore that key, so ids are still derived from idempotency keys until the last coordinator is upgraded.
 A former coordinator that was down during the whole upgrade does not find the newer requests by their keys.
 

@@ -15,6 +15,7 @@ checked every 10 ms, so a token could precede it, and such a crash counts once i
 the expected counts are unchanged.
 
 **Cost.** A fatal request is refused about 10 s later. Kills that follow a request over all coordinators and end with the ninth still refuse it,
-because no observation differs from that of a fatal request.
+because no observation differs from that of a fatal request; `OwnerCrashTest.KnownIssueKillsThatFollowARequestAndThenStopRefuseIt` shows it.
+The two resets had no bound at first, which [kept a fatal request running](fatal-request-never-refused.md).
 
 **Tests.** `OwnerCrashTest.KillsThatFollowARequestAndContinueWithoutItRefuseNoRequest` and `TwoFailingCoordinatorsRefuseNoRequestAndKeepNoneQueued`.

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "coordinator/control/heartbeats/coordinator_monitor.h"
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -11,6 +13,9 @@ namespace {
 constexpr size_t kMaxTokenRecordsPerCommit = 3;
 constexpr size_t kMaxJobsPerCommit =
     store::kMaxTransactionOperations / (kMaxTokenRecordsPerCommit + 1);
+// The majority reassigns a cut-off owner's requests, and 5 s later admits prompts into its part of
+// the devices' memory. Its jobs must have unpinned their blocks by then.
+constexpr Duration kCutOffSuspensionDelay = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -28,6 +33,35 @@ void JobRunner::OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
   if (is_reload) {
     for (const auto& [id, job] : jobs_) ids.push_back(id);
   }
+  ReconcileJobs(std::move(ids));
+  if (is_reload) CommitTokens();
+}
+
+void JobRunner::UpdateSuspension(const GeneratorStatus& status) {
+  // A device ignores the pins of a coordinator that it does not hear.
+  const bool has_reachable_device = std::ranges::any_of(
+      status.devices, [](const auto& device) { return device.state != DeviceState::kUnavailable; });
+  if (!mirror_.IsCutOff() || !has_reachable_device) {
+    cut_off_time_.reset();
+  } else if (!cut_off_time_) {
+    cut_off_time_ = loop_.GetTime();
+  }
+  const bool must_suspend =
+      is_suspended_ ? !mirror_.CheckFreshness(kMaxMirrorAge).IsOk()
+                    : cut_off_time_ && loop_.GetTime() - *cut_off_time_ >= kCutOffSuspensionDelay;
+  if (std::exchange(is_suspended_, must_suspend) == must_suspend) return;
+  if (is_suspended_) {
+    for (const auto& [id, job] : std::exchange(jobs_, {})) generator_.StopJob(id);
+    return;
+  }
+  std::vector<std::string> ids;
+  for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests())
+    ids.push_back(entry->record->id);
+  ReconcileJobs(std::move(ids));
+}
+
+void JobRunner::ReconcileJobs(std::vector<std::string> ids) {
+  if (is_suspended_) return;
   // The generator admits a job as soon as it fits: first the stops, which free memory, then the
   // started answers, and then the oldest requests.
   const auto get_order = [this](const std::string& id) {
@@ -37,7 +71,6 @@ void JobRunner::OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
   };
   std::ranges::stable_sort(ids, {}, get_order);
   for (const std::string& id : ids) ReconcileJob(id);
-  if (is_reload) CommitTokens();
 }
 
 bool JobRunner::IsOwned(const RequestEntry* entry) const {

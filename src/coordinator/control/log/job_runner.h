@@ -22,6 +22,9 @@ class JobRunner {
 
   void OnMirrorChanged(const ChangeSummary& summary, bool is_reload);
   void OnTokens(const std::vector<GeneratedToken>& tokens);
+  // Call periodically, with this coordinator's `status`. Stops all jobs if the mirror stays cut off
+  // while devices are reachable, and starts the assigned ones once the mirror is current again.
+  void UpdateSuspension(const GeneratorStatus& status);
 
  private:
   struct Output {
@@ -49,6 +52,7 @@ class JobRunner {
   };
 
   bool IsOwned(const RequestEntry* entry) const;
+  void ReconcileJobs(std::vector<std::string> ids);
   void ReconcileJob(const std::string& id);
   void StartJob(const RequestEntry& entry);
   void AppendToken(Job& job, const GeneratedToken& token);
@@ -67,6 +71,8 @@ class JobRunner {
   CommitBudget budget_;
   TimePoint next_commit_time_;
   bool is_commit_scheduled_ = false;
+  std::optional<TimePoint> cut_off_time_;  // Since when it is cut off, and reaches a device.
+  bool is_suspended_ = false;
   CallbackGuard guard_;
 };
 

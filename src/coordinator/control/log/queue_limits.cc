@@ -55,6 +55,15 @@ void EraseAssignableRequests(const RequestLogOptions& options, const StationStat
   std::erase(requests, nullptr);
 }
 
+// Returns the bytes that the remaining tokens of an active request can add to EstimateRequestBytes.
+uint64_t EstimateRemainingBytes(const RequestRecord& request) {
+  const model::InferenceParameters& parameters = request.spec.parameters;
+  const uint64_t token_count = parameters.max_token_count -
+                               std::min<size_t>(parameters.max_token_count, request.answer.size());
+  return token_count *
+         (sizeof(TokenId) + parameters.GetLogprobCount() * sizeof(model::TokenLogprob));
+}
+
 }  // namespace
 
 Status CheckQueueLimits(const RequestLogOptions& options, const StationState& state,
@@ -94,12 +103,15 @@ Status CheckRecentBytes(const RequestLogOptions& options, const StationState& st
     total_bytes += bytes;
     if (other.spec.user == request.spec.user) user_bytes += bytes;
   };
+  // Its own max_token_count is left out, because no retry could succeed if that alone were too
+  // large.
   add_request(request, EstimateRequestBytes(request));
   for (const auto& [id, pending] : pending_submissions) {
-    if (state.FindSubmission(id) == nullptr) add_request(*pending, EstimateRequestBytes(*pending));
+    if (state.FindSubmission(id) == nullptr)
+      add_request(*pending, EstimateRequestBytes(*pending) + EstimateRemainingBytes(*pending));
   }
   for (const auto& [order, entry] : state.GetActiveRequests())
-    add_request(*entry->record, entry->stored_bytes);
+    add_request(*entry->record, entry->stored_bytes + EstimateRemainingBytes(*entry->record));
   const StationState::RequestOrder& finished = state.GetFinishedRequests();
   for (auto position = finished.rbegin(); position != finished.rend(); ++position) {
     const auto& [order, entry] = *position;
@@ -107,10 +119,11 @@ Status CheckRecentBytes(const RequestLogOptions& options, const StationState& st
     add_request(*entry->record, entry->stored_bytes);
   }
   if (total_bytes + user_bytes <= options.max_recent_request_bytes) return {};
-  return MakeError(StatusCode::kResourceExhausted,
-                   "this user's requests that are active or finished in the last minute would take "
-                   "{} bytes, and those of all users {}; the limit for the sum of both is {}",
-                   user_bytes, total_bytes, options.max_recent_request_bytes);
+  return MakeError(
+      StatusCode::kResourceExhausted,
+      "this user's requests that are active or finished in the last minute would take "
+      "{} bytes at max_tokens, and those of all users {}; the limit for the sum of both is {}",
+      user_bytes, total_bytes, options.max_recent_request_bytes);
 }
 
 }  // namespace codedlm::coordinator

@@ -242,7 +242,10 @@ class ReplicatedRequestLog final : public RequestLog {
 
   void OnTokens(std::vector<GeneratedToken> tokens) override { jobs_.OnTokens(tokens); }
 
-  void OnStatus(GeneratorStatus status) override { peers_.SetGeneratorStatus(std::move(status)); }
+  void OnStatus(GeneratorStatus status) override {
+    jobs_.UpdateSuspension(status);
+    peers_.SetGeneratorStatus(std::move(status));
+  }
 
   void OnAccusation(Accusation accusation) override {
     CommitSlotMutation(

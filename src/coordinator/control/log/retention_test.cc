@@ -1,6 +1,7 @@
 // What the request log deletes, and what it refuses in order to bound its memory.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 
@@ -40,7 +41,7 @@ TEST_F(RetentionTest, BatchEvictsOnlyItsOwnRequestsByCount) {
   RunFor(70);
   ASSERT_EQ(CountAcceptedRequests(MakeSpec(1, "batch"), 30), 30);
   RunFor(65);
-  EXPECT_EQ(CountRequests("batch"), 9);
+  EXPECT_EQ(CountRequests("batch"), 10);
   ASSERT_EQ(CountRequests("ana"), 1);
   ExpectFullAnswer(OpenStream(1, id), spec);
   EXPECT_EQ(SubmitRequest(2, spec, "key"), id);
@@ -55,7 +56,39 @@ TEST_F(RetentionTest, UsersKeepEqualQuotasOfTheBytes) {
   RunFor(65);
   EXPECT_EQ(CountRequests("ana"), 2);
   EXPECT_EQ(CountRequests("ben"), 4);
-  EXPECT_EQ(CountRequests("batch"), 4);
+  EXPECT_EQ(CountRequests("batch"), 10) << "the newest max_retained_bytes are exempt from quotas";
+}
+
+TEST_F(RetentionTest, RequestAboveItsQuotaStaysUntilTheLimitFollowsIt) {
+  options_.max_retained_bytes = 1'000'000;
+  StartStation();
+  const auto submit_for_users = [&](int first_index, int end_index) {
+    for (int index = first_index; index < end_index; ++index)
+      SubmitRequest(0, MakeLargeSpec(80'000, "user" + std::to_string(index)));
+    RunFor(65);
+  };
+  submit_for_users(0, 10);
+  SubmitRequest(0, MakeLargeSpec(300'000, "ana"));
+  RunFor(65);
+  EXPECT_EQ(CountRequests("ana"), 1);
+  submit_for_users(10, 18);
+  EXPECT_EQ(CountRequests("ana"), 1);
+  submit_for_users(18, 19);
+  EXPECT_EQ(CountRequests("ana"), 0);
+  EXPECT_LE(GetLog(0).GetStationStatus().retained_request_count, 12);
+}
+
+TEST_F(RetentionTest, KnownIssueBatchEvictsAnUnreadAnswerOfAUserAboveTheQuota) {
+  options_.max_retained_requests = 10;
+  StartStation();
+  const std::string id = SubmitRequest(0, MakeSpec(50, "ana"));
+  RunFor(5);
+  ASSERT_EQ(CountAcceptedRequests(MakeSpec(1, "ana"), 5), 5);
+  RunFor(70);
+  ASSERT_TRUE(GetRequest(1, id).IsOk());
+  ASSERT_EQ(CountAcceptedRequests(MakeSpec(1, "batch"), 30), 30);
+  RunFor(65);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(GetRequest(1, id).IsOk()), "GetRequest");
 }
 
 TEST_F(RetentionTest, ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry) {
@@ -102,6 +135,19 @@ TEST_F(RetentionTest, LargeRequestsAreRefusedByBytesAndLeaveRoomForOtherUsers) {
   EXPECT_EQ(CountAcceptedRequests(spec, 100), 25) << "loaded requests have no known age";
   RunFor(61);
   EXPECT_EQ(CountAcceptedRequests(spec, 1), 1);
+}
+
+TEST_F(RetentionTest, AdmittedAnswersLeaveRoomForOtherUsersAtTheirFullLength) {
+  options_.max_recent_request_bytes = 1'000'000;
+  StartStation();
+  RequestSpec spec = MakeSpec(600, "batch");  // About 104,000 bytes with its answer.
+  spec.parameters.top_logprob_count = 20;
+  SetPauseReason("no devices");
+  EXPECT_EQ(CountAcceptedRequests(spec, 20), 5);
+  SetPauseReason("");
+  RunFor(20);
+  EXPECT_GE(GetLog(1).GetStationStatus().retained_request_count, 5);
+  EXPECT_EQ(CountAcceptedRequests(MakeSpec(1, "ana"), 10), 10);
 }
 
 // etcd keeps 7,000 log entries in memory, whatever their size.

@@ -128,10 +128,7 @@ RunRecord Assigner::PlanRunRecord(const PlannedAssignment& plan) const {
   RunRecord record{
       .progress = clock_.GetCheckpoint(*plan.entry),
       .crashes = PlanCrashRecord(*plan.entry, plan.assignment.owner_id, views, loop_.GetTime())};
-  if (HasIdleCoordinatorCrashed(*plan.entry, mirror_.GetState(), views)) {
-    record.crashes.count = 0;
-    record.crashes.suspected_counts.clear();
-  }
+  ApplyUnrelatedCrashes(*plan.entry, mirror_.GetState(), views, record.crashes);
   return record;
 }
 

@@ -27,6 +27,23 @@ bool HasOtherCoordinatorCrashed(const RequestEntry& entry, std::span<const Coord
   return false;
 }
 
+bool IsMarkedUnreliable(const CrashRecord& record, uint32_t id) {
+  return std::ranges::count(record.unreliable_coordinator_ids, id) > 0;
+}
+
+// Marks the other coordinators that have failed as unreliable, and returns whether any mark is new.
+bool MarkFailedCoordinators(const RequestEntry& entry, std::span<const CoordinatorView> views,
+                            CrashRecord& record) {
+  const size_t marked_count = record.unreliable_coordinator_ids.size();
+  for (uint32_t id = 0; id < views.size(); ++id) {
+    if (id != entry.assignment.owner_id && !IsMarkedUnreliable(record, id) &&
+        record.HasProcessEnded(id, views[id].process_id)) {
+      record.unreliable_coordinator_ids.push_back(id);
+    }
+  }
+  return record.unreliable_coordinator_ids.size() > marked_count;
+}
+
 // Returns the proven crashes, and the suspected ones whose processes are still silent.
 uint32_t SumCrashCounts(const CrashRecord& record, std::span<const CoordinatorView> views) {
   uint32_t count = record.count;
@@ -37,6 +54,13 @@ uint32_t SumCrashCounts(const CrashRecord& record, std::span<const CoordinatorVi
       count += record.suspected_counts[id];
   }
   return count;
+}
+
+// Whether the request would need no isolation without the last crash of coordinator `id`.
+bool IsCrashDecisive(const CrashRecord& record, uint32_t id,
+                     std::span<const CoordinatorView> views) {
+  return id < record.crashed_process_ids.size() && record.crashed_process_ids[id] != 0 &&
+         SumCrashCounts(record, views) == kIsolationCrashCount;
 }
 
 // Counts the suspected crashes that a new process proves, and removes the refuted ones.
@@ -66,7 +90,8 @@ CrashRecord UpdateCrashRecord(const RequestEntry& entry, std::span<const Coordin
   if (has_new_token && (has_other_cause || record_age >= kCrashWindow)) {
     record.count = 0;
     record.suspected_counts.clear();
-  } else if (has_other_cause && stored_count >= kRefusalCrashCount) {
+    record.unreliable_coordinator_ids.clear();
+  } else if (stored_count >= kRefusalCrashCount && MarkFailedCoordinators(entry, views, record)) {
     record.count = kIsolationCrashCount;
     record.suspected_counts.clear();
   }
@@ -120,18 +145,28 @@ bool IsCrashCauseConfirmed(const RequestEntry& entry, std::span<const Coordinato
          CountOwnerCrashes(entry, views, time) >= kRefusalCrashCount;
 }
 
-bool HasIdleCoordinatorCrashed(const RequestEntry& entry, const StationState& state,
-                               std::span<const CoordinatorView> views) {
-  const CrashRecord& record = entry.run_record.crashes;
-  if (entry.assignment.owner_id) return false;
+void ApplyUnrelatedCrashes(const RequestEntry& entry, const StationState& state,
+                           std::span<const CoordinatorView> views, CrashRecord& record) {
+  if (entry.assignment.owner_id) return;
+  const CrashRecord& stored = entry.run_record.crashes;
   for (uint32_t id = 0; id < views.size(); ++id) {
-    if (views[id].process_id == 0 || !record.HasProcessEnded(id, views[id].process_id)) continue;
-    const auto was_owned = [&](const auto& other) {
-      return WasOwnedByProcess(*other.second, id, record.process_ids[id]);
-    };
-    if (std::ranges::none_of(state.GetActiveRequests(), was_owned)) return true;
+    if (views[id].process_id == 0 || !stored.HasProcessEnded(id, views[id].process_id)) continue;
+    bool was_idle = true;
+    bool was_isolating = false;
+    for (const auto& [order, other] : state.GetActiveRequests()) {
+      if (!WasOwnedByProcess(*other, id, stored.process_ids[id])) continue;
+      was_idle = false;
+      was_isolating |= other->run_record.crashes.count >= kIsolationCrashCount;
+    }
+    if (was_idle && !IsMarkedUnreliable(record, id)) {
+      record.count = 0;
+      record.suspected_counts.clear();
+      record.unreliable_coordinator_ids.push_back(id);
+    } else if (!was_isolating && record.count > 0 && IsCrashDecisive(stored, id, views)) {
+      --record.count;
+      record.crashed_process_ids[id] = 0;
+    }
   }
-  return false;
 }
 
 CrashRecord PlanCrashRecord(const RequestEntry& entry, std::optional<uint32_t> owner_id,
@@ -144,6 +179,11 @@ CrashRecord PlanCrashRecord(const RequestEntry& entry, std::optional<uint32_t> o
   const bool is_new = record.process_ids.empty();
   record.process_ids.resize(views.size());
   for (uint32_t id = 0; id < views.size(); ++id) {
+    // Each write of the record restarts kCrashWindow, so a restart loop must not change the record.
+    if (!owner_id && IsMarkedUnreliable(record, id) && !IsCrashDecisive(record, id, views)) {
+      record.process_ids[id] = 0;
+      continue;
+    }
     // A coordinator that was down at the assignment is compared from its return on.
     const bool is_unknown = record.process_ids[id] == 0 && count > 0;
     const bool is_suspected =

@@ -13,7 +13,9 @@
 namespace codedlm::coordinator {
 
 // From kIsolationCrashCount on, a request runs alone on its owner. At this count it runs nowhere,
-// and is refused unless a coordinator crashes within kCrashWindow nevertheless.
+// and is refused unless a coordinator's crash within kCrashWindow lowers the count. A coordinator
+// that keeps failing is no evidence about the crashes of the others, so only its first failure does
+// that.
 inline constexpr uint32_t kRefusalCrashCount = kIsolationCrashCount + 6;
 // A request's crashes are forgotten when it gets a token, and its owner lasts this long.
 inline constexpr Duration kCrashWindow = std::chrono::seconds(10);
@@ -29,9 +31,12 @@ uint32_t CountOwnerCrashes(const RequestEntry& entry, std::span<const Coordinato
 bool IsCrashCauseConfirmed(const RequestEntry& entry, std::span<const CoordinatorView> views,
                            TimePoint time);
 
-// Whether a coordinator that owned no request has crashed while this one waited for its isolation.
-bool HasIdleCoordinatorCrashed(const RequestEntry& entry, const StationState& state,
-                               std::span<const CoordinatorView> views);
+// Lowers the count of the planned `record` for crashes while the request waited for its isolation.
+// A coordinator's first crash without any request clears the count, and marks it as unreliable.
+// At kIsolationCrashCount, any other crash outside an isolation cancels that coordinator's last
+// crash as the owner.
+void ApplyUnrelatedCrashes(const RequestEntry& entry, const StationState& state,
+                           std::span<const CoordinatorView> views, CrashRecord& record);
 
 // Returns the record to store when the request has, or keeps, the owner `owner_id`.
 CrashRecord PlanCrashRecord(const RequestEntry& entry, std::optional<uint32_t> owner_id,

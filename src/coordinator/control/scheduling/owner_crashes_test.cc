@@ -3,6 +3,7 @@
 #include "coordinator/control/scheduling/owner_crashes.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 
@@ -33,6 +34,20 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
   void CrashReplica(uint32_t id) {
     KillReplica(id);
     scheduler_.ScheduleEvent(restart_delay_, [this, id] { StartReplica(id); });
+  }
+
+  // Crashes the coordinator `id` once per `period`, unless it is down.
+  void StartRestartLoop(uint32_t id, Duration period) {
+    scheduler_.ScheduleEvent(period, [this, id, period] {
+      if (!has_restart_loops_) return;
+      if (replicas_[id]) CrashReplica(id);
+      StartRestartLoop(id, period);
+    });
+  }
+
+  void StopRestartLoops() {
+    has_restart_loops_ = false;
+    RunFor(5);
   }
 
   // Crashes each coordinator on which one of `fatal_requests_` has run for `crash_delay_`.
@@ -78,6 +93,7 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
 
   Duration restart_delay_ = std::chrono::seconds(2);
   Duration crash_delay_{};
+  bool has_restart_loops_ = true;
   std::vector<Request> fatal_requests_;
   std::vector<Request> other_requests_;
   std::map<uint32_t, Duration> run_times_;
@@ -115,6 +131,63 @@ TEST_P(OwnerCrashTest, RequestsThatCrashAllOwnersAtOnceAreRefused) {
   SubmitRequests(5, 3000, fatal_requests_);
   RunWithCrashes(std::chrono::minutes(5));
   ExpectOutcomes(RequestState::kRefused);
+}
+
+// One coordinator also fails by itself. The parameter is the period of its failures in seconds.
+class RestartLoopTest : public OwnerCrashTest {};
+
+INSTANTIATE_TEST_SUITE_P(PeriodSeconds, RestartLoopTest, ::testing::Values(3, 5, 8));
+
+TEST_P(RestartLoopTest, FatalRequestIsRefusedOnAnIdleStation) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(1, 3000, fatal_requests_);
+  StartRestartLoop(2, std::chrono::seconds(GetParam()));
+  RunWithCrashes(std::chrono::minutes(3));
+  StopRestartLoops();
+  EXPECT_LE(crashed_job_counts_.size(), 2 * kRefusalCrashCount);
+  ExpectOutcomes(RequestState::kRefused);
+}
+
+TEST_P(RestartLoopTest, FatalRequestsAreRefusedAndTheOthersFinish) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(6, 3000, other_requests_);
+  SubmitRequests(2, 3000, fatal_requests_);
+  StartRestartLoop(2, std::chrono::seconds(GetParam()));
+  RunWithCrashes(std::chrono::minutes(4));
+  StopRestartLoops();
+  EXPECT_LE(crashed_job_counts_.size(), fatal_requests_.size() * 2 * kRefusalCrashCount);
+  ExpectOutcomes(RequestState::kRefused);
+}
+
+// A token and another coordinator's crash clear the count, whichever coordinator that is.
+TEST_F(OwnerCrashTest, KnownIssueRestartLoopHidesAFatalRequestThatGetsTokens) {
+  crash_delay_ = std::chrono::seconds(6);
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(1, 100000, fatal_requests_);
+  StartRestartLoop(2, std::chrono::seconds(5));
+  RunWithCrashes(std::chrono::minutes(3),
+                 [&] { return crashed_job_counts_.size() > 2 * kRefusalCrashCount; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(crashed_job_counts_.size(), 2 * kRefusalCrashCount),
+                          "crashed_job_counts_");
+}
+
+// No observation differs from that of a fatal request.
+TEST_F(OwnerCrashTest, KnownIssueKillsThatFollowARequestAndThenStopRefuseIt) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(1, 15000, other_requests_);
+  for (uint32_t count = 0; count < kRefusalCrashCount; ++count) {
+    ASSERT_TRUE(RunUntil([&] { return FindOwner(other_requests_[0]).has_value(); }));
+    RunFor(2);
+    CrashReplica(FindOwner(other_requests_[0]).value());
+    RunFor(3);
+  }
+  const Stream& stream = OpenStream(0, other_requests_[0].id);
+  ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stream.outcome, RequestState::kLengthReached), "outcome");
 }
 
 TEST_P(OwnerCrashTest, CancellationEndsTheCrashes) {
@@ -206,6 +279,27 @@ TEST_F(OwnerCrashTest, SilencesOfItsOwnersNeitherIsolateNorRefuseARequest) {
   }
   for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).is_prefilling = false;
   ExpectOutcomes({});
+}
+
+// A silence that ends leaves no crash count, so only the progress clock refuses this request.
+TEST_F(OwnerCrashTest, KnownIssueRequestThatFreezesItsOwnersIsRefusedLate) {
+  options_.refusal_timeout = std::chrono::seconds(20);
+  StartStation();
+  SetPauseReason("no devices");
+  SubmitRequests(1, 100, fatal_requests_);
+  for (auto& replica : replicas_) replica->generator->blocked_request_ids = {fatal_requests_[0].id};
+  SetPauseReason("");
+  uint32_t freeze_count = 0;
+  for (; freeze_count < 200; ++freeze_count) {
+    RunFor(0.3);
+    const std::optional<uint32_t> owner_id = FindOwner(fatal_requests_[0]);
+    if (!owner_id) break;
+    loops_[*owner_id].PauseTasks();
+    RunFor(1.3);
+    loops_[*owner_id].ResumeTasks();
+  }
+  ExpectOutcomes(RequestState::kRefused);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(freeze_count, kRefusalCrashCount), "freeze_count");
 }
 
 TEST_F(OwnerCrashTest, RequestWaitsInTheQueueWhileTheOnlyWorkingOwnerIsolatesAnother) {

@@ -1,6 +1,7 @@
 #include "coordinator/control/scheduling/retention_planner.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "coordinator/control/scheduling/reader_tracker.h"
@@ -17,6 +18,23 @@ uint64_t ComputeUserQuota(std::vector<uint64_t> usages, uint64_t limit) {
     limit -= usages[index];
   }
   return UINT64_MAX;
+}
+
+// Returns the newest finished request that exceeds max_retained_requests or max_retained_bytes
+// together with those that follow it, or nullptr. `total_bytes` is the size of all of them.
+const StationState::RequestOrder::key_type* FindLastExcessRequest(const StationState& state,
+                                                                  const RequestLogOptions& options,
+                                                                  uint64_t total_bytes) {
+  size_t request_count = state.GetFinishedRequests().size();
+  const StationState::RequestOrder::key_type* last_order = nullptr;
+  for (const auto& [order, entry] : state.GetFinishedRequests()) {
+    if (request_count <= options.max_retained_requests && total_bytes <= options.max_retained_bytes)
+      break;
+    last_order = &order;
+    --request_count;
+    total_bytes -= entry->stored_bytes;
+  }
+  return last_order;
 }
 
 bool HasReportedReader(const RequestEntry& entry, std::span<const CoordinatorView> views) {
@@ -37,6 +55,8 @@ std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
     request_counts.push_back(history.finished_requests.size());
     byte_counts.push_back(history.finished_bytes);
   }
+  const auto* last_excess_order =
+      FindLastExcessRequest(state, options, std::reduce(byte_counts.begin(), byte_counts.end()));
   const uint64_t count_quota =
       ComputeUserQuota(std::move(request_counts), options.max_retained_requests);
   const uint64_t byte_quota = ComputeUserQuota(std::move(byte_counts), options.max_retained_bytes);
@@ -49,7 +69,9 @@ std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
       if (entries.size() == max_count) return entries;
       const Duration age = time - entry->finish_time;
       const bool is_over_quota = request_count > count_quota || bytes > byte_quota;
-      if (age < options.retention_period && !(is_over_quota && age >= kMinRetentionPeriod)) break;
+      const bool is_evictable = is_over_quota && age >= kMinRetentionPeriod &&
+                                last_excess_order != nullptr && order <= *last_excess_order;
+      if (age < options.retention_period && !is_evictable) break;
       if (!HasReportedReader(*entry, views)) entries.push_back(entry);
       --request_count;
       bytes -= entry->stored_bytes;

@@ -159,6 +159,8 @@ store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& 
                                            crashes.crashed_process_ids.end());
   value.mutable_suspected_crash_counts()->Add(crashes.suspected_counts.begin(),
                                               crashes.suspected_counts.end());
+  value.mutable_unreliable_coordinator_ids()->Add(crashes.unreliable_coordinator_ids.begin(),
+                                                  crashes.unreliable_coordinator_ids.end());
   return EncodeValue(MakeAssignmentKey(id), value);
 }
 
@@ -176,6 +178,8 @@ Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
                                                     value.crashed_process_ids().end()},
                             .suspected_counts = {value.suspected_crash_counts().begin(),
                                                  value.suspected_crash_counts().end()}}};
+  run_record.crashes.unreliable_coordinator_ids.assign(value.unreliable_coordinator_ids().begin(),
+                                                       value.unreliable_coordinator_ids().end());
   if (value.has_last_crashed_owner_id())
     run_record.crashes.last_owner_id = value.last_crashed_owner_id();
   return {};

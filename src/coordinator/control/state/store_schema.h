@@ -100,6 +100,8 @@ struct CrashRecord {
   std::vector<uint64_t> crashed_process_ids;
   // By coordinator id: what that silence adds to `count` once a new process proves the crash.
   std::vector<uint32_t> suspected_counts;
+  // The coordinators whose failure without the request has reduced `count`.
+  std::vector<uint32_t> unreliable_coordinator_ids;
 };
 
 // What the assigner must remember about an active request, across restarts of all coordinators.
