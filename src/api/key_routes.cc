@@ -34,9 +34,9 @@ std::string DeriveUserKey(const net::HttpHeaders& headers,
                           const coordinator::ApiKeyRecord& record) {
   const std::string_view nonce = net::GetHeader(headers, kKeyNonceHeader);
   if (nonce.empty()) return GenerateUserKey();
+  const std::string_view user = record.user;
   Hasher hasher;
-  for (const std::string_view part :
-       {net::GetHeader(headers, "authorization"), nonce, std::string_view(record.user)})
+  for (const std::string_view part : {net::GetHeader(headers, "authorization"), nonce, user})
     hasher.AddInteger(part.size()).AddText(part);
   const Digest digest = hasher.AddInteger(record.created_unix_seconds).FinishDigest();
   return std::string(kUserKeyPrefix) + FormatHex(std::span(digest).first(kUserKeySecretSize));

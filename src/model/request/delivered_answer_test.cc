@@ -265,7 +265,8 @@ TEST(DeliveredAnswerTest, UpgradedGrammarHasTheContentKindAndTheNamesOfANewOne) 
                                 "}}]";
       for (const std::string& members :
            {kDoseFormat, tools, tools + R"(, "parallel_tool_calls": false)", kRequiredDoseTools,
-            kRequiredDoseTools + R"(, "parallel_tool_calls": false)", tools + "," + kDoseFormat}) {
+            kRequiredDoseTools + R"(, "parallel_tool_calls": false)",
+            fmt::format("{},{}", tools, kDoseFormat)}) {
         const CompletionRequest request = ParseGreedyChat(codec, members);
         const std::string grammar = MakeFormerRequest(request).parameters.grammar;
         EXPECT_EQ(Json::parse(UpgradeGrammar(grammar, request.response)),

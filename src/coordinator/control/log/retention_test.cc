@@ -161,7 +161,7 @@ TEST_F(RetentionTest, OnlyLargeWritesAreFollowedByEmptyTransactions) {
   };
   EXPECT_LE(count_commits(MakeLargeSpec(8000, "ana")), 3 * 100);
   // One for each 4 KiB beyond the first 4 MiB.
-  EXPECT_NEAR(count_commits(MakeLargeSpec(200'000, "ana")), (20'000'000 - (4 << 20)) / 4096, 50);
+  EXPECT_NEAR(count_commits(MakeLargeSpec(200'000, "ana")), (20'000'000 - (4 << 20)) / 4096.0, 50);
 }
 
 }  // namespace
