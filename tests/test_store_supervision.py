@@ -70,7 +70,9 @@ def test_damaged_database_serves_nothing_beside_one_intact_voter(launch_station)
         station.start_node(node)
     wait_until(lambda: station.has_joined(intact_node), "the intact coordinator serves")
     wait_until(
-        lambda: "is damaged" in str(station.replicas[0].fetch_json("/v1/status")["pause_reason"]),
+        lambda: (
+            "is damaged" in str(station.replicas[0].fetch_json("/v1/status")["coordinators"][0])
+        ),
         "coordinator 0 reports its damage",
     )
     assert not station.has_joined(damaged_node)
