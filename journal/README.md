@@ -112,16 +112,22 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 
 One file for each bug: who found it, its cause, the fix with its cost, and its test. The [README](../README.md#known-issues) lists the open ones.
 
+- [absent-old-coordinator-loses-call](bugs/absent-old-coordinator-loses-call.md): A coordinator of 0.3.0 that was down at the acknowledgment still lost or repeated a held call
 - [accept-loss-leaves-stale-mirrors](bugs/accept-loss-leaves-stale-mirrors.md): After `accept-loss`, two coordinators kept serving the former history
 - [activation-bit-flip-changes-tokens](bugs/activation-bit-flip-changes-tokens.md): One flipped bit in a waiting pass changed the answer, and the wrong block stayed in the cache
+- [added-tokens-beside-tokenizer-json-ignored](bugs/added-tokens-beside-tokenizer-json-ignored.md): The import ignored added tokens that `tokenizer.json` lacked, so turn markers became plain text
 - [added-tokens-file-ignored](bugs/added-tokens-file-ignored.md): The import ignored `added_tokens.json`, so a chat's turn markers became plain text
+- [address-change-copies-damaged-database](bugs/address-change-copies-damaged-database.md): A change of addresses copied one voter's damaged database over two intact ones
 - [address-change-drops-outcomes](bugs/address-change-drops-outcomes.md): A change of addresses dropped streamed tokens and outcomes, without any fault
 - [address-change-forks-store](bugs/address-change-forks-store.md): A power cut during a change of addresses later discarded acknowledged writes
+- [answers-fill-recent-bytes](bugs/answers-fill-recent-bytes.md): One user's admitted answers grew beyond the 48 MiB limit, and every other user got 429
+- [approval-shares-generation-with-replace](bugs/approval-shares-generation-with-replace.md): An approval does not revoke a certificate that `codedlm replace` has just issued for that slot
 - [ask-alters-question](bugs/ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
 - [ask-ignores-write-error](bugs/ask-ignores-write-error.md): `ask` reported a cut output as complete
 - [ask-url-does-not-retry](bugs/ask-url-does-not-retry.md): `ask` with one URL gave up at once while that coordinator restarted
 - [batch-evicts-unread-answer](bugs/batch-evicts-unread-answer.md): One user's batch deleted another user's unread answer, and its id then named a different answer
 - [broken-link-fills-devices](bugs/broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
+- [call-data-in-other-member-dropped](bugs/call-data-in-other-member-dropped.md): A call's arguments, a result's text or its id were dropped if they had another name
 - [cancelled-model-change-refuses-requests](bugs/cancelled-model-change-refuses-requests.md): Cancelling a model change refused the requests that waited for it
 - [chat-request-aborts-coordinator](bugs/chat-request-aborts-coordinator.md): One chat request of 250 bytes ended the coordinator that parsed it
 - [chat-storage-full](bugs/chat-storage-full.md): A full browser storage blocked the sign-in, and a reload discarded unsaved turns
@@ -129,6 +135,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [commit-budget-delays-last-token](bugs/commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds
 - [continue-breaks-character](bugs/continue-breaks-character.md): Continue corrupted a character that the token limit had cut
 - [continue-splits-number](bugs/continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
+- [continued-reasoning-follows-empty-block](bugs/continued-reasoning-follows-empty-block.md): Continue put an empty, closed block of reasoning before the reasoning that was cut off
 - [coordinator-kills-refuse-request](bugs/coordinator-kills-refuse-request.md): Nine kills of one coordinator at a time refused a request that had caused none of them
 - [damaged-database-stops-station](bugs/damaged-database-stops-station.md): One flipped bit in one voter's database stopped all three
 - [damaged-evidence-is-downloaded](bugs/damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
@@ -141,6 +148,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [end-token-beyond-vocabulary-corrupts-heap](bugs/end-token-beyond-vocabulary-corrupts-heap.md): An end token without an embedding made each token mask write outside its memory
 - [end-token-text-in-answer](bugs/end-token-text-in-answer.md): The end token's name was appended to every answer of some models
 - [enroll-disables-update-rollback](bugs/enroll-disables-update-rollback.md): After `codedlm enroll`, a failed `station update` rolled back to the same faulty configuration
+- [enroll-hides-move-on-former-version](bugs/enroll-hides-move-on-former-version.md): On boards of 0.3.0, `codedlm enroll` hid a new `data_directory` from `station update --all-at-once`
 - [environment-overrides-directory](bugs/environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
 - [equal-serial-revocation-is-not-stored](bugs/equal-serial-revocation-is-not-stored.md): A revocation with the serial of an active record was never stored
 - [evidence-list-hides-exclusions](bugs/evidence-list-hides-exclusions.md): `evidence list` said that nobody was excluded while a liar was
@@ -148,10 +156,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [excluded-board-becomes-coordinator](bugs/excluded-board-becomes-coordinator.md): A board that one station had excluded became a coordinator of another
 - [failed-install-switches-later](bugs/failed-install-switches-later.md): A failed `model install` changed the model later by itself
 - [false-loss-after-late-devices](bugs/false-loss-after-late-devices.md): A partition of 1 s made an intact station report lost revisions
+- [fatal-request-never-refused](bugs/fatal-request-never-refused.md): A request that crashed every owner was never refused while one coordinator restarted in a loop
 - [foreign-disk-overwrites-store](bugs/foreign-disk-overwrites-store.md): A replacement host that had served another station overwrote the store of a running one
 - [foreign-disk-replaces-store](bugs/foreign-disk-replaces-store.md): One card from another station replaced the whole store
 - [foreign-peer-gets-member-list](bugs/foreign-peer-gets-member-list.md): A peer outside the cooperative received the members' names
 - [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
+- [freezing-request-refused-late](bugs/freezing-request-refused-late.md): A request that freezes its owners without ending their processes is refused only by its progress clock
 - [full-cache-pauses-healthy-station](bugs/full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
 - [full-disk-blocks-other-voter](bugs/full-disk-blocks-other-voter.md): One voter's full disk kept another from rejoining after a reboot
 - [headers-fill-body-quota](bugs/headers-fill-body-quota.md): Uploads that had sent only headers used up the quota of bodies
@@ -179,14 +189,19 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [link-reset-cancels-connected-client](bugs/link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client
 - [long-integer-refused](bugs/long-integer-refused.md): A valid integer of 309 digits was refused
 - [long-pass-is-refused](bugs/long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout
+- [lost-data-restores-old-certificate](bugs/lost-data-restores-old-certificate.md): A coordinator that loses its data directory serves its HTTPS certificate from before the last renewal
 - [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
 - [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
 - [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
+- [mask-refuses-top-level-string](bugs/mask-refuses-top-level-string.md): Under `{"type": "string"}`, a model that went on after its string got a 422
+- [mask-replaces-first-byte-of-number](bugs/mask-replaces-first-byte-of-number.md): The mask replaced the start of the model's number, so -120 became "120" and 7 became 100
 - [member-list-misread](bugs/member-list-misread.md): `key import` misread stray quotes, a second table and Turkish capitals
 - [message-text-outside-content-dropped](bugs/message-text-outside-content-dropped.md): A message whose text was not in `content` reached the model empty
 - [mirror-reload-keeps-failing](bugs/mirror-reload-keeps-failing.md): A mirror's reload could keep losing its watch, so its replica broke streams or missed a deleted answer
+- [missed-code-change-overwrites-shards](bugs/missed-code-change-overwrites-shards.md): A coordinator that has missed a change of k makes restarted devices overwrite their shards
 - [mixed-pipes-shift-table-columns](bugs/mixed-pipes-shift-table-columns.md): A row whose outer pipes differed from the table's was shifted
+- [mixed-version-stream-loses-call](bugs/mixed-version-stream-loses-call.md): During an upgrade, a resumed stream lost its tool call or delivered it twice
 - [model-install-refuses-with-peer](bugs/model-install-refuses-with-peer.md): A peer station with the new model ended a model switch before any device had its shards
 - [moved-data-directories-empty-store](bugs/moved-data-directories-empty-store.md): `station update --all-at-once` with another `data_directory` started the station with an empty store
 - [moved-data-fork-report-stays](bugs/moved-data-fork-report-stays.md): An empty store that ran for minutes left three intact disks stopped with a loss
@@ -200,6 +215,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [open-object-never-closes](bugs/open-object-never-closes.md): A small model adds undeclared properties to an open object until `max_tokens`
 - [other-model-directory-stops-station](bugs/other-model-directory-stops-station.md): After a return to the first model, another model in `model_directory` stopped the station
 - [outcome-and-tokens-vanish](bugs/outcome-and-tokens-vanish.md): A refused request ran again after a rollback, and a resume got a final 400
+- [partial-address-change-stops-store](bugs/partial-address-change-stops-store.md): After two voters moved while the third was empty, the store never started
+- [partitioned-owner-pins-devices](bugs/partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests
 - [paused-coordinator-fills-devices](bugs/paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
 - [paused-coordinator-holds-device-cache](bugs/paused-coordinator-holds-device-cache.md): The blocks of a paused coordinator filled the devices, and the others refused admitted requests
 - [paused-coordinator-removes-member](bugs/paused-coordinator-removes-member.md): A coordinator that woke from a pause of 60 s had its healthy member removed
@@ -217,12 +234,14 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [proxy-trailing-slash-loses-failover](bugs/proxy-trailing-slash-loses-failover.md): A final slash in the path turned off the proxy's failover
 - [proxy-waits-on-dead-connection](bugs/proxy-waits-on-dead-connection.md): The proxy waited for ever on a connection that had died silently
 - [queue-limit-ignores-memory](bugs/queue-limit-ignores-memory.md): The queue grew far beyond `max_queued_requests` when memory limited the running requests
+- [quota-evicts-newest-answer](bugs/quota-evicts-newest-answer.md): The station's newest answer was deleted after 60 s, because it alone exceeded its user's quota
 - [ready-peer-hides-paused-owner](bugs/ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
 - [recovery-drops-completed-answer](bugs/recovery-drops-completed-answer.md): The recovery from two broken coordinators dropped the end of a delivered answer
 - [registry-resends-clog-link](bugs/registry-resends-clog-link.md): Repeated registry records delayed a revocation on a slow link
 - [reinstall-deleted-model](bugs/reinstall-deleted-model.md): The first model could not be installed again after `model_directory` was deleted
 - [relative-data-directory-erased](bugs/relative-data-directory-erased.md): `station update` deleted the data of every node whose `data_directory` was a relative path
 - [removal-without-quorum](bugs/removal-without-quorum.md): With one voter down, two exits of another's etcd stopped the store for good
+- [removed-coordinator-keeps-old-key](bugs/removed-coordinator-keeps-old-key.md): A coordinator that `station update` had removed kept serving the store to a replaced key
 - [removed-coordinator-stops-store](bugs/removed-coordinator-stops-store.md): Deleting the third coordinator from `station.toml` left the store dependent on a board that the station no longer listed
 - [removed-station-gets-prompts](bugs/removed-station-gets-prompts.md): After a restart, a station sent prompts to a station that had been removed
 - [renamed-station-misses-removal](bugs/renamed-station-misses-removal.md): The removal of a renamed station was confirmed but never sent
@@ -232,6 +251,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [repeated-drain-is-not-renewed](bugs/repeated-drain-is-not-renewed.md): A repeated `drain` did not renew its 30 minutes
 - [repeated-nonce-restores-revoked-key](bugs/repeated-nonce-restores-revoked-key.md): A repeated key creation made a revoked key valid again
 - [repeated-update-skips-rollback](bugs/repeated-update-skips-rollback.md): A repeated `station update --all-at-once` exited 0 while every device kept exiting
+- [replace-issues-refused-coordinator](bugs/replace-issues-refused-coordinator.md): `codedlm replace --coordinator` issued a generation that the voters refuse
 - [replaced-model-file-loses-answers](bugs/replaced-model-file-loses-answers.md): Installing a model that had overwritten `model_directory` lost all former answers
 - [replaced-pair-blocks-station](bugs/replaced-pair-blocks-station.md): Replaced coordinators that booted first kept their successors from their addresses
 - [replacement-inherits-exclusion](bugs/replacement-inherits-exclusion.md): A new device was excluded for the wrong share of the device that it replaced
@@ -244,19 +264,24 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [retry-timeout-ignored](bugs/retry-timeout-ignored.md): The proxy and `ask` retried for ever when each 503 was slow
 - [returned-coordinator-keeps-old-key](bugs/returned-coordinator-keeps-old-key.md): A coordinator that was off during a key change kept the former key, and no repeat of the command ended that
 - [reused-name-undoes-removal](bugs/reused-name-undoes-removal.md): A backup undid a removal after a new station had taken the name
+- [reverted-move-restores-stale-stores](bugs/reverted-move-restores-stale-stores.md): `station update --all-at-once` after an interrupted move of `data_directory` started three outdated stores
 - [revocation-undone-by-older-record](bugs/revocation-undone-by-older-record.md): A copy of the registry with a clock ahead undid a revocation
 - [revoked-key-runs-after-store-outage](bugs/revoked-key-runs-after-store-outage.md): A revoked key started and cancelled requests at a coordinator whose store had stalled
 - [rollback-reaches-no-board](bugs/rollback-reaches-no-board.md): `station update` reported a rollback that had reached no board, and deleted the only copy of the new key
+- [saved-check-reports-false-loss](bugs/saved-check-reports-false-loss.md): A saved start without devices later became a false, permanent loss
 - [second-approval-revokes-first](bugs/second-approval-revokes-first.md): Two clicks on the station page gave two spares the same slot, so the second revoked the first without a question
 - [second-import-damages-model](bugs/second-import-damages-model.md): Two imports into one directory destroyed its model
 - [setup-omits-shared-device](bugs/setup-omits-shared-device.md): `station setup` succeeded without the device of a shared board that had lost power between its two installations
+- [setup-waits-for-reimaged-board](bugs/setup-waits-for-reimaged-board.md): A repeated `station setup` never finished after a planned board had got a new image
 - [share-bit-flip-excludes-honest-device](bugs/share-bit-flip-excludes-honest-device.md): One flipped bit in a received share got an honest device excluded
+- [shared-prefix-stops-upgraded-station](bugs/shared-prefix-stops-upgraded-station.md): A separator of turns in the operator's own text kept every coordinator from starting
 - [slow-learner-never-rejoins](bugs/slow-learner-never-rejoins.md): A voter whose copy of the store took over 60 s never rejoined
 - [slow-link-shard-download-collapses](bugs/slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
 - [stale-directory-restores-api-key](bugs/stale-directory-restores-api-key.md): `station update` from a restored backup made a replaced administrator's key valid again
 - [stale-enroll-undoes-removal](bugs/stale-enroll-undoes-removal.md): A stale copy of the directory undid a station's removal
 - [stale-import-reissues-revoked-member](bugs/stale-import-reissues-revoked-member.md): An import from a restored backup gave a revoked member a new key
 - [stale-model-directory-overwrites-shards](bugs/stale-model-directory-overwrites-shards.md): A coordinator with a former model made every device overwrite its shards
+- [stale-replacement-erases-store](bugs/stale-replacement-erases-store.md): An approval that was not in the store made current coordinators erase their stores
 - [stale-survivor-evicts-current-voters](bugs/stale-survivor-evicts-current-voters.md): The survivor of an interrupted recovery later evicted the two voters that had served without it
 - [stale-tab-overwrites-answer](bugs/stale-tab-overwrites-answer.md): A frozen tab overwrote a finished answer with its first characters
 - [station-page-resets-slot](bugs/station-page-resets-slot.md): The station page reset a chosen slot to the default whenever any device changed its state
@@ -280,9 +305,13 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [unprotected-revocation-is-confirmed](bugs/unprotected-revocation-is-confirmed.md): `key revoke` confirmed a revocation that a rollback could lose
 - [update-leaves-coordinator-drained](bugs/update-leaves-coordinator-drained.md): A rolling `station update` left a coordinator drained, if its board's device had moved to a board of its own
 - [upgrade-ends-constrained-requests](bugs/upgrade-ends-constrained-requests.md): An upgrade ended constrained requests of the former version with `invalid_answer`
+- [upgrade-ends-operator-drain](bugs/upgrade-ends-operator-drain.md): `upgrade` and `station update --all-at-once` silently ended the operator's drain of the station
 - [upgrade-former-assigner-refuses-request](bugs/upgrade-former-assigner-refuses-request.md): A coordinator of 0.2.0 refused a constrained request that waited for the upgrade
 - [upgrade-loses-requests-with-peer](bugs/upgrade-loses-requests-with-peer.md): Beside an upgraded peer station, `codedlm upgrade` took the wrong order and ended constrained requests
 - [upgrade-refuses-chat-with-stop](bugs/upgrade-refuses-chat-with-stop.md): The upgrade from 0.2.0 refused a reasoning model's chat with `stop`
 - [upgrade-refuses-schema-with-peer](bugs/upgrade-refuses-schema-with-peer.md): During an upgrade, a peer station of the former version got a waiting constrained request refused
 - [upgrade-stalls-on-constrained-request](bugs/upgrade-stalls-on-constrained-request.md): A short stall of the last former coordinator blocked the upgrade until a request was refused
+- [upgrade-stop-rule-cuts-answer](bugs/upgrade-stop-rule-cuts-answer.md): After an upgrade, a chat of release 0.3.0 ended after one word, with `stop`
+- [upgraded-request-skips-delivery-check](bugs/upgraded-request-skips-delivery-check.md): A request that got the new mask version in an upgrade could still deliver an invalid call
 - [upload-restarts-from-zero](bugs/upload-restarts-from-zero.md): A restart of the receiving coordinator repeated the whole upload of a model
+- [vanished-peer-state-crashes-coordinator](bugs/vanished-peer-state-crashes-coordinator.md): A peer's contact that timed out between two lines crashed the coordinator
