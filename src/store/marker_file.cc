@@ -1,5 +1,7 @@
 #include "store/marker_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include <memory>
 #include <utility>
 
@@ -22,9 +24,22 @@ bool MarkerFile::LoadMarker() {
   const proto::StoredMarker marker = directory_.ReadStoredMarker();
   if (!marker.station_id().empty() && marker.station_id() != station_id_) return false;
   PublishMarker(marker);
+  if (marker.is_damaged()) exchange_.GetOwnState().set_is_damaged(true);
   if (marker.has_content_digest())
     *exchange_.GetOwnState().mutable_content_digest() = marker.content_digest();
   return true;
+}
+
+void MarkerFile::SaveDamage() {
+  loop_.RunInBackground(
+      [directory = directory_] {
+        proto::StoredMarker marker = directory.ReadStoredMarker();
+        if (marker.marker() == 0) return;
+        marker.set_is_damaged(true);
+        const Status status = directory.WriteMarker(marker);
+        if (!status.IsOk()) spdlog::warn("{}", status.GetMessage());
+      },
+      [] {});
 }
 
 void MarkerFile::ClearMarker() {

@@ -23,6 +23,9 @@ class MarkerFile {
   void WriteMarker(proto::StoredMarker marker, const CallbackGuard& guard,
                    std::function<void(const Status&)> on_done);
 
+  // Adds is_damaged to the file, if there is one.
+  void SaveDamage();
+
   uint64_t GetLogIndex() const { return log_index_; }
   // Whether the own state's content_digest has been newer than the file's for a while. The saved
   // one is useful only until etcd compacts its revision.

@@ -164,7 +164,15 @@ TEST_F(MemberSupervisorTest, OnlyDatabaseWithOtherContentIsALoss) {
   OverwriteDatabase(0, "revoked", "revived");
   StartCoordinator(0);
   ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
-  EXPECT_FALSE(ReadPosition(GetStore(0)).IsOk());
+  // After a compaction, the comparison cannot be repeated. Here its checksum is removed instead.
+  StopCoordinator(0);
+  const MemberDirectory disk(GetDisk(0));
+  proto::StoredMarker marker = disk.ReadStoredMarker();
+  marker.clear_content_digest();
+  ASSERT_TRUE(disk.WriteMarker(marker).IsOk());
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
+  ExpectNoAccess(0);
   ASSERT_TRUE(GetStore(0).AcceptLoss().IsOk());
   EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("revived")));
 }

@@ -42,6 +42,7 @@ void MemberVerifier::CheckContent() {
         if (!status.IsOk()) {
           spdlog::error("this replica of the store must be copied again: {}", status.GetMessage());
           state_.set_is_damaged(true);
+          marker_file_.SaveDamage();
         }
         is_content_verified_ = status.IsOk();
         PublishVerification();
