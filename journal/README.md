@@ -133,6 +133,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [chat-storage-full](bugs/chat-storage-full.md): A full browser storage blocked the sign-in, and a reload discarded unsaved turns
 - [chat-table-shifts-columns](bugs/chat-table-shifts-columns.md): A number in a table stood under the wrong header
 - [commit-budget-delays-last-token](bugs/commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds
+- [compaction-hides-reported-damage](bugs/compaction-hides-reported-damage.md): A restart after a compaction let a damaged only copy serve again
 - [continue-breaks-character](bugs/continue-breaks-character.md): Continue corrupted a character that the token limit had cut
 - [continue-splits-number](bugs/continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
 - [continued-reasoning-follows-empty-block](bugs/continued-reasoning-follows-empty-block.md): Continue put an empty, closed block of reasoning before the reasoning that was cut off
@@ -192,6 +193,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [lost-data-restores-old-certificate](bugs/lost-data-restores-old-certificate.md): A coordinator that loses its data directory serves its HTTPS certificate from before the last renewal
 - [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
 - [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
+- [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model starts a value that the schema forbids, the mask can give one with another meaning
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
 - [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
 - [mask-refuses-top-level-string](bugs/mask-refuses-top-level-string.md): Under `{"type": "string"}`, a model that went on after its string got a 422

@@ -50,6 +50,7 @@ def test_interrupted_move_of_the_store_is_not_undone_all_at_once(network):
         any(line.startswith("Restarted the board of coordinator 2") for line in process.stderr)
         process.kill()
     assert all((board.directory / "data/moved/store").exists() for board in coordinators)
+    network.wait_for_states()
     request_id = network.check_answer()
 
     (station / "station.toml").write_text(former_text)

@@ -2,6 +2,7 @@
 // an answer that is reported as complete has the model's numbers and strings.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/random.h"
 #include "model/sampling/token_sampler.h"
@@ -284,6 +285,18 @@ TEST(ModelValueTest, DigitOfALiteralTextReplacesAnyToken) {
     TokenSampler sampler(codec, {.max_token_count = 9, .grammar = R"({"text":"3 cm"})"}, 1);
     EXPECT_TRUE(sampler.SampleToken(logits, std::vector<TokenId>{0}) == SampledToken{.token = '3'});
   }
+}
+
+// The model starts "unsafe". Once the mask has taken its second choice, it completes "safe".
+TEST(ModelValueTest, KnownIssueMaskChoosesAValueThatTheModelDidNotMean) {
+  const TextCodec& codec = GetBoundaryCodec();
+  std::vector<int32_t> logits(codec.GetVocabularySize());
+  logits['u'] = 100 * kLogitUnit;
+  logits['s'] = 50 * kLogitUnit;
+  TokenSampler sampler(
+      codec, {.max_token_count = 9, .grammar = R"({"json":{"enum":["safe","dangerous"]}})"}, 1);
+  const SampledToken token = sampler.SampleToken(logits, std::vector<TokenId>{0, '"'});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(token.token, 's'), "token");
 }
 
 // The model's token is the forbidden 'x' in a third of the draws, which must not bias the result.
