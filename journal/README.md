@@ -217,6 +217,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [open-object-never-closes](bugs/open-object-never-closes.md): A small model adds undeclared properties to an open object until `max_tokens`
 - [other-model-directory-stops-station](bugs/other-model-directory-stops-station.md): After a return to the first model, another model in `model_directory` stopped the station
 - [outcome-and-tokens-vanish](bugs/outcome-and-tokens-vanish.md): A refused request ran again after a rollback, and a resume got a final 400
+- [outdated-coordinator-suspends-added-one](bugs/outdated-coordinator-suspends-added-one.md): A coordinator that missed an update stops the coordinator that the update added
 - [partial-address-change-stops-store](bugs/partial-address-change-stops-store.md): After two voters moved while the third was empty, the store never started
 - [partitioned-owner-pins-devices](bugs/partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests
 - [paused-coordinator-fills-devices](bugs/paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks

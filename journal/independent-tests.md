@@ -45,6 +45,9 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | 7697249 | Two peers upgraded from 0.2.0 three times and from 0.3.0 twice, with model changes under structured load; 38 interrupted installations | All 1,301 answers right, none refused |
 | After 39408ed | 22 runs with 148 disk faults, 253 other faults, 33 address changes and 11 restores; 5,334 requests and 2,474 revocations | No loss. Five runs ended without a serving station: one bug, one documented wait, and three mistakes of the harness |
 | After 39408ed | Stations stored by each release; six rolling upgrades with faults between the voters' versions | Nothing lost |
+| d01f101 | Two runs on 14 boards with liars and full devices, one without a resident cache: 2,008 calls and 68 faults | 12,721 tokens right, and 158 evidence files verified. Nine token gaps could not be judged on the loaded machine |
+| 8e8451e | 989 constrained requests with lookaheads, under 44 faults, preemption and delegation; 198 requests that waited across an upgrade | All equal the reference |
+| 4215cfc | 37 kills of one to three coordinators, with 9 wiped stores | All 772 answers intact, and no false report of damage |
 
 ## Not run
 
@@ -52,4 +55,8 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 - A damaged database during the first upgrade, before it has a checksum, and an upgrade after a downgrade with a voter down.
 - An upgrade of boards that run a coordinator and a device, by an independent tester.
 - `accept-loss` while coordinators have another model; a stray quote in the header of a member list; the back-forward cache of Safari and Firefox.
+- Independent tests of the last fixes: 1eba0a9 (prompts), 6c22787 and 9104ed7 (masks), f178042 (crashes and retention) and 26b620c (the store).
+- A coordinator's memory with the 64 MiB of finished requests that it can now retain, and the store with etcd 3.5.
+- A board of 0.3.0 erases its coordinator at once when a server says that it is not configured (by reading).
+- In one of five runs with a peer, four devices ended while they were paused. No log was kept, and four repetitions showed nothing.
 - Non-voting coordinators once stalled for 6 s during a one-way cut at a voter. The cause is unknown.

@@ -1,0 +1,37 @@
+"""A coordinator that `station update` adds to a running station."""
+
+from contextlib import suppress
+
+import pytest
+from board_network import COORDINATOR_HOSTS, STATION, requires_root
+
+from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
+
+pytestmark = requires_root
+
+
+@pytest.mark.xfail(reason="one outdated coordinator's reply suspends it", raises=AssertionError)
+def test_coordinator_that_missed_the_update_does_not_stop_the_added_one(network):
+    network.create_station("--devices", 1, "-k", 1, "-f", 0)
+    boards = [network.add_board(serial).switch_on() for serial in "abcd"]
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a,b,c")
+    network.wait_for_states()
+    spec_file = network.directory / STATION / "station.toml"
+    text = spec_file.read_text()
+    table = text.rpartition("[[coordinators]]")[2].replace(COORDINATOR_HOSTS[2], "192.168.1.13")
+    spec_file.write_text(f"{text}\n[[coordinators]]{table}")
+    boards[2].switch_off()
+    network.wait_for_states({"coordinator-2": "unavailable"})
+    with pytest.raises(LoadToolError):
+        network.run_on_station("station", "update", "--all-at-once")
+    spare = network.add_board("spare").switch_on()
+    network.wait_for_pending("spare")
+    network.run_on_station("board", "approve", "spare", "--coordinator", 3, "--yes")
+    spare.wait_for_log("in use as coordinator-3")
+
+    boards[2].switch_on()
+    # A board reports to each coordinator once a second.
+    with suppress(LoadToolError):
+        wait_until(lambda: "not configured" in spare.read_log(), "the board is suspended", 60)
+    assert "not configured" not in spare.read_log()
