@@ -129,6 +129,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [broken-link-fills-devices](bugs/broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
 - [call-data-in-other-member-dropped](bugs/call-data-in-other-member-dropped.md): A call's arguments, a result's text or its id were dropped if they had another name
 - [cancelled-model-change-refuses-requests](bugs/cancelled-model-change-refuses-requests.md): Cancelling a model change refused the requests that waited for it
+- [certificate-test-misses-restart](bugs/certificate-test-misses-restart.md): A test of certificates asked for the status before a restarted station generated
 - [chat-request-aborts-coordinator](bugs/chat-request-aborts-coordinator.md): One chat request of 250 bytes ended the coordinator that parsed it
 - [chat-storage-full](bugs/chat-storage-full.md): A full browser storage blocked the sign-in, and a reload discarded unsaved turns
 - [chat-table-shifts-columns](bugs/chat-table-shifts-columns.md): A number in a table stood under the wrong header

@@ -6,6 +6,7 @@ import shutil
 import socket
 import ssl
 import time
+from contextlib import suppress
 
 import pytest
 from board_network import COORDINATOR_HOSTS, SMALL_CODE, STATION, requires_root
@@ -161,7 +162,13 @@ def test_an_existing_station_adopts_the_root_and_renews_an_expired_certificate(n
     network.add_board("spare").switch_on().wait_for_log("this board is pending")
     with pytest.raises(ssl.SSLCertVerificationError, match="expired"):
         fetch_expiry_time(phone)
-    assert EXPIRY_WARNING in network.run_on_station("status")
+
+    def fetch_report_unless_paused():
+        # A restarted coordinator answers boards before its devices are ready.
+        with suppress(LoadToolError):
+            return network.run_on_station("status")
+
+    assert EXPIRY_WARNING in wait_until(fetch_report_unless_paused, "the station generates")
     with pytest.raises(LoadToolError, match="expired"):
         network.run_on_station("status", "--ca-file", "cooperative/root-ca.pem")
     renew = ("cooperative", "renew", "--cooperative", "cooperative")
