@@ -138,9 +138,11 @@ def test_conversation_in_the_first_storage_format_is_migrated_and_resumed(page, 
 
 
 def test_full_storage_is_reported_until_a_write_succeeds(page, replica):
-    fill_storage(page)
     fix_answer_text(page, "Yes")
     complete_turn(page, "first")
+    fill_storage(page)
+    page.get_by_label("Your question").fill("second")
+    click_button(page, "Send")
     expect(page.get_by_text("storage is full")).to_be_visible()
     page.evaluate("localStorage.removeItem('filler')")
     complete_turn(page, "second")

@@ -17,6 +17,7 @@ let shownConversation;
 let turnViews = [];
 let isFollowingAnswer = true;
 let lastScrollTop = 0;
+let isTurnRefused = false;
 
 const TURN_ACTIONS = {
   onContinue: () => startAnswer(continueLastTurn),
@@ -59,7 +60,7 @@ function renderConversation() {
   getElement("stop").disabled = Boolean(openTurn?.isStopRequested);
   getElement("new-chat").disabled = turns.length === 0;
   getElement("export").disabled = turns.length === 0;
-  getElement("storage-warning").hidden = !store.hasUnsavedChanges;
+  getElement("storage-warning").hidden = !isTurnRefused && !store.hasUnsavedChanges;
 }
 
 function showConversation(conversation = createConversation()) {
@@ -88,8 +89,10 @@ function handleReplacedConversation(id) {
   renderConversationList();
 }
 
-// `openTurn` gives the shown conversation an open turn.
-function startAnswer(openTurn) {
+// `openTurn` gives the shown conversation an open turn. A turn that could not be saved is not started.
+function startAnswer(openTurn, question = "") {
+  isTurnRefused = !store.hasCapacityForTurn(question);
+  if (isTurnRefused) return renderConversation();
   openTurn(shownConversation);
   store.saveRevision(shownConversation);
   renderConversation();
@@ -102,8 +105,8 @@ function submitQuestion(event) {
   event.preventDefault();
   const input = getElement("question");
   if (getOpenTurn(shownConversation) || !input.value.trim()) return;
-  startAnswer((conversation) => addTurn(conversation, input.value));
-  input.value = "";
+  startAnswer((conversation) => addTurn(conversation, input.value), input.value);
+  if (!isTurnRefused) input.value = "";
 }
 
 function getTitle({turns}) {
@@ -114,6 +117,7 @@ function deleteConversation(conversation) {
   if (!confirm(`Delete the chat "${getTitle(conversation)}"?`)) return;
   conversation.turns.at(-1).isStopRequested = true;
   store.deleteConversation(conversation);
+  isTurnRefused = false;
   conversation === shownConversation ? showConversation() : renderConversation();
   renderConversationList();
 }

@@ -5,6 +5,9 @@ import {compareProgress, createRequest, getOpenTurn} from "./conversation.js";
 
 const ITEM_PREFIX = "codedlm.conversation.v2.";
 const VERSION_1_ITEM = "codedlm.turns.v1";
+const CAPACITY_PROBE_ITEM = "codedlm.capacity-probe";
+// 64 characters for each of the 1,024 tokens of a request.
+const RESERVED_ANSWER_LENGTH = 65536;
 
 function convertVersion1Turn({idempotencyKey, requestId, tokenCount, ...turn}) {
   const sampling = {temperature: 0.7, top_p: 0.95, max_tokens: 1024};
@@ -47,6 +50,15 @@ export class ConversationStore {
     return this.#unsavedIds.size > 0;
   }
 
+  // Whether the storage can hold `question`, its answer, and all changes that are not saved yet.
+  hasCapacityForTurn(question) {
+    this.#writeUnsavedConversations();
+    if (this.hasUnsavedChanges) return false;
+    const hasCapacity = tryStoreItem(CAPACITY_PROBE_ITEM, JSON.stringify(question) + "\u0100".repeat(RESERVED_ANSWER_LENGTH));
+    localStorage.removeItem(CAPACITY_PROBE_ITEM);
+    return hasCapacity;
+  }
+
   findConversation(id) {
     return this.#conversations.get(id);
   }
@@ -75,6 +87,10 @@ export class ConversationStore {
     localStorage.removeItem(ITEM_PREFIX + id);
     this.#conversations.delete(id);
     this.#unsavedIds.delete(id);
+    this.#writeUnsavedConversations();
+  }
+
+  #writeUnsavedConversations() {
     for (const conversation of this.#conversations.values()) {
       if (this.#unsavedIds.has(conversation.id)) this.#writeConversation(conversation);
     }
