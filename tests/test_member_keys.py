@@ -8,6 +8,7 @@ import signal
 import stat
 import subprocess
 import urllib.request
+from base64 import b64decode
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -165,7 +166,6 @@ def test_copy_with_a_wrong_clock_undoes_no_revocation(cooperative, tiny_model, t
         assert [is_key_accepted(station, key) for key in keys] == [False, False]
 
 
-@pytest.mark.xfail(reason="only clocks order the two copies", raises=AssertionError)
 def test_name_covers_a_replacement_key_from_a_copy_with_a_wrong_clock(
     cooperative, tiny_model, tmp_path
 ):
@@ -202,11 +202,46 @@ def test_renewal_fails_for_a_station_whose_directory_is_missing(cooperative):
         run_command(get_binary_path(), "cooperative", "renew", "--cooperative", cooperative)
 
 
-@pytest.mark.xfail(reason="a heading cannot be told from a name", raises=AssertionError)
 def test_heading_of_two_words_in_a_single_column_gets_no_key(cooperative):
     with suppress(LoadToolError):
         import_names(cooperative, ["Upper Valley", "Ana Ruiz", "Lower Valley", "Eva Huber"])
     assert "Valley" not in run_key_command(cooperative, "list")
+
+
+@pytest.mark.xfail(reason="such a heading cannot be told from a name", raises=AssertionError)
+def test_headings_without_a_common_word_in_a_single_column_get_no_key(cooperative):
+    with suppress(LoadToolError):
+        import_names(cooperative, ["Upper Valley", "Ana Ruiz", "River Bend", "Eva Huber"])
+    assert "Valley" not in run_key_command(cooperative, "list")
+
+
+def test_revocation_finds_a_name_in_turkish_capitals(cooperative):
+    run_key_command(cooperative, "create", "Ayşe Iş\u0131k")
+    assert "is revoked" in run_key_command(cooperative, "revoke", "AYŞE IŞIK")
+    assert not parse_keys(run_key_command(cooperative, "export"))
+
+
+def test_sync_revokes_a_concurrent_replacement_key_for_earlier_versions(cooperative, tmp_path):
+    run_key_command(cooperative, "create", "Ana")
+    laptop = shutil.copytree(cooperative, tmp_path / "laptop")
+    run_key_command(cooperative, "revoke", "Ana")
+    command = ("faketime", "-f", "+2h", get_binary_path(), "key")
+    run_command(*command, "revoke", "Ana", "--cooperative", laptop)
+    run_command(*command, "create", "Ana", "--cooperative", laptop)
+
+    def write_registry(records):
+        lines = ["codedlm-registry-1", str(len(records)), *records]
+        (cooperative / "registry").write_text("\n".join(lines))
+
+    def read_records(directory):
+        return (directory / "registry").read_text().split()[2:]
+
+    write_registry(read_records(cooperative) + read_records(laptop))
+    run_command(get_binary_path(), "cooperative", "sync", "--cooperative", cooperative)
+    records = read_records(cooperative)
+    # Versions up to 0.3.0 ignore these records.
+    write_registry([text for text in records if b"name-revocation/" not in b64decode(text)])
+    assert run_key_command(cooperative, "list").count("revoked") == 2
 
 
 def test_revocation_without_a_reachable_station_fails_and_is_kept(cooperative, tiny_model):

@@ -20,6 +20,8 @@ namespace {
 
 constexpr std::string_view kMemberKeyPurpose = "member key 1";
 constexpr size_t kRandomDigitCount = 8;
+// Version 0.3.0 reads the serial up to the first character that is not a hexadecimal digit.
+constexpr char kHistorySeparator = 'x';
 // The last two are the zero-width non-joiner and joiner, which Persian and Indic names need.
 constexpr std::u32string_view kNamePunctuation = U" .,'’ʼ_-+@()·\u200c\u200d";
 // The soft hyphen, the zero-width space, the direction marks, the word joiner and the BOM.
@@ -122,10 +124,15 @@ bool ContainsDigit(std::string_view text) {
   return false;
 }
 
-std::string DrawMemberUser(std::string_view name, uint32_t serial) {
+std::string DrawMemberUser(std::string_view name, uint32_t serial,
+                           const std::optional<RevocationHistory>& history) {
   std::array<uint8_t, kRandomDigitCount / 2> random_bytes{};
   FillSecureRandom(random_bytes);
-  return fmt::format("{}#{}{:08x}", name, FormatHex(random_bytes), serial);
+  std::string user = fmt::format("{}#{}{:08x}", name, FormatHex(random_bytes), serial);
+  if (!history) return user;
+  user += fmt::format("{}{:x}", kHistorySeparator, history->count);
+  for (const uint32_t tag : history->tags) user += fmt::format("{}{:x}", kHistorySeparator, tag);
+  return user;
 }
 
 uint32_t GetKeySerial(std::string_view user) {
@@ -135,16 +142,29 @@ uint32_t GetKeySerial(std::string_view user) {
   return serial;
 }
 
+std::optional<RevocationHistory> ParseRevocationHistory(std::string_view user) {
+  const std::string_view id = GetKeyId(user);
+  std::vector<uint32_t> numbers;
+  const char* next = std::ranges::find(id, kHistorySeparator);
+  while (next != id.end())
+    next = std::from_chars(next + 1, id.end(), numbers.emplace_back(), 16).ptr;
+  if (numbers.empty()) return std::nullopt;
+  return RevocationHistory{numbers[0], {numbers.begin() + 1, numbers.end()}};
+}
+
 bool KeySelector::MatchesUser(std::string_view user) const {
   return GetMemberName(user) != user &&
-         (GetKeyId(user) == id || FoldName(GetMemberName(user)) == folded_name);
+         (GetKeyId(user) == id ||
+          FoldNameLoosely(GetMemberName(user)) == FoldNameLoosely(folded_name));
 }
 
 Result<KeySelector> ParseKeySelector(std::string_view text) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string user, NormalizeText(text));
   KeySelector selector{.id = FoldName(GetKeyId(user))};
-  if ((selector.id.size() != kRandomDigitCount && selector.id.size() != 2 * kRandomDigitCount) ||
-      selector.id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+  const size_t digit_count = std::min(selector.id.size(), selector.id.find(kHistorySeparator));
+  if ((selector.id.size() != kRandomDigitCount && digit_count != 2 * kRandomDigitCount) ||
+      selector.id.find_first_not_of("0123456789abcdefx") != std::string::npos ||
+      digit_count < kRandomDigitCount) {
     selector.id.clear();
   }
   if (GetMemberName(user) == user) {
@@ -152,7 +172,7 @@ Result<KeySelector> ParseKeySelector(std::string_view text) {
     selector.folded_name = FoldName(name);
   } else if (selector.id.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "{}: expected an id of 16 or 8 hexadecimal digits after '#'",
+                     "{}: expected a whole id after '#', with at least 8 hexadecimal digits",
                      AbbreviateJson(user));
   }
   return selector;

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/split.hpp>
 #include <charconv>
 #include <fstream>
 #include <map>
+#include <numeric>
 #include <span>
 
 #include "base/file.h"
@@ -182,6 +184,29 @@ std::string_view FindRowAmbiguity(const MemberTable& table, size_t index,
   return {};
 }
 
+// A list with headings starts with one, and later ones usually differ from it in a single word.
+// Returns the second such row of a single column, if a member follows each of them.
+const CsvRow* FindParallelHeading(std::span<const CsvRow> rows) {
+  const auto split_words = [](const CsvRow& row) {
+    std::vector<std::string> words;
+    boost::algorithm::split(words, row.cells[0], [](char byte) { return byte == ' '; });
+    return words;
+  };
+  const std::vector<std::string> first_words = split_words(rows[0]);
+  const auto is_parallel = [&](const CsvRow& row) {
+    const std::vector<std::string> words = split_words(row);
+    return words.size() > 1 && words.size() == first_words.size() &&
+           std::inner_product(words.begin(), words.end(), first_words.begin(), 0, std::plus(),
+                              std::not_equal_to()) <= 1;
+  };
+  if (is_parallel(rows.back()) ||
+      std::ranges::adjacent_find(rows, std::logical_and(), is_parallel) != rows.end()) {
+    return nullptr;
+  }
+  const auto row = std::find_if(rows.begin() + 1, rows.end(), is_parallel);
+  return row == rows.end() ? nullptr : &*row;
+}
+
 // Returns why the rows below the header may not be exactly the members, or an empty string.
 std::string FindLineAmbiguity(const MemberTable& table, const std::vector<std::string>& requested) {
   const auto format_ambiguity = [](const CsvRow& row, std::string_view reason) {
@@ -192,7 +217,7 @@ std::string FindLineAmbiguity(const MemberTable& table, const std::vector<std::s
     const std::string_view reason = FindRowAmbiguity(table, index, requested);
     if (!reason.empty()) return format_ambiguity(table.rows[index], reason);
   }
-  // In a single column, only its length sets a capitalized heading apart from the names.
+  // In a single column, only its words set a capitalized heading apart from the names.
   const auto has_words = [](const CsvRow& row) {
     return row.cells[0].find(' ') != std::string::npos;
   };
@@ -201,6 +226,11 @@ std::string FindLineAmbiguity(const MemberTable& table, const std::vector<std::s
       if (!has_words(row) && FoldName(row.cells[0]) != row.cells[0]) {
         return format_ambiguity(row, "has only one word, so it may be a heading");
       }
+    }
+    if (const CsvRow* row = FindParallelHeading(table.rows)) {
+      return format_ambiguity(
+          *row, fmt::format("differs from line {} in one word, so both may be headings",
+                            table.rows[0].line_number));
     }
   }
   // Sorting a sheet can move its header between the members.
@@ -218,19 +248,25 @@ bool SelectsLines(std::span<const LineRange> ranges, size_t first, size_t last) 
          });
 }
 
+// A stray quote or a ditto mark makes one cell of several rows.
+std::string FindQuoteAmbiguity(const CsvRow& row, std::span<const LineRange> ranges) {
+  if (row.last_line_number <= row.line_number ||
+      !SelectsLines(ranges, row.line_number + 1, row.last_line_number)) {
+    return {};
+  }
+  return fmt::format(
+      "a quote in line {} ends only in line {}; correct it, or pass --lines without the lines that "
+      "continue the cell",
+      row.line_number, row.last_line_number);
+}
+
 // Returns why a selected line may be misread although it is a member's, or an empty string.
 std::string FindLayoutAmbiguity(const MemberTable& table, const std::vector<std::string>& requested,
                                 std::span<const LineRange> ranges) {
   std::optional<size_t> other_header_line_number;
+  if (std::string text = FindQuoteAmbiguity(table.header, ranges); !text.empty()) return text;
   for (const CsvRow& row : table.rows) {
-    // A stray quote or a ditto mark makes one cell of several rows.
-    if (row.last_line_number > row.line_number &&
-        SelectsLines(ranges, row.line_number + 1, row.last_line_number)) {
-      return fmt::format(
-          "a quote in line {} ends only in line {}; correct it, or pass --lines "
-          "without the lines that continue the cell",
-          row.line_number, row.last_line_number);
-    }
+    if (std::string text = FindQuoteAmbiguity(row, ranges); !text.empty()) return text;
     if (!SelectsLines(ranges, row.line_number, row.line_number)) {
       const std::vector<size_t> columns = FindNameColumns(row, requested);
       if (!columns.empty() && columns != table.name_columns)

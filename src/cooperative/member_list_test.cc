@@ -106,6 +106,30 @@ TEST(MemberListTest, ACellOverSeveralLinesMayHideMembers) {
   EXPECT_THAT(GetListError("Name\nAna Ruiz\tnorth\n"), HasSubstr("the row has 2 cells"));
 }
 
+TEST(MemberListTest, AHeaderOverSeveralLinesMayHideMembers) {
+  const std::string text =
+      "Name,\"Mail\nAna,a@farm.example\nBo,\"b@farm.example\nLi,l@farm.example\n";
+  EXPECT_THAT(GetAmbiguities(text), HasSubstr("a quote in line 1 ends only in line 3"));
+  EXPECT_THAT(GetAmbiguities(text, {.line_ranges = {"2-"}}), HasSubstr("a quote in line 1"));
+  EXPECT_THAT(ReadCertainNames("Name,\"Area\n(ha)\"\nAna,1\nLi,2\n", {.line_ranges = {"3-"}}),
+              ElementsAre("Ana", "Li"));
+}
+
+TEST(MemberListTest, RowsThatDifferFromTheFirstInOneWordMayBeHeadings) {
+  for (const char* text : {"Name\nUpper Valley\nAna Ruiz\nLower Valley\nLi Na\n",
+                           "Nombre\nSocios del norte\nAna Ruiz\nSocios del sur\nLi Na\n"}) {
+    EXPECT_THAT(GetAmbiguities(text), HasSubstr("line 4 differs from line 2")) << text;
+    EXPECT_THAT(ReadCertainNames(text, {.line_ranges = {"3", "5"}}),
+                ElementsAre("Ana Ruiz", "Li Na"));
+  }
+  // A heading has a member below it, and the first row of a list with headings is one.
+  for (const char* text : {"Name\nAna Ruiz\nEva Ruiz\nLi Na\nJan Ruiz\nBo Berg\n",
+                           "Name\nAna Ruiz\nLi Na\nEva Ruiz\nBo Berg\nJan Ruiz\n",
+                           "Name\nLi Na\nAna Ruiz\nBo Berg\nEva Ruiz\nJan Maier\n"}) {
+    EXPECT_EQ(ReadCertainNames(text).size(), 5) << text;
+  }
+}
+
 TEST(MemberListTest, LinesOfASecondTableNeedTheSameColumns) {
   const std::string text = "Name,Station\nAna,north\n\nStation,Name\nsouth,Li\n";
   EXPECT_THAT(GetAmbiguities(text, {.line_ranges = {"2", "5"}}),

@@ -1,12 +1,13 @@
 #include "cooperative/registry.h"
 
 #include <algorithm>
+#include <charconv>
 #include <sstream>
 
 #include "base/base64.h"
 #include "base/digest.h"
 #include "base/file.h"
-#include "cooperative/member_key.h"
+#include "base/random.h"
 #include "cooperative/registry.pb.h"
 #include "cooperative/signature.h"
 
@@ -16,6 +17,7 @@ namespace {
 constexpr std::string_view kRecordPurpose = "registry record 1";
 // The file has this word, the record count, and each signed record in base64, on separate lines.
 constexpr std::string_view kRegistryFileFormat = "codedlm-registry-1";
+constexpr size_t kRevocationTagBytes = 3;
 
 uint64_t HashRegistryBytes(std::string_view bytes) {
   return DigestHash()(ComputeDigest(ViewBytes(bytes)));
@@ -57,7 +59,22 @@ Result<RegistryRecord> VerifyRecord(EVP_PKEY& public_key, std::string_view signe
   return record;
 }
 
+uint32_t ParseRevocationTag(const RegistryRecord& record) {
+  const std::string_view text = GetKeyId(record.name);
+  uint32_t tag = 0;
+  std::from_chars(text.begin(), text.end(), tag, 16);
+  return tag;
+}
+
+bool IsInTagWindow(const RegistryRecord& record, const RevocationHistory& history) {
+  return record.serial + kRevocationTagWindow > history.count;
+}
+
 }  // namespace
+
+std::string MakeHistoryPrefix(std::string_view name) {
+  return fmt::format("{}{}#", kHistoryRecordPrefix, FoldNameLoosely(name));
+}
 
 std::array<std::string, 3> ListRevocationNames(std::string_view user) {
   return {fmt::format("{}{}", kKeyRecordPrefix, user),
@@ -106,6 +123,35 @@ Status Registry::SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_
   return MergeRecord(SignMessage(signing_key, kRecordPurpose, EncodeRecord(record)));
 }
 
+Status Registry::SignNameRevocation(EVP_PKEY& signing_key, std::string_view name,
+                                    int64_t unix_seconds) {
+  CODEDLM_RETURN_IF_ERROR(SignRecord(
+      signing_key, {.name = std::string(kNameRecordPrefix) + FoldName(name), .is_revoked = true},
+      unix_seconds));
+  const std::string prefix = MakeHistoryPrefix(name);
+  RegistryRecord record{.serial = ListRecords(prefix).size() + 1,
+                        .is_revoked = true,
+                        .created_unix_seconds = unix_seconds};
+  while (record.name.empty() || records_.contains(record.name)) {
+    std::array<uint8_t, kRevocationTagBytes> tag{};
+    FillSecureRandom(tag);
+    record.name = prefix + FormatHex(tag);
+  }
+  return MergeRecord(SignMessage(signing_key, kRecordPurpose, EncodeRecord(record)));
+}
+
+std::string Registry::DrawUser(std::string_view name) const {
+  const std::vector<RegistryRecord> records = ListRecords(MakeHistoryPrefix(name));
+  const RegistryRecord* revocation = FindRecord(kNameRecordPrefix, FoldName(name));
+  // The serial is not the time, so every revocation of the name covers a first key.
+  if (revocation == nullptr && records.empty()) return DrawMemberUser(name, 0);
+  RevocationHistory history{static_cast<uint32_t>(records.size())};
+  for (const RegistryRecord& record : records) {
+    if (IsInTagWindow(record, history)) history.tags.push_back(ParseRevocationTag(record));
+  }
+  return DrawMemberUser(name, revocation != nullptr ? revocation->serial + 1 : 0, history);
+}
+
 Status Registry::MergeFile(const std::filesystem::path& path) {
   CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(path));
   std::istringstream words{std::string(ViewText(content))};
@@ -139,13 +185,28 @@ const RegistryRecord* Registry::FindRecord(std::string_view prefix,
 
 std::vector<RegistryRecord> Registry::ListRecords(std::string_view prefix) const {
   std::vector<RegistryRecord> records;
-  for (const auto& [name, record] : records_) {
-    if (name.starts_with(prefix)) records.push_back(record);
+  for (auto position = records_.lower_bound(std::string(prefix));
+       position != records_.end() && position->first.starts_with(prefix); ++position) {
+    records.push_back(position->second);
   }
   return records;
 }
 
+bool Registry::HasMissedRevocation(std::string_view user) const {
+  const std::vector<RegistryRecord> records = ListRecords(MakeHistoryPrefix(GetMemberName(user)));
+  const std::optional<RevocationHistory> history = ParseRevocationHistory(user);
+  // The count also finds a revocation that precedes the window of the tags.
+  if (history && records.size() > history->count) return true;
+  return std::ranges::any_of(records, [&](const RegistryRecord& record) {
+    // The serial of a first key is 0, and that of a key of version 0.3.0 is a time.
+    if (!history) return GetKeySerial(user) <= record.created_unix_seconds;
+    return IsInTagWindow(record, *history) &&
+           std::ranges::count(history->tags, ParseRevocationTag(record)) == 0;
+  });
+}
+
 bool Registry::IsKeyRevoked(std::string_view user) const {
+  if (HasMissedRevocation(user)) return true;
   return std::ranges::any_of(ListRevocationNames(user), [&](const std::string& name) {
     const auto record = records_.find(name);
     return record != records_.end() && record->second.is_revoked &&

@@ -12,6 +12,7 @@
 
 #include "base/digest.h"
 #include "base/status.h"
+#include "cooperative/member_key.h"
 #include "net/endpoint.h"
 
 namespace codedlm::cooperative {
@@ -22,6 +23,13 @@ inline constexpr std::string_view kStationRecordPrefix = "station/";  // Before 
 // other is before a folded name, and revokes the keys of that name up to the record's serial.
 inline constexpr std::string_view kIdRecordPrefix = "id/";
 inline constexpr std::string_view kNameRecordPrefix = "name/";
+// A record of kNameRecordPrefix replaces the former one, and only clocks order two that are
+// concurrent. Each revocation of a name therefore also has a record of its own, which versions up
+// to 0.3.0 only store. After this prefix, it has the loosely folded name, '#', and a random tag.
+// Its serial counts the revocations of the name that its signer knew, including itself.
+inline constexpr std::string_view kHistoryRecordPrefix = "name-revocation/";
+// A key has the tags of this many of the latest revocations of its name.
+inline constexpr uint32_t kRevocationTagWindow = 4;
 // Revocations count too.
 inline constexpr size_t kMaxRegistryRecordCount = 5'000;
 // The serial of a key's revocation or a station's removal is the next multiple of this. It exceeds
@@ -44,8 +52,10 @@ struct RegistryRecord {
   size_t bucket_index = 0;   // Follows from `name`.
 };
 
-// Returns the names of the records that can revoke the key of `user`.
+// Returns the names of the records that can revoke the key of `user`, except those of its history.
 std::array<std::string, 3> ListRevocationNames(std::string_view user);
+// Returns the start of the names of the history records of the member `name`.
+std::string MakeHistoryPrefix(std::string_view name);
 
 // A hash of the records in each bucket. Two registries exchange only the buckets that differ.
 using RegistrySummary = std::array<uint64_t, 64>;
@@ -62,6 +72,10 @@ class Registry {
   // Signs and merges `record`. Its serial is the time, so that it also replaces records that this
   // copy lacks because it was restored from a backup. See also kRevocationSerialStep.
   Status SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_t unix_seconds);
+  // Revokes every key of the member `name` whose signer did not know this revocation.
+  Status SignNameRevocation(EVP_PKEY& signing_key, std::string_view name, int64_t unix_seconds);
+  // Returns the user of a new key, which follows exactly the revocations of `name` in this copy.
+  std::string DrawUser(std::string_view name) const;
 
   Status MergeFile(const std::filesystem::path& path);
   Status WriteFile(const std::filesystem::path& path) const;
@@ -82,6 +96,8 @@ class Registry {
   std::vector<std::vector<std::string>> ListDifferingBuckets(const RegistrySummary& other) const;
 
  private:
+  bool HasMissedRevocation(std::string_view user) const;
+
   std::shared_ptr<EVP_PKEY> public_key_;
   std::map<std::string, RegistryRecord> records_;
   RegistrySummary summary_{};

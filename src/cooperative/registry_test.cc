@@ -1,6 +1,7 @@
 #include "cooperative/registry.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <openssl/evp.h>
 
 #include "base/temporary_directory.h"
@@ -101,6 +102,59 @@ TEST_F(RegistryTest, ANameOrAnIdRevokesKeysThatHaveNoRecord) {
   EXPECT_FALSE(registry_.IsKeyRevoked(DrawMemberUser("Jose", 100)));
   EXPECT_TRUE(registry_.IsKeyRevoked("Ana#0000abcd"));
   EXPECT_FALSE(registry_.IsKeyRevoked("Ana#0000abce"));
+}
+
+TEST_F(RegistryTest, ARevocationOfANameCoversEveryConcurrentReplacementKey) {
+  for (int earlier_count = 0; earlier_count < 20; ++earlier_count) {
+    Registry laptop = registry_;
+    for (uint32_t offline_count = 1; offline_count <= 2 * kRevocationTagWindow; ++offline_count) {
+      ASSERT_TRUE(laptop.SignNameRevocation(*key_, "Ana", 9000).IsOk());
+      const std::string user = laptop.DrawUser("Ana");
+      EXPECT_LE(GetKeyId(user).size(), 19 + 7 * kRevocationTagWindow);
+      EXPECT_FALSE(laptop.IsKeyRevoked(user));
+      EXPECT_FALSE(registry_.IsKeyRevoked(user)) << "a station that lacks the latest revocations";
+      Registry office = registry_;
+      ASSERT_TRUE(office.SignNameRevocation(*key_, "ANA", 1000).IsOk());
+      EXPECT_TRUE(office.IsKeyRevoked(user) || offline_count > kRevocationTagWindow) << user;
+      SendRecords(laptop, office);
+      EXPECT_TRUE(office.IsKeyRevoked(user)) << user;
+      EXPECT_FALSE(office.IsKeyRevoked(office.DrawUser("Ana")));
+    }
+    ASSERT_TRUE(registry_.SignNameRevocation(*key_, "Ana", 500).IsOk());
+  }
+}
+
+TEST_F(RegistryTest, KnownIssueKeyAfterManyOfflineRevocationsIsOrderedByClocks) {
+  Registry laptop = registry_;
+  for (uint32_t count = 0; count <= kRevocationTagWindow; ++count)
+    ASSERT_TRUE(laptop.SignNameRevocation(*key_, "Ana", 9000).IsOk());
+  ASSERT_TRUE(registry_.SignNameRevocation(*key_, "Ana", 1000).IsOk());
+  const bool is_revoked = registry_.IsKeyRevoked(laptop.DrawUser("Ana"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_revoked), "is_revoked");
+}
+
+TEST_F(RegistryTest, KeysAndRevocationsOfEarlierVersionsAreOrderedByTheirSerials) {
+  ASSERT_TRUE(registry_.SignNameRevocation(*key_, "Ana", 100).IsOk());
+  EXPECT_TRUE(registry_.IsKeyRevoked("Ana#ffffffff"));
+  EXPECT_TRUE(registry_.IsKeyRevoked(DrawMemberUser("Ana", 100)));
+  EXPECT_FALSE(registry_.IsKeyRevoked(DrawMemberUser("Ana", 101)));
+  const std::string user = registry_.DrawUser("Ana");
+  EXPECT_EQ(GetKeySerial(user), registry_.FindRecord(kNameRecordPrefix, "ana")->serial + 1);
+  ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "name/ana", .is_revoked = true}, 5).IsOk());
+  EXPECT_TRUE(registry_.IsKeyRevoked(user));
+}
+
+TEST_F(RegistryTest, TurkishCapitalsSelectAndRevokeAName) {
+  const std::string user = registry_.DrawUser("Işık");
+  EXPECT_TRUE(ParseKeySelector("IŞIK")->MatchesUser(user));
+  ASSERT_TRUE(registry_.SignNameRevocation(*key_, "IŞIK", 100).IsOk());
+  EXPECT_TRUE(registry_.IsKeyRevoked(user));
+  const std::string replacement = registry_.DrawUser("Işık");
+  EXPECT_FALSE(registry_.IsKeyRevoked(replacement));
+  for (const std::string_view text : {std::string_view(replacement), GetKeyId(replacement)}) {
+    EXPECT_TRUE(ParseKeySelector(text)->MatchesUser(replacement)) << text;
+    EXPECT_FALSE(ParseKeySelector(text)->MatchesUser(user)) << text;
+  }
 }
 
 TEST_F(RegistryTest, RefusesARecordOfAnotherCooperative) {

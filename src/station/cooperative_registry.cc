@@ -122,21 +122,19 @@ std::vector<cooperative::RegistryRecord> CooperativeRegistry::ListKeys() const {
 }
 
 Result<std::string> CooperativeRegistry::AddMember(const std::string& name) {
-  const cooperative::RegistryRecord* revocation =
-      registry_.FindRecord(cooperative::kNameRecordPrefix, cooperative::FoldName(name));
-  // The serial is not the time, so every later revocation of the name covers the key.
-  const uint32_t serial = revocation != nullptr ? revocation->serial + 1 : 0;
-  std::string user = cooperative::DrawMemberUser(name, serial);
+  std::string user = registry_.DrawUser(name);
   CODEDLM_RETURN_IF_ERROR(SignRecord({.name = std::string(cooperative::kKeyRecordPrefix) + user}));
   return user;
 }
 
 Status CooperativeRegistry::SignRevocation(std::string_view prefix, const std::string& subject) {
+  if (prefix == cooperative::kNameRecordPrefix)
+    return registry_.SignNameRevocation(*signing_key_, subject, std::time(nullptr));
   return SignRecord({.name = std::string(prefix) + subject, .is_revoked = true});
 }
 
 Status CooperativeRegistry::RenewRevocations() {
-  for (cooperative::RegistryRecord& key : registry_.ListRecords(cooperative::kKeyRecordPrefix)) {
+  for (cooperative::RegistryRecord& key : ListKeys()) {
     if (key.is_revoked && key.serial < cooperative::kRevocationSerialStep)
       CODEDLM_RETURN_IF_ERROR(SignRecord(std::move(key)));
   }

@@ -37,7 +37,8 @@ class CooperativeRegistry {
   Status SignRevocation(std::string_view prefix, const std::string& subject);
   // The revocations and removals of versions up to 0.3.0 have only a time as their serial. Signs
   // each such revocation again, and each such removal that a stale copy has undone. Any other
-  // removal stays as it is, because a new station may have taken its name.
+  // removal stays as it is, because a new station may have taken its name. Also revokes by its own
+  // record each key that only a name or an ID revokes, for stations of those versions.
   Status RenewRevocations();
   std::string GetKey(const std::string& user) const;
 

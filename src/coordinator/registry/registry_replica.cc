@@ -32,6 +32,12 @@ std::optional<std::string> RegistryReplica::FindUser(std::string_view key) {
   std::optional<std::string> user = cooperative::VerifyMemberKey(registry_.GetPublicKey(), key);
   if (!user || (!has_read_store_ && !log_.CheckStoreAccess().IsOk())) return std::nullopt;
   for (const std::string& name : cooperative::ListRevocationNames(*user)) MergeStoredRecord(name);
+  const std::string prefix = cooperative::MakeHistoryPrefix(cooperative::GetMemberName(*user));
+  const RegistryEntries& entries = log_.GetRegistryEntries();
+  for (auto entry = entries.lower_bound(prefix);
+       entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
+    MergeStoredRecord(entry->first);
+  }
   return IsStationRemoved() || registry_.IsKeyRevoked(*user) ? std::nullopt : user;
 }
 
