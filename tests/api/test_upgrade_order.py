@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
+from load_tool.errors import LoadToolError
 from load_tool.station import get_binary_path, run_command
 
 FORMER_VERSION = "0.2.0"
@@ -25,6 +26,7 @@ class MockStation:
         self.events = []
         self.upgraded_names = set()
         self.drained_ids = set()
+        self.unavailable_ids = set()
         self.is_drained = False
         self.has_one_protocol = True
         # The requests with a former mask end after this many polls while coordinator 2 is drained.
@@ -34,6 +36,8 @@ class MockStation:
         return self.version if name in self.upgraded_names else FORMER_VERSION
 
     def format_coordinator(self, coordinator_id):
+        if coordinator_id in self.unavailable_ids:
+            return {"state": "unavailable", "version": None, "url": self.urls[coordinator_id]}
         version = self.get_version(f"coordinator {coordinator_id}")
         device_ids = [
             device_id
@@ -156,6 +160,17 @@ def test_last_former_coordinator_finishes_the_requests_of_its_mask_version(stati
     run_upgrade(station, tmp_path)
     expected = [["coordinator 0"], ["coordinator 1"], "former requests end", ["coordinator 2"]]
     assert station.events == expected
+
+
+def test_drain_of_the_last_former_coordinator_fails_while_answers_wait_for_its_return(station):
+    station.upgraded_names = {"coordinator 0", "coordinator 1"}
+    station.unavailable_ids = {2}
+    command = [get_binary_path(), "drain", "--coordinator", 2, "--timeout-seconds", 0]
+    command += ["--url", station.urls[0], "--api-key", "key"]
+    run_command(*command)
+    station.former_poll_count = 1
+    with pytest.raises(LoadToolError, match="coordinator 2 is down, so start it without"):
+        run_command(*command)
 
 
 def test_upgrade_without_an_outdated_node_ends_no_drain(station, tmp_path):

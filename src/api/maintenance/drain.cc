@@ -91,6 +91,20 @@ bool HasOtherFormerCoordinator(const Json& status, size_t id) {
   });
 }
 
+// A coordinator that is down cannot be drained, but its upgrade would end the answers that wait for
+// its version. Returns an empty string if there are none.
+std::string DescribeStrandedRequests(const StationClient& client, const Json& status,
+                                     StatusNode node) {
+  if (!node.is_coordinator || node.IsInContact(status) ||
+      HasOtherFormerCoordinator(status, node.id)) {
+    return {};
+  }
+  const Result<Json> state = client.FetchJsonOnce({.path = kMaintenancePath});
+  const std::string text = state.IsOk() ? DescribeFormerRequests(*state) : "";
+  if (text.empty()) return {};
+  return fmt::format("{}; {} is down, so start it without an upgrade", text, node.GetName());
+}
+
 // As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
 Result<std::string> AdvanceCoordinatorDrain(const StationClient& client, size_t id,
                                             StationClient& station_client) {
@@ -155,7 +169,8 @@ Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration 
   Json status;
   const auto check_restart = [&]() -> Result<std::string> {
     CODEDLM_ASSIGN_OR_RETURN(status, FetchBestStatus(client));
-    return FindRestartObstacle(status, nodes);
+    const std::string text = DescribeStrandedRequests(client, status, nodes[0]);
+    return text.empty() ? FindRestartObstacle(status, nodes) : text;
   };
   CODEDLM_RETURN_IF_ERROR(WaitForCompletion(timeout, check_restart));
   if (!nodes[0].is_coordinator || !nodes[0].IsInContact(status)) return nodes;
