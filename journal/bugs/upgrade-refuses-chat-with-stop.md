@@ -9,13 +9,13 @@ without a token, and blocked `drain --station` until it was refused.
 compared only mask versions.
 
 **Fix.** `CoordinatorView::CanDecode` says what each release can read. The assigner uses it, and a submission that a coordinator of the
-station cannot read gets 503 before it is acknowledged. A repeated idempotency key still finds its request.
+station cannot read gets 503 before it is acknowledged, as long as that one can become the assigner. A repeated idempotency key still finds its request.
 
-**Other options.** Holding the request until the upgrade ends is not enough, because [0.2.0 can refuse it
+**Other options.** Always holding the request until the upgrade ends is not enough, because [0.2.0 can refuse it
 meanwhile](upgrade-former-assigner-refuses-request.md).
 
-**Cost.** Upgraded coordinators answer such chats with 503 until the last one of 0.2.0 is upgraded, or has been silent for the refusal
-timeout.
+**Cost.** Upgraded coordinators answer such chats with 503 until coordinators 0 and 1 are upgraded, or have been silent for the
+refusal timeout. From then on such a chat waits for the upgrade of the devices.
 
 **Tests.** `UpgradeFromFirstMaskTest.RequestThatACoordinatorCannotDecodeIsNotAcknowledged` and
 `CoordinatorViewTest.FirstMaskVersionGetsNoRequestWithReasoningStart`.

@@ -10,9 +10,9 @@ the clock of a request with an owner runs.
 
 **Fix.** A coordinator is `paused` whenever its own devices cannot generate; see
 [ready-peer-hides-paused-owner](ready-peer-hides-paused-owner.md). A paused coordinator gets no request that waits for an upgrade, so its clock stands still.
-While a coordinator of 0.2.0 remains, a [later fix](upgrade-former-assigner-refuses-request.md) answers such a request with 503 before acknowledging it.
 
 **Cost.** Such a request waits for the devices' upgrade even if an upgraded peer could have run it.
 
-**Tests.** `FleetGeneratorTest.PausedStationDelegatesEverythingAndStillReportsItsPause` and
+**Tests.** `UpgradeFromFirstMaskTest.RequestWaitsForTheDevicesBesideTheLastFormerVoterAndAReadyPeer` has the whole scenario.
+`FleetGeneratorTest.PausedStationDelegatesEverythingAndStillReportsItsPause` and
 `DelegationTest.RequestsAvoidAPausedCoordinatorThatHasAPeer` check the reported state. `HeartbeatCodecTest` covers coordinators of earlier versions.

@@ -208,6 +208,15 @@ def test_acknowledged_call_gets_a_new_retry_time(cleanups):
     assert send_call(url) == 200
 
 
+@pytest.mark.parametrize(("statuses", "expected"), [([410, 503, 410, 200], 200), ([410, 410], 410)])
+def test_status_410_is_final_only_from_all_coordinators(cleanups, statuses, expected):
+    remaining_statuses = iter(statuses)
+    urls = [start_coordinator(cleanups, lambda _: next(remaining_statuses)) for _ in range(2)]
+    _, url = start_proxy_process(cleanups, ",".join(urls))
+    assert send_call(url) == expected
+    assert not list(remaining_statuses)
+
+
 def test_coordinator_with_an_expired_certificate_is_skipped(cleanups, tmp_path):
     urls, certificates = [], [tmp_path / "expired.pem", tmp_path / "valid.pem"]
     for certificate, clock_offset in zip(certificates, ["-9d", "-1d"], strict=True):

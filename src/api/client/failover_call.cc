@@ -36,6 +36,7 @@ FailoverCall::FailoverCall(StationClient& client, net::HttpRequest request, Fail
 Result<net::HttpResponse> FailoverCall::FetchResponse() {
   while (!options_.is_interrupted()) {
     Result<net::HttpResponse> response = FetchResponseOnce();
+    gone_count_ = response.IsOk() && response->status == 410 ? gone_count_ + 1 : 0;
     const bool is_transient = response.IsOk()
                                   ? IsWorthRetrying(*response)
                                   : response.GetStatus().GetCode() == StatusCode::kUnavailable;
@@ -85,6 +86,8 @@ Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
 
 bool FailoverCall::IsWorthRetrying(const net::HttpResponse& response) const {
   if (response.status == 429) return is_acknowledged_ || options_.retries_overload;
+  // A coordinator of an earlier version answers 410 for a request that it cannot decode.
+  if (response.status == 410) return gone_count_ < client_.GetUrlCount();
   return response.status >= 502 && response.status <= 504 &&
          net::GetHeader(response.headers, "x-should-retry") != "false";
 }

@@ -21,6 +21,10 @@ constexpr size_t kMaxQueuedBytes = 16 << 10;
 
 bool HasBit(uint32_t mask, uint32_t index) { return ((mask >> index) & 1) != 0; }
 
+bool HasFormerVersion(const CoordinatorView& view) {
+  return view.mask_version < model::InferenceParameters::kMaskVersion;
+}
+
 CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
   CoordinatorReport report{.state = CoordinatorState::kReady,
                            .is_leader = heartbeat.is_leader(),
@@ -41,7 +45,7 @@ CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
 }
 
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
-  view.can_assign = heartbeat.can_assign();
+  view.can_assign = heartbeat.can_assign() && !heartbeat.is_assignment_blocked();
   view.process_id = heartbeat.process_id();
   if (heartbeat.has_capacity()) {
     const proto::HeartbeatCapacity& capacity = heartbeat.capacity();
@@ -107,6 +111,11 @@ bool CoordinatorMonitor::IsIdempotencyIndexSupported() const {
   });
 }
 
+bool CoordinatorMonitor::IsFirstMajorityUpgraded() const {
+  const uint32_t majority_count = store::GetVoterCount(options_.coordinator_count) / 2 + 1;
+  return std::none_of(views_.begin(), views_.begin() + majority_count, HasFormerVersion);
+}
+
 bool CoordinatorMonitor::CanAssign() const {
   bool hears_all = true;
   for (uint32_t id = 0; id < peers_.size(); ++id) hears_all &= IsAlive(id);
@@ -159,7 +168,9 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
         return view.can_assign && view.IsReady() &&
                view.mask_version >= model::InferenceParameters::kMaskVersion;
       });
-  heartbeat.set_can_assign(!defers_assignment && CanAssign());
+  const bool can_assign = !defers_assignment && CanAssign();
+  heartbeat.set_can_assign(can_assign || IsFirstMajorityUpgraded());
+  heartbeat.set_is_assignment_blocked(!can_assign);
   if (!is_drained_ && MayGetFormerMaskRequest()) {
     heartbeat.mutable_generator()->set_impairment_reason(
         "it cannot run the constrained requests of the assigner's earlier version");
@@ -217,6 +228,11 @@ void CoordinatorMonitor::UpdateViews() {
   }
   MarkOtherModels(mirror_.GetState().GetMaintenance(), reports);
   for (uint32_t id = 0; id < peers_.size(); ++id) UpdateView(id, std::move(reports[id]));
+  if (!IsFirstMajorityUpgraded()) return;
+  for (CoordinatorView& view : views_) {
+    view.is_barred_from_assigning = HasFormerVersion(view);
+    if (view.is_barred_from_assigning) view.can_assign = false;
+  }
 }
 
 void CoordinatorMonitor::UpdateView(uint32_t id, CoordinatorReport report) {

@@ -63,6 +63,9 @@ class CoordinatorMonitor final : public TransportHandler {
   bool IsAlive(uint32_t id) const;
   bool HasListened() const;
   bool HearsMajority() const;
+  // Whether the majority of the voters with the lowest ids has this version. No coordinator of an
+  // earlier version then becomes the assigner, because it would have to hear one of those.
+  bool IsFirstMajorityUpgraded() const;
   bool CanAssign() const;
   bool MayGetFormerMaskRequest() const;
   proto::Heartbeat MakeHeartbeat();

@@ -31,7 +31,11 @@ struct CoordinatorView {
   // Up to version 0.3.0, a stream has each call at its closing tag. A stream that is resumed across
   // versions would lose or repeat a held call.
   bool CanServe(const RequestSpec& spec) const {
-    return CanDecode(spec.parameters) &&
+    // Version 0.2.0 takes no request while its devices are upgraded. The others therefore accept
+    // what they would beside version 0.3.0, if it cannot refuse that as the assigner.
+    const bool is_tolerated = is_barred_from_assigning && supports_extended_parameters &&
+                              !spec.parameters.searches_leading_whitespace;
+    return (is_tolerated || CanDecode(spec.parameters)) &&
            (mask_version > 2 || !model::DecodeResponseOptions(spec.api_options).holds_tool_calls);
   }
   bool HasRulesFor(const model::InferenceParameters& parameters) const {
@@ -55,6 +59,8 @@ struct CoordinatorView {
   bool supports_extended_parameters = true;
   uint32_t mask_version = model::InferenceParameters::kMaskVersion;
   bool can_assign = false;
+  // It has an earlier version, and always hears of a coordinator that precedes it as the assigner.
+  bool is_barred_from_assigning = false;
   // Ready now or a moment ago, so that a short interruption moves no request.
   bool is_usable = false;
   // In its state, ready or impaired, for longer than such a moment, so that the first to recover

@@ -29,11 +29,19 @@ class FormerCoordinator final : public TransportHandler {
   }
 
   void OnConnected(const PeerIdentity&) override {}
-  void OnFrame(uint32_t, Frame) override {}
+  void OnFrame(uint32_t, Frame frame) override {
+    proto::Heartbeat received;
+    ASSERT_TRUE(received.ParseFromString(frame.header));
+    if (received.coordinator_id() > heartbeat.coordinator_id()) return;
+    ++(received.can_assign() ? assigner_heartbeat_count : yielding_heartbeat_count);
+  }
   void OnDisconnected(uint32_t) override {}
 
   proto::Heartbeat heartbeat;
   bool is_stalled = false;
+  // From coordinators with lower ids, by `can_assign`.
+  int assigner_heartbeat_count = 0;
+  int yielding_heartbeat_count = 0;
 
  private:
   std::unique_ptr<Transport> transport_;
@@ -236,6 +244,28 @@ TEST_P(UpgradeTest, RequestThatAFormerCoordinatorWouldServeDifferentlyIsNotAckno
   for (const RequestSpec& spec : specs) EXPECT_TRUE(AwaitReply(StartSubmission(0, spec)).IsOk());
 }
 
+// Versions up to 0.3.0 assign if they hear another voter, and none with a lower id has can_assign.
+TEST_P(UpgradeTest, LastFormerVoterNeverBecomesTheAssigner) {
+  StartFormerCoordinator(2);
+  former_->assigner_heartbeat_count = former_->yielding_heartbeat_count = 0;
+  KillReplica(0);
+  KillReplica(1);
+  StartReplica(1);  // It cannot assign before it has listened and has read the store.
+  RunFor(5);
+  EXPECT_GT(former_->assigner_heartbeat_count, 0);
+  EXPECT_EQ(former_->yielding_heartbeat_count, 0);
+}
+
+TEST_P(UpgradeTest, FormerMajorityAssignsIfTheUpgradedCoordinatorCannot) {
+  StartFormerCoordinator(1);
+  KillReplica(0);
+  KillReplica(2);
+  former_->yielding_heartbeat_count = 0;
+  StartReplica(0);
+  RunFor(1);
+  EXPECT_GT(former_->yielding_heartbeat_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(, UpgradeTest, ::testing::Range(1U, kCurrentMaskVersion));
 
 class UpgradeFromFirstMaskTest : public UpgradeTest {};
@@ -244,20 +274,47 @@ TEST_P(UpgradeFromFirstMaskTest, RequestThatACoordinatorCannotDecodeIsNotAcknowl
   RequestSpec reasoning_spec = MakeSpec(10);
   reasoning_spec.parameters.reasoning_start = model::ReasoningStart::kInPrompt;
   const std::string id = SubmitRequest(0, reasoning_spec, "key");
-  StartFormerCoordinator(2);
+  StartFormerCoordinator(1);
   for (const bool is_stalled : {false, true}) {
     former_->is_stalled = is_stalled;
     RunFor(3);
     for (const RequestSpec& spec : {reasoning_spec, MakeConstrainedSpec(kCurrentMaskVersion)}) {
       const Status status = AwaitReply(StartSubmission(0, spec)).GetStatus();
       EXPECT_EQ(status.GetCode(), StatusCode::kUnavailable);
-      EXPECT_THAT(status.GetMessage(), HasSubstr("coordinator 2 is upgraded"));
+      EXPECT_THAT(status.GetMessage(), HasSubstr("coordinator 1 is upgraded"));
     }
   }
   EXPECT_EQ(SubmitRequest(0, reasoning_spec, "key"), id);
   EXPECT_TRUE(AwaitReply(StartSubmission(0, MakeSpec(1))).IsOk());
   RunFor(10);  // A coordinator that stays down does not block such requests.
   ExpectFullAnswer(OpenStream(0, SubmitRequest(0, reasoning_spec)), reasoning_spec);
+}
+
+TEST_P(UpgradeFromFirstMaskTest, RequestWaitsForTheDevicesBesideTheLastFormerVoterAndAReadyPeer) {
+  StartFormerCoordinator(2);
+  const auto former_voter = store_->CreateClient(loops_[2]);
+  SetPauseReason("0 of 4 devices are ready");
+  for (const uint32_t id : {0, 1}) GetGenerator(id).status.max_delegation_token_count = 4000;
+  RunFor(3);
+  ASSERT_EQ(GetLog(0).GetStationStatus().coordinators[0].state, CoordinatorState::kPaused);
+  std::vector<RequestSpec> specs = {MakeConstrainedSpec(kCurrentMaskVersion), MakeSpec(10)};
+  specs[1].parameters.reasoning_start = model::ReasoningStart::kInPrompt;
+  std::vector<const Stream*> streams;
+  for (const RequestSpec& spec : specs) {
+    const Result<SharedRequest> request = AwaitReply(StartSubmission(1, spec));
+    ASSERT_TRUE(request.IsOk()) << request.GetStatus().GetMessage();
+    streams.push_back(&OpenStream(1, (*request)->id));
+  }
+  RunFor(30);
+  KillReplica(0);
+  RunFor(15);
+  StartReplica(0);
+  SetPauseReason("0 of 4 devices are ready");
+  RunFor(3);
+  EXPECT_EQ(CountStarts(), 0);
+  SetPauseReason("");
+  for (size_t index = 0; index < specs.size(); ++index)
+    ExpectFullAnswer(*streams[index], specs[index]);
 }
 
 TEST_P(UpgradeFromFirstMaskTest, RequestWithoutATokenWaitsForTheUpgradeAndGetsTheCurrentMask) {
