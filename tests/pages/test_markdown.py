@@ -31,6 +31,12 @@ EXPECTED_HTML = {
     '<tr><td colspan="2">|5|</td></tr></table>',
     "|N|P|\n|-|-|\n  |5": "<table><tr><th>N</th><th>P</th></tr>"
     '<tr><td colspan="2">  |5</td></tr></table>',
+    "|N|P|\n-|-\n|5": "<table><tr><th>N</th><th>P</th></tr>"
+    '<tr><td colspan="2">|5</td></tr></table>',
+    "N|P\n-|-\n|1|2|\n|5": "<table><tr><th>N</th><th>P</th></tr><tr><td>1</td><td>2</td></tr>"
+    '<tr><td colspan="2">|5</td></tr></table>',
+    "N|P\n|-|-|\n|5|": "<table><tr><th>N</th><th>P</th></tr>"
+    '<tr><td colspan="2">|5|</td></tr></table>',
     "|N|P|\n|-|-|-|\n|a|5|7|": "<p>|N|P|\n|-|-|-|\n|a|5|7|</p>",
     "[label](https://a.example/b)": f"<p>label ({LINK})</p>",
     "![image](https://a.example/b)": f"<p>image ({LINK})</p>",

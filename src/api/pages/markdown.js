@@ -138,12 +138,13 @@ function splitDelimiterRow(line) {
 }
 
 // A leading pipe is a border, or follows a blank cell. Returns null unless the column of each cell is certain.
-function splitTableRow(line, delimiterRow) {
+function splitTableRow(line, delimiterRow, hasMixedBorders = false) {
   const columnCount = splitDelimiterRow(delimiterRow).length;
   let cells = splitAtPipes(line);
   if (cells[0] === "") {
     const isComplete = cells.length === columnCount + 1;
-    if (!isComplete && line.trim().endsWith("|") !== delimiterRow.trim().endsWith("|")) return null;
+    const hasOtherEnd = line.trim().endsWith("|") !== delimiterRow.trim().endsWith("|");
+    if (!isComplete && (hasMixedBorders || hasOtherEnd)) return null;
     if (isComplete || delimiterRow.trim().startsWith("|")) cells = cells.slice(1);
   }
   return cells.length <= columnCount ? cells : null;
@@ -161,13 +162,16 @@ function isTableStart(lines, index) {
 function parseTable(lines, index, depth) {
   if (!isTableStart(lines, index)) return null;
   const columnCount = splitDelimiterRow(lines[index + 1]).length;
+  const endIndex = findEndIndex(lines, index + 2, (line) => line.includes("|"));
+  const hasBorder = lines[index + 1].trim().startsWith("|");
+  const hasMixedBorders = lines.slice(index, endIndex).map(splitAtPipes).some((cells) =>
+    hasBorder ? cells[0] !== "" : cells[0] === "" && cells.length > columnCount);
   const createRow = (line, cellTag) => {
     const createCell = (text, properties) => createElement(cellTag, properties, ...createInlineNodes(text, depth));
-    const cells = splitTableRow(line, lines[index + 1]);
+    const cells = splitTableRow(line, lines[index + 1], hasMixedBorders);
     if (!cells) return createElement("tr", {}, createCell(line, {colSpan: columnCount}));
     return createElement("tr", {}, ...cells.map((text) => createCell(text, {})));
   };
-  const endIndex = findEndIndex(lines, index + 2, (line) => line.includes("|"));
   const rows = lines.slice(index + 2, endIndex).map((line) => createRow(line, "td"));
   return [createElement("table", {}, createRow(lines[index], "th"), ...rows), endIndex];
 }
