@@ -33,6 +33,20 @@ def test_brackets_and_commas_reach_the_model(run_client, words):
     assert request["stop"] == ["[a,b]"]
 
 
+@pytest.mark.parametrize("option", ["--system=", "--top-p=1"])
+def test_empty_value_and_parser_tokens_take_no_word_of_the_question(run_client, option):
+    result = run_client("ask", "--json", "--max-tokens=1", option, "Never", "status", "x=", "++")
+    prompt = bytes(token for token in json.loads(result.stdout)["request"]["prompt"] if token < 256)
+    assert b"user: Never status x= ++" in prompt
+
+
+@pytest.mark.parametrize("option", ["--system", "--stop"])
+def test_option_that_is_not_utf8_is_refused(run_client, option):
+    result = run_client("ask", option, "5 µg".encode("latin-1"), "Dose?")
+    assert result.returncode == 1
+    assert f"{option} is not valid UTF-8" in result.stderr
+
+
 def test_name_in_brackets_revokes_no_other_key(run_client):
     assert run_client("key", "create", "ada").returncode == 0
     assert '"[ada,bo]"' in run_client("key", "revoke", "[ada,bo]").stderr
@@ -78,6 +92,7 @@ def test_leading_zero_does_not_make_a_number_octal(run_client):
         ["ask", "Hi", "--seed", "-1"],
         ["ask", "Hi", "--seed", str(2**64)],
         ["ask", "Hi", "--temperature", ""],
+        ["ask", "Hi", "--temperature", "nan"],
     ],
 )
 def test_value_that_is_no_decimal_number_is_refused(run_client, arguments):

@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/join.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <csignal>
@@ -96,6 +97,10 @@ Status WaitForDiscovery(api::StationClient& client, Duration retry_timeout) {
 
 Status AskStation(api::StationClient& client, const AskOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string prompt, ReadPrompt(options.words));
+  if (!IsValidUtf8(options.system_message.value_or("")))
+    return MakeError(StatusCode::kInvalidArgument, "--system is not valid UTF-8");
+  if (!std::ranges::all_of(options.stop_strings, IsValidUtf8))
+    return MakeError(StatusCode::kInvalidArgument, "--stop is not valid UTF-8");
   CODEDLM_RETURN_IF_ERROR(WaitForDiscovery(client, std::chrono::seconds(options.retry_seconds)));
   std::signal(SIGINT, HandleInterrupt);
   std::ostream discarded_output(nullptr);

@@ -3,18 +3,21 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
+#include <cstdlib>
 #include <limits>
 
 namespace codedlm::cli {
 namespace {
 
-// Hides a final bracket from CLI11. No argument of a process can contain this byte.
-constexpr char kBracketSuffix = '\0';
+// Hides a final bracket, an empty value and "++" from CLI11. No argument of a process can contain
+// this byte.
+constexpr char kLiteralSuffix = '\0';
 
 // Each validator may rewrite `text`, and returns an error message or an empty string.
 
-std::string RemoveBracketSuffix(std::string& text) {
-  if (text.ends_with(kBracketSuffix)) text.pop_back();
+std::string RemoveLiteralSuffix(std::string& text) {
+  if (text.ends_with(kLiteralSuffix)) text.pop_back();
   return {};
 }
 
@@ -32,8 +35,9 @@ std::string NormalizeDecimalInteger(std::string& text) {
   return {};
 }
 
-std::string RejectEmptyNumber(std::string& text) {
-  return text.empty() ? "expected a number, got ''" : "";
+std::string RequireFiniteNumber(std::string& text) {
+  const bool is_finite = !text.empty() && std::isfinite(std::strtod(text.c_str(), nullptr));
+  return is_finite ? "" : fmt::format("expected a number, got '{}'", text);
 }
 
 }  // namespace
@@ -42,7 +46,8 @@ std::vector<std::string> ProtectArguments(int argument_count, char** arguments) 
   std::vector<std::string> result;
   for (int index = argument_count - 1; index > 0; --index) {
     std::string& argument = result.emplace_back(arguments[index]);
-    if (argument.ends_with(']')) argument += kBracketSuffix;
+    if (argument.ends_with(']') || argument.ends_with('=') || argument == "++")
+      argument += kLiteralSuffix;
   }
   return result;
 }
@@ -55,8 +60,8 @@ void RequireLiteralValues(CLI::App& command) {
     // The transformation that is added last runs first.
     if (type_name.starts_with("UINT")) option->transform({NormalizeDecimalInteger<uint64_t>, ""});
     if (type_name.starts_with("INT")) option->transform({NormalizeDecimalInteger<int64_t>, ""});
-    if (type_name.starts_with("FLOAT")) option->transform({RejectEmptyNumber, ""});
-    option->transform({RemoveBracketSuffix, ""});
+    if (type_name.starts_with("FLOAT")) option->transform({RequireFiniteNumber, ""});
+    option->transform({RemoveLiteralSuffix, ""});
   }
 }
 
