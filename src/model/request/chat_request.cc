@@ -79,7 +79,9 @@ bool HasData(const Json& member) {
 Status CheckUnreadArguments(const std::string& name, const Json& call) {
   const Json& function = call["function"];
   const Json& arguments = GetMember(function, "arguments");
-  if (!arguments.is_null() && arguments != Json("")) return {};
+  const bool is_empty =
+      arguments == Json("") || arguments == Json("{}") || arguments == Json::object();
+  if (!arguments.is_null() && !is_empty) return {};
   constexpr std::array<std::string_view, 5> kArgumentKeys = {"arguments", "args", "parameters",
                                                              "params", "input"};
   for (const Json* object : {&function, &call}) {
@@ -88,7 +90,7 @@ Status CheckUnreadArguments(const std::string& name, const Json& call) {
           std::ranges::count(kArgumentKeys, key) > 0 ||
           (object == &function && arguments.is_null() && !member.is_number() && key != "name" &&
            key != "description");
-      if (HasData(member) && may_hold_arguments) {
+      if (&member != &arguments && HasData(member) && may_hold_arguments) {
         return MakeParameterError(
             name + ".function.arguments",
             fmt::format("is missing, and the member {} is not read", AbbreviateJson(key)));
@@ -117,7 +119,7 @@ Status CheckUnreadMembers(const std::string& name, const Json& value, const Chat
     if (!GetMember(value, key).empty())
       return MakeParameterError(fmt::format("{}.{}", name, key), "is not implemented");
   }
-  if (!message.content.empty()) return {};
+  if (SkipWhitespace(message.content, 0) < message.content.size()) return {};
   constexpr std::array<std::string_view, 7> kIdentityKeys = {
       "role", "name", "tool_name", "tool_call_id", "call_id", "tool_use_id", "id"};
   // In a message of the assistant, these are a client's own records.
@@ -127,11 +129,12 @@ Status CheckUnreadMembers(const std::string& name, const Json& value, const Chat
   const bool lacks_content = GetMember(value, "content").is_null() && message.tool_calls.empty() &&
                              message.reasoning.empty();
   for (const auto& [key, member] : value.items()) {
-    const bool may_hold_text =
-        key == "parts" || key == "text" ||
-        (message.role != "assistant" && std::ranges::count(kDataKeys, key) > 0) ||
-        (lacks_content && std::ranges::count(kIdentityKeys, key) == 0);
-    if (HasData(member) && may_hold_text) {
+    const bool is_data_key = message.role != "assistant" && std::ranges::count(kDataKeys, key) > 0;
+    const bool is_boolean_result =
+        is_data_key && member.is_boolean() && (key != "error" || member == true);
+    const bool may_hold_text = key == "parts" || key == "text" || is_data_key ||
+                               (lacks_content && std::ranges::count(kIdentityKeys, key) == 0);
+    if (is_boolean_result || (HasData(member) && may_hold_text)) {
       return MakeParameterError(
           name + ".content",
           fmt::format("has no text, and the member {} is not read", AbbreviateJson(key)));

@@ -13,17 +13,29 @@
 namespace codedlm::model {
 namespace {
 
-// A reasoning can move into its message's content, and that content into the next message.
-constexpr int kMaxMoveRoundCount = 2;
+// A reasoning can lose its tags, move into its message's content, and with that into the next
+// message.
+constexpr int kMaxMoveRoundCount = 3;
 
 struct PromptPart {
-  enum class Kind { kReasoning, kName, kContent, kCall, kTool };
+  enum class Kind { kReasoning, kTaggedReasoning, kName, kContent, kCall, kTool };
 
   Kind kind = Kind::kContent;
   size_t index = 0;  // Of the message, or of the tool.
 };
 
 bool IsBlank(std::string_view text) { return SkipWhitespace(text, 0) == text.size(); }
+
+// Returns the reasoning that a client has left in `content`, before the last end tag.
+std::string_view FindTaggedReasoning(std::string_view content) {
+  const size_t end = content.rfind(kReasoningEndTag);
+  if (end == std::string_view::npos) return {};
+  content = content.substr(0, end);
+  const size_t start = SkipWhitespace(content, 0);
+  return content.substr(start).starts_with(kReasoningStartTag)
+             ? content.substr(start + kReasoningStartTag.size())
+             : content;
+}
 
 // Renders the conversation with a numbered marker after each part, and returns the parts whose
 // marker is missing: the last message first. The markers are random so that no text can imitate
@@ -47,6 +59,12 @@ Result<std::vector<PromptPart>> FindOmittedParts(const ChatFormat& format, ChatO
     if (has_content && message.role != "tool" && !message.name.empty())
       mark_part(message.name, PromptPart::Kind::kName, index);
     if (has_content) mark_part(message.content, PromptPart::Kind::kContent, index);
+    if (message.needs_reasoning && message.role == "assistant" &&
+        !IsBlank(FindTaggedReasoning(message.content))) {
+      std::string marker;
+      mark_part(marker, PromptPart::Kind::kTaggedReasoning, index);
+      message.content.insert(message.content.rfind(kReasoningEndTag), marker);
+    }
     for (ToolCall& call : message.tool_calls) mark_part(call.name, PromptPart::Kind::kCall, index);
   }
   for (size_t index = 0; index < options.tools.size(); ++index) {
@@ -90,6 +108,13 @@ bool MovePart(const ChatFormat& format, const PromptPart& part,
   ChatMessage& message = messages[part.index];
   if (part.kind == PromptPart::Kind::kReasoning) {
     PrependParagraph(std::exchange(message.reasoning, {}), message);
+  } else if (part.kind == PromptPart::Kind::kTaggedReasoning) {
+    const size_t tag_offset = message.content.rfind(kReasoningEndTag);
+    if (tag_offset == std::string::npos) return true;  // The whole content has moved.
+    if (!message.reasoning.empty()) message.reasoning += "\n\n";
+    message.reasoning += FindTaggedReasoning(message.content);
+    message.content.erase(
+        0, message.content.find_first_not_of('\n', tag_offset + kReasoningEndTag.size()));
   } else if (part.kind == PromptPart::Kind::kName) {
     message.content.insert(0, std::exchange(message.name, {}) + ": ");
   } else if (message.role == "system" && !user_indexes.empty()) {

@@ -115,6 +115,7 @@ TEST_F(PromptFidelityTest, TextOutsideTheContentIsRefused) {
   for (const char* members :
        {R"("role": "user", "parts": [{"text": "Q"}])", R"("role": "user", "contents": "Q")",
         R"("role": "user", "content": "", "parts": ["Q"])", R"("role": "tool", "output": 12)",
+        R"("role": "tool", "result": false)", R"("role": "tool", "content": " ", "output": 12)",
         R"("role": "assistant", "text": "A", "tool_calls": [{"function": {"name": "f"}}])"}) {
     EXPECT_THAT(RenderPrompt(fmt::format("{{{}}}", members)),
                 HasSubstr("'messages[0].content' has no text, and the member"));
@@ -231,6 +232,22 @@ TEST_F(PromptFidelityTest, ContinuedReasoningIsWhatTheModelWrote) {
   }
 }
 
+TEST_F(PromptFidelityTest, ReasoningInsideTheContentReachesThePrompt) {
+  // As DeepSeek-R1, which keeps only the text after the last tag.
+  SetTemplate(
+      "{% for m in messages %}[{{ m.role }}]{{ m.content.split('</think>')[-1] }}</s>{% endfor %}"
+      "{{ '[assistant]<think>\\n' if add_generation_prompt }}");
+  const std::string question = R"({"role": "user", "content": "Q"}, )";
+  EXPECT_EQ(RenderPrompt(question + R"({"role": "assistant", "content": "Half\n</think>\n\n40 "})",
+                         R"(, "continue_final_message": true)"),
+            "[user]Q</s>[assistant]<think>\nHalf\n</think>\n\n40 ");
+  const std::string call = R"({"role": "assistant", "content": "<think>Half</think>Checking",
+      "tool_calls": [{"function": {"name": "f"}}]}, {"role": "tool", "content": "R"})";
+  EXPECT_THAT(RenderPrompt(question + call), HasSubstr("[assistant]Half\n\nChecking"));
+  EXPECT_THAT(RenderPrompt(question + call + R"(, {"role": "user", "content": "Q"})"),
+              HasSubstr("[assistant]Checking"));
+}
+
 TEST_F(PromptFidelityTest, ResultIsMatchedByAnIdUnderAnotherName) {
   for (const char* key : {"call_id", "tool_use_id", "id"})
     EXPECT_EQ(RenderHistory({"12", "X", "W"}, key), "12WX");
@@ -254,6 +271,8 @@ TEST_F(PromptFidelityTest, CallDataUnderAnotherNameIsRefused) {
   for (const char* call : {R"("function": {"name": "f", "parameters": {"x": 1}})",
                            R"("function": {"name": "f", "argument": "{\"x\": 1}"})",
                            R"("function": {"name": "f", "arguments": "", "args": {"x": 1}})",
+                           R"("function": {"name": "f", "arguments": {}, "args": {"x": 1}})",
+                           R"("function": {"name": "f", "arguments": "{}", "args": {"x": 1}})",
                            R"("function": {"name": "f"}, "arguments": {"x": 1})"}) {
     EXPECT_THAT(render_call(call), HasSubstr("tool_calls[0].function.arguments' is missing"));
   }
