@@ -48,6 +48,23 @@ TEST_F(AnswerDecoderTest, EachPresetTokenHasItsOwnText) {
   EXPECT_EQ(codec_.GetTokenBytes(codec_.GetEndTokens().front()), "");
 }
 
+TEST_F(AnswerDecoderTest, StopStringMatchesACharacterThatTheLimitHasCut) {
+  AnswerDecoder decoder(codec_, {{"\uFFFD"}});
+  decoder.DecodeToken('a', /*is_last=*/false);
+  decoder.DecodeToken(0xc3, /*is_last=*/true);
+  EXPECT_EQ(decoder.GetContent(), "a");
+}
+
+TEST_F(AnswerDecoderTest, StopStringAfterAnIncompleteCharacterIsNoContentToken) {
+  AnswerDecoder decoder(codec_, {{"x"}});
+  decoder.DecodeToken(0xc3, /*is_last=*/false);
+  decoder.DecodeToken('x', /*is_last=*/true);
+  ASSERT_EQ(decoder.GetContent(), "\uFFFD");
+  std::vector<size_t> token_indexes;
+  decoder.TakeContentTokens(0, decoder.GetContent().size(), token_indexes);
+  EXPECT_EQ(token_indexes, std::vector<size_t>{0});
+}
+
 TEST_F(AnswerDecoderTest, StopTokenTakesPrecedenceOverLength) {
   const InferenceParameters parameters{.max_token_count = 2, .stop_token_ids = {9}};
   EXPECT_EQ(FindFinishReason(codec_, parameters, {}, 1), std::nullopt);
@@ -106,8 +123,12 @@ TEST_F(AnswerDecoderTest, MatchesASearchOfTheWholeTextOnRandomAnswers) {
       ASSERT_EQ(reason == FinishReason::kStop, stop_offset != std::string::npos) << trial;
     }
     stop_count += stop_offset != std::string::npos ? 1 : 0;
-    ASSERT_EQ(decoder.GetContent(), (whole_text + oracle.FinishStream()).substr(0, stop_offset))
-        << trial;
+    if (stop_offset == std::string::npos) {
+      whole_text += oracle.FinishStream();
+      stop_offset = std::min(whole_text.find(parameters.stop_strings[0]),
+                             whole_text.find(parameters.stop_strings[1]));
+    }
+    ASSERT_EQ(decoder.GetContent(), whole_text.substr(0, stop_offset)) << trial;
   }
   EXPECT_GT(stop_count, 200);
 }
