@@ -349,7 +349,7 @@ def test_directory_of_a_removed_station_does_not_stand_for_its_successor(coopera
         station.signal_nodes(station.nodes, signal.SIGCONT, with_store_members=True)
         with pytest.raises(LoadToolError, match="that of another station"):
             run_command(get_binary_path(), "cooperative", "sync", *options)
-        with pytest.raises(LoadToolError, match="has another station south"):
+        with pytest.raises(LoadToolError, match="station south was removed"):
             run_command(get_binary_path(), "enroll", "--directory", directory)
         assert not is_key_accepted(station, key)
 

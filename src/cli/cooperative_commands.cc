@@ -75,11 +75,11 @@ Status RenewHttpsCertificates(station::CooperativeRegistry& cooperative) {
   for (const auto& [name, station] : cooperative.GetDirectory().ListStations()) {
     const auto* record =
         cooperative.GetRegistry().FindRecord(cooperative::kStationRecordPrefix, name);
-    if (record != nullptr && record->is_revoked) {
+    if (station::WasStationRemoved(station, cooperative.GetRegistry())) {
       fmt::print(stderr, "Skipped {}, which was removed from the cooperative.\n", name);
       continue;
     }
-    if (record != nullptr && !station::MatchesRecord(station, *record))
+    if (record != nullptr && !record->is_revoked && !station::MatchesRecord(station, *record))
       continue;  // Reported below.
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadSpec());
     for (uint32_t id = 0; id < spec.coordinators.size(); ++id) {

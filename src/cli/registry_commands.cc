@@ -11,16 +11,19 @@ CommandRegistration::Action DefineCooperativeSync(CLI::App& command) {
 
 Status RemoveStation(station::CooperativeRegistry& cooperative, const std::string& name,
                      bool is_confirmed) {
-  const cooperative::RegistryRecord* record =
-      cooperative.GetRegistry().FindRecord(cooperative::kStationRecordPrefix, name);
+  const bool is_displaced = name.find('#') != std::string::npos;
+  const cooperative::RegistryRecord* record = cooperative.GetRegistry().FindRecord(
+      is_displaced ? cooperative::kFormerStationRecordPrefix : cooperative::kStationRecordPrefix,
+      name);
   if (record == nullptr) {
     return MakeError(StatusCode::kNotFound, "the cooperative has no station {}", name);
   }
   if (!is_confirmed && !record->is_revoked &&
       !AskConfirmation(fmt::format(
-          "Station {0} will refuse all member keys, and the other stations will refuse it.\n"
-          "Phones trust its HTTPS certificates until they expire. Remove {0}?",
-          name))) {
+          "Station {0} {1}.\nPhones trust its HTTPS certificates until they expire. Remove {0}?",
+          name,
+          is_displaced ? "cannot be told, and accepts member keys until it is switched off"
+                       : "will refuse all member keys, and the other stations will refuse it"))) {
     return MakeError(StatusCode::kPermissionDenied,
                      "station {} was not removed; answer yes, or pass --yes", name);
   }

@@ -59,6 +59,19 @@ Result<RegistryRecord> VerifyRecord(EVP_PKEY& public_key, std::string_view signe
   return record;
 }
 
+std::string MakeFormerStationName(const RegistryRecord& station) {
+  return fmt::format("{}{}#{:016x}", kFormerStationRecordPrefix, station.GetSubject(),
+                     HashRegistryBytes(station.coordinator_ca));
+}
+
+// Whether `winner` is of another station than `loser`, and its signer did not know `loser`. A
+// record inherits the creation time of the one that it replaces, and has a higher serial.
+bool IsDisplacedBy(const RegistryRecord& loser, const RegistryRecord& winner) {
+  return !loser.signed_bytes.empty() && loser.coordinator_ca != winner.coordinator_ca &&
+         (loser.created_unix_seconds != winner.created_unix_seconds ||
+          loser.serial == winner.serial);
+}
+
 uint32_t ParseRevocationTag(const RegistryRecord& record) {
   const std::string_view text = GetKeyId(record.name);
   uint32_t tag = 0;
@@ -87,18 +100,42 @@ Status Registry::MergeRecord(std::string_view signed_bytes) {
   if (merged_digests_.contains(digest)) return {};
   CODEDLM_ASSIGN_OR_RETURN(RegistryRecord record, VerifyRecord(*public_key_, signed_bytes));
   merged_digests_.insert(digest);
-  if (record.is_revoked && record.name.starts_with(kStationRecordPrefix))
-    removed_stations_.emplace(record.name, record.coordinator_ca);
   RegistryRecord& known = records_[record.name];
   // The order is total, so that two records with one serial have the same winner everywhere.
-  if (std::tie(record.serial, record.is_revoked, record.signed_bytes) <
-      std::tie(known.serial, known.is_revoked, known.signed_bytes)) {
-    return {};
+  const bool is_outdated = std::tie(record.serial, record.is_revoked, record.signed_bytes) <
+                           std::tie(known.serial, known.is_revoked, known.signed_bytes);
+  if (record.name.starts_with(kStationRecordPrefix)) {
+    if (record.is_revoked) RememberFormerStation(record);
+    const RegistryRecord& loser = is_outdated ? record : known;
+    if (IsDisplacedBy(loser, is_outdated ? known : record)) RememberFormerStation(loser);
   }
+  if (is_outdated) return {};
   uint64_t& bucket_hash = summary_[record.bucket_index];
   if (!known.signed_bytes.empty()) bucket_hash ^= HashRegistryBytes(known.signed_bytes);
   bucket_hash ^= HashRegistryBytes(signed_bytes);
   known = std::move(record);
+  return {};
+}
+
+void Registry::RememberFormerStation(RegistryRecord station) {
+  station.name = MakeFormerStationName(station);
+  RegistryRecord& known = former_stations_[station.name];
+  if (!known.is_revoked) known = std::move(station);
+}
+
+bool Registry::HasSeenRemoval(const RegistryRecord& station) const {
+  return std::ranges::any_of(std::array{&former_stations_, &records_}, [&](const auto* records) {
+    const auto record = records->find(MakeFormerStationName(station));
+    return record != records->end() && record->second.is_revoked;
+  });
+}
+
+Status Registry::SignFormerStations(EVP_PKEY& signing_key, int64_t unix_seconds) {
+  for (const auto& [name, station] : former_stations_) {
+    const auto known = records_.find(name);
+    if (known == records_.end() || (station.is_revoked && !known->second.is_revoked))
+      CODEDLM_RETURN_IF_ERROR(SignRecord(signing_key, station, unix_seconds));
+  }
   return {};
 }
 
@@ -109,14 +146,16 @@ Status Registry::MergeRecords(const std::vector<std::string>& signed_records) {
 
 Status Registry::SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_t unix_seconds) {
   const auto known = records_.find(record.name);
-  if (known == records_.end() && !record.is_revoked && records_.size() >= kMaxRegistryRecordCount) {
+  const bool is_former_station = record.name.starts_with(kFormerStationRecordPrefix);
+  if (known == records_.end() && !record.is_revoked && !is_former_station &&
+      records_.size() >= kMaxRegistryRecordCount) {
     return MakeError(StatusCode::kResourceExhausted,
                      "a cooperative has at most {} keys and stations", kMaxRegistryRecordCount);
   }
   record.serial =
       std::max<uint64_t>(unix_seconds, known == records_.end() ? 1 : known->second.serial + 1);
-  if (record.is_revoked &&
-      (record.name.starts_with(kKeyRecordPrefix) || record.name.starts_with(kStationRecordPrefix)))
+  if (record.is_revoked && (is_former_station || record.name.starts_with(kKeyRecordPrefix) ||
+                            record.name.starts_with(kStationRecordPrefix)))
     record.serial = DivideRoundingUp(record.serial, kRevocationSerialStep) * kRevocationSerialStep;
   record.created_unix_seconds =
       known == records_.end() ? unix_seconds : known->second.created_unix_seconds;

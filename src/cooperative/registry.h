@@ -30,6 +30,10 @@ inline constexpr std::string_view kNameRecordPrefix = "name/";
 inline constexpr std::string_view kHistoryRecordPrefix = "name-revocation/";
 // A key has the tags of this many of the latest revocations of its name.
 inline constexpr uint32_t kRevocationTagWindow = 4;
+// A name has one station record, so these keep the stations that have lost it. The prefix is before
+// the name, '#', and a digest of the CA. Such a record is revoked if the station was removed.
+// Otherwise a copy that did not know the station has given its name to another.
+inline constexpr std::string_view kFormerStationRecordPrefix = "former-station/";
 // Revocations count too.
 inline constexpr size_t kMaxRegistryRecordCount = 5'000;
 // The serial of a key's revocation or a station's removal is the next multiple of this. It exceeds
@@ -87,21 +91,22 @@ class Registry {
   bool IsKeyRevoked(std::string_view user) const;
   // Whether this object has merged a removal with the name and the CA of `station`, even one that
   // lost to a higher serial.
-  bool HasSeenRemoval(const RegistryRecord& station) const {
-    return removed_stations_.contains({station.name, station.coordinator_ca});
-  }
+  bool HasSeenRemoval(const RegistryRecord& station) const;
+  // Signs the missing records of kFormerStationRecordPrefix for what this object has merged.
+  Status SignFormerStations(EVP_PKEY& signing_key, int64_t unix_seconds);
 
   const RegistrySummary& GetSummary() const { return summary_; }
   // Returns the signed records of each non-empty bucket that differs from `other`.
   std::vector<std::vector<std::string>> ListDifferingBuckets(const RegistrySummary& other) const;
 
  private:
+  void RememberFormerStation(RegistryRecord station);
   bool HasMissedRevocation(std::string_view user) const;
 
   std::shared_ptr<EVP_PKEY> public_key_;
   std::map<std::string, RegistryRecord> records_;
   RegistrySummary summary_{};
-  std::set<std::pair<std::string, std::string>> removed_stations_;  // Record names and CAs.
+  std::map<std::string, RegistryRecord> former_stations_;  // For SignFormerStations, by name.
   std::set<Digest> merged_digests_;  // Saves a signature check for each repeated record.
 };
 

@@ -93,6 +93,25 @@ TEST_F(RegistryTest, ARemovalThatLosesIsRememberedOnlyForItsCa) {
   EXPECT_FALSE(registry_.HasSeenRemoval({.name = station.name, .coordinator_ca = "new"}));
 }
 
+TEST_F(RegistryTest, OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced) {
+  const RegistryRecord first{.name = "station/south", .coordinator_ca = "first"};
+  const RegistryRecord second{.name = first.name, .coordinator_ca = "second"};
+  ASSERT_TRUE(registry_.SignRecord(*key_, first, 100).IsOk());
+  for (const bool knows_first : {true, false}) {
+    Registry copy = knows_first ? registry_ : Registry(key_);
+    ASSERT_TRUE(copy.SignRecord(*key_, second, 200).IsOk());
+    Registry office = registry_;
+    SendRecords(copy, office);
+    SendRecords(registry_, copy);
+    for (Registry* registry : {&office, &copy}) {
+      ASSERT_TRUE(registry->SignFormerStations(*key_, 300).IsOk());
+      const auto records = registry->ListRecords(kFormerStationRecordPrefix);
+      ASSERT_EQ(records.size(), knows_first ? 0 : 1);
+      EXPECT_TRUE(knows_first || (records[0].coordinator_ca == "first" && !records[0].is_revoked));
+    }
+  }
+}
+
 TEST_F(RegistryTest, ANameOrAnIdRevokesKeysThatHaveNoRecord) {
   ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "name/josé", .is_revoked = true}, 100).IsOk());
   ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "id/0000abcd", .is_revoked = true}, 1).IsOk());

@@ -81,13 +81,12 @@ Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
     record.coordinators.push_back(
         {address.fleet_host.empty() ? address.host : address.fleet_host, address.fleet_port});
   }
+  if (registry_.HasSeenRemoval(record))
+    return MakeError(StatusCode::kConflict, "station {} was removed from the cooperative", name);
   size_t other_count = 0;
   for (const cooperative::RegistryRecord& known :
        registry_.ListRecords(cooperative::kStationRecordPrefix)) {
     const bool has_same_ca = known.coordinator_ca == record.coordinator_ca;
-    if (known.name == record.name && has_same_ca && known.is_revoked) {
-      return MakeError(StatusCode::kConflict, "station {} was removed from the cooperative", name);
-    }
     if (known.name == record.name && !has_same_ca && !known.is_revoked) {
       return MakeError(StatusCode::kConflict,
                        "the cooperative has another station {0}; if that one is gone for good, run "
@@ -106,6 +105,8 @@ Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
                        kMaxFleetStationCount);
     }
   }
+  // The new record may replace a removal.
+  CODEDLM_RETURN_IF_ERROR(registry_.SignFormerStations(*signing_key_, std::time(nullptr)));
   return SignRecord(std::move(record));
 }
 
@@ -141,7 +142,7 @@ Status CooperativeRegistry::RenewRevocations() {
   for (const auto& station : registry_.ListRecords(cooperative::kStationRecordPrefix)) {
     if (registry_.HasSeenRemoval(station)) CODEDLM_RETURN_IF_ERROR(RemoveStation(station));
   }
-  return {};
+  return registry_.SignFormerStations(*signing_key_, std::time(nullptr));
 }
 
 std::string CooperativeRegistry::GetKey(const std::string& user) const {
@@ -151,6 +152,14 @@ std::string CooperativeRegistry::GetKey(const std::string& user) const {
 bool MatchesRecord(const StationDirectory& station, const cooperative::RegistryRecord& record) {
   const auto authority = ReadCertificate(station.GetCaFile(net::NodeRole::kCoordinator));
   return authority.IsOk() && FormatCertificate(**authority) == record.coordinator_ca;
+}
+
+bool WasStationRemoved(const StationDirectory& station, const cooperative::Registry& registry) {
+  const auto authority = ReadCertificate(station.GetCaFile(net::NodeRole::kCoordinator));
+  return authority.IsOk() &&
+         registry.HasSeenRemoval({.name = std::string(cooperative::kStationRecordPrefix) +
+                                          station.GetPath().filename().string(),
+                                  .coordinator_ca = FormatCertificate(**authority)});
 }
 
 Status CheckStationRegistered(const CooperativeDirectory& directory,

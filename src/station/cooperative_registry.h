@@ -57,6 +57,9 @@ class CooperativeRegistry {
 // Whether `station` is the directory of the station in `record`, and not of another with its name.
 bool MatchesRecord(const StationDirectory& station, const cooperative::RegistryRecord& record);
 
+// Whether `station` was removed under its present name, even if another has had that name since.
+bool WasStationRemoved(const StationDirectory& station, const cooperative::Registry& registry);
+
 // Fails unless the registry in `directory` lists `station` with its CA, and has not removed it.
 Status CheckStationRegistered(const CooperativeDirectory& directory,
                               const StationDirectory& station);

@@ -34,7 +34,8 @@ Result<SyncReport> SynchronizeAndReport(station::CooperativeRegistry& cooperativ
 }
 
 Status CheckDelivery(const SyncReport& report) {
-  if (report.confirmed_count > 0 || report.errors.empty()) return {};
+  if (report.confirmed_count > 0 || (report.errors.empty() && report.unlisted_errors.empty()))
+    return {};
   return MakeError(StatusCode::kUnavailable,
                    "the change is saved, but no station has it yet; run `codedlm cooperative sync` "
                    "when one is reachable");
@@ -214,8 +215,13 @@ Status RevokeMemberKeys(station::CooperativeRegistry& cooperative,
 Status RemoveMemberStation(station::CooperativeRegistry& cooperative,
                            const cooperative::RegistryRecord& station) {
   const std::string name = station.GetSubject();
+  const bool is_displaced = station.name.starts_with(cooperative::kFormerStationRecordPrefix);
   CODEDLM_RETURN_IF_ERROR(cooperative.RemoveStation(station));
   CODEDLM_ASSIGN_OR_RETURN(const SyncReport report, SynchronizeAndReport(cooperative));
+  if (is_displaced) {
+    fmt::print("Station {} is removed. If it still runs, switch it off.\n", name);
+    return CheckDelivery(report);
+  }
   const cooperative::RegistryRecord& record =
       *cooperative.GetRegistry().FindRecord(cooperative::kStationRecordPrefix, name);
   if (!record.is_revoked) {
@@ -235,7 +241,8 @@ Status RemoveMemberStation(station::CooperativeRegistry& cooperative,
 
 Status SynchronizeCooperative(station::CooperativeRegistry& cooperative) {
   CODEDLM_ASSIGN_OR_RETURN(const SyncReport report, SynchronizeAndReport(cooperative));
-  if (report.errors.empty() && report.removal_errors.empty()) return {};
+  if (report.errors.empty() && report.unlisted_errors.empty() && report.removal_errors.empty())
+    return {};
   return MakeError(StatusCode::kUnavailable, "not every station has confirmed the registry");
 }
 

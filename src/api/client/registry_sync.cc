@@ -96,6 +96,35 @@ SyncReport RunSyncRound(station::CooperativeRegistry& cooperative,
   return report;
 }
 
+// Adds the stations that may accept member keys although no record of a station has their CA.
+void ReportUnlistedStations(station::CooperativeRegistry& cooperative, SyncReport& report) {
+  const cooperative::Registry& registry = cooperative.GetRegistry();
+  std::vector<cooperative::RegistryRecord> records =
+      registry.ListRecords(cooperative::kStationRecordPrefix);
+  for (auto& former : registry.ListRecords(cooperative::kFormerStationRecordPrefix)) {
+    const bool is_listed = std::ranges::count(records, former.coordinator_ca,
+                                              &cooperative::RegistryRecord::coordinator_ca) > 0;
+    if (!is_listed && !former.is_revoked) {
+      report.unlisted_errors[former.GetSubject()] = fmt::format(
+          "a copy of the directory has used its name for another station. Run `codedlm enroll` for "
+          "its directory, under another name if that is taken. If the station at {} is gone for "
+          "good, run `codedlm cooperative remove '{}'`",
+          former.coordinators.empty() ? "" : former.coordinators[0].host, former.GetSubject());
+    }
+    records.push_back(std::move(former));
+  }
+  for (const auto& entry : cooperative.GetDirectory().ListStations()) {
+    if (!report.errors.contains(entry.first) &&
+        std::ranges::none_of(records, [&](const auto& record) {
+          return station::MatchesRecord(entry.second, record);
+        })) {
+      report.unlisted_errors[entry.first] =
+          "the registry does not list it. Run `codedlm enroll` for its directory, or move that out "
+          "of stations/ if it is no member";
+    }
+  }
+}
+
 }  // namespace
 
 Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative) {
@@ -110,6 +139,7 @@ Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative
     CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
     has_changed = cooperative.GetRegistry().GetSummary() != sent_summary;
   }
+  ReportUnlistedStations(cooperative, report);
   // These come second, because the replies may contain removals that a restored backup lacks.
   std::map<std::string, std::future<Status>> removals;
   for (const cooperative::RegistryRecord& record :
@@ -128,12 +158,15 @@ Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative
 std::string FormatSyncReport(const SyncReport& report) {
   std::string text =
       fmt::format("{} of {} stations have the current registry.\n", report.confirmed_count,
-                  report.confirmed_count + report.errors.size());
+                  report.confirmed_count + report.errors.size() + report.unlisted_errors.size());
   for (const auto& [name, error] : report.errors) {
     text += fmt::format("Pending at {}: {}\n", name, error);
   }
   if (report.confirmed_count > 0 && !report.errors.empty()) {
     text += "A pending station gets the registry as soon as it reaches another station.\n";
+  }
+  for (const auto& [name, error] : report.unlisted_errors) {
+    text += fmt::format("Station {} gets no revocations: {}.\n", name, error);
   }
   for (const auto& [name, error] : report.removal_errors) {
     text += fmt::format(

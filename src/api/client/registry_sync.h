@@ -10,6 +10,8 @@ namespace codedlm::api {
 struct SyncReport {
   size_t confirmed_count = 0;                 // Stations whose store has every record.
   std::map<std::string, std::string> errors;  // By the name of each other station.
+  // By the name of each station that has no record, and that no other station will therefore tell.
+  std::map<std::string, std::string> unlisted_errors;
   // By the name of each removed station that has not confirmed that it refuses member keys.
   std::map<std::string, std::string> removal_errors;
 };

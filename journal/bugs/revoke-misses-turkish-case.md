@@ -1,6 +1,6 @@
 # `key revoke` missed a name in Turkish capitals
 
-- **Found by.** Suspected from reading, and reproduced by a developer of the registry (a model).
+- **Found by.** Suspected from reading, and reproduced by an independent tester of the clients (a model).
 - **How it showed.** `key revoke IŞIK` failed, said that such a key "is revoked all the same", and left the key of "Işık" active.
   `key create IŞIK` failed too, because that name had a key.
 - **Cause.** Only the [search for known names](member-list-misread.md) equated the forms of i.

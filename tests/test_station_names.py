@@ -1,0 +1,95 @@
+"""Stations that copies of a cooperative's directory create under one name."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from load_tool.errors import LoadToolError
+from load_tool.station import get_binary_path, run_command, start_station
+from test_member_keys import ONE_COORDINATOR, create_cooperative, is_key_accepted, run_key_command
+
+
+@pytest.fixture
+def office(tmp_path):
+    return create_cooperative(tmp_path / "office")
+
+
+def run_cooperative_command(directory, *arguments):
+    command = (get_binary_path(), "cooperative", *arguments, "--cooperative", directory)
+    return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+
+
+def init_south(directory, launcher=()):
+    arguments = ("--directory", directory / "stations/south", "--coordinator=127.0.0.1")
+    run_command(*launcher, get_binary_path(), "init", *arguments)
+
+
+def enroll_south(directory):
+    run_command(get_binary_path(), "enroll", "--directory", directory / "stations/south")
+
+
+def merge_registry(source, target):
+    """Does what an exchange with a station that has the records of `source` does."""
+    records = [
+        record
+        for directory in (target, source)
+        for record in (directory / "registry").read_text().split()[2:]
+    ]
+    (target / "registry").write_text("\n".join(["codedlm-registry-1", str(len(records)), *records]))
+
+
+def test_backup_cannot_enroll_the_first_of_two_removed_stations(office, tmp_path):
+    init_south(office)
+    backup = shutil.copytree(office, tmp_path / "backup")
+    shutil.rmtree(office / "stations/south")
+    run_cooperative_command(office, "remove", "south", "--yes")
+    init_south(office)
+    shutil.rmtree(office / "stations/south")
+    run_cooperative_command(office, "remove", "south", "--yes")
+    merge_registry(office, backup)
+    with pytest.raises(LoadToolError, match="station south was removed"):
+        enroll_south(backup)
+
+
+@pytest.mark.parametrize("is_first_removed", [False, True])
+def test_station_that_lost_its_name_is_reported_until_it_is_enrolled_or_removed(
+    office, tiny_model, tmp_path, is_first_removed
+):
+    laptop = shutil.copytree(office, tmp_path / "laptop")
+    init_south(office, launcher=("faketime", "-f", "-1h"))
+    shutil.rmtree(office / "stations/south")
+    if is_first_removed:
+        run_cooperative_command(office, "remove", "south", "--yes")
+    key = run_key_command(laptop, "create", "Ana")
+    with start_station(tiny_model, laptop / "stations/south", ONE_COORDINATOR) as station:
+        merge_registry(office, laptop)
+        for _ in range(2):
+            sync = run_cooperative_command(laptop, "sync")
+            assert sync.returncode == 1
+        [name] = re.findall(r"Station (south#\w+) gets no revocations", sync.stderr)
+        if is_first_removed:
+            assert "was removed" not in run_cooperative_command(laptop, "renew").stderr
+            enroll_south(laptop)
+        else:
+            assert run_cooperative_command(laptop, "remove", name, "--yes").returncode == 0
+        assert run_cooperative_command(laptop, "sync").returncode == 0
+        assert is_key_accepted(station, key)
+        run_key_command(laptop, "revoke", "Ana")
+        assert not is_key_accepted(station, key)
+
+
+def test_init_refuses_the_name_of_an_active_station(office):
+    init_south(office)
+    shutil.rmtree(office / "stations/south")
+    with pytest.raises(LoadToolError, match="has another station south"):
+        init_south(office)
+
+
+def test_directory_without_a_record_is_reported(office):
+    init_south(office)
+    (office / "registry").unlink()
+    sync = run_cooperative_command(office, "sync")
+    assert sync.returncode == 1
+    assert "Station south gets no revocations" in sync.stderr
