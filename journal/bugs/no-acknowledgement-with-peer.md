@@ -1,6 +1,6 @@
 # With one voter and most devices down, no request is acknowledged, although a peer station could run it
 
-An independent tester of the fleet (a model) reproduced it. Every submission gets 503. This is still open.
+An independent tester of the fleet (a model) reproduced it. Every submission gets 503. This is still open, and loses nothing.
 
 ## Cause
 
@@ -8,9 +8,15 @@ A write is acknowledged only when three markers have it, or two markers and n - 
 
 ## Fix
 
-None. With two disks and fewer devices, a rollback of one disk and the loss of the other would erase an acknowledged write without a trace,
-and k + f devices could still all deny it. A peer station as a further witness would have to be reachable for every later start, over a link
-that is often down. Waiting is the safe choice.
+None is safe. Suppose that voters B and C acknowledged a request while A and k devices were down. B is then rolled back to the time when A
+stopped, and C stays down. The k devices return, f others deny their records, and the rest are down. A, B and those k + f devices are now exactly as
+after a power cut at that time, from which only C has not returned.
+
+- If the station starts, it loses an acknowledged request to one rollback, which the manual [rules out](../../docs/design/store.md#protection-against-a-rollback).
+- If it waits, it also waits after that power cut, and so does not [survive the loss of one coordinator](../../docs/reference/guarantees.md#p3-acknowledged-requests-survive).
+
+A peer station as a further witness changes nothing. A and B cannot know that it was used, so every start with two voters would have to wait for
+the peers, over a link that is often down. The submission therefore has to wait.
 
 ## Cost
 

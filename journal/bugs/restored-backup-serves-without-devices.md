@@ -4,13 +4,27 @@ An independent tester of the store (a model) found it. A revoked key worked in t
 
 ## Cause
 
-While all devices are silent, three restored disks are identical to three current ones, and a station must start without its devices to hand
-requests to its peers.
+While all devices are silent, three restored disks are identical to three current ones.
 
 ## Fix
 
 Such a start [is saved](reported-loss-ends-at-restart.md), so restarts no longer make the loss permanent, and devices [answer without a
-model](restore-without-model-accepts-revoked-key.md). The first device with a higher record stops the station. Nothing can tell before that.
+model](restore-without-model-accepts-revoked-key.md). The first device with a higher record stops the station.
+
+## Why the rest has no fix
+
+Compare a station whose three disks were restored from images of time T with one whose power failed at T. With silent devices, the voters read
+the same bytes and receive the same messages in both, and no clock is trusted. They must act alike in both. The manual
+[promises](../../docs/design/store.md#lost-revisions) that the second station starts after 20 s, so that it can hand requests to its peers. The
+first therefore starts too.
+
+## Rejected approaches
+
+- **Waiting for k + f devices** closes the loss, and breaks that promise at every power cut after which too few devices return. Blank boards
+  could then not be approved either, because an approval needs the store.
+- **Serving only the administrator** until then breaks the same promise, because only users' requests go to peers.
+- **Recognizing a copy** by its files' inode numbers or change times misses an image of a card, and takes a moved data directory for a backup.
+- **A peer station as a witness** helps only while its link works, and a station must work without its peers.
 
 ## Cost
 

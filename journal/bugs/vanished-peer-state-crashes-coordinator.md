@@ -17,7 +17,7 @@ None.
 
 ## Tests
 
-No test forces the timeout between two calls. The test above shows it under load, with the sanitizers.
+The three tests of `ContactTimeoutTest` let the contact time out at each reading of the clock in turn. Each crashes without the fix.
 
 The same run failed `ReadsAndWatchesOver100MegabytesOfLargeValues`, which took 222 s and watches from its first revision. etcd compacts
-after a minute, so the store's fixture now keeps its history.
+after a minute, so the store's fixture now keeps its history, and `CompactionTest` compacts it at chosen moments.

@@ -9,54 +9,122 @@ namespace codedlm::store {
 namespace {
 
 constexpr Duration kPageRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kDatabaseComparisonRetryDelay = std::chrono::seconds(2);
 
 }  // namespace
 
-ContentCheck::ContentCheck(EventLoop& loop, EtcdClient& client, const VoterStates& voters,
-                           uint32_t own_id, ResultHandler on_done)
-    : loop_(loop), client_(client), on_done_(std::move(on_done)) {
+ContentCheck::ContentCheck(EventLoop& loop,
+                           const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
+                           StateReader read_states, uint32_t own_id, ResultHandler on_done)
+    : loop_(loop),
+      voter_clients_(voter_clients),
+      read_states_(std::move(read_states)),
+      own_id_(own_id),
+      on_done_(std::move(on_done)) {
+  const proto::MemberState& own = *read_states_()[own_id];
+  // After an upgrade, a peer's first checksum may describe data that nothing has verified.
+  if (own.has_legacy_marker() && voter_clients.size() > 1) {
+    StartDatabaseComparison();
+    return;
+  }
+  if (own.has_content_digest()) references_.push_back({own.content_digest(), /*is_own=*/true});
+  AddPeerReferences();
+  loop_.PostTask(guard_.WrapCallback([this] { CompareNextReference(); }));
+}
+
+void ContentCheck::AddPeerReferences() {
+  const VoterStates voters = read_states_();
   for (uint32_t id = 0; id < voters.size(); ++id) {
-    if (voters[id] == nullptr || !voters[id]->has_content_digest()) continue;
-    if (id == own_id) {
-      references_.push_front({voters[id]->content_digest(), /*is_own=*/true});
-    } else if (!voters[own_id]->has_legacy_marker() && HasIntactData(*voters[id]) &&
-               FindMemberEpoch(voters, id) == FindMemberEpoch(voters, own_id)) {
-      // After an upgrade, a peer's first checksum describes data that nothing has verified.
+    if (id != own_id_ && voters[id] != nullptr && voters[id]->has_content_digest() &&
+        HasIntactData(*voters[id]) &&
+        FindMemberEpoch(voters, id) == FindMemberEpoch(voters, own_id_)) {
       references_.push_back({voters[id]->content_digest()});
     }
   }
-  loop_.PostTask(guard_.WrapCallback([this] { StartComparison(); }));
 }
 
-void ContentCheck::StartComparison() {
-  checksum_ = 0;
-  references_.empty() ? on_done_(status_) : ReadPage("");
-}
-
-void ContentCheck::ReadPage(const std::string& first_key) {
-  auto on_page = [this, first_key](const Result<RangePage>& page) {
-    if (page.IsOk()) return HandlePage(*page);
-    if (page.GetStatus().GetCode() == StatusCode::kNotFound) {
-      references_.pop_front();
-      return StartComparison();
-    }
-    loop_.ScheduleTask(kPageRetryDelay,
-                       guard_.WrapCallback([this, first_key] { ReadPage(first_key); }));
-  };
-  client_.ReadRange(first_key, references_.front().digest.revision(), guard_.WrapCallback(on_page));
-}
-
-void ContentCheck::HandlePage(const RangePage& page) {
-  for (const KeyChange& entry : page.entries) checksum_ += HashEntry(HashKey(entry.key), entry);
-  if (page.has_more) return ReadPage(page.entries.back().key + '\0');
+void ContentCheck::CompareNextReference() {
+  // Only once, because the member would never serve if each read outlasted etcd's history.
+  if (references_.empty() && status_.IsOk() && !std::exchange(has_retried_, true))
+    AddPeerReferences();
+  if (references_.empty()) return on_done_(status_);
   const Reference reference = references_.front();
   references_.pop_front();
-  if (checksum_ == reference.digest.checksum()) return on_done_({});
-  status_ =
-      MakeError(StatusCode::kCorruption, "its content at revision {} differs from {} checksum",
-                reference.digest.revision(), reference.is_own ? "its own" : "a peer's");
-  if (reference.is_own) references_.clear();
-  StartComparison();
+  proto::ContentDigest empty_digest = reference.digest;
+  empty_digest.clear_checksum();
+  ReadDigest(own_id_, empty_digest, "", [this, reference](const Result<proto::ContentDigest>& own) {
+    if (!own.IsOk()) return CompareNextReference();
+    if (own->checksum() == reference.digest.checksum()) return on_done_({});
+    status_ =
+        MakeError(StatusCode::kCorruption, "its content at revision {} differs from {} checksum",
+                  reference.digest.revision(), reference.is_own ? "its own" : "a peer's");
+    if (reference.is_own) references_.clear();
+    CompareNextReference();
+  });
+}
+
+void ContentCheck::StartDatabaseComparison() {
+  ReadDigest(own_id_, {}, "", [this](const Result<proto::ContentDigest>& own) {
+    if (own.IsOk()) return CompareNextDatabase({.own_digest = *own});
+    CompareNextDatabase(
+        {.next_peer_id = static_cast<uint32_t>(voter_clients_.size()), .is_compacted = true});
+  });
+}
+
+void ContentCheck::CompareNextDatabase(DatabaseComparison comparison) {
+  const VoterStates voters = read_states_();
+  const Revision revision = comparison.own_digest.revision();
+  while (comparison.next_peer_id < voters.size()) {
+    const uint32_t id = comparison.next_peer_id++;
+    if (id == own_id_ || voters[id] == nullptr || !voters[id]->is_running()) continue;
+    auto on_digest = [=, this](const Result<proto::ContentDigest>& peer) mutable {
+      if (peer.IsOk() && peer->checksum() == comparison.own_digest.checksum()) {
+        dispute_.clear();
+        return on_done_({});
+      }
+      if (peer.IsOk()) {
+        comparison.differing_checksums.push_back(peer->checksum());
+        dispute_ = fmt::format("this disk's content differs from that of coordinator {}", id);
+      }
+      comparison.is_compacted |= peer.GetStatus().GetCode() == StatusCode::kNotFound;
+      CompareNextDatabase(comparison);
+    };
+    proto::ContentDigest empty_digest;
+    empty_digest.set_revision(revision);
+    return ReadDigest(id, empty_digest, "", on_digest);
+  }
+  const std::vector<uint64_t>& checksums = comparison.differing_checksums;
+  if (checksums.size() == 2 && checksums[0] == checksums[1]) {
+    dispute_.clear();
+    return on_done_(MakeError(StatusCode::kCorruption,
+                              "its content at revision {} differs from both peers'", revision));
+  }
+  // As in CompareNextReference, a second compaction ends the check.
+  if (comparison.is_compacted && dispute_.empty() && std::exchange(has_retried_, true))
+    return on_done_({});
+  loop_.ScheduleTask(kDatabaseComparisonRetryDelay,
+                     guard_.WrapCallback([this] { StartDatabaseComparison(); }));
+}
+
+void ContentCheck::ReadDigest(uint32_t id, proto::ContentDigest digest,
+                              const std::string& first_key, DigestCallback on_digest) {
+  const Revision revision = digest.revision();
+  auto on_page = [this, id, first_key, digest = std::move(digest),
+                  on_digest = std::move(on_digest)](const Result<RangePage>& page) mutable {
+    if (!page.IsOk()) {
+      if (id != own_id_ || page.GetStatus().GetCode() == StatusCode::kNotFound)
+        return on_digest(page.GetStatus());
+      return loop_.ScheduleTask(kPageRetryDelay, guard_.WrapCallback([=, this] {
+        ReadDigest(id, digest, first_key, on_digest);
+      }));
+    }
+    digest.set_revision(page->revision);
+    for (const KeyChange& entry : page->entries)
+      digest.set_checksum(digest.checksum() + HashEntry(HashKey(entry.key), entry));
+    if (!page->has_more) return on_digest(digest);
+    ReadDigest(id, digest, page->entries.back().key + '\0', on_digest);
+  };
+  voter_clients_[id]->ReadRange(first_key, revision, guard_.WrapCallback(on_page));
 }
 
 }  // namespace codedlm::store

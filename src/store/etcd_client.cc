@@ -241,13 +241,15 @@ void EtcdClient::ReadRange(const std::string& first_key, Revision revision,
 void EtcdClient::WatchChanges(Revision first_revision,
                               Callback<std::vector<KeyChange>> on_changes) {
   for (const auto& server : servers_) server->CloseStream();
+  // etcd accepts a watch from the compacted revision, although it has dropped that one's deletions.
+  const Revision start_revision = std::max<Revision>(first_revision - 1, 1);
   const json request = {{"create_request",
                          {{"key", EncodeBase64(kZeroByte)},
                           {"range_end", EncodeBase64(kZeroByte)},
-                          {"start_revision", std::to_string(first_revision)},
+                          {"start_revision", std::to_string(start_revision)},
                           // Otherwise up to 1,000 revisions arrive as one message.
                           {"fragment", true}}}};
-  auto on_line = [this, server_index = server_index_,
+  auto on_line = [this, first_revision, server_index = server_index_,
                   pending_changes = std::make_shared<std::vector<KeyChange>>(),
                   on_changes = std::move(on_changes)](const Result<std::string>& line) {
     const auto parse_json = [&](const json& body) {
@@ -255,7 +257,10 @@ void EtcdClient::WatchChanges(Revision first_revision,
     };
     auto changes =
         line.IsOk() ? ParseResponse<std::vector<KeyChange>>(*line, parse_json) : line.GetStatus();
-    if (!changes.IsOk()) {
+    if (changes.IsOk()) {
+      std::erase_if(*changes,
+                    [&](const KeyChange& change) { return change.revision < first_revision; });
+    } else {
       servers_[server_index]->CloseStream();
       ReportFailure(server_index);
     }

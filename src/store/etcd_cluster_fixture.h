@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/temporary_directory.h"
+#include "net/http/pooled_https_client.h"
 #include "store/etcd_store.h"
 #include "testing/tls/test_network.h"
 
@@ -174,6 +175,33 @@ class EtcdClusterTest : public ::testing::Test {
       return true;
     }));
     return contents;
+  }
+
+  // Connects to the JSON gateway of coordinator `id`'s member.
+  std::unique_ptr<net::PooledHttpsClient> ConnectGateway(uint32_t id) {
+    const EtcdOptions& options = coordinators_[id].options;
+    return net::PooledHttpsClient::Create(
+        loop_,
+        *net::CreateMutualTlsContext(options.credentials, options.credentials.coordinator_ca_file),
+        {"127.0.0.1", options.coordinators[id].client_port});
+  }
+
+  static void StartCompaction(net::PooledHttpsClient& gateway, Revision revision,
+                              std::function<void(Result<net::HttpsReply>)> on_done) {
+    gateway.PostRequest("/v3/kv/compaction",
+                        fmt::format(R"({{"revision": {}, "physical": true}})", revision),
+                        std::chrono::minutes(1), std::move(on_done));
+  }
+
+  // Does at once what etcd's periodic compaction does within two minutes.
+  void CompactHistory(uint32_t id, Revision revision) {
+    const auto gateway = ConnectGateway(id);
+    ASSERT_TRUE(RetryUntilSuccess([&] {
+      const auto reply = AwaitResult<Result<net::HttpsReply>>(
+          [&](auto on_done) { StartCompaction(*gateway, revision, on_done); });
+      return reply.IsOk() && (reply->status_code == 200 ||
+                              reply->body.find("has been compacted") != std::string::npos);
+    }));
   }
 
   bool WaitForReason(uint32_t id, const std::string& text) {

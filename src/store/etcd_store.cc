@@ -109,6 +109,7 @@ class SupervisedEtcdStore final : public EtcdStore {
     if (!supervisor_ || !IsServing(state) || !watch_error_.IsOk()) return;
     state.mutable_content_digest()->set_revision(revision);
     state.mutable_content_digest()->set_checksum(checksum);
+    protector_.RecordVisibleRevision(revision);
   }
 
   bool IsLeader() const override { return exchange_.GetOwnState().is_leader(); }

@@ -205,17 +205,7 @@ TEST_F(EtcdClusterTest, RecoversFromAnExceededQuotaAfterCompaction) {
   }));
   ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return !GetStore(0).CheckFreeSpace().IsOk(); }));
 
-  // This does at once what etcd's periodic compaction does within two minutes.
-  const auto server = net::PooledHttpsClient::Create(
-      loop_,
-      *net::CreateMutualTlsContext(options.credentials, options.credentials.coordinator_ca_file),
-      {"127.0.0.1", options.coordinators[0].client_port});
-  const std::string request =
-      fmt::format(R"({{"revision": {}}})", ReadPosition(GetStore(0))->revision);
-  const auto response = AwaitResult<Result<net::HttpsReply>>([&](auto on_done) {
-    server->PostRequest("/v3/kv/compaction", request, std::chrono::minutes(1), on_done);
-  });
-  ASSERT_EQ(response->status_code, 200);
+  CompactHistory(0, ReadPosition(GetStore(0))->revision);
   const auto changes = AwaitResult<Result<std::vector<KeyChange>>>(
       [&](auto on_changes) { GetStore(0).WatchChanges(2, on_changes); });
   EXPECT_EQ(changes.GetStatus().GetCode(), StatusCode::kNotFound);

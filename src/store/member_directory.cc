@@ -16,6 +16,7 @@ constexpr std::string_view kLegacyMarkerMagic = "codedlm marker 1";
 constexpr std::string_view kMarkerMagic = "codedlm marker 2";
 constexpr std::string_view kTrustMagic = "codedlm state 1";
 constexpr std::string_view kEpochMagic = "codedlm epoch 1";
+constexpr std::string_view kStationMagic = "codedlm station 1";
 constexpr std::string_view kOwnerMagic = "codedlm owner 1";
 
 // The magic text, the payload, and the digest of both.
@@ -86,13 +87,23 @@ proto::StoredMarker MemberDirectory::ReadStoredMarker() const {
   if (!HasData()) return {};
   const fs::path path = GetDataDirectory() / "marker";
   auto marker = ReadMessageFile<proto::StoredMarker>(path, kMarkerMagic);
-  if (marker.marker() == 0)
-    marker.set_marker(ReadIntegerFile(path, kLegacyMarkerMagic).value_or(0));
+  if (marker.marker() != 0) return marker;
+  marker.set_marker(ReadIntegerFile(path, kLegacyMarkerMagic).value_or(0));
+  marker.set_station_id(ReadStationId());
   return marker;
 }
 
 Status MemberDirectory::WriteMarker(const proto::StoredMarker& marker) const {
+  if (marker.station_id() != ReadStationId()) {
+    CODEDLM_RETURN_IF_ERROR(
+        WriteFileAtomically(GetDataDirectory() / "station",
+                            {EncodeFile(kStationMagic, ViewBytes(marker.station_id()))}));
+  }
   return WriteMessageFile(GetDataDirectory() / "marker", kMarkerMagic, marker);
+}
+
+std::string MemberDirectory::ReadStationId() const {
+  return ReadFilePayload(GetDataDirectory() / "station", kStationMagic).value_or("");
 }
 
 proto::StoredTrust MemberDirectory::ReadTrust() const {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "base/status.h"
@@ -15,6 +16,7 @@ namespace codedlm::store {
 //
 //   etcd/member/   etcd's own data
 //   etcd/marker    a revision that this data is known to contain
+//   etcd/station   the marker's station_id, which outlasts a downgrade to a marker of version 1
 //   etcd/epoch     the lowest epoch in which this data may run
 //   etcd/owner     the coordinator whose member this data is
 //   state          lost revisions and replaced boards; it outlasts the data
@@ -56,6 +58,8 @@ class MemberDirectory {
  private:
   // Returns any one file of the write-ahead log, or an empty path.
   std::filesystem::path FindWriteAheadLog(std::error_code& error) const;
+  // Returns an empty string if the file is missing or damaged.
+  std::string ReadStationId() const;
 
   std::filesystem::path root_;
 };

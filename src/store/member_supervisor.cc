@@ -97,7 +97,9 @@ std::string MemberSupervisor::GetWaitReason() const {
 
 void MemberSupervisor::ReportDivergence() {
   // A single voter has no other copy.
-  if (voter_clients_.size() > 1 && state_.has_data()) state_.set_is_damaged(true);
+  if (voter_clients_.size() == 1 || !state_.has_data() || state_.is_damaged()) return;
+  state_.set_is_damaged(true);
+  marker_file_.SaveDamage();
 }
 
 void MemberSupervisor::RunTick() {

@@ -177,6 +177,56 @@ TEST_F(MemberSupervisorTest, OnlyDatabaseWithOtherContentIsALoss) {
   EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("revived")));
 }
 
+TEST_F(MemberSupervisorTest, DatabaseThatWasDamagedBeforeAnUpgradeServesNothingAndIsReplaced) {
+  StartCluster(3);
+  SaveKey(0, "revoked");
+  WaitForAllMarkers();
+  FlushDatabase(0);
+  StopAll();
+  for (uint32_t id = 0; id < 3; ++id) WriteLegacyMarker(id, /*epoch=*/0);
+  OverwriteDatabase(0, "revoked", "revived");
+  const std::vector<uint64_t> member_ids = {ReadMemberId(0), ReadMemberId(1)};
+  for (const uint32_t id : {0, 1}) StartCoordinator(id);
+  ASSERT_TRUE(WaitForReason(0, "content differs from that of coordinator 1"));
+  ExpectNoAccess(0);
+  StartCoordinator(2);
+  WaitForReplacement(0, member_ids[0]);
+  ExpectContents(ElementsAre(Key("revoked")));
+  EXPECT_EQ(ReadMemberId(1), member_ids[1]);
+}
+
+TEST_F(MemberSupervisorTest, ReportedDivergenceOutlastsARestart) {
+  StartClusterWithKeys();
+  const uint64_t member_id = ReadMemberId(0);
+  StopCoordinator(2);
+  ASSERT_TRUE(WaitForAccess(0));
+  GetStore(0).ReportDivergence();
+  StopCoordinator(0);
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForAccess(1));
+  ASSERT_TRUE(WaitForReason(0, "is damaged"));
+  ExpectNoAccess(0);
+  StartCoordinator(2);
+  WaitForReplacement(0, member_id);
+}
+
+TEST_F(MemberSupervisorTest, DamagedDatabaseWithACompactedChecksumIsComparedWithAPeers) {
+  StartClusterWithChecksums(3);
+  const uint64_t member_id = ReadMemberId(0);
+  StopCoordinator(0);
+  OverwriteDatabase(0, "revoked", "revived");
+  SaveKey(1, "later");
+  const uint64_t checksum = HashEntry(HashKey("revoked"), {"revoked", "revoked", 2}) +
+                            HashEntry(HashKey("later"), {"later", "later", 3});
+  const PeriodicTimer mirrors(loop_, std::chrono::milliseconds(50), [&] {
+    for (const uint32_t id : {1, 2}) GetStore(id).RecordChecksum(3, checksum);
+  });
+  CompactHistory(1, 3);
+  StartCoordinator(0);
+  WaitForReplacement(0, member_id);
+  ExpectContents(ElementsAre(Key("later"), Key("revoked")));
+}
+
 TEST_F(MemberSupervisorTest, LeaderRereadsItsDataAfterADamagedCopyAndIsReplacedToo) {
   StartClusterWithChecksums(3);
   uint32_t leader_id = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/file.h"
+#include "store/content_hash.h"
 #include "store/recovery_fixture.h"
 
 namespace codedlm::store {
@@ -13,16 +14,6 @@ using ::testing::Key;
 
 class MemberTrustTest : public RecoveryTest {
  protected:
-  // Gives the disk the files of versions up to 0.3.0.
-  void WriteLegacyMarker(uint32_t id, uint32_t epoch) {
-    const Marker marker = MakeMarker(epoch, MemberDirectory(GetDisk(id)).ReadMarker());
-    Bytes bytes = CopyBytes(ViewBytes(std::string_view("codedlm marker 1")));
-    AppendBytes(bytes, ViewBytes(std::span(&marker, 1)));
-    ASSERT_TRUE(
-        WriteFileAtomically(GetDisk(id) / "etcd/marker", {bytes, ComputeDigest(bytes)}).IsOk());
-    std::filesystem::remove(GetDisk(id) / "state");
-  }
-
   // Leaves the coordinators stopped with the key "own", but coordinator 1 with the disk of another
   // station that has the same addresses, and so the same member ids, and a higher revision.
   void InstallForeignDisk() {
@@ -111,6 +102,52 @@ TEST_F(MemberTrustTest, LegacyMarkersAreRewrittenAndTheirMembersStay) {
   for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(ReadMemberId(id), member_ids[id]);
 }
 
+TEST_F(MemberTrustTest, TwoLegacyDisksServeWithoutTheThird) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  StopAll();
+  for (const uint32_t id : {0, 1}) {
+    WriteLegacyMarker(id, /*epoch=*/0);
+    StartCoordinator(id);
+  }
+  for (const uint32_t id : {0, 1}) EXPECT_THAT(ReadContents(GetStore(id)), ElementsAre(Key("a")));
+}
+
+TEST_F(MemberTrustTest, DowngradedVoterIsUpgradedWhileAnotherIsDown) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  WaitForAllMarkers();
+  for (const uint32_t id : {0, 2}) StopCoordinator(id);
+  DowngradeMarker(0, /*epoch=*/0);
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForAccess(0));
+  SaveKey(0, "b");
+}
+
+TEST_F(MemberTrustTest, VoterThatMissedADowngradeDoesNotReplaceTheCurrentDisks) {
+  StartCluster(3);
+  SaveKey(0, "old");
+  WaitForAllMarkers();
+  StopCoordinator(2);
+  SaveKey(0, "new");
+  StopAll();
+  for (const uint32_t id : {0, 1}) DowngradeMarker(id, /*epoch=*/0);
+  StartAll();
+  ASSERT_TRUE(WaitForAccess(0)) << GetStore(2).GetWaitReason();
+  ExpectContents(ElementsAre(Key("new"), Key("old")));
+}
+
+TEST_F(MemberTrustTest, DowngradedDiskOfAnotherStationIsNamedAsSuch) {
+  StartCluster(1);
+  SaveKey(0, "a");
+  StopCoordinator(0);
+  DowngradeMarker(0, /*epoch=*/0);
+  coordinators_[0].options.station_secret = {1};
+  StartCoordinator(0);
+  EXPECT_TRUE(WaitForReason(0, "belongs to another station"));
+}
+
 TEST_F(MemberTrustTest, ReportedLossOutlastsARestartWithoutDevices) {
   RestoreBackup();
   StartAll();
@@ -136,6 +173,32 @@ TEST_F(MemberTrustTest, KnownIssueRestoredBackupServesUntilADeviceAnswers) {
   StartAll();
   const Contents contents = ReadContents(GetStore(0));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("new")), "new");
+}
+
+// Tokens are delivered like these writes, for which nobody calls ProtectRevision.
+TEST_F(MemberTrustTest, VisibleWritesOnTwoDisksOutlastARollback) {
+  StartCluster(3);
+  WaitForAllMarkers();
+  for (const uint32_t id : {1, 2}) StopCoordinator(id);
+  SaveDisk(1);
+  StartCoordinator(1);
+  ASSERT_TRUE(WaitForAccess(1));
+  // Periodic protection alone would need five minutes for these.
+  const TimePoint deadline = loop_.GetTime() + std::chrono::minutes(2);
+  KeyChange token{"token", ""};
+  for (int index = 0; index < 20; ++index) {
+    token.revision = CommitTransaction(GetStore(0), {.puts = {{token.key, ""}}});
+    for (const uint32_t id : {0, 1})
+      GetStore(id).RecordChecksum(token.revision, HashEntry(HashKey(token.key), token));
+    WaitForDeviceRecords();
+    ASSERT_LT(loop_.GetTime(), deadline);
+  }
+  StopAll();
+  RestoreDisk(1);
+  for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  ASSERT_TRUE(WaitForReason(1, fmt::format("a coordinator that has revision {}", token.revision)));
+  StartCoordinator(0);
+  ExpectContents(ElementsAre(Key("token")));
 }
 
 // Tokens and refusals are delivered like this write, although no device can record them.

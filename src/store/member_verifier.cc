@@ -21,6 +21,7 @@ MemberVerifier::MemberVerifier(uint32_t own_id, EventLoop& loop,
                                MarkerFile& marker_file, EventLoop::Task on_marker_changed)
     : own_id_(own_id),
       loop_(loop),
+      voter_clients_(voter_clients),
       client_(*voter_clients[own_id]),
       exchange_(exchange),
       trust_(trust),
@@ -38,7 +39,8 @@ void MemberVerifier::VerifyMember() {
 
 void MemberVerifier::CheckContent() {
   content_check_.emplace(
-      loop_, client_, exchange_.GetVoterStates(), own_id_, [this](const Status& status) {
+      loop_, voter_clients_, [this] { return exchange_.GetVoterStates(); }, own_id_,
+      [this](const Status& status) {
         if (!status.IsOk()) {
           spdlog::error("this replica of the store must be copied again: {}", status.GetMessage());
           state_.set_is_damaged(true);
@@ -110,8 +112,9 @@ void MemberVerifier::WriteMarker(Marker marker) {
   stored.set_rejects_legacy_markers(state_.rejects_legacy_markers() ||
                                     HaveAllCurrentMarkers(exchange_.GetVoterStates()));
   auto on_status = [this, stored, on_written](const Result<EtcdMemberStatus>& status) mutable {
-    is_updating_marker_ = status.IsOk();
-    if (!status.IsOk()) return;
+    // Damage may have been saved meanwhile, and this write would erase it.
+    is_updating_marker_ = status.IsOk() && !state_.is_damaged();
+    if (!is_updating_marker_) return;
     stored.set_log_index(status->applied_index);
     marker_file_.WriteMarker(stored, guard_, on_written);
   };

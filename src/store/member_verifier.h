@@ -30,7 +30,10 @@ class MemberVerifier {
   // Raises the marker if any coordinator requests a higher one.
   void UpdateMarker();
 
-  const std::string& GetDispute() const { return revision_check_.GetDispute(); }
+  const std::string& GetDispute() const {
+    return content_check_ && revision_check_.GetDispute().empty() ? content_check_->GetDispute()
+                                                                  : revision_check_.GetDispute();
+  }
 
  private:
   bool IsVerified() const { return revision_check_.IsVerified() && is_content_verified_; }
@@ -40,6 +43,7 @@ class MemberVerifier {
 
   uint32_t own_id_;
   EventLoop& loop_;
+  const std::vector<std::unique_ptr<EtcdClient>>& voter_clients_;
   EtcdClient& client_;
   MemberExchange& exchange_;
   MemberTrust& trust_;

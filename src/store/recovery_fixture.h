@@ -8,6 +8,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/file.h"
 #include "store/etcd_client.h"
 #include "store/etcd_cluster_fixture.h"
 #include "store/etcd_process.h"
@@ -179,6 +180,22 @@ class RecoveryTest : public EtcdClusterTest {
   // Returns 0 while the disk has no data.
   uint64_t ReadMemberId(uint32_t id) {
     return MemberDirectory(GetDisk(id)).ReadIdentity().value_or(proto::EtcdIdentity()).member_id();
+  }
+
+  // Versions up to 0.3.0 replace the marker, and ignore the files of later versions.
+  void DowngradeMarker(uint32_t id, uint32_t epoch) {
+    const Marker marker = MakeMarker(epoch, MemberDirectory(GetDisk(id)).ReadMarker());
+    Bytes bytes = CopyBytes(ViewBytes(std::string_view("codedlm marker 1")));
+    AppendBytes(bytes, ViewBytes(std::span(&marker, 1)));
+    ASSERT_TRUE(
+        WriteFileAtomically(GetDisk(id) / "etcd/marker", {bytes, ComputeDigest(bytes)}).IsOk());
+  }
+
+  // Gives the disk the files of versions up to 0.3.0.
+  void WriteLegacyMarker(uint32_t id, uint32_t epoch) {
+    DowngradeMarker(id, epoch);
+    std::filesystem::remove(GetDisk(id) / "state");
+    std::filesystem::remove(GetDisk(id) / "etcd/station");
   }
 
   // Waits until all three markers have the current revision and name the station.

@@ -17,6 +17,9 @@ constexpr Duration kTimeout = std::chrono::seconds(10);
 // Writes that nobody waits for, such as tokens, are protected this often.
 constexpr Duration kBackgroundInterval = std::chrono::seconds(30);
 constexpr Duration kBackgroundRetryDelay = std::chrono::milliseconds(500);
+// The same while a voter is missing, as a mean. Each time, two voters and all devices write a file.
+constexpr Duration kVisibleProtectionInterval = std::chrono::seconds(1);
+constexpr int kVisibleProtectionBurstCount = 30;
 
 }  // namespace
 
@@ -28,7 +31,10 @@ RevisionProtector::RevisionProtector(EventLoop& loop, MemberExchange& exchange,
       witnesses_(witnesses),
       read_position_(std::move(read_position)),
       on_marker_requested_(std::move(on_marker_requested)),
-      timer_(loop, kWitnessDelay, [this] { ReleaseWaiters(); }) {
+      timer_(loop, kWitnessDelay, [this] {
+        ProtectVisibleRevision();
+        ReleaseWaiters();
+      }) {
   loop_.PostTask(guard_.WrapCallback([this] { ProtectCurrentRevision(); }));
 }
 
@@ -66,10 +72,36 @@ void RevisionProtector::ProtectCurrentRevision() {
   }));
 }
 
+void RevisionProtector::RecordVisibleRevision(Revision revision) {
+  visible_revision_ = revision;
+  ProtectVisibleRevision();
+}
+
+void RevisionProtector::ProtectVisibleRevision() {
+  const TimePoint time = loop_.GetTime();
+  if (!exchange_.GetOwnState().is_leader() || is_protecting_visible_revision_ ||
+      visible_revision_ == 0 || MakeMarker(epoch_, visible_revision_) <= released_marker_ ||
+      time < next_visible_protection_time_) {
+    return;
+  }
+  const bool are_all_voting = std::ranges::all_of(
+      exchange_.GetVoterStates(),
+      [](const auto* state) { return state != nullptr && state->voting_member_id() != 0; });
+  if (are_all_voting) return;
+  next_visible_protection_time_ =
+      std::max(next_visible_protection_time_,
+               time - kVisibleProtectionBurstCount * kVisibleProtectionInterval) +
+      kVisibleProtectionInterval;
+  is_protecting_visible_revision_ = true;
+  ProtectRevision(visible_revision_,
+                  [this](const Status&) { is_protecting_visible_revision_ = false; });
+}
+
 void RevisionProtector::ReleaseWaiters() {
   const VoterStates voters = exchange_.GetVoterStates();
   if (const uint32_t epoch = FindEpoch(voters); epoch > epoch_) {
     epoch_ = epoch;
+    visible_revision_ = 0;
     // The new epoch may give the same revisions to other writes.
     for (const Waiter& waiter : std::exchange(waiters_, {})) {
       loop_.PostTask(guard_.WrapCallback([on_done = waiter.on_done, epoch] {

@@ -25,6 +25,9 @@ class RevisionProtector {
                     PositionReader read_position, EventLoop::Task on_marker_requested);
 
   void ProtectRevision(Revision revision, std::function<void(Status)> on_done);
+  // Reports a revision that clients can see although nobody waits for its protection. While only
+  // two disks receive the writes, the leader protects it without delay, within a limit on the rate.
+  void RecordVisibleRevision(Revision revision);
   // Call when a marker or the witnesses' confirmed revision may have changed.
   void ReleaseWaiters();
   // The marker of the highest revision that waits; 0 if none does.
@@ -40,6 +43,7 @@ class RevisionProtector {
 
   void AddWaiter(Waiter waiter);
   void ProtectCurrentRevision();
+  void ProtectVisibleRevision();
   void WriteWitnesses(Marker urgent_marker);
 
   EventLoop& loop_;
@@ -51,6 +55,9 @@ class RevisionProtector {
   uint32_t epoch_ = 0;
   Marker released_marker_ = 0;  // The highest that was reported as protected.
   TimePoint witness_write_time_;
+  Revision visible_revision_ = 0;
+  bool is_protecting_visible_revision_ = false;
+  TimePoint next_visible_protection_time_;
   CallbackGuard guard_;
   PeriodicTimer timer_;
 };

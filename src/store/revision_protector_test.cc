@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
 #include "testing/fakes/simulated_network.h"
 
@@ -167,6 +168,39 @@ TEST_F(RevisionProtectorTest, KnownIssueNoAcknowledgementWithoutAVoterAndMostDev
   scheduler_.RunFor(seconds(10));
   ASSERT_TRUE(status_);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status_->IsOk()), "IsOk");
+}
+
+TEST_F(RevisionProtectorTest, LeaderProtectsAVisibleRevisionOnlyWhileAVoterIsMissing) {
+  for (uint32_t id = 0; id < 3; ++id) exchanges_[id].GetOwnState().set_voting_member_id(id + 1);
+  exchanges_[0].GetOwnState().set_is_leader(true);
+  scheduler_.RunFor(seconds(1));
+  protector_->RecordVisibleRevision(5);
+  scheduler_.RunFor(seconds(1));
+  EXPECT_EQ(protector_->GetRequestedMarker(), 0);
+  exchanges_[2].GetOwnState().clear_voting_member_id();
+  scheduler_.RunFor(seconds(1));
+  EXPECT_EQ(protector_->GetRequestedMarker(), 5);
+  for (const uint32_t id : {0, 1}) SetMarker(id, 5);
+  EXPECT_EQ(record_, MakeRecord(5, options_.station_secret));
+  AnswerRequest(0, 7);
+  scheduler_.RunFor(seconds(1));
+  EXPECT_EQ(protector_->GetRequestedMarker(), 0);
+}
+
+TEST_F(RevisionProtectorTest, ProtectsVisibleRevisionsOnceASecondAfterABurst) {
+  exchanges_[0].GetOwnState().set_is_leader(true);
+  for (const uint32_t id : {0, 1}) SetMarker(id, 10'000);
+  scheduler_.RunFor(seconds(30));
+  std::set<std::string> records;
+  for (Revision revision = 1; revision <= 1000; ++revision) {
+    protector_->RecordVisibleRevision(revision);
+    scheduler_.RunFor(std::chrono::milliseconds(100));
+    AnswerRequest(0, 14);
+    records.insert(record_);
+    const Revision max_lag = revision <= 30 ? 0 : 10;
+    ASSERT_GE(witnesses_.GetConfirmedMarker(), revision - max_lag);
+  }
+  EXPECT_LE(records.size(), 30 + 100 + 1);
 }
 
 TEST_F(RevisionProtectorTest, ReadIgnoresForgedRecordsAndFindsTheOneHonestWitness) {
