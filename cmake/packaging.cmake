@@ -41,8 +41,8 @@ set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA
     ${packaging_directory}/debian/postinst ${packaging_directory}/debian/prerm
     ${packaging_directory}/debian/postrm)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
-# Only coordinators run etcd.
-set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4)")
+# Only coordinators run etcd. Early releases of 3.4 cannot force a new cluster after a learner.
+set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4.23)")
 if(CMAKE_CROSSCOMPILING)
   # dpkg-shlibdeps knows only the host's packages, so the caller passes the dependencies.
   set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE arm64)

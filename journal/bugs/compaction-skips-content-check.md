@@ -1,15 +1,17 @@
-# A compaction during the comparison of a member's content let the member pass unchecked
+# A compaction during the comparison of a member's content let a damaged member pass unchecked
 
-A developer of the store (a model) found it by reading the code, and showed it with a real etcd member.
+A developer of the store (a model) found one form by reading the code. An independent tester of the store's repairs (a model) showed another:
+a single voter with a flipped bit, whose coordinator was paused for 80 s during its start.
 
 ## Cause
 
-The comparison took its peers' checksums when it began. A compaction that overtook the member's own checksum during the read could overtake
-those too, and a member without a usable checksum passes.
+A member without a usable checksum passes. etcd compacted on its own timer, also while the only copy was still being compared. With peers, the
+comparison took their checksums when it began, so one compaction could overtake all three.
 
 ## Fix
 
-It then takes the peers' latest checksums, once. Repeating without a limit would keep a member from ever serving if each read outlasted etcd's history.
+etcd no longer compacts by itself. The first voter that serves does it, so an only copy keeps its history until it has passed. A member whose
+peers compact takes their latest checksums, once. Repeating without a limit would keep it from ever serving if each read outlasted the history.
 
 ## Cost
 
@@ -17,4 +19,5 @@ At most two more reads of the store, after such a compaction.
 
 ## Tests
 
-`CompactionTest.ComparisonThatLosesItsRevisionUsesAPeersLatestChecksum`.
+`CompactionTest.MemberKeepsItsHistoryUntilItHasPassedItsComparison`, `ComparisonThatLosesItsRevisionUsesAPeersLatestChecksum` and
+`HistoryIsCompactedWithAndWithoutTheFirstVoter`.

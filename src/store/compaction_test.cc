@@ -1,4 +1,4 @@
-// etcd compacts its history at any moment. These use real etcd processes.
+// The history can be compacted at any moment. These use real etcd processes.
 
 #include "store/content_check.h"
 #include "store/content_hash.h"
@@ -19,6 +19,13 @@ class CompactionTest : public RecoveryTest {
         [&](auto on_changes) { GetStore(0).WatchChanges(first_revision, on_changes); });
   }
 
+  Status ReadPastRevision(uint32_t id, Revision revision) {
+    const auto client = ConnectMember(id);
+    return AwaitResult<Result<RangePage>>(
+               [&](auto on_done) { client->ReadRange("", revision, on_done); })
+        .GetStatus();
+  }
+
   // Overwrites the only key, and returns the checksum that a mirror then has.
   proto::ContentDigest OverwriteCounter() {
     const KeyChange entry{"counter", "",
@@ -29,6 +36,40 @@ class CompactionTest : public RecoveryTest {
     return digest;
   }
 };
+
+TEST_F(CompactionTest, HistoryIsCompactedWithAndWithoutTheFirstVoter) {
+  ConfigureCluster(3);
+  for (Coordinator& node : coordinators_) node.options.history_retention = std::chrono::seconds(1);
+  StartAll();
+  for (const bool is_first_stopped : {false, true}) {
+    if (is_first_stopped) StopCoordinator(0);
+    const Revision revision = CommitTransaction(GetStore(2), {.puts = {{"a", ""}}});
+    CommitTransaction(GetStore(2), {.puts = {{"a", ""}}});
+    ASSERT_TRUE(RetryUntilSuccess(
+        [&] { return ReadPastRevision(2, revision).GetCode() == StatusCode::kNotFound; }));
+  }
+}
+
+TEST_F(CompactionTest, MemberKeepsItsHistoryUntilItHasPassedItsComparison) {
+  StartCluster(1);
+  const proto::ContentDigest digest = OverwriteCounter();
+  OverwriteCounter();
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    GetStore(0).RecordChecksum(digest.revision(), digest.checksum() + 1);
+    return MemberDirectory(GetDisk(0)).ReadStoredMarker().has_content_digest();
+  }));
+  StopCoordinator(0);
+  coordinators_[0].options.history_retention = std::chrono::seconds(1);
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
+  testing::RunLoopFor(loop_, 5 * coordinators_[0].options.history_retention);
+  Status status;
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    status = ReadPastRevision(0, digest.revision());
+    return status.GetCode() != StatusCode::kUnavailable;
+  }));
+  EXPECT_TRUE(status.IsOk()) << status.GetMessage();
+}
 
 // etcd accepts a watch from the compacted revision, but has already dropped its deletions.
 TEST_F(CompactionTest, WatchFromTheCompactedRevisionFails) {
@@ -87,11 +128,7 @@ TEST_F(CompactionTest, CopiesRestartsAndAMoveSucceedDuringContinuousCompaction) 
   StartCluster(3);
   // Each completed write is reported as a mirror would report it, and is then compacted.
   std::vector<std::unique_ptr<EtcdClient>> clients;
-  std::vector<std::unique_ptr<net::PooledHttpsClient>> gateways;
-  for (uint32_t id = 0; id < 3; ++id) {
-    clients.push_back(ConnectMember(id));
-    gateways.push_back(ConnectGateway(id));
-  }
+  for (uint32_t id = 0; id < 3; ++id) clients.push_back(ConnectMember(id));
   size_t compaction_count = 0;
   bool is_writing = false;
   uint32_t writer_id = 0;
@@ -104,9 +141,8 @@ TEST_F(CompactionTest, CopiesRestartsAndAMoveSucceedDuringContinuousCompaction) 
       if (node.store)
         node.store->RecordChecksum(entry.revision, HashEntry(HashKey(entry.key), entry));
     }
-    StartCompaction(*gateways[writer_id], entry.revision, [&](const auto& reply) {
-      compaction_count += reply.IsOk() && reply->status_code == 200;
-    });
+    clients[writer_id]->CompactHistory(
+        entry.revision, [&](const Status& status) { compaction_count += status.IsOk(); });
   });
   const PeriodicTimer writer(loop_, std::chrono::milliseconds(50), [&] {
     if (std::exchange(is_writing, true)) return;

@@ -307,6 +307,10 @@ void EtcdClient::TransferLeadership(uint64_t member_id, StatusCallback on_done) 
               std::move(on_done));
 }
 
+void EtcdClient::CompactHistory(Revision revision, StatusCallback on_done) {
+  CallCommand("/v3/kv/compaction", {{"revision", std::to_string(revision)}}, std::move(on_done));
+}
+
 void EtcdClient::DefragmentDatabase(StatusCallback on_done) {
   CallCommand("/v3/maintenance/defragment", json::object(), std::move(on_done));
 }

@@ -63,6 +63,8 @@ class EtcdClient {
   void UpdatePeerUrl(uint64_t member_id, const std::string& peer_url, StatusCallback on_done);
   // Fails unless the server is the leader.
   void TransferLeadership(uint64_t member_id, StatusCallback on_done);
+  // Discards the revisions below `revision` on all members.
+  void CompactHistory(Revision revision, StatusCallback on_done);
   // Blocks the server while it rewrites its database.
   void DefragmentDatabase(StatusCallback on_done);
   void ClearSpaceAlarm(uint64_t member_id, StatusCallback on_done);

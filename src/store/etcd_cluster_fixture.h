@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/temporary_directory.h"
-#include "net/http/pooled_https_client.h"
+#include "store/etcd_client.h"
 #include "store/etcd_store.h"
 #include "testing/tls/test_network.h"
 
@@ -177,30 +177,21 @@ class EtcdClusterTest : public ::testing::Test {
     return contents;
   }
 
-  // Connects to the JSON gateway of coordinator `id`'s member.
-  std::unique_ptr<net::PooledHttpsClient> ConnectGateway(uint32_t id) {
+  // Calls the member of coordinator `id`, whatever its supervisor thinks of it.
+  std::unique_ptr<EtcdClient> ConnectMember(uint32_t id) {
     const EtcdOptions& options = coordinators_[id].options;
-    return net::PooledHttpsClient::Create(
-        loop_,
-        *net::CreateMutualTlsContext(options.credentials, options.credentials.coordinator_ca_file),
-        {"127.0.0.1", options.coordinators[id].client_port});
+    return *EtcdClient::Create(loop_, options.credentials,
+                               {{"127.0.0.1", options.coordinators[id].client_port}});
   }
 
-  static void StartCompaction(net::PooledHttpsClient& gateway, Revision revision,
-                              std::function<void(Result<net::HttpsReply>)> on_done) {
-    gateway.PostRequest("/v3/kv/compaction",
-                        fmt::format(R"({{"revision": {}, "physical": true}})", revision),
-                        std::chrono::minutes(1), std::move(on_done));
-  }
-
-  // Does at once what etcd's periodic compaction does within two minutes.
+  // Does at once what the periodic compaction does within two minutes.
   void CompactHistory(uint32_t id, Revision revision) {
-    const auto gateway = ConnectGateway(id);
+    const auto client = ConnectMember(id);
     ASSERT_TRUE(RetryUntilSuccess([&] {
-      const auto reply = AwaitResult<Result<net::HttpsReply>>(
-          [&](auto on_done) { StartCompaction(*gateway, revision, on_done); });
-      return reply.IsOk() && (reply->status_code == 200 ||
-                              reply->body.find("has been compacted") != std::string::npos);
+      const auto status =
+          AwaitResult<Status>([&](auto on_done) { client->CompactHistory(revision, on_done); });
+      // An attempt that timed out may have succeeded.
+      return status.IsOk() || status.GetCode() == StatusCode::kNotFound;
     }));
   }
 

@@ -29,8 +29,8 @@ struct EtcdOptions {
   std::chrono::milliseconds witness_timeout{20000};
   // A member that neither follows a live leader nor makes progress for this long is stopped.
   std::chrono::milliseconds stuck_timeout{60000};
-  // etcd compacts the revisions that are older than this.
-  std::chrono::minutes history_retention{1};
+  // This often, the revisions that are older than this are compacted.
+  std::chrono::milliseconds history_retention{60000};
   // New requests are refused while most voters have less free disk space than this.
   uint64_t reserved_disk_bytes = uint64_t{256} << 20;
   // etcd stops all writes at this size, so new requests are refused at half of it.

@@ -112,8 +112,6 @@ std::vector<std::string> EtcdProcess::BuildArguments(const EtcdLaunch& launch) c
       fmt::format("--snapshot-count={}", launch.forces_new_cluster ? 1 : kSnapshotEntryCount),
       "--max-snapshots=2",
       "--max-wals=2",
-      "--auto-compaction-mode=periodic",
-      fmt::format("--auto-compaction-retention={}m", options_.history_retention.count()),
       "--logger=zap",
       "--log-level=warn",
   };

@@ -10,7 +10,7 @@
 namespace codedlm::store {
 namespace {
 
-constexpr Duration kDigestSaveInterval = std::chrono::seconds(20);  // etcd keeps 60 s of history.
+constexpr Duration kDigestSaveInterval = std::chrono::seconds(20);  // The history covers 60 s.
 
 }  // namespace
 

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <memory>
+#include <utility>
 
 #include "base/child_process.h"
+#include "store/start_policy.h"
 
 namespace codedlm::store {
 namespace {
@@ -26,7 +29,10 @@ MemberMaintenance::MemberMaintenance(const EtcdOptions& options, EventLoop& loop
       directory_(options.directory),
       free_bytes_(directory_.GetFreeBytes()),
       defragmentation_time_(loop.GetTime()),
-      timer_(loop, kCheckInterval, [this] { CheckDisk(); }) {
+      timer_(loop, kCheckInterval, [this] {
+        CheckDisk();
+        CompactHistory();
+      }) {
   PublishSpace();
 }
 
@@ -45,6 +51,35 @@ void MemberMaintenance::CheckDisk() {
     client_.GetMemberStatus(guard_.WrapCallback([this](const Result<EtcdMemberStatus>& status) {
       if (status.IsOk()) CheckDatabase(*status);
     }));
+  }));
+}
+
+// etcd's own periodic compaction could remove the revision of the only checksum, before a
+// ContentCheck has finished. Here, the first voter that has passed that check compacts for all.
+void MemberMaintenance::CompactHistory() {
+  if (!IsServing(exchange_.GetOwnState())) {
+    sampled_revision_ = compacted_revision_ = 0;
+    return;
+  }
+  const TimePoint time = loop_.GetTime();
+  if (sampled_revision_ != 0 && time - sample_time_ < options_.history_retention) return;
+  const Revision revision = std::exchange(sampled_revision_, 0);
+  const VoterStates voters = exchange_.GetVoterStates();
+  // Versions up to 0.3.0 compact only while their member leads.
+  const bool is_first =
+      std::none_of(voters.begin(), voters.begin() + options_.coordinator_id, [](const auto* state) {
+        return state != nullptr && state->supports_epoch_votes() && IsServing(*state) &&
+               state->voting_member_id() != 0;
+      });
+  if (is_first && revision > compacted_revision_) {
+    client_.CompactHistory(revision, guard_.WrapCallback([this, revision](const Status& status) {
+      if (status.IsOk()) compacted_revision_ = revision;
+    }));
+  }
+  client_.ReadPosition(guard_.WrapCallback([this](const Result<StorePosition>& position) {
+    if (!position.IsOk()) return;
+    sampled_revision_ = position->revision;
+    sample_time_ = loop_.GetTime();
   }));
 }
 

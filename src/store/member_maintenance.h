@@ -8,8 +8,8 @@
 
 namespace codedlm::store {
 
-// Bounds the disk use of this coordinator's member, and publishes whether it lacks space. etcd
-// compacts its history itself; this rotates its log, defragments it, and clears its space alarm.
+// Bounds the disk use of this coordinator's member, and publishes whether it lacks space. It
+// compacts the history, rotates the member's log, defragments it, and clears its space alarm.
 class MemberMaintenance {
  public:
   MemberMaintenance(const EtcdOptions& options, EventLoop& loop, EtcdClient& client,
@@ -17,6 +17,7 @@ class MemberMaintenance {
 
  private:
   void CheckDisk();
+  void CompactHistory();
   void CheckDatabase(const EtcdMemberStatus& status);
   void PublishSpace();
 
@@ -29,6 +30,9 @@ class MemberMaintenance {
   bool is_database_full_ = false;
   bool is_checking_disk_ = false;
   TimePoint defragmentation_time_;
+  Revision sampled_revision_ = 0;  // The store's at sample_time_; 0 if there is no sample.
+  TimePoint sample_time_;
+  Revision compacted_revision_ = 0;
   CallbackGuard guard_;
   PeriodicTimer timer_;
 };

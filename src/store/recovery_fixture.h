@@ -170,13 +170,6 @@ class RecoveryTest : public EtcdClusterTest {
     ASSERT_EQ(kill(pid, signal_number), 0);
   }
 
-  // Calls the member of coordinator `id`, whatever its supervisor thinks of it.
-  std::unique_ptr<EtcdClient> ConnectMember(uint32_t id) {
-    const EtcdOptions& options = coordinators_[id].options;
-    return *EtcdClient::Create(loop_, options.credentials,
-                               {{"127.0.0.1", options.coordinators[id].client_port}});
-  }
-
   // Returns 0 while the disk has no data.
   uint64_t ReadMemberId(uint32_t id) {
     return MemberDirectory(GetDisk(id)).ReadIdentity().value_or(proto::EtcdIdentity()).member_id();

@@ -1,6 +1,7 @@
 # A watch that resumed at the compacted revision missed that revision's deletions
 
-A developer of the store (a model) found it while writing tests that compact etcd's history. It was shown on the store with a real etcd member, not on a whole station.
+An independent tester of the store's repairs (a model) and a developer (a model) each found it. A non-voting coordinator of a quiet station was
+cut off for two minutes, in which a finished request expired. Afterwards it answered 503 until another coordinator wrote.
 
 ## Cause
 
