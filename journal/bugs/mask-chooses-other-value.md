@@ -1,12 +1,56 @@
-# Where the model starts a value that the schema forbids, the mask can give one with another meaning
+# Where the model started a value that the schema forbids, the mask gave one with another meaning
 
-- **Found by.** Two independent testers of the masks (models).
-- **How it showed.** On SmolLM2-135M, `"unsafe"` under an `enum` of `safe` and `dangerous` became `"safe"`. For an integer, the model began
-  `"1,200`; the mask dropped the quote, and the model then wrote 1. Both answers ended with `stop`, as they would with release 0.3.0's rule.
-- **Cause.** At the first token of a value, the mask replaces a token that the schema forbids, and the model goes on from the replacement.
-  It never finishes the value that it meant.
-- **Open.** The rules for numbers and for the ends of strings are in [mask-cuts-number-at-separator](mask-cuts-number-at-separator.md). Failing every
-  replaced first token would end this, but would also refuse each answer in which the model writes `"Yes"` for `"yes"` or quotes a number,
-  which is the mask's main use. Letting the model finish its own value first, and comparing the two, needs a lookahead of many positions, and has not
-  been tried.
-- **Test.** `ModelValueTest.KnownIssueMaskChoosesAValueThatTheModelDidNotMean`, which is expected to fail.
+Two independent testers of the masks (models) found it with SmolLM2-135M. `"unsafe"` under an `enum` of `safe` and `dangerous` became `"safe"`, and
+`"inactive"` became `"active"`. For an integer, the model began `"1,200`; the mask dropped the quote, and the model then wrote 1. All ended with `stop`.
+**It is fixed for numbers, dates and related words, and open for a word that shares nothing with a listed one.**
+
+## Cause
+
+The mask judged one token. The model went on from the replacement and never finished the value that it meant. For the same reason, the earlier fixes had to
+refuse every `1,200`, `5 kg` and `"Paris" is`, whose meaning shows only later.
+
+## Fix
+
+The lookahead now runs until the model has finished its own value. `value_text.cc` reads that value, and `value_guard.cc` decides by
+[the table in the manual](../../docs/reference/structured-output.md#values-are-not-changed). If a replacement should keep the value, a second lookahead starts with that
+replacement, and the two values must be equal. Its draws are those of the real answer, so the answer repeats it up to the next refused token, where the same comparison
+sees the same value again. The tokens therefore still hold all state, and a new owner repeats an unfinished lookahead.
+
+## What did not work
+
+- **Refusing every value that no allowed one equals**, which is the complete fix. A model does not see an `enum`, so this refuses most requests whose prompt
+  does not name it. The last row below has that cost: it removed 3 wrong answers and 21 right ones. So `"toxic"` can still become `"benign"`.
+- **The longest token of the right spelling.** After `cels`, the model closed the string. The replacement is now drawn from all tokens that start the spelling.
+- **Refusing each part of a listed string.** `"POS"` for `"positive"` then failed 5 of 12 requests that named the values. A start that ends inside a word is left to the mask.
+- **Forcing the whole spelling** was not built: a new owner could not tell from the tokens that it is inside a forced value.
+- **Completing a `date-time`** that lacks its zone was not built, because the zone would be the mask's invention.
+
+## Cost
+
+Requests to `codedlm reference` with SmolLM2-135M-Instruct; models wrote the prompts. The first set has 127 requests for records, amounts, enums, dates, top-level values and
+strict tools, with closed and open objects, each greedy and at temperature 0.7, with at most 120 tokens. An answer with `stop` is wrong if it differs from a fact of its prompt, and otherwise
+right. That counts the model's own mistakes too, and 20 requests copy a word that their `enum` lacks or spells differently. The second set has greedy requests for an amount with a thousands comma.
+
+| | 254 requests: right | Invalid | Wrong | `length` | 60 amounts: right | Invalid | Wrong |
+|---|---|---|---|---|---|---|---|
+| Release 0.3.0 | 165 | 2 | 52 | 35 | 52 | 0 | 8 |
+| Before | 138 | 54 | 41 | 21 | 29 | 29 | 2 |
+| After | 150 | 51 | 31 | 22 | 54 | 6 | 0 |
+| Refusing every other value | 129 | 76 | 28 | 21 | | | |
+
+| Requests that finish with `stop` | Before | After | Refusing every other value |
+|---|---|---|---|
+| 216 with records, arrays, enums, dates, patterns, lengths and calls | 174 | 175 | 146 |
+| 80 with a strict tool | 44 | 42 | 41 |
+| 78 with enums and constants, mostly not named in the prompt | 65 | 63 | 25 |
+
+What stays invalid is mostly a value that the schema cannot hold: a text beyond `maxLength`, a time in a `date`, a date that starts with its day, a half word of an `enum`.
+The new failures are numbers that the model wrote differently with and without the quote.
+
+The first set took 984 lookahead passes for 8,994 tokens, and the amounts 633 for 1,049. A session holds three copies of one position's logits during a lookahead.
+
+## Tests
+
+`ValueInAnotherSpellingIsDelivered`, `AnswerIsInvalidIfAReplacementLeadsToAnotherValue` and the seeded `CompleteAnswerHasTheValueThatTheModelWrote` in
+`src/model/sampling/model_value_test.cc`; `src/coordinator/engine/engine_lookahead_test.cc`; `test_thousands_separator_is_dropped_as_in_the_reference` in
+`tests/api/test_structured_output.py`. `KnownIssueMaskChoosesAValueThatTheModelDidNotMean` shows the remainder, and is expected to fail.

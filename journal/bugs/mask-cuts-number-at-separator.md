@@ -25,25 +25,8 @@ The mask's own white space before a missing property is now a newline, because t
 
 ## Cost
 
-Requests to `codedlm reference` with SmolLM2-135M-Instruct. Models wrote the prompts.
-
-| 60 greedy requests with a thousands comma | Right | Invalid | Wrong, with `stop` |
-|---|---|---|---|
-| Release 0.3.0 | 52 | 0 | 8 |
-| Before | 29 | 12 | 19 |
-| After | 29 | 29 | 2 |
-
-In those two, the model began the string `"1,200"`. The mask chose the first token of a number, and the model then wrote 1 and a new member.
-
-| Requests that finish with `stop` | Before | After |
-|---|---|---|
-| 216 with records, arrays, enums, dates, patterns, lengths and calls | 179 | 174 |
-| 80 with a strict tool | 45 | 44 |
-| 78 with enums and constants, mostly not named in the prompt | 73 | 64 |
-
-The nine of the last row are at temperature 0.7, and most are due to the [rule for listed strings](mask-extends-number-in-listed-string.md).
-A unit makes an answer invalid too, because nothing tells `0.25 litres` from `2.5 million`. A lookahead costs one pass, usually once for each
-closed object that ends with a number. Random weights now need a `logit_bias` to finish a value.
+Of 60 greedy requests to SmolLM2-135M with a thousands comma, 19 had been wrong, and 2 remained. But 29 were now invalid, and so was every number with a unit.
+A [longer lookahead](mask-chooses-other-value.md) has replaced this one and lets most of them finish; its entry has the figures.
 
 ## Tests
 

@@ -9,7 +9,7 @@ A refused sign at the start of a value was replaced by the digit that the model 
 The answer is now invalid if the model leaves a listed string at or after a digit, continues a complete one, or begins with a refused `-`, `.`, `<` or `>`
 where a digit is allowed. For any other string, the mask still chooses a listed one, which is the purpose of an `enum`.
 
-That also fails answers that had been right, such as `"chickens"` for `"chicken"` and `"5 mg"` for `"5mg"`. Of 78 requests with enums that the prompt
-mostly did not name, 8 more fail for this rule, none of them greedy.
+That also failed answers that had been right, such as `"chickens"` for `"chicken"` and `"5 mg"` for `"5mg"`. Of 78 requests with enums that the prompt
+mostly did not name, 8 more failed for this rule, none of them greedy. [Comparing whole values](mask-chooses-other-value.md) has since let the second example finish.
 
 The test is `CompleteAnswerHasTheValueThatTheModelWrote` in `src/model/sampling/model_value_test.cc`.

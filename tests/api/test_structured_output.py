@@ -21,7 +21,7 @@ SCHEMAS = [
         "type": "object",
         "properties": {"x": LETTER, "y": LETTER, "z": {"type": "boolean", "unit": "kg"}},
         "required": ["z"],
-        "dependentSchemas": {"x": {"properties": {"z": {"const": True}}}},
+        "dependentSchemas": {"y": {"properties": {"z": {"const": True}}}},
         "additionalProperties": False,
     },
 ]
@@ -72,7 +72,7 @@ def test_answer_is_an_error_exactly_if_an_independent_validator_rejects_it(
     shared_station, tiny_model, schema
 ):
     replica = shared_station.replicas[0]
-    bodies = [make_schema_request(schema, seed) | make_biases(schema, seed) for seed in range(40)]
+    bodies = [make_schema_request(schema, seed) | make_biases(schema, seed) for seed in range(100)]
     cases = sorted(
         zip(bodies, run_reference(tiny_model, bodies), strict=True),
         key=lambda case: "error" in case[1],
@@ -108,6 +108,24 @@ def test_refused_comma_ends_a_number_unless_a_digit_follows(shared_station, tiny
         assert stream.text.endswith("7,") == ("error" in expected)
         statuses.add(post_completion(replica, body).status)
     assert statuses == {200, 422}
+
+
+def test_thousands_separator_is_dropped_as_in_the_reference(shared_station, tiny_model):
+    replica = shared_station.replicas[0]
+    schema = {"properties": {"n": {"type": "integer"}}, "required": ["n"]}
+    request = make_schema_request(schema | {"type": "object", "additionalProperties": False})
+    request |= {"logit_bias": dict.fromkeys(b"7,", 100), "temperature": 2, "logprobs": 2}
+    bodies = [request | {"seed": seed} for seed in range(400)]
+    cases = list(zip(bodies, run_reference(tiny_model, bodies), strict=True))
+    # A run of digits that a comma interrupts is compared with its replacement, and can differ.
+    compared = [case for case in cases if "meant" in case[1].get("error", {}).get("message", "")]
+    finished = [case for case in cases if "error" not in case[1]]
+    finished.sort(key=lambda case: -case[1]["token_ids"].count(ord("7")))
+    assert compared and finished
+    for body, expected in compared[:4] + finished[:8]:
+        stream = stream_completion(replica, body)
+        assert stream.token_ids == expected["token_ids"]
+        assert ("invalid_answer" in stream.events[-1].data) == ("error" in expected)
 
 
 def test_grammar_that_needs_too_much_work_fails_at_the_same_token_as_in_the_reference(

@@ -237,24 +237,23 @@ void Engine::EndPass(std::vector<SessionChunk> chunks) {
   for (size_t i = 0; i < chunks.size(); ++i) {
     Session& session = *chunks[i].session;
     if (session.is_stopped || chunks[i].row_count == 0) continue;
-    if (session.provisional_token && chunks[i].row_count == session.sequence->GetPendingCount()) {
-      // The chunk is not committed, so the next one overwrites the lookahead token's position.
-      session.SetProvisionalToken(std::nullopt);
-      session.sequence->RemoveLastToken();
-      tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
-      continue;
+    CachedSequence& sequence = *session.sequence;
+    const uint32_t row_count = chunks[i].row_count;
+    const bool has_result = row_count == sequence.GetPendingCount();
+    // To remove a lookahead's positions from a sealed block, that block must be computed again.
+    // They stay pending instead, unless a pass has too few rows for them.
+    if (!has_result || !session.lookahead || !session.IsDecoding() ||
+        sequence.GetOpenCount() + row_count < model::kBlockPositions) {
+      CountChunk(session, row_count);
+      sequence.CommitChunk(row_count);
     }
-    CountChunk(session, chunks[i].row_count);
-    session.sequence->CommitChunk(chunks[i].row_count);
-    if (session.sequence->GetPendingCount() > 0) continue;
+    if (!has_result) continue;
     if (session.job.request_id == kSystemPromptRequestId) {
       sessions_.FinishSession(session);
-    } else if (const auto& lookahead = chunks[i].token.lookahead) {
-      session.SetProvisionalToken(chunks[i].token);
-      session.sequence->AppendToken(lookahead->token);
-    } else {
-      tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
+      continue;
     }
+    session.SetLookahead(std::move(chunks[i].token.lookahead));
+    if (!session.lookahead) tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
   }
   progress_tick_ = devices_.GetTick();
   sessions_.UpdateStandbys();
@@ -264,8 +263,8 @@ void Engine::EndPass(std::vector<SessionChunk> chunks) {
 
 // Updates the statistics for a chunk that is about to be committed.
 void Engine::CountChunk(Session& session, uint32_t row_count) {
-  const uint32_t begin = session.sequence->GetComputedCount();
-  const uint32_t end = begin + row_count;
+  const uint32_t begin = std::min(session.sequence->GetComputedCount(), session.CountFinalTokens());
+  const uint32_t end = std::min(begin + row_count, session.CountFinalTokens());
   const uint32_t new_begin = std::clamp(session.furthest_position, begin, end);
   const uint32_t new_prompt_count =
       std::clamp(session.job.prompt_token_count, new_begin, end) - new_begin;

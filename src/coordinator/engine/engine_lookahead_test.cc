@@ -1,13 +1,15 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/engine/engine_fixture.h"
+#include "model/sampling/test_sampling.h"
 
 namespace codedlm::coordinator {
 namespace {
 
-// The model writes only commas, so each 7 needs a lookahead. The letters depend on the cache.
-constexpr std::string_view kLookaheadGrammar = R"({"repeat": {"sequence": [{"json": {"const": [7]}},
-    {"choice": [{"text": "a"}, {"text": "b"}, {"text": "c"}, {"text": "d"}, {"text": "e"}]}]}})";
+// The model leaves each listed string with a run of x. That lookahead ends when the penalty makes
+// it prefer a byte that is not text. The letters depend on the cache.
+constexpr std::string_view kLookaheadGrammar =
+    R"({"repeat": {"json": {"enum": ["a", "b", "c", "d", "e"]}}})";
 
 class EngineLookaheadTest : public EngineFixture {
  protected:
@@ -17,7 +19,9 @@ class EngineLookaheadTest : public EngineFixture {
     constexpr int32_t kBias = model::SamplingParameters::kMaxBias;
     model::InferenceParameters parameters{
         .max_token_count = kAnswerLength,
-        .sampling = {.seed = prompt_length, .logit_bias = {{',', kBias}}},
+        .sampling = {.seed = prompt_length,
+                     .frequency_penalty = model::SamplingParameters::kMaxPenalty,
+                     .logit_bias = {{'x', kBias}, {0xff, kBias / 10 * 9}}},
         .grammar = std::string(kLookaheadGrammar)};
     for (const TokenId token : codec_.GetEndTokens())
       parameters.sampling.logit_bias[token] = -kBias;
@@ -43,12 +47,23 @@ class EngineLookaheadTest : public EngineFixture {
       tokens.insert(tokens.end(), answer.begin(), answer.end());
       model::TokenSampler sampler(codec_, job.parameters, job.prompt_token_count);
       size_t lookahead_count = 0;
+      // The length of a lookahead has no effect here.
+      std::vector<int32_t> binary_logits(codec_.GetVocabularySize());
+      binary_logits[0xff] = 100 << 16;
       const auto check_token = [&](uint32_t position, std::span<const int32_t> logits) {
         if (position + 1 < job.prompt_token_count || position + 1 == tokens.size()) return;
-        const model::SampledToken sampled =
+        model::SampledToken sampled =
             sampler.SampleToken(logits, std::span(tokens).first(position + 1));
+        if (sampled.lookahead) {
+          ++lookahead_count;
+          sampled = SampleFinalToken(sampler, {tokens.begin(), tokens.begin() + position + 1},
+                                     [&](const std::vector<TokenId>& context) {
+                                       return context.size() == position + 1
+                                                  ? std::vector(logits.begin(), logits.end())
+                                                  : binary_logits;
+                                     });
+        }
         EXPECT_EQ(sampled.token, tokens[position + 1]) << position;
-        if (sampled.lookahead) ++lookahead_count;
       };
       reference.AddJob({.prompt = tokens,
                         .parameters = {.max_token_count = 1},
@@ -59,11 +74,12 @@ class EngineLookaheadTest : public EngineFixture {
     }
   }
 
-  // Returns the only session of engine 0, during a lookahead after `token_count` tokens of "job".
+  // Returns the only session of engine 0, during a lookahead of several tokens after `token_count`
+  // tokens of "job".
   Session& WaitForLookahead(size_t token_count) {
     const auto& sessions = engines_[0]->engine.GetSessions().GetAdmittedSessions();
     WaitUntil([&] {
-      return answers_["job"].size() >= token_count && sessions.at(0)->provisional_token.has_value();
+      return answers_["job"].size() >= token_count && sessions.at(0)->CountLookaheadTokens() >= 2;
     });
     return *sessions.at(0);
   }
@@ -78,6 +94,15 @@ TEST_F(EngineLookaheadTest, LookaheadTokenLeavesNoTraceAtAnyOffsetInABlock) {
   ExpectConstrainedAnswers();
 }
 
+// Such passes must commit a lookahead's positions, which then seal a block.
+TEST_F(EngineLookaheadTest, LookaheadEndsWithOneRowPerPass) {
+  tuning_.max_pass_row_count = 1;
+  StartStation();
+  for (size_t length = model::kBlockPositions - 6; length <= model::kBlockPositions; ++length)
+    StartConstrainedJob(fmt::format("job{}", length), length);
+  ExpectConstrainedAnswers();
+}
+
 TEST_F(EngineLookaheadTest, StandbyTakesOverDuringALookahead) {
   StartStation();
   StartConstrainedJob("job", 50);
@@ -88,10 +113,11 @@ TEST_F(EngineLookaheadTest, StandbyTakesOverDuringALookahead) {
   ExpectConstrainedAnswers();
 }
 
-TEST_F(EngineLookaheadTest, DamagedProvisionalTokenIsRepaired) {
+TEST_F(EngineLookaheadTest, DamagedLookaheadIsRepaired) {
   StartStation();
   StartConstrainedJob("job", 50);
-  WaitForLookahead(20).provisional_token->token ^= 1;
+  WaitForLookahead(10).lookahead->branches.front().front() = '1';
+  WaitForLookahead(30).lookahead->logits['a'] ^= 1 << 28;
   ExpectConstrainedAnswers();
 }
 

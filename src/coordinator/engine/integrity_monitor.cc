@@ -73,14 +73,14 @@ bool IntegrityMonitor::VerifySampler(Session& session) {
         DamageKind::kJob,
         fmt::format("the grammar of request {} is compiled again", job.request_id));
   }
-  const bool is_token_intact =
-      session.provisional_token_copies.VerifyAndRepair(session.provisional_token);
-  if (!is_token_intact) {
+  const bool is_lookahead_intact = session.lookahead_copies.VerifyAndRepair(session.lookahead);
+  if (!is_lookahead_intact) {
     damage_.ReportDamage(
         DamageKind::kJob,
-        fmt::format("the provisional token of request {} is restored from a copy", job.request_id));
+        fmt::format("the lookahead of request {} is restored from a copy", job.request_id));
   }
-  if (session.sampler.HasArguments(job.parameters, job.prompt_token_count)) return is_token_intact;
+  if (session.sampler.HasArguments(job.parameters, job.prompt_token_count))
+    return is_lookahead_intact;
   damage_.ReportDamage(DamageKind::kJob,
                        fmt::format("the sampler of request {} is created again", job.request_id));
   session.sampler = model::TokenSampler(codec_, job.parameters, job.prompt_token_count);

@@ -126,8 +126,8 @@ std::vector<ByteView> RowGroup::ListStageMemory() const {
     ranges.push_back(ViewBytes(std::span(&token_.token, 1)));
     ranges.push_back(ViewBytes(token_.logprobs));
     if (token_.lookahead) {
-      ranges.push_back(ViewBytes(std::span(&token_.lookahead->token, 1)));
-      ranges.push_back(ViewBytes(token_.lookahead->logprobs));
+      ranges.push_back(ViewBytes(token_.lookahead->logits));
+      for (const auto& branch : token_.lookahead->branches) ranges.push_back(ViewBytes(branch));
     }
   }
   return ranges;

@@ -23,23 +23,36 @@ struct Session {
   Session(InferenceJob initial_job, const model::TextCodec& codec)
       : job(std::move(initial_job)), sampler(codec, job.parameters, job.prompt_token_count) {}
 
-  bool IsDecoding() const {
-    return sequence->GetPendingCount() == 1 &&
-           sequence->GetComputedCount() >= job.prompt_token_count;
+  uint32_t CountLookaheadTokens() const { return lookahead ? lookahead->GetTokens().size() : 0; }
+  // Of the prompt and the answer.
+  uint32_t CountFinalTokens() const {
+    return sequence->GetTokens().size() - CountLookaheadTokens();
+  }
+  // The pending tokens of a lookahead count as one.
+  uint32_t CountPendingTokens() const {
+    const uint32_t final_count = CountFinalTokens();
+    return final_count - std::min(final_count, sequence->GetComputedCount()) + (lookahead ? 1 : 0);
   }
 
-  uint32_t CountAnswerTokens() const {
-    return sequence->GetTokens().size() - job.prompt_token_count;
+  bool IsDecoding() const {
+    return CountPendingTokens() == 1 && sequence->GetComputedCount() >= job.prompt_token_count;
   }
+
+  uint32_t CountAnswerTokens() const { return CountFinalTokens() - job.prompt_token_count; }
   // `logits` follow the last token of the sequence.
   model::SampledToken SampleToken(std::span<const int32_t> logits) {
-    return provisional_token
-               ? sampler.ResolveLookahead(*provisional_token, logits, sequence->GetTokens())
-               : sampler.SampleToken(logits, sequence->GetTokens());
+    return lookahead ? sampler.ResolveLookahead(*lookahead, logits, sequence->GetTokens())
+                     : sampler.SampleToken(logits, sequence->GetTokens());
   }
-  void SetProvisionalToken(const std::optional<model::SampledToken>& token) {
-    provisional_token = token;
-    provisional_token_copies = RedundantCopies(token);
+  // Replaces the lookahead, and its tokens at the end of the sequence.
+  void SetLookahead(std::optional<model::Lookahead> next_lookahead) {
+    if (!lookahead && !next_lookahead) return;
+    // A branch grows by one token, and a new branch has one.
+    const uint32_t kept_count = next_lookahead ? next_lookahead->GetTokens().size() - 1 : 0;
+    sequence->TruncateTokens(CountFinalTokens() + kept_count);
+    if (next_lookahead) sequence->AppendToken(next_lookahead->GetTokens().back());
+    lookahead = std::move(next_lookahead);
+    lookahead_copies = RedundantCopies(lookahead);
   }
   // The delay doubles, so that a session that keeps failing leaves the passes to the others.
   void RecordCacheFailure(uint64_t tick) {
@@ -49,9 +62,9 @@ struct Session {
   InferenceJob job;
   RedundantCopies<InferenceJob> job_copies{job};
   model::TokenSampler sampler;
-  // While this is set, the sequence ends with its lookahead token, which is never committed.
-  std::optional<model::SampledToken> provisional_token;
-  RedundantCopies<std::optional<model::SampledToken>> provisional_token_copies{std::nullopt};
+  // While this is set, the sequence ends with its tokens.
+  std::optional<model::Lookahead> lookahead;
+  RedundantCopies<std::optional<model::Lookahead>> lookahead_copies{std::nullopt};
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
   bool is_stopped = false;

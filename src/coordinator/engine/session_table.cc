@@ -86,6 +86,8 @@ void SessionTable::UpdateStandbys() {
   // the first pass of that owner's answers.
   if (CountSlowTakeovers() > 1) return;
   for (const auto& session : admitted_) {
+    // A standby only appends positions, and those of a lookahead will be overwritten.
+    if (session->sequence->GetComputedCount() > session->CountFinalTokens()) continue;
     standby_sender_.SendUpdates(session->job.request_id, *session->sequence);
   }
 }
@@ -131,7 +133,7 @@ std::vector<bool> SessionTable::PrepareSessions() {
 std::vector<SessionSnapshot> SessionTable::MakeSnapshots() const {
   std::vector<SessionSnapshot> snapshots;
   for (const auto& session : admitted_) {
-    const uint32_t pending_count = session->sequence->GetPendingCount();
+    const uint32_t pending_count = session->CountPendingTokens();
     // A short or mostly cached prompt overtakes a long one, but only until the long one has waited
     // for its own length. A prompt whose prefix other sessions wait for counts as empty.
     const uint32_t length = session->awaited_tick_count > 0 ? 0 : pending_count;
@@ -169,7 +171,7 @@ std::vector<JobProgress> SessionTable::ListPrefillingJobs() const {
                           devices_.GetTick() < session->retry_tick;
     jobs.push_back({session->job.request_id,
                     session->sequence->GetComputedCount() + session->partial_row_count,
-                    static_cast<uint32_t>(session->sequence->GetTokens().size()),
+                    session->CountFinalTokens(),
                     session->pass_row_count + session->partial_row_count, has_turn});
   }
   for (const auto& session : waiting_) {

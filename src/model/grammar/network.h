@@ -2,6 +2,8 @@
 
 #include <bitset>
 #include <cstdint>
+#include <map>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -97,6 +99,13 @@ class Network {
 
   void SetValueKind(NodeId node, ValueKind kind) { nodes_[node].value_kind = kind; }
   void MarkFixedNumber(NodeId node) { nodes_[node].is_fixed_number = true; }
+  // Records the `json_text` of a kListedString, whose opening quote leads to `after_quote`.
+  void AddListedString(NodeId after_quote, std::string json_text) {
+    listed_strings_[after_quote].push_back(std::move(json_text));
+  }
+  const std::map<NodeId, std::vector<std::string>>& GetListedStrings() const {
+    return listed_strings_;
+  }
 
   // The budget of compilation, to which each node and edge is charged too.
   StepBudget& GetBudget() { return budget_; }
@@ -112,6 +121,7 @@ class Network {
   StepBudget budget_{kMaxStepCount};
   std::vector<Node> nodes_ = std::vector<Node>(kStartNode + 1);
   NodeId whitespace_rule_;
+  std::map<NodeId, std::vector<std::string>> listed_strings_;
 };
 
 }  // namespace codedlm::model::grammar

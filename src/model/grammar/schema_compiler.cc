@@ -167,6 +167,8 @@ class SchemaCompiler {
 
   void AddStringContent(NodeId after_quote, const std::string& text, ValueKind kind) {
     network_.SetValueKind(after_quote, kind);
+    if (kind == ValueKind::kListedString)
+      network_.AddListedString(after_quote, FormatExactJson(text));
     network_.AddEmptyEdge(text_rules_.AppendStringContent(after_quote, text), kReturnNode);
   }
 

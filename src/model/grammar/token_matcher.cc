@@ -18,6 +18,7 @@ constexpr size_t kMaxAnswerStepCount = 40'000'000;
 constexpr size_t kTrieNodesPerStep = 2;
 constexpr size_t kMaxUnneededStateBytes = 1 << 20;
 constexpr size_t kCachedWalkCount = 12;
+constexpr size_t kMaxReplacementCount = 3;  // Each takes a lookahead.
 
 Status MakeStepLimitError(std::string_view task, size_t max_step_count) {
   return MakeError(StatusCode::kResourceExhausted,
@@ -64,33 +65,25 @@ class NetworkMatcher final : public TokenMatcher {
     return vocabulary_->GetSingleByteTokens()[byte] ? vocabulary_->GetByteToken(byte) : token;
   }
 
-  Result<TokenSelection> SelectToken(TokenId model_token, const TokenDraw& sample_token) override {
-    const bool is_allowed = IsTokenAllowed(mask_, model_token);
-    if (is_allowed && ReplaceEarlyEnd(model_token) == model_token)
+  Result<TokenSelection> SelectToken(TokenId model_token, const TokenDraw& sample_token,
+                                     const LookaheadReader& read_lookahead) override {
+    const std::string_view bytes = vocabulary_->GetTokenBytes(model_token);
+    const bool is_accepted =
+        IsTokenAllowed(mask_, model_token) && ReplaceEarlyEnd(model_token) == model_token;
+    if (is_accepted && !MayEndWithThousandsSeparator(position_, bytes))
       return TokenSelection{model_token};
     table_.StartTask(kMaxMaskStepCount);
-    const Result<ReplacementRule> rule =
-        FindReplacementRule(table_, position_, vocabulary_->GetTokenBytes(model_token),
-                            vocabulary_->IsEndToken(model_token));
+    const Result<ReplacementRule> rule = FindReplacementRule(
+        grammar_.network, table_, position_, read_lookahead(model_token), bytes.size());
     if (table_.GetBudget().IsExceeded()) return MakeStepLimitError("one token", kMaxMaskStepCount);
     CODEDLM_RETURN_IF_ERROR(rule.GetStatus());
-    const auto draw_token = [&](const auto& is_candidate) -> Result<TokenId> {
-      const TokenMask mask = FilterMask(
-          [&](std::string_view bytes) { return rule->AllowsBytes(bytes) && is_candidate(bytes); });
-      if (std::ranges::all_of(mask, std::logical_not<>())) return MakeValueEndError();
-      return sample_token(mask);
-    };
-    TokenId token = model_token;
-    if (!is_allowed) {
-      CODEDLM_ASSIGN_OR_RETURN(token, draw_token([](std::string_view /*bytes*/) { return true; }));
-    }
-    TokenId replacement = ReplaceEarlyEnd(token);
-    // After only a part of the prefix, the model could continue the value differently.
-    if (replacement != token && !rule->prefix.empty()) {
-      CODEDLM_ASSIGN_OR_RETURN(
-          replacement, draw_token([&](std::string_view bytes) { return bytes == rule->prefix; }));
-    }
-    return TokenSelection{replacement, rule->needs_lookahead};
+    if (rule->needs_lookahead) return TokenSelection{model_token, true};
+    if (const std::optional<ExpectedValue>& expected = rule->expected_value)
+      return FindVerifiedReplacement(*rule, *expected, sample_token, read_lookahead);
+    if (is_accepted) return TokenSelection{model_token};
+    CODEDLM_ASSIGN_OR_RETURN(const TokenId token,
+                             DrawReplacement(model_token, *rule, sample_token));
+    return TokenSelection{token};
   }
 
   bool AcceptToken(TokenId token) override {
@@ -144,6 +137,48 @@ class NetworkMatcher final : public TokenMatcher {
       }
     }
     return mask;
+  }
+
+  // Draws replacements until the model continues one with the `expected` value. Otherwise takes one
+  // that leaves the model no other value.
+  Result<TokenSelection> FindVerifiedReplacement(const ReplacementRule& rule,
+                                                 const ExpectedValue& expected,
+                                                 const TokenDraw& sample_token,
+                                                 const LookaheadReader& read_lookahead) {
+    TokenMask mask = FilterMask([&](std::string_view bytes) { return rule.AllowsBytes(bytes); });
+    std::optional<Status> first_error;
+    std::optional<TokenId> decisive_token;
+    for (size_t count = 0; count < kMaxReplacementCount; ++count) {
+      if (std::ranges::all_of(mask, std::logical_not<>())) break;
+      const TokenId token = sample_token(mask);
+      mask[token / 64] &= ~(uint64_t{1} << (token % 64));
+      if (ReplaceEarlyEnd(token) != token) continue;
+      const Result<bool> is_verified = VerifyReplacedValue(expected, read_lookahead(token));
+      if (is_verified.IsOk()) return TokenSelection{token, !*is_verified};
+      if (!first_error) first_error = is_verified.GetStatus();
+      if (vocabulary_->GetTokenBytes(token).size() >= expected.decisive_size)
+        decisive_token = token;
+    }
+    if (decisive_token) return TokenSelection{*decisive_token};
+    return first_error.value_or(MakeValueEndError());
+  }
+
+  Result<TokenId> DrawReplacement(TokenId model_token, const ReplacementRule& rule,
+                                  const TokenDraw& sample_token) {
+    const auto draw_token = [&](const auto& is_candidate) -> Result<TokenId> {
+      const TokenMask mask = FilterMask(
+          [&](std::string_view bytes) { return rule.AllowsBytes(bytes) && is_candidate(bytes); });
+      if (std::ranges::all_of(mask, std::logical_not<>())) return MakeValueEndError();
+      return sample_token(mask);
+    };
+    TokenId token = model_token;
+    if (!IsTokenAllowed(mask_, model_token)) {
+      CODEDLM_ASSIGN_OR_RETURN(token, draw_token([](std::string_view /*bytes*/) { return true; }));
+    }
+    const TokenId replacement = ReplaceEarlyEnd(token);
+    if (replacement == token || rule.prefix.empty()) return replacement;
+    // After only a part of the prefix, the model could continue the value differently.
+    return draw_token([&](std::string_view bytes) { return bytes == rule.prefix; });
   }
 
   void ChargeAnswerSteps() {

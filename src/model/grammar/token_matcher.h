@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "model/grammar/token_vocabulary.h"
+#include "model/grammar/value_text.h"
 
 namespace codedlm::model {
 
@@ -34,7 +35,7 @@ struct NamedValue {
 
 struct TokenSelection {
   TokenId token = 0;
-  // If set, `token` stands only if CheckLookaheadBytes passes for the model's next token.
+  // If set, nothing is selected yet: more of the model's text from `token` on is needed.
   bool needs_lookahead = false;
 
   bool operator==(const TokenSelection&) const = default;
@@ -61,6 +62,8 @@ struct TokenSelection {
 class TokenMatcher {
  public:
   using TokenDraw = std::function<TokenId(std::span<const uint64_t> mask)>;
+  // Returns the bytes of `token`, and of the tokens that the model is known to write after it.
+  using LookaheadReader = std::function<grammar::ModelText(TokenId token)>;
 
   // Fails with kInvalidArgument, and names the keyword and its location, if a schema uses an
   // unsupported keyword, exceeds a limit or accepts no value.
@@ -76,11 +79,12 @@ class TokenMatcher {
   // an object that lacks a required property; its replacement then leads towards that property.
   virtual TokenId ReplaceEarlyEnd(TokenId token) = 0;
   // Returns the token to append if the model chooses `model_token` without a mask. That is
-  // `model_token` if the grammar accepts it, and otherwise follows from `sample_token`, which gets
-  // the allowed tokens that keep the model's numbers and strings. Fails if there are none. Needs a
-  // successful ComputeMask after the last AcceptToken.
-  virtual Result<TokenSelection> SelectToken(TokenId model_token,
-                                             const TokenDraw& sample_token) = 0;
+  // `model_token` if the grammar accepts it, a token that spells the model's value as the grammar
+  // requires, or follows from `sample_token`, which gets the allowed tokens that keep the model's
+  // numbers and strings. Fails if there are none. Needs a successful ComputeMask after the last
+  // AcceptToken.
+  virtual Result<TokenSelection> SelectToken(TokenId model_token, const TokenDraw& sample_token,
+                                             const LookaheadReader& read_lookahead) = 0;
   // Returns false, and changes nothing, unless `token` is a result of ReplaceEarlyEnd. Needs no
   // call of the other methods. Only end tokens may follow an end token.
   [[nodiscard]] virtual bool AcceptToken(TokenId token) = 0;

@@ -4,20 +4,18 @@
 #include <optional>
 #include <utility>
 
+#include "base/utf8.h"
+
 namespace codedlm::model::grammar {
 namespace {
 
 constexpr std::string_view kNumberBytes = "0123456789+-.eE";
 constexpr std::string_view kDigitBytes = "0123456789";
-// Each changes the meaning of the digits that follow it.
-constexpr std::string_view kNumberPrefixBytes = "-.<>";
-
-bool IsDigitByte(char byte) { return byte >= '0' && byte <= '9'; }
-
-// Byte 0 stands for a token without text.
-bool IsValueEndByte(char byte) {
-  return byte == '}' || byte == ']' || byte == '\n' || byte == '\r' || byte == '\0';
-}
+// These start a value that the model can mean as a number.
+constexpr std::string_view kNumberStartBytes = "0123456789+-.<>$";
+constexpr std::string_view kWhitespaceBytes = " \t\r\n";
+constexpr size_t kMaxExcerptSize = 60;
+constexpr size_t kDateSize = 10;  // YYYY-MM-DD
 
 bool IsStringKind(ValueKind kind) { return kind >= ValueKind::kFixedString; }
 
@@ -36,46 +34,20 @@ ValueKind FindValueKind(const StateTable& table, StateId state) {
   return strictest_kind;
 }
 
+std::string FormatExcerpt(std::string_view bytes) {
+  return std::string(TruncateUtf8(Utf8Decoder().DecodeBytes(bytes), kMaxExcerptSize));
+}
+
 Status MakeValueError(std::string_view problem) {
   return MakeError(StatusCode::kInvalidArgument, "the answer is not valid for its schema: {}",
                    problem);
 }
 
-// Returns the suffix after `byte`, or nullopt if `byte` continues the value that `suffix` follows.
-std::optional<ValueSuffix> AdvanceSuffix(ValueSuffix suffix, char byte) {
+// Returns the suffix after a `byte` that the grammar has accepted, and that is in no value.
+ValueSuffix AdvanceSuffix(ValueSuffix suffix, char byte) {
   using enum ValueSuffix;
-  if (suffix == kNone) return kNone;
-  if (suffix == kNumberComma) return IsDigitByte(byte) ? std::nullopt : std::optional(kNone);
-  if (byte == ' ' || byte == '\t') return suffix;
-  if (suffix == kNumber && byte == ',') return kNumberComma;
-  // A model that meant the number as a string ends it with a quote.
-  if (IsValueEndByte(byte) || byte == ',' || (suffix == kNumber && byte == '"')) return kNone;
-  return std::nullopt;
-}
-
-// Returns the suffix after the refused `bytes`, or fails if they continue the value.
-Result<ValueSuffix> SkipRefusedBytes(ValueSuffix suffix, std::string_view bytes) {
-  for (const char byte : bytes) {
-    const std::optional<ValueSuffix> next_suffix = AdvanceSuffix(suffix, byte);
-    if (!next_suffix) {
-      return MakeValueError(fmt::format(
-          "the model continued {} with {}, which JSON or the schema does not allow",
-          suffix == ValueSuffix::kString ? "a string after an unescaped quote" : "a number",
-          byte > ' ' && byte <= '~' ? fmt::format("'{}'", byte) : "a character"));
-    }
-    suffix = *next_suffix;
-  }
-  return suffix;
-}
-
-bool IsNumberPrefixByte(char byte) {
-  return kNumberPrefixBytes.find(byte) != std::string_view::npos;
-}
-
-std::string RemoveWhitespace(std::string_view bytes) {
-  std::string text(bytes);
-  std::erase_if(text, [](char byte) { return byte == ' ' || byte == '\t' || byte == '\n'; });
-  return text;
+  if (suffix != kNumberComma && (byte == ' ' || byte == '\t')) return suffix;
+  return suffix == kNumber && byte == ',' ? kNumberComma : kNone;
 }
 
 // Returns whether a digit or a minus sign at `state` starts or continues a value that is not the
@@ -95,90 +67,312 @@ bool HasNumberChoice(StateTable& table, StateId state) {
   });
 }
 
-Status MakeValueStartError(char byte) {
-  return MakeValueError(fmt::format(
-      "the model began a value with '{}', which JSON or the schema does not allow", byte));
+Status MakeNumberError(std::string_view content) {
+  return MakeValueError(
+      fmt::format("the model wrote '{}', whose numbers JSON or the schema does not allow",
+                  FormatExcerpt(content)));
 }
 
-// Restricts `rule` if the refused byte at `offset` starts a number where the schema has a string,
-// or a string where it has a number. The replacement adds or drops the quote, and keeps the sign.
-void KeepNumberStart(StateTable& table, StateId state, std::string_view bytes, size_t offset,
-                     ReplacementRule& rule) {
-  const char byte = bytes[offset];
-  const std::string accepted_bytes = RemoveWhitespace(bytes.substr(0, offset));
-  if (IsDigitByte(byte) || IsNumberPrefixByte(byte)) {
-    if (!HasNumberChoice(table, table.GetNextState(state, '"'))) return;
-    rule.value_start = accepted_bytes + '"';
-    if (!IsDigitByte(byte)) rule.value_start += byte;
-  } else if (byte == '"' && HasNumberChoice(table, state)) {
-    if (offset + 1 == bytes.size()) {
-      rule.needs_lookahead = true;
-    } else if (IsDigitByte(bytes[offset + 1]) || IsNumberPrefixByte(bytes[offset + 1])) {
-      rule.value_start = accepted_bytes + bytes[offset + 1];
-    }
-  }
+bool AcceptsText(StateTable& table, StateId state, std::string_view text) {
+  for (const char byte : text) state = table.GetNextState(state, byte);
+  return state != kDeadState;
 }
 
-// Fails if another byte in place of the refused `byte` would change a value of `kind`.
-Status CheckRefusedByte(StateTable& table, const TextPosition& position, ValueKind kind,
-                        char byte) {
-  if (kind == ValueKind::kFixedString || kind == ValueKind::kNumber) return {};
-  if (IsStringKind(kind) && byte == '"') return MakeValueEndError();
-  const auto is_accepted = [&](char next_byte) {
-    return table.GetNextState(position.state, next_byte) != kDeadState;
-  };
-  const bool is_string_empty = position.last_byte == '"' && position.previous_byte != '\\';
-  if (kind == ValueKind::kNone || is_string_empty) {
-    const bool starts_number = IsDigitByte(byte) || IsNumberPrefixByte(byte);
-    if (starts_number && HasNumberChoice(table, position.state)) return MakeValueStartError(byte);
-    return {};
+std::vector<NodeId> ListNodes(const StateTable& table, StateId state) {
+  std::vector<NodeId> nodes;
+  for (const Item& item : table.GetItems(state)) {
+    if (table.GetNode(item.node).value_kind == ValueKind::kListedString) nodes.push_back(item.node);
   }
-  if (kind == ValueKind::kString) {
+  return nodes;
+}
+
+std::string_view RemoveQuotes(std::string_view json_text) {
+  return json_text.starts_with('"') ? json_text.substr(1, json_text.size() - 2) : json_text;
+}
+
+bool IsThousandsGroupStart(const TextPosition& position) {
+  std::string_view digits = position.value_text;
+  if (digits.starts_with('-')) digits.remove_prefix(1);
+  return position.suffix == ValueSuffix::kNumber && position.last_punctuation == ':' &&
+         digits.size() <= 3 && std::ranges::all_of(digits, IsDigitByte);
+}
+
+// Decides about a token that the grammar refuses in a number or a string, or where one may start.
+class ValueJudge {
+ public:
+  // `position` follows `accepted_bytes`, the token's bytes before the refused one. `model_text`
+  // starts with the refused byte. `rule` applies if the mask may end or choose the value.
+  ValueJudge(const Network& network, StateTable& table, StateId token_state,
+             const TextPosition& position, std::string_view accepted_bytes, ModelText model_text,
+             ReplacementRule rule)
+      : network_(network),
+        table_(table),
+        token_state_(token_state),
+        position_(position),
+        kind_(FindValueKind(table, position.state)),
+        refused_byte_(model_text.bytes.front()),
+        model_text_{position.value_text + model_text.bytes, model_text.end},
+        rule_(std::move(rule)) {
+    const size_t size_in_token = std::min(accepted_bytes.size(), position.value_text.size());
+    head_ = accepted_bytes.substr(0, accepted_bytes.size() - size_in_token);
+    written_text_ = position.value_text.substr(0, position.value_text.size() - size_in_token);
+  }
+
+  Result<ReplacementRule> FindRule() {
+    if (position_.suffix == ValueSuffix::kString) return JudgeClosingQuote();
+    if (kind_ == ValueKind::kFixedString || (position_.value_text.empty() && !StartsValue()))
+      return rule_;
+    const bool is_in_string = IsStringKind(kind_) && position_.value_text.size() > 1;
+    if (IsStringKind(kind_) && refused_byte_ == '"') return MakeValueEndError();
+    if (is_in_string && kind_ == ValueKind::kString && !FollowsDate()) return MakeStringError();
+    const std::optional<ModelValue> value = ReadModelValue(model_text_);
+    if (!value) return RequestLookahead();
+    if (position_.suffix != ValueSuffix::kNone) return JudgeNumber(*value);
+    if (is_in_string && kind_ == ValueKind::kString) return JudgeDate(*value);
+    return JudgeChoice(*value);
+  }
+
+ private:
+  static ReplacementRule RequestLookahead() { return {.needs_lookahead = true}; }
+
+  static Status MakeStringError() {
     return MakeValueError(
         "the model continued a string with a character that its 'maxLength', 'pattern' or "
         "'format', or JSON, does not allow");
   }
-  // After a complete string, the model may leave out the closing quote.
-  const bool is_cut = is_accepted('"') && !IsValueEndByte(byte);
-  const bool changes_number =
-      IsDigitByte(byte) || (position.has_digit_after_quote && !is_accepted('"'));
-  if (!is_cut && !changes_number) return {};
-  return MakeValueError(
-      "the model continued a complete string of an 'enum', or one with a number, with a character "
-      "that the 'enum' does not allow");
-}
+
+  StateId GetStateInString() { return table_.GetNextState(position_.state, '"'); }
+
+  bool AcceptsBooleans() {
+    return position_.value_text.empty() && AcceptsText(table_, position_.state, "true") &&
+           AcceptsText(table_, position_.state, "false");
+  }
+
+  // Returns whether the refused byte starts a number or a string where the schema has a choice.
+  bool StartsValue() {
+    if (refused_byte_ != '"' && kNumberStartBytes.find(refused_byte_) == std::string_view::npos)
+      return false;
+    return FindValueKind(table_, GetStateInString()) > ValueKind::kFixedString ||
+           HasNumberChoice(table_, position_.state) || AcceptsBooleans();
+  }
+
+  bool FollowsDate() const {
+    const std::string_view text = position_.value_text;
+    return (refused_byte_ == ' ' || refused_byte_ == 'T') && text.size() == 1 + kDateSize &&
+           text[5] == '-' && text[8] == '-';
+  }
+
+  // Makes the replacement start `json_text`. Returns false if the grammar does not accept that.
+  bool SpellValue(std::string_view json_text) {
+    if (!json_text.starts_with(written_text_) || json_text == written_text_) return false;
+    const std::string spelling = head_ + std::string(json_text.substr(written_text_.size()));
+    if (!AcceptsText(table_, token_state_, spelling)) return false;
+    rule_.spelling = spelling;
+    return true;
+  }
+
+  // Also makes the replacement keep the token's bytes before the value.
+  ExpectedValue MakeExpectedValue(std::string_view content) {
+    rule_.prefix = head_.substr(0, head_.find_last_not_of(kWhitespaceBytes) + 1);
+    return {written_text_, rule_.prefix.size(), std::string(content)};
+  }
+
+  ReplacementRule ExpectValue(std::string_view content) {
+    rule_.expected_value = MakeExpectedValue(content);
+    return rule_;
+  }
+
+  Result<ReplacementRule> JudgeClosingQuote() {
+    const std::optional<bool> is_closing =
+        IsClosingQuote(model_text_, position_.closing_quote_offset);
+    if (!is_closing) return RequestLookahead();
+    if (*is_closing) return rule_;
+    return MakeValueError("the model continued a string after an unescaped quote");
+  }
+
+  // The grammar has accepted at least one digit of `value`.
+  Result<ReplacementRule> JudgeNumber(const ModelValue& value) {
+    const std::string_view content = value.content;
+    const std::string_view number = std::string_view{position_.value_text}.substr(
+        0, position_.value_text.find_first_of(" \t,"));
+    if (value.end != ModelValue::End::kComplete || !content.starts_with(number))
+      return MakeNumberError(content);
+    const std::string_view rest = content.substr(number.size());
+    if (rest.empty() || IsMeasurementUnit(rest)) return rule_;
+    // Elsewhere than in a member, a comma can also separate items.
+    if (position_.last_punctuation == ':' && rest.starts_with(',')) {
+      const std::vector<std::string> terms = ListQuantityTerms(content);
+      if (terms.size() == 1 && SpellValue(terms.front())) return ExpectValue(content);
+    }
+    return MakeNumberError(content);
+  }
+
+  // `value` has a time after its date. RFC 3339 joins the two with a T, and a date omits midnight.
+  Result<ReplacementRule> JudgeDate(const ModelValue& value) {
+    const std::string& date = position_.value_text;
+    const std::string_view time =
+        std::string_view{value.content}.substr(std::min(kDateSize + 1, value.content.size()));
+    const bool is_midnight = time.find_first_not_of("0:.Z") == std::string_view::npos;
+    const bool is_time = time.find_first_not_of("0123456789:.Z+-") == std::string_view::npos;
+    if (value.end == ModelValue::End::kComplete && is_time && !time.empty() &&
+        (SpellValue(date + 'T') || (is_midnight && SpellValue(date + '"')))) {
+      return ExpectValue(value.content);
+    }
+    return MakeStringError();
+  }
+
+  // Returns the JSON texts of the listed strings and the booleans that the value can have.
+  std::vector<std::string_view> ListChoices() {
+    std::vector<std::string_view> choices;
+    if (AcceptsBooleans()) choices = {"true", "false"};
+    for (const NodeId node : position_.value_text.empty() ? ListNodes(table_, GetStateInString())
+                                                          : position_.string_start_nodes) {
+      const auto entry = network_.GetListedStrings().find(node);
+      if (entry == network_.GetListedStrings().end()) continue;
+      for (const std::string& choice : entry->second) {
+        if (!table_.GetBudget().ChargeSteps(kStepsPerLookup + 4 * choice.size())) return choices;
+        choices.push_back(choice);
+      }
+    }
+    return choices;
+  }
+
+  // Returns whether one of `choices` is `words` in another spelling, and makes the rule lead to it.
+  bool SpellChoice(const std::vector<std::string_view>& choices, const std::string& words) {
+    const std::string_view boolean = words == "yes" ? "true" : words == "no" ? "false" : "";
+    const auto match = std::ranges::find_if(choices, [&](std::string_view choice) {
+      return (NormalizeWords(RemoveQuotes(choice)) == words || choice == boolean) &&
+             SpellValue(choice);
+    });
+    if (match == choices.end()) return false;
+    ExpectedValue expected = MakeExpectedValue(RemoveQuotes(*match));
+    expected.is_listed = true;
+    size_t shared_size = written_text_.size();
+    for (const std::string_view choice : choices) {
+      const size_t size = std::ranges::mismatch(choice, *match).in1 - choice.begin();
+      if (choice != *match) shared_size = std::max(shared_size, size);
+    }
+    if (!AcceptsUnlistedString())
+      expected.decisive_size = head_.size() + shared_size + 1 - written_text_.size();
+    rule_.expected_value = std::move(expected);
+    return true;
+  }
+
+  bool AcceptsUnlistedString() {
+    return (position_.value_text.empty() ? FindValueKind(table_, GetStateInString()) : kind_) ==
+           ValueKind::kString;
+  }
+
+  // The refused byte starts `value`, or leaves the strings of an enum.
+  Result<ReplacementRule> JudgeChoice(const ModelValue& value) {
+    // The string that the model began must not become an empty one.
+    if (kind_ == ValueKind::kString && !written_text_.empty()) rule_.next_bytes = "\"";
+    if (value.end == ModelValue::End::kBinary) return rule_;
+    const std::vector<std::string_view> choices = ListChoices();
+    const std::string words = NormalizeWords(value.content);
+    if (SpellChoice(choices, words)) return rule_;
+    // Before a bracket, the model may leave out the closing quote.
+    if (IsStringKind(kind_) && IsValueEndByte(refused_byte_) &&
+        SpellChoice(choices, NormalizeWords(position_.value_text.substr(1))))
+      return rule_;
+    if (ContainsDigit(words)) {
+      if (AcceptsUnlistedString() ||
+          (!IsStringKind(kind_) && HasNumberChoice(table_, position_.state))) {
+        const std::vector<std::string> terms = ListQuantityTerms(value.content);
+        // Otherwise the mask draws the start, as for "May 5, 2026" as a date.
+        if (!SpellValue('"' + value.content + '"') && terms.size() == 1) SpellValue(terms.front());
+        return ExpectValue(value.content);
+      }
+      if (std::ranges::any_of(choices, ContainsDigit)) return MakeNumberError(value.content);
+    }
+    // The model may answer "No, cows do not fly", and then write "no" by itself.
+    const std::string clause = value.content.substr(0, value.content.find(", "));
+    if (position_.value_text.size() <= 1 && SpellChoice(choices, NormalizeWords(clause)))
+      return rule_;
+    for (const std::string_view choice : choices) {
+      const std::string listed_words = NormalizeWords(RemoveQuotes(choice));
+      const bool is_cut =
+          choice == position_.value_text + '"' || ContainsWords(words, listed_words);
+      const bool is_extended = value.end == ModelValue::End::kComplete &&
+                               ContainsWords(listed_words, words) &&
+                               !IsAbbreviation(value.content, RemoveQuotes(choice));
+      if (is_cut || is_extended) {
+        return MakeValueError(fmt::format(
+            "the model wrote '{}', which the 'enum' or 'type' does not allow, and {} would {} it",
+            FormatExcerpt(value.content), FormatExcerpt(choice), is_cut ? "cut" : "extend"));
+      }
+    }
+    return rule_;
+  }
+
+  const Network& network_;
+  StateTable& table_;
+  StateId token_state_;  // Before the token.
+  const TextPosition& position_;
+  ValueKind kind_;
+  char refused_byte_;
+  ModelText model_text_;      // From the start of the value.
+  std::string head_;          // The token's bytes before the value.
+  std::string written_text_;  // The value's bytes before the token.
+  ReplacementRule rule_;
+};
 
 }  // namespace
 
 void TextPosition::AppendBytes(StateTable& table, std::string_view bytes, StateId next_state) {
-  // Most tokens cannot end in a suffix, and need no states between their bytes.
-  const size_t last_offset = bytes.find_last_not_of(" \t,");
-  const bool may_have_suffix = last_offset == std::string_view::npos ||
-                               IsDigitByte(bytes[last_offset]) || bytes[last_offset] == '"';
-  if (bytes.empty() || !may_have_suffix) suffix = ValueSuffix::kNone;
+  ValueKind kind = FindValueKind(table, state);
+  // Most tokens stay in a string or outside all values, and need no states between their bytes.
+  const bool is_uniform =
+      kind == FindValueKind(table, next_state) &&
+      (IsStringKind(kind)
+           ? bytes.find('"') == std::string_view::npos
+           : value_text.empty() && bytes.find_first_of("0123456789-\"") == std::string_view::npos);
   for (size_t offset = 0; offset < bytes.size(); ++offset) {
-    const char byte = bytes[offset];
-    has_digit_after_quote = byte != '"' && (has_digit_after_quote || IsDigitByte(byte));
-    previous_byte = std::exchange(last_byte, byte);
-    if (!may_have_suffix) continue;
-    const ValueKind previous_kind = FindValueKind(table, state);
-    state = offset + 1 == bytes.size() ? next_state : table.GetNextState(state, byte);
-    const ValueKind kind = FindValueKind(table, state);
-    if (kind == ValueKind::kNumber) {
+    const char byte = last_byte = bytes[offset];
+    const ValueKind previous_kind = kind;
+    if (!is_uniform) {
+      state = offset + 1 == bytes.size() ? next_state : table.GetNextState(state, byte);
+      kind = FindValueKind(table, state);
+    }
+    if (IsStringKind(kind) && !IsStringKind(previous_kind)) {
+      suffix = ValueSuffix::kNone;
+      value_text.clear();
+      string_start_nodes = ListNodes(table, state);
+    } else if (kind == ValueKind::kNumber) {
+      if (previous_kind != kind && value_text != "-") value_text.clear();
       suffix = ValueSuffix::kNumber;
     } else if (previous_kind == ValueKind::kString && !IsStringKind(kind)) {
       suffix = ValueSuffix::kString;
-    } else {
-      suffix = AdvanceSuffix(suffix, byte).value_or(ValueSuffix::kNone);
+      closing_quote_offset = value_text.size();
+    } else if (!IsStringKind(kind)) {
+      suffix = AdvanceSuffix(suffix, byte);
+      if (suffix == ValueSuffix::kNone) {
+        value_text.clear();
+        string_start_nodes.clear();
+      }
+    }
+    const auto starts_number = [&](char digit) {
+      return FindValueKind(table, table.GetNextState(state, digit)) == ValueKind::kNumber;
+    };
+    if (kind != ValueKind::kNone || suffix != ValueSuffix::kNone ||
+        (byte == '-' && std::ranges::any_of(kDigitBytes, starts_number))) {
+      value_text += byte;
+    } else if (kWhitespaceBytes.find(byte) == std::string_view::npos) {
+      last_punctuation = byte;
     }
   }
-  if (bytes.empty()) previous_byte = std::exchange(last_byte, '\0');
+  if (bytes.empty()) *this = {};
   state = next_state;
 }
 
 bool ReplacementRule::AllowsBytes(std::string_view bytes) const {
   if (!bytes.starts_with(prefix)) return false;
-  if (!value_start.empty()) return RemoveWhitespace(bytes) == value_start;
+  if (!spelling.empty()) {
+    std::string_view rest = std::string_view{spelling}.substr(prefix.size());
+    if (!spelling.starts_with(bytes) && expected_value && expected_value->written_text.empty())
+      rest.remove_prefix(rest.find_first_not_of(kWhitespaceBytes));
+    return !bytes.empty() && rest.starts_with(bytes.substr(prefix.size()));
+  }
   // The prefix alone would leave a number open.
   if (bytes.size() == prefix.size()) return prefix.empty() || next_bytes.empty();
   // After a space from the mask, the model's next token would count as a part of the value.
@@ -186,29 +380,46 @@ bool ReplacementRule::AllowsBytes(std::string_view bytes) const {
   return next_bytes.find(bytes[prefix.size()]) == std::string_view::npos;
 }
 
-Result<ReplacementRule> FindReplacementRule(StateTable& table, TextPosition position,
-                                            std::string_view bytes, bool is_end_token) {
+bool MayEndWithThousandsSeparator(const TextPosition& position, std::string_view bytes) {
+  return bytes == "," ? IsThousandsGroupStart(position)
+                      : bytes.ends_with(',') && IsDigitByte(bytes[bytes.size() - 2]);
+}
+
+Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& table,
+                                            TextPosition position, ModelText model_text,
+                                            size_t token_size) {
+  const StateId token_state = position.state;
   ValueKind kind = FindValueKind(table, position.state);
-  // The model's end of the answer is also the end of its string. JSON has no byte 0, which stands
-  // for any other token without text.
-  if (bytes.empty()) bytes = {is_end_token && IsStringKind(kind) ? "\"" : "", 1};
+  // The model's end of the answer is also the end of its string. Any other token without text is
+  // read as a newline, and matched as byte 0, which JSON does not have.
+  const bool is_empty_token = token_size == 0;
+  if (is_empty_token) {
+    const bool ends_string = model_text.end == ModelText::End::kAnswer && IsStringKind(kind);
+    model_text = {ends_string ? "\"" : "\n", ModelText::End::kAnswer};
+    token_size = 1;
+  }
+  const std::string_view bytes = std::string_view{model_text.bytes}.substr(0, token_size);
   ReplacementRule rule;
   for (size_t offset = 0; offset < bytes.size(); ++offset) {
     const char byte = bytes[offset];
     if (kind == ValueKind::kNumber) rule = {std::string(bytes.substr(0, offset)), kNumberBytes};
-    const StateId next_state = table.GetNextState(position.state, byte);
-    if (std::ranges::all_of(table.GetItems(next_state),
-                            [](const Item& item) { return item.node == kEarlyEndNode; })) {
-      CODEDLM_ASSIGN_OR_RETURN(const ValueSuffix suffix,
-                               SkipRefusedBytes(position.suffix, bytes.substr(offset)));
-      CODEDLM_RETURN_IF_ERROR(CheckRefusedByte(table, position, kind, byte));
+    const StateId next_state =
+        table.GetNextState(position.state, is_empty_token && byte != '"' ? '\0' : byte);
+    const bool is_refused = std::ranges::all_of(
+        table.GetItems(next_state), [](const Item& item) { return item.node == kEarlyEndNode; });
+    const bool may_separate_thousands = bytes.substr(offset) == "," &&
+                                        IsThousandsGroupStart(position) &&
+                                        std::ranges::none_of(kDigitBytes, [&](char digit) {
+                                          return AcceptsText(table, next_state, {&digit, 1});
+                                        });
+    if (is_refused || may_separate_thousands) {
+      if (position.suffix == ValueSuffix::kNumberComma && !IsDigitByte(byte))
+        position = {.state = position.state};
       rule.follows_value =
           position.suffix == ValueSuffix::kNumber || position.suffix == ValueSuffix::kString;
-      rule.needs_lookahead = suffix != ValueSuffix::kNone;
-      if (kind == ValueKind::kNone) KeepNumberStart(table, position.state, bytes, offset, rule);
-      // The string that the model began must not become an empty one.
-      if (kind == ValueKind::kString && offset == 0) rule.next_bytes = "\"";
-      break;
+      return ValueJudge(network, table, token_state, position, bytes.substr(0, offset),
+                        {model_text.bytes.substr(offset), model_text.end}, std::move(rule))
+          .FindRule();
     }
     position.AppendBytes(table, bytes.substr(offset, 1), next_state);
     if (IsStringKind(std::exchange(kind, FindValueKind(table, next_state))) && !IsStringKind(kind))
@@ -217,19 +428,17 @@ Result<ReplacementRule> FindReplacementRule(StateTable& table, TextPosition posi
   return rule;
 }
 
-Status CheckLookaheadBytes(std::string_view bytes, std::string_view next_bytes) {
-  if (bytes.ends_with('"')) {
-    if (next_bytes.empty() || !IsNumberPrefixByte(next_bytes.front())) return {};
-    return MakeValueStartError(next_bytes.front());
-  }
-  const bool has_comma = bytes.ends_with(',');
-  // After a space, a string and a number end at the same bytes, other than a quote.
-  const Result<ValueSuffix> suffix =
-      SkipRefusedBytes(has_comma ? ValueSuffix::kNumberComma : ValueSuffix::kString, next_bytes);
-  if (has_comma) return suffix.GetStatus();
-  if (suffix.IsOk() && (*suffix == ValueSuffix::kNone || next_bytes.empty())) return {};
-  return MakeValueError(
-      "the model continued a number or a string after a space, which JSON does not allow");
+Result<bool> VerifyReplacedValue(const ExpectedValue& expected, ModelText replaced_text) {
+  replaced_text.bytes.replace(0, expected.start_offset, expected.written_text);
+  const std::optional<ModelValue> value = ReadModelValue(replaced_text);
+  if (!value) return false;
+  const bool is_equal =
+      expected.is_listed ? NormalizeWords(value->content) == NormalizeWords(expected.content)
+                         : ListQuantityTerms(value->content) == ListQuantityTerms(expected.content);
+  if (is_equal && value->end == ModelValue::End::kComplete) return true;
+  return MakeValueError(fmt::format(
+      "the model meant '{}', but in the form that the schema allows it would write '{}'",
+      FormatExcerpt(expected.content), FormatExcerpt(value->content)));
 }
 
 Status MakeValueEndError() {

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "model/grammar/state_table.h"
+#include "model/grammar/value_text.h"
 
 // Keeps a mask from changing a number or a string that the model has begun.
 // docs/reference/structured-output.md#values-are-not-changed states the rules.
@@ -25,9 +28,22 @@ struct TextPosition {
 
   StateId state = kDeadState;
   char last_byte = 0;
-  char previous_byte = 0;              // Precedes `last_byte`.
-  bool has_digit_after_quote = false;  // The text after the last quote contains a digit.
   ValueSuffix suffix = ValueSuffix::kNone;
+  // The unfinished number or string from its sign or quote on, or the last one with its `suffix`.
+  std::string value_text;
+  size_t closing_quote_offset = 0;         // In `value_text`, for ValueSuffix::kString.
+  std::vector<NodeId> string_start_nodes;  // Those after the opening quote of `value_text`.
+  char last_punctuation = 0;               // The last byte before `value_text` that is not blank.
+};
+
+// The value that the model must write after a replacement, in any spelling.
+struct ExpectedValue {
+  std::string written_text;  // Its part in the tokens before the replacement.
+  size_t start_offset = 0;   // Where it starts or continues in the replacement.
+  std::string content;
+  bool is_listed = false;  // Its words are compared, and not only its quantities.
+  // A replacement of at least this size leaves the grammar no other listed value.
+  size_t decisive_size = std::string::npos;
 };
 
 // The condition for a token that replaces the model's own.
@@ -37,21 +53,27 @@ struct ReplacementRule {
 
   std::string prefix;           // The model's bytes through the end of its last value.
   std::string_view next_bytes;  // None of these may follow `prefix`.
-  // If not empty, the whole replacement without its white space: the start of the model's number.
-  std::string value_start;
-  bool follows_value = false;    // The refused byte follows a number or a string.
-  bool needs_lookahead = false;  // The replacement is valid only if CheckLookaheadBytes passes.
+  bool follows_value = false;   // The refused byte follows a number or a string.
+  // If not empty, the replacement is a start of this, in which spaces after `prefix` are optional.
+  std::string spelling;
+  std::optional<ExpectedValue> expected_value;
+  bool needs_lookahead = false;  // There is no rule yet: it depends on more of the model's text.
 };
 
-// Returns the condition for a replacement of the token with `bytes`, which the grammar does not
-// accept at `position`, or fails if any replacement would change a value. Starts no task of
-// `table`.
-Result<ReplacementRule> FindReplacementRule(StateTable& table, TextPosition position,
-                                            std::string_view bytes, bool is_end_token);
+// Returns whether the comma that ends a token with `bytes` can be a thousands separator. A rule is
+// then needed even if the grammar accepts the token.
+bool MayEndWithThousandsSeparator(const TextPosition& position, std::string_view bytes);
 
-// Fails unless `next_bytes`, the model's token after the refused token with `bytes`, shows that the
-// replacement keeps the value. The ReplacementRule for `bytes` had `needs_lookahead`.
-Status CheckLookaheadBytes(std::string_view bytes, std::string_view next_bytes);
+// Returns the condition for a replacement of the model's token at `position`, or fails if any
+// replacement would change a value. The token is the first `token_size` bytes of `model_text`.
+// Starts no task of `table`.
+Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& table,
+                                            TextPosition position, ModelText model_text,
+                                            size_t token_size);
+
+// Fails if the model writes another value than `expected` in `replaced_text`, which starts with the
+// replacement. Returns false if that depends on more of the text.
+Result<bool> VerifyReplacedValue(const ExpectedValue& expected, ModelText replaced_text);
 
 // The error for a rule that no token of the mask meets.
 Status MakeValueEndError();

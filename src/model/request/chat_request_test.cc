@@ -11,7 +11,7 @@
 #include "model/request/inference_request.h"
 #include "model/request/system_prompt.h"
 #include "model/sampling/answer_parser.h"
-#include "model/sampling/token_sampler.h"
+#include "model/sampling/test_sampling.h"
 #include "model/text/test_codec.h"
 
 namespace codedlm::model {
@@ -65,18 +65,21 @@ std::string RenderChat(const TextCodec& codec, std::string_view members,
 
 // Samples from random logits, with a new sampler for every fifth token, as after a failover.
 AnswerDelta SampleAnswer(const TextCodec& codec, const CompletionRequest& request, uint64_t seed) {
-  SplitMix64 random(seed);
   std::vector<TokenId> tokens = request.prompt_tokens;
-  std::vector<int32_t> logits(codec.GetVocabularySize());
+  const auto compute_logits = [&](const std::vector<TokenId>& context) {
+    SplitMix64 random(seed << 32 | context.size());
+    std::vector<int32_t> logits(codec.GetVocabularySize());
+    for (int32_t& logit : logits) logit = static_cast<int32_t>(random.DrawBelow(1 << 18));
+    return logits;
+  };
   TokenSampler sampler(codec, request.parameters, tokens.size());
   AnswerParser parser(codec, request.parameters, request.response);
   AnswerDelta answer;
   for (bool is_last = false; !is_last;) {
-    for (int32_t& logit : logits) logit = static_cast<int32_t>(random.DrawBelow(1 << 18));
-    const SampledToken sampled = sampler.SampleToken(logits, tokens);
+    const SampledToken sampled = SampleFinalToken(sampler, tokens, compute_logits);
     if (tokens.size() % 5 == 0) {
       TokenSampler successor(codec, request.parameters, request.prompt_tokens.size());
-      EXPECT_EQ(successor.SampleToken(logits, tokens).token, sampled.token);
+      EXPECT_EQ(SampleFinalToken(successor, tokens, compute_logits).token, sampled.token);
     }
     tokens.push_back(sampled.token);
     is_last = sampled.finish_reason.has_value();

@@ -11,7 +11,7 @@
 #include "model/request/inference_request.h"
 #include "model/sampling/answer_grammar.h"
 #include "model/sampling/answer_parser.h"
-#include "model/sampling/token_sampler.h"
+#include "model/sampling/test_sampling.h"
 #include "model/text/test_codec.h"
 
 namespace codedlm::model {
@@ -66,10 +66,13 @@ DeliveredAnswer DeliverAnswer(const TextCodec& codec, const CompletionRequest& r
   model_tokens.push_back(codec.GetEndTokens().front());
   std::vector<TokenId> tokens = request.prompt_tokens;
   DeliveredAnswer answer;
-  for (size_t index = 1; !answer.last_token.finish_reason; ++index) {
+  const auto compute_logits = [&](const std::vector<TokenId>& context) {
     std::vector<int32_t> logits(codec.GetVocabularySize());
-    logits[model_tokens.at(index)] = 1 << 20;
-    answer.last_token = sampler.SampleToken(logits, tokens);
+    logits[model_tokens.at(1 + context.size() - request.prompt_tokens.size())] = 1 << 20;
+    return logits;
+  };
+  while (!answer.last_token.finish_reason) {
+    answer.last_token = SampleFinalToken(sampler, tokens, compute_logits);
     tokens.push_back(answer.last_token.token);
     parser.ParseToken(tokens.back(),
                       answer.last_token.finish_reason && answer.last_token.error.empty(),

@@ -5,7 +5,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/random.h"
-#include "model/sampling/token_sampler.h"
+#include "model/sampling/test_sampling.h"
 #include "model/text/test_codec.h"
 
 namespace codedlm::model {
@@ -19,8 +19,8 @@ constexpr int32_t kLogitUnit = 1 << 16;
 const TextCodec& GetBoundaryCodec() {
   static const TextCodec kCodec = CreateTestCodec(
       {"<s>", "</s>"},
-      {"\",", "\"}", "\"]", "\"\"", "\"\",", ".\"", ".\",", ".\"}", ".\"]", "b\",", "ab",
-       "12",  "00",  ".5",  "5,",   "5}",    ", ",  "}}",   "]}",   "\":",  " \"",  "\"-"});
+      {"\",", "\"}", "\"]", "\"\"", "\"\",", ".\"", ".\",", ".\"}", ".\"]", "b\",", "ab", "12",
+       "00",  ".5",  "5,",  "5}",   ", ",    "}}",  "]}",   "\":",  " \"",  "\"-",  "½",  "−"});
   return kCodec;
 }
 
@@ -29,53 +29,58 @@ struct GeneratedAnswer {
   SampledToken last_token;
 };
 
-// Gives the largest logit to the tokens of `model_text`. From the first token that the mask
-// replaces, all logits are random. In both phases, the runners-up extend a number or a string.
-GeneratedAnswer GenerateAnswer(const std::string& schema, const std::string& model_text,
-                               uint64_t seed = 0) {
+// The model continues the first of `model_texts` that starts with its context. If none does, all
+// logits are random. In both cases, the runners-up extend a number or a string.
+GeneratedAnswer GenerateFromTexts(const std::string& schema,
+                                  const std::vector<std::string>& model_texts, uint64_t seed = 0) {
   const TextCodec& codec = GetBoundaryCodec();
-  SplitMix64 random(seed);
-  std::vector<TokenId> model_tokens = *codec.EncodePrompt(model_text + "</s>");
   const InferenceParameters parameters{
       .max_token_count = 200,
       .stop_token_ids = codec.GetEndTokens(),
       .sampling = {.seed = seed, .temperature = seed % 2 == 0 ? 0 : SamplingParameters::kOne},
       .grammar = fmt::format(R"({{"json":{}}})", schema)};
-  TokenSampler sampler(codec, parameters, 1);
-  std::vector<TokenId> tokens = {model_tokens.front()};
-  GeneratedAnswer answer;
-  const auto compute_logits = [&] {
+  const auto compute_logits = [&](const std::vector<TokenId>& context) {
+    std::string text;
+    for (const TokenId token : context) text += codec.GetTokenBytes(token);
+    SplitMix64 random(seed << 32 | context.size());
     std::vector<int32_t> logits(codec.GetVocabularySize());
     for (int32_t& logit : logits) logit = static_cast<int32_t>(random.DrawBelow(4 * kLogitUnit));
-    const bool is_on_script = std::ranges::mismatch(tokens, model_tokens).in1 == tokens.end();
+    const auto script = std::ranges::find_if(
+        model_texts, [&](const std::string& model_text) { return model_text.starts_with(text); });
+    const bool is_on_script = script != model_texts.end();
     for (const char byte : std::string_view(is_on_script ? "0.ab" : "0ab\"]}"))
       logits[byte] += 10 * kLogitUnit;
-    if (is_on_script) logits[model_tokens[tokens.size()]] = 100 * kLogitUnit;
-    // The model repeats its end token, so that it does not continue a value that the mask closed.
-    if (tokens.size() >= model_tokens.size()) logits[model_tokens.back()] = 100 * kLogitUnit;
+    if (is_on_script) {
+      logits[codec.EncodePrompt(script->substr(text.size()) + "</s>")->at(1)] = 100 * kLogitUnit;
+    } else if (text.size() >= model_texts.front().size()) {
+      // The model repeats its end token, so that it does not continue a value that the mask closed.
+      logits[codec.GetEndTokens().front()] = 100 * kLogitUnit;
+    }
     return logits;
   };
+  TokenSampler sampler(codec, parameters, 1);
+  std::vector<TokenId> tokens = *codec.EncodePrompt("");
+  GeneratedAnswer answer;
   while (!answer.last_token.finish_reason) {
-    const std::vector<int32_t> logits = compute_logits();
-    answer.last_token = sampler.SampleToken(logits, tokens);
-    // As after a failover.
-    EXPECT_TRUE(TokenSampler(codec, parameters, 1).SampleToken(logits, tokens) ==
-                answer.last_token);
-    if (answer.last_token.lookahead) {
-      tokens.push_back(answer.last_token.lookahead->token);
-      answer.last_token = sampler.ResolveLookahead(answer.last_token, compute_logits(), tokens);
-      tokens.pop_back();
-    }
+    answer.last_token = SampleFinalToken(sampler, tokens, compute_logits);
+    TokenSampler successor(codec, parameters, 1);  // As after a failover.
+    EXPECT_TRUE(SampleFinalToken(successor, tokens, compute_logits) == answer.last_token);
     tokens.push_back(answer.last_token.token);
     answer.text += codec.GetTokenBytes(tokens.back());
   }
   return answer;
 }
 
+GeneratedAnswer GenerateAnswer(const std::string& schema, const std::string& model_text,
+                               uint64_t seed = 0) {
+  return GenerateFromTexts(schema, {model_text}, seed);
+}
+
 struct ValueCase {
   std::string text;  // What the model writes.
   Json schema;
-  bool is_valid = false;  // Whether `text` is valid for `schema`.
+  bool is_valid = false;       // Whether `text` is valid for `schema`.
+  std::string respelled_text;  // The same value as an invalid `text`, if the schema allows it.
 };
 
 class ValueCaseGenerator {
@@ -89,11 +94,22 @@ class ValueCaseGenerator {
   ValueCase GenerateNumber() {
     const std::string text = DrawText({"5", "12", "0", "-40", "2.5", "125", "1e3"});
     const Json longer_number = Json::parse(text.starts_with('0') ? "0.5" : text + "0");
-    switch (random_.DrawBelow(9)) {
+    switch (random_.DrawBelow(12)) {
+      case 9: {
+        const std::string digits = DrawText({"1", "12", "-30"});
+        const std::string quote = DrawText({"", "\""});
+        return {quote + digits + ",200" + quote, {{"type", "integer"}}, false, digits + "200"};
+      }
+      case 10:
+        return {text + DrawText({" kg", "kg", " litres"}), {{"type", "number"}}, false, text};
+      case 11:
+        return {DrawText({R"("1,5")", R"("2 million")", R"("<5")", R"("5 000")", R"("5-10")",
+                          R"("3/4")", R"("5½")"}),
+                {{"type", "number"}}};
       case 4:
       case 5:
         return {DrawText({"1", "12", "5", "-3", "2.5"}) +
-                    DrawText({",200", ",5", " 250", "\t250", "/4", ":30", "_000", "'000", "k", "%",
+                    DrawText({",20", ",5", " 250", "\t250", "/4", ":30", "_000", "'000", "k", "%",
                               " million", " * 3"}),
                 {{"type", "number"}}};
       case 6:
@@ -118,7 +134,15 @@ class ValueCaseGenerator {
       value += DrawText({"a", "b", ".", "5", " ", "\"", "\n"});
     const std::string text = Json(value).dump();
     const size_t length = 1 + random_.DrawBelow(5);
-    switch (random_.DrawBelow(12)) {
+    switch (random_.DrawBelow(14)) {
+      case 12:
+        return {DrawText({R"("unsafe")", R"("Not safe")", R"("ready")", R"("safe?")"}),
+                {{"enum", {"safe", "not_ready"}}}};
+      case 13:
+        return {DrawText({R"("Ab ba")", R"("AB-BA")", R"("ab ba.")"}),
+                {{"enum", {"ab_ba", "ab_b", "ab_bab", "b"}}},
+                false,
+                R"("ab_ba")"};
       case 7:  // The model does not escape a quote.
         return {text + DrawText({"b\"", " b\"", "5\"", "\"\"", " + \"b\""}), {{"type", "string"}}};
       case 8:
@@ -179,7 +203,8 @@ class ValueCaseGenerator {
 TEST(ModelValueTest, CompleteAnswerHasTheValueThatTheModelWrote) {
   size_t restructured_count = 0;
   size_t invalid_count = 0;
-  for (uint64_t seed = 0; seed < 2000; ++seed) {
+  size_t respelled_count = 0;
+  for (uint64_t seed = 0; seed < 2500; ++seed) {
     ValueCaseGenerator generator(seed);
     const ValueCase value = seed % 3 == 0 ? generator.GenerateNumber() : generator.GenerateString();
     ValueCase document = value;
@@ -188,10 +213,25 @@ TEST(ModelValueTest, CompleteAnswerHasTheValueThatTheModelWrote) {
       const Json key = generator.WrapValue(document);
       pointer = Json::json_pointer(key.is_string() ? "/v" : "/0") / pointer;
     }
-    const auto [text, last_token] = GenerateAnswer(document.schema.dump(), document.text, seed);
+    // After a replacement, the model writes its value again, or a random one.
+    std::vector<std::string> model_texts = {document.text};
+    if (!value.respelled_text.empty() && seed / 18 % 2 == 0) {
+      model_texts.push_back(document.text);
+      model_texts.back().replace(document.text.find(value.text), value.text.size(),
+                                 value.respelled_text);
+    }
+    const auto [text, last_token] = GenerateFromTexts(document.schema.dump(), model_texts, seed);
     SCOPED_TRACE(fmt::format("seed {}: {} became {} under {}: {}", seed, document.text, text,
                              document.schema.dump(), last_token.error));
-    if (!value.is_valid) {
+    if (!value.respelled_text.empty()) {
+      // In an array, "1,200" is two items.
+      const bool has_two_items =
+          pointer.to_string().ends_with("/0") && value.text.ends_with(",200");
+      if (last_token.finish_reason != FinishReason::kStop) continue;
+      ASSERT_FALSE(has_two_items);
+      ASSERT_EQ(Json::parse(text).at(pointer), Json::parse(value.respelled_text));
+      ++respelled_count;
+    } else if (!value.is_valid) {
       ASSERT_EQ(last_token.finish_reason, FinishReason::kError);
       ++invalid_count;
     } else if (last_token.finish_reason == FinishReason::kStop) {
@@ -201,6 +241,7 @@ TEST(ModelValueTest, CompleteAnswerHasTheValueThatTheModelWrote) {
   }
   EXPECT_GT(restructured_count, 100);
   EXPECT_GT(invalid_count, 100);
+  EXPECT_GT(respelled_count, 100);
 }
 
 TEST(ModelValueTest, ValueEndsWhereTheSchemaForbidsTheModelsSeparator) {
@@ -211,6 +252,7 @@ TEST(ModelValueTest, ValueEndsWhereTheSchemaForbidsTheModelsSeparator) {
       {closed_object, R"({"v":"a.","w":1})", R"({"v":"a."})"},
       {closed_object, R"({"v":"a)", R"({"v":"a"})"},
       {R"({"maxItems":1})", "[12, 15]", "[12]"},
+      {R"({"items":{"enum":["x","xy"]}})", R"(["x])", R"(["x"])"},
       {closed_object, R"({"v":5, "w":1})", R"({"v":5})"},
       {closed_object, R"({"v":5,"w":1})", R"({"v":5})"},
       {R"({"items":{"enum":["a","ab"]},"maxItems":1})", R"(["a","a"])", R"(["a"])"},
@@ -234,11 +276,9 @@ TEST(ModelValueTest, ErrorEndsWithTheModelsTokenAndNamesTheCause) {
   const std::vector<std::array<std::string, 3>> cases = {
       {R"({"maxLength":2})", R"("xyz)", "'maxLength'"},
       {R"({"minLength":2})", R"("x")", "'minLength'"},
-      {R"({"enum":["x1","y"]})", R"("x13)", "'enum'"},
-      {R"({"type":"number"})", "3/", "continued a number with '/'"},
-      {R"({"type":"number"})", ".", "began a value with '.'"},
-      {R"({"type":"string"})", R"("x"y)", "unescaped quote with 'y'"},
-      {R"({"type":"object"})", R"({"v":1,2)", "continued a number with '2'"}};
+      {R"({"enum":["x1","y"]})", R"("x13)", "wrote 'x13'"},
+      {R"({"type":"number"})", "3/", "wrote '3/'"},
+      {R"({"type":"string"})", R"("x"y)", "unescaped quote"}};
   for (const auto& [schema, model_text, expected_message] : cases) {
     const auto [text, last_token] = GenerateAnswer(schema, model_text);
     EXPECT_EQ(text, model_text);
@@ -248,8 +288,9 @@ TEST(ModelValueTest, ErrorEndsWithTheModelsTokenAndNamesTheCause) {
 
 TEST(ModelValueTest, LookaheadErrorEndsWithTheModelsSeparator) {
   const std::vector<std::array<std::string, 4>> cases = {
-      {R"({"maxItems":1})", "[1,200]", "[1,", "continued a number with '2'"},
-      {R"({"type":"number"})", "1 250", "1 ", "after a space"}};
+      {R"({"maxItems":1})", "[1,200]", "[1,", "wrote '1,200'"},
+      {R"({"type":"object"})", R"({"v":1,2})", R"({"v":1,)", "wrote '1,2'"},
+      {R"({"type":"number"})", "1 250", "1 ", "wrote '1 250'"}};
   for (const auto& [schema, model_text, expected_text, expected_message] : cases) {
     const auto [text, last_token] = GenerateAnswer(schema, model_text);
     EXPECT_EQ(text, expected_text);
@@ -257,24 +298,127 @@ TEST(ModelValueTest, LookaheadErrorEndsWithTheModelsSeparator) {
   }
 }
 
-TEST(ModelValueTest, ReplacementOfAnotherTypeKeepsTheStartOfTheModelsNumber) {
-  const std::vector<std::array<std::string, 3>> cases = {{R"({"type":"string"})", "-120", "\"-"},
-                                                         {R"({"type":"number"})", "\"-120", "-"},
-                                                         {R"({"const":5})", "7", "5"}};
-  for (uint64_t seed = 0; seed < 20; ++seed) {
-    for (const auto& [schema, model_text, expected_start] : cases) {
-      const std::string text = GenerateAnswer(schema, model_text, seed).text;
-      EXPECT_THAT(text.substr(text.find_first_not_of(' ')), ::testing::StartsWith(expected_start));
+// The model writes `model_value`, and after a replacement, `replaced_value`.
+GeneratedAnswer GenerateMember(const std::string& schema, const std::string& model_value,
+                               const std::string& replaced_value, bool is_closed) {
+  return GenerateFromTexts(
+      fmt::format(R"({{"properties":{{"v":{}}},"additionalProperties":{}}})", schema, !is_closed),
+      {R"({"v":)" + model_value + "}", R"({"v":)" + replaced_value + "}"});
+}
+
+TEST(ModelValueTest, ValueInAnotherSpellingIsDelivered) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {R"({"type":"integer"})", "1,200", "1200"},
+      {R"({"type":"integer"})", R"("$1,200")", "1200"},
+      {R"({"type":"integer"})", R"("34 goats")", "34"},
+      {R"({"type":"number"})", R"("-2.50")", "-2.5"},
+      {R"({"type":"number"})", ".5", "0.5"},
+      {R"({"type":"number"})", "5 kg", "5"},
+      {R"({"type":"string"})", "-120", R"("-120")"},
+      {R"({"type":"boolean"})", R"("No")", "false"},
+      {R"({"enum":["no","yes"]})", R"("Yes.")", R"("yes")"},
+      {R"({"enum":["no","yes"]})", R"("No, never")", R"("no")"},
+      {R"({"enum":["IN_USE","IN_STOCK"]})", R"("in stock")", R"("IN_STOCK")"},
+      {R"({"enum":["5mg","50mg"]})", R"("5 mg")", R"("5mg")"},
+      {R"({"format":"date"})", R"("June 3, 2025")", R"("2025-06-03")"},
+      {R"({"format":"date"})", R"("2025-06-03T00:00:00Z")", R"("2025-06-03")"},
+      {R"({"format":"date-time"})", R"("2025-06-03 14:30Z")", R"("2025-06-03T14:30:00Z")"}};
+  for (const auto& [schema, model_value, expected_value] : cases) {
+    for (const bool is_closed : {false, true}) {
+      const auto [text, last_token] =
+          GenerateMember(schema, model_value, expected_value, is_closed);
+      ASSERT_EQ(last_token.finish_reason, FinishReason::kStop)
+          << model_value << ": " << last_token.error;
+      EXPECT_EQ(Json::parse(text).at("v"), Json::parse(expected_value));
     }
   }
-  // The token `",` is the best one that the grammar allows, and would write a comma into the value.
+}
+
+TEST(ModelValueTest, AnswerIsInvalidIfAReplacementLeadsToAnotherValue) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {R"({"type":"integer"})", R"("1,200")", "1"},
+      {R"({"type":"integer"})", "1,200", "12000"},
+      {R"({"type":"integer"})", "1,200 million", "1200"},
+      {R"({"type":"number"})", R"("3.2 million")", "3.2"},
+      {R"({"type":"number"})", R"("−5")", "5"},
+      {R"({"type":"number"})", R"("less than 5")", "5"},
+      {R"({"type":"string"})", "-120", R"("-12")"},
+      {R"({"type":"boolean"})", R"("untrue")", "true"},
+      {R"({"enum":["safe","dangerous"]})", R"("unsafe")", R"("safe")"},
+      {R"({"enum":["unsafe","fine"]})", R"("safe")", R"("unsafe")"},
+      {R"({"enum":["IN_USE","IN_STOCK"]})", R"("in stock")", R"("IN_USE")"},
+      {R"({"format":"date"})", R"("June 3, 2025")", R"("2025-03-06")"},
+      {R"({"format":"date"})", R"("2025-06-03T14:30:00Z")", R"("2025-06-03")"},
+      {R"({"format":"date-time"})", R"("2025-06-03 14:30")", R"("2025-06-03T14:00:00Z")"},
+      {R"({"format":"date-time"})", R"("2025-06-03 2:30 pm")", R"("2025-06-03T02:30:00Z")"}};
+  for (const auto& [schema, model_value, replaced_value] : cases) {
+    for (const bool is_closed : {false, true}) {
+      const auto [text, last_token] =
+          GenerateMember(schema, model_value, replaced_value, is_closed);
+      EXPECT_EQ(last_token.finish_reason, FinishReason::kError) << model_value << ": " << text;
+    }
+  }
+}
+
+TEST(ModelValueTest, SentenceAfterAStringEndsItUnlessAQuoteFollows) {
+  const std::string schema = R"({"type":"string"})";
+  const std::string long_sentence = R"("Paris" is)" + std::string(100, '!');
+  for (const std::string& model_text :
+       std::vector<std::string>{R"("Paris" is big.)", R"("Paris".)", long_sentence}) {
+    const auto [text, last_token] = GenerateAnswer(schema, model_text);
+    EXPECT_EQ(last_token.finish_reason, FinishReason::kStop) << last_token.error;
+    EXPECT_EQ(text, R"("Paris")");
+  }
+  for (const char* model_text : {R"("a 5" pipe)", R"("He said "no)", R"("x" or "y")"})
+    EXPECT_THAT(GenerateAnswer(schema, model_text).last_token.error, HasSubstr("unescaped quote"));
+}
+
+TEST(ModelValueTest, LookaheadEndsAtItsLimitAndAtTheEndOfTheContext) {
+  const TextCodec& codec = GetBoundaryCodec();
+  for (const size_t token_count : {size_t{2}, size_t{codec.GetContextLength()} - 3}) {
+    size_t max_context_size = 0;
+    const auto compute_logits = [&](const std::vector<TokenId>& context) {
+      max_context_size = std::max(max_context_size, context.size());
+      std::vector<int32_t> logits(codec.GetVocabularySize());
+      logits['x'] = 100 * kLogitUnit;
+      return logits;
+    };
+    TokenSampler sampler(codec, {.max_token_count = 3, .grammar = R"({"json":{"type":"number"}})"},
+                         token_count - 1);
+    const SampledToken sampled =
+        SampleFinalToken(sampler, std::vector<TokenId>(token_count, '7'), compute_logits);
+    EXPECT_THAT(sampled.error, HasSubstr("wrote '7xxx"));
+    EXPECT_EQ(max_context_size, std::min<size_t>(token_count + 32, codec.GetContextLength()));
+  }
+}
+
+TEST(ModelValueTest, ReplacementOfAnotherTypeKeepsTheStartOfTheModelsNumber) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {R"({"type":"string"})", "-120", R"("-120")"},
+      {R"({"type":"string"})", "3.5", R"("3.5")"},
+      {R"({"type":"number"})", R"("-120")", "-120"},
+      {R"({"const":5})", "7", "5"}};
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    for (const auto& [schema, model_text, expected_text] : cases) {
+      const auto [text, last_token] = GenerateFromTexts(schema, {model_text, expected_text}, seed);
+      ASSERT_EQ(last_token.finish_reason, FinishReason::kStop) << text << ": " << last_token.error;
+      EXPECT_EQ(Json::parse(text), Json::parse(expected_text));
+    }
+  }
+}
+
+TEST(ModelValueTest, CommaThatTheGrammarAllowsBeforeADigitNeedsNoLookahead) {
   const TextCodec& codec = GetBoundaryCodec();
   std::vector<int32_t> logits(codec.GetVocabularySize());
-  logits['3'] = 100 * kLogitUnit;
-  logits[codec.EncodePrompt("\",")->back()] = 50 * kLogitUnit;
-  TokenSampler sampler(codec, {.max_token_count = 9, .grammar = R"({"json":{"type":"string"}})"},
-                       1);
-  EXPECT_EQ(sampler.SampleToken(logits, std::vector<TokenId>{0, ' '}).token, '"');
+  logits[','] = 100 * kLogitUnit;
+  TokenSampler sampler(
+      codec,
+      {.max_token_count = 9,
+       .grammar =
+           R"({"repeat":{"sequence":[{"text":"x:"},{"json":{"type":"number"}},{"text":",200"}]}})"},
+      1);
+  EXPECT_TRUE(sampler.SampleToken(logits, std::vector<TokenId>{0, 'x', ':', '1'}) ==
+              SampledToken{.token = ','});
 }
 
 TEST(ModelValueTest, DigitOfALiteralTextReplacesAnyToken) {
@@ -287,16 +431,11 @@ TEST(ModelValueTest, DigitOfALiteralTextReplacesAnyToken) {
   }
 }
 
-// The model starts "unsafe". Once the mask has taken its second choice, it completes "safe".
+// The model's word shares nothing with a listed one, so the mask takes the model's second choice.
 TEST(ModelValueTest, KnownIssueMaskChoosesAValueThatTheModelDidNotMean) {
-  const TextCodec& codec = GetBoundaryCodec();
-  std::vector<int32_t> logits(codec.GetVocabularySize());
-  logits['u'] = 100 * kLogitUnit;
-  logits['s'] = 50 * kLogitUnit;
-  TokenSampler sampler(
-      codec, {.max_token_count = 9, .grammar = R"({"json":{"enum":["safe","dangerous"]}})"}, 1);
-  const SampledToken token = sampler.SampleToken(logits, std::vector<TokenId>{0, '"'});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(token.token, 's'), "token");
+  const GeneratedAnswer answer = GenerateFromTexts(R"({"enum":["benign","dangerous"]})",
+                                                   {R"("toxic")", R"("benign")", R"("dangerous")"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer.text, R"("benign")"), "benign");
 }
 
 // The model's token is the forbidden 'x' in a third of the draws, which must not bias the result.

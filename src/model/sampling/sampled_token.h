@@ -25,12 +25,17 @@ struct TokenLogprob {
 // The sampled token, then the most probable tokens in decreasing order.
 using TokenLogprobs = std::vector<TokenLogprob>;
 
-// The model's own token, which the mask has refused, and which may or may not end a value.
-struct LookaheadToken {
-  TokenId token = 0;
-  TokenLogprobs logprobs;
+// Tokens that the model writes without a mask, so that the sampler can compare whole values before
+// it chooses the token of one position. None of them becomes a part of the answer.
+struct Lookahead {
+  // The tokens that follow the answer in the next pass.
+  const std::vector<TokenId>& GetTokens() const { return branches.back(); }
 
-  bool operator==(const LookaheadToken&) const = default;
+  std::vector<int32_t> logits;  // For that position.
+  // The first starts with the model's own token, and each further one with a replacement.
+  std::vector<std::vector<TokenId>> branches;
+
+  bool operator==(const Lookahead&) const = default;
 };
 
 struct SampledToken {
@@ -38,8 +43,8 @@ struct SampledToken {
   std::optional<FinishReason> finish_reason;  // Set for the last token of the answer.
   TokenLogprobs logprobs;                     // Empty unless the parameters ask for them.
   std::string error;                          // For kError: the cause, written for users.
-  // If set, this result is provisional; see TokenSampler::ResolveLookahead.
-  std::optional<LookaheadToken> lookahead;
+  // If set, no token is chosen yet; see TokenSampler::ResolveLookahead.
+  std::optional<Lookahead> lookahead;
 
   bool operator==(const SampledToken&) const = default;
 };

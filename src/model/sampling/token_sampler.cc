@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "model/grammar/value_guard.h"
 #include "model/sampling/delivery_checker.h"
 #include "model/sampling/sampler.h"
 #include "model/sampling/stop_rule.h"
@@ -17,7 +16,8 @@ constexpr size_t kMaxStopCount = 1024;
 constexpr size_t kMaxStopStringSize = 1024;
 // The draw within a mask follows a refused draw without it, and must not reuse its random number.
 constexpr size_t kReplacementPositionOffset = size_t{1} << 31;
-constexpr size_t kLookaheadPositionOffset = size_t{1} << 30;
+// A date-time has up to 30 tokens if each digit is one.
+constexpr size_t kMaxLookaheadTokenCount = 32;
 
 bool IsInRange(const SamplingParameters& sampling, uint32_t vocabulary_size) {
   using Limits = SamplingParameters;
@@ -86,8 +86,28 @@ TokenId TokenSampler::SampleAllowedToken(std::span<const int32_t> logits,
       tokens.size() + position_offset);
 }
 
+grammar::ModelText TokenSampler::ReadBranch(const Branches& branches, TokenId token,
+                                            size_t position) const {
+  using enum grammar::ModelText::End;
+  std::span<const TokenId> branch(&token, 1);
+  for (const std::vector<TokenId>& other_branch : branches) {
+    if (other_branch.front() == token) branch = other_branch;
+  }
+  grammar::ModelText text;
+  for (const TokenId branch_token : branch) {
+    if (std::ranges::count(codec_.GetEndTokens(), branch_token) > 0) return {text.bytes, kAnswer};
+    text.bytes += codec_.GetTokenBytes(branch_token);
+  }
+  if (branch.size() > kMaxLookaheadTokenCount ||
+      position + branch.size() > codec_.GetContextLength()) {
+    text.end = kTooLong;
+  }
+  return text;
+}
+
 std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int32_t> logits,
-                                                             std::span<const TokenId> tokens) {
+                                                             std::span<const TokenId> tokens,
+                                                             const Branches& branches) {
   const std::span answer = tokens.subspan(prompt_token_count_);
   const std::array masks = {AdvanceMatcher(0, answer), AdvanceMatcher(1, answer)};
   if (masks[0].GetStatus().GetMessage() != masks[1].GetStatus().GetMessage()) return std::nullopt;
@@ -105,8 +125,12 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
     return SampleAllowedToken(logits, tokens, mask, kReplacementPositionOffset);
   };
   const TokenId model_token = SampleAllowedToken(logits, tokens, {});
-  const std::array selections = {first_matcher.SelectToken(model_token, sample_token),
-                                 second_matcher.SelectToken(model_token, sample_token)};
+  const TokenMatcher::LookaheadReader read_lookahead = [&](TokenId token) {
+    return ReadBranch(branches, token, tokens.size());
+  };
+  const std::array selections = {
+      first_matcher.SelectToken(model_token, sample_token, read_lookahead),
+      second_matcher.SelectToken(model_token, sample_token, read_lookahead)};
   const std::string& error = selections[0].GetStatus().GetMessage();
   if (error != selections[1].GetStatus().GetMessage()) return std::nullopt;
   if (!selections[0].IsOk())
@@ -114,13 +138,19 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
         .token = model_token, .finish_reason = FinishReason::kError, .error = error};
   if (*selections[0] != *selections[1]) return std::nullopt;
   SampledToken sampled{.token = selections[0]->token};
+  if (selections[0]->needs_lookahead) {
+    Lookahead& lookahead = sampled.lookahead.emplace();
+    lookahead = {{logits.begin(), logits.end()}, branches};
+    if (branches.empty() || lookahead.GetTokens().front() != sampled.token)
+      lookahead.branches.push_back({sampled.token});
+    return sampled;
+  }
   const auto check_calls = [&](const TokenMatcher& matcher) {
     return CheckReleasedCalls(codec_, parameters_, matcher, answer, sampled.token);
   };
   const Status call_status = check_calls(first_matcher);
   if (call_status.GetMessage() != check_calls(second_matcher).GetMessage()) return std::nullopt;
   if (!call_status.IsOk()) return end_without_text(call_status);
-  if (selections[0]->needs_lookahead) sampled.lookahead = {.token = model_token};
   sampled.finish_reason = FindFinishReason(codec_, parameters_, answer, sampled.token);
   // With ignore_eos, the first end token completes the text without ending the answer.
   const auto is_end_token = [&](TokenId token) {
@@ -146,6 +176,12 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
 
 SampledToken TokenSampler::SampleToken(std::span<const int32_t> logits,
                                        std::span<const TokenId> tokens) {
+  return SampleWithBranches(logits, tokens, {});
+}
+
+SampledToken TokenSampler::SampleWithBranches(std::span<const int32_t> logits,
+                                              std::span<const TokenId> tokens,
+                                              const Branches& branches) {
   std::optional<SampledToken> sampled;
   if (parameters_.grammar.empty()) {
     const TokenId token = SampleAllowedToken(logits, tokens, {});
@@ -153,35 +189,25 @@ SampledToken TokenSampler::SampleToken(std::span<const int32_t> logits,
                FindFinishReason(codec_, parameters_, tokens.subspan(prompt_token_count_), token)};
   }
   while (!sampled) {
-    sampled = SampleWithMatchers(logits, tokens);
+    sampled = SampleWithMatchers(logits, tokens, branches);
     if (sampled) break;
     matchers_ = {};
     codec_.DiscardTokenVocabularies();
     was_repaired_ = true;
   }
-  if (parameters_.top_logprob_count) {
-    const auto compute_logprobs = [&](TokenId token) {
-      return GetThreadSampler().ComputeLogprobs(logits, token, *parameters_.top_logprob_count);
-    };
-    sampled->logprobs = compute_logprobs(sampled->token);
-    if (auto& lookahead = sampled->lookahead)
-      lookahead->logprobs = compute_logprobs(lookahead->token);
+  if (parameters_.top_logprob_count && !sampled->lookahead) {
+    sampled->logprobs =
+        GetThreadSampler().ComputeLogprobs(logits, sampled->token, *parameters_.top_logprob_count);
   }
   return *std::move(sampled);
 }
 
-SampledToken TokenSampler::ResolveLookahead(SampledToken provisional,
-                                            std::span<const int32_t> logits,
-                                            std::span<const TokenId> tokens) const {
-  LookaheadToken lookahead = std::exchange(provisional.lookahead, {}).value_or(LookaheadToken{});
-  const TokenId next_token = SampleAllowedToken(logits, tokens, {}, kLookaheadPositionOffset);
-  const Status status = grammar::CheckLookaheadBytes(codec_.GetTokenBytes(lookahead.token),
-                                                     codec_.GetTokenBytes(next_token));
-  if (status.IsOk()) return provisional;
-  return {.token = lookahead.token,
-          .finish_reason = FinishReason::kError,
-          .logprobs = std::move(lookahead.logprobs),
-          .error = status.GetMessage()};
+SampledToken TokenSampler::ResolveLookahead(Lookahead lookahead, std::span<const int32_t> logits,
+                                            std::span<const TokenId> tokens) {
+  const std::span answer_tokens = tokens.first(tokens.size() - lookahead.GetTokens().size());
+  // The draw is that of an answer with these tokens, so the answer repeats a verified branch.
+  lookahead.branches.back().push_back(SampleAllowedToken(logits, tokens, {}));
+  return SampleWithBranches(lookahead.logits, answer_tokens, lookahead.branches);
 }
 
 Status CheckInferenceParameters(const TextCodec& codec, const InferenceParameters& parameters) {

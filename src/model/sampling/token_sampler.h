@@ -24,11 +24,11 @@ class TokenSampler {
   // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token. An answer
   // that breaks its grammar or a limit of the matcher ends with FinishReason::kError.
   SampledToken SampleToken(std::span<const int32_t> logits, std::span<const TokenId> tokens);
-  // Returns the final result for a `provisional` one that has a lookahead token. `tokens` are those
-  // of that SampleToken call and then the lookahead token, and `logits` follow them. The result
-  // takes the position of the lookahead token.
-  SampledToken ResolveLookahead(SampledToken provisional, std::span<const int32_t> logits,
-                                std::span<const TokenId> tokens) const;
+  // Continues a result that has a `lookahead`. `tokens` are those of the SampleToken call and then
+  // lookahead.GetTokens(), and `logits` follow them. The result is for the position of that call,
+  // and may have a lookahead again.
+  SampledToken ResolveLookahead(Lookahead lookahead, std::span<const int32_t> logits,
+                                std::span<const TokenId> tokens);
 
   // Returns whether the sampler's copies of the constructor's arguments equal these.
   bool HasArguments(const InferenceParameters& parameters, uint32_t prompt_token_count) const {
@@ -38,6 +38,8 @@ class TokenSampler {
   bool TakeRepairFlag() { return std::exchange(was_repaired_, false); }
 
  private:
+  using Branches = std::vector<std::vector<TokenId>>;
+
   struct AnswerMatcher {
     std::unique_ptr<TokenMatcher> matcher;  // Created by the first call that needs it.
     std::vector<TokenId> matched_tokens;
@@ -45,9 +47,15 @@ class TokenSampler {
 
   TokenId SampleAllowedToken(std::span<const int32_t> logits, std::span<const TokenId> tokens,
                              std::span<const uint64_t> mask, size_t position_offset = 0) const;
+  // `branches` are those of a Lookahead, or empty.
+  SampledToken SampleWithBranches(std::span<const int32_t> logits, std::span<const TokenId> tokens,
+                                  const Branches& branches);
   // Returns nullopt if the two matchers disagree.
   std::optional<SampledToken> SampleWithMatchers(std::span<const int32_t> logits,
-                                                 std::span<const TokenId> tokens);
+                                                 std::span<const TokenId> tokens,
+                                                 const Branches& branches);
+  // Returns the text of the branch that starts with `token` at `position`, or of `token` alone.
+  grammar::ModelText ReadBranch(const Branches& branches, TokenId token, size_t position) const;
   // Returns the tokens that the grammar allows after `answer`.
   Result<std::span<const uint64_t>> AdvanceMatcher(size_t index, std::span<const TokenId> answer);
 

@@ -1,0 +1,209 @@
+#include "model/grammar/value_text.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/utf8.h"
+
+namespace codedlm::model::grammar {
+namespace {
+
+// Word lists have a space before and after each word. "m" and "t" are not units here, because they
+// also abbreviate magnitudes.
+constexpr std::string_view kUnitWords =
+    " mg g kg gram grams kilogram kilograms tonne tonnes ton tons lb lbs oz pounds ml l litre "
+    "litres liter liters gallons cup cups mm cm km metre metres meter meters miles inches ft feet "
+    "ha hectare hectares acre acres second seconds minute minutes hour hours day days week weeks "
+    "month months year years degrees kw kwh dollars euros usd eur ";
+constexpr std::string_view kModifierWords =
+    " dozen hundred thousand thousands million millions billion billions trillion lakh lakhs crore "
+    "crores k m mn mio b bn half quarter quarters third thirds minus negative less more least most "
+    "under over "
+    "below above not pm ";
+constexpr std::array<std::string_view, 12> kMonthNames = {
+    "january", "february", "march",     "april",   "may",      "june",
+    "july",    "august",   "september", "october", "november", "december"};
+constexpr std::array<std::string_view, 4> kIgnoredSymbols = {"$", "€", "£", "°"};
+
+bool IsAsciiByte(char byte) { return static_cast<uint8_t>(byte) < 0x80; }
+bool IsLowercaseByte(char byte) { return byte >= 'a' && byte <= 'z'; }
+
+// Returns 0 for an `offset` outside `text`.
+char GetByteAt(std::string_view text, size_t offset) {
+  return offset < text.size() ? text[offset] : '\0';
+}
+
+std::string LowerAsciiLetters(std::string_view text) {
+  std::string lowercase(text);
+  for (char& byte : lowercase) {
+    if (byte >= 'A' && byte <= 'Z') byte = static_cast<char>(byte - 'A' + 'a');
+  }
+  return lowercase;
+}
+
+bool ContainsWord(std::string_view words, std::string_view word) {
+  return word.find(' ') == std::string_view::npos &&
+         words.find(" " + std::string(word) + " ") != std::string_view::npos;
+}
+
+std::string_view TakeDigits(std::string_view& text) {
+  const std::string_view digits = text.substr(0, text.find_first_not_of("0123456789"));
+  text.remove_prefix(digits.size());
+  return digits;
+}
+
+// Removes the unsigned number at the start of `text`, and returns it without redundant zeros.
+std::string TakeNumber(std::string_view& text) {
+  std::string number(TakeDigits(text));
+  while (!number.empty() && number.front() != '0' && text.starts_with(',')) {
+    std::string_view rest = text.substr(1);
+    const std::string_view group = TakeDigits(rest);
+    if (group.size() != 3) break;
+    number += group;
+    text = rest;
+  }
+  number.erase(0, number.find_first_not_of('0'));
+  if (number.empty()) number = "0";
+  if (!text.starts_with('.') || !IsDigitByte(GetByteAt(text, 1))) return number;
+  text.remove_prefix(1);
+  std::string_view fraction = TakeDigits(text);
+  fraction = fraction.substr(0, fraction.find_last_not_of('0') + 1);
+  return fraction.empty() ? number : number + "." + std::string(fraction);
+}
+
+// Returns 0 unless `word` is the name of a month, or abbreviates it to at least three letters.
+size_t FindMonthNumber(std::string_view word) {
+  for (size_t index = 0; index < kMonthNames.size() && word.size() >= 3; ++index) {
+    if (kMonthNames[index].starts_with(word)) return index + 1;
+  }
+  return 0;
+}
+
+}  // namespace
+
+bool ContainsDigit(std::string_view text) { return std::ranges::any_of(text, IsDigitByte); }
+
+std::optional<ModelValue> ReadModelValue(const ModelText& text) {
+  std::string_view bytes = text.bytes;
+  bytes.remove_prefix(std::min(bytes.find_first_not_of(" \t\r\n"), bytes.size()));
+  ModelValue value{.is_quoted = bytes.starts_with('"')};
+  if (value.is_quoted) bytes.remove_prefix(1);
+  const auto finish_value = [&](size_t size, ModelValue::End end) {
+    value.content = bytes.substr(0, bytes.substr(0, size).find_last_not_of(" \t") + 1);
+    value.end = end;
+    return value;
+  };
+  Utf8Decoder decoder;
+  bool is_escaped = false;
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    const char byte = bytes[offset];
+    const bool is_ambiguous_comma = offset + 1 == bytes.size() ? text.end != ModelText::End::kAnswer
+                                                               : IsDigitByte(bytes[offset + 1]);
+    const bool ends_number = IsValueEndByte(byte) || (byte == ',' && !is_ambiguous_comma);
+    if ((byte == '"' && !is_escaped) || (ends_number && !value.is_quoted))
+      return finish_value(offset, ModelValue::End::kComplete);
+    if (byte == '\n' || byte == '\r') return finish_value(offset, ModelValue::End::kUnterminated);
+    if (decoder.DecodeBytes({&byte, 1}).starts_with("\xef\xbf\xbd") ||
+        (static_cast<uint8_t>(byte) < ' ' && byte != '\t')) {
+      return finish_value(offset, ModelValue::End::kBinary);
+    }
+    is_escaped = byte == '\\' && !is_escaped;
+  }
+  if (text.end == ModelText::End::kOpen) return std::nullopt;
+  return finish_value(bytes.size(), text.end == ModelText::End::kAnswer
+                                        ? ModelValue::End::kComplete
+                                        : ModelValue::End::kUnterminated);
+}
+
+std::optional<bool> IsClosingQuote(const ModelText& text, size_t quote_offset) {
+  const std::string_view rest = std::string_view{text.bytes}.substr(quote_offset + 1);
+  const size_t next_offset = rest.find_first_not_of(" \t");
+  if (next_offset != std::string_view::npos) {
+    if (IsValueEndByte(rest[next_offset]) || rest[next_offset] == ',') return true;
+    // A sentence may go on after a quotation. A quote that opens one, or an inch mark, has other
+    // neighbours, and the string around either one has a further quote.
+    const char previous_byte = text.bytes[quote_offset - 1];
+    if (previous_byte == ' ' || IsDigitByte(previous_byte) || (next_offset == 0 && rest[0] != '.'))
+      return false;
+    const size_t end_offset = rest.find_first_of("\"\n");
+    if (end_offset != std::string_view::npos) return rest[end_offset] == '\n';
+  }
+  return text.end == ModelText::End::kOpen ? std::nullopt : std::optional(true);
+}
+
+std::string NormalizeWords(std::string_view content) {
+  const std::string text = LowerAsciiLetters(content);
+  std::string words;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char byte = text[offset];
+    const char previous_byte = GetByteAt(text, offset - 1);
+    const char next_byte = GetByteAt(text, offset + 1);
+    const bool is_separator = byte == '-'
+                                  ? IsLowercaseByte(previous_byte) && IsLowercaseByte(next_byte)
+                                  : (byte == ' ' || byte == '_') &&
+                                        !(IsDigitByte(previous_byte) && IsDigitByte(next_byte));
+    if (!is_separator) words += byte;
+  }
+  if (words.size() > 1 && (words.back() == '.' || words.back() == ',' || words.back() == '!'))
+    words.pop_back();
+  return words;
+}
+
+bool ContainsWords(std::string_view words, std::string_view part) {
+  if (part.size() >= 4) return words.find(part) != std::string_view::npos;
+  return part.size() >= 2 && (words.starts_with(part) || words.ends_with(part));
+}
+
+bool IsAbbreviation(std::string_view content, std::string_view full_text) {
+  const std::string text = LowerAsciiLetters(full_text);
+  return text.starts_with(LowerAsciiLetters(content)) &&
+         IsLowercaseByte(GetByteAt(text, content.size()));
+}
+
+std::vector<std::string> ListQuantityTerms(std::string_view content) {
+  std::string text = LowerAsciiLetters(content);
+  for (const std::string_view symbol : kIgnoredSymbols) {
+    for (size_t offset = text.find(symbol); offset != std::string::npos;
+         offset = text.find(symbol, offset)) {
+      text.erase(offset, symbol.size());
+    }
+  }
+  std::vector<std::string> terms;
+  size_t month_number = 0;
+  for (std::string_view rest = text; !rest.empty();) {
+    const char byte = rest.front();
+    const char previous_byte = GetByteAt(text, text.size() - rest.size() - 1);
+    const bool follows_word = IsDigitByte(previous_byte) || IsLowercaseByte(previous_byte);
+    const std::string_view unsigned_text = rest.substr(byte == '-' && !follows_word ? 1 : 0);
+    if (IsDigitByte(GetByteAt(unsigned_text, unsigned_text.starts_with('.') && !follows_word))) {
+      rest = unsigned_text;
+      terms.push_back((byte == '-' ? "-" : "") + TakeNumber(rest));
+    } else if (IsLowercaseByte(byte)) {
+      const std::string_view word(rest.begin(), std::ranges::find_if_not(rest, IsLowercaseByte));
+      rest.remove_prefix(word.size());
+      if (month_number == 0) month_number = FindMonthNumber(word);
+      if (ContainsWord(kModifierWords, word)) terms.emplace_back(word);
+    } else {
+      rest.remove_prefix(1);
+      // Beside a digit, a non-ASCII character can be a minus sign, a fraction or a magnitude.
+      const bool is_beside_digit = IsDigitByte(previous_byte) || IsDigitByte(GetByteAt(rest, 0));
+      if (byte == '<' || byte == '>' || (!IsAsciiByte(byte) && is_beside_digit))
+        terms.emplace_back(1, byte);
+    }
+  }
+  if (month_number != 0 && terms.size() >= 2) {
+    if (terms[1].size() == 4) std::swap(terms[0], terms[1]);
+    terms.insert(terms.begin() + 1, std::to_string(month_number));
+  }
+  // After a date, midnight and zero seconds may be omitted.
+  while (terms.size() > 3 && terms.back() == "0") terms.pop_back();
+  return terms;
+}
+
+bool IsMeasurementUnit(std::string_view text) {
+  if (text.starts_with(' ')) text.remove_prefix(1);
+  if (text.ends_with('.')) text.remove_suffix(1);
+  return ContainsWord(kUnitWords, LowerAsciiLetters(text));
+}
+
+}  // namespace codedlm::model::grammar

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// Reads the numbers and strings that a model writes without a mask, which need not be valid JSON,
+// and compares their spellings.
+
+namespace codedlm::model::grammar {
+
+// The bytes of consecutive tokens that the model chose without a mask.
+struct ModelText {
+  enum class End {
+    kOpen,     // A lookahead can supply more bytes.
+    kAnswer,   // An end token follows.
+    kTooLong,  // The lookahead has reached its limit.
+  };
+
+  std::string bytes;
+  End end = End::kOpen;
+};
+
+struct ModelValue {
+  enum class End {
+    kComplete,
+    kUnterminated,  // A string with a raw newline, or a value that exceeds the lookahead.
+    kBinary,        // At a control character or at invalid UTF-8, as random weights write them.
+  };
+
+  std::string content;  // Without the quotes and the trailing spaces. Escapes are not decoded.
+  bool is_quoted = false;
+  End end = End::kComplete;
+};
+
+inline bool IsDigitByte(char byte) { return byte >= '0' && byte <= '9'; }
+inline bool IsValueEndByte(char byte) {
+  return byte == '}' || byte == ']' || byte == '\n' || byte == '\r';
+}
+bool ContainsDigit(std::string_view text);
+
+// Returns the value at the start of `text`, after any white space, or nullopt if more bytes are
+// needed. Without quotes, it ends at a bracket, a newline, a quote, or a comma before a non-digit.
+std::optional<ModelValue> ReadModelValue(const ModelText& text);
+
+// Returns whether the quote at `quote_offset` ends its string, and is not an unescaped part of it,
+// or nullopt if more bytes are needed.
+std::optional<bool> IsClosingQuote(const ModelText& text, size_t quote_offset);
+
+// Returns `content` in lower case, without the spaces, underscores and hyphens between words, and
+// without a final period, comma or exclamation mark.
+std::string NormalizeWords(std::string_view content);
+
+// Returns whether `words` has `part`. Both are results of NormalizeWords. A `part` of two or three
+// bytes counts only at either end, and a shorter one never does.
+bool ContainsWords(std::string_view words, std::string_view part);
+
+// Returns whether `content` is, in any case, a start of `full_text` that ends inside a word.
+bool IsAbbreviation(std::string_view content, std::string_view full_text);
+
+// Returns what `content` says about quantities, in a normal form: its numbers without thousands
+// separators, and the signs and words that modify a number. A date has the order of RFC 3339.
+std::vector<std::string> ListQuantityTerms(std::string_view content);
+
+// Returns whether `text`, which follows a number, is a common unit of measurement.
+bool IsMeasurementUnit(std::string_view text);
+
+}  // namespace codedlm::model::grammar
