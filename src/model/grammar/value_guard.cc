@@ -199,8 +199,9 @@ class ValueJudge {
       return MakeNumberError(content);
     const std::string_view rest = content.substr(number.size());
     if (rest.empty() || IsMeasurementUnit(rest)) return rule_;
-    // Elsewhere than in a member, a comma can also separate items.
-    if (position_.last_punctuation == ':' && rest.starts_with(',')) {
+    // In an array, the comma can also separate two items.
+    const bool is_item = position_.last_punctuation == '[' || position_.last_punctuation == ',';
+    if (!is_item && rest.starts_with(',')) {
       const std::vector<std::string> terms = ListQuantityTerms(content);
       if (terms.size() == 1 && SpellValue(terms.front())) return ExpectValue(content);
     }

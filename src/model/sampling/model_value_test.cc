@@ -289,6 +289,7 @@ TEST(ModelValueTest, ErrorEndsWithTheModelsTokenAndNamesTheCause) {
 TEST(ModelValueTest, LookaheadErrorEndsWithTheModelsSeparator) {
   const std::vector<std::array<std::string, 4>> cases = {
       {R"({"maxItems":1})", "[1,200]", "[1,", "wrote '1,200'"},
+      {R"({"maxItems":2})", "[7, 1,200]", "[7, 1,", "wrote '1,200'"},
       {R"({"type":"object"})", R"({"v":1,2})", R"({"v":1,)", "wrote '1,2'"},
       {R"({"type":"number"})", "1 250", "1 ", "wrote '1 250'"}};
   for (const auto& [schema, model_text, expected_text, expected_message] : cases) {
@@ -397,6 +398,7 @@ TEST(ModelValueTest, ReplacementOfAnotherTypeKeepsTheStartOfTheModelsNumber) {
       {R"({"type":"string"})", "-120", R"("-120")"},
       {R"({"type":"string"})", "3.5", R"("3.5")"},
       {R"({"type":"number"})", R"("-120")", "-120"},
+      {R"({"type":"number"})", "1,200", "1200"},
       {R"({"const":5})", "7", "5"}};
   for (uint64_t seed = 0; seed < 20; ++seed) {
     for (const auto& [schema, model_text, expected_text] : cases) {
