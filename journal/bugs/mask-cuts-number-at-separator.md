@@ -28,6 +28,8 @@ The mask's own white space before a missing property is now a newline, because t
 Of 60 greedy requests to SmolLM2-135M with a thousands comma, 19 had been wrong, and 2 remained. But 29 were now invalid, and so was every number with a unit.
 A [longer lookahead](mask-chooses-other-value.md) has replaced this one and lets most of them finish; its entry has the figures.
 
+For "The yield was 1 250 kg", the answer is still 1. That is the model's own value: without a mask it writes `1,` and then a member for the unit.
+
 ## Tests
 
 `CompleteAnswerHasTheValueThatTheModelWrote` in `src/model/sampling/model_value_test.cc` now draws separators, units, signs and unescaped quotes.
