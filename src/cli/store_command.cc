@@ -12,11 +12,8 @@ Status WaitForStore(api::StationClient& client) {
   const auto deadline = std::chrono::steady_clock::now() + kStoreRecoveryTimeout;
   while (true) {
     const Result<Json> status = client.FetchJson({.path = "/v1/status"});
-    const auto has_store = [](const Json& coordinator) {
-      return coordinator.at("state") == "ready" || coordinator.at("state") == "paused";
-    };
-    if (status.IsOk() && std::ranges::all_of(status->at("coordinators"), [&](const Json& entry) {
-          return has_store(entry) || entry.at("state") == "unavailable";
+    if (status.IsOk() && std::ranges::none_of(status->at("coordinators"), [](const Json& entry) {
+          return entry.at("state") == "recovering";
         })) {
       return {};
     }
