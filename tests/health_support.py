@@ -8,6 +8,15 @@ from load_tool.station import get_binary_path
 SMALL_STATION = ("--devices", 4, "-k", 2, "-f", 1, "--faulty-devices")
 
 
+def get_state_ignoring_load(node):
+    """Returns the state of a node of /v1/status, where a lack of CPU time counts as "ready".
+
+    That impairment reflects the test machine's load, and outlasts it by up to 5 minutes.
+    """
+    is_starved = node["state"] == "impaired" and "has recently run less than" in node["reason"]
+    return "ready" if is_starved else node["state"]
+
+
 def run_client(station, *arguments):
     command = [get_binary_path(), *arguments, "--directory", station.directory]
     return subprocess.run(command, capture_output=True, text=True)

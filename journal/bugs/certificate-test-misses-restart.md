@@ -8,5 +8,7 @@
   devices were not ready yet. Since [a coordinator offers its model only once it has the
   store](stale-model-directory-overwrites-shards.md), they can no longer be ready before it.
 - **Fix.** The test waits until `status` succeeds. Its assertions are unchanged.
+- **Elsewhere.** A review of the other tests' restarts found two more calls that could precede a coordinator's start: the read of a stored answer
+  in `test_model_storage.py`, and the boards' `wait_for_pending`, which failed on a 503 instead of waiting. Both now wait. Neither had been seen to fail.
 - **Cost.** None.
 - **Test.** That test.

@@ -163,6 +163,7 @@ def test_failed_installation_does_not_continue_by_itself(launch_station, tiny_mo
         "coordinator 2 is unavailable",
     )
     station.start_node(station.coordinators[2])
+    wait_until(lambda: station.has_joined(station.coordinators[2]), "the coordinator serves")
     wait_for_stored_answer(station.replicas[2], check_answer(replica, tiny_model))
     assert replica.fetch_json("/v1/maintenance")["model_digest"] is None
 

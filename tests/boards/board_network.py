@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from health_support import get_state_ignoring_load
 from load_tool.api_client import CONNECTION_ERRORS
 from load_tool.checker import compute_reference_answers
 from load_tool.processes import wait_until
@@ -183,7 +184,10 @@ class BoardNetwork:
 
     def wait_for_pending(self, *serials):
         def fetch_matching_list():
-            pending = self.fetch_boards()["pending"]
+            try:
+                pending = self.fetch_boards()["pending"]
+            except CONNECTION_ERRORS:  # The store may still be starting.
+                return None
             return [board["serial"] for board in pending] == sorted(serials) and [pending]
 
         return wait_until(fetch_matching_list, f"exactly {serials} are pending")[0]
@@ -192,11 +196,17 @@ class BoardNetwork:
         """Waits until every node is ready, but for `exceptions`, which has states by node name."""
 
         def fetch_exceptions():
+            replica = client or self.connect_client()
             try:
-                nodes = (client or self.connect_client()).fetch_json("/v1/boards")["nodes"]
+                replica.fetch_json("/v1/boards")  # This fails without the store.
+                status = replica.fetch_json("/v1/status")
             except CONNECTION_ERRORS:
                 return None
-            states = {f"{node['role']}-{node['id']}": node["state"] for node in nodes}
+            states = {
+                f"{role}-{node['id']}": get_state_ignoring_load(node)
+                for role in ("coordinator", "device")
+                for node in status[f"{role}s"]
+            }
             return {name: state for name, state in states.items() if state != "ready"}
 
         wait_until(lambda: fetch_exceptions() == (exceptions or {}), f"ready but for {exceptions}")

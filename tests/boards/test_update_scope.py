@@ -7,7 +7,6 @@ from board_network import COORDINATOR_HOSTS, STATION, requires_root
 from test_update_record import set_up_two_boards
 
 from load_tool.errors import LoadToolError
-from load_tool.processes import wait_until
 from load_tool.station import get_binary_path
 
 pytestmark = requires_root
@@ -22,7 +21,7 @@ def test_removed_coordinator_stops_and_the_drain_of_the_operator_remains(network
     network.run_on_station("station", "setup", "--yes")
     network.run_on_station("model", "install", "model")
     former_client = network.connect_client(1)
-    wait_until(lambda: network.fetch_boards()["nodes"][1]["state"] == "ready", "both serve")
+    network.wait_for_states()
 
     spec_file = network.directory / STATION / "station.toml"
     spec_file.write_text(spec_file.read_text().rpartition("[[coordinators]]")[0])
