@@ -14,6 +14,7 @@ from boards.board_network import (
     open_board_network,
     read_guide_commands,
 )
+from health_support import get_state_ignoring_load
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import Station, get_binary_path, run_command
@@ -24,8 +25,10 @@ from maintenance_load import run_checked_load
 VERSION = PACKAGE.name.split("_")[1]
 FIRST_PACKAGE = REPOSITORY / "build-released/3606959.deb"
 FIRST_BINARY = REPOSITORY / "build-released/3606959.root/usr/bin/codedlm"
-PREVIOUS_PACKAGE = REPOSITORY / "build-released/b24739b.deb"
-PREVIOUS_BINARY = REPOSITORY / "build-released/b24739b.root/usr/bin/codedlm"
+PREVIOUS_PACKAGES = {
+    "0.2.0": REPOSITORY / "build-released/b24739b.deb",
+    "0.3.0": REPOSITORY / "build-released/d6595d2.deb",
+}
 MAINTENANCE_GUIDE = REPOSITORY / "docs/guide/maintenance.md"
 RELEASES = ["bookworm", "trixie", "forky", "sid"]
 
@@ -59,7 +62,8 @@ def wait_for_ready_nodes(station):
     def list_ready_nodes():
         statuses = station.fetch_statuses()
         nodes = [node for status in statuses for node in status["coordinators"] + status["devices"]]
-        return len(statuses) == 3 and all(node["state"] == "ready" for node in nodes) and nodes
+        states = set(map(get_state_ignoring_load, nodes))
+        return len(statuses) == 3 and states == {"ready"} and nodes
 
     return wait_until(list_ready_nodes, "every node is ready")
 
@@ -113,7 +117,7 @@ def set_up_station(network, ssh_command, release, package):
     serials = ",".join(board.serial for board in boards[:3])
     for command in read_guide_commands("Set up a station"):
         arguments = [re.sub(r"^\w{16},\w{16},\w{16}$", serials, word) for word in command]
-        if command[0] == "init" and package == PREVIOUS_PACKAGE:
+        if command[0] == "init" and package in PREVIOUS_PACKAGES.values():
             # With this timeout, a request that merely waits for the upgrade would be refused.
             arguments += ["--boards", 14, "--coordinator-option", "refusal_timeout_seconds=30"]
         network.run_codedlm(*arguments, input_text="yes\n")
@@ -150,16 +154,18 @@ def replace_two_coordinators(network, ssh_command, boards):
         run_timed_command(network, command, input_text="y\n")
 
 
-def test_previous_release_is_upgraded_recovered_and_renumbered(network, ssh_command):
-    network.program = PREVIOUS_BINARY
-    boards = set_up_station(network, ssh_command, "bookworm", PREVIOUS_PACKAGE)
+@pytest.mark.parametrize("version", PREVIOUS_PACKAGES)
+def test_previous_release_is_upgraded_recovered_and_renumbered(network, ssh_command, version):
+    package = PREVIOUS_PACKAGES[version]
+    network.program = package.with_suffix(".root") / "usr/bin/codedlm"
+    boards = set_up_station(network, ssh_command, "bookworm", package)
     network.program = get_binary_path()
     station = connect_station(network)
 
     boards[-1].run_script("mv .ssh/authorized_keys saved-key")
     with pytest.raises(LoadToolError, match=f"no board was changed.*SSH on {boards[-1].address}"):
         run_upgrade(network)
-    assert fetch_versions(network) == {"0.2.0"}
+    assert fetch_versions(network) == {version}
     boards[-1].run_script("mv saved-key .ssh/authorized_keys")
     with run_checked_load(
         station.replicas, [network.model], reconnects=True, client_count=25, has_grammars=True
