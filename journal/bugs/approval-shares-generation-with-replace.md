@@ -1,13 +1,19 @@
-# An approval does not revoke a certificate that `codedlm replace` has just issued for that slot
+# An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
 
-**Open.** **Found by** a developer of the boards' software (a model), by reading the code, and then reproduced.
+**Found by** a developer of the boards' software (a model), by reading the code, and then reproduced.
 
-**How it shows.** After `replace --device 0` and then `board approve --device 0`, the station accepts both certificates. They have one generation, so they
-share an exclusion. Repeating `replace` before the host is installed avoids it. Every share of either host is still verified.
+**How it showed.** After `replace --device 0` and then `board approve --device 0`, the station accepted both certificates. They had one generation, so they
+shared an exclusion. In the same way, `replace --coordinator` from a backup issued the generation of an earlier replacement again.
 
-**Cause.** The station learns of a certificate from `replace` only when it first connects, and knows a device only by slot and generation.
+**Cause.** The station learned of a device's certificate from `replace` only when it first connected, and of a manually installed coordinator's never.
 
-**Why it is open.** An approval from the station page cannot read the operator's directory. A fix must reserve the generation in the store, or compare
-each connection's key with the approved one, and has not been tried.
+**Fix.** A new store key, `node/ROLE/ID`, has the highest generation that was issued. `replace` reads it and reports the new one, and an approval takes the
+next. The record revokes nothing, so the old host still works until the new one connects. `replace` and `board approve --directory` also report each
+certificate that the directory issued while the station did not answer, and each coordinator records its own.
 
-**Test.** `test_approval_revokes_the_certificate_of_an_earlier_replace`, which is expected to fail.
+**Other options.** Comparing each connection's key with the approved one would not help if `replace` had run twice.
+
+**Cost.** Generations can have gaps. Versions up to 0.3.0 ignore the key, so their approvals do not use it. The station cannot know a certificate that was
+issued without it and never reported or used, so an approval on the station page can still repeat that generation; `replace` warns in that case.
+
+**Tests.** `test_approval_revokes_the_certificate_of_an_earlier_replace` and `test_no_generation_of_a_coordinator_is_issued_twice`.

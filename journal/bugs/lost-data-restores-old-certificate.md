@@ -1,12 +1,18 @@
-# A coordinator that loses its data directory serves its HTTPS certificate from before the last renewal
+# A coordinator that lost its data directory served its HTTPS certificate from before the last renewal
 
-**Open.** **Found by** a developer of the boards' software (a model), by reading the code, and then reproduced.
+**Found by** a developer of the boards' software (a model), by reading the code, and then reproduced.
 
-**How it shows.** After `cooperative renew` and a restart with an empty data directory, the coordinator serves the chain of its installation or its last update.
-If that has expired, clients refuse it. The station's health warns of it, and another `cooperative renew` repairs it.
+**How it showed.** After `cooperative renew` and a restart with an empty data directory, the coordinator served the chain of its installation or its last update.
+If that had expired, clients refused it.
 
-**Cause.** A renewal is stored only in the data directory.
+**Cause.** A renewal was stored only in the data directory.
 
-**Why it is open.** A manually installed coordinator cannot write to the directory of its credentials. A fix needs a record of each renewal in the store, and has not been tried.
+**Fix.** The coordinator copies its renewal to its `node/` key in the store, with the digest of the installed chain that it renews. If its data
+directory has none, it verifies and uses the stored one. The file takes precedence, so `renew` still works without the store.
 
-**Test.** `test_renewed_certificate_outlasts_the_data_directory`, which is expected to fail.
+**Cost.** One small write for each renewal. Until it has the store again, the coordinator serves the installed chain.
+
+**Limit.** A station with a single voter loses its store with that voter's data directory, and a manually installed coordinator may write nowhere
+else. That station needs another `renew`, and its health says so.
+
+**Test.** `test_renewed_certificate_outlasts_the_data_directory`. Its first form had a single coordinator, and so no place for a second copy. It now has three.

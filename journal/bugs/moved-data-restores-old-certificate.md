@@ -9,8 +9,8 @@ root failed its TLS handshake.
 
 **Fix.** Whenever `station update` gives a coordinator new files, it issues a new chain with them.
 
-**Cost.** None. A coordinator that loses its data directory by other means still serves the chain of its last update, until `codedlm
-cooperative renew` ([open](lost-data-restores-old-certificate.md)).
+**Cost.** None. A coordinator that loses its data directory by other means needed
+[another fix](lost-data-restores-old-certificate.md).
 
 **Test.** `test_coordinator_that_missed_a_key_change_gets_it_and_a_backup_does_not_undo_it` in `tests/boards/test_update_record.py`
 checks that the chain is new.

@@ -14,8 +14,8 @@ A coordinator also closes a connection whose generation a new record changes. Re
 station cannot know that `replace` has run.
 
 **Cost.** In this case the slot's generation is higher than the one that `replace` printed. The format is unchanged, and an earlier
-version resolves such a record correctly. `replace` followed by `board approve` for the same slot can still give two certificates one
-generation, until the operator repeats `replace` ([open](approval-shares-generation-with-replace.md)).
+version resolves such a record correctly. `replace` followed by `board approve` for the same slot needed
+[another fix](approval-shares-generation-with-replace.md).
 
 **Tests.** `RequestLogTest.ReplacementGetsANewGenerationIfAReinstatementHasItsNumber` and
 `RoundRunnerTest.ReplacementOfAReinstatedDeviceIsReportedWithItsCertificate`.

@@ -13,7 +13,7 @@ only as witnesses.
 
 **Other options.** Only withholding the shards would keep the files, but two such coordinators would still take the devices from the third.
 
-**Cost.** After a power cut, devices start to read their shards only when a coordinator has the store. The store does not record k, so a
-coordinator that has missed a change of k can still cause downloads ([open](missed-code-change-overwrites-shards.md)).
+**Cost.** After a power cut, devices start to read their shards only when a coordinator has the store. A missed change of k needed
+[another fix](missed-code-change-overwrites-shards.md).
 
 **Tests.** `test_coordinator_with_a_former_model_changes_no_shard`.

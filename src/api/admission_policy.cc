@@ -121,8 +121,8 @@ Result<coordinator::AdmissionRecord> AdmissionPolicy::PlanReinstatement(
 }
 
 Result<coordinator::AdmissionRecord> AdmissionPolicy::PlanApproval(
-    const station::NodeName& node, const std::string& serial, const std::string& key_fingerprint,
-    const std::string& reason) const {
+    const station::NodeName& node, uint32_t issued_generation, const std::string& serial,
+    const std::string& key_fingerprint, const std::string& reason) const {
   const bool is_coordinator = node.role == net::NodeRole::kCoordinator;
   if (const auto approvals = ListApprovals(key_fingerprint); !approvals.empty()) {
     return MakeError(StatusCode::kConflict, "board {} is already approved as {}", serial,
@@ -144,7 +144,7 @@ Result<coordinator::AdmissionRecord> AdmissionPolicy::PlanApproval(
   }
   return coordinator::AdmissionRecord{.is_coordinator = is_coordinator,
                                       .node_id = node.id,
-                                      .generation = GetGeneration(node) + 1,
+                                      .generation = issued_generation + 1,
                                       .board_serial = serial,
                                       .reason = reason,
                                       .key_fingerprint = key_fingerprint};

@@ -36,8 +36,9 @@ struct AdmissionPolicy {
 
   Result<coordinator::AdmissionRecord> PlanReinstatement(uint32_t slot,
                                                          const std::string& reason) const;
-  // The result lacks the certificates.
+  // The result has the generation after `issued_generation`, and lacks the certificates.
   Result<coordinator::AdmissionRecord> PlanApproval(const station::NodeName& node,
+                                                    uint32_t issued_generation,
                                                     const std::string& serial,
                                                     const std::string& key_fingerprint,
                                                     const std::string& reason) const;

@@ -42,6 +42,9 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(void, AddAdmission, (coordinator::AdmissionRecord, StatusCallback), (override));
   MOCK_METHOD(const std::vector<coordinator::AdmissionRecord>&, GetAdmissions, (),
               (const, override));
+  MOCK_METHOD(void, UpdateNodeRecord,
+              (coordinator::NodeKey, coordinator::NodeRecordUpdate, StatusCallback), (override));
+  MOCK_METHOD(coordinator::NodeRecord, GetNodeRecord, (coordinator::NodeKey), (const, override));
   MOCK_METHOD(void, SynchronizeMirror, (StatusCallback), (override));
   MOCK_METHOD(Status, CheckStoreAccess, (), (const, override));
   MOCK_METHOD(coordinator::StationStatus, GetStationStatus, (), (const, override));

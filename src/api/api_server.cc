@@ -36,7 +36,7 @@ Result<std::unique_ptr<ApiServer>> ApiServer::Start(net::AsioEventLoop& loop,
 
 ApiServer::ApiServer(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options)
     : worker_(loop, 1),
-      certificate_(std::make_unique<HttpsCertificate>(options.config)),
+      certificate_(std::make_unique<HttpsCertificate>(loop, log, options.config)),
       boards_(
           std::make_unique<BoardService>(log, options.config, options.is_coordinator_replaced)) {}
 

@@ -13,6 +13,8 @@ using Admissions = std::vector<coordinator::AdmissionRecord>;
 
 constexpr size_t kMaxAdmissionReasonBytes = 500;
 constexpr size_t kMaxAdmissionPemBytes = 4096;
+// Leaves room for later approvals.
+constexpr int64_t kMaxIssuedGeneration = 4'000'000'000;
 
 Json FormatAdmission(const coordinator::AdmissionRecord& admission) {
   constexpr std::array kActionNames = {"setup", "approval", "reinstatement"};
@@ -54,6 +56,7 @@ Json FormatBoards(const BoardService& service) {
                              {"id", node.id},
                              {"state", state},
                              {"generation", policy.GetGeneration(node)},
+                             {"issued_generation", service.GetIssuedGeneration(policy, node)},
                              {"serial", FormatOptionalText(policy.GetSerial(node))}});
   };
   for (uint32_t id = 0; const coordinator::CoordinatorReport& report : policy.status.coordinators) {
@@ -122,6 +125,44 @@ Status CheckExpectedDevice(const Json& body, const ApprovalRequest& request,
       generation, state);
 }
 
+// Reads the parameter "device" or "coordinator".
+Result<std::optional<station::NodeName>> ReadSelectedNode(
+    const Json& body, const coordinator::StationStatus& status) {
+  std::optional<station::NodeName> node;
+  for (const auto& [role, count] : {std::pair(net::NodeRole::kDevice, status.slots.size()),
+                                    {net::NodeRole::kCoordinator, status.coordinators.size()}}) {
+    CODEDLM_ASSIGN_OR_RETURN(const std::optional<int64_t> id,
+                             model::ParameterReader(body).ReadInteger(
+                                 net::GetRoleName(role), 0, static_cast<int64_t>(count) - 1));
+    if (id && node) return MakeParameterError("coordinator", "excludes 'device'");
+    if (id) node = {role, static_cast<uint32_t>(*id)};
+  }
+  return node;
+}
+
+// On success, the response follows the commit.
+Status RecordIssuedGeneration(coordinator::RequestLog& log, const RouteCall& call) {
+  CODEDLM_ASSIGN_OR_RETURN(
+      const Json body,
+      ParseAdmissionBody(call.request.body, {"device", "coordinator", "generation"}));
+  CODEDLM_ASSIGN_OR_RETURN(const auto node, ReadSelectedNode(body, log.GetStationStatus()));
+  if (!node) return MakeParameterError("device", "or 'coordinator' is required");
+  CODEDLM_ASSIGN_OR_RETURN(
+      const std::optional<int64_t> generation,
+      model::ParameterReader(body).ReadInteger("generation", 0, kMaxIssuedGeneration));
+  if (!generation) return MakeParameterError("generation", "is required");
+  log.UpdateNodeRecord(
+      {node->role == net::NodeRole::kCoordinator, node->id},
+      [issued = static_cast<uint32_t>(*generation)](coordinator::NodeRecord& record) {
+        record.issued_generation = std::max(record.issued_generation, issued);
+      },
+      [responder = call.responder](const Status& status) {
+        responder->SendResponse(status.IsOk() ? MakeJsonResponse(Json::object())
+                                              : MakeErrorResponse(status));
+      });
+  return {};
+}
+
 Result<Admissions> PlanRequestedApproval(const BoardService& service, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(
       const Json body,
@@ -130,14 +171,7 @@ Result<Admissions> PlanRequestedApproval(const BoardService& service, const Rout
                           "expected_generation", "expected_state"}));
   ApprovalRequest request{call.path_argument};
   const coordinator::StationStatus status = service.GetPolicy().status;
-  for (const auto& [role, count] : {std::pair(net::NodeRole::kDevice, status.slots.size()),
-                                    {net::NodeRole::kCoordinator, status.coordinators.size()}}) {
-    CODEDLM_ASSIGN_OR_RETURN(const std::optional<int64_t> id,
-                             model::ParameterReader(body).ReadInteger(
-                                 net::GetRoleName(role), 0, static_cast<int64_t>(count) - 1));
-    if (id && request.node) return MakeParameterError("coordinator", "excludes 'device'");
-    if (id) request.node = {role, static_cast<uint32_t>(*id)};
-  }
+  CODEDLM_ASSIGN_OR_RETURN(request.node, ReadSelectedNode(body, status));
   CODEDLM_RETURN_IF_ERROR(CheckExpectedDevice(body, request, status));
   CODEDLM_ASSIGN_OR_RETURN(request.reason, ReadAdmissionReason(body));
   CODEDLM_ASSIGN_OR_RETURN(request.certificates.certificate,
@@ -208,10 +242,15 @@ std::vector<Route> MakeBoardRoutes(const BoardService& service, coordinator::Req
     call.responder->SendResponse(text.IsOk() ? MakeJsonResponse({{"station_toml", *text}})
                                              : MakeErrorResponse(text.GetStatus()));
   };
+  const auto record_generation = [&log](const RouteCall& call) {
+    const Status status = RecordIssuedGeneration(log, call);
+    if (!status.IsOk()) call.responder->SendResponse(MakeErrorResponse(status));
+  };
   return {
       Route{"GET", "/v1/boards/spec", Access::kAdministrator, send_spec},
       Route{"GET", "/v1/boards/history", Access::kAdministrator, list_history},
       make_route("GET", "/v1/boards", list_boards),
+      make_route("POST", "/v1/boards/generations", record_generation),
       make_route("POST", "/v1/boards/*/approve", make_committer(PlanRequestedApproval)),
       make_route("POST", "/v1/devices/*/reinstate", make_committer(PlanRequestedReinstatement))};
 }

@@ -29,6 +29,12 @@ std::vector<station::ReportingBoard> BoardService::ListPendingBoards() const {
   return server_ ? server_->ListBlankBoards() : std::vector<station::ReportingBoard>();
 }
 
+uint32_t BoardService::GetIssuedGeneration(const AdmissionPolicy& policy,
+                                           const station::NodeName& node) const {
+  const coordinator::NodeKey key{node.role == net::NodeRole::kCoordinator, node.id};
+  return std::max(policy.GetGeneration(node), log_.GetNodeRecord(key).issued_generation);
+}
+
 Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
     const ApprovalRequest& request) const {
   if (!AcceptsBoards()) {
@@ -44,7 +50,8 @@ Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
   if (request.node && request.node->role == net::NodeRole::kCoordinator) {
     CODEDLM_ASSIGN_OR_RETURN(
         admissions.emplace_back(),
-        policy.PlanApproval(*request.node, board.serial, board.key_fingerprint, request.reason));
+        policy.PlanApproval(*request.node, GetIssuedGeneration(policy, *request.node), board.serial,
+                            board.key_fingerprint, request.reason));
     admissions[0].certificate = request.certificates.certificate;
     admissions[0].https_chain = request.certificates.https_chain;
     CODEDLM_RETURN_IF_ERROR(CheckCoordinatorCertificates(admissions[0]));
@@ -60,9 +67,10 @@ Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
 Result<coordinator::AdmissionRecord> BoardService::PlanDeviceApproval(
     const AdmissionPolicy& policy, const station::ReportingBoard& board, uint32_t slot,
     const std::string& reason) const {
+  const station::NodeName node{net::NodeRole::kDevice, slot};
   CODEDLM_ASSIGN_OR_RETURN(coordinator::AdmissionRecord admission,
-                           policy.PlanApproval({net::NodeRole::kDevice, slot}, board.serial,
-                                               board.key_fingerprint, reason));
+                           policy.PlanApproval(node, GetIssuedGeneration(policy, node),
+                                               board.serial, board.key_fingerprint, reason));
   CODEDLM_ASSIGN_OR_RETURN(
       const station::CertifiedKey authority,
       station::ReadCertifiedKey(config_.credentials.device_ca_file,
@@ -109,13 +117,16 @@ void BoardService::RecordSetup(const station::ReportingBoard& board,
 
 Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingBoard& board) {
   proto::EnrollmentReply reply;
+  if (config_.id < store::GetVoterCount(config_.coordinators.size()))
+    reply.set_voter_id(config_.id);
   if (const Status access = log_.CheckStoreAccess(); !access.IsOk()) {
     // A replaced coordinator holds the address that its successor, and so the store, may need.
     for (const station::ReportedNode& node : board.nodes) {
       if (node.name.role != net::NodeRole::kCoordinator) continue;
       const bool is_configured = node.name.id < config_.coordinators.size();
       if (is_configured && !is_coordinator_replaced_(node.name.id, node.generation)) continue;
-      reply.set_is_coordinator_replaced(true);
+      reply.set_is_coordinator_replaced(is_configured);
+      reply.set_is_coordinator_unconfigured(!is_configured);
       reply.set_message(fmt::format("this board is {} as {}",
                                     is_configured ? "replaced" : "not configured",
                                     station::FormatNodeName(node.name)));
@@ -134,7 +145,7 @@ Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingB
     const bool is_device = node.name.role == net::NodeRole::kDevice;
     if (!policy.HasNode(node.name)) {
       add_state(node.name, "not configured");
-      if (!is_device) reply.set_is_coordinator_replaced(true);
+      if (!is_device) reply.set_is_coordinator_unconfigured(true);
     } else if (policy.IsReplaced(node.name, node.generation)) {
       add_state(node.name, "replaced");
       is_device ? reply.set_is_device_replaced(true) : reply.set_is_coordinator_replaced(true);

@@ -39,6 +39,8 @@ class BoardService {
   // The remaining methods read the mirror, which the caller synchronizes.
   AdmissionPolicy GetPolicy() const { return {log_.GetStationStatus(), log_.GetAdmissions()}; }
   std::vector<station::ReportingBoard> ListPendingBoards() const;
+  // The node's generation, or the higher one of a certificate that is not in use yet.
+  uint32_t GetIssuedGeneration(const AdmissionPolicy& policy, const station::NodeName& node) const;
   // Returns two records for a board that runs a coordinator and a device.
   Result<std::vector<coordinator::AdmissionRecord>> PlanApproval(
       const ApprovalRequest& request) const;

@@ -9,6 +9,18 @@
 #include "station/cooperative_certificates.h"
 
 namespace codedlm::api {
+namespace {
+
+constexpr Duration kRenewalCheckInterval = std::chrono::seconds(1);
+constexpr size_t kMaxRenewedChainBytes = 16 << 10;
+
+}  // namespace
+
+HttpsCertificate::HttpsCertificate(EventLoop& loop, coordinator::RequestLog& log,
+                                   station::CoordinatorConfig config)
+    : log_(log),
+      config_(std::move(config)),
+      timer_(loop, kRenewalCheckInterval, [this] { SynchronizeRenewal(); }) {}
 
 Result<net::TlsContext> HttpsCertificate::CreateServerContext() {
   CODEDLM_ASSIGN_OR_RETURN(
@@ -23,8 +35,9 @@ Result<net::TlsContext> HttpsCertificate::CreateServerContext() {
   context_.reset(context.get());
   // The name ties a renewal to the installed chain, so that a newly installed one takes effect.
   CODEDLM_ASSIGN_OR_RETURN(const Bytes installed_chain, ReadFile(installed_file));
-  renewal_file_ = config_.data_directory /
-                  fmt::format("https-chain-{:.16}.pem", FormatHex(ComputeDigest(installed_chain)));
+  installed_chain_digest_ = FormatHex(ComputeDigest(installed_chain));
+  renewal_file_ =
+      config_.data_directory / fmt::format("https-chain-{:.16}.pem", installed_chain_digest_);
   CODEDLM_RETURN_IF_ERROR(UseChainFile(installed_file));
   if (std::filesystem::exists(renewal_file_)) {
     const Status status = UseChainFile(renewal_file_);
@@ -55,7 +68,39 @@ Status HttpsCertificate::UseChainFile(const std::filesystem::path& path) {
                      net::TakeOpenSslError());
   }
   expiry_unix_seconds_ = station::GetExpiryUnixSeconds(*server);
+  if (path == renewal_file_) renewed_chain_ = ViewText(chain);
   return {};
+}
+
+Status HttpsCertificate::SaveRenewal(const std::string& pem_chain) {
+  CODEDLM_RETURN_IF_ERROR(VerifyChain(pem_chain).GetStatus());
+  CODEDLM_RETURN_IF_ERROR(WriteFileAtomically(renewal_file_, {ViewBytes(pem_chain)}));
+  return UseChainFile(renewal_file_);
+}
+
+void HttpsCertificate::SynchronizeRenewal() {
+  if (!context_ || is_writing_record_ || !log_.CheckStoreAccess().IsOk()) return;
+  const coordinator::NodeRecord stored = log_.GetNodeRecord({true, config_.id});
+  const std::string stored_chain =
+      stored.installed_chain_digest == installed_chain_digest_ ? stored.renewed_https_chain : "";
+  if (stored_chain == renewed_chain_) return;
+  if (renewed_chain_.empty()) {
+    const Status status = SaveRenewal(stored_chain);
+    if (status.IsOk()) {
+      spdlog::info("restored the renewed HTTPS certificate from the store");
+    } else if (std::exchange(restore_error_, status.GetMessage()) != status.GetMessage()) {
+      spdlog::warn("cannot restore the renewed HTTPS certificate: {}", restore_error_);
+    }
+    return;
+  }
+  is_writing_record_ = true;
+  log_.UpdateNodeRecord(
+      {true, config_.id},
+      [chain = renewed_chain_, digest = installed_chain_digest_](coordinator::NodeRecord& record) {
+        record.renewed_https_chain = chain;
+        record.installed_chain_digest = digest;
+      },
+      guard_.WrapCallback([this](const Status&) { is_writing_record_ = false; }));
 }
 
 Result<Json> HttpsCertificate::DescribeCertificate() const {
@@ -74,9 +119,12 @@ Result<Json> HttpsCertificate::RenewCertificate(const std::string& request_body)
   const Json& value = GetMember(body, "https_chain");
   if (!value.is_string()) return MakeParameterError("https_chain", "a string", value);
   const auto& chain = value.get_ref<const std::string&>();
-  CODEDLM_RETURN_IF_ERROR(VerifyChain(chain).GetStatus());
-  CODEDLM_RETURN_IF_ERROR(WriteFileAtomically(renewal_file_, {ViewBytes(chain)}));
-  CODEDLM_RETURN_IF_ERROR(UseChainFile(renewal_file_));
+  if (chain.size() > kMaxRenewedChainBytes) {
+    return MakeParameterError(
+        "https_chain", fmt::format("a string of at most {} bytes", kMaxRenewedChainBytes), value);
+  }
+  CODEDLM_RETURN_IF_ERROR(SaveRenewal(chain));
+  SynchronizeRenewal();
   return DescribeCertificate();
 }
 

@@ -7,15 +7,19 @@
 
 #include "api/route.h"
 #include "base/json.h"
+#include "coordinator/control/log/request_log.h"
 #include "station/config.h"
 
 namespace codedlm::api {
 
 // The certificate with which a coordinator serves its API: the configured one, or else the
 // cooperative's, or else the node's. The cooperative's expires, and is renewed without a restart.
+// A renewal is kept in the data directory, and in the store in case that directory is lost.
 class HttpsCertificate {
  public:
-  explicit HttpsCertificate(station::CoordinatorConfig config) : config_(std::move(config)) {}
+  // `log` must outlive this object.
+  HttpsCertificate(EventLoop& loop, coordinator::RequestLog& log,
+                   station::CoordinatorConfig config);
 
   // Call at most once. The context must be used only on the loop that serves the routes.
   Result<net::TlsContext> CreateServerContext();
@@ -27,14 +31,24 @@ class HttpsCertificate {
  private:
   Result<net::OpenSslPointer<X509>> VerifyChain(std::string_view pem_chain) const;
   Status UseChainFile(const std::filesystem::path& path);
+  Status SaveRenewal(const std::string& pem_chain);
+  // Copies the renewal to the store, or from it if the data directory has none.
+  void SynchronizeRenewal();
   Result<Json> DescribeCertificate() const;
   Result<Json> RenewCertificate(const std::string& request_body);
 
+  coordinator::RequestLog& log_;
   const station::CoordinatorConfig config_;
   // These are set only while the cooperative's certificate is in use.
   net::TlsContext context_;
   std::filesystem::path renewal_file_;
+  std::string installed_chain_digest_;  // In hex.
   std::optional<int64_t> expiry_unix_seconds_;
+  std::string renewed_chain_;  // Empty while the installed chain is in use.
+  std::string restore_error_;  // The last one that was logged.
+  bool is_writing_record_ = false;
+  CallbackGuard guard_;
+  PeriodicTimer timer_;
 };
 
 }  // namespace codedlm::api

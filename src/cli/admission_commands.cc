@@ -3,6 +3,7 @@
 
 #include "api/maintenance/board_history.h"
 #include "api/maintenance/drain.h"
+#include "api/maintenance/issued_generations.h"
 #include "api/maintenance/progress_wait.h"
 #include "cli/board_addresses_option.h"
 #include "cli/client_command.h"
@@ -91,7 +92,7 @@ Result<std::string> DescribeEviction(api::StationClient& client,
 
 // `boards` is the body of GET /v1/boards.
 Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments& arguments,
-                             const Json& boards) {
+                             Json boards) {
   std::vector<station::ReportingBoard> pending_boards;
   for (const Json& entry : boards.at("pending")) {
     CODEDLM_ASSIGN_OR_RETURN(auto chain,
@@ -108,14 +109,15 @@ Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments
                            station::FindBoard(pending_boards, arguments.board_name));
   CODEDLM_ASSIGN_OR_RETURN(const std::string eviction, DescribeEviction(client, arguments));
   CODEDLM_RETURN_IF_ERROR(ConfirmApproval(client, arguments, board.serial, eviction));
+  // `codedlm replace` may have issued certificates while the station could not be reached.
+  if (!arguments.directory.empty()) {
+    CODEDLM_RETURN_IF_ERROR(api::ReportIssuedGenerations(
+        client, station::StationDirectory(arguments.directory), boards));
+  }
   if (arguments.device_id) body["device"] = *arguments.device_id;
   if (arguments.coordinator_id) {
     const station::NodeName name{net::NodeRole::kCoordinator, *arguments.coordinator_id};
-    uint32_t generation = 0;
-    for (const Json& node : boards.at("nodes")) {
-      if (node.at("role") == "coordinator" && node.at("id") == name.id)
-        generation = node.at("generation");
-    }
+    const uint32_t generation = api::GetIssuedGeneration(boards, name);
     CODEDLM_ASSIGN_OR_RETURN(
         const station::NodeCertificates certificates,
         station::CertifyBoard(station::StationDirectory(arguments.directory), name, generation + 1,

@@ -3,6 +3,7 @@
 
 #include "api/client/station_client.h"
 #include "api/maintenance/drain.h"
+#include "api/maintenance/issued_generations.h"
 #include "api/maintenance/update_check.h"
 #include "cli/layout_options.h"
 #include "station/enrollment.h"
@@ -87,47 +88,44 @@ CommandRegistration::Action DefineEnroll(CLI::App& command) {
   };
 }
 
-Result<uint32_t> FetchSlotGeneration(const std::filesystem::path& directory, uint32_t slot) {
-  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client, api::StationClient::Create({directory}));
-  // In every version, this route waits until the coordinator's mirror of the store is current.
+// Returns the body of GET /v1/boards. Version 0.1.0 lacks that route, and has only the devices'
+// generations.
+Result<Json> FetchNodeGenerations(api::StationClient& client) {
+  CODEDLM_RETURN_IF_ERROR(api::FetchBestStatus(client).GetStatus());
+  Result<Json> boards = client.FetchJson({.path = "/v1/boards"});
+  if (boards.IsOk() || boards.GetStatus().GetCode() != StatusCode::kNotFound) return boards;
+  // This route waits until the coordinator's mirror of the store is current.
   CODEDLM_RETURN_IF_ERROR(client.FetchJson({.path = "/v1/keys"}).GetStatus());
-  CODEDLM_ASSIGN_OR_RETURN(const Json status, client.FetchJson({.path = "/v1/status"}));
-  const Json& devices = status.at("devices");
-  return slot < devices.size() ? devices[slot].at("generation").get<uint32_t>() : 0;
-}
-
-// The voters refuse a coordinator whose generation is below that of an approved board.
-Result<uint32_t> FetchCoordinatorGeneration(const std::filesystem::path& directory, uint32_t id) {
-  if (!station::StationDirectory(directory).CheckCooperativeMembership().IsOk()) return 0;
-  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client, api::StationClient::Create({directory}));
-  const Result<Json> status = api::FetchBestStatus(client);
-  const Result<Json> boards = status.IsOk() ? client.FetchJsonOnce({.path = "/v1/boards"}) : status;
-  // As in an approval without the store.
-  if (!boards.IsOk()) return static_cast<uint32_t>(std::time(nullptr));
-  for (const Json& node : boards->at("nodes")) {
-    if (node.at("role") == "coordinator" && node.at("id") == id)
-      return node.at("generation").get<uint32_t>();
-  }
-  return 0;
+  CODEDLM_ASSIGN_OR_RETURN(Json status, client.FetchJson({.path = "/v1/status"}));
+  for (Json& device : status.at("devices")) device["role"] = "device";
+  return Json{{"nodes", status.at("devices")}};
 }
 
 Status ReplaceSelectedNode(const NodeSelection& selection) {
-  CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(station::StationDirectory(selection.directory)));
+  const station::StationDirectory directory(selection.directory);
+  CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(directory));
   const station::NodeName& node = *selection.node;
-  const Result<uint32_t> stored_generation =
-      node.role == net::NodeRole::kDevice
-          ? FetchSlotGeneration(selection.directory, node.id)
-          : FetchCoordinatorGeneration(selection.directory, node.id);
+  Result<api::StationClient> client = api::StationClient::Create({selection.directory});
+  Result<Json> boards = client.IsOk() ? FetchNodeGenerations(*client) : client.GetStatus();
+  // The voters refuse a coordinator whose generation is below that of an approved board, so this
+  // uses the time, as an approval without the store does.
+  const bool uses_time = !boards.IsOk() && node.role == net::NodeRole::kCoordinator &&
+                         directory.CheckCooperativeMembership().IsOk();
+  uint32_t stored_generation = uses_time ? static_cast<uint32_t>(std::time(nullptr)) : 0;
+  if (boards.IsOk()) stored_generation = api::GetIssuedGeneration(*boards, node);
   CODEDLM_RETURN_IF_ERROR(
-      PrintReport(station::EnrollReplacement(station::StationDirectory(selection.directory), node,
-                                             stored_generation.IsOk() ? *stored_generation : 0)));
-  if (!stored_generation.IsOk()) {
+      PrintReport(station::EnrollReplacement(directory, node, stored_generation)));
+  if (boards.IsOk()) {
+    return api::ReportIssuedGenerations(*client, directory, *boards)
+        .AddContext("the station has not recorded the new generation, so repeat this command");
+  }
+  if (!uses_time) {
     fmt::print(
         stderr,
         "warning: the generation comes from this directory alone. If the station has already "
         "used it, the new board logs that it is revoked or excluded; then repeat this command "
         "where the station can be reached. The station was not asked: {}\n",
-        stored_generation.GetStatus().GetMessage());
+        boards.GetStatus().GetMessage());
   }
   return {};
 }

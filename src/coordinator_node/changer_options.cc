@@ -8,7 +8,7 @@ namespace codedlm::coordinator_node {
 
 coordinator::ModelChanger::Options MakeChangerOptions(const station::CoordinatorConfig& config,
                                                       const std::shared_ptr<DamageCounter>& damage,
-                                                      EngineHost& engine,
+                                                      EngineHost& engine, OwnNodeRecord& own_record,
                                                       coordinator::FleetGenerator* fleet) {
   const auto is_confirmed = std::make_shared<std::atomic<bool>>(false);
   auto load_model =
@@ -40,7 +40,10 @@ coordinator::ModelChanger::Options MakeChangerOptions(const station::Coordinator
                 engine.StopEngine();
                 if (fleet != nullptr) fleet->ClearModel();
               },
-          .set_model_confirmed = [is_confirmed](bool value) { *is_confirmed = value; }};
+          .set_model_confirmed =
+              [is_confirmed, &own_record](bool value) {
+                *is_confirmed = value && !own_record.IsCodeOutdated();
+              }};
 }
 
 }  // namespace codedlm::coordinator_node

@@ -17,6 +17,7 @@
 #include "coordinator_node/generator_bridge.h"
 #include "coordinator_node/node_options.h"
 #include "net/transport_multiplexer.h"
+#include "station/station_directory.h"
 #include "station/transports.h"
 #include "store/etcd_store.h"
 
@@ -115,10 +116,14 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
       evidence);
   engine.SetListeners(listener, MakeWitnessHandler(control_loop, *store));
 
+  CODEDLM_ASSIGN_OR_RETURN(const uint32_t own_generation,
+                           station::ReadNodeGeneration(config.credentials.certificate_file,
+                                                       {net::NodeRole::kCoordinator, config.id}));
+  OwnNodeRecord own_record(control_loop, *log, config, own_generation);
   std::optional<coordinator::ModelChanger> models;
   WorkerPool disk_worker(control_loop, 1);  // Ends first, because its tasks use `models`.
-  models.emplace(MakeChangerOptions(config, damage, engine, fleet_generator), control_loop,
-                 disk_worker, channels.GetChannel(kModelChannel), *log);
+  models.emplace(MakeChangerOptions(config, damage, engine, own_record, fleet_generator),
+                 control_loop, disk_worker, channels.GetChannel(kModelChannel), *log);
   CODEDLM_RETURN_IF_ERROR(models->StartCurrentModel());
 
   coordinator::HealthExchange health(

@@ -277,6 +277,20 @@ Result<uint32_t> StationDirectory::ReplaceNode(const StationSpec& spec, const No
   return WriteNodeDirectory(spec, node, stored_generation);
 }
 
+Result<uint32_t> ReadNodeGeneration(const fs::path& certificate_file, const NodeName& node) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto certificate, ReadCertificate(certificate_file));
+  const std::optional<PeerIdentity> identity = net::ReadPeerIdentity(*certificate, node.role);
+  if (identity && identity->index == node.id) return identity->generation;
+  return MakeError(StatusCode::kCorruption, "{} is not a certificate of {}",
+                   certificate_file.string(), FormatNodeName(node));
+}
+
+Result<uint32_t> StationDirectory::ReadIssuedGeneration(const NodeName& node) const {
+  const fs::path record_file = GetIssuedCertificateFile(node);
+  if (!fs::exists(record_file)) return 0;
+  return ReadNodeGeneration(record_file, node);
+}
+
 std::vector<fs::path> StationDirectory::ListCoordinatorFiles() const {
   std::vector<fs::path> files = {
       GetCaFile(net::NodeRole::kCoordinator), GetCaFile(net::NodeRole::kDevice),
@@ -332,12 +346,7 @@ Result<uint32_t> StationDirectory::WriteNodeKey(const NodeName& node, const std:
   PeerIdentity identity{.index = node.id};
   if (fs::exists(record_file)) {
     CODEDLM_ASSIGN_OR_RETURN(const net::OpenSslPointer<X509> record, ReadCertificate(record_file));
-    const std::optional<PeerIdentity> recorded = net::ReadPeerIdentity(*record, node.role);
-    if (!recorded || recorded->index != node.id) {
-      return MakeError(StatusCode::kCorruption, "{} is not a certificate of {}",
-                       record_file.string(), FormatNodeName(node));
-    }
-    identity.generation = recorded->generation;
+    CODEDLM_ASSIGN_OR_RETURN(identity.generation, ReadNodeGeneration(record_file, node));
     const Result<CertifiedKey> present = ReadCertifiedKey(certificate_file, key_file);
     if (!replaced_generation && present.IsOk() &&
         X509_cmp(present->certificate.get(), record.get()) == 0 &&

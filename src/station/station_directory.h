@@ -88,6 +88,8 @@ class StationDirectory {
   // `stored_generation`.
   Result<uint32_t> ReplaceNode(const StationSpec& spec, const NodeName& node,
                                uint32_t stored_generation = 0) const;
+  // Of the node's latest certificate from this directory; 0 if it has issued none.
+  Result<uint32_t> ReadIssuedGeneration(const NodeName& node) const;
 
   Status CheckNodeExists(const StationSpec& spec, const NodeName& node) const;
   Result<std::string> FormatNodeConfig(const StationSpec& spec, const NodeName& node) const;
@@ -113,5 +115,9 @@ class StationDirectory {
   std::filesystem::path path_;  // Absolute.
   std::filesystem::path spec_file_;
 };
+
+// Fails unless `certificate_file` is a certificate of `node`.
+Result<uint32_t> ReadNodeGeneration(const std::filesystem::path& certificate_file,
+                                    const NodeName& node);
 
 }  // namespace codedlm::station

@@ -4,7 +4,6 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
-import pytest
 from test_model_recovery import read_shard_times
 from test_model_storage import SMALL_CODE
 
@@ -24,7 +23,6 @@ def are_devices_ready(status):
     return all(device["state"] == "ready" for device in status["devices"])
 
 
-@pytest.mark.xfail(reason="the store does not record k", raises=AssertionError, strict=False)
 def test_coordinator_with_a_former_code_changes_no_shard(launch_station):
     station = launch_station(*SMALL_CODE)
     former, *updated = station.coordinators

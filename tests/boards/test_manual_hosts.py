@@ -7,6 +7,7 @@ from board_network import COORDINATOR_HOSTS, STATION, requires_root
 from test_certificates import fetch_expiry_time
 from test_replaced_coordinator import cut_power
 
+from load_tool.api_client import HttpStatusError
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 
@@ -14,6 +15,7 @@ pytestmark = requires_root
 
 ONE_DEVICE = ("--devices", 1, "-k", 1, "-f", 0)
 RELATIVE_DATA = ("--coordinator-option", "data_directory=data")
+RELATIVE_DEVICE_DATA = ("--device-option", "data_directory=data")
 
 
 def install_node(network, host, role, node_id):
@@ -40,36 +42,78 @@ def test_replacement_of_a_coordinator_outranks_an_approved_board(network):
     network.wait_for_states()
 
 
-@pytest.mark.xfail(reason="only the data directory has it", raises=AssertionError, strict=False)
 def test_renewed_certificate_outlasts_the_data_directory(network):
-    network.create_station(*ONE_DEVICE, *RELATIVE_DATA, coordinator_count=1)
+    network.create_station(*ONE_DEVICE, *RELATIVE_DATA, *RELATIVE_DEVICE_DATA)
     station = network.directory / STATION
     run_command("faketime", "-f", "-300d", get_binary_path(), "enroll", "--directory", station)
-    host = network.add_board("manual", COORDINATOR_HOSTS[0])
-    install_node(network, host, "coordinator", 0)
-    host.wait_for_log("serves the API")
+    hosts = [network.add_board("manual", address) for address in COORDINATOR_HOSTS]
+    for node_id, host in enumerate(hosts):
+        install_node(network, host, "coordinator", node_id)
+    install_node(network, network.add_board("manual"), "device", 0)
+    hosts[0].wait_for_log("serves the API")
+    network.wait_for_states()
+    client = network.connect_client()
+    installed_expiry_time = fetch_expiry_time(client)
     network.run_codedlm("cooperative", "renew", "--cooperative", "cooperative")
-    expiry_time = fetch_expiry_time(network.connect_client())
-    host.switch_off()
-    (host.directory / "data").rename(host.directory / "lost-data")
-    install_node(network, host, "coordinator", 0)
-    wait_until(lambda: host.read_log().count("serves the API") == 2, "the coordinator restarts")
-    assert fetch_expiry_time(network.connect_client()) == expiry_time
+    expiry_time = fetch_expiry_time(client)
+    assert expiry_time > installed_expiry_time
+    network.check_answer()  # Coordinator 0 commits this request no earlier than its renewal.
+
+    hosts[0].switch_off()
+    (hosts[0].directory / "data").rename(hosts[0].directory / "lost-data")
+    install_node(network, hosts[0], "coordinator", 0)
+    network.wait_for_states()
+    wait_until(lambda: fetch_expiry_time(client) == expiry_time, "the renewal is restored")
+
+    # A newly installed chain takes precedence over the stored renewal of the former one.
+    run_command("faketime", "-f", "-100d", get_binary_path(), "enroll", "--directory", station)
+    install_node(network, hosts[0], "coordinator", 0)
+    network.wait_for_states()
+    network.check_answer()
+    assert installed_expiry_time < fetch_expiry_time(client) < expiry_time
 
 
-@pytest.mark.xfail(reason="both get generation 1", raises=AssertionError, strict=False)
-def test_approval_revokes_the_certificate_of_an_earlier_replace(network):
-    network.create_station(
-        *ONE_DEVICE, "--device-option", "data_directory=data", coordinator_count=1
-    )
-    for serial in "ab":
-        network.add_board(serial).switch_on()
+def test_no_generation_of_a_coordinator_is_issued_twice(network):
+    network.create_station(*ONE_DEVICE, coordinator_count=2)
+    boards = [network.add_board(serial).switch_on() for serial in "abc"]
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a,b")
+    station = network.directory / STATION
+    backup = shutil.copytree(station, network.directory / "backup")
+    cut_power(boards[1])
+    network.wait_for_states({"coordinator-1": "unavailable"})
+    for generation in (1, 2):
+        report = network.run_on_station("replace", "--coordinator", 1)
+        assert f"(generation {generation})" in report
+        shutil.copytree(backup, station, dirs_exist_ok=True)
+    network.add_board("spare").switch_on()
+    network.wait_for_pending("spare")
+    report = network.run_on_station("board", "approve", "spare", "--coordinator", 1, "--yes")
+    assert "generation 3" in report
+    network.wait_for_states()
+
+    for body in ({"generation": 1}, {"device": 0}, {"device": 1, "generation": 1}):
+        with pytest.raises(HttpStatusError, match="HTTP 400"):
+            network.connect_client().fetch_json("/v1/boards/generations", "POST", body)
+
+
+@pytest.mark.parametrize("is_station_reachable", [True, False])
+def test_approval_revokes_the_certificate_of_an_earlier_replace(network, is_station_reachable):
+    network.create_station(*ONE_DEVICE, *RELATIVE_DEVICE_DATA, coordinator_count=1)
+    coordinator, device = (network.add_board(serial).switch_on() for serial in "ab")
     network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
-    network.boards[1].switch_off()
+    device.switch_off()
+    if not is_station_reachable:
+        coordinator.switch_off()
     network.run_on_station("replace", "--device", 0)
+    if not is_station_reachable:
+        coordinator.switch_on()
+    network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})
     spare = network.add_board("spare").switch_on()
     network.wait_for_pending("spare")
-    network.run_on_station("board", "approve", "spare", "--device", 0, "--yes")
+    if is_station_reachable:  # As the station page does, without the operator's directory.
+        network.connect_client().fetch_json("/v1/boards/spare/approve", "POST", {"device": 0})
+    else:
+        network.run_on_station("board", "approve", "spare", "--device", 0, "--yes")
     network.wait_for_states()
     spare.switch_off()
     network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})

@@ -28,6 +28,8 @@ constexpr Duration kAddressCheckPeriod = std::chrono::seconds(2);
 constexpr Duration kSuspensionTimeout = std::chrono::seconds(15);
 // After this time, no reply can rest on a heartbeat or a vote of a stopped coordinator.
 constexpr Duration kErasureDelay = 2 * kReportTimeout;
+// A majority of the three voters. With a single voter, no other server can be outdated.
+constexpr size_t kConfiguringVoterQuorum = 2;
 constexpr size_t kMaxAnnouncedServerCount = 64;
 constexpr size_t kMaxReplyBytes = 8 << 20;
 
@@ -124,7 +126,9 @@ class BoardAgent {
   // The coordinator does not run while it is suspended or another machine has its address, because
   // the voters would take it for the coordinator that runs there.
   Status UpdateSupervisor(TimePoint now) {
-    const bool is_suspended = now < suspension_end_time_;
+    const bool is_suspended =
+        now < suspension_end_time_ ||
+        (now < unconfigured_end_time_ && configuring_voter_ids_.size() < kConfiguringVoterQuorum);
     if (!is_suspended && !coordinator_host_.empty() && now >= address_check_time_) {
       address_check_time_ = now + kAddressCheckPeriod;
       const Status status = AddHostAddress(coordinator_host_);
@@ -190,7 +194,8 @@ class BoardAgent {
     const Result<proto::EnrollmentReply> reply = server.reply.get();
     if (server.is_reply_stale) return {};
     const bool is_settled = reply.IsOk()
-                                ? reply->is_settled() && !reply->is_coordinator_replaced()
+                                ? reply->is_settled() && !reply->is_coordinator_replaced() &&
+                                      !reply->is_coordinator_unconfigured()
                                 : reply.GetStatus().GetCode() == StatusCode::kPermissionDenied;
     server.report_time = now + (is_settled ? kSettledReportPeriod : kReportPeriod);
     const Status status = reply.IsOk() ? CheckReply(*reply) : reply.GetStatus();
@@ -208,6 +213,12 @@ class BoardAgent {
   // A coordinator's data may be the only copy until the station serves without it.
   Status ApplyReply(const proto::EnrollmentReply& reply, TimePoint now) {
     if (reply.is_coordinator_replaced()) suspension_end_time_ = now + kSuspensionTimeout;
+    if (reply.is_coordinator_unconfigured()) {
+      unconfigured_end_time_ = now + kSuspensionTimeout;
+      if (reply.has_voter_id()) configuring_voter_ids_.erase(reply.voter_id());
+    } else if (reply.has_voter_id() && !coordinator_host_.empty()) {
+      configuring_voter_ids_.insert(reply.voter_id());
+    }
     const bool removes_coordinator =
         reply.is_coordinator_replaced() && reply.is_successor_serving() && now >= erasure_time_;
     if (reply.nodes_to_install().empty() && !reply.is_device_replaced() && !removes_coordinator) {
@@ -220,6 +231,7 @@ class BoardAgent {
     if (removes_coordinator) {
       CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kCoordinator));
       suspension_end_time_ = {};
+      configuring_voter_ids_.clear();
     }
     for (const proto::NodeFiles& files : reply.nodes_to_install()) {
       CODEDLM_RETURN_IF_ERROR(directory_.InstallNode(files));
@@ -241,6 +253,9 @@ class BoardAgent {
   bool has_address_conflict_ = false;
   bool is_coordinator_enabled_ = true;
   TimePoint suspension_end_time_;
+  // Until then the coordinator is suspended, unless most voters have it in their configurations.
+  TimePoint unconfigured_end_time_;
+  std::set<uint32_t> configuring_voter_ids_;  // According to each voter's latest reply.
   TimePoint erasure_time_;   // The earliest at which the coordinator may be removed.
   uint32_t exit_count_ = 0;  // Of the nodes, since their files last changed.
   std::string exit_error_;

@@ -191,6 +191,17 @@ class ReplicatedRequestLog final : public RequestLog {
     return mirror_.GetState().GetAdmissions();
   }
 
+  void UpdateNodeRecord(NodeKey node, NodeRecordUpdate update, StatusCallback on_done) override {
+    Mutation mutation = MakeNodeUpdate(node, std::move(update));
+    mutation.deadline = loop_.GetTime() + options_.store_timeout;
+    mutation.on_done = std::move(on_done);
+    writes_.AddMutation(std::move(mutation));
+  }
+
+  NodeRecord GetNodeRecord(NodeKey node) const override {
+    return mirror_.GetState().GetNodeRecord(node);
+  }
+
   void SynchronizeMirror(StatusCallback on_done) override {
     Status access = mirror_.CheckRecentAccess();
     if (!access.IsOk()) return PostResult(std::move(on_done), std::move(access));

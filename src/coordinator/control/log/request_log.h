@@ -12,6 +12,7 @@
 #include "coordinator/control/state/admission_record.h"
 #include "coordinator/control/state/log_options.h"
 #include "coordinator/control/state/maintenance_control.h"
+#include "coordinator/control/state/node_record.h"
 #include "coordinator/control/state/records.h"
 #include "coordinator/control/state/registry_entry.h"
 #include "coordinator/generator/generator.h"
@@ -103,6 +104,11 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   virtual void AddAdmission(AdmissionRecord admission, StatusCallback on_done) = 0;
   // Reads the mirror, which may lag. The order is arbitrary.
   virtual const std::vector<AdmissionRecord>& GetAdmissions() const = 0;
+
+  // Succeeds once the change is committed. It is not protected against a rollback, so it needs no
+  // device, and each record must have another source from which it is written again.
+  virtual void UpdateNodeRecord(NodeKey node, NodeRecordUpdate update, StatusCallback on_done) = 0;
+  virtual NodeRecord GetNodeRecord(NodeKey node) const = 0;  // Reads the mirror, which may lag.
 
   // Waits until the mirror has everything committed before the call. Concurrent calls share a read.
   virtual void SynchronizeMirror(StatusCallback on_done) = 0;

@@ -114,6 +114,17 @@ Mutation MakeAdmission(const AdmissionRecord& admission) {
   return {.subject = EncodeSlot(admission.node_id, 0).key, .plan = std::move(plan)};
 }
 
+Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update) {
+  auto plan = [node, update = std::move(update)](const StationState& state,
+                                                 store::Transaction& transaction) -> PlanResult {
+    NodeRecord record = state.GetNodeRecord(node);
+    update(record);
+    if (record == state.GetNodeRecord(node)) return Status();
+    return PlanPut(state, EncodeNode(node, record), transaction);
+  };
+  return {.subject = EncodeNode(node, {}).key, .plan = std::move(plan)};
+}
+
 Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key) {
   const store::Transaction::Put put = EncodeApiKey(api_key);
   auto plan = [api_key, put](const StationState& state,

@@ -24,6 +24,7 @@ Mutation MakeExclusion(const ExclusionRecord& exclusion);
 Mutation MakeReplacement(uint32_t slot, uint32_t certificate_generation);
 // Succeeds once this record exists. A device's slot gets its generation in the same transaction.
 Mutation MakeAdmission(const AdmissionRecord& admission);
+Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update);
 Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key);
 Mutation MakeApiKeyRevocation(const std::string& user);
 // Succeeds once the entry of this name has at least this serial.

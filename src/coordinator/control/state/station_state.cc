@@ -58,6 +58,11 @@ Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
     api_keys_[api_key.user] = api_key;
     return {};
   }
+  if (key->kind == KeyKind::kNode) {
+    CODEDLM_ASSIGN_OR_RETURN(const auto entry, DecodeNode(change));
+    node_records_[{entry.first.is_coordinator, entry.first.id}] = entry.second;
+    return {};
+  }
   summary.has_slot_changes = true;
   if (key->kind == KeyKind::kAdmission) {
     CODEDLM_ASSIGN_OR_RETURN(AdmissionRecord admission, DecodeAdmission(change));
@@ -193,6 +198,11 @@ std::vector<SlotRecord> StationState::GetSlotRecords(uint32_t device_count) cons
   std::vector<SlotRecord> records;
   for (uint32_t slot = 0; slot < device_count; ++slot) records.push_back(GetSlotRecord(slot));
   return records;
+}
+
+NodeRecord StationState::GetNodeRecord(const NodeKey& node) const {
+  const auto position = node_records_.find({node.is_coordinator, node.id});
+  return position == node_records_.end() ? NodeRecord() : position->second;
 }
 
 bool StationState::HasExclusion(uint32_t slot, uint32_t generation) const {

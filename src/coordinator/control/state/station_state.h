@@ -84,6 +84,7 @@ class StationState {
   SlotRecord GetSlotRecord(uint32_t slot) const;
   std::vector<SlotRecord> GetSlotRecords(uint32_t device_count) const;
   const std::vector<AdmissionRecord>& GetAdmissions() const { return admissions_; }  // Unordered.
+  NodeRecord GetNodeRecord(const NodeKey& node) const;
   bool HasExclusion(uint32_t slot, uint32_t generation) const;
   std::vector<ExclusionRecord> ListExclusions() const;  // Oldest first.
   const std::map<std::string, ApiKeyRecord>& GetApiKeys() const { return api_keys_; }  // By user.
@@ -108,6 +109,7 @@ class StationState {
   std::map<std::string, store::Revision> start_revisions_;  // By user.
   std::map<uint32_t, SlotGeneration> slot_generations_;
   std::vector<AdmissionRecord> admissions_;
+  std::map<std::pair<bool, uint32_t>, NodeRecord> node_records_;  // By the members of NodeKey.
   std::map<std::pair<store::Revision, std::string>, ExclusionRecord> exclusions_;
   std::map<std::string, ApiKeyRecord> api_keys_;
   RegistryEntries registry_entries_;

@@ -66,6 +66,7 @@ std::optional<ParsedKey> ParseKey(std::string_view key) {
   if (key.starts_with(kIdempotencyPrefix)) return ParsedKey{KeyKind::kIdempotency};
   if (key.starts_with("slot/")) return ParsedKey{KeyKind::kSlot};
   if (key.starts_with("admission/")) return ParsedKey{KeyKind::kAdmission};
+  if (key.starts_with("node/")) return ParsedKey{KeyKind::kNode};
   if (key.starts_with("exclusion/")) return ParsedKey{KeyKind::kExclusion};
   if (key.starts_with("api_key/")) return ParsedKey{KeyKind::kApiKey};
   if (key.starts_with("registry/")) return ParsedKey{KeyKind::kRegistry};
@@ -301,6 +302,27 @@ Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change) {
                          .key_fingerprint = value.key_fingerprint(),
                          .certificate = value.certificate(),
                          .https_chain = value.https_chain()};
+}
+
+store::Transaction::Put EncodeNode(const NodeKey& node, const NodeRecord& record) {
+  proto::NodeValue value;
+  value.set_is_coordinator(node.is_coordinator);
+  value.set_node_id(node.id);
+  value.set_issued_generation(record.issued_generation);
+  value.set_device_count(record.device_count);
+  value.set_data_shard_count(record.data_shard_count);
+  value.set_renewed_https_chain(record.renewed_https_chain);
+  value.set_installed_chain_digest(record.installed_chain_digest);
+  return EncodeValue(
+      fmt::format("node/{}/{}", node.is_coordinator ? "coordinator" : "device", node.id), value);
+}
+
+Result<std::pair<NodeKey, NodeRecord>> DecodeNode(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::NodeValue>(change));
+  return std::pair(
+      NodeKey{value.is_coordinator(), value.node_id()},
+      NodeRecord{value.issued_generation(), value.device_count(), value.data_shard_count(),
+                 value.renewed_https_chain(), value.installed_chain_digest()});
 }
 
 store::Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion) {

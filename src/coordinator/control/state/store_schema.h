@@ -4,9 +4,11 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "coordinator/control/state/admission_record.h"
+#include "coordinator/control/state/node_record.h"
 #include "coordinator/control/state/records.h"
 #include "coordinator/control/state/registry_entry.h"
 #include "store/key_value_store.h"
@@ -22,6 +24,7 @@
 //   slot/SLOT                SlotValue
 //   exclusion/SLOT/GENERATION  ExclusionValue, immutable
 //   admission/ROLE/ID/GENERATION  AdmissionValue, immutable
+//   node/ROLE/ID             NodeValue
 //   api_key/USER             ApiKeyValue
 //   registry/NAME            RegistryEntryValue
 //   maintenance              MaintenanceValue
@@ -47,6 +50,7 @@ enum class KeyKind {
   kSlot,
   kExclusion,
   kAdmission,
+  kNode,
   kApiKey,
   kRegistry,
   kMaintenance
@@ -125,6 +129,7 @@ store::Transaction::Put EncodeIdempotencyIndex(std::string_view key_digest, std:
 store::Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation,
                                    uint32_t reinstatement_count = 0);
 store::Transaction::Put EncodeAdmission(const AdmissionRecord& admission);
+store::Transaction::Put EncodeNode(const NodeKey& node, const NodeRecord& record);
 store::Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion);
 store::Transaction::Put EncodeApiKey(const ApiKeyRecord& api_key);
 store::Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry);
@@ -146,6 +151,7 @@ Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
 Result<std::string> DecodeIdempotencyIndex(const store::KeyChange& change);  // The request id.
 Result<SlotGeneration> DecodeSlot(const store::KeyChange& change);
 Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change);
+Result<std::pair<NodeKey, NodeRecord>> DecodeNode(const store::KeyChange& change);
 Result<ExclusionRecord> DecodeExclusion(const store::KeyChange& change);
 Result<ApiKeyRecord> DecodeApiKey(const store::KeyChange& change);
 Result<RegistryEntry> DecodeRegistryEntry(const store::KeyChange& change);

@@ -48,5 +48,15 @@ TEST(StoreSchemaTest, HeldToolCallsAreAnUnknownParameterForAnEarlierVersion) {
   }
 }
 
+// Release 0.3.0 passes the value of each unknown key to DecodeSlot.
+TEST(StoreSchemaTest, NodeRecordIsNoDamageForAnEarlierVersion) {
+  const NodeKey node{.is_coordinator = true, .id = 2};
+  const NodeRecord record{7, 14, 8, "chain", "digest"};
+  const store::Transaction::Put put = EncodeNode(node, record);
+  const store::KeyChange change{.key = put.key, .value = put.value};
+  EXPECT_TRUE(DecodeSlot(change).IsOk());
+  EXPECT_EQ(*DecodeNode(change), std::pair(node, record));
+}
+
 }  // namespace
 }  // namespace codedlm::coordinator
