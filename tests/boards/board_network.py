@@ -70,6 +70,9 @@ class Board:
             prefix = [*self._prefix, "setpriv", "--pdeathsig", "KILL"]
             self._process = subprocess.Popen([*prefix, *command], stderr=log)
 
+    def run_program(self, *command):
+        return run_command(*self._prefix, *command)
+
     def switch_on(self):
         self.start_program(
             *(get_binary_path(), "board", "run", "--serial", self.serial),

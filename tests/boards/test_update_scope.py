@@ -55,6 +55,10 @@ def test_interrupted_move_of_the_store_is_not_undone_all_at_once(network):
     (station / "station.toml").write_text(former_text)
     with pytest.raises(LoadToolError, match=r"no board was changed.*outdated stores"):
         network.run_on_station("station", "update", "--all-at-once", "--timeout-seconds", 30)
+    # As a failed rollback does, this removes the moved directory from the enrolled files.
+    network.run_on_station("enroll")
+    with pytest.raises(LoadToolError, match=r"no board was changed.*outdated stores"):
+        network.run_on_station("station", "update", "--all-at-once", "--timeout-seconds", 30)
     assert network.connect_client().fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
 
 

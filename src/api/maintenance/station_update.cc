@@ -1,5 +1,6 @@
 #include "api/maintenance/station_update.h"
 
+#include <map>
 #include <utility>
 
 #include "api/maintenance/drain.h"
@@ -56,13 +57,18 @@ class StationUpdate {
     CODEDLM_RETURN_IF_ERROR(CollectApiKeys());
     CODEDLM_ASSIGN_OR_RETURN(change_.spec, directory_.ReadSpec());
     CODEDLM_ASSIGN_OR_RETURN(StationClient former_client, ContactStation());
-    change_.boards = installer_.FindMemberBoards(change_.spec, change_.missing_nodes);
+    FetchCoordinatorGenerations(former_client);
+    change_.boards =
+        installer_.FindMemberBoards(change_.spec, coordinator_generations_, change_.missing_nodes);
     if (record_.IsInProgress()) CODEDLM_RETURN_IF_ERROR(EndSettledUpdate(former_client));
     CODEDLM_RETURN_IF_ERROR(PrepareUpdate(former_client).AddContext("no board was changed"));
     const Status status = ApplyNewFiles(former_client);
     if (status.IsOk()) return FinishUpdate();
     PrintProgress("The update failed, and is being rolled back: " + status.GetMessage());
-    CODEDLM_RETURN_IF_ERROR(RestoreFormerFiles());
+    if (Status rollback = RestoreFormerFiles(); !rollback.IsOk()) {
+      ResumeWorkingStation(former_client);
+      return rollback;
+    }
     return status.AddContext("the update was rolled back, and station.toml still has your edit");
   }
 
@@ -136,6 +142,17 @@ class StationUpdate {
     return client;
   }
 
+  // Without the store, only a board's own report shows that it has been replaced.
+  void FetchCoordinatorGenerations(const StationClient& client) {
+    if (change_.status.is_null()) return;
+    const Result<Json> boards = client.FetchJsonOnce({.path = "/v1/boards"});
+    if (!boards.IsOk()) return;
+    for (const Json& node : boards->at("nodes")) {
+      if (node.at("role") != "coordinator") continue;
+      coordinator_generations_[node.at("id").get<uint32_t>()] = node.at("generation");
+    }
+  }
+
   bool HasEnrolledFiles(const station::ReportingBoard& board) const {
     const auto changed_files = installer_.ListChangedFiles(board);
     return changed_files.IsOk() && changed_files->empty();
@@ -194,7 +211,7 @@ class StationUpdate {
   }
 
   // A rollback or an undone edit returns the coordinators to their outdated stores, which is safe
-  // only for one at a time.
+  // only for one at a time. A record of version 0.3.0 lacks has_moved_store.
   Status CheckInterruptedMove() {
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec enrolled_spec,
                              directory_.ReadEnrolledSpec());
@@ -273,18 +290,21 @@ class StationUpdate {
     return DistributeFiles(change_.boards, former_client);
   }
 
+  bool MovesStore() const {
+    return record_.has_moved_store || ChangesStoreDirectory(change_.former_spec, change_.spec);
+  }
+
   // Ends the update only if every board that it has changed confirms the former files.
   Status RestoreFormerFiles() {
     NodeNames missing_nodes;
-    const ReportingBoards boards = installer_.FindMemberBoards(change_.former_spec, missing_nodes);
+    const ReportingBoards boards =
+        installer_.FindMemberBoards(change_.former_spec, coordinator_generations_, missing_nodes);
     NodeNames unreached_nodes = missing_nodes;
     std::erase_if(unreached_nodes, [&](const station::NodeName& node) { return !IsChanged(node); });
     if (!boards.empty() || unreached_nodes.empty()) {
-      const bool moves_store =
-          record_.has_moved_store || ChangesStoreDirectory(change_.former_spec, change_.spec);
       CODEDLM_RETURN_IF_ERROR(DistributeFormerFiles(boards).AddContext(
           fmt::format("the rollback failed too; correct station.toml, and run the command {}",
-                      moves_store ? "again" : "with --all-at-once")));
+                      MovesStore() ? "again" : "with --all-at-once")));
     }
     if (!unreached_nodes.empty()) {
       return MakeError(StatusCode::kUnavailable,
@@ -294,6 +314,21 @@ class StationUpdate {
     }
     CODEDLM_RETURN_IF_ERROR(RecordMissedNodes(missing_nodes).GetStatus());
     return record_.EndUpdate();
+  }
+
+  // Ends the drain of a failed --all-at-once. It remains if no coordinator could run the waiting
+  // requests, which would otherwise be refused.
+  void ResumeWorkingStation(StationClient& client) const {
+    if (!record_.is_all_at_once || record_.has_operator_drain) return;
+    const Result<Json> status = FetchBestStatus(client);
+    if (!status.IsOk() || std::ranges::none_of(ListStatusNodes(*status), [&](StatusNode node) {
+          return node.is_coordinator && node.IsServing(*status);
+        })) {
+      return;
+    }
+    if (const Status result = ResumeStation(client); !result.IsOk()) {
+      PrintProgress("The station is still drained; run 'codedlm resume': " + result.GetMessage());
+    }
   }
 
   Status DistributeFormerFiles(const ReportingBoards& boards) {
@@ -316,6 +351,7 @@ class StationUpdate {
     for (const station::ReportingBoard& board : boards) {
       for (const station::ReportedNode& node : board.nodes) {
         record_.changed_nodes.insert(station::FormatNodeName(node.name));
+        if (node.name.role == net::NodeRole::kCoordinator) record_.has_moved_store = MovesStore();
       }
     }
     return record_.SaveProgress();
@@ -369,7 +405,8 @@ class StationUpdate {
       const StatusNode node = ConvertNodeName(board.nodes[0].name);
       const Result<StatusNodes> drained_nodes = DrainBoard(client, node, options_.timeout);
       CODEDLM_RETURN_IF_ERROR(drained_nodes.GetStatus().AddContext(
-          "a station without a node to spare needs --all-at-once"));
+          MovesStore() ? "a change of the coordinators' data_directory needs a node to spare"
+                       : "a station without a node to spare needs --all-at-once"));
       Status result = RecordChangedBoards({board});
       if (result.IsOk()) result = installer_.UpdateBoards({board});
       // Only a restart ends a drain. A failed installation restarts nothing, and the status can
@@ -526,6 +563,7 @@ class StationUpdate {
   station::StationInstaller installer_;
   const UpdateOptions& options_;
   StationChange change_;
+  std::map<uint32_t, uint32_t> coordinator_generations_;  // By id; empty without the store.
   Status key_refusal_;  // The reply of a coordinator that accepts none of the record's keys.
   bool is_key_verified_ = true;
   std::string rollback_key_;  // The former key, unless it may have been replaced before this run.

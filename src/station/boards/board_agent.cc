@@ -90,6 +90,7 @@ class BoardAgent {
       spdlog::warn("{}", exit.description);
       if (++exit_count_ > 1) exit_error_ = exit.description + " repeatedly; see the board's log";
     }
+    report_.set_is_coordinator_replaced(now < suspension_end_time_);
     report_.set_error(address_error_.empty() ? exit_error_ : address_error_);
     return supervisor_->StartDueNodes(now).GetStatus();
   }

@@ -31,6 +31,7 @@ struct ReportingBoard {
   TimePoint report_time;
   std::string error;                        // As in BoardReport. Printable ASCII.
   bool keeps_relative_directories = false;  // As in BoardReport.
+  bool is_coordinator_replaced = false;     // As in BoardReport.
 };
 
 // The boards that have recently reported to one enrollment server.

@@ -82,7 +82,8 @@ class HttpEnrollmentServer final : public EnrollmentServer, private net::HttpHan
                          .key_fingerprint = GetKeyFingerprint(*request.client_certificate),
                          .report_time = loop_.GetTime(),
                          .error = report.error().substr(0, 300),
-                         .keeps_relative_directories = report.keeps_relative_directories()};
+                         .keeps_relative_directories = report.keeps_relative_directories(),
+                         .is_coordinator_replaced = report.is_coordinator_replaced()};
     std::ranges::replace_if(
         board.error, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
     for (const proto::BoardReport::InstalledNode& node : report.nodes()) {

@@ -13,6 +13,24 @@ namespace {
 constexpr Duration kDiscoveryDuration = std::chrono::seconds(3);
 constexpr Duration kInstallerCheckPeriod = std::chrono::milliseconds(250);
 
+// Removes the boards that have coordinator `id` with a generation below `stored_generation`. A
+// higher one is from an approval without the store, which was abandoned if the stored one reports.
+void RemoveOtherGenerations(uint32_t id, uint32_t stored_generation,
+                            std::vector<ReportingBoard>& boards) {
+  const auto get_generation = [id](const ReportingBoard& board) {
+    const auto node = std::ranges::find(board.nodes, NodeName{net::NodeRole::kCoordinator, id},
+                                        &ReportedNode::name);
+    return node == board.nodes.end() ? std::nullopt : std::optional(node->generation);
+  };
+  const bool has_stored_board = std::ranges::any_of(boards, [&](const ReportingBoard& board) {
+    return get_generation(board) == stored_generation;
+  });
+  std::erase_if(boards, [&](const ReportingBoard& board) {
+    const uint32_t generation = get_generation(board).value_or(stored_generation);
+    return generation < stored_generation || (generation > stored_generation && has_stored_board);
+  });
+}
+
 }  // namespace
 
 Status StationInstaller::StartServer(std::vector<std::string> board_addresses) {
@@ -106,9 +124,14 @@ Status StationInstaller::InstallPlan(const SetupPlan& plan,
 }
 
 std::vector<ReportingBoard> StationInstaller::FindMemberBoards(
-    const StationSpec& spec, std::vector<NodeName>& missing_nodes) {
+    const StationSpec& spec, const std::map<uint32_t, uint32_t>& coordinator_generations,
+    std::vector<NodeName>& missing_nodes) {
   awaited_boards_.clear();
-  const std::vector<ReportingBoard> boards = DiscoverBoards();
+  std::vector<ReportingBoard> boards = DiscoverBoards();
+  std::erase_if(boards, std::mem_fn(&ReportingBoard::is_coordinator_replaced));
+  for (const auto& [id, generation] : coordinator_generations) {
+    RemoveOtherGenerations(id, generation, boards);
+  }
   std::vector<ReportingBoard> members;
   for (const NodeName& name : spec.ListNodes()) {
     std::map<uint32_t, const ReportingBoard*> holders;  // By generation.

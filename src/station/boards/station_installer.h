@@ -34,9 +34,12 @@ class StationInstaller {
   Status InstallPlan(const SetupPlan& plan, const std::vector<NodeName>& board_names);
 
   // Returns the board with the latest generation of each node of `spec`, in the order of the nodes.
-  // Nodes whose boards do not report are added to `missing_nodes`.
-  std::vector<ReportingBoard> FindMemberBoards(const StationSpec& spec,
-                                               std::vector<NodeName>& missing_nodes);
+  // Nodes whose boards do not report are added to `missing_nodes`. The board of a replaced
+  // coordinator counts as absent. `coordinator_generations` has the store's generations by id, as
+  // far as they are known.
+  std::vector<ReportingBoard> FindMemberBoards(
+      const StationSpec& spec, const std::map<uint32_t, uint32_t>& coordinator_generations,
+      std::vector<NodeName>& missing_nodes);
   // Returns the files of `board` that differ from what the station's directory says.
   Result<std::vector<proto::NodeFiles>> ListChangedFiles(const ReportingBoard& board) const;
   // Waits until each of `boards` has installed its changed files, which restarts its nodes.
