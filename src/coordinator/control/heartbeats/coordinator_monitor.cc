@@ -21,6 +21,10 @@ constexpr size_t kMaxQueuedBytes = 16 << 10;
 
 bool HasBit(uint32_t mask, uint32_t index) { return ((mask >> index) & 1) != 0; }
 
+uint32_t GetMajorityCount(const RequestLogOptions& options) {
+  return store::GetVoterCount(options.coordinator_count) / 2 + 1;
+}
+
 bool HasFormerVersion(const CoordinatorView& view) {
   return view.mask_version < model::InferenceParameters::kMaskVersion;
 }
@@ -112,8 +116,8 @@ bool CoordinatorMonitor::IsIdempotencyIndexSupported() const {
 }
 
 bool CoordinatorMonitor::IsFirstMajorityUpgraded() const {
-  const uint32_t majority_count = store::GetVoterCount(options_.coordinator_count) / 2 + 1;
-  return std::none_of(views_.begin(), views_.begin() + majority_count, HasFormerVersion);
+  return std::none_of(views_.begin(), views_.begin() + GetMajorityCount(options_),
+                      HasFormerVersion);
 }
 
 bool CoordinatorMonitor::CanAssign() const {
@@ -229,9 +233,15 @@ void CoordinatorMonitor::UpdateViews() {
   MarkOtherModels(mirror_.GetState().GetMaintenance(), reports);
   for (uint32_t id = 0; id < peers_.size(); ++id) UpdateView(id, std::move(reports[id]));
   if (!IsFirstMajorityUpgraded()) return;
+  // A view takes a coordinator that is silent for one of this version.
+  const bool is_confirmed = std::all_of(
+      peers_.begin(), peers_.begin() + GetMajorityCount(options_), [](const Peer& peer) {
+        return peer.heartbeat.mask_version() >= model::InferenceParameters::kMaskVersion;
+      });
   for (CoordinatorView& view : views_) {
-    view.is_barred_from_assigning = HasFormerVersion(view);
-    if (view.is_barred_from_assigning) view.can_assign = false;
+    if (!HasFormerVersion(view)) continue;
+    view.is_barred_from_assigning = is_confirmed;
+    view.can_assign = false;
   }
 }
 

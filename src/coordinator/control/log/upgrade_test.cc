@@ -290,6 +290,18 @@ TEST_P(UpgradeFromFirstMaskTest, RequestThatACoordinatorCannotDecodeIsNotAcknowl
   ExpectFullAnswer(OpenStream(0, SubmitRequest(0, reasoning_spec)), reasoning_spec);
 }
 
+TEST_P(UpgradeFromFirstMaskTest, VoterThatWasNeverHeardDoesNotCountAsUpgraded) {
+  StartFormerCoordinator(2);
+  const auto former_voter = store_->CreateClient(loops_[2]);
+  KillReplica(1);
+  KillReplica(0);
+  StartReplica(0);
+  RunFor(5);
+  const Status status =
+      AwaitReply(StartSubmission(0, MakeConstrainedSpec(kCurrentMaskVersion))).GetStatus();
+  EXPECT_THAT(status.GetMessage(), HasSubstr("coordinator 2 is upgraded"));
+}
+
 TEST_P(UpgradeFromFirstMaskTest, RequestWaitsForTheDevicesBesideTheLastFormerVoterAndAReadyPeer) {
   StartFormerCoordinator(2);
   const auto former_voter = store_->CreateClient(loops_[2]);
