@@ -61,9 +61,14 @@ Result<std::vector<PromptPart>> FindOmittedParts(const ChatFormat& format, ChatO
     if (has_content) mark_part(message.content, PromptPart::Kind::kContent, index);
     if (message.needs_reasoning && message.role == "assistant" &&
         !IsBlank(FindTaggedReasoning(message.content))) {
-      std::string marker;
-      mark_part(marker, PromptPart::Kind::kTaggedReasoning, index);
-      message.content.insert(message.content.rfind(kReasoningEndTag), marker);
+      std::string& content = message.content;
+      const size_t start_offset = content.rfind(kReasoningStartTag, content.find(kReasoningEndTag));
+      for (const size_t offset : {content.rfind(kReasoningEndTag), start_offset}) {
+        if (offset == std::string::npos || offset == SkipWhitespace(content, 0)) continue;
+        std::string marker;
+        mark_part(marker, PromptPart::Kind::kTaggedReasoning, index);
+        content.insert(offset, marker);
+      }
     }
     for (ToolCall& call : message.tool_calls) mark_part(call.name, PromptPart::Kind::kCall, index);
   }
@@ -110,7 +115,7 @@ bool MovePart(const ChatFormat& format, const PromptPart& part,
     PrependParagraph(std::exchange(message.reasoning, {}), message);
   } else if (part.kind == PromptPart::Kind::kTaggedReasoning) {
     const size_t tag_offset = message.content.rfind(kReasoningEndTag);
-    if (tag_offset == std::string::npos) return true;  // The whole content has moved.
+    if (tag_offset == std::string::npos) return true;  // It has moved already.
     if (!message.reasoning.empty()) message.reasoning += "\n\n";
     message.reasoning += FindTaggedReasoning(message.content);
     message.content.erase(

@@ -248,6 +248,20 @@ TEST_F(PromptFidelityTest, ReasoningInsideTheContentReachesThePrompt) {
               HasSubstr("[assistant]Checking"));
 }
 
+TEST_F(PromptFidelityTest, TextBeforeTheStartTagReachesThePromptOrIsRefused) {
+  // As Qwen3, which keeps the text between the tags and after them.
+  SetTemplate(
+      "{% for m in messages %}{{ m.content.split('</think>')[0].split('<think>')[-1] + '|' + "
+      "m.content.split('</think>')[-1] if '</think>' in m.content else m.content }}{% endfor %}");
+  const auto render_reply = [&](const char* content) {
+    return RenderPrompt(R"({"role": "user", "content": "Q"}, )" +
+                            FormatJson({{"role", "assistant"}, {"content", content}}),
+                        R"(, "continue_final_message": true)");
+  };
+  for (const char* content : {"20 kg <think>R</think>A", "<think>R</think>20 kg</think>A"})
+    EXPECT_THAT(render_reply(content), HasSubstr("20 kg"));
+}
+
 TEST_F(PromptFidelityTest, ResultIsMatchedByAnIdUnderAnotherName) {
   for (const char* key : {"call_id", "tool_use_id", "id"})
     EXPECT_EQ(RenderHistory({"12", "X", "W"}, key), "12WX");
