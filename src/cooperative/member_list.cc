@@ -4,11 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/split.hpp>
 #include <charconv>
 #include <fstream>
 #include <map>
-#include <numeric>
 #include <span>
 
 #include "base/file.h"
@@ -184,29 +182,6 @@ std::string_view FindRowAmbiguity(const MemberTable& table, size_t index,
   return {};
 }
 
-// A list with headings starts with one, and later ones usually differ from it in a single word.
-// Returns the second such row of a single column, if a member follows each of them.
-const CsvRow* FindParallelHeading(std::span<const CsvRow> rows) {
-  const auto split_words = [](const CsvRow& row) {
-    std::vector<std::string> words;
-    boost::algorithm::split(words, row.cells[0], [](char byte) { return byte == ' '; });
-    return words;
-  };
-  const std::vector<std::string> first_words = split_words(rows[0]);
-  const auto is_parallel = [&](const CsvRow& row) {
-    const std::vector<std::string> words = split_words(row);
-    return words.size() > 1 && words.size() == first_words.size() &&
-           std::inner_product(words.begin(), words.end(), first_words.begin(), 0, std::plus(),
-                              std::not_equal_to()) <= 1;
-  };
-  if (is_parallel(rows.back()) ||
-      std::ranges::adjacent_find(rows, std::logical_and(), is_parallel) != rows.end()) {
-    return nullptr;
-  }
-  const auto row = std::find_if(rows.begin() + 1, rows.end(), is_parallel);
-  return row == rows.end() ? nullptr : &*row;
-}
-
 // Returns why the rows below the header may not be exactly the members, or an empty string.
 std::string FindLineAmbiguity(const MemberTable& table, const std::vector<std::string>& requested) {
   const auto format_ambiguity = [](const CsvRow& row, std::string_view reason) {
@@ -217,7 +192,7 @@ std::string FindLineAmbiguity(const MemberTable& table, const std::vector<std::s
     const std::string_view reason = FindRowAmbiguity(table, index, requested);
     if (!reason.empty()) return format_ambiguity(table.rows[index], reason);
   }
-  // In a single column, only its words set a capitalized heading apart from the names.
+  // In a single column, only its length sets a capitalized heading apart from the names.
   const auto has_words = [](const CsvRow& row) {
     return row.cells[0].find(' ') != std::string::npos;
   };
@@ -226,11 +201,6 @@ std::string FindLineAmbiguity(const MemberTable& table, const std::vector<std::s
       if (!has_words(row) && FoldName(row.cells[0]) != row.cells[0]) {
         return format_ambiguity(row, "has only one word, so it may be a heading");
       }
-    }
-    if (const CsvRow* row = FindParallelHeading(table.rows)) {
-      return format_ambiguity(
-          *row, fmt::format("differs from line {} in one word, so both may be headings",
-                            table.rows[0].line_number));
     }
   }
   // Sorting a sheet can move its header between the members.

@@ -115,19 +115,8 @@ TEST(MemberListTest, AHeaderOverSeveralLinesMayHideMembers) {
               ElementsAre("Ana", "Li"));
 }
 
-TEST(MemberListTest, RowsThatDifferFromTheFirstInOneWordMayBeHeadings) {
-  for (const char* text : {"Name\nUpper Valley\nAna Ruiz\nLower Valley\nLi Na\n",
-                           "Nombre\nSocios del norte\nAna Ruiz\nSocios del sur\nLi Na\n"}) {
-    EXPECT_THAT(GetAmbiguities(text), HasSubstr("line 4 differs from line 2")) << text;
-    EXPECT_THAT(ReadCertainNames(text, {.line_ranges = {"3", "5"}}),
-                ElementsAre("Ana Ruiz", "Li Na"));
-  }
-  // A heading has a member below it, and the first row of a list with headings is one.
-  for (const char* text : {"Name\nAna Ruiz\nEva Ruiz\nLi Na\nJan Ruiz\nBo Berg\n",
-                           "Name\nAna Ruiz\nLi Na\nEva Ruiz\nBo Berg\nJan Ruiz\n",
-                           "Name\nLi Na\nAna Ruiz\nBo Berg\nEva Ruiz\nJan Maier\n"}) {
-    EXPECT_EQ(ReadCertainNames(text).size(), 5) << text;
-  }
+TEST(MemberListTest, MembersMayShareANameWithTheFirst) {
+  EXPECT_EQ(ReadCertainNames("Name\nAna Ruiz\nLi Na\nEva Ruiz\nBo Berg\n").size(), 4);
 }
 
 TEST(MemberListTest, LinesOfASecondTableNeedTheSameColumns) {
