@@ -80,6 +80,22 @@ def test_station_that_lost_its_name_is_reported_until_it_is_enrolled_or_removed(
         assert not is_key_accepted(station, key)
 
 
+def test_displaced_station_is_reported_after_a_sync_that_could_not_save(
+    office, tiny_model, tmp_path
+):
+    with start_station(tiny_model, office / "stations/north", ONE_COORDINATOR):
+        laptop = shutil.copytree(office, tmp_path / "laptop", ignore=shutil.ignore_patterns("data"))
+        init_south(office, launcher=("faketime", "-f", "-1h"))
+        assert "1 of 2 stations" in run_cooperative_command(office, "sync").stderr
+        init_south(laptop)
+        command = (get_binary_path(), "cooperative", "sync", "--cooperative", laptop)
+        saved_registry = (laptop / "registry").read_bytes()
+        with pytest.raises(LoadToolError):
+            run_command("prlimit", "--fsize=0", "--core=0", *command)
+        assert (laptop / "registry").read_bytes() == saved_registry
+        assert "gets no revocations" in run_cooperative_command(laptop, "sync").stderr
+
+
 def test_init_refuses_the_name_of_an_active_station(office):
     init_south(office)
     shutil.rmtree(office / "stations/south")

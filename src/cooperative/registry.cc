@@ -65,7 +65,8 @@ std::string MakeFormerStationName(const RegistryRecord& station) {
 }
 
 // Whether `winner` is of another station than `loser`, and its signer did not know `loser`. A
-// record inherits the creation time of the one that it replaces, and has a higher serial.
+// record inherits the creation time of the one that it replaces, and has a higher serial. A removed
+// station's successor has its own time, and that station's record among the former ones is revoked.
 bool IsDisplacedBy(const RegistryRecord& loser, const RegistryRecord& winner) {
   return !loser.signed_bytes.empty() && loser.coordinator_ca != winner.coordinator_ca &&
          (loser.created_unix_seconds != winner.created_unix_seconds ||
@@ -130,12 +131,19 @@ bool Registry::HasSeenRemoval(const RegistryRecord& station) const {
   });
 }
 
-Status Registry::SignFormerStations(EVP_PKEY& signing_key, int64_t unix_seconds) {
+std::vector<RegistryRecord> Registry::ListUnsignedFormerStations() const {
+  std::vector<RegistryRecord> stations;
   for (const auto& [name, station] : former_stations_) {
     const auto known = records_.find(name);
     if (known == records_.end() || (station.is_revoked && !known->second.is_revoked))
-      CODEDLM_RETURN_IF_ERROR(SignRecord(signing_key, station, unix_seconds));
+      stations.push_back(station);
   }
+  return stations;
+}
+
+Status Registry::SignFormerStations(EVP_PKEY& signing_key, int64_t unix_seconds) {
+  for (const RegistryRecord& station : ListUnsignedFormerStations())
+    CODEDLM_RETURN_IF_ERROR(SignRecord(signing_key, station, unix_seconds));
   return {};
 }
 
@@ -157,8 +165,10 @@ Status Registry::SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_
   if (record.is_revoked && (is_former_station || record.name.starts_with(kKeyRecordPrefix) ||
                             record.name.starts_with(kStationRecordPrefix)))
     record.serial = DivideRoundingUp(record.serial, kRevocationSerialStep) * kRevocationSerialStep;
-  record.created_unix_seconds =
-      known == records_.end() ? unix_seconds : known->second.created_unix_seconds;
+  const bool is_new =
+      known == records_.end() ||
+      (known->second.is_revoked && known->second.coordinator_ca != record.coordinator_ca);
+  record.created_unix_seconds = is_new ? unix_seconds : known->second.created_unix_seconds;
   return MergeRecord(SignMessage(signing_key, kRecordPurpose, EncodeRecord(record)));
 }
 

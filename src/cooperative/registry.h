@@ -92,7 +92,8 @@ class Registry {
   // Whether this object has merged a removal with the name and the CA of `station`, even one that
   // lost to a higher serial.
   bool HasSeenRemoval(const RegistryRecord& station) const;
-  // Signs the missing records of kFormerStationRecordPrefix for what this object has merged.
+  // The missing records of kFormerStationRecordPrefix for what this object has merged.
+  std::vector<RegistryRecord> ListUnsignedFormerStations() const;
   Status SignFormerStations(EVP_PKEY& signing_key, int64_t unix_seconds);
 
   const RegistrySummary& GetSummary() const { return summary_; }

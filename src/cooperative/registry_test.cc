@@ -112,6 +112,23 @@ TEST_F(RegistryTest, OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced) {
   }
 }
 
+TEST_F(RegistryTest, ConcurrentSuccessorOfARemovedStationIsDisplaced) {
+  RegistryRecord station{.name = "station/south", .is_revoked = true, .coordinator_ca = "first"};
+  ASSERT_TRUE(registry_.SignRecord(*key_, station, 100).IsOk());
+  Registry backup = registry_;
+  station = {.name = station.name, .coordinator_ca = "second"};
+  ASSERT_TRUE(registry_.SignRecord(*key_, station, 200).IsOk());
+  station.coordinator_ca = "third";
+  for (const int64_t unix_seconds : {300, 400})
+    ASSERT_TRUE(backup.SignRecord(*key_, station, unix_seconds).IsOk());
+  SendRecords(registry_, backup);
+  ASSERT_TRUE(backup.SignFormerStations(*key_, 500).IsOk());
+  std::map<std::string, bool> is_removed_by_ca;
+  for (const RegistryRecord& record : backup.ListRecords(kFormerStationRecordPrefix))
+    is_removed_by_ca[record.coordinator_ca] = record.is_revoked;
+  EXPECT_EQ(is_removed_by_ca, (std::map<std::string, bool>{{"first", true}, {"second", false}}));
+}
+
 TEST_F(RegistryTest, ANameOrAnIdRevokesKeysThatHaveNoRecord) {
   ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "name/josé", .is_revoked = true}, 100).IsOk());
   ASSERT_TRUE(registry_.SignRecord(*key_, {.name = "id/0000abcd", .is_revoked = true}, 1).IsOk());

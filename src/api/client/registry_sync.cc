@@ -52,6 +52,13 @@ Result<std::vector<std::string>> SynchronizeStation(const station::StationDirect
   CODEDLM_ASSIGN_OR_RETURN(
       cooperative::RegistryUpdate reply,
       cooperative::DecodeRegistryUpdate(DecodeBase64(GetText(body, "message")).value_or("")));
+  // The records below would replace the last trace of a station that has lost its name. Saving that
+  // station changes the registry, so another round follows.
+  cooperative::Registry merged_registry = registry;
+  CODEDLM_RETURN_IF_ERROR(merged_registry.MergeRecords(reply.signed_records));
+  if (merged_registry.ListUnsignedFormerStations().size() >
+      registry.ListUnsignedFormerStations().size())
+    return std::move(reply.signed_records);
   const auto buckets =
       registry.ListDifferingBuckets(reply.summary.value_or(cooperative::RegistrySummary()));
   std::vector<std::string> records;
