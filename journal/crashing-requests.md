@@ -31,6 +31,9 @@ The estimate for the first rule was 0.14% for each kill, and too low: several re
 for its isolation keeps its count. The second rule was chosen. It costs nothing for a request that always crashes at the
 same token. Kills never add up if a request gets a token and runs for 10 s between them.
 
+Clearing the whole count at any other coordinator's crash later let one bad board hide a fatal request. The count is now
+[kept for each coordinator](bugs/fatal-request-never-refused.md).
+
 ## Two assigners
 
 Simulator seed 6751900627 at commit e98bc93 refused a request although no coordinator had crashed. After a connection reset, one assigner

@@ -6,18 +6,19 @@ An independent tester of the core (a model) killed each owner of one request, an
 **Cause.** [The fix for false refusals](coordinator-kills-refuse-request.md) lowered a waiting request's count whenever any coordinator failed
 without it, and had no bound. Each such restart also rewrote the record, which restarted the 10 s before the refusal.
 
-**Fix.** The record names the coordinators whose failure has reset the count, and each does so only once. Their later restarts do not delay the
-refusal. The names are forgotten when a token clears the count. A failure at nine crashes returns the count to 3, never to 0. So that ordinary
-answers still leave the queue for isolation, a count of exactly 3 falls to 2 when one of the crashed owners fails again outside an isolation.
+As in 0.3.0, a token followed by any other coordinator's crash cleared the count, so a request that got tokens was never even isolated.
 
-**Other attempts.** The bound alone made `TwoFailingCoordinatorsRefuseNoRequestAndKeepNoneQueued` fail, and so did two variants that let a named idle
-coordinator lower the count. A trace showed that no coordinator was idle while nine answers waited, so the last rule does not require that.
+**Fix.** The record has a count for each coordinator, and a coordinator's failure without the request subtracts only its own. That one rule replaces four.
+The 10 s that clear a count start when the owner changes, because a restarting standby rewrites the assignment. Isolation prefers a coordinator that has not
+crashed with the request, and avoids one whose crashes were subtracted.
 
-**Cost.** The assignment has a new field, which earlier versions ignore. Beside a restarting board the refusal can take more than nine crashes: 11 with real
-processes, and up to 15 per request in the unit tests' seeds. Kills that follow an innocent request twice, and hit the same coordinator in both suspensions, now refuse it.
+**Other attempts.** The first fix let each coordinator reset the whole count once, and a count of 3 fall to 2. It took up to 15 crashes, left requests with tokens
+hidden, and let [fatal requests lower each other's counts](fatal-requests-lower-each-other.md). Traces of the second fix showed two older races. A second assigner moved a request off an owner
+that it had just crashed, so the crash looked unrelated; a suspect now stays for 1 s on a live owner. A late heartbeat returned a request to a dead process, whose one
+crash then counted as a crash in isolation; a repeated silence now keeps its first weight.
 
-**Still open.** As in 0.3.0, a token followed by any other coordinator's crash clears the count. A request that gets tokens, and crashes its owner
-more slowly than a bad board restarts, is therefore never isolated, although it advances to its end. That rule is what protects ordinary answers from
-random kills, and was left as it is. `OwnerCrashTest.KnownIssueRestartLoopHidesAFatalRequestThatGetsTokens` shows it.
+**Cost.** The assignment has two new fields, which earlier versions ignore. Crashes on the failing board are no evidence, so they come in addition to the six to nine.
+The tester's script now counts 8. Two requests that both get tokens and crash their owners can still subtract each other's crashes before either is isolated.
 
-**Tests.** `RestartLoopTest.FatalRequestIsRefusedOnAnIdleStation` and `FatalRequestsAreRefusedAndTheOthersFinish`.
+**Tests.** `RestartLoopTest.FatalRequestIsRefusedOnAnIdleStation` and `FatalRequestsAreRefusedAndTheOthersFinish` allow nine crashes per request.
+`FatalRequestThatGetsTokensIsRefused` allows nine on the healthy boards.

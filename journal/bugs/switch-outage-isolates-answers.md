@@ -12,8 +12,8 @@ process appears, and is removed when the same process is heard again.
 **Other attempts.** At first any view with the old process id refuted a suspicion. A second assigner keeps such a view for up to 1 s after a real
 crash, and in 2 of 100 seeds it gave a fatal request another shared owner. Only a heartbeat of the last 0.33 s refutes one now.
 
-**Cost.** The assignment has a new field. A request that freezes its owners without ending their processes is no longer refused for
-crashes; its progress clock applies.
+**Cost.** The assignment has a new field. A request that freezes its owners without ending their processes
+[needed a signal of its own](freezing-request-refused-late.md).
 
 **Tests.** `OwnerCrashTest.SilencesOfItsOwnersNeitherIsolateNorRefuseARequest`, and `CrashRecordTest.SilenceCountsOnceAndOnlyIfANewProcessFollows`,
 which replaces a test that required a repeated silence to count.

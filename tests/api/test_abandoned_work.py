@@ -139,3 +139,40 @@ def test_question_overtakes_a_batch_whose_streams_show_their_progress(station, t
         token_ids = post_completion(other_user, body).body["choices"][0]["token_ids"]
         assert token_ids == compute_reference_tokens(tiny_model, body)
         assert "completed" not in list_states(batch_user)
+
+
+def test_undelivered_answers_limit_their_user_until_they_are_read(launch_station):
+    station = launch_station("--coordinator-option=refusal_timeout_seconds=600")
+    user = create_user(station, "batch")
+    # Each request takes about 140 KB.
+    schema = {"type": "string", "description": "d" * 125_000}
+    body = {
+        "prompt": "a",
+        "max_tokens": 1,
+        "stream": True,
+        "stop": [f"{index:03}" * 85 for index in range(64)],
+        "response_format": {"type": "json_schema", "json_schema": {"name": "a", "schema": schema}},
+    }
+
+    def submit_request():
+        """Returns the message of a 429, or None. Disconnects from an accepted stream."""
+        with user.send_request("POST", "/v1/completions", body) as response:
+            if response.status == 200:
+                return None
+            assert response.status == 429
+            return json.load(response)["error"]["message"]
+
+    def list_finished_ids():
+        entries = list_requests(user)
+        return [entry["id"] for entry in entries if entry["state"] not in ("queued", "running")]
+
+    with stop_devices(station):
+        assert any(submit_request() for _ in range(400))
+    request_count = len(list_requests(user))
+    wait_until(lambda: len(list_finished_ids()) == request_count, "all answers are finished")
+    oldest_id = submit_request().partition("the oldest is request ")[2]
+    assert oldest_id in list_finished_ids()
+    assert post_completion(station.replicas[1], {"prompt": "a", "max_tokens": 1}).status == 200
+
+    station.replicas[2].fetch_json(f"/v1/requests/{oldest_id}")
+    wait_until(lambda: oldest_id not in (submit_request() or ""), "the delivery is stored")

@@ -4,8 +4,6 @@
 #include <tuple>
 #include <utility>
 
-#include "coordinator/control/heartbeats/coordinator_monitor.h"
-
 namespace codedlm::coordinator {
 namespace {
 
@@ -20,10 +18,12 @@ constexpr Duration kCutOffSuspensionDelay = std::chrono::seconds(3);
 }  // namespace
 
 JobRunner::JobRunner(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
-                     Mirror& mirror, Generator& generator, LogCounters& counters)
+                     Mirror& mirror, const CoordinatorMonitor& peers, Generator& generator,
+                     LogCounters& counters)
     : options_(options),
       loop_(loop),
       mirror_(mirror),
+      peers_(peers),
       generator_(generator),
       counters_(counters),
       committer_(loop, store, mirror, counters, [this] { CommitTokens(); }) {}
@@ -77,7 +77,8 @@ bool JobRunner::IsOwned(const RequestEntry* entry) const {
   // An assigner of an earlier version does not know that only its version has the former mask.
   return entry != nullptr && !entry->record->IsFinished() && !entry->record->HasFormerMask() &&
          entry->assignment.owner_id == options_.coordinator_id &&
-         !entry->run_record.crashes.HasProcessEnded(options_.coordinator_id, process_id_) &&
+         !entry->run_record.crashes.HasProcessEnded(options_.coordinator_id,
+                                                    peers_.GetProcessId()) &&
          entry->record->model_digest == options_.model_digest;
 }
 
@@ -203,7 +204,9 @@ void JobRunner::PlanJobCommit(Job& job, store::Transaction& transaction) const {
     token_index = RoundUp(token_index + 1, GetTokensPerRecord(*entry.record));
   }
   if (job.output.outcome && token_index >= job.output.answer.size()) {
-    transaction.puts.push_back(EncodeOutcome(id, *job.output.outcome, job.output.outcome_reason));
+    transaction.puts.push_back(
+        EncodeOutcome(id, *job.output.outcome, job.output.outcome_reason,
+                      /*requires_delivery=*/!entry.record->spec.is_bound_to_connection));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/redundant_copies.h"
+#include "coordinator/control/heartbeats/coordinator_monitor.h"
 #include "coordinator/control/log/commit_budget.h"
 #include "coordinator/control/state/committer.h"
 #include "coordinator/control/state/log_options.h"
@@ -18,7 +19,8 @@ namespace codedlm::coordinator {
 class JobRunner {
  public:
   JobRunner(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
-            Mirror& mirror, Generator& generator, LogCounters& counters);
+            Mirror& mirror, const CoordinatorMonitor& peers, Generator& generator,
+            LogCounters& counters);
 
   void OnMirrorChanged(const ChangeSummary& summary, bool is_reload);
   void OnTokens(const std::vector<GeneratedToken>& tokens);
@@ -62,9 +64,9 @@ class JobRunner {
   const RequestLogOptions& options_;
   EventLoop& loop_;
   Mirror& mirror_;
+  const CoordinatorMonitor& peers_;
   Generator& generator_;
   LogCounters& counters_;
-  const uint64_t process_id_ = options_.ComputeProcessId();
   Committer committer_;
   std::map<std::string, Job> jobs_;
   uint64_t commit_count_ = 0;

@@ -187,6 +187,7 @@ class InterceptedStore final : public store::KeyValueStore {
 class RequestLogTest : public ::testing::Test {
  protected:
   struct Replica {
+    Duration loop_cpu_time{};
     std::unique_ptr<InterceptedStore> store;
     std::unique_ptr<Transport> transport;
     std::unique_ptr<FakeGenerator> generator;
@@ -225,6 +226,7 @@ class RequestLogTest : public ::testing::Test {
     replica.generator = std::make_unique<FakeGenerator>(loops_[id]);
     options_.coordinator_id = id;
     ++options_.random_seed[0];
+    options_.read_loop_cpu_time = [&replica] { return replica.loop_cpu_time; };
     replica.log = RequestLog::Create(options_, loops_[id], *replica.store, *replica.transport,
                                      *replica.generator);
     replica.generator->listener = replica.log.get();
@@ -319,6 +321,16 @@ class RequestLogTest : public ::testing::Test {
     ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); })) << stream.status.GetMessage();
     EXPECT_EQ(stream.outcome, RequestState::kLengthReached);
     EXPECT_EQ(stream.tokens, ComputeFakeAnswer(spec));
+  }
+
+  // Waits until no request is active, and then reports the delivery of each.
+  void DeliverAnswers() {
+    ASSERT_TRUE(
+        RunUntil([&] { return GetLog(0).GetStationStatus().active_request_counts.empty(); }));
+    RunFor(1);
+    for (const ListedRequest& listed : GetLog(0).ListRequests())
+      GetLog(0).RecordDelivery(listed.request->id);
+    RunFor(1);
   }
 
   // Of the live replicas.

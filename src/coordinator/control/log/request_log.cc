@@ -56,7 +56,7 @@ class ReplicatedRequestLog final : public RequestLog {
                 }),
         peers_(options_, loop, peers, store, mirror_, [this] { assigner_.CommitDecisions(); }),
         writes_(loop, store, mirror_, counters_),
-        jobs_(options_, loop, store, mirror_, generator, counters_),
+        jobs_(options_, loop, store, mirror_, peers_, generator, counters_),
         readers_(options_.unread_timeout),
         assigner_(options_, loop, store, mirror_, peers_, readers_, counters_),
         progress_(mirror_, peers_, readers_),
@@ -125,7 +125,15 @@ class ReplicatedRequestLog final : public RequestLog {
     });
   }
 
+  void RecordDelivery(const std::string& id) override {
+    const RequestEntry* entry = mirror_.GetState().FindRequest(id);
+    if (entry == nullptr || !entry->IsUndelivered()) return;
+    Mutation delivery = MakeDelivery(id);
+    if (!writes_.HasSubject(delivery.subject)) writes_.AddMutation(std::move(delivery));
+  }
+
   void CancelRequest(std::string id, RequestCallback on_done) override {
+    RecordDelivery(id);
     CommitUserMutation(MakeCancellation(id, /*reason=*/""),
                        MakeRequestReply(id, std::move(on_done)));
   }

@@ -246,7 +246,8 @@ TEST_F(RequestLogTest, DeletesTheOldestFinishedRequestsByCountAndThenByAge) {
     RunFor(2);
   }
   EXPECT_TRUE(GetRequest(1, ids[0]).IsOk());
-  RunFor(65);
+  DeliverAnswers();
+  RunFor(63);
   EXPECT_EQ(GetRequest(1, ids[2]).GetStatus().GetCode(), StatusCode::kNotFound);
   EXPECT_TRUE(GetRequest(1, ids[3]).IsOk());
   RunFor(40);
@@ -262,6 +263,7 @@ TEST_F(RequestLogTest, DeletesFinishedRequestsBySize) {
     spec.prompt.resize(8000);
     SubmitRequest(0, spec);
   }
+  DeliverAnswers();
   RunFor(65);
   EXPECT_EQ(GetLog(1).GetStationStatus().retained_request_count, 3);
 }

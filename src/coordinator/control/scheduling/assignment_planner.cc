@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/liveness_detector.h"
 #include "coordinator/cache/prompt_names.h"
 #include "coordinator/control/scheduling/owner_crashes.h"
 #include "coordinator/control/scheduling/owner_loads.h"
@@ -66,10 +67,7 @@ class AssignmentPlanner {
     if (isolated_plan_ != nullptr || next == nullptr || awaits_refusal) return;
     const std::vector<uint32_t> candidates = ListCandidates(*next);
     if (candidates.empty()) return;
-    // Round robin from the last crashed owner, so that faulty boards do not get a request refused.
-    const size_t first_id = next->entry->run_record.crashes.last_owner_id.value_or(0) + 1;
-    SetOwner(*next, *std::ranges::min_element(
-                        candidates, {}, [&](uint32_t id) { return std::pair(id < first_id, id); }));
+    SetOwner(*next, ChooseIsolationOwner(next->entry->run_record.crashes, candidates));
     isolated_plan_ = next;
   }
 
@@ -184,7 +182,7 @@ class AssignmentPlanner {
   void MoveRequest(PlannedAssignment& plan) {
     const uint32_t owner_id = *plan.assignment.owner_id;
     const bool is_owner_lost = !CanRun(owner_id, plan);
-    if (!is_owner_lost && CanContinue(views_[owner_id], plan)) return;
+    if (!is_owner_lost && (CanContinue(views_[owner_id], plan) || MayHideCrash(plan))) return;
     std::vector<uint32_t> candidates = ListOwnerCandidates(plan);
     if (!is_owner_lost) {
       std::erase_if(candidates, [&](uint32_t id) {
@@ -204,6 +202,13 @@ class AssignmentPlanner {
     SetOwner(plan, successor_id || must_leave ? successor_id : owner_id);
     plan.reason = is_owner_lost ? "its owner is lost" : "its owner is not ready";
     if (IsReserved(owner_id)) plan.reason = "its owner isolates another request";
+  }
+
+  // Whether the request may have crashed its new owner, which this assigner has not noticed yet.
+  // After a move, that crash would look unrelated to the request.
+  bool MayHideCrash(const PlannedAssignment& plan) const {
+    return input_.time - plan.entry->owner_time < kCoordinatorSilenceTimeout &&
+           CountCrashes(plan) > 0;
   }
 
   bool IsReserved(uint32_t id) const {

@@ -1,6 +1,9 @@
 #include "coordinator/control/scheduling/owner_crashes.h"
 
 #include <algorithm>
+#include <functional>
+#include <tuple>
+#include <utility>
 
 #include "base/liveness_detector.h"
 
@@ -17,31 +20,36 @@ bool IsProcessHeard(const CoordinatorView& view, uint64_t process_id) {
          view.report.silence_time.value_or(Duration::zero()) <= kMaxRefutingHeartbeatAge;
 }
 
-bool HasOtherCoordinatorCrashed(const RequestEntry& entry, std::span<const CoordinatorView> views) {
+template <typename Value>
+Value GetValueOrZero(const std::vector<Value>& values, size_t id) {
+  return id < values.size() ? values[id] : 0;
+}
+
+bool HasNewToken(const RequestEntry& entry) {
+  return entry.last_token_record_revision > entry.owner_revision;
+}
+
+// Whether coordinator `id` has proven crashes in `record`, and `view` shows no process that crashed
+// as the owner. Another assigner can have such a view for a moment.
+bool IsCoordinatorMonitored(const CrashRecord& record, uint32_t id, const CoordinatorView& view) {
+  return GetValueOrZero(record.proven_counts, id) > 0 &&
+         GetValueOrZero(record.suspected_counts, id) == 0 &&
+         (view.process_id == 0 ||
+          view.process_id != GetValueOrZero(record.crashed_process_ids, id));
+}
+
+// Lists the coordinators that have crashed as the request's owner, and have now failed without it.
+std::vector<uint32_t> ListUnrelatedFailures(const RequestEntry& entry,
+                                            std::span<const CoordinatorView> views) {
   const CrashRecord& record = entry.run_record.crashes;
+  std::vector<uint32_t> ids;
   for (uint32_t id = 0; id < views.size(); ++id) {
-    if (id != entry.assignment.owner_id && record.HasProcessEnded(id, views[id].process_id)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool IsMarkedUnreliable(const CrashRecord& record, uint32_t id) {
-  return std::ranges::count(record.unreliable_coordinator_ids, id) > 0;
-}
-
-// Marks the other coordinators that have failed as unreliable, and returns whether any mark is new.
-bool MarkFailedCoordinators(const RequestEntry& entry, std::span<const CoordinatorView> views,
-                            CrashRecord& record) {
-  const size_t marked_count = record.unreliable_coordinator_ids.size();
-  for (uint32_t id = 0; id < views.size(); ++id) {
-    if (id != entry.assignment.owner_id && !IsMarkedUnreliable(record, id) &&
+    if (id != entry.assignment.owner_id && IsCoordinatorMonitored(record, id, views[id]) &&
         record.HasProcessEnded(id, views[id].process_id)) {
-      record.unreliable_coordinator_ids.push_back(id);
+      ids.push_back(id);
     }
   }
-  return record.unreliable_coordinator_ids.size() > marked_count;
+  return ids;
 }
 
 // Returns the proven crashes, and the suspected ones whose processes are still silent.
@@ -56,26 +64,31 @@ uint32_t SumCrashCounts(const CrashRecord& record, std::span<const CoordinatorVi
   return count;
 }
 
-// Whether the request would need no isolation without the last crash of coordinator `id`.
-bool IsCrashDecisive(const CrashRecord& record, uint32_t id,
-                     std::span<const CoordinatorView> views) {
-  return id < record.crashed_process_ids.size() && record.crashed_process_ids[id] != 0 &&
-         SumCrashCounts(record, views) == kIsolationCrashCount;
+void ConfirmSuspicion(CrashRecord& record, size_t id) {
+  record.count += record.suspected_counts[id];
+  record.proven_counts[id] += std::exchange(record.suspected_counts[id], 0);
+}
+
+void ResizeCrashRecord(CrashRecord& record, size_t coordinator_count) {
+  record.crashed_process_ids.resize(coordinator_count);
+  record.suspected_counts.resize(coordinator_count);
+  record.proven_counts.resize(coordinator_count);
 }
 
 // Counts the suspected crashes that a new process proves, and removes the refuted ones.
 void ResolveSuspicions(CrashRecord& record, std::span<const CoordinatorView> views,
                        Duration record_age) {
   if (record.suspected_counts.empty()) return;
-  record.suspected_counts.resize(views.size());
-  record.crashed_process_ids.resize(views.size());
+  ResizeCrashRecord(record, views.size());
   for (size_t id = 0; id < views.size(); ++id) {
-    if (views[id].process_id == 0) continue;
-    const bool has_restarted = views[id].process_id != record.crashed_process_ids[id];
-    if (has_restarted) record.count += record.suspected_counts[id];
-    const bool is_refuted = record_age >= kSuspicionRemovalDelay &&
-                            IsProcessHeard(views[id], record.crashed_process_ids[id]);
-    if (has_restarted || is_refuted) record.suspected_counts[id] = 0;
+    if (views[id].process_id == 0 || record.suspected_counts[id] == 0) continue;
+    if (views[id].process_id != record.crashed_process_ids[id]) {
+      ConfirmSuspicion(record, id);
+    } else if (record_age >= kSuspicionRemovalDelay &&
+               IsProcessHeard(views[id], record.crashed_process_ids[id])) {
+      record.suspected_counts[id] = 0;
+      record.crashed_process_ids[id] = 0;
+    }
   }
 }
 
@@ -83,43 +96,35 @@ void ResolveSuspicions(CrashRecord& record, std::span<const CoordinatorView> vie
 CrashRecord UpdateCrashRecord(const RequestEntry& entry, std::span<const CoordinatorView> views,
                               TimePoint time) {
   CrashRecord record = entry.run_record.crashes;
-  const Duration record_age = time - entry.assignment_time;
-  const uint32_t stored_count = SumCrashCounts(record, views);
-  const bool has_other_cause = HasOtherCoordinatorCrashed(entry, views);
-  const bool has_new_token = entry.last_token_record_revision > entry.assignment_revision;
-  if (has_new_token && (has_other_cause || record_age >= kCrashWindow)) {
+  const bool is_isolated = SumCrashCounts(record, views) >= kIsolationCrashCount;
+  if (HasNewToken(entry) && time - entry.owner_time >= kCrashWindow) {
     record.count = 0;
     record.suspected_counts.clear();
-    record.unreliable_coordinator_ids.clear();
-  } else if (stored_count >= kRefusalCrashCount && MarkFailedCoordinators(entry, views, record)) {
-    record.count = kIsolationCrashCount;
-    record.suspected_counts.clear();
+    record.proven_counts.clear();
+    record.crashed_process_ids.clear();
   }
   if (HasOwnerCrashed(entry, views)) {
     const uint32_t id = *entry.assignment.owner_id;
     record.last_owner_id = id;
-    record.crashed_process_ids.resize(views.size());
-    record.suspected_counts.resize(views.size());
-    if (record.crashed_process_ids[id] != record.process_ids[id])
-      record.count += record.suspected_counts[id];
+    ResizeCrashRecord(record, views.size());
+    if (record.crashed_process_ids[id] != record.process_ids[id]) ConfirmSuspicion(record, id);
     record.crashed_process_ids[id] = record.process_ids[id];
-    // Before isolation, a crash counts in any case: several such requests can crash all owners.
-    // Later, one before any new token is stronger evidence, and counts twice.
-    const uint32_t isolated_count = has_other_cause ? 0 : (has_new_token ? 1 : 2);
-    record.suspected_counts[id] = stored_count < kIsolationCrashCount ? 1 : isolated_count;
+    // A late heartbeat can return the request to a process that has already crashed.
+    if (record.suspected_counts[id] == 0) {
+      record.had_new_token = HasNewToken(entry);
+      // A crash in isolation before any new token is stronger evidence, and counts twice.
+      record.suspected_counts[id] = is_isolated && !record.had_new_token ? 2 : 1;
+    }
   }
-  ResolveSuspicions(record, views, record_age);
+  ResolveSuspicions(record, views, time - entry.assignment_time);
   return record;
 }
 
 // Whether the process `process_id` of coordinator `id` owns the request, or ended as its owner.
 bool WasOwnedByProcess(const RequestEntry& entry, uint32_t id, uint64_t process_id) {
   const CrashRecord& record = entry.run_record.crashes;
-  const auto has_process = [&](const std::vector<uint64_t>& process_ids) {
-    return id < process_ids.size() && process_ids[id] == process_id;
-  };
-  return (entry.assignment.owner_id == id && has_process(record.process_ids)) ||
-         has_process(record.crashed_process_ids);
+  return GetValueOrZero(record.crashed_process_ids, id) == process_id ||
+         (entry.assignment.owner_id == id && GetValueOrZero(record.process_ids, id) == process_id);
 }
 
 }  // namespace
@@ -142,53 +147,60 @@ uint32_t CountOwnerCrashes(const RequestEntry& entry, std::span<const Coordinato
 bool IsCrashCauseConfirmed(const RequestEntry& entry, std::span<const CoordinatorView> views,
                            TimePoint time) {
   return !entry.assignment.owner_id && time - entry.assignment_time >= kCrashWindow &&
-         CountOwnerCrashes(entry, views, time) >= kRefusalCrashCount;
+         CountOwnerCrashes(entry, views, time) >= kRefusalCrashCount &&
+         ListUnrelatedFailures(entry, views).empty();
 }
 
 void ApplyUnrelatedCrashes(const RequestEntry& entry, const StationState& state,
                            std::span<const CoordinatorView> views, CrashRecord& record) {
-  if (entry.assignment.owner_id) return;
-  const CrashRecord& stored = entry.run_record.crashes;
-  for (uint32_t id = 0; id < views.size(); ++id) {
-    if (views[id].process_id == 0 || !stored.HasProcessEnded(id, views[id].process_id)) continue;
-    bool was_idle = true;
-    bool was_isolating = false;
-    for (const auto& [order, other] : state.GetActiveRequests()) {
-      if (!WasOwnedByProcess(*other, id, stored.process_ids[id])) continue;
-      was_idle = false;
-      was_isolating |= other->run_record.crashes.count >= kIsolationCrashCount;
-    }
-    if (was_idle && !IsMarkedUnreliable(record, id)) {
-      record.count = 0;
-      record.suspected_counts.clear();
-      record.unreliable_coordinator_ids.push_back(id);
-    } else if (!was_isolating && record.count > 0 && IsCrashDecisive(stored, id, views)) {
-      --record.count;
-      record.crashed_process_ids[id] = 0;
-    }
+  for (const uint32_t id : ListUnrelatedFailures(entry, views)) {
+    const uint64_t process_id = entry.run_record.crashes.process_ids[id];
+    const bool was_isolating =
+        std::ranges::any_of(state.GetActiveRequests(), [&](const auto& pair) {
+          const RequestEntry& other = *pair.second;
+          return other.run_record.crashes.count >= kIsolationCrashCount &&
+                 WasOwnedByProcess(other, id, process_id);
+        });
+    if (was_isolating || id >= record.proven_counts.size()) continue;
+    // Several requests that crash their owners before any token must not end each other's
+    // isolation.
+    const uint32_t min_count = record.had_new_token || HasNewToken(entry)
+                                   ? 0
+                                   : std::min(record.count, kIsolationCrashCount);
+    record.count -= std::min(std::exchange(record.proven_counts[id], 0), record.count - min_count);
   }
+}
+
+uint32_t ChooseIsolationOwner(const CrashRecord& record, std::vector<uint32_t> candidates) {
+  const auto has_crashed = [&](uint32_t id) {
+    return GetValueOrZero(record.crashed_process_ids, id) != 0;
+  };
+  // Another crash of such a coordinator would be subtracted again.
+  const auto has_subtracted_crashes = [&](uint32_t id) {
+    return has_crashed(id) &&
+           GetValueOrZero(record.proven_counts, id) + GetValueOrZero(record.suspected_counts, id) ==
+               0;
+  };
+  // Round robin over at least two, so that one faulty board does not get a request refused.
+  if (std::ranges::count_if(candidates, std::not_fn(has_subtracted_crashes)) >= 2)
+    std::erase_if(candidates, has_subtracted_crashes);
+  const uint32_t first_id = record.last_owner_id.value_or(0) + 1;
+  return std::ranges::min(
+      candidates, {}, [&](uint32_t id) { return std::tuple(has_crashed(id), id < first_id, id); });
 }
 
 CrashRecord PlanCrashRecord(const RequestEntry& entry, std::optional<uint32_t> owner_id,
                             std::span<const CoordinatorView> views, TimePoint time) {
   CrashRecord record = UpdateCrashRecord(entry, views, time);
-  const uint32_t count = SumCrashCounts(record, views);
   const bool is_reassigned = owner_id != entry.assignment.owner_id || HasOwnerCrashed(entry, views);
-  if (is_reassigned || (!owner_id && count < kIsolationCrashCount)) record.process_ids.clear();
-  if (!owner_id && count < kIsolationCrashCount) return record;
-  const bool is_new = record.process_ids.empty();
+  if (is_reassigned) record.process_ids.clear();
+  if (!owner_id && record.count == 0) return record;
+  const bool has_new_owner = owner_id && record.process_ids.empty();
   record.process_ids.resize(views.size());
   for (uint32_t id = 0; id < views.size(); ++id) {
-    // Each write of the record restarts kCrashWindow, so a restart loop must not change the record.
-    if (!owner_id && IsMarkedUnreliable(record, id) && !IsCrashDecisive(record, id, views)) {
-      record.process_ids[id] = 0;
-      continue;
-    }
-    // A coordinator that was down at the assignment is compared from its return on.
-    const bool is_unknown = record.process_ids[id] == 0 && count > 0;
-    const bool is_suspected =
-        id != owner_id && id < record.suspected_counts.size() && record.suspected_counts[id] > 0;
-    if (views[id].process_id != 0 && !is_suspected && (is_new || is_unknown || !owner_id))
+    // Each write of the record delays a refusal, so only a monitored coordinator's restart causes
+    // one.
+    if (has_new_owner || (id != owner_id && IsCoordinatorMonitored(record, id, views[id])))
       record.process_ids[id] = views[id].process_id;
   }
   return record;

@@ -2,20 +2,19 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "coordinator/control/heartbeats/coordinator_view.h"
 #include "coordinator/control/state/station_state.h"
 
 // Finds a request that crashes its owners, whatever the cause. A crash cannot be told from a kill
-// or a power cut, so the evidence is that crashes follow this request, and spare the other
-// coordinators. Only a new process proves a crash: a silent owner counts until it is heard again.
+// or a power cut, so the evidence is that coordinators crash with this request, and not without it.
+// Only a new process id proves a crash: a silent owner counts until it is heard again.
 
 namespace codedlm::coordinator {
 
 // From kIsolationCrashCount on, a request runs alone on its owner. At this count it runs nowhere,
-// and is refused unless a coordinator's crash within kCrashWindow lowers the count. A coordinator
-// that keeps failing is no evidence about the crashes of the others, so only its first failure does
-// that.
+// and is refused unless ApplyUnrelatedCrashes lowers the count within kCrashWindow.
 inline constexpr uint32_t kRefusalCrashCount = kIsolationCrashCount + 6;
 // A request's crashes are forgotten when it gets a token, and its owner lasts this long.
 inline constexpr Duration kCrashWindow = std::chrono::seconds(10);
@@ -31,12 +30,13 @@ uint32_t CountOwnerCrashes(const RequestEntry& entry, std::span<const Coordinato
 bool IsCrashCauseConfirmed(const RequestEntry& entry, std::span<const CoordinatorView> views,
                            TimePoint time);
 
-// Lowers the count of the planned `record` for crashes while the request waited for its isolation.
-// A coordinator's first crash without any request clears the count, and marks it as unreliable.
-// At kIsolationCrashCount, any other crash outside an isolation cancels that coordinator's last
-// crash as the owner.
+// Subtracts from the planned `record` the crashes of each coordinator that has now failed without
+// this request, and without an isolated one. The crashes of the other coordinators remain.
 void ApplyUnrelatedCrashes(const RequestEntry& entry, const StationState& state,
                            std::span<const CoordinatorView> views, CrashRecord& record);
+
+// Returns the one of `candidates`, which must not be empty, on which the request's isolation runs.
+uint32_t ChooseIsolationOwner(const CrashRecord& record, std::vector<uint32_t> candidates);
 
 // Returns the record to store when the request has, or keeps, the owner `owner_id`.
 CrashRecord PlanCrashRecord(const RequestEntry& entry, std::optional<uint32_t> owner_id,

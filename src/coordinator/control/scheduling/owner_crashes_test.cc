@@ -69,6 +69,9 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
         run_times_[id] = has_fatal_job ? run_times_[id] + kStep : Duration();
         if (run_times_[id] <= crash_delay_) continue;
         crashed_job_counts_.push_back(GetGenerator(id).jobs.size());
+        crashed_owner_ids_.insert(id);
+        for (const auto& [request_id, job] : GetGenerator(id).jobs)
+          ++request_crash_counts_[request_id];
         CrashReplica(id);
       }
     }
@@ -98,6 +101,8 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
   std::vector<Request> other_requests_;
   std::map<uint32_t, Duration> run_times_;
   std::vector<size_t> crashed_job_counts_;  // Of each crashed coordinator.
+  std::multiset<uint32_t> crashed_owner_ids_;
+  std::map<std::string, uint32_t> request_crash_counts_;  // By request id.
 };
 
 INSTANTIATE_TEST_SUITE_P(CoordinatorCounts, OwnerCrashTest, ::testing::Values(1, 3, 4));
@@ -133,6 +138,22 @@ TEST_P(OwnerCrashTest, RequestsThatCrashAllOwnersAtOnceAreRefused) {
   ExpectOutcomes(RequestState::kRefused);
 }
 
+TEST_F(OwnerCrashTest, RequestsThatBecomeFatalInTurnDoNotLowerEachOthersCounts) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  std::vector<Request> requests;
+  for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).is_prefilling = true;
+  SubmitRequests(8, 3000, requests);
+  for (const Request& request : requests) {
+    fatal_requests_.push_back(request);
+    RunWithCrashes(std::chrono::seconds(1));
+  }
+  RunWithCrashes(std::chrono::minutes(5));
+  ExpectOutcomes(RequestState::kRefused);
+  EXPECT_THAT(request_crash_counts_,
+              ::testing::Each(::testing::Pair(::testing::_, ::testing::Le(kRefusalCrashCount))));
+}
+
 // One coordinator also fails by itself. The parameter is the period of its failures in seconds.
 class RestartLoopTest : public OwnerCrashTest {};
 
@@ -145,7 +166,7 @@ TEST_P(RestartLoopTest, FatalRequestIsRefusedOnAnIdleStation) {
   StartRestartLoop(2, std::chrono::seconds(GetParam()));
   RunWithCrashes(std::chrono::minutes(3));
   StopRestartLoops();
-  EXPECT_LE(crashed_job_counts_.size(), 2 * kRefusalCrashCount);
+  EXPECT_LE(crashed_job_counts_.size(), kRefusalCrashCount);
   ExpectOutcomes(RequestState::kRefused);
 }
 
@@ -157,21 +178,21 @@ TEST_P(RestartLoopTest, FatalRequestsAreRefusedAndTheOthersFinish) {
   StartRestartLoop(2, std::chrono::seconds(GetParam()));
   RunWithCrashes(std::chrono::minutes(4));
   StopRestartLoops();
-  EXPECT_LE(crashed_job_counts_.size(), fatal_requests_.size() * 2 * kRefusalCrashCount);
+  EXPECT_LE(crashed_job_counts_.size(), fatal_requests_.size() * kRefusalCrashCount);
   ExpectOutcomes(RequestState::kRefused);
 }
 
-// A token and another coordinator's crash clear the count, whichever coordinator that is.
-TEST_F(OwnerCrashTest, KnownIssueRestartLoopHidesAFatalRequestThatGetsTokens) {
+TEST_P(RestartLoopTest, FatalRequestThatGetsTokensIsRefused) {
   crash_delay_ = std::chrono::seconds(6);
   restart_delay_ = std::chrono::seconds(1);
   StartStation();
   SubmitRequests(1, 100000, fatal_requests_);
-  StartRestartLoop(2, std::chrono::seconds(5));
-  RunWithCrashes(std::chrono::minutes(3),
-                 [&] { return crashed_job_counts_.size() > 2 * kRefusalCrashCount; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(crashed_job_counts_.size(), 2 * kRefusalCrashCount),
-                          "crashed_job_counts_");
+  StartRestartLoop(2, std::chrono::seconds(GetParam()));
+  RunWithCrashes(std::chrono::minutes(4));
+  StopRestartLoops();
+  // The crashes of coordinator 2 are no evidence, because it also fails without the request.
+  EXPECT_LE(crashed_owner_ids_.size() - crashed_owner_ids_.count(2), kRefusalCrashCount);
+  ExpectOutcomes(RequestState::kRefused);
 }
 
 // No observation differs from that of a fatal request.
@@ -281,25 +302,27 @@ TEST_F(OwnerCrashTest, SilencesOfItsOwnersNeitherIsolateNorRefuseARequest) {
   ExpectOutcomes({});
 }
 
-// A silence that ends leaves no crash count, so only the progress clock refuses this request.
-TEST_F(OwnerCrashTest, KnownIssueRequestThatFreezesItsOwnersIsRefusedLate) {
-  options_.refusal_timeout = std::chrono::seconds(20);
-  StartStation();
-  SetPauseReason("no devices");
+// A freeze differs from the pauses of the previous test only in the CPU time of the loop.
+TEST_P(OwnerCrashTest, RequestThatFreezesItsOwnersIsIsolatedAndRefused) {
+  StartStation(GetParam());
+  SubmitRequests(3, 3000, other_requests_);
   SubmitRequests(1, 100, fatal_requests_);
   for (auto& replica : replicas_) replica->generator->blocked_request_ids = {fatal_requests_[0].id};
-  SetPauseReason("");
-  uint32_t freeze_count = 0;
-  for (; freeze_count < 200; ++freeze_count) {
+  std::vector<size_t> frozen_job_counts;
+  for (int step = 0; step < 400; ++step) {
     RunFor(0.3);
     const std::optional<uint32_t> owner_id = FindOwner(fatal_requests_[0]);
-    if (!owner_id) break;
+    if (!owner_id) continue;
+    frozen_job_counts.push_back(GetGenerator(*owner_id).jobs.size());
     loops_[*owner_id].PauseTasks();
     RunFor(1.3);
+    replicas_[*owner_id]->loop_cpu_time += std::chrono::milliseconds(1300);
     loops_[*owner_id].ResumeTasks();
   }
+  ASSERT_GE(frozen_job_counts.size(), 6);
+  EXPECT_LE(frozen_job_counts.size(), kRefusalCrashCount);
+  EXPECT_THAT(std::span(frozen_job_counts).last(3), ::testing::Each(1));
   ExpectOutcomes(RequestState::kRefused);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(freeze_count, kRefusalCrashCount), "freeze_count");
 }
 
 TEST_F(OwnerCrashTest, RequestWaitsInTheQueueWhileTheOnlyWorkingOwnerIsolatesAnother) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 #include "base/event_loop.h"
@@ -33,9 +34,6 @@ struct RequestLogOptions {
     return max_queued_requests + coordinator_count * max_jobs_per_owner;
   }
 
-  // Tells this process from the coordinator's earlier ones.
-  uint64_t ComputeProcessId() const { return DigestHash()(ComputeDigest(random_seed)); }
-
   uint32_t coordinator_id = 0;
   uint32_t coordinator_count = 3;  // At most 32.
   uint32_t device_count = 0;
@@ -46,6 +44,8 @@ struct RequestLogOptions {
   BlockNamer namer;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
   BoardReader read_board;  // May be empty.
+  // Returns the CPU time that the thread of the log's loop has used.
+  std::function<Duration()> read_loop_cpu_time = [] { return Duration(); };
 
   // An idle coordinator gets a request only when every other owner has this many. Each owner's pass
   // streams all shards from DRAM, so on gigabit links one owner decodes 3 requests 1.7 times as
@@ -70,8 +70,8 @@ struct RequestLogOptions {
   // A request that waits for a drain or a model change is refused after this long.
   Duration max_maintenance_wait = std::chrono::hours(1);
 
-  // For the requests that cannot be deleted: the active ones, and those finished within
-  // kMinRetentionPeriod. One user's may take at most as many bytes as remain free.
+  // For the requests that cannot be deleted: the active ones, the undelivered answers, and those
+  // finished within kMinRetentionPeriod. One user's may take at most as many bytes as remain free.
   uint64_t max_recent_request_bytes = uint64_t{48} << 20;
 
   // Finished requests are deleted when any of these limits is exceeded; see ListExpiredRequests.

@@ -5,6 +5,21 @@
 #include "coordinator/control/state/record_checksum.h"
 
 namespace codedlm::coordinator {
+namespace {
+
+// The minimum limits the number of undelivered answers as well as their bytes.
+uint64_t GetUndeliveredBytes(const RequestEntry& entry) {
+  return entry.IsUndelivered() ? std::max<uint64_t>(entry.stored_bytes, 4 << 10) : 0;
+}
+
+// Returns the id and the process id of the owner.
+std::pair<std::optional<uint32_t>, uint64_t> GetOwnerProcess(const RequestEntry& entry) {
+  const std::optional<uint32_t> id = entry.assignment.owner_id;
+  const std::vector<uint64_t>& process_ids = entry.run_record.crashes.process_ids;
+  return {id, id && *id < process_ids.size() ? process_ids[*id] : 0};
+}
+
+}  // namespace
 
 size_t EstimateRequestBytes(const RequestRecord& request) {
   const RequestSpec& spec = request.spec;
@@ -100,15 +115,20 @@ Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyCh
     return DecodeSpec(change, record);
   }
   if (key.kind == KeyKind::kOutcome) {
-    CODEDLM_RETURN_IF_ERROR(DecodeOutcome(change, record));
+    CODEDLM_RETURN_IF_ERROR(DecodeOutcome(change, record, entry.requires_delivery));
     entry.outcome_revision = change.revision;
     entry.finish_time = time;
     summary.outcomes.push_back(record.state);
     return {};
   }
+  const auto previous_owner = GetOwnerProcess(entry);
   CODEDLM_RETURN_IF_ERROR(DecodeAssignment(change, entry.assignment, entry.run_record));
   entry.assignment_revision = change.revision;
   entry.assignment_time = time;
+  if (entry.owner_revision == 0 || GetOwnerProcess(entry) != previous_owner) {
+    entry.owner_revision = change.revision;
+    entry.owner_time = time;
+  }
   if (!record.owner_id && entry.assignment.owner_id) entry.start_revision = change.revision;
   record.owner_id = entry.assignment.owner_id;
   if (!record.IsFinished()) {
@@ -137,6 +157,7 @@ void StationState::RemoveFromIndexes(const RequestEntry& entry) {
   const auto history = user_histories_.find(entry.record->spec.user);
   history->second.finished_requests.erase(finished.key());
   history->second.finished_bytes -= entry.stored_bytes;
+  history->second.undelivered_bytes -= GetUndeliveredBytes(entry);
   if (history->second.finished_requests.empty()) user_histories_.erase(history);
 }
 
@@ -156,6 +177,7 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
     if (entry.record->IsFinished()) {
       UserHistory& history = user_histories_[entry.record->spec.user];
       history.finished_bytes += entry.stored_bytes;
+      history.undelivered_bytes += GetUndeliveredBytes(entry);
       history.finished_requests[{entry.outcome_revision, id}] = &entry;
       finished_requests_[{entry.outcome_revision, id}] = &entry;
     } else {

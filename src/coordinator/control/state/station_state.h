@@ -20,20 +20,25 @@ struct RequestEntry {
   void RequireSameAssignment(store::Transaction& transaction) const;
   // Adds the condition that no token has been added to the answer.
   void RequireSameAnswer(store::Transaction& transaction) const;
+  // Whether it has an answer that a client can still fetch, and that none has received.
+  bool IsUndelivered() const { return requires_delivery && !run_record.is_delivered; }
 
   std::shared_ptr<RequestRecord> record = std::make_shared<RequestRecord>();
   Assignment assignment;
   RunRecord run_record;
   store::Revision spec_revision = 0;
   store::Revision assignment_revision = 0;
+  store::Revision owner_revision = 0;  // When its owner, or the owner's process id, last changed.
   store::Revision start_revision = 0;  // When it last left the queue.
   store::Revision last_token_record_revision = 0;
   store::Revision outcome_revision = 0;
-  // When this replica learned the assignment and the outcome.
+  // When this replica learned the assignment, the owner and the outcome.
   TimePoint assignment_time;
+  TimePoint owner_time;
   TimePoint finish_time;
   size_t stored_bytes = 0;  // See EstimateRequestBytes.
   uint64_t record_checksum = 0;
+  bool requires_delivery = false;  // Of the outcome.
 };
 
 // Returns the approximate memory of `request` in a mirror.
@@ -58,6 +63,7 @@ class StationState {
   struct UserHistory {
     RequestOrder finished_requests;  // By outcome; never empty.
     uint64_t finished_bytes = 0;
+    uint64_t undelivered_bytes = 0;  // Each undelivered answer counts with at least 4 KiB.
   };
 
   StationState() = default;

@@ -97,21 +97,23 @@ struct CrashRecord {
   uint32_t count = 0;                     // Without suspected_counts.
   std::optional<uint32_t> last_owner_id;  // The last one that crashed.
   // CoordinatorView::process_id by coordinator id, when the request got its owner. A restarted
-  // owner waits for a new assignment, so no crash goes uncounted. For a request that waits for its
-  // isolation, the latest known ids.
+  // owner waits for a new assignment, so no crash goes uncounted. For another coordinator with a
+  // proven count, its latest id.
   std::vector<uint64_t> process_ids;
   // By coordinator id: its last process that crashed or fell silent as the owner, or 0.
   std::vector<uint64_t> crashed_process_ids;
   // By coordinator id: what that silence adds to `count` once a new process proves the crash.
   std::vector<uint32_t> suspected_counts;
-  // The coordinators whose failure without the request has reduced `count`.
-  std::vector<uint32_t> unreliable_coordinator_ids;
+  // By coordinator id: its part of `count`, which its next failure without the request subtracts.
+  std::vector<uint32_t> proven_counts;
+  bool had_new_token = false;  // Whether the last owner that crashed had committed a token.
 };
 
-// What the assigner must remember about an active request, across restarts of all coordinators.
+// What the assigner must remember about a request, across restarts of all coordinators.
 struct RunRecord {
   ProgressCheckpoint progress;
   CrashRecord crashes;
+  bool is_delivered = false;  // Set after the outcome; see RequestLog::RecordDelivery.
   bool operator==(const RunRecord&) const = default;
 };
 
@@ -124,7 +126,8 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const model::TokenLogprob> logprobs,
                                           size_t token_index, uint32_t cached_prompt_token_count);
 store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
-                                      std::string_view outcome_reason = {});
+                                      std::string_view outcome_reason = {},
+                                      bool requires_delivery = false);
 store::Transaction::Put EncodeIdempotencyIndex(std::string_view key_digest, std::string_view id);
 store::Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation,
                                    uint32_t reinstatement_count = 0);
@@ -145,7 +148,8 @@ struct SlotGeneration {
 // kInvalidArgument for another format version. The first three update their fields of `request`.
 Status DecodeSpec(const store::KeyChange& change, RequestRecord& request);
 Status DecodeTokenRecord(const store::KeyChange& change, RequestRecord& request);
-Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request);
+Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request,
+                     bool& requires_delivery);
 Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
                         RunRecord& run_record);
 Result<std::string> DecodeIdempotencyIndex(const store::KeyChange& change);  // The request id.
