@@ -15,8 +15,12 @@ using nlohmann::json;
 
 constexpr Duration kCallTimeout = std::chrono::seconds(4);
 // etcd limits a page by its key count only, so the count follows the size of the previous page.
-constexpr size_t kMaxPageKeyCount = 256;
 constexpr size_t kTargetPageBytes = 1 << 20;
+// etcd visits all remaining keys for each page, so many keys need large pages. The next values may
+// be far larger than the last ones, so a page beyond the base count has only a part of those keys.
+constexpr size_t kBasePageKeyCount = 256;
+constexpr size_t kMaxPageKeyCount = 2048;
+constexpr size_t kRemainingKeysPerPageKey = 16;
 constexpr int kGrpcOutOfRange = 11;  // The revision is compacted, or in the future.
 // As a key it is the lowest one; as the end of a range it means "no end".
 constexpr std::string_view kZeroByte("\0", 1);
@@ -213,7 +217,9 @@ void EtcdClient::ReadRange(const std::string& first_key, Revision revision,
                         {"range_end", EncodeBase64(kZeroByte)},
                         {"limit", std::to_string(page_key_count_)},
                         {"revision", std::to_string(revision)}};
-  const auto parse_page = [revision](const json& response) {
+  const auto remaining_count = std::make_shared<size_t>();
+  const auto parse_page = [revision, remaining_count](const json& response) {
+    *remaining_count = ReadIntegerField(response, "count");
     RangePage page{.revision = revision != 0 ? revision : ReadHeader(response).revision};
     for (const json& entry : ReadArrayField(response, "kvs"))
       page.entries.push_back(ReadKeyValue(entry));
@@ -230,8 +236,10 @@ void EtcdClient::ReadRange(const std::string& first_key, Revision revision,
       size_t page_bytes = 0;
       for (const KeyChange& entry : page->entries)
         page_bytes += entry.key.size() + entry.value->size();
+      const size_t max_key_count = std::clamp(*remaining_count / kRemainingKeysPerPageKey,
+                                              kBasePageKeyCount, kMaxPageKeyCount);
       page_key_count_ = std::clamp<size_t>(page->entries.size() * kTargetPageBytes / page_bytes, 1,
-                                           std::min(4 * key_count, kMaxPageKeyCount));
+                                           std::min(4 * key_count, max_key_count));
     }
     on_done(std::move(page));
   };

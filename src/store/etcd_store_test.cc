@@ -78,6 +78,35 @@ TEST_F(EtcdClusterTest, TransactionsRangesAndWatchesFollowTheContract) {
   EXPECT_EQ(read_range("", 1000).GetStatus().GetCode(), StatusCode::kNotFound);
 }
 
+// etcd visits all remaining keys for each page, so the page count multiplies the time of a read.
+TEST_F(EtcdClusterTest, PagesOfSmallValuesGrowWithTheRemainingKeyCount) {
+  constexpr size_t kKeyCount = 80 * kMaxTransactionOperations;
+  StartCluster(1);
+  for (size_t index = 0; index < kKeyCount;) {
+    Transaction transaction;
+    while (transaction.puts.size() < kMaxTransactionOperations)
+      transaction.puts.push_back({fmt::format("{:05}", index++), ""});
+    CommitTransaction(GetStore(0), transaction);
+  }
+  // Pages start small, also after a timeout, so this repeats one until it has `min_key_count` keys.
+  const auto read_page = [&](size_t first_index, size_t min_key_count) {
+    size_t key_count = 0;
+    EXPECT_TRUE(RetryUntilSuccess([&] {
+      const auto page = AwaitResult<Result<RangePage>>([&](auto on_done) {
+        GetStore(0).ReadRange(fmt::format("{:05}", first_index), 0, on_done);
+      });
+      key_count = page.IsOk() ? page->entries.size() : 0;
+      return key_count >= min_key_count;
+    }));
+    return key_count;
+  };
+  EXPECT_EQ(read_page(0, 2048), 2048);
+  // Few keys could be few large values.
+  read_page(kKeyCount - 3000, 1);
+  EXPECT_EQ(read_page(kKeyCount - 3000, 256), 256);
+  EXPECT_EQ(ReadContents(GetStore(0)).size(), kKeyCount);
+}
+
 // As 400 prompts of 120,000 tokens are: more than one response may hold.
 TEST_F(EtcdClusterTest, ReadsAndWatchesOver100MegabytesOfLargeValues) {
   constexpr size_t kValueCount = 300;

@@ -91,8 +91,12 @@ std::string MemberSupervisor::GetWaitReason() const {
   if (!wait_reason_.empty()) return wait_reason_;
   if (state_.is_damaged())
     return "this disk's data is damaged, and is copied again once both other voters run";
-  if (!verifier_ || verifier_->GetDispute().empty()) return {};
-  return verifier_->GetDispute() + "; waiting for all three voting coordinators";
+  if (!verifier_) return {};
+  if (!verifier_->GetDispute().empty())
+    return verifier_->GetDispute() + "; waiting for all three voting coordinators";
+  if (verifier_->IsCheckingContent() && HasLeader(exchange_.GetVoterStates()))
+    return "verifying this disk's content";
+  return {};
 }
 
 void MemberSupervisor::ReportDivergence() {

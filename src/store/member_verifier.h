@@ -30,6 +30,8 @@ class MemberVerifier {
   // Raises the marker if any coordinator requests a higher one.
   void UpdateMarker();
 
+  // Whether only the first ContentCheck is still missing.
+  bool IsCheckingContent() const { return revision_check_.IsVerified() && !is_content_verified_; }
   const std::string& GetDispute() const {
     return content_check_ && revision_check_.GetDispute().empty() ? content_check_->GetDispute()
                                                                   : revision_check_.GetDispute();

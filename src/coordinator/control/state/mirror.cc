@@ -52,6 +52,8 @@ Status Mirror::CheckRecentAccess() const {
 Status Mirror::MakeUnavailableError() const {
   std::string reason = store_.GetWaitReason();
   if (reason.empty()) reason = content_error_.GetMessage();
+  if (reason.empty() && load_ && load_->page_revision && !is_cut_off_)
+    reason = "this coordinator is loading its content";
   if (reason.empty()) reason = "a majority of the coordinators does not answer";
   return MakeError(StatusCode::kUnavailable, "the store is unavailable: {}", reason);
 }
