@@ -246,6 +246,21 @@ TEST_F(ApiHandlerTest, RouteThatParsesOnTheLoopTakesOnlyASmallBody) {
   EXPECT_EQ(SendRequest({"POST", "/v1/keys", {}, std::string(65537, ' ')}).status, 413);
 }
 
+TEST_F(ApiHandlerTest, RepeatedKeyCreationAdoptsTheTimeOfACommitInFlight) {
+  ON_CALL(log_, SynchronizeMirror).WillByDefault([](auto on_done) { on_done({}); });
+  const coordinator::ApiKeyRecord first_record{.user = "ada", .created_unix_seconds = 1};
+  bool is_same_key = true;
+  ON_CALL(log_, AddApiKey).WillByDefault([&](const auto& record, auto on_done) {
+    ON_CALL(log_, ListApiKeys).WillByDefault(Return(std::vector{first_record}));
+    const bool is_repeat = is_same_key && record.created_unix_seconds == 1;
+    on_done(is_repeat ? Status() : Status(StatusCode::kConflict, "has a key"));
+  });
+  const net::HttpRequest request{"POST", "/v1/keys", {{"x-key-nonce", "n"}}, R"({"user":"ada"})"};
+  EXPECT_EQ(SendRequest(request).status, 200);
+  is_same_key = false;
+  EXPECT_EQ(SendRequest(request).status, 409);
+}
+
 TEST_F(ApiHandlerTest, ResumeBeyondTheStoredTokensCanBeRetriedWhileTheAnswerRuns) {
   record_->spec.parameters.max_token_count = 5;
   const auto resume_stream = [&](const std::string& event_id) {

@@ -53,20 +53,30 @@ int64_t ChooseCreationTime(const coordinator::RequestLog& log, const std::string
   return unix_seconds;
 }
 
+void AddUserKey(coordinator::RequestLog& log, const std::string& user,
+                const net::HttpHeaders& headers,
+                const std::shared_ptr<net::HttpResponder>& responder) {
+  coordinator::ApiKeyRecord record{.user = user,
+                                   .created_unix_seconds = ChooseCreationTime(log, user)};
+  const std::string key = DeriveUserKey(headers, record);
+  record.key_digest = ComputeKeyDigest(key);
+  log.AddApiKey(record, [&log, headers, responder, record, key](const Status& status) {
+    // The call that this one repeats may have committed meanwhile, with another creation time.
+    if (status.GetCode() == StatusCode::kConflict &&
+        ChooseCreationTime(log, record.user) != record.created_unix_seconds)
+      return AddUserKey(log, record.user, headers, responder);
+    responder->SendResponse(status.IsOk() ? MakeJsonResponse({{"user", record.user}, {"key", key}})
+                                          : MakeErrorResponse(status));
+  });
+}
+
 void CreateKey(coordinator::RequestLog& log, const RouteCall& call) {
   const Result<std::string> user = ParseKeyRequest(call.request.body);
   if (!user.IsOk()) return call.responder->SendResponse(MakeErrorResponse(user.GetStatus()));
   log.SynchronizeMirror([&log, responder = call.responder, headers = call.request.headers,
                          user = *user](const Status& store_status) {
     if (!store_status.IsOk()) return responder->SendResponse(MakeErrorResponse(store_status));
-    coordinator::ApiKeyRecord record{.user = user,
-                                     .created_unix_seconds = ChooseCreationTime(log, user)};
-    const std::string key = DeriveUserKey(headers, record);
-    record.key_digest = ComputeKeyDigest(key);
-    log.AddApiKey(record, [responder, user, key](const Status& status) {
-      responder->SendResponse(status.IsOk() ? MakeJsonResponse({{"user", user}, {"key", key}})
-                                            : MakeErrorResponse(status));
-    });
+    AddUserKey(log, user, headers, responder);
   });
 }
 
