@@ -112,8 +112,10 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 
 One file for each bug: who found it, its cause, the fix with its cost, and its test. The [README](../README.md#known-issues) lists the open ones.
 
+- [absent-former-voter-refuses-request](bugs/absent-former-voter-refuses-request.md): A voter of 0.2.0 that was down counted as upgraded, and later refused a request
 - [absent-old-coordinator-loses-call](bugs/absent-old-coordinator-loses-call.md): A coordinator of 0.3.0 that was down at the acknowledgment still lost or repeated a held call
 - [accept-loss-leaves-stale-mirrors](bugs/accept-loss-leaves-stale-mirrors.md): After `accept-loss`, two coordinators kept serving the former history
+- [accept-loss-waits-for-impaired-coordinator](bugs/accept-loss-waits-for-impaired-coordinator.md): `store accept-loss` waited for five minutes and failed if a coordinator was impaired or lacked the model
 - [activation-bit-flip-changes-tokens](bugs/activation-bit-flip-changes-tokens.md): One flipped bit in a waiting pass changed the answer, and the wrong block stayed in the cache
 - [added-tokens-beside-tokenizer-json-ignored](bugs/added-tokens-beside-tokenizer-json-ignored.md): The import ignored added tokens that `tokenizer.json` lacked, so turn markers became plain text
 - [added-tokens-file-ignored](bugs/added-tokens-file-ignored.md): The import ignored `added_tokens.json`, so a chat's turn markers became plain text
@@ -121,11 +123,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [address-change-drops-outcomes](bugs/address-change-drops-outcomes.md): A change of addresses dropped streamed tokens and outcomes, without any fault
 - [address-change-forks-store](bugs/address-change-forks-store.md): A power cut during a change of addresses later discarded acknowledged writes
 - [answers-fill-recent-bytes](bugs/answers-fill-recent-bytes.md): One user's admitted answers grew beyond the 48 MiB limit, and every other user got 429
-- [approval-shares-generation-with-replace](bugs/approval-shares-generation-with-replace.md): An approval does not revoke a certificate that `codedlm replace` has just issued for that slot
+- [approval-shares-generation-with-replace](bugs/approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
 - [ask-alters-question](bugs/ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
 - [ask-ignores-write-error](bugs/ask-ignores-write-error.md): `ask` reported a cut output as complete
 - [ask-url-does-not-retry](bugs/ask-url-does-not-retry.md): `ask` with one URL gave up at once while that coordinator restarted
 - [batch-evicts-unread-answer](bugs/batch-evicts-unread-answer.md): One user's batch deleted another user's unread answer, and its id then named a different answer
+- [board-tests-wait-for-cpu-time](bugs/board-tests-wait-for-cpu-time.md): Tests of boards timed out on a loaded machine, because they waited for starved coordinators to be `ready`
 - [broken-link-fills-devices](bugs/broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
 - [call-data-in-other-member-dropped](bugs/call-data-in-other-member-dropped.md): A call's arguments, a result's text or its id were dropped if they had another name
 - [cancelled-model-change-refuses-requests](bugs/cancelled-model-change-refuses-requests.md): Cancelling a model change refused the requests that waited for it
@@ -135,10 +138,14 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [chat-table-shifts-columns](bugs/chat-table-shifts-columns.md): A number in a table stood under the wrong header
 - [commit-budget-delays-last-token](bugs/commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds
 - [compaction-hides-reported-damage](bugs/compaction-hides-reported-damage.md): A restart after a compaction let a damaged only copy serve again
+- [compaction-skips-content-check](bugs/compaction-skips-content-check.md): A compaction during the comparison of a member's content let a damaged member pass unchecked
+- [compaction-strands-mirror](bugs/compaction-strands-mirror.md): A watch that resumed at the compacted revision missed that revision's deletions
 - [continue-breaks-character](bugs/continue-breaks-character.md): Continue corrupted a character that the token limit had cut
 - [continue-splits-number](bugs/continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
 - [continued-reasoning-follows-empty-block](bugs/continued-reasoning-follows-empty-block.md): Continue put an empty, closed block of reasoning before the reasoning that was cut off
 - [coordinator-kills-refuse-request](bugs/coordinator-kills-refuse-request.md): Nine kills of one coordinator at a time refused a request that had caused none of them
+- [cut-row-shifts-table-columns](bugs/cut-row-shifts-table-columns.md): A short table row was shifted if only some rows had a leading pipe
+- [damage-before-first-checksum](bugs/damage-before-first-checksum.md): A database that was damaged before an upgrade served, and its damage became its checksum
 - [damaged-database-stops-station](bugs/damaged-database-stops-station.md): One flipped bit in one voter's database stopped all three
 - [damaged-evidence-is-downloaded](bugs/damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
 - [damaged-leader-blocks-rejoin](bugs/damaged-leader-blocks-rejoin.md): An empty voter copied the leader's damaged database again and again
@@ -147,6 +154,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
 - [drained-station-starts-request](bugs/drained-station-starts-request.md): An answer started after `drain --station` had succeeded
 - [empty-continuation-exposes-reasoning](bugs/empty-continuation-exposes-reasoning.md): The continuation of an empty message returned its reasoning as content
+- [empty-option-takes-question-word](bugs/empty-option-takes-question-word.md): `ask --system=` took the question's first word as its value
 - [end-token-beyond-vocabulary-corrupts-heap](bugs/end-token-beyond-vocabulary-corrupts-heap.md): An end token without an embedding made each token mask write outside its memory
 - [end-token-text-in-answer](bugs/end-token-text-in-answer.md): The end token's name was appended to every answer of some models
 - [enroll-disables-update-rollback](bugs/enroll-disables-update-rollback.md): After `codedlm enroll`, a failed `station update` rolled back to the same faulty configuration
@@ -157,15 +165,19 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [evidence-on-one-disk](bugs/evidence-on-one-disk.md): An exclusion outlived its only evidence file
 - [excluded-board-becomes-coordinator](bugs/excluded-board-becomes-coordinator.md): A board that one station had excluded became a coordinator of another
 - [failed-install-switches-later](bugs/failed-install-switches-later.md): A failed `model install` changed the model later by itself
+- [failed-rollback-forgets-moved-store](bugs/failed-rollback-forgets-moved-store.md): After a failed rollback of a `data_directory` change, `--all-at-once` returned the voters to their outdated stores
 - [false-loss-after-late-devices](bugs/false-loss-after-late-devices.md): A partition of 1 s made an intact station report lost revisions
 - [fatal-request-never-refused](bugs/fatal-request-never-refused.md): A request that crashed every owner was never refused while one coordinator restarted in a loop
+- [fatal-requests-lower-each-other](bugs/fatal-requests-lower-each-other.md): Several requests that crashed their owners lowered each other's counts, and took up to 23 crashes each
 - [foreign-disk-overwrites-store](bugs/foreign-disk-overwrites-store.md): A replacement host that had served another station overwrote the store of a running one
 - [foreign-disk-replaces-store](bugs/foreign-disk-replaces-store.md): One card from another station replaced the whole store
 - [foreign-peer-gets-member-list](bugs/foreign-peer-gets-member-list.md): A peer outside the cooperative received the members' names
 - [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
-- [freezing-request-refused-late](bugs/freezing-request-refused-late.md): A request that freezes its owners without ending their processes is refused only by its progress clock
+- [freezing-request-refused-late](bugs/freezing-request-refused-late.md): A request that froze its owners without ending their processes was refused only by its progress clock
 - [full-cache-pauses-healthy-station](bugs/full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
 - [full-disk-blocks-other-voter](bugs/full-disk-blocks-other-voter.md): One voter's full disk kept another from rejoining after a reboot
+- [full-store-restarts-slowly](bugs/full-store-restarts-slowly.md): A station with many retained requests needed minutes to restart, and blamed its coordinators
+- [header-quote-hides-members](bugs/header-quote-hides-members.md): A stray quote in the header of a member list hid the members below it
 - [headers-fill-body-quota](bugs/headers-fill-body-quota.md): Uploads that had sent only headers used up the quota of bodies
 - [heading-gets-key](bugs/heading-gets-key.md): A heading in a single column gets a key
 - [hosted-batch-blocks-local-user](bugs/hosted-batch-blocks-local-user.md): Another station's batch kept a station's own user waiting for memory
@@ -174,10 +186,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [idempotent-repeat-after-model-change](bugs/idempotent-repeat-after-model-change.md): A repeated `Idempotency-Key` got 400 after a model change
 - [impaired-coordinator-hosts-jobs](bugs/impaired-coordinator-hosts-jobs.md): An impaired coordinator lost its own requests, and then took those of other stations
 - [import-hides-attention-loss](bugs/import-hides-attention-loss.md): An import could be far from the float model without a warning
+- [incomplete-character-beside-stop-string](bugs/incomplete-character-beside-stop-string.md): An incomplete character escaped a stop string, and put a stop string into the log probabilities
 - [install-cannot-repair-damaged-model](bugs/install-cannot-repair-damaged-model.md): `model install` could not replace the damaged file of the running model
 - [install-waits-on-drained-station](bugs/install-waits-on-drained-station.md): `model install` on a drained station waited until its timeout
 - [interrupted-key-change-locks-out](bugs/interrupted-key-change-locks-out.md): An interrupted `station update --new-api-key` could not be repeated, and discarded a key that a coordinator used
 - [interrupted-rollback-loses-edit](bugs/interrupted-rollback-loses-edit.md): A kill during a rollback lost the operator's edit of `station.toml`
+- [interrupted-sync-forgets-displaced-station](bugs/interrupted-sync-forgets-displaced-station.md): An interrupted synchronization erased the last record of a station that had lost its name
 - [interrupted-update-test-misses-key-change](bugs/interrupted-update-test-misses-key-change.md): A test of an interrupted `station update` waited for a file that exists for 40 ms, and so sometimes never interrupted the command
 - [interrupted-upgrade-refuses-requests](bugs/interrupted-upgrade-refuses-requests.md): A repeated `codedlm upgrade` ended the drain while neither version had enough devices
 - [invalid-answer-finishes-with-stop](bugs/invalid-answer-finishes-with-stop.md): JSON that a stop string had cut, or with a repeated name, finished with `stop`
@@ -191,10 +205,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [link-reset-cancels-connected-client](bugs/link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client
 - [long-integer-refused](bugs/long-integer-refused.md): A valid integer of 309 digits was refused
 - [long-pass-is-refused](bugs/long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout
-- [lost-data-restores-old-certificate](bugs/lost-data-restores-old-certificate.md): A coordinator that loses its data directory serves its HTTPS certificate from before the last renewal
+- [lost-data-restores-old-certificate](bugs/lost-data-restores-old-certificate.md): A coordinator that lost its data directory served its HTTPS certificate from before the last renewal
 - [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
 - [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
-- [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model starts a value that the schema forbids, the mask can give one with another meaning
+- [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model started a value that the schema forbids, the mask gave one with another meaning
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
 - [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
 - [mask-refuses-top-level-string](bugs/mask-refuses-top-level-string.md): Under `{"type": "string"}`, a model that went on after its string got a 422
@@ -202,23 +216,24 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [member-list-misread](bugs/member-list-misread.md): `key import` misread stray quotes, a second table and Turkish capitals
 - [message-text-outside-content-dropped](bugs/message-text-outside-content-dropped.md): A message whose text was not in `content` reached the model empty
 - [mirror-reload-keeps-failing](bugs/mirror-reload-keeps-failing.md): A mirror's reload could keep losing its watch, so its replica broke streams or missed a deleted answer
-- [missed-code-change-overwrites-shards](bugs/missed-code-change-overwrites-shards.md): A coordinator that has missed a change of k makes restarted devices overwrite their shards
+- [missed-code-change-overwrites-shards](bugs/missed-code-change-overwrites-shards.md): A coordinator that had missed a change of k made restarted devices overwrite their shards
 - [mixed-pipes-shift-table-columns](bugs/mixed-pipes-shift-table-columns.md): A row whose outer pipes differed from the table's was shifted
 - [mixed-version-stream-loses-call](bugs/mixed-version-stream-loses-call.md): During an upgrade, a resumed stream lost its tool call or delivered it twice
 - [model-install-refuses-with-peer](bugs/model-install-refuses-with-peer.md): A peer station with the new model ended a model switch before any device had its shards
 - [moved-data-directories-empty-store](bugs/moved-data-directories-empty-store.md): `station update --all-at-once` with another `data_directory` started the station with an empty store
 - [moved-data-fork-report-stays](bugs/moved-data-fork-report-stays.md): An empty store that ran for minutes left three intact disks stopped with a loss
 - [moved-data-restores-old-certificate](bugs/moved-data-restores-old-certificate.md): Moving the coordinators' `data_directory` brought their expired HTTPS certificates back
-- [name-revocation-misses-reissued-key](bugs/name-revocation-misses-reissued-key.md): A revocation by name misses a replacement key from a computer whose clock is ahead
+- [name-revocation-misses-reissued-key](bugs/name-revocation-misses-reissued-key.md): A revocation by name missed a replacement key from a computer whose clock was ahead
 - [no-acknowledgement-with-peer](bugs/no-acknowledgement-with-peer.md): With one voter and most devices down, no request is acknowledged, although a peer station could run it
 - [node-id-reinterpreted](bugs/node-id-reinterpreted.md): `--device 010` named device 8, and an empty id named device 0
 - [object-arguments-altered-in-prompt](bugs/object-arguments-altered-in-prompt.md): Arguments that a client sent as an object were sorted and rounded in the prompt
+- [old-etcd-cannot-start-epoch](bugs/old-etcd-cannot-start-epoch.md): The package accepted releases of etcd on which a recovery never starts
 - [one-link-outage-pins-jobs](bugs/one-link-outage-pins-jobs.md): One outage of a station's uplink counted as three crashes, and got a started answer refused
 - [one-user-fills-store-quota](bugs/one-user-fills-store-quota.md): One user's large requests filled the store's database, and every other user got 429
 - [open-object-never-closes](bugs/open-object-never-closes.md): A small model adds undeclared properties to an open object until `max_tokens`
 - [other-model-directory-stops-station](bugs/other-model-directory-stops-station.md): After a return to the first model, another model in `model_directory` stopped the station
 - [outcome-and-tokens-vanish](bugs/outcome-and-tokens-vanish.md): A refused request ran again after a rollback, and a resume got a final 400
-- [outdated-coordinator-suspends-added-one](bugs/outdated-coordinator-suspends-added-one.md): A coordinator that missed an update stops the coordinator that the update added
+- [outdated-coordinator-suspends-added-one](bugs/outdated-coordinator-suspends-added-one.md): A coordinator that missed an update stopped the coordinator that the update added
 - [partial-address-change-stops-store](bugs/partial-address-change-stops-store.md): After two voters moved while the third was empty, the store never started
 - [partitioned-owner-pins-devices](bugs/partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests
 - [paused-coordinator-fills-devices](bugs/paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
@@ -253,15 +268,18 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [renewed-removal-removes-successor](bugs/renewed-removal-removes-successor.md): Signing an old removal again removed the station that had taken its name
 - [renewed-removal-skips-removed-station](bugs/renewed-removal-skips-removed-station.md): A re-signed removal never reached the removed station
 - [repeated-drain-is-not-renewed](bugs/repeated-drain-is-not-renewed.md): A repeated `drain` did not renew its 30 minutes
+- [repeated-key-creation-conflicts](bugs/repeated-key-creation-conflicts.md): A repeated key creation got 409 while the first was in flight
 - [repeated-nonce-restores-revoked-key](bugs/repeated-nonce-restores-revoked-key.md): A repeated key creation made a revoked key valid again
 - [repeated-update-skips-rollback](bugs/repeated-update-skips-rollback.md): A repeated `station update --all-at-once` exited 0 while every device kept exiting
 - [replace-issues-refused-coordinator](bugs/replace-issues-refused-coordinator.md): `codedlm replace --coordinator` issued a generation that the voters refuse
+- [replaced-board-gets-update](bugs/replaced-board-gets-update.md): `station update` gave the new administrator's key to a replaced coordinator's board, and left the station drained
 - [replaced-model-file-loses-answers](bugs/replaced-model-file-loses-answers.md): Installing a model that had overwritten `model_directory` lost all former answers
 - [replaced-pair-blocks-station](bugs/replaced-pair-blocks-station.md): Replaced coordinators that booted first kept their successors from their addresses
 - [replacement-inherits-exclusion](bugs/replacement-inherits-exclusion.md): A new device was excluded for the wrong share of the device that it replaced
 - [replay-rounds-seed](bugs/replay-rounds-seed.md): The manual's replay command gave other tokens for a large seed
 - [reported-loss-ends-at-restart](bugs/reported-loss-ends-at-restart.md): A restart ended the stop for lost revisions
 - [required-call-returned-as-content](bugs/required-call-returned-as-content.md): A required call arrived as content with `stop`
+- [restart-forgets-divergence](bugs/restart-forgets-divergence.md): A restart let a member serve again whose mirror had differed from both others
 - [restore-without-model-accepts-revoked-key](bugs/restore-without-model-accepts-revoked-key.md): Restored coordinators without a model ignored their running devices
 - [restored-backup-serves-without-devices](bugs/restored-backup-serves-without-devices.md): Three restored voters serve their old content until a device answers
 - [resumed-setup-ignores-named-boards](bugs/resumed-setup-ignores-named-boards.md): A repeated `station setup` ignored the boards that it named, and gave the secrets to another
@@ -270,11 +288,14 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [reused-name-undoes-removal](bugs/reused-name-undoes-removal.md): A backup undid a removal after a new station had taken the name
 - [reverted-move-restores-stale-stores](bugs/reverted-move-restores-stale-stores.md): `station update --all-at-once` after an interrupted move of `data_directory` started three outdated stores
 - [revocation-undone-by-older-record](bugs/revocation-undone-by-older-record.md): A copy of the registry with a clock ahead undid a revocation
+- [revoke-misses-turkish-case](bugs/revoke-misses-turkish-case.md): `key revoke` missed a name in Turkish capitals
 - [revoked-key-runs-after-store-outage](bugs/revoked-key-runs-after-store-outage.md): A revoked key started and cancelled requests at a coordinator whose store had stalled
 - [rollback-reaches-no-board](bugs/rollback-reaches-no-board.md): `station update` reported a rollback that had reached no board, and deleted the only copy of the new key
 - [saved-check-reports-false-loss](bugs/saved-check-reports-false-loss.md): A saved start without devices later became a false, permanent loss
 - [second-approval-revokes-first](bugs/second-approval-revokes-first.md): Two clicks on the station page gave two spares the same slot, so the second revoked the first without a question
 - [second-import-damages-model](bugs/second-import-damages-model.md): Two imports into one directory destroyed its model
+- [second-removal-forgets-first](bugs/second-removal-forgets-first.md): After two stations of one name were removed, a backup made the first a member again
+- [second-successor-goes-unreported](bugs/second-successor-goes-unreported.md): Of two successors of a removed station, the loser was not reported
 - [setup-omits-shared-device](bugs/setup-omits-shared-device.md): `station setup` succeeded without the device of a shared board that had lost power between its two installations
 - [setup-waits-for-reimaged-board](bugs/setup-waits-for-reimaged-board.md): A repeated `station setup` never finished after a planned board had got a new image
 - [share-bit-flip-excludes-honest-device](bugs/share-bit-flip-excludes-honest-device.md): One flipped bit in a received share got an honest device excluded
@@ -300,14 +321,18 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [switch-outage-isolates-answers](bugs/switch-outage-isolates-answers.md): A short outage of the switch counted as three crashes, and stalled running answers for minutes
 - [sync-confirms-stale-station](bugs/sync-confirms-stale-station.md): `cooperative sync` confirmed a station that lacked a revocation which the command had just fetched
 - [template-dotted-attribute-is-empty](bugs/template-dotted-attribute-is-empty.md): Some template constructs silently gave other text than Jinja2
+- [text-before-start-tag-dropped](bugs/text-before-start-tag-dropped.md): Text before `<think>` in a message did not reach the model
+- [text-before-think-tag-dropped](bugs/text-before-think-tag-dropped.md): Text before `</think>` in a message, and a boolean result, did not reach the model
 - [text-marker-ends-turn](bugs/text-marker-ends-turn.md): A user could end a turn by writing a marker that is not a token
 - [tool-result-assigned-to-other-call](bugs/tool-result-assigned-to-other-call.md): A tool result stood in the prompt where another call's result belonged
 - [truncated-log-stops-station](bugs/truncated-log-stops-station.md): A log that had lost its tail elected a leader without confirmed writes
 - [two-damaged-voters](bugs/two-damaged-voters.md): With the logs of two voters damaged, the intact third waited for ever
 - [two-replaced-coordinators-drop-streamed-tokens](bugs/two-replaced-coordinators-drop-streamed-tokens.md): A running survivor lost streamed tokens when the other two voters came back empty
 - [unicode-tables-change-tokens](bugs/unicode-tables-change-tokens.md): A build with newer Unicode tables gave other tokens and masks
+- [unlisted-station-misses-revocations](bugs/unlisted-station-misses-revocations.md): `cooperative sync` succeeded while a station that had lost its name accepted revoked keys
 - [unprotected-revocation-is-confirmed](bugs/unprotected-revocation-is-confirmed.md): `key revoke` confirmed a revocation that a rollback could lose
 - [update-leaves-coordinator-drained](bugs/update-leaves-coordinator-drained.md): A rolling `station update` left a coordinator drained, if its board's device had moved to a board of its own
+- [upgrade-after-downgrade-discards-disks](bugs/upgrade-after-downgrade-discards-disks.md): An upgrade after a downgrade declared current disks obsolete
 - [upgrade-ends-constrained-requests](bugs/upgrade-ends-constrained-requests.md): An upgrade ended constrained requests of the former version with `invalid_answer`
 - [upgrade-ends-operator-drain](bugs/upgrade-ends-operator-drain.md): `upgrade` and `station update --all-at-once` silently ended the operator's drain of the station
 - [upgrade-former-assigner-refuses-request](bugs/upgrade-former-assigner-refuses-request.md): A coordinator of 0.2.0 refused a constrained request that waited for the upgrade
