@@ -5,6 +5,28 @@
 #include "station/cooperative_certificates.h"
 
 namespace codedlm::api {
+namespace {
+
+// Returns the records of an earlier `request`, whose response the client may not have received.
+// Only an id counts, because another board can claim an approved board's serial number.
+std::vector<coordinator::AdmissionRecord> FindRepeatedApproval(const AdmissionPolicy& policy,
+                                                               const ApprovalRequest& request) {
+  for (const coordinator::AdmissionRecord& admission : policy.admissions) {
+    const station::ReportingBoard board{.key_fingerprint = admission.key_fingerprint};
+    if (board.GetId() != request.board_name) continue;
+    std::vector<coordinator::AdmissionRecord> approvals =
+        policy.ListApprovals(board.key_fingerprint);
+    if (std::ranges::any_of(approvals, [&](const coordinator::AdmissionRecord& approval) {
+          return request.node ? GetAdmittedNode(approval) == *request.node
+                              : !approval.is_coordinator;
+        })) {
+      return approvals;
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 Status BoardService::StartEnrollmentServer(net::AsioEventLoop& loop) {
   if (!config_.has_https_chain) return {};
@@ -42,6 +64,7 @@ Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
                      "this station is in no cooperative, so swap boards with `codedlm replace`");
   }
   const AdmissionPolicy policy = GetPolicy();
+  if (auto approvals = FindRepeatedApproval(policy, request); !approvals.empty()) return approvals;
   CODEDLM_ASSIGN_OR_RETURN(const station::ReportingBoard board,
                            station::FindBoard(ListPendingBoards(), request.board_name));
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t id,

@@ -191,7 +191,8 @@ class ReplicatedRequestLog final : public RequestLog {
   }
 
   void AddAdmission(AdmissionRecord admission, StatusCallback on_done) override {
-    admission.created_unix_seconds = GetUnixSeconds();
+    // A stored record keeps its time, so that adding it again succeeds.
+    if (admission.created_unix_seconds == 0) admission.created_unix_seconds = GetUnixSeconds();
     CommitUserMutation(MakeAdmission(admission), std::move(on_done));
   }
 
