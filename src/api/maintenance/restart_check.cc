@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "api/client/station_client.h"
+#include "base/version.h"
 #include "coordinator/control/state/maintenance_record.h"
 #include "store/key_value_store.h"
 
@@ -29,6 +30,11 @@ StatusNodes ListRemainingNodes(const Json& status, bool are_coordinators,
   return nodes;
 }
 
+bool IsPausedWithFormerVersion(const Json& status, StatusNode node) {
+  return node.GetState(status) == "paused" &&
+         GetText(node.GetEntry(status), "version") != GetVersion();
+}
+
 std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
                                     const StatusNodes& stopped_nodes) {
   const size_t voter_count = store::GetVoterCount(status.at("coordinators").size());
@@ -41,6 +47,12 @@ std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
   }
   bool has_successor = false;
   for (const StatusNode other : ListRemainingNodes(status, true, stopped_nodes)) {
+    // Such coordinators stay drained after the upgrade of the devices. They serve nothing, so two
+    // may stop together unless both are voters.
+    if (IsPausedWithFormerVersion(status, node) && IsPausedWithFormerVersion(status, other) &&
+        std::max(node.id, other.id) >= voter_count) {
+      continue;
+    }
     // Version 0.3.0 and earlier report a drain only as the reason of a state.
     if (GetMember(other.GetEntry(status), "is_drained") == true ||
         GetText(other.GetEntry(status), "reason") == coordinator::kDrainedReason) {
