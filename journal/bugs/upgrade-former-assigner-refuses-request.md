@@ -10,7 +10,7 @@ answered 410 for the live request.
 **Fix.** The released program cannot be changed, so upgraded coordinators acknowledge no such request while one of 0.2.0 can become the
 assigner. To become that, it must hear another voter, and none with a lower id may claim the role. Once coordinators 0 and 1 are upgraded,
 they always claim it in the field that earlier versions read, and tell each other the truth in a new one. From then on they acknowledge such
-requests. The proxy and `ask` accept a 410 only from all coordinators.
+requests. The proxy and `ask` accept an earlier version's 410 only from all coordinators.
 
 **Failed attempt.** The first fix answered 503 until the last coordinator of 0.2.0 was upgraded. From its drain on, and so during the whole
 upgrade of the devices, no coordinator accepted a constrained request, although a drained station promises to.

@@ -74,6 +74,8 @@ def test_answer_of_another_model_is_an_explicit_error(launch_station, other_mode
     wait_until(lambda: all(map(station.has_joined, station.coordinators)), "the new model serves")
     for replica in station.replicas:
         wait_for_errors(replica, answer["id"], {(410, "model_changed")})
+        stored = call_api(replica, "GET", f"/v1/requests/{answer['id']}")
+        assert stored.headers["x-should-retry"] == "false"
     assert post_completion(station.replicas[2], make_request()).status == 200
 
     station.kill_nodes(station.coordinators[:1])  # It may return with the former model.

@@ -26,11 +26,14 @@ class CoordinatorHandler(BaseHTTPRequestHandler):
     """Answers GET and DELETE with 200, and other methods as `server.handle_call` decides."""
 
     request_id = None
+    is_final = False
 
     def send_status(self, status):
         self.send_response(status)
         if self.request_id:
             self.send_header("X-Request-Id", self.request_id)
+        if self.is_final:
+            self.send_header("X-Should-Retry", "false")
         self.send_header("Content-Length", "2")
         self.end_headers()
         self.wfile.write(b"{}")
@@ -215,6 +218,20 @@ def test_status_410_is_final_only_from_all_coordinators(cleanups, statuses, expe
     _, url = start_proxy_process(cleanups, ",".join(urls))
     assert send_call(url) == expected
     assert not list(remaining_statuses)
+
+
+def test_final_410_is_not_retried_beside_a_failing_coordinator(cleanups):
+    calls = []
+
+    def send_final_status(call):
+        calls.append(call)
+        call.is_final = True
+        return 410
+
+    urls = [start_coordinator(cleanups, handler) for handler in (send_final_status, lambda _: 503)]
+    _, url = start_proxy_process(cleanups, ",".join(urls), "--retry-seconds=2")
+    assert send_call(url) == 410
+    assert len(calls) == 1
 
 
 def test_coordinator_with_an_expired_certificate_is_skipped(cleanups, tmp_path):

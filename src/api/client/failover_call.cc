@@ -86,10 +86,11 @@ Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
 
 bool FailoverCall::IsWorthRetrying(const net::HttpResponse& response) const {
   if (response.status == 429) return is_acknowledged_ || options_.retries_overload;
-  // A coordinator of an earlier version answers 410 for a request that it cannot decode.
+  if (net::GetHeader(response.headers, "x-should-retry") == "false") return false;
+  // A coordinator of an earlier version answers 410, without that header, for a request that it
+  // cannot decode.
   if (response.status == 410) return gone_count_ < client_.GetUrlCount();
-  return response.status >= 502 && response.status <= 504 &&
-         net::GetHeader(response.headers, "x-should-retry") != "false";
+  return response.status >= 502 && response.status <= 504;
 }
 
 bool FailoverCall::PrepareRetry(const Status& failure) {
