@@ -76,6 +76,15 @@ def is_key_accepted(station, key):
         return False
 
 
+def fetch_final_status(station, key):
+    """Returns the HTTP status of a call with `key`, or None for 503."""
+    try:
+        fetch_models(station, key)
+    except HttpStatusError as error:
+        return None if error.status == 503 else error.status
+    return 200
+
+
 def test_second_import_creates_keys_only_for_new_names(cooperative):
     keys = import_names(cooperative, ["José García", "García, Ana", "李娜"])
     run_key_command(cooperative, "revoke", "JOSE\u0301  garcía")
@@ -345,7 +354,8 @@ def test_directory_of_a_removed_station_does_not_stand_for_its_successor(coopera
             run_command(get_binary_path(), "cooperative", "sync", *options)
         with pytest.raises(LoadToolError, match="station south was removed"):
             run_command(get_binary_path(), "enroll", "--directory", directory)
-        assert not is_key_accepted(station, key)
+        # After SIGCONT, the coordinator answers 503 until it has reached its store again.
+        assert wait_until(lambda: fetch_final_status(station, key), "the key is checked") == 401
 
 
 def test_cancel_finds_a_member_by_name_and_fails_for_an_unknown_user(cooperative, tiny_model):
