@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command, start_station
 from test_member_keys import ONE_COORDINATOR, create_cooperative, is_key_accepted, run_key_command
 
@@ -94,6 +95,42 @@ def test_displaced_station_is_reported_after_a_sync_that_could_not_save(
             run_command("prlimit", "--fsize=0", "--core=0", *command)
         assert (laptop / "registry").read_bytes() == saved_registry
         assert "gets no revocations" in run_cooperative_command(laptop, "sync").stderr
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_removal_reaches_a_station_whose_directory_was_renamed(
+    office, tiny_model, tmp_path, has_successor
+):
+    key = run_key_command(office, "create", "Ana")
+    with start_station(tiny_model, office / "stations/south", ONE_COORDINATOR) as station:
+        coordinator = station.coordinators[0]
+        station.kill_nodes([coordinator])
+        laptop = shutil.copytree(office, tmp_path / "laptop", ignore=shutil.ignore_patterns("data"))
+        assert run_cooperative_command(laptop, "remove", "south", "--yes").returncode == 1
+        (laptop / "stations/south").rename(laptop / "stations/south-old")
+        if has_successor:
+            init_south(laptop)
+            shutil.rmtree(laptop / "stations/south")
+        sync = run_cooperative_command(laptop, "sync")
+        assert sync.returncode == 1
+        assert "removed station south-old still accepts" in sync.stderr
+
+        station.start_node(coordinator)
+        wait_until(lambda: station.has_joined(coordinator), "the coordinator serves again")
+        assert is_key_accepted(station, key)
+        assert "still accepts" not in run_cooperative_command(laptop, "sync").stderr
+        assert not is_key_accepted(station, key)
+        station.kill_nodes([coordinator])
+        assert "still accepts" not in run_cooperative_command(laptop, "sync").stderr
+
+
+def test_removed_station_without_a_saved_removal_is_reported(office):
+    init_south(office)
+    (office / "stations/south").rename(office / "stations/south-old")
+    run_cooperative_command(office, "remove", "south", "--yes")
+    sync = run_cooperative_command(office, "sync")
+    assert sync.returncode == 1
+    assert "removed station south-old still accepts" in sync.stderr
 
 
 def test_init_refuses_the_name_of_an_active_station(office):

@@ -13,6 +13,7 @@
   follows would stop a replacement at a disconnected station. A list of all tags would lengthen the key of a name that is replaced every week.
 - **Cost.** One more record for each revocation by name, and about 9 to 31 more characters in a replacement key's id. A replacement is also
   lost if the other computer's revocation really came first. The command of 0.3.0 revokes such a key only by its name.
+  Given the id or the key it fails, and for a bare id it wrongly adds that the key is revoked all the same; the guide says so.
 - **Open.** A key of bounded length cannot identify every revocation. If the laptop has revoked one name more than four times without
   reaching a station, its key works until it synchronizes. The same holds at a station of 0.3.0. A key that the command of 0.3.0 creates has
   no history, so its clock still counts.

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kRecordsPerCall = 256;
 
 constexpr std::string_view kRemovalMarkerFileName = "removal-confirmed";
+// The registry loses a removal's record when a new station takes the name, so this file keeps it.
+constexpr std::string_view kRemovalRecordFileName = "removal-record";
 
 Result<Json> PostRegistryUpdate(StationClient& client, const cooperative::RegistryUpdate& update) {
   const std::string body =
@@ -20,15 +22,14 @@ Result<Json> PostRegistryUpdate(StationClient& client, const cooperative::Regist
   return client.FetchJson({"POST", "/v1/registry", {}, body});
 }
 
-Status DeliverRemoval(const station::StationDirectory& station,
-                      const cooperative::RegistryRecord& removal) {
-  const std::string& signed_record = removal.signed_bytes;
+Status DeliverRemoval(const station::StationDirectory& station, const std::string& signed_record) {
   // The marker holds the record, so it does not apply to a later removal of this directory.
   const std::filesystem::path marker_file = station.GetPath() / kRemovalMarkerFileName;
   const Result<Bytes> marker = ReadFile(marker_file);
-  if (!station::MatchesRecord(station, removal) ||
-      (marker.IsOk() && ViewText(*marker) == signed_record))
-    return {};
+  if (marker.IsOk() && ViewText(*marker) == signed_record) return {};
+  // A directory that cannot be written must not prevent the delivery.
+  static_cast<void>(
+      WriteFileAtomically(station.GetPath() / kRemovalRecordFileName, {ViewBytes(signed_record)}));
   CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath()}));
   CODEDLM_ASSIGN_OR_RETURN(const Json reply,
                            PostRegistryUpdate(client, {.signed_records = {signed_record}}));
@@ -36,6 +37,15 @@ Status DeliverRemoval(const station::StationDirectory& station,
     return MakeError(StatusCode::kConflict, "its version ignores a removal; upgrade it");
   }
   return WriteFileAtomically(marker_file, {ViewBytes(signed_record)});
+}
+
+// For a removed station whose directory's name has no record of that removal.
+Status DeliverSavedRemoval(const station::StationDirectory& station) {
+  const Result<Bytes> record = ReadFile(station.GetPath() / kRemovalRecordFileName);
+  if (record.IsOk()) return DeliverRemoval(station, std::string(ViewText(*record)));
+  if (ReadFile(station.GetPath() / kRemovalMarkerFileName).IsOk()) return {};
+  return MakeError(StatusCode::kNotFound,
+                   "its directory has no record of the removal to send, so switch the station off");
 }
 
 // Returns the signed records of the station that `registry` may lack.
@@ -132,11 +142,41 @@ void ReportUnlistedStations(station::CooperativeRegistry& cooperative, SyncRepor
   }
 }
 
+// Adds the removed stations that have not confirmed their removal, by the name of the directory.
+void DeliverRemovals(station::CooperativeRegistry& cooperative, SyncReport& report) {
+  const cooperative::Registry& registry = cooperative.GetRegistry();
+  const auto records = registry.ListRecords(cooperative::kStationRecordPrefix);
+  const auto former_records = registry.ListRecords(cooperative::kFormerStationRecordPrefix);
+  std::map<std::string, std::future<Status>> removals;
+  for (const cooperative::RegistryRecord& record : records) {
+    const auto station = cooperative.GetDirectory().GetStation(record.GetSubject());
+    if (!record.is_revoked || !station::MatchesRecord(station, record)) continue;
+    removals[record.GetSubject()] =
+        std::async(std::launch::async, DeliverRemoval, station, record.signed_bytes);
+  }
+  for (const auto& entry : cooperative.GetDirectory().ListStations()) {
+    if (removals.contains(entry.first) || report.errors.contains(entry.first)) continue;
+    const auto has_record = [&](const auto& candidates, bool is_revoked) {
+      return std::ranges::any_of(candidates, [&](const cooperative::RegistryRecord& record) {
+        return record.is_revoked == is_revoked && station::MatchesRecord(entry.second, record);
+      });
+    };
+    // A removed station may have been enrolled again under another name.
+    if (has_record(former_records, /*is_revoked=*/true) &&
+        !has_record(records, /*is_revoked=*/false)) {
+      removals[entry.first] = std::async(std::launch::async, DeliverSavedRemoval, entry.second);
+    }
+  }
+  for (auto& [name, removal] : removals) {
+    const Status status = removal.get();
+    if (!status.IsOk()) report.removal_errors[name] = status.GetMessage();
+  }
+}
+
 }  // namespace
 
 Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative) {
   CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
-  const station::CooperativeDirectory& directory = cooperative.GetDirectory();
   SyncReport report;
   // A round confirms only the records that it sent, so those from its replies need another round.
   for (bool has_changed = true; has_changed;) {
@@ -148,17 +188,7 @@ Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative
   }
   ReportUnlistedStations(cooperative, report);
   // These come second, because the replies may contain removals that a restored backup lacks.
-  std::map<std::string, std::future<Status>> removals;
-  for (const cooperative::RegistryRecord& record :
-       cooperative.GetRegistry().ListRecords(cooperative::kStationRecordPrefix)) {
-    if (!record.is_revoked) continue;
-    removals[record.GetSubject()] = std::async(std::launch::async, DeliverRemoval,
-                                               directory.GetStation(record.GetSubject()), record);
-  }
-  for (auto& [name, removal] : removals) {
-    const Status status = removal.get();
-    if (!status.IsOk()) report.removal_errors[name] = status.GetMessage();
-  }
+  DeliverRemovals(cooperative, report);
   return report;
 }
 
