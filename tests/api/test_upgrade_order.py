@@ -31,6 +31,9 @@ class MockStation:
         self.has_one_protocol = True
         # The requests with a former mask end after this many polls while coordinator 2 is drained.
         self.former_poll_count = 0
+        self.request_states = {}  # By id; "held" is listed as "queued".
+        self.open_answer_count = 0
+        self.on_request_list = lambda: None
 
     def get_version(self, name):
         return self.version if name in self.upgraded_names else FORMER_VERSION
@@ -72,6 +75,13 @@ class MockStation:
     def handle_call(self, coordinator_id, method, path):
         if path == "/v1/status":
             return self.format_status(coordinator_id)
+        if path == "/v1/requests":
+            requests = [
+                {"id": request_id, "state": state.replace("held", "queued")}
+                for request_id, state in self.request_states.items()
+            ]
+            self.on_request_list()
+            return {"data": requests}
         if path.endswith("/station") and self.is_drained != (method == "POST"):
             self.is_drained = method == "POST"
             self.events.append("drain" if self.is_drained else "resume")
@@ -85,9 +95,10 @@ class MockStation:
             "is_station_drained": self.is_drained,
             "is_coordinator_drained": coordinator_id in self.drained_ids,
             "former_mask_requests": min(self.former_poll_count, 1),
-            "running_requests": 0,
+            "running_requests": list(self.request_states.values()).count("running"),
+            "held_requests": list(self.request_states.values()).count("held"),
             "owned_requests": 0,
-            "open_answers": 0,
+            "open_answers": self.open_answer_count,
         }
 
     def install_packages(self, names):
@@ -171,6 +182,30 @@ def test_drain_of_the_last_former_coordinator_fails_while_answers_wait_for_its_r
     station.former_poll_count = 1
     with pytest.raises(LoadToolError, match="coordinator 2 is down, so start it without"):
         run_command(*command)
+
+
+def drain_former_coordinator(station, timeout_seconds):
+    """One client waits on coordinator 1."""
+    station.upgraded_names = {"coordinator 0"}
+    station.open_answer_count = 1
+    command = [get_binary_path(), "drain", "--coordinator", 1, "--timeout-seconds", timeout_seconds]
+    run_command(*command, "--url", station.urls[0], "--api-key", "key")
+
+
+@pytest.mark.parametrize("state", ["running", "queued"])
+def test_held_request_does_not_end_the_drain_while_another_is_unfinished(station, state):
+    station.request_states = {"first": state, "second": "held"}
+    with pytest.raises(LoadToolError, match="1 clients wait on it"):
+        drain_former_coordinator(station, 0)
+
+
+def test_drain_waits_neither_for_held_requests_nor_for_later_ones(station):
+    station.request_states = {"first": "running", "second": "held"}
+    station.on_request_list = lambda: station.request_states.update(
+        first="completed", third="running"
+    )
+    drain_former_coordinator(station, 60)
+    assert station.request_states["first"] == "completed"
 
 
 def test_upgrade_without_an_outdated_node_ends_no_drain(station, tmp_path):

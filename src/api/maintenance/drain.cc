@@ -1,6 +1,7 @@
 #include "api/maintenance/drain.h"
 
 #include <algorithm>
+#include <set>
 
 #include "api/maintenance/progress_wait.h"
 #include "base/version.h"
@@ -105,9 +106,31 @@ std::string DescribeStrandedRequests(const StationClient& client, const Json& st
   return fmt::format("{}; {} is down, so start it without an upgrade", text, node.GetName());
 }
 
+using RequestIds = std::set<std::string>;
+
+// An earlier version reports how many clients wait on it, but not for which requests. Returns
+// whether only held requests remain of `awaited_ids`, which the first call sets to all unfinished
+// ones. A drained coordinator takes no later request, and a busy station always has some.
+Result<bool> HasOnlyHeldRequests(const StationClient& client, int64_t held_count,
+                                 std::optional<RequestIds>& awaited_ids) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json requests, client.FetchJsonOnce({.path = "/v1/requests"}));
+  RequestIds unfinished_ids;
+  bool is_any_running = false;
+  for (const Json& request : requests.at("data")) {
+    const std::string id = GetText(request, "id");
+    const std::string state = GetText(request, "state");
+    if (awaited_ids && !awaited_ids->contains(id)) continue;
+    if (state == "queued" || state == "running") unfinished_ids.insert(id);
+    is_any_running |= state == "running";
+  }
+  awaited_ids = std::move(unfinished_ids);
+  return !is_any_running && std::ssize(*awaited_ids) <= held_count;
+}
+
 // As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
 Result<std::string> AdvanceCoordinatorDrain(const StationClient& client, size_t id,
-                                            StationClient& station_client) {
+                                            StationClient& station_client,
+                                            std::optional<RequestIds>& awaited_ids) {
   CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJsonOnce({"POST", kCoordinatorDrainPath}));
   CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(station_client));
   int64_t held_count = 0;
@@ -120,7 +143,10 @@ Result<std::string> AdvanceCoordinatorDrain(const StationClient& client, size_t 
     held_count = station.value("held_requests", 0);
   }
   if (state.at("owned_requests") == 0 && state.at("open_answers") <= held_count) {
-    return std::string();
+    if (state.at("open_answers") == 0) return std::string();
+    CODEDLM_ASSIGN_OR_RETURN(const bool is_drained,
+                             HasOnlyHeldRequests(station_client, held_count, awaited_ids));
+    if (is_drained) return std::string();
   }
   return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it", id,
                      state.at("owned_requests").dump(), state.at("open_answers").dump());
@@ -192,8 +218,9 @@ Status DrainCoordinator(StationClient client, size_t id, Duration timeout) {
   StationClient station_client = client;
   CODEDLM_RETURN_IF_ERROR(SelectCoordinatorById(client, id));
   const bool was_drained = ReadDrainFlag(client, "is_coordinator_drained");
+  std::optional<RequestIds> awaited_ids;
   Status status = WaitForCompletion(
-      timeout, [&] { return AdvanceCoordinatorDrain(client, id, station_client); });
+      timeout, [&] { return AdvanceCoordinatorDrain(client, id, station_client, awaited_ids); });
   if (status.GetCode() == StatusCode::kNotFound) {
     PrintProgress(fmt::format(
         "coordinator {} has version 0.1.0, which cannot drain; its clients must reconnect", id));
