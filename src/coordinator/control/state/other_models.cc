@@ -28,7 +28,14 @@ std::vector<Digest> ListMajorityModels(const std::vector<CoordinatorReport>& rep
 }
 
 std::string DescribeOtherModel(const Digest& digest, const Digest& station_digest,
-                               bool is_installed) {
+                               bool is_installed, bool is_loaded) {
+  // A store from a backup can name a model that later installations have deleted.
+  if (is_installed && !is_loaded) {
+    return fmt::format(
+        "the coordinator is waiting for the station's model {}, which no running coordinator has "
+        "loaded; if that lasts, run 'codedlm model install'",
+        FormatModelFingerprint(station_digest));
+  }
   if (is_installed || digest == kNoModel) {
     return fmt::format("the coordinator is copying or loading the station's model {}",
                        FormatModelFingerprint(station_digest));
@@ -47,6 +54,10 @@ void MarkOtherModels(const MaintenanceRecord& record, std::vector<CoordinatorRep
   const std::vector<Digest> station_digests =
       is_installed ? std::vector{record.model_digest} : ListMajorityModels(reports);
   if (station_digests.empty()) return;
+  const bool is_loaded = std::ranges::any_of(reports, [&](const CoordinatorReport& report) {
+    return report.state != CoordinatorState::kUnavailable &&
+           report.model_digest == station_digests.front();
+  });
   for (CoordinatorReport& report : reports) {
     // A missing store outranks the model, because such a coordinator is no working voter.
     if (report.state == CoordinatorState::kUnavailable ||
@@ -56,7 +67,7 @@ void MarkOtherModels(const MaintenanceRecord& record, std::vector<CoordinatorRep
     }
     report.state = CoordinatorState::kOtherModel;
     report.reason = report.generator.pause_reason =
-        DescribeOtherModel(report.model_digest, station_digests.front(), is_installed);
+        DescribeOtherModel(report.model_digest, station_digests.front(), is_installed, is_loaded);
   }
 }
 
