@@ -15,7 +15,7 @@ constexpr std::string_view kDigitBytes = "0123456789";
 constexpr std::string_view kNumberStartBytes = "0123456789+-.<>$";
 constexpr std::string_view kWhitespaceBytes = " \t\r\n";
 constexpr size_t kMaxExcerptSize = 60;
-constexpr size_t kDateSize = 10;  // YYYY-MM-DD
+constexpr size_t kIsoDateSize = 10;  // YYYY-MM-DD
 
 bool IsStringKind(ValueKind kind) { return kind >= ValueKind::kFixedString; }
 
@@ -158,7 +158,7 @@ class ValueJudge {
 
   bool FollowsDate() const {
     const std::string_view text = position_.value_text;
-    return (refused_byte_ == ' ' || refused_byte_ == 'T') && text.size() == 1 + kDateSize &&
+    return (refused_byte_ == ' ' || refused_byte_ == 'T') && text.size() == 1 + kIsoDateSize &&
            text[5] == '-' && text[8] == '-';
   }
 
@@ -212,7 +212,7 @@ class ValueJudge {
   Result<ReplacementRule> JudgeDate(const ModelValue& value) {
     const std::string& date = position_.value_text;
     const std::string_view time =
-        std::string_view{value.content}.substr(std::min(kDateSize + 1, value.content.size()));
+        std::string_view{value.content}.substr(std::min(kIsoDateSize + 1, value.content.size()));
     const bool is_midnight = time.find_first_not_of("0:.Z") == std::string_view::npos;
     const bool is_time = time.find_first_not_of("0123456789:.Z+-") == std::string_view::npos;
     if (value.end == ModelValue::End::kComplete && is_time && !time.empty() &&
