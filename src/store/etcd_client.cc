@@ -66,6 +66,7 @@ std::vector<EtcdMember> ReadMembers(const json& response) {
 EtcdMemberStatus ReadMemberStatus(const json& response) {
   EtcdMemberStatus status{.member_id = ReadIntegerField(response.at("header"), "member_id"),
                           .is_learner = response.value("isLearner", false),
+                          .term = ReadIntegerField(response, "raftTerm"),
                           .applied_index = ReadIntegerField(response, "raftAppliedIndex"),
                           .database_bytes = ReadIntegerField(response, "dbSize"),
                           .used_database_bytes = ReadIntegerField(response, "dbSizeInUse")};

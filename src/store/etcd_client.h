@@ -16,6 +16,7 @@ struct EtcdMemberStatus {
   bool has_leader = false;
   bool is_leader = false;
   bool is_learner = false;
+  uint64_t term = 0;
   uint64_t applied_index = 0;
   uint64_t database_bytes = 0;
   uint64_t used_database_bytes = 0;

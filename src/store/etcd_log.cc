@@ -42,6 +42,9 @@ bool ApplyLogRecord(const proto::EtcdLogRecord& record, LogSummary& summary) {
       // An entry replaces those with the same or a higher index.
       proto::EtcdEntry entry;
       if (!entry.ParseFromString(record.data())) return false;
+      summary.terms.erase(summary.terms.lower_bound(entry.index()), summary.terms.end());
+      if (summary.terms.empty() || summary.terms.rbegin()->second != entry.term())
+        summary.terms[entry.index()] = entry.term();
       summary.last_term = entry.term();
       summary.last_index = entry.index();
       return true;
@@ -102,6 +105,7 @@ void ScanLogFile(std::istream& file, LogSummary& summary) {
     const proto::EtcdSnapshot& snapshot = summary.snapshot;
     if (snapshot.index() <= summary.hard_state.commit_index() &&
         (snapshot.index() > summary.last_index || snapshot.term() > summary.last_term)) {
+      summary.terms = {{snapshot.index(), snapshot.term()}};
       summary.last_term = snapshot.term();
       summary.last_index = snapshot.index();
     }

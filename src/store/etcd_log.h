@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <istream>
+#include <map>
 #include <optional>
 
 #include "base/status.h"
@@ -12,11 +13,15 @@
 
 namespace codedlm::store {
 
+// The terms of a log's entries, each by the first known index that has it.
+using LogTerms = std::map<uint64_t, uint64_t>;
+
 // The state of a log after its last valid record.
 struct LogSummary {
   uint64_t member_id = 0;
   uint64_t last_term = 0;
   uint64_t last_index = 0;
+  LogTerms terms;
   proto::EtcdHardState hard_state;
   // The latest snapshot record. It counts once hard_state has committed its index.
   proto::EtcdSnapshot snapshot;

@@ -28,6 +28,7 @@ struct EtcdOptions {
   // All voters together start after this time even if too few devices have confirmed their disks.
   std::chrono::milliseconds witness_timeout{20000};
   // A member that neither follows a live leader nor makes progress for this long is stopped.
+  // After the same time, lagging voters stop waiting for a marker that only one peer has.
   std::chrono::milliseconds stuck_timeout{60000};
   // This often, the revisions that are older than this are compacted.
   std::chrono::milliseconds history_retention{60000};

@@ -73,6 +73,7 @@ void MarkerFile::PublishMarker(const proto::StoredMarker& marker) {
   state.set_has_legacy_marker(marker.marker() > 0 && marker.station_id().empty());
   state.set_needs_new_cluster(marker.needs_new_cluster());
   state.set_rejects_legacy_markers(marker.rejects_legacy_markers());
+  *state.mutable_committed_entry() = marker.committed_entry();
   log_index_ = marker.log_index();
   digest_revision_ = marker.content_digest().revision();
   write_time_ = loop_.GetTime();

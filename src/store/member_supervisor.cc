@@ -121,6 +121,10 @@ void MemberSupervisor::RunTick() {
   state_.set_member_id(state_.has_data() && owner_check_.IsOwnerKnown() ? member_id_ : 0);
   trust_.UpdateTrust(voters);
   if (state_.has_data() && !process_.IsStarted() && !log_) return ScanMemberLog();
+  if (CountContradictedPeers(voters, options_.coordinator_id, scanned_terms_) == 2) {
+    last_failure_ = "the other voters have continued without the end of this disk's log";
+    state_.set_is_failing(true);
+  }
 
   const std::optional<proto::StoreLoss> loss = FindLoss(voters);
   std::string reason;
@@ -211,6 +215,7 @@ void MemberSupervisor::ScanMemberLog() {
       guard_.WrapCallback([this, log] {
         is_accessing_data_ = false;
         log_ = *log;
+        scanned_terms_ = log->terms;
         scan_time_ = loop_.GetTime();
         member_id_ = log->member_id;
         // A restart is enough for a stuck member whose log has grown. On a slow link it also drops
@@ -256,6 +261,8 @@ void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
   if (state_.is_leader() || !HasLeader(voters)) healthy_time_ = time;
   // Without a leader, staying up is all that a member can show.
   if (!HasLeader(voters) && time - start_time_ > kStableUptime) state_.set_is_failing(false);
+  if (IsLogForked(voters, options_.coordinator_id, scanned_terms_))
+    return StopMember("its log contradicts its peers' committed entries");
   if (!trust_.MayRun(voters)) return StopMember("it is behind, and no current member supports it");
   if (time - healthy_time_ > options_.stuck_timeout) {
     replacement_deadline_ = time + kReplacementTimeout;
@@ -321,6 +328,8 @@ std::string MemberSupervisor::SuperviseStoppedMember(const VoterStates& voters) 
     if (time - scan_time_ > kLogRescanInterval) log_.reset();  // A read may have failed.
     return last_failure_;
   }
+  if (IsLogForked(voters, own_id, scanned_terms_))
+    return "this disk's log contradicts another voter's; waiting for both other voters";
   if (!trust_.MayRun(voters)) return trust_.DescribeWait();
   if (has_leader && !owner_check_.IsOwnerKnown())
     return "asking the leader whether this disk holds this coordinator's member";
@@ -355,6 +364,7 @@ void MemberSupervisor::DiscardDataAndStart(const EtcdLaunch& launch) {
     superseding_epoch_ = 0;
     state_.set_is_superseded(false);
     member_id_ = scanned_index_ = 0;
+    scanned_terms_.clear();
     log_.reset();
     if (!status->IsOk()) return HandleExit(status->GetMessage());
     // A new member has promised nothing, so it has nothing to forget.
@@ -410,6 +420,7 @@ void MemberSupervisor::StopMember(std::string_view reason) {
   verifier_.reset();
   state_.set_is_unverified(true);
   state_.clear_applied_marker();
+  state_.clear_raft_term();
   state_.set_is_running(false);
   state_.set_is_leader(false);
   state_.set_is_learner(false);
@@ -477,6 +488,7 @@ void MemberSupervisor::ProbeMember() {
         state_.set_voting_member_id(is_voting ? status->member_id : 0);
         if (status.IsOk()) member_id_ = status->member_id;
         if (!is_voting) return;
+        state_.set_raft_term(status->term);
         if (HasLeader(exchange_.GetVoterStates())) next_probe_time_ = time + kProbeInterval;
         healthy_time_ = time;
         if (!needs_operator_) wait_reason_.clear();

@@ -93,6 +93,7 @@ class MemberSupervisor {
   std::optional<LogSummary> log_;  // From the scan of a stopped member until its start.
   TimePoint scan_time_;
   uint64_t scanned_index_ = 0;  // The log's last index at that time.
+  LogTerms scanned_terms_;
   uint64_t member_id_ = 0;
   std::string obsolete_reason_;
   uint32_t superseding_epoch_ = 0;  // Nonzero if only this epoch makes the data obsolete.

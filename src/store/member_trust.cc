@@ -190,6 +190,15 @@ void MemberTrust::UpdateRequiredMarker(const VoterStates& voters) {
       StartCheck(trust_.check_number() + 1, FindHighestMarker(voters));
     }
   }
+  // The highest marker may be from unprotected writes that the other two voters have lost. They can
+  // then never reach it, and its disk can be replaced only when both vote.
+  const auto running_count = std::ranges::count_if(
+      voters, [](const auto* voter) { return voter != nullptr && voter->is_running(); });
+  if (running_count > 1 && !catch_up_time_) catch_up_time_ = loop_.GetTime();
+  if (marker && catch_up_time_ && loop_.GetTime() - *catch_up_time_ > options_.stuck_timeout &&
+      witnesses_.HasReadQuorum() && CountVotersInContact(voters) == voters.size()) {
+    marker = std::min(*marker, FindMajorityMarker(voters, own_id));
+  }
   // Each result is sufficient by itself, and keeping the lowest avoids chasing a busy cluster.
   if (marker) required_marker_ = std::min(*marker, required_marker_.value_or(*marker));
 }

@@ -61,6 +61,8 @@ class MemberTrust {
   TimePoint start_time_;  // Of the latest read of the devices.
   bool has_only_data_ = false;
   std::optional<Marker> required_marker_;
+  std::optional<TimePoint>
+      catch_up_time_;  // When this voter, untrusted, first saw two members run.
 
   MemberDirectory directory_;
   proto::StoredTrust trust_;

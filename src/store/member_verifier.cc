@@ -72,9 +72,11 @@ void MemberVerifier::UpdateMarker() {
   const Marker requested = std::max({exchange_.GetRequestedMarker(), trust_.GetRequestedMarker(),
                                      state_.marker(), MakeMarker(epoch, 1)});
   // A marker of version 1 gets this station's id only once the member is trusted.
-  const bool is_file_outdated = state_.needs_new_cluster() || marker_file_.IsDigestOverdue() ||
-                                (state_.has_legacy_marker() && state_.is_trusted()) ||
-                                (!state_.rejects_legacy_markers() && HaveAllCurrentMarkers(voters));
+  const bool is_file_outdated =
+      state_.needs_new_cluster() || marker_file_.IsDigestOverdue() ||
+      (state_.raft_term() > state_.committed_entry().term() && state_.is_trusted()) ||
+      (state_.has_legacy_marker() && state_.is_trusted()) ||
+      (!state_.rejects_legacy_markers() && HaveAllCurrentMarkers(voters));
   if (state_.marker() == requested && !is_file_outdated) return;
   if (requested <= attempted_marker_ && loop_.GetTime() < marker_retry_time_) return;
   is_updating_marker_ = true;
@@ -82,19 +84,19 @@ void MemberVerifier::UpdateMarker() {
   // A write that changes nothing, not a read: etcd syncs its commit index only together with a log
   // entry. Once this entry is applied here, the synced index covers `requested`, which was
   // committed before it.
-  auto on_applied = [=, this](const Result<StorePosition>& position) {
+  auto on_applied = [=, this, term = state_.raft_term()](const Result<StorePosition>& position) {
     marker_retry_time_ = loop_.GetTime() + kMarkerRetryDelay;
     is_updating_marker_ = false;
     if (!position.IsOk()) return;
     const Marker applied = MakeMarker(epoch, position->revision);
     if (applied < state_.marker()) return revision_check_.RestartCheck();
     const Marker marker = std::min(applied, requested);
-    if (marker != state_.marker() || is_file_outdated) WriteMarker(marker);
+    if (marker != state_.marker() || is_file_outdated) WriteMarker(marker, term);
   };
   client_.CommitEmptyWrite(guard_.WrapCallback(on_applied));
 }
 
-void MemberVerifier::WriteMarker(Marker marker) {
+void MemberVerifier::WriteMarker(Marker marker, uint64_t term) {
   is_updating_marker_ = true;
   auto on_written = [this](const Status& status) {
     is_updating_marker_ = false;
@@ -111,11 +113,17 @@ void MemberVerifier::WriteMarker(Marker marker) {
   if (state_.has_content_digest()) *stored.mutable_content_digest() = state_.content_digest();
   stored.set_rejects_legacy_markers(state_.rejects_legacy_markers() ||
                                     HaveAllCurrentMarkers(exchange_.GetVoterStates()));
-  auto on_status = [this, stored, on_written](const Result<EtcdMemberStatus>& status) mutable {
+  auto on_status = [this, stored, term,
+                    on_written](const Result<EtcdMemberStatus>& status) mutable {
     // Damage may have been saved meanwhile, and this write would erase it.
     is_updating_marker_ = status.IsOk() && !state_.is_damaged();
     if (!is_updating_marker_) return;
     stored.set_log_index(status->applied_index);
+    proto::CommittedEntry& entry = *stored.mutable_committed_entry() = state_.committed_entry();
+    if (status->term == term) {
+      entry.set_term(term);
+      entry.set_index(status->applied_index);
+    }
     marker_file_.WriteMarker(stored, guard_, on_written);
   };
   client_.GetMemberStatus(guard_.WrapCallback(on_status));

@@ -41,7 +41,8 @@ class MemberVerifier {
   bool IsVerified() const { return revision_check_.IsVerified() && is_content_verified_; }
   void PublishVerification();
   void HandleLoss(Marker kept_marker);
-  void WriteMarker(Marker marker);
+  // `term` is the member's from before the write that has just been applied.
+  void WriteMarker(Marker marker, uint64_t term);
 
   uint32_t own_id_;
   EventLoop& loop_;

@@ -1,8 +1,10 @@
 #include "store/start_policy.h"
 
 #include <algorithm>
+#include <iterator>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 namespace codedlm::store {
 namespace {
@@ -223,6 +225,14 @@ std::optional<Marker> FindRequiredMarker(const VoterStates& voters, uint32_t own
   return std::nullopt;
 }
 
+Marker FindMajorityMarker(const VoterStates& voters, uint32_t own_id) {
+  std::vector<Marker> markers;
+  for (const proto::MemberState* state : voters) markers.push_back(state->marker());
+  std::ranges::sort(markers);
+  return std::max(
+      {FindWitnessedMarker(voters), voters[own_id]->marker(), markers[markers.size() / 2]});
+}
+
 std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters) {
   for (const proto::MemberState* state : voters) {
     if (state != nullptr && state->has_fork() &&
@@ -259,12 +269,38 @@ bool MayWriteWitnesses(const VoterStates& voters) {
          });
 }
 
+size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const LogTerms& terms) {
+  const proto::MemberState* own = voters[own_id];
+  return std::ranges::count_if(voters, [&](const auto* peer) {
+    if (peer == nullptr || peer == own || own->marker() == 0 ||
+        GetMarkerEpoch(peer->marker()) != GetMarkerEpoch(own->marker())) {
+      return false;
+    }
+    const proto::CommittedEntry& entry = peer->committed_entry();
+    const auto next = terms.upper_bound(entry.index());
+    return entry.term() != 0 && next != terms.begin() && std::prev(next)->second > entry.term();
+  });
+}
+
+bool IsLogForked(const VoterStates& voters, uint32_t own_id, const LogTerms& terms) {
+  const size_t contradicted_count = CountContradictedPeers(voters, own_id, terms);
+  const size_t marked_count = std::ranges::count_if(
+      voters, [](const auto* state) { return state != nullptr && state->marker() > 0; });
+  return contradicted_count > 0 && contradicted_count + 1 == marked_count;
+}
+
 bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_marker) {
   bool has_current_peer = false;
   for (uint32_t id = 0; id < voters.size(); ++id) {
     const proto::MemberState* state = voters[id];
     if (id == own_id || state == nullptr) continue;
-    if (GetLogMarker(*state) >= required_marker) {
+    // A peer that is catching up has a higher required marker than this member's.
+    const bool is_catching_up =
+        state->is_running() && !state->is_trusted() &&
+        std::ranges::any_of(voters, [&](const auto* other) {
+          return other != nullptr && GetLogMarker(*other) > GetLogMarker(*state);
+        });
+    if (GetLogMarker(*state) >= required_marker && !is_catching_up) {
       has_current_peer |= state->is_running();
       continue;
     }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "store/etcd_log.h"
 #include "store/marker.h"
 #include "store/member_exchange.h"
 
@@ -90,6 +91,9 @@ bool HasAllMarkers(const VoterStates& voters);
 // has reached the result is trusted.
 std::optional<Marker> FindRequiredMarker(const VoterStates& voters, uint32_t own_id,
                                          bool has_read_quorum);
+// As FindRequiredMarker with a read quorum and all voters in contact, but it ignores a marker that
+// only one peer has reached. Such a revision is protected only if the devices have it.
+Marker FindMajorityMarker(const VoterStates& voters, uint32_t own_id);
 
 // Returns the confirmed revisions that no voter has, if there are any.
 std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters);
@@ -100,6 +104,13 @@ std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters);
 
 // Whether a coordinator may replace its record on the devices, which may be the proof of a loss.
 bool MayWriteWitnesses(const VoterStates& voters);
+
+// Counts the peers that have committed an entry at whose index `terms` already has a later term.
+// Raft rules that out, so two voters have continued after the rollback of one. The log with the
+// later term would win each election, and no follower would accept its entries.
+size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const LogTerms& terms);
+// Whether `terms` contradicts a peer, and no other peer with a marker is in contact and agrees.
+bool IsLogForked(const VoterStates& voters, uint32_t own_id, const LogTerms& terms);
 
 // Whether a member below `required_marker` may run now, to catch up. It may while every majority
 // that it can be part of has a member at that revision, which wins or blocks each election.

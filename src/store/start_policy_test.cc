@@ -142,6 +142,34 @@ TEST_F(StartPolicyTest, ExactlyOneOfTwoLaggingMembersCatchesUpBesideACurrentOne)
   EXPECT_TRUE(MayCatchUp(voters_, 2, 9));
 }
 
+TEST_F(StartPolicyTest, MembersWithDifferentRequiredMarkersCatchUpInTurn) {
+  SetMarkers({10, 2, 6});
+  for (proto::MemberState& state : states_) state.set_is_running(true);
+  states_[0].set_is_trusted(true);
+  EXPECT_TRUE(MayCatchUp(voters_, 2, 10));
+  EXPECT_FALSE(MayCatchUp(voters_, 1, 6));
+  states_[2].set_is_trusted(true);
+  EXPECT_TRUE(MayCatchUp(voters_, 1, 6));
+}
+
+TEST_F(StartPolicyTest, LogIsForkedOnlyByALaterTermAtOrBeforeACommittedEntry) {
+  SetMarkers({9, 7, 7});
+  for (const size_t id : {1, 2}) {
+    states_[id].mutable_committed_entry()->set_term(3);
+    states_[id].mutable_committed_entry()->set_index(50);
+  }
+  EXPECT_FALSE(IsLogForked(voters_, 0, {{1, 2}}));
+  EXPECT_FALSE(IsLogForked(voters_, 0, {{1, 2}, {40, 3}, {51, 4}}));
+  const LogTerms forked_terms = {{1, 2}, {50, 4}};
+  EXPECT_TRUE(IsLogForked(voters_, 0, forked_terms));
+  states_[2].mutable_committed_entry()->set_term(4);
+  EXPECT_FALSE(IsLogForked(voters_, 0, forked_terms)) << "voter 1 is the one that has forked";
+  voters_[2] = nullptr;
+  EXPECT_TRUE(IsLogForked(voters_, 0, forked_terms));
+  states_[0].set_marker(MakeMarker(1, 9));
+  EXPECT_FALSE(IsLogForked(voters_, 0, forked_terms));
+}
+
 TEST_F(StartPolicyTest, RunningMemberThatLagsBlocksARestartedOne) {
   SetMarkers({9, 7, 5});
   for (const size_t id : {0, 2}) {
