@@ -187,7 +187,7 @@ TEST_F(RegistryTest, TurkishCapitalsSelectAndRevokeAName) {
   EXPECT_TRUE(registry_.IsKeyRevoked(user));
   const std::string replacement = registry_.DrawUser("Işık");
   EXPECT_FALSE(registry_.IsKeyRevoked(replacement));
-  for (const std::string_view text : {std::string_view(replacement), GetKeyId(replacement)}) {
+  for (const std::string_view text : {std::string_view{replacement}, GetKeyId(replacement)}) {
     EXPECT_TRUE(ParseKeySelector(text)->MatchesUser(replacement)) << text;
     EXPECT_FALSE(ParseKeySelector(text)->MatchesUser(user)) << text;
   }

@@ -9,7 +9,13 @@ from dataclasses import replace
 
 import openai
 import pytest
-from api_support import LONG_REQUEST, call_api, compute_reference_tokens, post_completion
+from api_support import (
+    LONG_REQUEST,
+    call_api,
+    compute_reference_tokens,
+    post_completion,
+    stream_completion,
+)
 
 from load_tool.api_client import CONNECTION_ERRORS, read_server_events
 from load_tool.processes import wait_until
@@ -43,7 +49,7 @@ def test_ask_resumes_on_a_coordinator_that_it_discovered(launch_station):
         signal_devices(station, signal.SIGCONT)
         output, notices = first_bytes + ask.stdout.read(), ask.stderr.read()
     body = {"prompt": "Hi", "seed": 3, "max_tokens": 400, "ignore_eos": True}
-    expected_text = post_completion(station.replicas[1], body).body["choices"][0]["text"]
+    expected_text = stream_completion(station.replicas[1], body).text
     assert ask.returncode == 0
     assert output.decode().removesuffix("\n") == expected_text.removesuffix("\n")
     assert b"trying the next coordinator" in notices

@@ -34,10 +34,14 @@ TEST_F(CutOffOwnerTest, StopsItsJobBeforeTheOthersUseItsDeviceMemory) {
 }
 
 TEST_F(CutOffOwnerTest, RestartsItsJobWhenTheStoreReturns) {
+  // A commit in flight could apply after the outage, and would restart the job once more.
+  GetGenerator(owner_id_).blocked_request_ids = {request_id_};
+  RunFor(2);
   KillReplica((owner_id_ + 1) % 3);
   KillReplica((owner_id_ + 2) % 3);
   RunFor(6);
   EXPECT_EQ(CountJobs()[owner_id_], 0);
+  GetGenerator(owner_id_).blocked_request_ids.clear();
   StartReplica((owner_id_ + 1) % 3);
   RunFor(5);
   EXPECT_THAT(GetGenerator(owner_id_).started_ids,
