@@ -116,6 +116,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [absent-old-coordinator-loses-call](bugs/absent-old-coordinator-loses-call.md): A coordinator of 0.3.0 that was down at the acknowledgment still lost or repeated a held call
 - [accept-loss-leaves-stale-mirrors](bugs/accept-loss-leaves-stale-mirrors.md): After `accept-loss`, two coordinators kept serving the former history
 - [accept-loss-waits-for-impaired-coordinator](bugs/accept-loss-waits-for-impaired-coordinator.md): `store accept-loss` waited for five minutes and failed if a coordinator was impaired or lacked the model
+- [accept-loss-waits-for-model](bugs/accept-loss-waits-for-model.md): After a restore whose model had been deleted, `store accept-loss` failed and the status promised a copy that could not come
 - [activation-bit-flip-changes-tokens](bugs/activation-bit-flip-changes-tokens.md): One flipped bit in a waiting pass changed the answer, and the wrong block stayed in the cache
 - [added-tokens-beside-tokenizer-json-ignored](bugs/added-tokens-beside-tokenizer-json-ignored.md): The import ignored added tokens that `tokenizer.json` lacked, so turn markers became plain text
 - [added-tokens-file-ignored](bugs/added-tokens-file-ignored.md): The import ignored `added_tokens.json`, so a chat's turn markers became plain text
@@ -169,10 +170,13 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [false-loss-after-late-devices](bugs/false-loss-after-late-devices.md): A partition of 1 s made an intact station report lost revisions
 - [fatal-request-never-refused](bugs/fatal-request-never-refused.md): A request that crashed every owner was never refused while one coordinator restarted in a loop
 - [fatal-requests-lower-each-other](bugs/fatal-requests-lower-each-other.md): Several requests that crashed their owners lowered each other's counts, and took up to 23 crashes each
+- [final-410-is-retried](bugs/final-410-is-retried.md): The proxy and `ask` retried a final 410 while one URL failed
 - [foreign-disk-overwrites-store](bugs/foreign-disk-overwrites-store.md): A replacement host that had served another station overwrote the store of a running one
 - [foreign-disk-replaces-store](bugs/foreign-disk-replaces-store.md): One card from another station replaced the whole store
 - [foreign-peer-gets-member-list](bugs/foreign-peer-gets-member-list.md): A peer outside the cooperative received the members' names
+- [forked-log-with-later-term](bugs/forked-log-with-later-term.md): A returning voter whose lost history had a later term never served again
 - [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
+- [former-coordinators-block-each-other](bugs/former-coordinators-block-each-other.md): In a manual upgrade from 0.2.0 with four or more coordinators, no remaining one could be drained
 - [freezing-request-refused-late](bugs/freezing-request-refused-late.md): A request that froze its owners without ending their processes was refused only by its progress clock
 - [full-cache-pauses-healthy-station](bugs/full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
 - [full-disk-blocks-other-voter](bugs/full-disk-blocks-other-voter.md): One voter's full disk kept another from rejoining after a reboot
@@ -180,6 +184,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [header-quote-hides-members](bugs/header-quote-hides-members.md): A stray quote in the header of a member list hid the members below it
 - [headers-fill-body-quota](bugs/headers-fill-body-quota.md): Uploads that had sent only headers used up the quota of bodies
 - [heading-gets-key](bugs/heading-gets-key.md): A heading in a single column gets a key
+- [held-request-ends-coordinator-drain](bugs/held-request-ends-coordinator-drain.md): In a partly upgraded station, a coordinator's drain succeeded while a client still streamed from it
 - [hosted-batch-blocks-local-user](bugs/hosted-batch-blocks-local-user.md): Another station's batch kept a station's own user waiting for memory
 - [hosted-schemas-stall-peer](bugs/hosted-schemas-stall-peer.md): One member's schemas stalled all coordinators of a peer station
 - [http10-stream-ends-cleanly](bugs/http10-stream-ends-cleanly.md): A broken stream looked complete over HTTP/1.0
@@ -198,6 +203,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [isolation-takes-only-working-coordinator](bugs/isolation-takes-only-working-coordinator.md): A request was refused on a paused coordinator while an isolated request had the only working one
 - [key-create-response-lost](bugs/key-create-response-lost.md): A lost response to `key create` left a key that nobody had
 - [key-output-error-ignored](bugs/key-output-error-ignored.md): The key commands succeeded although no key was written
+- [lagging-voters-deadlock-store](bugs/lagging-voters-deadlock-store.md): After one rollback and a power cut, the store stopped for good although all nodes ran
 - [large-body-memory](bugs/large-body-memory.md): One request of 2 MB raised a coordinator's memory by up to 333 MB
 - [large-requests-exceed-memory-plan](bugs/large-requests-exceed-memory-plan.md): One user's large requests took every coordinator far beyond its memory plan
 - [late-check-ends-at-half-the-devices](bugs/late-check-ends-at-half-the-devices.md): Seven silent witnesses of fourteen hid a restored backup
@@ -267,6 +273,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [renew-skips-station-after-restore](bugs/renew-skips-station-after-restore.md): `cooperative renew` omitted a station that a restored directory lacked
 - [renewed-removal-removes-successor](bugs/renewed-removal-removes-successor.md): Signing an old removal again removed the station that had taken its name
 - [renewed-removal-skips-removed-station](bugs/renewed-removal-skips-removed-station.md): A re-signed removal never reached the removed station
+- [repeated-approval-reports-failure](bugs/repeated-approval-reports-failure.md): `board approve` failed with "no pending board" although it had approved the board
 - [repeated-drain-is-not-renewed](bugs/repeated-drain-is-not-renewed.md): A repeated `drain` did not renew its 30 minutes
 - [repeated-key-creation-conflicts](bugs/repeated-key-creation-conflicts.md): A repeated key creation got 409 while the first was in flight
 - [repeated-nonce-restores-revoked-key](bugs/repeated-nonce-restores-revoked-key.md): A repeated key creation made a revoked key valid again
@@ -275,6 +282,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [replaced-board-gets-update](bugs/replaced-board-gets-update.md): `station update` gave the new administrator's key to a replaced coordinator's board, and left the station drained
 - [replaced-model-file-loses-answers](bugs/replaced-model-file-loses-answers.md): Installing a model that had overwritten `model_directory` lost all former answers
 - [replaced-pair-blocks-station](bugs/replaced-pair-blocks-station.md): Replaced coordinators that booted first kept their successors from their addresses
+- [replaced-station-misses-removal](bugs/replaced-station-misses-removal.md): An unconfirmed removal was neither delivered nor reported after the station's directory was renamed
 - [replacement-inherits-exclusion](bugs/replacement-inherits-exclusion.md): A new device was excluded for the wrong share of the device that it replaced
 - [replay-rounds-seed](bugs/replay-rounds-seed.md): The manual's replay command gave other tokens for a large seed
 - [reported-loss-ends-at-restart](bugs/reported-loss-ends-at-restart.md): A restart ended the stop for lost revisions
