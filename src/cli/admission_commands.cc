@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "api/maintenance/board_history.h"
+#include "api/maintenance/directory_key.h"
 #include "api/maintenance/drain.h"
 #include "api/maintenance/issued_generations.h"
 #include "api/maintenance/progress_wait.h"
@@ -23,6 +24,7 @@ struct ApprovalArguments {
   std::optional<uint32_t> coordinator_id;
   std::string reason;
   bool is_confirmed = false;
+  bool replaces_api_key = false;
   std::filesystem::path directory;
   std::vector<std::string> board_addresses;
 };
@@ -93,6 +95,11 @@ Result<std::string> DescribeEviction(api::StationClient& client,
 // `boards` is the body of GET /v1/boards.
 Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments& arguments,
                              Json boards) {
+  if (arguments.replaces_api_key) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the station's store runs, so omit --new-api-key; `codedlm station update "
+                     "--new-api-key` replaces the key");
+  }
   std::vector<station::ReportingBoard> pending_boards;
   for (const Json& entry : boards.at("pending")) {
     CODEDLM_ASSIGN_OR_RETURN(auto chain,
@@ -194,6 +201,12 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
                             "ends its exclusion if it has one.\n",
                             name.id)
               : "")));
+  if (arguments.replaces_api_key) {
+    CODEDLM_ASSIGN_OR_RETURN(std::vector<std::string> keys, api::ReplaceDirectoryKey(station));
+    client.SetAlternativeKeys(std::move(keys));
+  } else {
+    CODEDLM_RETURN_IF_ERROR(api::VerifyDirectoryKey(station).AddContext("no board was approved"));
+  }
   // The stored generation cannot be read, and a lower one would make the station reject the board.
   const auto generation = static_cast<uint32_t>(std::time(nullptr));
   CODEDLM_RETURN_IF_ERROR(installer.InstallPlan(
@@ -233,6 +246,10 @@ CommandRegistration::Action DefineBoardApprove(CLI::App& command) {
   command.add_option("--reason", arguments->reason,
                      "For the record; required for a board that was excluded");
   command.add_flag("--yes", arguments->is_confirmed, "Approve the board without a question");
+  command
+      .add_flag("--new-api-key", arguments->replaces_api_key,
+                "Replace the administrator's key, which is required if no coordinator answers")
+      ->needs("--coordinator");
   DefineBoardAddresses(command, arguments->board_addresses);
   return action;
 }

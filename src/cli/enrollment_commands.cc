@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "api/client/station_client.h"
+#include "api/maintenance/directory_key.h"
 #include "api/maintenance/drain.h"
 #include "api/maintenance/issued_generations.h"
 #include "api/maintenance/update_check.h"
@@ -14,6 +15,7 @@ namespace {
 struct NodeSelection {
   std::filesystem::path directory;
   std::optional<station::NodeName> node;
+  bool replaces_api_key = false;  // Only for `replace`.
 };
 
 Status PrintReport(const Result<std::string>& report) {
@@ -105,6 +107,13 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
   const station::StationDirectory directory(selection.directory);
   CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(directory));
   const station::NodeName& node = *selection.node;
+  if (selection.replaces_api_key) {
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
+    CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, node));
+    CODEDLM_RETURN_IF_ERROR(api::ReplaceDirectoryKey(directory).GetStatus());
+  } else if (node.role == net::NodeRole::kCoordinator) {
+    CODEDLM_RETURN_IF_ERROR(api::VerifyDirectoryKey(directory));
+  }
   Result<api::StationClient> client = api::StationClient::Create({selection.directory});
   Result<Json> boards = client.IsOk() ? FetchNodeGenerations(*client) : client.GetStatus();
   // The voters refuse a coordinator whose generation is below that of an approved board, so this
@@ -131,9 +140,13 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
 }
 
 CommandRegistration::Action DefineReplace(CLI::App& command) {
-  return [selection = DefineNodeSelection(command, /*is_node_required=*/true)] {
-    return ReplaceSelectedNode(*selection);
-  };
+  const auto selection = DefineNodeSelection(command, /*is_node_required=*/true);
+  command
+      .add_flag("--new-api-key", selection->replaces_api_key,
+                "Replace the administrator's key of a cooperative's station, which is required if "
+                "no coordinator answers")
+      ->needs("--coordinator");
+  return [selection] { return ReplaceSelectedNode(*selection); };
 }
 
 const CommandRegistration kInit("init", "Create a station's certificates and configuration",

@@ -4,6 +4,7 @@
 #include "api/client/station_client.h"
 #include "api/client/terminal_text.h"
 #include "api/maintenance/board_history.h"
+#include "api/maintenance/directory_key.h"
 #include "api/maintenance/progress_wait.h"
 #include "api/maintenance/station_update.h"
 #include "api/maintenance/update_check.h"
@@ -99,8 +100,8 @@ Status SetUpStation(const InstallerArguments& arguments) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadSpec());
   CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
                            api::StationClient::Create({arguments.directory}));
-  if (!is_resumed && std::ranges::any_of(api::ProbeCoordinators(client), &Status::IsOk))
-    return conflict;
+  CODEDLM_ASSIGN_OR_RETURN(const bool is_running, api::ProbeDirectoryKey(station));
+  if (!is_resumed && is_running) return conflict;
   CODEDLM_ASSIGN_OR_RETURN(
       const station::SetupPlan plan,
       is_resumed ? ResumeSetupPlan(spec, arguments.selection, plan_file, installer)

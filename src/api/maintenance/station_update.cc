@@ -120,8 +120,7 @@ class StationUpdate {
     const auto fetch_status = [&] {
       const std::vector<Status> replies = ProbeCoordinators(client);
       for (const Status& reply : replies) {
-        // An untrusted certificate has the same StatusCode.
-        if (reply.GetMessage().find("(HTTP 401 ") != std::string::npos) key_refusal_ = reply;
+        if (IsKeyRefusal(reply)) key_refusal_ = reply;
       }
       if (std::ranges::none_of(replies, &Status::IsOk)) return;
       if (Result<Json> status = FetchBestStatus(client); status.IsOk())
@@ -343,7 +342,11 @@ class StationUpdate {
   }
 
   ReportingBoards SelectChangedBoards(ReportingBoards boards) const {
-    std::erase_if(boards, [&](const auto& board) { return !IsChanged(board.nodes[0].name); });
+    // In the rollback of a coordinator's removal, only the board's second node may be changed.
+    std::erase_if(boards, [&](const station::ReportingBoard& board) {
+      return std::ranges::none_of(board.nodes,
+                                  [&](const auto& node) { return IsChanged(node.name); });
+    });
     return boards;
   }
 

@@ -128,6 +128,11 @@ std::vector<Status> ProbeCoordinators(StationClient client) {
   return replies;
 }
 
+bool IsKeyRefusal(const Status& reply) {
+  // An untrusted certificate has the same StatusCode.
+  return reply.GetMessage().find("(HTTP 401 ") != std::string::npos;
+}
+
 Status CheckStationChange(const station::StationDirectory& directory, const StationChange& change,
                           bool is_all_at_once, StationClient& client) {
   CODEDLM_RETURN_IF_ERROR(directory.ValidateSpec(change.spec));

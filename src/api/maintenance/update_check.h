@@ -29,6 +29,9 @@ Status CheckVoterCount(const station::StationSpec& former_spec, const station::S
 // Returns the result of GET /v1/status at each coordinator, starting with the current one.
 std::vector<Status> ProbeCoordinators(StationClient client);
 
+// Whether `reply`, from ProbeCoordinators, says that the coordinator accepts none of the keys.
+bool IsKeyRefusal(const Status& reply);
+
 // Returns why the station would not work with the new spec, as far as that is known beforehand. A
 // coordinator that `client` reaches checks the options against its model and its memory.
 Status CheckStationChange(const station::StationDirectory& directory, const StationChange& change,

@@ -31,6 +31,14 @@ void RemoveOtherGenerations(uint32_t id, uint32_t stored_generation,
   });
 }
 
+// A coordinator without a [[coordinators]] table stays on its board, suspended, and gets no files.
+void OmitUnconfiguredCoordinator(const StationSpec& spec, ReportingBoard& board) {
+  std::erase_if(board.nodes, [&](const ReportedNode& node) {
+    return node.name.role == net::NodeRole::kCoordinator &&
+           node.name.id >= spec.coordinators.size();
+  });
+}
+
 }  // namespace
 
 Status StationInstaller::StartServer(std::vector<std::string> board_addresses) {
@@ -132,6 +140,7 @@ std::vector<ReportingBoard> StationInstaller::FindMemberBoards(
   for (const auto& [id, generation] : coordinator_generations) {
     RemoveOtherGenerations(id, generation, boards);
   }
+  for (ReportingBoard& board : boards) OmitUnconfiguredCoordinator(spec, board);
   std::vector<ReportingBoard> members;
   for (const NodeName& name : spec.ListNodes()) {
     std::map<uint32_t, const ReportingBoard*> holders;  // By generation.
@@ -239,9 +248,12 @@ Result<proto::EnrollmentReply> StationInstaller::MakeReply(const ReportingBoard&
   const auto awaited = awaited_boards_.find(board.key_fingerprint);
   if (awaited == awaited_boards_.end() || awaited->second.has_installed) return reply;
   const std::optional<NodeName>& board_name = awaited->second.board_name;
+  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, station_.ReadEnrolledSpec());
+  ReportingBoard member = board;
+  OmitUnconfiguredCoordinator(spec, member);
   CODEDLM_ASSIGN_OR_RETURN(
       const std::vector<proto::NodeFiles> files,
-      board_name ? MakePlannedFiles(board, awaited->second) : ListChangedFiles(board));
+      board_name ? MakePlannedFiles(board, awaited->second) : ListChangedFiles(member));
   awaited->second.has_installed = files.empty();
   reply.mutable_nodes_to_install()->Add(files.begin(), files.end());
   return reply;

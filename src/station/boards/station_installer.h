@@ -36,7 +36,7 @@ class StationInstaller {
   // Returns the board with the latest generation of each node of `spec`, in the order of the nodes.
   // Nodes whose boards do not report are added to `missing_nodes`. The board of a replaced
   // coordinator counts as absent. `coordinator_generations` has the store's generations by id, as
-  // far as they are known.
+  // far as they are known. The returned boards omit a coordinator that `spec` lacks.
   std::vector<ReportingBoard> FindMemberBoards(
       const StationSpec& spec, const std::map<uint32_t, uint32_t>& coordinator_generations,
       std::vector<NodeName>& missing_nodes);

@@ -1,0 +1,23 @@
+# `board approve --coordinator` from a backup made a replaced administrator's key valid again
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**How it showed.** The backup preceded `station update --new-api-key`, and all coordinators were off during the approval. The command
+exited 0, and the spare then accepted the replaced key. `replace --coordinator` wrote the same files even after a 401, and a
+`station setup` that the backup showed as unfinished took a 401 for silence.
+
+**Cause.** A coordinator accepts the key of its own files, and only [`station update`](stale-directory-restores-api-key.md) asked whether the
+directory's key is current.
+
+**Fix.** All three commands stop if any coordinator answers 401. The first two also need a coordinator that accepts the key, which needs no
+store, so the survivor of two broken coordinators suffices. If none is left, nothing can show that the key is current, and `--new-api-key`
+writes a new one. The former key stays in the update record, so that `station update` can still reach a coordinator that returns.
+
+Making a new key without being asked was rejected: with a current directory and a survivor that is merely booting, the coordinators would
+silently get different keys. The boards' digests are no help beyond this, because a recovery needs the survivor to run anyway.
+
+**Cost.** In a cooperative, `replace --coordinator` no longer works offline with the same key, and the replacement of a station's only
+coordinator changes the key. `enroll` asks no station, so the files that it writes from a backup have the backup's key. A spare also
+gets the directory's `station.toml` until the next `station update`.
+
+**Test.** `tests/boards/test_outdated_directory.py`.

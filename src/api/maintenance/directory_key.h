@@ -1,0 +1,23 @@
+#pragma once
+
+#include "api/client/station_client.h"
+#include "station/station_directory.h"
+
+// A coordinator accepts the administrator's key of its own files. Files from an outdated copy of
+// the station's directory would therefore make a replaced key valid again.
+namespace codedlm::api {
+
+// Fails with kPermissionDenied if a coordinator refuses every key of `directory`. Otherwise returns
+// whether any coordinator answers, which needs no store.
+Result<bool> ProbeDirectoryKey(const station::StationDirectory& directory);
+
+// Call this before a new coordinator gets its files from `directory`. Fails unless the station
+// accepts the directory's key. No command replaces the key of a station outside a cooperative, so
+// such a station need not answer.
+Status VerifyDirectoryKey(const station::StationDirectory& directory);
+
+// Writes a new key into the `directory` of a cooperative's station, and keeps the former ones in
+// its UpdateRecord for the coordinators that still have them. Returns all those keys.
+Result<std::vector<std::string>> ReplaceDirectoryKey(const station::StationDirectory& directory);
+
+}  // namespace codedlm::api
