@@ -10,21 +10,28 @@ and the key, so it returned after every deletion.
 last minute take too many bytes gets 429. Every request has a new id, and `idempotency/DIGEST` in the store leads to it from its key. That
 entry is written and deleted in the same transactions as the request.
 
-The quotas alone still deleted the unread answers of a user above the quota. An answer is now exempt until a coordinator has written its end
-to a client and has stored that in the assignment, and for 60 s more. Undelivered answers count towards the 48 MiB of requests that cannot be deleted,
-with at least 4 KiB each. Their user gets 429 at half of what the others leave free, so the bound on memory is unchanged.
-
-**Other attempts.** Four designs were rejected without being built. Never evicting across users would let a day-old batch lock every new
+**Other attempts.** Three designs were rejected without being built. Never evicting across users would let a day-old batch lock every new
 user out. A seed derived from the id repeats the answer only for the same body, model and date. Tombstones for expired keys need a bound
-of their own. The heartbeats' lists of readers would save the write, but a reader that has just died would count as a delivery.
+of their own.
 
-**Cost.** A stream or a keyed call takes one more write, and a keyed request one more store key. A user who abandons 24 MiB of answers, or 6,144 small ones,
-is refused until they are read or expire, and meanwhile leaves less room for others. The station cannot know that bytes in a socket arrived, so a client that
-loses the very end has only the 60 s. Refusals and cancellations have no answer, and are deleted as before.
-Earlier versions ignore the new key and fields. Until the last coordinator is upgraded, ids are derived from idempotency keys, a former assigner deletes by its own rule, and
-an answer that a former coordinator delivers counts as undelivered. A former coordinator that was down during the whole upgrade does not find the newer requests by their keys.
+A fourth was built and removed again. It kept each answer until a coordinator had written its end to a client, counted such *undelivered* answers towards
+the 48 MiB of requests that cannot be deleted, and refused submissions instead. An independent tester of the scheduler (a model) broke it in four ways:
 
-**Tests.** `RetentionTest.BatchEvictsOnlyItsOwnRequestsByCount`, `UsersKeepEqualQuotasOfTheBytes`, `UndeliveredAnswerAboveTheQuotaOutlastsABatchAndARestart`,
-`UndeliveredAnswersRefuseTheirUserUntilTheyAreReadOrExpire` and
-`ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry`; `UpgradeTest.IdempotencyKeyResolvesToOneRequestAcrossAnUpgrade`;
-`ApiHandlerTest.DeliveryIsRecordedOnceTheEndOfTheAnswerIsWritten`; `test_undelivered_answers_limit_their_user_until_they_are_read`.
+- 1,330 abandoned streams of six users took 51 MB, and [every user got 429](undelivered-answers-refuse-everyone.md) until they expired, by default after a day.
+- [Restarts extended that time](restarts-keep-undelivered-answers.md).
+- 1,805 answers that were read through a coordinator of version 0.3.0 [counted as 32 MB of undelivered ones](former-coordinator-leaves-answers-undelivered.md), and locked their user out.
+- An answer of which no token reached the client [counted as delivered](dead-link-counts-as-delivery.md), and was gone after 92 s.
+
+**Why it stays open.** Clients can abandon answers faster than they expire, so any bounded store fills up with unread ones. The next submission then
+either displaces one of them or is refused until one expires. Exact knowledge of deliveries would postpone that choice, but not remove it. A reserve for each
+user makes the refusal hit only that user, but the reserves of enough users exceed the bound too. Deletion costs one computation, which the
+client can repeat at once; refusal costs up to a day of service.
+
+**Cost.** A user who holds more than an equal quota still loses the oldest requests, read or not, once
+[the limit has followed them](quota-evicts-newest-answer.md). Bounded storage cannot keep every answer for a day, and refusing new requests instead
+would let one batch lock the station; `RetentionTest.KnownIssueBatchEvictsAnUnreadAnswerOfAUserAboveTheQuota` shows the loss. A keyed request
+has one more store key. Earlier versions ignore that key, so ids are still derived from idempotency keys until the last coordinator is upgraded.
+A former coordinator that was down during the whole upgrade does not find the newer requests by their keys.
+
+**Tests.** `RetentionTest.BatchEvictsOnlyItsOwnRequestsByCount`, `UsersKeepEqualQuotasOfTheBytes` and
+`ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry`; `UpgradeTest.IdempotencyKeyResolvesToOneRequestAcrossAnUpgrade`.

@@ -35,11 +35,6 @@ class SlicedWriter {
   // Handles at most one token. Returns false if nothing further can be written yet.
   virtual bool WriteNextPart() = 0;
 
-  void FinishResponse() {
-    context_.log.RecordDelivery(request_->id);
-    responder_->FinishStream();
-  }
-
   ApiContext& context_;
   const std::string user_;
   const std::shared_ptr<net::HttpResponder> responder_;
@@ -121,7 +116,7 @@ class AnswerStream final : public SlicedWriter {
   void WriteOutcome() {
     if (const std::optional<ApiError> error = FindOutcomeError(*request_)) {
       WriteData(FormatJson(FormatError(*error)), "event: error\n");
-      return FinishResponse();
+      return responder_->FinishStream();
     }
     // A client that resumed after the last token still needs a finish reason.
     if (!has_started_chunk_) return StartChunk(formatter_.GetTokenCount());
@@ -129,7 +124,7 @@ class AnswerStream final : public SlicedWriter {
       WriteData(FormatJson(FormatUsageChunk(*model_, *request_)));
     }
     WriteData("[DONE]");
-    FinishResponse();
+    responder_->FinishStream();
   }
 
   void WriteKeepAlive() {
@@ -223,7 +218,6 @@ class WholeAnswerCall final : public SlicedWriter {
     is_answered_ = true;
     if (!update.status.IsOk()) return SendResponse(MakeErrorResponse(update.status));
     request_ = update.request;
-    has_outcome_ = true;
     if (const std::optional<ApiError> error = FindOutcomeError(*request_)) {
       net::HttpResponse response = MakeErrorResponse(*error);
       // The refusal timeout has already passed; automatic retries would multiply the wait.
@@ -240,10 +234,7 @@ class WholeAnswerCall final : public SlicedWriter {
 
   void SendResponse(net::HttpResponse response) {
     response.headers["x-request-id"] = request_->id;
-    if (!serializer_) {
-      if (has_outcome_ && responder_->IsWritable()) context_.log.RecordDelivery(request_->id);
-      return responder_->SendResponse(std::move(response));
-    }
+    if (!serializer_) return responder_->SendResponse(std::move(response));
     responder_->StartStream(std::move(response));
     ScheduleSlice();
   }
@@ -263,12 +254,11 @@ class WholeAnswerCall final : public SlicedWriter {
     responder_->WriteStream(serializer_->TakePart(model_->codec, *request_));
     if (!serializer_->IsFinished()) return true;
     responder_->WriteStream("\n");
-    FinishResponse();
+    responder_->FinishStream();
     return false;
   }
 
   bool is_answered_ = false;
-  bool has_outcome_ = false;
   coordinator::Subscription subscription_;
 };
 
@@ -301,11 +291,7 @@ void SendRequestState(ApiContext& context, const RouteCall& call,
         state["progress"] = FormatProgress(progress);
         return MakeJsonResponse(state);
       },
-      [&log = context.log, responder = call.responder, request,
-       is_finished = request->IsFinished()](net::HttpResponse response) {
-        if (is_finished && responder->IsWritable()) log.RecordDelivery(request->id);
-        responder->SendResponse(std::move(response));
-      });
+      std::bind_front(&net::HttpResponder::SendResponse, call.responder));
 }
 
 }  // namespace codedlm::api

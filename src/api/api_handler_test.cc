@@ -26,7 +26,6 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(void, GetRequest, (std::string, RequestCallback), (override));
   MOCK_METHOD(void, GetKeyedRequest, (const std::string&, const std::string&, RequestCallback),
               (override));
-  MOCK_METHOD(void, RecordDelivery, (const std::string&), (override));
   MOCK_METHOD(void, CancelRequest, (std::string, RequestCallback), (override));
   MOCK_METHOD(coordinator::Subscription, SubscribeToRequest, (std::string, UpdateListener),
               (override));
@@ -168,39 +167,6 @@ TEST_F(ApiHandlerTest, SlowClientGetsEveryTokenAtItsOwnPace) {
   EXPECT_THAT(stream, HasSubstr("id: 2"));
   EXPECT_THAT(stream, EndsWith("id: 3\ndata: [DONE]\n\n"));
   EXPECT_EQ(client_->ending, RecordingResponder::Ending::kFinished);
-}
-
-TEST_F(ApiHandlerTest, DeliveryIsRecordedOnceTheEndOfTheAnswerIsWritten) {
-  int delivery_count = 0;
-  ON_CALL(log_, RecordDelivery("id")).WillByDefault([&](auto) { ++delivery_count; });
-  ON_CALL(log_, SubmitRequest).WillByDefault([this](auto, auto, auto on_done) {
-    on_done(coordinator::SharedRequest(record_));
-  });
-  const auto send_new_request = [&](net::HttpRequest request) {
-    client_->on_writable = nullptr;
-    client_ = std::make_shared<RecordingResponder>();
-    SendRequest(std::move(request));
-  };
-  const net::HttpRequest call{"POST", "/v1/completions", {}, R"({"prompt":"a","max_tokens":1})"};
-  send_new_request({.path = "/v1/requests/id"});
-  send_new_request(call);
-  record_->answer = {'a', 'b', 'c'};
-  record_->state = coordinator::RequestState::kLengthReached;
-  SendUpdate({.status = store_error_});
-  send_new_request({.path = "/v1/requests/id/stream"});
-  client_->capacity = 1;
-  SendUpdate({.request = record_});
-  EXPECT_EQ(delivery_count, 0);
-
-  client_->capacity = 10000;
-  client_->on_writable();
-  RunPendingTasks();
-  EXPECT_EQ(delivery_count, 1);
-  send_new_request({.path = "/v1/requests/id"});
-  EXPECT_EQ(delivery_count, 2);
-  send_new_request(call);
-  SendUpdate({.request = record_});
-  EXPECT_EQ(delivery_count, 3);
 }
 
 TEST_F(ApiHandlerTest, LogprobsAreFormattedOnlyAsFastAsTheClientReads) {

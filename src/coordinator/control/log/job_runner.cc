@@ -204,9 +204,7 @@ void JobRunner::PlanJobCommit(Job& job, store::Transaction& transaction) const {
     token_index = RoundUp(token_index + 1, GetTokensPerRecord(*entry.record));
   }
   if (job.output.outcome && token_index >= job.output.answer.size()) {
-    transaction.puts.push_back(
-        EncodeOutcome(id, *job.output.outcome, job.output.outcome_reason,
-                      /*requires_delivery=*/!entry.record->spec.is_bound_to_connection));
+    transaction.puts.push_back(EncodeOutcome(id, *job.output.outcome, job.output.outcome_reason));
   }
 }
 

@@ -323,16 +323,6 @@ class RequestLogTest : public ::testing::Test {
     EXPECT_EQ(stream.tokens, ComputeFakeAnswer(spec));
   }
 
-  // Waits until no request is active, and then reports the delivery of each.
-  void DeliverAnswers() {
-    ASSERT_TRUE(
-        RunUntil([&] { return GetLog(0).GetStationStatus().active_request_counts.empty(); }));
-    RunFor(1);
-    for (const ListedRequest& listed : GetLog(0).ListRequests())
-      GetLog(0).RecordDelivery(listed.request->id);
-    RunFor(1);
-  }
-
   // Of the live replicas.
   size_t CountStarts() {
     size_t count = 0;

@@ -64,20 +64,6 @@ uint64_t EstimateRemainingBytes(const RequestRecord& request) {
          (sizeof(TokenId) + parameters.GetLogprobCount() * sizeof(model::TokenLogprob));
 }
 
-// Returns the end of an error message, which is empty if `user` has no undelivered answer.
-std::string DescribeUndeliveredAnswers(const StationState& state, const std::string& user) {
-  const auto history = state.GetUserHistories().find(user);
-  if (history == state.GetUserHistories().end()) return "";
-  const auto oldest = std::ranges::find_if(history->second.finished_requests, [](const auto& pair) {
-    return pair.second->IsUndelivered();
-  });
-  if (oldest == history->second.finished_requests.end()) return "";
-  return fmt::format(
-      "; this user's undelivered answers take {} bytes until they are read or expire, and the "
-      "oldest is request {}",
-      history->second.undelivered_bytes, oldest->second->record->id);
-}
-
 }  // namespace
 
 Status CheckQueueLimits(const RequestLogOptions& options, const StationState& state,
@@ -130,19 +116,14 @@ Status CheckRecentBytes(const RequestLogOptions& options, const StationState& st
   for (auto position = finished.rbegin(); position != finished.rend(); ++position) {
     const auto& [order, entry] = *position;
     if (order.first <= loaded_revision || time - entry->finish_time >= kMinRetentionPeriod) break;
-    if (!entry->IsUndelivered()) add_request(*entry->record, entry->stored_bytes);
-  }
-  for (const auto& [user, history] : state.GetUserHistories()) {
-    total_bytes += history.undelivered_bytes;
-    if (user == request.spec.user) user_bytes += history.undelivered_bytes;
+    add_request(*entry->record, entry->stored_bytes);
   }
   if (total_bytes + user_bytes <= options.max_recent_request_bytes) return {};
   return MakeError(
       StatusCode::kResourceExhausted,
-      "this user's requests that are active, finished in the last minute or undelivered would take "
-      "{} bytes at max_tokens, and those of all users {}; the limit for the sum of both is {}{}",
-      user_bytes, total_bytes, options.max_recent_request_bytes,
-      DescribeUndeliveredAnswers(state, request.spec.user));
+      "this user's requests that are active or finished in the last minute would take "
+      "{} bytes at max_tokens, and those of all users {}; the limit for the sum of both is {}",
+      user_bytes, total_bytes, options.max_recent_request_bytes);
 }
 
 }  // namespace codedlm::coordinator

@@ -23,7 +23,7 @@ Status CheckQueueLimits(const RequestLogOptions& options, const StationState& st
                         const RequestRecord& request);
 
 // Checks max_recent_request_bytes. A request that finished at or before `loaded_revision`, at which
-// the mirror was loaded, has an unknown age and counts only if it is undelivered.
+// the mirror was loaded, has an unknown age and does not count.
 Status CheckRecentBytes(const RequestLogOptions& options, const StationState& state,
                         store::Revision loaded_revision, TimePoint time,
                         const PendingSubmissions& pending_submissions,

@@ -125,15 +125,7 @@ class ReplicatedRequestLog final : public RequestLog {
     });
   }
 
-  void RecordDelivery(const std::string& id) override {
-    const RequestEntry* entry = mirror_.GetState().FindRequest(id);
-    if (entry == nullptr || !entry->IsUndelivered()) return;
-    Mutation delivery = MakeDelivery(id);
-    if (!writes_.HasSubject(delivery.subject)) writes_.AddMutation(std::move(delivery));
-  }
-
   void CancelRequest(std::string id, RequestCallback on_done) override {
-    RecordDelivery(id);
     CommitUserMutation(MakeCancellation(id, /*reason=*/""),
                        MakeRequestReply(id, std::move(on_done)));
   }

@@ -77,9 +77,6 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
                                RequestCallback on_done) = 0;
   // Returns the finished request, whose state is not kCancelled if it had finished before.
   virtual void CancelRequest(std::string id, RequestCallback on_done) = 0;
-  // Reports that a client has been sent the whole of a finished request. Until then, or until
-  // CancelRequest, only retention_period deletes an answer that is not bound to its connection.
-  virtual void RecordDelivery(const std::string& id) = 0;
   // For a request that SubmitRequest or GetRequest returned. Sends an update soon, and then after
   // each change of tokens, state, progress or pause reason. The last has a finished request or an
   // error.

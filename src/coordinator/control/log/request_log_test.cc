@@ -246,8 +246,7 @@ TEST_F(RequestLogTest, DeletesTheOldestFinishedRequestsByCountAndThenByAge) {
     RunFor(2);
   }
   EXPECT_TRUE(GetRequest(1, ids[0]).IsOk());
-  DeliverAnswers();
-  RunFor(63);
+  RunFor(65);
   EXPECT_EQ(GetRequest(1, ids[2]).GetStatus().GetCode(), StatusCode::kNotFound);
   EXPECT_TRUE(GetRequest(1, ids[3]).IsOk());
   RunFor(40);
@@ -263,7 +262,6 @@ TEST_F(RequestLogTest, DeletesFinishedRequestsBySize) {
     spec.prompt.resize(8000);
     SubmitRequest(0, spec);
   }
-  DeliverAnswers();
   RunFor(65);
   EXPECT_EQ(GetLog(1).GetStationStatus().retained_request_count, 3);
 }

@@ -71,14 +71,8 @@ std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
       const bool is_over_quota = request_count > count_quota || bytes > byte_quota;
       const bool is_evictable = is_over_quota && age >= kMinRetentionPeriod &&
                                 last_excess_order != nullptr && order <= *last_excess_order;
-      if (age < options.retention_period) {
-        if (!is_evictable) break;
-        if (entry->IsUndelivered()) continue;
-      }
-      // A delivery can be lost with the connection, so its client gets the time to repeat it.
-      const bool is_newly_delivered =
-          age < options.retention_period && time - entry->assignment_time < kMinRetentionPeriod;
-      if (!is_newly_delivered && !HasReportedReader(*entry, views)) entries.push_back(entry);
+      if (age < options.retention_period && !is_evictable) break;
+      if (!HasReportedReader(*entry, views)) entries.push_back(entry);
       --request_count;
       bytes -= entry->stored_bytes;
     }

@@ -13,8 +13,8 @@ namespace codedlm::coordinator {
 // each user's oldest beyond that user's quota of max_retained_requests and max_retained_bytes.
 // Users have equal quotas, and what one does not use is divided among the others. The station's
 // newest requests within those two limits are exempt from the quotas, so up to twice each limit is
-// retained. So are undelivered answers, which CheckRecentBytes limits. A request stays while a
-// coordinator of `views` reports a reader, whose mirror may not have the outcome yet.
+// retained. A request stays while a coordinator of `views` reports a reader, whose mirror may not
+// have the outcome yet.
 std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
                                                      std::span<const CoordinatorView> views,
                                                      const RequestLogOptions& options,

@@ -70,8 +70,8 @@ struct RequestLogOptions {
   // A request that waits for a drain or a model change is refused after this long.
   Duration max_maintenance_wait = std::chrono::hours(1);
 
-  // For the requests that cannot be deleted: the active ones, the undelivered answers, and those
-  // finished within kMinRetentionPeriod. One user's may take at most as many bytes as remain free.
+  // For the requests that cannot be deleted: the active ones, and those finished within
+  // kMinRetentionPeriod. One user's may take at most as many bytes as remain free.
   uint64_t max_recent_request_bytes = uint64_t{48} << 20;
 
   // Finished requests are deleted when any of these limits is exceeded; see ListExpiredRequests.

@@ -69,18 +69,6 @@ Mutation MakeCancellation(const std::string& id, const std::string& reason) {
   return {.subject = MakeRequestPrefix(id), .plan = std::move(plan)};
 }
 
-Mutation MakeDelivery(const std::string& id) {
-  auto plan = [id](const StationState& state, store::Transaction& transaction) -> PlanResult {
-    const RequestEntry* entry = state.FindRequest(id);
-    if (entry == nullptr || !entry->IsUndelivered()) return Status();
-    // The condition also fails for a deleted request, which must not get an assignment.
-    transaction.conditions.push_back({MakeAssignmentKey(id), entry->assignment_revision});
-    transaction.puts.push_back(EncodeAssignment(id, entry->assignment, {.is_delivered = true}));
-    return std::nullopt;
-  };
-  return {.subject = MakeAssignmentKey(id), .plan = std::move(plan)};
-}
-
 Mutation MakeExclusion(const ExclusionRecord& exclusion) {
   const store::Transaction::Put put = EncodeExclusion(exclusion);
   auto plan = [put](const StationState& state, store::Transaction& transaction) -> PlanResult {

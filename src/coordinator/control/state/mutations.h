@@ -18,8 +18,6 @@ inline constexpr const char* kRevocationReason = "its API key was revoked";
 Mutation MakeSubmission(const RequestRecord& request, const std::string& submission_id);
 // Succeeds once the request has any outcome.
 Mutation MakeCancellation(const std::string& id, const std::string& reason);
-// Succeeds once the request is not undelivered, or is deleted.
-Mutation MakeDelivery(const std::string& id);
 // Succeeds once the device has an exclusion, with any coordinator's evidence.
 Mutation MakeExclusion(const ExclusionRecord& exclusion);
 // Succeeds once the slot belongs to the device with this certificate, or to a later one.

@@ -7,11 +7,6 @@
 namespace codedlm::coordinator {
 namespace {
 
-// The minimum limits the number of undelivered answers as well as their bytes.
-uint64_t GetUndeliveredBytes(const RequestEntry& entry) {
-  return entry.IsUndelivered() ? std::max<uint64_t>(entry.stored_bytes, 4 << 10) : 0;
-}
-
 // Returns the id and the process id of the owner.
 std::pair<std::optional<uint32_t>, uint64_t> GetOwnerProcess(const RequestEntry& entry) {
   const std::optional<uint32_t> id = entry.assignment.owner_id;
@@ -115,7 +110,7 @@ Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyCh
     return DecodeSpec(change, record);
   }
   if (key.kind == KeyKind::kOutcome) {
-    CODEDLM_RETURN_IF_ERROR(DecodeOutcome(change, record, entry.requires_delivery));
+    CODEDLM_RETURN_IF_ERROR(DecodeOutcome(change, record));
     entry.outcome_revision = change.revision;
     entry.finish_time = time;
     summary.outcomes.push_back(record.state);
@@ -157,7 +152,6 @@ void StationState::RemoveFromIndexes(const RequestEntry& entry) {
   const auto history = user_histories_.find(entry.record->spec.user);
   history->second.finished_requests.erase(finished.key());
   history->second.finished_bytes -= entry.stored_bytes;
-  history->second.undelivered_bytes -= GetUndeliveredBytes(entry);
   if (history->second.finished_requests.empty()) user_histories_.erase(history);
 }
 
@@ -177,7 +171,6 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
     if (entry.record->IsFinished()) {
       UserHistory& history = user_histories_[entry.record->spec.user];
       history.finished_bytes += entry.stored_bytes;
-      history.undelivered_bytes += GetUndeliveredBytes(entry);
       history.finished_requests[{entry.outcome_revision, id}] = &entry;
       finished_requests_[{entry.outcome_revision, id}] = &entry;
     } else {

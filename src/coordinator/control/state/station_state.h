@@ -20,8 +20,6 @@ struct RequestEntry {
   void RequireSameAssignment(store::Transaction& transaction) const;
   // Adds the condition that no token has been added to the answer.
   void RequireSameAnswer(store::Transaction& transaction) const;
-  // Whether it has an answer that a client can still fetch, and that none has received.
-  bool IsUndelivered() const { return requires_delivery && !run_record.is_delivered; }
 
   std::shared_ptr<RequestRecord> record = std::make_shared<RequestRecord>();
   Assignment assignment;
@@ -38,7 +36,6 @@ struct RequestEntry {
   TimePoint finish_time;
   size_t stored_bytes = 0;  // See EstimateRequestBytes.
   uint64_t record_checksum = 0;
-  bool requires_delivery = false;  // Of the outcome.
 };
 
 // Returns the approximate memory of `request` in a mirror.
@@ -63,7 +60,6 @@ class StationState {
   struct UserHistory {
     RequestOrder finished_requests;  // By outcome; never empty.
     uint64_t finished_bytes = 0;
-    uint64_t undelivered_bytes = 0;  // Each undelivered answer counts with at least 4 KiB.
   };
 
   StationState() = default;

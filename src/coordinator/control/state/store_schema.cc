@@ -163,7 +163,6 @@ store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& 
   value.mutable_proven_crash_counts()->Add(crashes.proven_counts.begin(),
                                            crashes.proven_counts.end());
   value.set_had_new_token(crashes.had_new_token);
-  value.set_is_delivered(run_record.is_delivered);
   return EncodeValue(MakeAssignmentKey(id), value);
 }
 
@@ -184,7 +183,6 @@ Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
   run_record.crashes.proven_counts.assign(value.proven_crash_counts().begin(),
                                           value.proven_crash_counts().end());
   run_record.crashes.had_new_token = value.had_new_token();
-  run_record.is_delivered = value.is_delivered();
   if (value.has_last_crashed_owner_id())
     run_record.crashes.last_owner_id = value.last_crashed_owner_id();
   return {};
@@ -230,9 +228,8 @@ Status DecodeTokenRecord(const store::KeyChange& change, RequestRecord& request)
 }
 
 store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
-                                      std::string_view outcome_reason, bool requires_delivery) {
+                                      std::string_view outcome_reason) {
   proto::OutcomeValue value;
-  value.set_requires_delivery(requires_delivery);
   value.set_is_answer_invalid(state == RequestState::kInvalidAnswer);
   if (value.is_answer_invalid()) state = RequestState::kRefused;
   const auto* position = std::find(kFinalStates.begin(), kFinalStates.end(), state);
@@ -242,14 +239,12 @@ store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
   return EncodeValue(MakeOutcomeKey(id), value);
 }
 
-Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request,
-                     bool& requires_delivery) {
+Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request) {
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::OutcomeValue>(change));
   if (!proto::OutcomeValue::Kind_IsValid(value.kind())) return MakeDamageError(change);
   request.state =
       value.is_answer_invalid() ? RequestState::kInvalidAnswer : kFinalStates[value.kind()];
   request.outcome_reason = value.outcome_reason();
-  requires_delivery = value.requires_delivery();
   return {};
 }
 

@@ -109,11 +109,10 @@ struct CrashRecord {
   bool had_new_token = false;  // Whether the last owner that crashed had committed a token.
 };
 
-// What the assigner must remember about a request, across restarts of all coordinators.
+// What the assigner must remember about an active request, across restarts of all coordinators.
 struct RunRecord {
   ProgressCheckpoint progress;
   CrashRecord crashes;
-  bool is_delivered = false;  // Set after the outcome; see RequestLog::RecordDelivery.
   bool operator==(const RunRecord&) const = default;
 };
 
@@ -126,8 +125,7 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const model::TokenLogprob> logprobs,
                                           size_t token_index, uint32_t cached_prompt_token_count);
 store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
-                                      std::string_view outcome_reason = {},
-                                      bool requires_delivery = false);
+                                      std::string_view outcome_reason = {});
 store::Transaction::Put EncodeIdempotencyIndex(std::string_view key_digest, std::string_view id);
 store::Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation,
                                    uint32_t reinstatement_count = 0);
@@ -148,8 +146,7 @@ struct SlotGeneration {
 // kInvalidArgument for another format version. The first three update their fields of `request`.
 Status DecodeSpec(const store::KeyChange& change, RequestRecord& request);
 Status DecodeTokenRecord(const store::KeyChange& change, RequestRecord& request);
-Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request,
-                     bool& requires_delivery);
+Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request);
 Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
                         RunRecord& run_record);
 Result<std::string> DecodeIdempotencyIndex(const store::KeyChange& change);  // The request id.
