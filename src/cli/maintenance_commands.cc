@@ -72,7 +72,7 @@ CommandRegistration::Action DefineDrain(CLI::App& command) {
         }
         const api::StatusNode node{coordinator->count() > 0, *id};
         CODEDLM_ASSIGN_OR_RETURN(const api::StatusNodes nodes,
-                                 api::DrainBoard(client, node, timeout));
+                                 api::DrainBoard(client, node, timeout, /*may_upgrade=*/true));
         fmt::print("It is safe to restart {}{}.\n", api::JoinNodeNames(nodes),
                    nodes.size() > 1 ? ", which share a board" : "");
         return {};

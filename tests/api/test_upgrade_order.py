@@ -27,6 +27,7 @@ class MockStation:
         self.upgraded_names = set()
         self.drained_ids = set()
         self.unavailable_ids = set()
+        self.error_statuses = {}  # By path.
         self.is_drained = False
         self.has_one_protocol = True
         # The requests with a former mask end after this many polls while coordinator 2 is drained.
@@ -111,7 +112,7 @@ def make_handler(station, coordinator_id):
     class Handler(BaseHTTPRequestHandler):
         def send_reply(self):
             body = json.dumps(station.handle_call(coordinator_id, self.command, self.path)).encode()
-            self.send_response(200)
+            self.send_response(station.error_statuses.get(self.path, 200))
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
@@ -182,6 +183,19 @@ def test_drain_of_the_last_former_coordinator_fails_while_answers_wait_for_its_r
     station.former_poll_count = 1
     with pytest.raises(LoadToolError, match="coordinator 2 is down, so start it without"):
         run_command(*command)
+
+
+def test_drain_of_a_coordinator_that_is_down_fails_if_the_waiting_answers_are_unknown(station):
+    station.upgraded_names = {"coordinator 0", "coordinator 1"}
+    station.unavailable_ids = {2}
+    command = [get_binary_path(), "drain", "--coordinator", 2, "--timeout-seconds", 0]
+    command += ["--url", station.urls[0], "--api-key", "key"]
+    station.error_statuses = {"/v1/maintenance": 503}
+    with pytest.raises(LoadToolError, match="HTTP 503"):
+        run_command(*command)
+    station.has_one_protocol = False
+    station.upgraded_names = set(list_device_names(0))  # No coordinator counts such answers.
+    run_command(*command)
 
 
 def drain_former_coordinator(station, timeout_seconds):

@@ -94,15 +94,18 @@ bool HasOtherFormerCoordinator(const Json& status, size_t id) {
 
 // A coordinator that is down cannot be drained, but its upgrade would end the answers that wait for
 // its version. Returns an empty string if there are none.
-std::string DescribeStrandedRequests(const StationClient& client, const Json& status,
-                                     StatusNode node) {
+Result<std::string> DescribeStrandedRequests(const StationClient& client, const Json& status,
+                                             StatusNode node) {
   if (!node.is_coordinator || node.IsInContact(status) ||
       HasOtherFormerCoordinator(status, node.id)) {
-    return {};
+    return std::string();
   }
   const Result<Json> state = client.FetchJsonOnce({.path = kMaintenancePath});
-  const std::string text = state.IsOk() ? DescribeFormerRequests(*state) : "";
-  if (text.empty()) return {};
+  // An earlier version does not count such requests, and 0.1.0 lacks the route.
+  if (!state.IsOk() && !HasThisVersion(status)) return std::string();
+  CODEDLM_RETURN_IF_ERROR(state.GetStatus());
+  const std::string text = DescribeFormerRequests(*state);
+  if (text.empty()) return text;
   return fmt::format("{}; {} is down, so start it without an upgrade", text, node.GetName());
 }
 
@@ -185,7 +188,8 @@ Status SelectCoordinatorById(StationClient& client, size_t id) {
   return MakeError(StatusCode::kUnavailable, "coordinator {} does not answer", id);
 }
 
-Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration timeout) {
+Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration timeout,
+                               bool may_upgrade) {
   CODEDLM_ASSIGN_OR_RETURN(const Json first_status, FetchBestStatus(client));
   if (const size_t count = first_status.at(node.GetListName()).size(); node.id >= count) {
     return MakeError(StatusCode::kInvalidArgument, "there is no {}; the ids are 0 to {}",
@@ -195,7 +199,9 @@ Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration 
   Json status;
   const auto check_restart = [&]() -> Result<std::string> {
     CODEDLM_ASSIGN_OR_RETURN(status, FetchBestStatus(client));
-    const std::string text = DescribeStrandedRequests(client, status, nodes[0]);
+    if (!may_upgrade) return FindRestartObstacle(status, nodes);
+    CODEDLM_ASSIGN_OR_RETURN(const std::string text,
+                             DescribeStrandedRequests(client, status, nodes[0]));
     return text.empty() ? FindRestartObstacle(status, nodes) : text;
   };
   CODEDLM_RETURN_IF_ERROR(WaitForCompletion(timeout, check_restart));

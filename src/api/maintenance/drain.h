@@ -16,7 +16,10 @@ Status SelectCoordinatorById(StationClient& client, size_t id);
 
 // Waits until the board of `node` is safe to restart, and returns its nodes. A coordinator among
 // them is then drained.
-Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration timeout);
+// With `may_upgrade`, it also waits for the answers that need the version of a coordinator that is
+// down, which takes the store.
+Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration timeout,
+                               bool may_upgrade = false);
 // Waits until the coordinator owns no request, and no client waits on it. The last serving
 // one of an earlier version also finishes that version's constrained requests. One of version 0.1.0
 // cannot drain, and is left as it is.

@@ -169,8 +169,9 @@ class RollingUpgrade {
     const bool is_safe = FindUpgradeObstacle(nodes).empty();
     const StatusNode first = nodes.front();
     if (first.is_coordinator) {
-      CODEDLM_RETURN_IF_ERROR(is_safe ? DrainBoard(client_, first, options_.timeout).GetStatus()
-                                      : DrainCoordinator(client_, first.id, options_.timeout));
+      CODEDLM_RETURN_IF_ERROR(
+          is_safe ? DrainBoard(client_, first, options_.timeout, /*may_upgrade=*/true).GetStatus()
+                  : DrainCoordinator(client_, first.id, options_.timeout));
     }
     Status status;
     // The device on a coordinator's board can also be the one that its version needs.
