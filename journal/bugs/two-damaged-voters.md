@@ -15,6 +15,9 @@ continues in a new epoch. Otherwise the station says why it waits, and `accept-l
 
 The station waits 30 s first, because etcd also exits for reasons that pass. Tokens that only the two failing disks had are lost.
 
+Markers are written separately, so a power cut just after an outcome can leave the intact disk with a lower marker than a damaged one. The station
+then waits for `accept-loss`, even if the intact log has that outcome. One of nine runs of the tester's case ended in that wait.
+
 ## Tests
 
 `EpochChangeTest.IntactDiskReplacesTwoDamagedLogs`, `LaggingDiskReplacesTwoDamagedLogsOnceTheLossIsAccepted` and
