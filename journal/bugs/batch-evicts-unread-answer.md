@@ -18,7 +18,7 @@ A fourth was built and removed again. It kept each answer until a coordinator ha
 the 48 MiB of requests that cannot be deleted, and refused submissions instead. An independent tester of the scheduler (a model) broke it in four ways:
 
 - 1,330 abandoned streams of six users took 51 MB, and [every user got 429](undelivered-answers-refuse-everyone.md) until they expired, by default after a day.
-- [Restarts extended that time](restarts-keep-undelivered-answers.md).
+- With a restart in each retention period, [they never expired](restarts-keep-undelivered-answers.md): all 25 MB remained after four periods.
 - 1,805 answers that were read through a coordinator of version 0.3.0 [counted as 32 MB of undelivered ones](former-coordinator-leaves-answers-undelivered.md), and locked their user out.
 - An answer of which no token reached the client [counted as delivered](dead-link-counts-as-delivery.md), and was gone after 92 s.
 

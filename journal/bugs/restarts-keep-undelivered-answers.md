@@ -1,6 +1,7 @@
 # Restarts kept undelivered answers, and the refusals that they caused, beyond the retention period.
 
-An independent tester of the scheduler (a model) found this beside [the refusal of all users](undelivered-answers-refuse-everyone.md).
+An independent tester of the scheduler (a model) set a retention of 40 s, abandoned streams up to the limit, and restarted all coordinators every 25 s.
+After 172 s the user still got 429, with all 25,161,745 bytes. A nightly power cut would have done the same with the default of a day.
 
 **Cause.** A request's age is measured from when a replica first saw its outcome, so a restart resets it. The size limits normally bound the effect, but
 undelivered answers were exempt from them, and only their expiry ended the refusals.

@@ -29,13 +29,33 @@ bool HasNewToken(const RequestEntry& entry) {
   return entry.last_token_record_revision > entry.owner_revision;
 }
 
-// Whether coordinator `id` has proven crashes in `record`, and `view` shows no process that crashed
-// as the owner. Another assigner can have such a view for a moment.
+// Whether `view` shows a process that crashed as the owner, as another assigner's can for a moment.
+bool IsViewStale(const CrashRecord& record, uint32_t id, const CoordinatorView& view) {
+  return view.process_id != 0 && view.process_id == GetValueOrZero(record.crashed_process_ids, id);
+}
+
+// Whether coordinator `id` has proven crashes in `record`, which its next failure subtracts.
 bool IsCoordinatorMonitored(const CrashRecord& record, uint32_t id, const CoordinatorView& view) {
   return GetValueOrZero(record.proven_counts, id) > 0 &&
-         GetValueOrZero(record.suspected_counts, id) == 0 &&
-         (view.process_id == 0 ||
-          view.process_id != GetValueOrZero(record.crashed_process_ids, id));
+         GetValueOrZero(record.suspected_counts, id) == 0 && !IsViewStale(record, id, view);
+}
+
+// Whether another coordinator has failed since the assignment, and so have all the others, except
+// those that were already down without a pending suspicion.
+bool HaveAllOtherCoordinatorsFailed(const RequestEntry& entry,
+                                    std::span<const CoordinatorView> views) {
+  const CrashRecord& record = entry.run_record.crashes;
+  bool has_failure = false;
+  for (uint32_t id = 0; id < views.size(); ++id) {
+    if (id == entry.assignment.owner_id) continue;
+    if (record.HasProcessEnded(id, views[id].process_id)) {
+      has_failure = true;
+    } else if (GetValueOrZero(record.process_ids, id) != 0 ||
+               GetValueOrZero(record.suspected_counts, id) != 0) {
+      return false;
+    }
+  }
+  return has_failure;
 }
 
 // Lists the coordinators that have crashed as the request's owner, and have now failed without it.
@@ -97,13 +117,16 @@ CrashRecord UpdateCrashRecord(const RequestEntry& entry, std::span<const Coordin
                               TimePoint time) {
   CrashRecord record = entry.run_record.crashes;
   const bool is_isolated = SumCrashCounts(record, views) >= kIsolationCrashCount;
-  if (HasNewToken(entry) && time - entry.owner_time >= kCrashWindow) {
+  // Without a new token the crash counts, because several fatal requests can crash all owners.
+  const bool is_station_outage = HasNewToken(entry) && HasOwnerCrashed(entry, views) &&
+                                 HaveAllOtherCoordinatorsFailed(entry, views);
+  if (is_station_outage || (HasNewToken(entry) && time - entry.owner_time >= kCrashWindow)) {
     record.count = 0;
     record.suspected_counts.clear();
     record.proven_counts.clear();
     record.crashed_process_ids.clear();
   }
-  if (HasOwnerCrashed(entry, views)) {
+  if (!is_station_outage && HasOwnerCrashed(entry, views)) {
     const uint32_t id = *entry.assignment.owner_id;
     record.last_owner_id = id;
     ResizeCrashRecord(record, views.size());
@@ -198,10 +221,15 @@ CrashRecord PlanCrashRecord(const RequestEntry& entry, std::optional<uint32_t> o
   const bool has_new_owner = owner_id && record.process_ids.empty();
   record.process_ids.resize(views.size());
   for (uint32_t id = 0; id < views.size(); ++id) {
-    // Each write of the record delays a refusal, so only a monitored coordinator's restart causes
-    // one.
-    if (has_new_owner || (id != owner_id && IsCoordinatorMonitored(record, id, views[id])))
+    // A coordinator that was down at the assignment is compared from its return on.
+    const bool is_first_view =
+        owner_id && record.process_ids[id] == 0 && !IsViewStale(record, id, views[id]);
+    // Each write of the record delays a refusal, so without an owner only a monitored coordinator's
+    // restart causes one.
+    if (has_new_owner ||
+        (id != owner_id && (is_first_view || IsCoordinatorMonitored(record, id, views[id])))) {
       record.process_ids[id] = views[id].process_id;
+    }
   }
   return record;
 }

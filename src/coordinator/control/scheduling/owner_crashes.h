@@ -16,7 +16,8 @@ namespace codedlm::coordinator {
 // From kIsolationCrashCount on, a request runs alone on its owner. At this count it runs nowhere,
 // and is refused unless ApplyUnrelatedCrashes lowers the count within kCrashWindow.
 inline constexpr uint32_t kRefusalCrashCount = kIsolationCrashCount + 6;
-// A request's crashes are forgotten when it gets a token, and its owner lasts this long.
+// A request's crashes are forgotten when it gets a token, and its owner either lasts this long or
+// fails together with all other coordinators.
 inline constexpr Duration kCrashWindow = std::chrono::seconds(10);
 
 // Whether the request has an owner, and the process that it was assigned to is gone.

@@ -72,7 +72,10 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
         crashed_owner_ids_.insert(id);
         for (const auto& [request_id, job] : GetGenerator(id).jobs)
           ++request_crash_counts_[request_id];
-        CrashReplica(id);
+        for (uint32_t crashed_id = 0; crashed_id < replicas_.size(); ++crashed_id) {
+          if (replicas_[crashed_id] && (crashed_id == id || crashes_all_coordinators_))
+            CrashReplica(crashed_id);
+        }
       }
     }
   }
@@ -96,6 +99,7 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
 
   Duration restart_delay_ = std::chrono::seconds(2);
   Duration crash_delay_{};
+  bool crashes_all_coordinators_ = false;
   bool has_restart_loops_ = true;
   std::vector<Request> fatal_requests_;
   std::vector<Request> other_requests_;
@@ -359,6 +363,65 @@ TEST_F(OwnerCrashTest, PowerCutsRefuseNoRequestEvenBeforeItsFirstToken) {
     RunFor(6);
   }
   ExpectOutcomes({});
+}
+
+// The parameter is the delay in seconds between the starts of two coordinators after a power cut.
+class PowerCutTest : public OwnerCrashTest {
+ protected:
+  void ExpectNoIsolationAfterPowerCuts(uint32_t live_count) {
+    SubmitRequests(9, 100000, other_requests_);
+    RunFor(2);
+    for (int count = 0; count < 12; ++count) {
+      for (uint32_t id = 0; id < live_count; ++id) KillReplica(id);
+      RunFor(1);
+      for (uint32_t index = 0; index < live_count; ++index) {
+        if (index > 0) RunFor(GetParam());
+        StartReplica((count + index) % live_count);
+      }
+      RunFor(4);
+      for (const Request& request : other_requests_) {
+        const std::optional<uint32_t> owner_id = FindOwner(request);
+        ASSERT_TRUE(owner_id) << count;
+        ASSERT_LT(GetGenerator(*owner_id).jobs.at(request.id).crash_count, kIsolationCrashCount);
+      }
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(StartDelaySeconds, PowerCutTest, ::testing::Values(0, 1, 3));
+
+TEST_P(PowerCutTest, AnswersThatGetTokensAreNotIsolated) {
+  StartStation();
+  ExpectNoIsolationAfterPowerCuts(3);
+}
+
+TEST_P(PowerCutTest, AnswersThatGetTokensAreNotIsolatedWhileOneCoordinatorIsDown) {
+  StartStation();
+  KillReplica(2);
+  RunFor(2);
+  ExpectNoIsolationAfterPowerCuts(2);
+}
+
+// No observation differs from that of PowerCutsRefuseNoRequestEvenBeforeItsFirstToken.
+TEST_F(OwnerCrashTest, KnownIssueRequestThatCrashesAllCoordinatorsIsNotRefused) {
+  crashes_all_coordinators_ = true;
+  StartStation();
+  SubmitRequests(1, 3000, fatal_requests_);
+  RunWithCrashes(std::chrono::minutes(5));
+  RunFor(5);
+  const RequestState state = (*GetRequest(0, fatal_requests_[0].id))->state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, RequestState::kRefused), "state");
+}
+
+TEST_F(OwnerCrashTest, RequestThatGetsTokensAndCrashesAllCoordinatorsFinishes) {
+  crashes_all_coordinators_ = true;
+  crash_delay_ = std::chrono::seconds(4);
+  StartStation();
+  SubmitRequests(3, 3000, other_requests_);
+  SubmitRequests(1, 8000, fatal_requests_);
+  RunWithCrashes(std::chrono::minutes(4));
+  EXPECT_GT(crashed_job_counts_.size(), kRefusalCrashCount);
+  ExpectOutcomes(RequestState::kLengthReached);
 }
 
 // After an outage of the network, assigners can each take the other's choice of owner for lost.
