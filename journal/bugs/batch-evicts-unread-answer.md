@@ -19,7 +19,7 @@ the 48 MiB of requests that cannot be deleted, and refused submissions instead. 
 
 - 1,330 abandoned streams of six users took 51 MB, and [every user got 429](undelivered-answers-refuse-everyone.md) until they expired, by default after a day.
 - With a restart in each retention period, [they never expired](restarts-keep-undelivered-answers.md): all 25 MB remained after four periods.
-- 1,805 answers that were read through a coordinator of version 0.3.0 [counted as 32 MB of undelivered ones](former-coordinator-leaves-answers-undelivered.md), and locked their user out.
+- 3,605 answers that were read through a coordinator of version 0.3.0 [counted as 64 MB of undelivered ones](former-coordinator-leaves-answers-undelivered.md), and locked every user out.
 - An answer of which no token reached the client [counted as delivered](dead-link-counts-as-delivery.md), and was gone after 92 s.
 
 **Why it stays open.** Clients can abandon answers faster than they expire, so any bounded store fills up with unread ones. The next submission then

@@ -1,7 +1,7 @@
-# A user who read every answer of a batch during an upgrade got 429 for a day afterwards.
+# A batch that read every answer during an upgrade got every user refused for a day afterwards.
 
-An independent tester of the scheduler (a model) streamed 1,805 answers to their ends through the last coordinator of version 0.3.0. After its upgrade, they counted
-as 31,949,297 undelivered bytes, above the user's 24 MiB.
+An independent tester of the scheduler (a model) streamed 3,605 answers to their ends through the last coordinator of version 0.3.0. After its upgrade, they counted
+as 63,600,484 undelivered bytes, above the station's 48 MiB, and the administrator got 429 too.
 
 **Cause.** Upgraded owners marked each answer as awaiting its delivery. The former coordinator neither recorded deliveries nor applied the limit.
 
