@@ -150,6 +150,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [damaged-database-stops-station](bugs/damaged-database-stops-station.md): One flipped bit in one voter's database stopped all three
 - [damaged-evidence-is-downloaded](bugs/damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
 - [damaged-leader-blocks-rejoin](bugs/damaged-leader-blocks-rejoin.md): An empty voter copied the leader's damaged database again and again
+- [dead-link-counts-as-delivery](bugs/dead-link-counts-as-delivery.md): An answer of which the client had received no token counted as delivered, and a batch deleted it
 - [diverged-voter-is-never-detected](bugs/diverged-voter-is-never-detected.md): A voter whose revision had jumped ahead served its own history unnoticed
 - [drain-allows-two-coordinators](bugs/drain-allows-two-coordinators.md): `drain` called two paused coordinators safe to restart at once
 - [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
@@ -165,6 +166,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [evidence-list-hides-exclusions](bugs/evidence-list-hides-exclusions.md): `evidence list` said that nobody was excluded while a liar was
 - [evidence-on-one-disk](bugs/evidence-on-one-disk.md): An exclusion outlived its only evidence file
 - [excluded-board-becomes-coordinator](bugs/excluded-board-becomes-coordinator.md): A board that one station had excluded became a coordinator of another
+- [failed-fetch-ends-drain](bugs/failed-fetch-ends-drain.md): The drain of a coordinator that is down succeeded if it could not ask for the answers that wait for it
 - [failed-install-switches-later](bugs/failed-install-switches-later.md): A failed `model install` changed the model later by itself
 - [failed-rollback-forgets-moved-store](bugs/failed-rollback-forgets-moved-store.md): After a failed rollback of a `data_directory` change, `--all-at-once` returned the voters to their outdated stores
 - [false-loss-after-late-devices](bugs/false-loss-after-late-devices.md): A partition of 1 s made an intact station report lost revisions
@@ -176,6 +178,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [foreign-peer-gets-member-list](bugs/foreign-peer-gets-member-list.md): A peer outside the cooperative received the members' names
 - [forked-log-with-later-term](bugs/forked-log-with-later-term.md): A returning voter whose lost history had a later term never served again
 - [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
+- [former-coordinator-leaves-answers-undelivered](bugs/former-coordinator-leaves-answers-undelivered.md): A batch that read every answer during an upgrade got every user refused for a day afterwards
 - [former-coordinators-block-each-other](bugs/former-coordinators-block-each-other.md): In a manual upgrade from 0.2.0 with four or more coordinators, no remaining one could be drained
 - [freezing-request-refused-late](bugs/freezing-request-refused-late.md): A request that froze its owners without ending their processes was refused only by its progress clock
 - [full-cache-pauses-healthy-station](bugs/full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
@@ -249,6 +252,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [peer-holds-job](bugs/peer-holds-job.md): A peer station with full memory accepted jobs, and computed nothing for them
 - [peer-identifies-user](bugs/peer-identifies-user.md): A peer station could tell which user had sent a delegated prompt
 - [pending-install-starves-new-coordinator](bugs/pending-install-starves-new-coordinator.md): While an installation was pending, a new coordinator never got the station's model
+- [power-cuts-isolate-all-answers](bugs/power-cuts-isolate-all-answers.md): Three power cuts isolated every ordinary answer, and each waited 10 s for every other
 - [power-cuts-reset-recomputation-limit](bugs/power-cuts-reset-recomputation-limit.md): Repeated power cuts kept a request running that never passed its furthest position
 - [proxy-descriptor-crash](bugs/proxy-descriptor-crash.md): The proxy aborted when it ran out of descriptors
 - [proxy-memory-without-key](bugs/proxy-memory-without-key.md): Requests without a valid key made the proxy allocate gigabytes
@@ -266,6 +270,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [reinstall-deleted-model](bugs/reinstall-deleted-model.md): The first model could not be installed again after `model_directory` was deleted
 - [relative-data-directory-erased](bugs/relative-data-directory-erased.md): `station update` deleted the data of every node whose `data_directory` was a relative path
 - [removal-without-quorum](bugs/removal-without-quorum.md): With one voter down, two exits of another's etcd stopped the store for good
+- [removed-coordinator-hides-shared-device](bugs/removed-coordinator-hides-shared-device.md): After the removal of a shared board's coordinator, `station update` silently skipped that board's device
 - [removed-coordinator-keeps-old-key](bugs/removed-coordinator-keeps-old-key.md): A coordinator that `station update` had removed kept serving the store to a replaced key
 - [removed-coordinator-stops-store](bugs/removed-coordinator-stops-store.md): Deleting the third coordinator from `station.toml` left the store dependent on a board that the station no longer listed
 - [removed-station-gets-prompts](bugs/removed-station-gets-prompts.md): After a restart, a station sent prompts to a station that had been removed
@@ -288,6 +293,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [reported-loss-ends-at-restart](bugs/reported-loss-ends-at-restart.md): A restart ended the stop for lost revisions
 - [required-call-returned-as-content](bugs/required-call-returned-as-content.md): A required call arrived as content with `stop`
 - [restart-forgets-divergence](bugs/restart-forgets-divergence.md): A restart let a member serve again whose mirror had differed from both others
+- [restarts-keep-undelivered-answers](bugs/restarts-keep-undelivered-answers.md): Restarts kept undelivered answers, and the refusals that they caused, beyond the retention period
 - [restore-without-model-accepts-revoked-key](bugs/restore-without-model-accepts-revoked-key.md): Restored coordinators without a model ignored their running devices
 - [restored-backup-serves-without-devices](bugs/restored-backup-serves-without-devices.md): Three restored voters serve their old content until a device answers
 - [resumed-setup-ignores-named-boards](bugs/resumed-setup-ignores-named-boards.md): A repeated `station setup` ignored the boards that it named, and gave the secrets to another
@@ -320,6 +326,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [station-page-resets-slot](bugs/station-page-resets-slot.md): The station page reset a chosen slot to the default whenever any device changed its state
 - [stop-during-outage-sends-no-cancel](bugs/stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
 - [stop-string-missed-in-leading-whitespace](bugs/stop-string-missed-in-leading-whitespace.md): A stop string that began in an answer's leading whitespace was missed
+- [storeless-approval-restores-api-key](bugs/storeless-approval-restores-api-key.md): `board approve --coordinator` from a backup made a replaced administrator's key valid again
 - [storeless-approval-revokes-device](bugs/storeless-approval-revokes-device.md): The approval of a coordinator without a store revoked a working device and did not say so
 - [stream-delivers-invalid-strict-call](bugs/stream-delivers-invalid-strict-call.md): A stream delivered a strict call before it was validated
 - [strict-call-skips-schema-with-response-format](bugs/strict-call-skips-schema-with-response-format.md): A strict call was delivered unchecked if the request also had a `response_format`
@@ -336,6 +343,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [truncated-log-stops-station](bugs/truncated-log-stops-station.md): A log that had lost its tail elected a leader without confirmed writes
 - [two-damaged-voters](bugs/two-damaged-voters.md): With the logs of two voters damaged, the intact third waited for ever
 - [two-replaced-coordinators-drop-streamed-tokens](bugs/two-replaced-coordinators-drop-streamed-tokens.md): A running survivor lost streamed tokens when the other two voters came back empty
+- [undelivered-answers-refuse-everyone](bugs/undelivered-answers-refuse-everyone.md): Abandoned streams of six users got every user, and the administrator, refused for a day
 - [unicode-tables-change-tokens](bugs/unicode-tables-change-tokens.md): A build with newer Unicode tables gave other tokens and masks
 - [unlisted-station-misses-revocations](bugs/unlisted-station-misses-revocations.md): `cooperative sync` succeeded while a station that had lost its name accepted revoked keys
 - [unprotected-revocation-is-confirmed](bugs/unprotected-revocation-is-confirmed.md): `key revoke` confirmed a revocation that a rollback could lose

@@ -329,6 +329,24 @@ TEST_P(OwnerCrashTest, RequestThatFreezesItsOwnersIsIsolatedAndRefused) {
   ExpectOutcomes(RequestState::kRefused);
 }
 
+TEST_F(OwnerCrashTest, RequestWhoseOwnersKeepPausingIsRefusedByItsProgressClock) {
+  options_.refusal_timeout = std::chrono::seconds(20);
+  StartStation();
+  SetPauseReason("no devices");
+  SubmitRequests(1, 100, fatal_requests_);
+  for (auto& replica : replicas_) replica->generator->blocked_request_ids = {fatal_requests_[0].id};
+  SetPauseReason("");
+  for (int pause_count = 0; pause_count < 200; ++pause_count) {
+    RunFor(0.3);
+    const std::optional<uint32_t> owner_id = FindOwner(fatal_requests_[0]);
+    if (!owner_id) break;
+    loops_[*owner_id].PauseTasks();
+    RunFor(1.3);
+    loops_[*owner_id].ResumeTasks();
+  }
+  ExpectOutcomes(RequestState::kRefused);
+}
+
 TEST_F(OwnerCrashTest, RequestWaitsInTheQueueWhileTheOnlyWorkingOwnerIsolatesAnother) {
   options_.refusal_timeout = std::chrono::seconds(20);
   StartStation();
