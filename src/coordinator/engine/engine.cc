@@ -341,6 +341,9 @@ GeneratorStatus Engine::MakeStatus() const {
       .damage_counts = options_.damage->GetCounts()};
   for (const auto& session : sessions_.GetAdmittedSessions()) {
     status.session_block_count += session->sequence->GetBlocks().size();
+    if (!session->lookahead) continue;
+    for (const std::vector<TokenId>& branch : session->lookahead->branches)
+      status.lookahead_token_counts[session->job.request_id] += branch.size();
   }
   const std::vector<uint32_t> missing_counts = repairer_.CountMissingBlocks();
   for (uint32_t slot = 0; slot < missing_counts.size(); ++slot) {

@@ -113,6 +113,16 @@ TEST_F(EngineLookaheadTest, StandbyTakesOverDuringALookahead) {
   ExpectConstrainedAnswers();
 }
 
+TEST_F(EngineLookaheadTest, StatusReportsTheLookahead) {
+  StartStation();
+  StartConstrainedJob("job", 50);
+  const auto& token_counts = engines_[0]->status.lookahead_token_counts;
+  WaitUntil([&] { return token_counts.contains("job"); });
+  EXPECT_GT(token_counts.at("job"), 0);
+  WaitForTokens("job", kAnswerLength);
+  WaitUntil([&] { return token_counts.empty(); });
+}
+
 TEST_F(EngineLookaheadTest, DamagedLookaheadIsRepaired) {
   StartStation();
   StartConstrainedJob("job", 50);

@@ -12,6 +12,8 @@ namespace {
 // How often a request may recompute its lost cache, without a new furthest position, before the
 // time of that work counts as stalled.
 constexpr uint32_t kMaxRecomputationCount = 3;
+// The lookaheads of one position: up to four branches of 32 tokens.
+constexpr uint32_t kMaxLookaheadPassCount = 128;
 // A request may be blocked for this many refusal timeouts. After one, the request ahead of it is
 // refused, which may have been the only cause.
 constexpr int kMaxBlockedTimeoutCount = 2;
@@ -35,6 +37,16 @@ bool ProgressClock::Clock::RecordPosition(uint32_t position) {
   furthest_position = position;
   stalled_time = {};
   recomputed_row_count = 0;
+  return true;
+}
+
+// Each new owner repeats the lookahead, so its passes count towards the recomputation limit.
+bool ProgressClock::Clock::RecordLookahead(uint32_t token_count) {
+  if (std::exchange(lookahead_token_count, token_count) == token_count) return false;
+  ++recomputed_row_count;
+  if (recomputed_row_count > kMaxRecomputationCount * (furthest_position + kMaxLookaheadPassCount))
+    return false;
+  stalled_time = {};
   return true;
 }
 
@@ -79,6 +91,10 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
       position = std::max(position, job->computed_token_count);
       if (job->has_turn) clock.unsaved_prefill_time += elapsed;
       has_any_request_recomputed |= DeductRecomputation(*job, clock);
+    }
+    if (owner != nullptr && owner->lookahead_token_counts.contains(request.id)) {
+      has_any_request_advanced_ |=
+          clock.RecordLookahead(owner->lookahead_token_counts.at(request.id));
     }
     has_any_request_advanced_ |= clock.RecordPosition(position);
     if (is_held || IsDelegated(request, owner)) {

@@ -34,11 +34,15 @@ class ProgressClock {
   struct Clock {
     // Returns whether `position` is a new furthest position, which restarts the clock.
     bool RecordPosition(uint32_t position);
+    // Returns whether `token_count` shows a finished pass of a lookahead, which restarts the clock.
+    bool RecordLookahead(uint32_t token_count);
     void ApplyCheckpoint(const ProgressCheckpoint& stored);
 
     uint32_t furthest_position = 0;
     Duration stalled_time{};
-    uint32_t recomputed_row_count = 0;         // Since furthest_position advanced.
+    // Since furthest_position advanced. Includes the passes of lookaheads.
+    uint32_t recomputed_row_count = 0;
+    uint32_t lookahead_token_count = 0;        // The last reported one.
     uint32_t reported_row_count = UINT32_MAX;  // The last JobProgress::pass_row_count.
     // The time for which some request has stalled and none has advanced. It is not stored.
     Duration blocked_time{};
