@@ -2,7 +2,7 @@
 
 Two independent testers of the masks (models) found it with SmolLM2-135M. `"unsafe"` under an `enum` of `safe` and `dangerous` became `"safe"`, and
 `"inactive"` became `"active"`. For an integer, the model began `"1,200`; the mask dropped the quote, and the model then wrote 1. All ended with `stop`.
-**It is fixed for numbers, dates and related words, and open for a word that shares nothing with a listed one.**
+**It is fixed for numbers, dates and related words, and open for prose and for a word that shares nothing with a listed one.**
 
 ## Cause
 
@@ -36,6 +36,7 @@ right. That counts the model's own mistakes too, and 20 requests copy a word tha
 | Release 0.3.0 | 165 | 2 | 52 | 35 | 52 | 0 | 8 |
 | Before | 138 | 54 | 41 | 21 | 29 | 29 | 2 |
 | After | 150 | 51 | 31 | 22 | 54 | 6 | 0 |
+| After, and with the fixes for [unquoted words](mask-turns-no-into-true.md) and [unlisted words](mask-drops-sign-of-quoted-number.md) | 149 | 53 | 31 | 21 | 54 | 6 | 0 |
 | Refusing every other value | 129 | 76 | 28 | 21 | | | |
 
 | Requests that finish with `stop` | Before | After | Refusing every other value |
@@ -43,6 +44,8 @@ right. That counts the model's own mistakes too, and 20 requests copy a word tha
 | 216 with records, arrays, enums, dates, patterns, lengths and calls | 174 | 175 | 146 |
 | 80 with a strict tool | 44 | 42 | 41 |
 | 78 with enums and constants, mostly not named in the prompt | 65 | 63 | 25 |
+
+With those two later fixes, 168, 41 and 63 of these finish. The passes below were counted without them.
 
 What stays invalid is mostly a value that the schema cannot hold: a text beyond `maxLength`, a time in a `date`, a date that starts with its day, a half word of an `enum`.
 The new failures are numbers that the model wrote differently with and without the quote.

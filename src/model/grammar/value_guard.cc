@@ -11,10 +11,9 @@ namespace {
 
 constexpr std::string_view kNumberBytes = "0123456789+-.eE";
 constexpr std::string_view kDigitBytes = "0123456789";
-// These start a value that the model can mean as a number.
-constexpr std::string_view kNumberStartBytes = "0123456789+-.<>$";
 constexpr std::string_view kWhitespaceBytes = " \t\r\n";
 constexpr size_t kMaxExcerptSize = 60;
+constexpr ptrdiff_t kMinSentenceSpaceCount = 3;
 constexpr size_t kIsoDateSize = 10;  // YYYY-MM-DD
 
 bool IsStringKind(ValueKind kind) { return kind >= ValueKind::kFixedString; }
@@ -90,6 +89,11 @@ std::string_view RemoveQuotes(std::string_view json_text) {
   return json_text.starts_with('"') ? json_text.substr(1, json_text.size() - 2) : json_text;
 }
 
+// `words` is a result of NormalizeWords.
+bool MatchesChoice(std::string_view choice, std::string_view words) {
+  return NormalizeBoolean(NormalizeWords(RemoveQuotes(choice))) == NormalizeBoolean(words);
+}
+
 bool IsThousandsGroupStart(const TextPosition& position) {
   std::string_view digits = position.value_text;
   if (digits.starts_with('-')) digits.remove_prefix(1);
@@ -125,7 +129,10 @@ class ValueJudge {
     const bool is_in_string = IsStringKind(kind_) && position_.value_text.size() > 1;
     if (IsStringKind(kind_) && refused_byte_ == '"') return MakeValueEndError();
     if (is_in_string && kind_ == ValueKind::kString && !FollowsDate()) return MakeStringError();
-    const std::optional<ModelValue> value = ReadModelValue(model_text_);
+    const bool is_word_item =
+        IsItem() && position_.value_text.empty() && IsLetterByte(refused_byte_);
+    const std::optional<ModelValue> value =
+        ReadModelValue(model_text_, is_word_item ? CommaRule::kAny : CommaRule::kAfterNumber);
     if (!value) return RequestLookahead();
     if (position_.suffix != ValueSuffix::kNone) return JudgeNumber(*value);
     if (is_in_string && kind_ == ValueKind::kString) return JudgeDate(*value);
@@ -148,12 +155,22 @@ class ValueJudge {
            AcceptsText(table_, position_.state, "false");
   }
 
-  // Returns whether the refused byte starts a number or a string where the schema has a choice.
+  // Returns whether the refused byte starts a value where the schema has a choice.
   bool StartsValue() {
-    if (refused_byte_ != '"' && kNumberStartBytes.find(refused_byte_) == std::string_view::npos)
-      return false;
     return FindValueKind(table_, GetStateInString()) > ValueKind::kFixedString ||
            HasNumberChoice(table_, position_.state) || AcceptsBooleans();
+  }
+
+  bool IsItem() const {
+    return position_.last_punctuation == '[' || position_.last_punctuation == ',';
+  }
+
+  // Returns whether the model starts its answer with prose, of which only the first word can be
+  // taken for a value.
+  bool IsSentence(const ModelValue& value) const {
+    return position_.last_punctuation == 0 && position_.value_text.empty() && !value.is_quoted &&
+           std::ranges::count(value.content, ' ') >= kMinSentenceSpaceCount &&
+           IsLetterByte(value.content.front());
   }
 
   bool FollowsDate() const {
@@ -174,7 +191,10 @@ class ValueJudge {
   // Also makes the replacement keep the token's bytes before the value.
   ExpectedValue MakeExpectedValue(std::string_view content) {
     rule_.prefix = head_.substr(0, head_.find_last_not_of(kWhitespaceBytes) + 1);
-    return {written_text_, rule_.prefix.size(), std::string(content)};
+    return {.written_text = written_text_,
+            .start_offset = rule_.prefix.size(),
+            .content = std::string(content),
+            .is_item = IsItem()};
   }
 
   ReplacementRule ExpectValue(std::string_view content) {
@@ -198,10 +218,9 @@ class ValueJudge {
     if (value.end != ModelValue::End::kComplete || !content.starts_with(number))
       return MakeNumberError(content);
     const std::string_view rest = content.substr(number.size());
-    if (rest.empty() || IsMeasurementUnit(rest)) return rule_;
+    if (ListQuantityTerms(rest).empty()) return rule_;
     // In an array, the comma can also separate two items.
-    const bool is_item = position_.last_punctuation == '[' || position_.last_punctuation == ',';
-    if (!is_item && rest.starts_with(',')) {
+    if (!IsItem() && rest.starts_with(',')) {
       const std::vector<std::string> terms = ListQuantityTerms(content);
       if (terms.size() == 1 && SpellValue(terms.front())) return ExpectValue(content);
     }
@@ -240,10 +259,8 @@ class ValueJudge {
 
   // Returns whether one of `choices` is `words` in another spelling, and makes the rule lead to it.
   bool SpellChoice(const std::vector<std::string_view>& choices, const std::string& words) {
-    const std::string_view boolean = words == "yes" ? "true" : words == "no" ? "false" : "";
     const auto match = std::ranges::find_if(choices, [&](std::string_view choice) {
-      return (NormalizeWords(RemoveQuotes(choice)) == words || choice == boolean) &&
-             SpellValue(choice);
+      return MatchesChoice(choice, words) && SpellValue(choice);
     });
     if (match == choices.end()) return false;
     ExpectedValue expected = MakeExpectedValue(RemoveQuotes(*match));
@@ -271,12 +288,13 @@ class ValueJudge {
     if (value.end == ModelValue::End::kBinary) return rule_;
     const std::vector<std::string_view> choices = ListChoices();
     const std::string words = NormalizeWords(value.content);
-    if (SpellChoice(choices, words)) return rule_;
+    if ((value.is_quoted || !words.empty()) && SpellChoice(choices, words)) return rule_;
     // Before a bracket, the model may leave out the closing quote.
     if (IsStringKind(kind_) && IsValueEndByte(refused_byte_) &&
         SpellChoice(choices, NormalizeWords(position_.value_text.substr(1))))
       return rule_;
-    if (ContainsDigit(words)) {
+    const bool is_sentence = IsSentence(value);
+    if (ContainsDigit(words) && !is_sentence) {
       if (AcceptsUnlistedString() ||
           (!IsStringKind(kind_) && HasNumberChoice(table_, position_.state))) {
         const std::vector<std::string> terms = ListQuantityTerms(value.content);
@@ -286,14 +304,14 @@ class ValueJudge {
       }
       if (std::ranges::any_of(choices, ContainsDigit)) return MakeNumberError(value.content);
     }
-    // The model may answer "No, cows do not fly", and then write "no" by itself.
-    const std::string clause = value.content.substr(0, value.content.find(", "));
-    if (position_.value_text.size() <= 1 && SpellChoice(choices, NormalizeWords(clause)))
-      return rule_;
+    const std::string boolean = FindLeadingBoolean(value.content);
+    if (!boolean.empty() && SpellChoice(choices, boolean)) return rule_;
+    const std::string first_word = NormalizeWords(GetFirstWord(value.content));
     for (const std::string_view choice : choices) {
       const std::string listed_words = NormalizeWords(RemoveQuotes(choice));
-      const bool is_cut =
-          choice == position_.value_text + '"' || ContainsWords(words, listed_words);
+      const bool is_cut = choice == position_.value_text + '"' ||
+                          (!first_word.empty() && MatchesChoice(choice, first_word)) ||
+                          (!is_sentence && ContainsWords(words, listed_words));
       const bool is_extended = value.end == ModelValue::End::kComplete &&
                                ContainsWords(listed_words, words) &&
                                !IsAbbreviation(value.content, RemoveQuotes(choice));
@@ -415,7 +433,7 @@ Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& 
                                         });
     if (is_refused || may_separate_thousands) {
       if (position.suffix == ValueSuffix::kNumberComma && !IsDigitByte(byte))
-        position = {.state = position.state};
+        position = {.state = position.state, .last_punctuation = position.last_punctuation};
       rule.follows_value =
           position.suffix == ValueSuffix::kNumber || position.suffix == ValueSuffix::kString;
       return ValueJudge(network, table, token_state, position, bytes.substr(0, offset),
@@ -431,8 +449,12 @@ Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& 
 
 Result<bool> VerifyReplacedValue(const ExpectedValue& expected, ModelText replaced_text) {
   replaced_text.bytes.replace(0, expected.start_offset, expected.written_text);
-  const std::optional<ModelValue> value = ReadModelValue(replaced_text);
+  const std::optional<ModelValue> value =
+      ReadModelValue(replaced_text, expected.is_item ? CommaRule::kAny : CommaRule::kAfterNumber);
   if (!value) return false;
+  const std::string boolean = FindLeadingBoolean(value->content);
+  if (expected.is_listed && !boolean.empty() && MatchesChoice(expected.content, boolean))
+    return true;
   const bool is_equal =
       expected.is_listed ? NormalizeWords(value->content) == NormalizeWords(expected.content)
                          : ListQuantityTerms(value->content) == ListQuantityTerms(expected.content);

@@ -42,6 +42,7 @@ struct ExpectedValue {
   size_t start_offset = 0;   // Where it starts or continues in the replacement.
   std::string content;
   bool is_listed = false;  // Its words are compared, and not only its quantities.
+  bool is_item = false;    // Of an array, where any comma ends a number.
   // A replacement of at least this size leaves the grammar no other listed value.
   size_t decisive_size = std::string::npos;
 };

@@ -8,24 +8,22 @@
 namespace codedlm::model::grammar {
 namespace {
 
-// Word lists have a space before and after each word. "m" and "t" are not units here, because they
-// also abbreviate magnitudes.
-constexpr std::string_view kUnitWords =
+// These words change no number or date. Each has a space before and after it. "m" and "t" are not
+// units here, because they also abbreviate magnitudes.
+constexpr std::string_view kIgnoredWords =
     " mg g kg gram grams kilogram kilograms tonne tonnes ton tons lb lbs oz pounds ml l litre "
     "litres liter liters gallons cup cups mm cm km metre metres meter meters miles inches ft feet "
     "ha hectare hectares acre acres second seconds minute minutes hour hours day days week weeks "
-    "month months year years degrees kw kwh dollars euros usd eur ";
-constexpr std::string_view kModifierWords =
-    " dozen hundred thousand thousands million millions billion billions trillion lakh lakhs crore "
-    "crores k m mn mio b bn half quarter quarters third thirds minus negative less more least most "
-    "under over "
-    "below above not pm ";
+    "month months year years degrees kw kwh dollars euros usd eur gbp celsius fahrenheit items "
+    "units pieces people old each per about approximately st nd rd th of at on monday tuesday "
+    "wednesday thursday friday saturday sunday dollar euro peso pesos rupee rupees shilling "
+    "shillings francs naira yen yuan ";
 constexpr std::array<std::string_view, 12> kMonthNames = {
     "january", "february", "march",     "april",   "may",      "june",
     "july",    "august",   "september", "october", "november", "december"};
-constexpr std::array<std::string_view, 4> kIgnoredSymbols = {"$", "€", "£", "°"};
+constexpr std::array<std::string_view, 6> kIgnoredSymbols = {"$", "€", "£", "°c", "°f", "°"};
+constexpr std::string_view kMarkupBytes = "*'`(";
 
-bool IsAsciiByte(char byte) { return static_cast<uint8_t>(byte) < 0x80; }
 bool IsLowercaseByte(char byte) { return byte >= 'a' && byte <= 'z'; }
 
 // Returns 0 for an `offset` outside `text`.
@@ -83,7 +81,7 @@ size_t FindMonthNumber(std::string_view word) {
 
 bool ContainsDigit(std::string_view text) { return std::ranges::any_of(text, IsDigitByte); }
 
-std::optional<ModelValue> ReadModelValue(const ModelText& text) {
+std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_rule) {
   std::string_view bytes = text.bytes;
   bytes.remove_prefix(std::min(bytes.find_first_not_of(" \t\r\n"), bytes.size()));
   ModelValue value{.is_quoted = bytes.starts_with('"')};
@@ -99,7 +97,10 @@ std::optional<ModelValue> ReadModelValue(const ModelText& text) {
     const char byte = bytes[offset];
     const bool is_ambiguous_comma = offset + 1 == bytes.size() ? text.end != ModelText::End::kAnswer
                                                                : IsDigitByte(bytes[offset + 1]);
-    const bool ends_number = IsValueEndByte(byte) || (byte == ',' && !is_ambiguous_comma);
+    const bool is_final_comma =
+        byte == ',' &&
+        (comma_rule == CommaRule::kAny || (!is_ambiguous_comma && !IsLetterByte(bytes.front())));
+    const bool ends_number = IsValueEndByte(byte) || is_final_comma;
     if ((byte == '"' && !is_escaped) || (ends_number && !value.is_quoted))
       return finish_value(offset, ModelValue::End::kComplete);
     if (byte == '\n' || byte == '\r') return finish_value(offset, ModelValue::End::kUnterminated);
@@ -113,6 +114,23 @@ std::optional<ModelValue> ReadModelValue(const ModelText& text) {
   return finish_value(bytes.size(), text.end == ModelText::End::kAnswer
                                         ? ModelValue::End::kComplete
                                         : ModelValue::End::kUnterminated);
+}
+
+std::string GetFirstWord(std::string_view content) {
+  content.remove_prefix(std::min(content.find_first_not_of(kMarkupBytes), content.size()));
+  return LowerAsciiLetters(content.substr(0, content.find_first_of(" ,.!;:*'`)")));
+}
+
+std::string_view NormalizeBoolean(std::string_view words) {
+  return words == "yes" ? "true" : words == "no" ? "false" : words;
+}
+
+std::string FindLeadingBoolean(std::string_view content) {
+  const std::string word = GetFirstWord(content);
+  const std::string_view boolean = NormalizeBoolean(word);
+  const bool is_clause =
+      GetByteAt(content, content.find_first_not_of(kMarkupBytes) + word.size()) != ' ';
+  return std::string(is_clause && (boolean == "true" || boolean == "false") ? boolean : "");
 }
 
 std::optional<bool> IsClosingQuote(const ModelText& text, size_t quote_offset) {
@@ -165,45 +183,56 @@ std::vector<std::string> ListQuantityTerms(std::string_view content) {
   for (const std::string_view symbol : kIgnoredSymbols) {
     for (size_t offset = text.find(symbol); offset != std::string::npos;
          offset = text.find(symbol, offset)) {
-      text.erase(offset, symbol.size());
+      text.replace(offset, symbol.size(), IsDigitByte(GetByteAt(text, offset - 1)) ? " " : "");
     }
   }
   std::vector<std::string> terms;
   size_t month_number = 0;
+  bool has_time = false;
   for (std::string_view rest = text; !rest.empty();) {
     const char byte = rest.front();
     const char previous_byte = GetByteAt(text, text.size() - rest.size() - 1);
+    const char next_byte = GetByteAt(rest, 1);
     const bool follows_word = IsDigitByte(previous_byte) || IsLowercaseByte(previous_byte);
-    const std::string_view unsigned_text = rest.substr(byte == '-' && !follows_word ? 1 : 0);
+    const bool has_sign = (byte == '-' && !follows_word) || (byte == '+' && previous_byte == 0);
+    const std::string_view unsigned_text = rest.substr(has_sign ? 1 : 0);
+    // After a time, a hyphen is the sign of a zone offset.
+    const bool separates_fields =
+        IsDigitByte(previous_byte) && IsDigitByte(next_byte) &&
+        (byte == ':' || (!has_time && (byte == '-' || byte == '/' || byte == 't')));
+    const bool is_punctuation =
+        (byte == ',' || byte == '.') && (next_byte == ' ' || next_byte == 0);
     if (IsDigitByte(GetByteAt(unsigned_text, unsigned_text.starts_with('.') && !follows_word))) {
       rest = unsigned_text;
       terms.push_back((byte == '-' ? "-" : "") + TakeNumber(rest));
+    } else if (separates_fields || is_punctuation || byte == ' ') {
+      has_time |= byte == ':';
+      rest.remove_prefix(1);
     } else if (IsLowercaseByte(byte)) {
       const std::string_view word(rest.begin(), std::ranges::find_if_not(rest, IsLowercaseByte));
       rest.remove_prefix(word.size());
-      if (month_number == 0) month_number = FindMonthNumber(word);
-      if (ContainsWord(kModifierWords, word)) terms.emplace_back(word);
+      if (month_number == 0 && FindMonthNumber(word) != 0) {
+        month_number = FindMonthNumber(word);
+      } else if (!ContainsWord(kIgnoredWords, word)) {
+        terms.emplace_back(word == "utc" ? "z" : word);
+      }
     } else {
       rest.remove_prefix(1);
-      // Beside a digit, a non-ASCII character can be a minus sign, a fraction or a magnitude.
-      const bool is_beside_digit = IsDigitByte(previous_byte) || IsDigitByte(GetByteAt(rest, 0));
-      if (byte == '<' || byte == '>' || (!IsAsciiByte(byte) && is_beside_digit))
-        terms.emplace_back(1, byte);
+      terms.emplace_back(1, byte);
     }
   }
   if (month_number != 0 && terms.size() >= 2) {
     if (terms[1].size() == 4) std::swap(terms[0], terms[1]);
     terms.insert(terms.begin() + 1, std::to_string(month_number));
+  } else if (month_number != 0) {
+    terms.emplace_back(kMonthNames[month_number - 1]);
   }
-  // After a date, midnight and zero seconds may be omitted.
+  // After a date, zero seconds and midnight in UTC may be omitted.
+  const bool is_utc = terms.size() > 3 && terms.back() == "z";
+  if (is_utc) terms.pop_back();
   while (terms.size() > 3 && terms.back() == "0") terms.pop_back();
+  if (is_utc && terms.size() > 3) terms.emplace_back("z");
   return terms;
-}
-
-bool IsMeasurementUnit(std::string_view text) {
-  if (text.starts_with(' ')) text.remove_prefix(1);
-  if (text.ends_with('.')) text.remove_suffix(1);
-  return ContainsWord(kUnitWords, LowerAsciiLetters(text));
 }
 
 }  // namespace codedlm::model::grammar

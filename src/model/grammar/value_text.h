@@ -35,14 +35,27 @@ struct ModelValue {
 };
 
 inline bool IsDigitByte(char byte) { return byte >= '0' && byte <= '9'; }
+inline bool IsLetterByte(char byte) { return (byte | 0x20) >= 'a' && (byte | 0x20) <= 'z'; }
 inline bool IsValueEndByte(char byte) {
   return byte == '}' || byte == ']' || byte == '\n' || byte == '\r';
 }
 bool ContainsDigit(std::string_view text);
 
 // Returns the value at the start of `text`, after any white space, or nullopt if more bytes are
-// needed. Without quotes, it ends at a bracket, a newline, a quote, or a comma before a non-digit.
-std::optional<ModelValue> ReadModelValue(const ModelText& text);
+// needed. Without quotes, it ends at a bracket, a newline, a quote, or a comma that `comma_rule`
+// selects.
+enum class CommaRule { kAny, kAfterNumber };  // kAfterNumber: only if no digit follows.
+std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_rule);
+
+// Returns the first word of `content` in lower case, without any markup before it.
+std::string GetFirstWord(std::string_view content);
+
+// Returns "true" for yes or true, "false" for no or false, and otherwise `words`.
+std::string_view NormalizeBoolean(std::string_view words);
+
+// Returns "true" or "false" if the first clause of `content` is one word with that meaning, as in
+// "No, cows do not fly". Otherwise returns an empty string.
+std::string FindLeadingBoolean(std::string_view content);
 
 // Returns whether the quote at `quote_offset` ends its string, and is not an unescaped part of it,
 // or nullopt if more bytes are needed.
@@ -59,11 +72,9 @@ bool ContainsWords(std::string_view words, std::string_view part);
 // Returns whether `content` is, in any case, a start of `full_text` that ends inside a word.
 bool IsAbbreviation(std::string_view content, std::string_view full_text);
 
-// Returns what `content` says about quantities, in a normal form: its numbers without thousands
-// separators, and the signs and words that modify a number. A date has the order of RFC 3339.
+// Returns `content` in a normal form: its numbers without thousands separators, and each word and
+// symbol that is not known to leave them unchanged, as a unit does. A date has the order of
+// RFC 3339.
 std::vector<std::string> ListQuantityTerms(std::string_view content);
-
-// Returns whether `text`, which follows a number, is a common unit of measurement.
-bool IsMeasurementUnit(std::string_view text);
 
 }  // namespace codedlm::model::grammar

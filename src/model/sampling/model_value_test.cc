@@ -219,6 +219,13 @@ TEST(ModelValueTest, CompleteAnswerHasTheValueThatTheModelWrote) {
       model_texts.push_back(document.text);
       model_texts.back().replace(document.text.find(value.text), value.text.size(),
                                  value.respelled_text);
+    } else if (value.text.ends_with(",200\"")) {
+      // The model repeats its separator without the quotes.
+      for (const std::string& text :
+           {value.text.substr(1, value.text.size() - 2), value.respelled_text}) {
+        model_texts.push_back(document.text);
+        model_texts.back().replace(document.text.find(value.text), value.text.size(), text);
+      }
     }
     const auto [text, last_token] = GenerateFromTexts(document.schema.dump(), model_texts, seed);
     SCOPED_TRACE(fmt::format("seed {}: {} became {} under {}: {}", seed, document.text, text,
@@ -311,7 +318,13 @@ TEST(ModelValueTest, ValueInAnotherSpellingIsDelivered) {
   const std::vector<std::array<std::string, 3>> cases = {
       {R"({"type":"integer"})", "1,200", "1200"},
       {R"({"type":"integer"})", R"("$1,200")", "1200"},
-      {R"({"type":"integer"})", R"("34 goats")", "34"},
+      {R"({"type":"integer"})", R"("34 years old")", "34"},
+      {R"({"type":"number"})", "€2.50 each", "2.5"},
+      {R"({"type":"boolean"})", "No", "false"},
+      {R"({"type":"boolean"})", "False", "false"},
+      {R"({"enum":["No","Yes"]})", R"("Yes, always")", R"("Yes")"},
+      {R"({"enum":["safe","toxic"]})", "Toxic", R"("toxic")"},
+      {R"({"format":"date-time"})", R"("June 3, 2025 10:00 UTC")", R"("2025-06-03T10:00:00Z")"},
       {R"({"type":"number"})", R"("-2.50")", "-2.5"},
       {R"({"type":"number"})", ".5", "0.5"},
       {R"({"type":"number"})", "5 kg", "5"},
@@ -343,6 +356,30 @@ TEST(ModelValueTest, AnswerIsInvalidIfAReplacementLeadsToAnotherValue) {
       {R"({"type":"number"})", R"("3.2 million")", "3.2"},
       {R"({"type":"number"})", R"("−5")", "5"},
       {R"({"type":"number"})", R"("less than 5")", "5"},
+      {R"({"type":"number"})", R"("-USD 500")", "500"},
+      {R"({"type":"number"})", R"("- 5")", "5"},
+      {R"({"type":"number"})", R"("5-")", "5"},
+      {R"({"type":"number"})", "\"(500)\"", "500"},
+      {R"({"type":"number"})", "(500)", "500"},
+      {R"({"type":"number"})", "−5", "5"},
+      {R"({"type":"number"})", "[5, 6]", "5"},
+      {R"({"type":"number"})", R"("$2.5T")", "2.5"},
+      {R"({"type":"number"})", R"("2 ½")", "2"},
+      {R"({"type":"number"})", R"("2 milioni")", "2"},
+      {R"({"type":"number"})", R"("5 May")", "5"},
+      {R"({"type":"number"})", "up to 5", "5"},
+      {R"({"type":"number"})", "1,200 millones", "1200"},
+      {R"({"items":{"type":"integer"}})", R"(["12,500"])", "[12,500]"},
+      {R"({"items":{"type":"integer"}})", R"([7,"12,500"])", "[7,12,500]"},
+      {R"({"items":{"type":"integer"}})", "[$1,200]", "[1,200]"},
+      {R"({"enum":["safe","toxic"]})", R"("Safe, not for children")", R"("safe")"},
+      {R"({"enum":["safe","toxic"]})", "Safe, not for children", R"("safe")"},
+      {R"({"enum":["safe","toxic"]})", "unsafe", R"("safe")"},
+      {R"({"format":"date-time"})", R"("June 3, 2025 10:00 EST")", R"("2025-06-03T10:00:00Z")"},
+      {R"({"format":"date-time"})", R"("June 3, 2025 10:00")", R"("2025-06-03T10:00:00Z")"},
+      {R"({"format":"date-time"})", R"("June 3, 2025 12:30 AM UTC")", R"("2025-06-03T12:30:00Z")"},
+      {R"({"format":"date-time"})", R"("2025-06-03 10:00:00-05:00")",
+       R"("2025-06-03T10:00:00+05:00")"},
       {R"({"type":"string"})", "-120", R"("-12")"},
       {R"({"type":"boolean"})", R"("untrue")", "true"},
       {R"({"enum":["safe","dangerous"]})", R"("unsafe")", R"("safe")"},
@@ -359,6 +396,43 @@ TEST(ModelValueTest, AnswerIsInvalidIfAReplacementLeadsToAnotherValue) {
       EXPECT_EQ(last_token.finish_reason, FinishReason::kError) << model_value << ": " << text;
     }
   }
+}
+
+TEST(ModelValueTest, UnquotedNoNeverBecomesYes) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {R"({"type":"boolean"})", "true", "false"},
+      {R"({"enum":["Yes","No"]})", R"("Yes")", R"("No")"}};
+  for (const auto& [schema, yes_text, no_text] : cases) {
+    for (const char* model_text : {"No", "False", "No. Cows have 4 legs.", "**No**", "No, never"}) {
+      const auto [text, last_token] = GenerateFromTexts(schema, {model_text, no_text, yes_text});
+      EXPECT_EQ(last_token.finish_reason, FinishReason::kStop) << last_token.error;
+      EXPECT_EQ(text, no_text) << model_text;
+    }
+    EXPECT_THAT(GenerateFromTexts(schema, {"No cow can fly.", yes_text}).last_token.error,
+                HasSubstr("would cut it"));
+  }
+  EXPECT_THAT(GenerateFromTexts(cases[1][0], {"No.", R"("Yes")"}).last_token.error,
+              HasSubstr("meant 'No'"));
+}
+
+TEST(ModelValueTest, AnswerThatStartsWithProseIsLeftToTheMask) {
+  const auto [text, last_token] =
+      GenerateFromTexts(R"({"enum":["safe","toxic"]})", {"All 3 plants are safe.", R"("safe")"});
+  EXPECT_EQ(last_token.finish_reason, FinishReason::kStop) << last_token.error;
+}
+
+// The token `",` is the best one that the grammar allows, and would write a comma into the value.
+TEST(ModelValueTest, ReplacementThatOpensAStringAddsNoText) {
+  const TextCodec& codec = GetBoundaryCodec();
+  const auto compute_logits = [&](const std::vector<TokenId>& context) {
+    std::vector<int32_t> logits(codec.GetVocabularySize());
+    logits[context.back() == '3' ? codec.GetEndTokens().front() : '3'] = 100 * kLogitUnit;
+    logits[codec.EncodePrompt("\",")->back()] = 50 * kLogitUnit;
+    return logits;
+  };
+  TokenSampler sampler(codec, {.max_token_count = 9, .grammar = R"({"json":{"type":"string"}})"},
+                       1);
+  EXPECT_EQ(SampleFinalToken(sampler, {0, ' '}, compute_logits).token, '"');
 }
 
 TEST(ModelValueTest, SentenceAfterAStringEndsItUnlessAQuoteFollows) {
