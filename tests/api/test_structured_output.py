@@ -101,13 +101,14 @@ def test_refused_comma_ends_a_number_unless_a_digit_follows(shared_station, tiny
     request = make_schema_request({"type": "array", "items": {"type": "number"}, "maxItems": 1})
     request |= {"logit_bias": dict.fromkeys(b"7,", 100), "temperature": 2, "logprobs": 0}
     bodies = [request | {"seed": seed} for seed in range(16)]
-    statuses = set()
+    outcomes = set()
     for body, expected in zip(bodies, run_reference(tiny_model, bodies), strict=True):
         stream = stream_completion(replica, body)
         assert stream.token_ids == expected["token_ids"]
-        assert stream.text.endswith("7,") == ("error" in expected)
-        statuses.add(post_completion(replica, body).status)
-    assert statuses == {200, 422}
+        # A comma before the first digit, as in ",7", is a part of the number too.
+        assert stream.text.endswith(("7,", "[,")) == ("error" in expected)
+        outcomes.add((stream.text[-2:], post_completion(replica, body).status))
+    assert {("7]", 200), ("7,", 422)} <= outcomes
 
 
 def test_thousands_separator_is_dropped_as_in_the_reference(shared_station, tiny_model):
