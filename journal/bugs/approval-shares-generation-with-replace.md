@@ -13,7 +13,9 @@ certificate that the directory issued while the station did not answer, and each
 
 **Other options.** Comparing each connection's key with the approved one would not help if `replace` had run twice.
 
-**Cost.** Generations can have gaps. Versions up to 0.3.0 ignore the key, so their approvals do not use it. The station cannot know a certificate that was
-issued without it and never reported or used, so an approval on the station page can still repeat that generation; `replace` warns in that case.
+**Cost.** Generations can have gaps. Versions up to 0.3.0 ignore the key, so their approvals do not use it.
 
-**Tests.** `test_approval_revokes_the_certificate_of_an_earlier_replace` and `test_no_generation_of_a_coordinator_is_issued_twice`.
+**Still open.** The station cannot know a certificate that was issued without it and never reported or used. An approval on the station page, or by a command without
+that `--directory`, can still repeat its generation, and both certificates are then accepted. `replace` warns in that case.
+
+**Tests.** `test_approval_revokes_the_certificate_of_an_earlier_replace`, whose third case shows the open part and is expected to fail, and `test_no_generation_of_a_coordinator_is_issued_twice`.

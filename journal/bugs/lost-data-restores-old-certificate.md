@@ -8,11 +8,12 @@ If that had expired, clients refused it.
 **Cause.** A renewal was stored only in the data directory.
 
 **Fix.** The coordinator copies its renewal to its `node/` key in the store, with the digest of the installed chain that it renews. If its data
-directory has none, it verifies and uses the stored one. The file takes precedence, so `renew` still works without the store.
+directory has none, it verifies and uses the stored one. `renew` writes the file first, so it still works without the store.
 
 **Cost.** One small write for each renewal. Until it has the store again, the coordinator serves the installed chain.
 
 **Limit.** A station with a single voter loses its store with that voter's data directory, and a manually installed coordinator may write nowhere
-else. That station needs another `renew`, and its health says so.
+else. That station needs another `renew`, and its health says so. This case is open, and
+`test_renewed_certificate_outlasts_the_data_directory_of_the_only_coordinator` is expected to fail.
 
 **Test.** `test_renewed_certificate_outlasts_the_data_directory`. Its first form had a single coordinator, and so no place for a second copy. It now has three.

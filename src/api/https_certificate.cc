@@ -78,13 +78,24 @@ Status HttpsCertificate::SaveRenewal(const std::string& pem_chain) {
   return UseChainFile(renewal_file_);
 }
 
+bool HttpsCertificate::ShouldRestoreRenewal(const std::string& stored_chain) const {
+  if (renewed_chain_.empty()) return true;
+  if (has_unstored_renewal_ || stored_chain.empty()) return false;
+  // The data directory may have been restored from a backup.
+  const Result<net::OpenSslPointer<X509>> server = VerifyChain(stored_chain);
+  return server.IsOk() && station::GetExpiryUnixSeconds(**server) > expiry_unix_seconds_;
+}
+
 void HttpsCertificate::SynchronizeRenewal() {
   if (!context_ || is_writing_record_ || !log_.CheckStoreAccess().IsOk()) return;
   const coordinator::NodeRecord stored = log_.GetNodeRecord({true, config_.id});
   const std::string stored_chain =
       stored.installed_chain_digest == installed_chain_digest_ ? stored.renewed_https_chain : "";
-  if (stored_chain == renewed_chain_) return;
-  if (renewed_chain_.empty()) {
+  if (stored_chain == renewed_chain_) {
+    has_unstored_renewal_ = false;
+    return;
+  }
+  if (ShouldRestoreRenewal(stored_chain)) {
     const Status status = SaveRenewal(stored_chain);
     if (status.IsOk()) {
       spdlog::info("restored the renewed HTTPS certificate from the store");
@@ -124,6 +135,7 @@ Result<Json> HttpsCertificate::RenewCertificate(const std::string& request_body)
         "https_chain", fmt::format("a string of at most {} bytes", kMaxRenewedChainBytes), value);
   }
   CODEDLM_RETURN_IF_ERROR(SaveRenewal(chain));
+  has_unstored_renewal_ = true;
   SynchronizeRenewal();
   return DescribeCertificate();
 }

@@ -32,7 +32,9 @@ class HttpsCertificate {
   Result<net::OpenSslPointer<X509>> VerifyChain(std::string_view pem_chain) const;
   Status UseChainFile(const std::filesystem::path& path);
   Status SaveRenewal(const std::string& pem_chain);
-  // Copies the renewal to the store, or from it if the data directory has none.
+  // Whether `stored_chain` takes precedence over the data directory's renewal.
+  bool ShouldRestoreRenewal(const std::string& stored_chain) const;
+  // Copies the renewal to the store, or from it.
   void SynchronizeRenewal();
   Result<Json> DescribeCertificate() const;
   Result<Json> RenewCertificate(const std::string& request_body);
@@ -47,6 +49,7 @@ class HttpsCertificate {
   std::string renewed_chain_;  // Empty while the installed chain is in use.
   std::string restore_error_;  // The last one that was logged.
   bool is_writing_record_ = false;
+  bool has_unstored_renewal_ = false;  // From a request to this process, not from a file.
   CallbackGuard guard_;
   PeriodicTimer timer_;
 };

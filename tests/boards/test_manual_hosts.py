@@ -73,6 +73,64 @@ def test_renewed_certificate_outlasts_the_data_directory(network):
     assert installed_expiry_time < fetch_expiry_time(client) < expiry_time
 
 
+@pytest.mark.xfail(reason="the store is lost too", raises=AssertionError, strict=False)
+def test_renewed_certificate_outlasts_the_data_directory_of_the_only_coordinator(network):
+    network.create_station(*ONE_DEVICE, *RELATIVE_DATA, coordinator_count=1)
+    station = network.directory / STATION
+    run_command("faketime", "-f", "-300d", get_binary_path(), "enroll", "--directory", station)
+    host = network.add_board("manual", COORDINATOR_HOSTS[0])
+    install_node(network, host, "coordinator", 0)
+    host.wait_for_log("serves the API")
+    network.run_codedlm("cooperative", "renew", "--cooperative", "cooperative")
+    expiry_time = fetch_expiry_time(network.connect_client())
+    host.switch_off()
+    (host.directory / "data").rename(host.directory / "lost-data")
+    install_node(network, host, "coordinator", 0)
+    wait_until(lambda: host.read_log().count("serves the API") == 2, "the coordinator restarts")
+    assert fetch_expiry_time(network.connect_client()) == expiry_time
+
+
+def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
+    network.create_station(*ONE_DEVICE, *RELATIVE_DATA, *RELATIVE_DEVICE_DATA)
+    hosts = [network.add_board("manual", address) for address in COORDINATOR_HOSTS]
+    for node_id, host in enumerate(hosts):
+        install_node(network, host, "coordinator", node_id)
+    install_node(network, network.add_board("manual"), "device", 0)
+    for host in hosts:
+        host.wait_for_log("serves the API")
+    network.wait_for_states()
+    client = network.connect_client()
+
+    def renew_certificates(clock_offset):
+        arguments = ("cooperative", "renew", "--cooperative", network.directory / "cooperative")
+        run_command("faketime", "-f", clock_offset, get_binary_path(), *arguments)
+        expiry_time = fetch_expiry_time(client)
+        network.check_answer()  # Coordinator 0 commits this request no earlier than its renewal.
+        return expiry_time
+
+    def restart_coordinator():
+        install_node(network, hosts[0], "coordinator", 0)
+        network.wait_for_states()
+        network.check_answer()
+
+    renew_certificates("-300d")
+    [renewal_file] = (hosts[0].directory / "data").glob("https-chain-*.pem")
+    backup_chain = renewal_file.read_text()
+    expiry_time = renew_certificates("-1d")
+    latest_chain = renewal_file.read_text()
+    hosts[0].switch_off()
+    renewal_file.write_text(backup_chain)
+    restart_coordinator()
+    wait_until(lambda: fetch_expiry_time(client) == expiry_time, "the later renewal is restored")
+    assert renewal_file.read_text() == latest_chain
+
+    # A new renewal counts even if it expires earlier, as after the correction of a clock.
+    corrected_expiry_time = renew_certificates("-100d")
+    assert corrected_expiry_time < expiry_time
+    restart_coordinator()
+    assert fetch_expiry_time(client) == corrected_expiry_time
+
+
 def test_no_generation_of_a_coordinator_is_issued_twice(network):
     network.create_station(*ONE_DEVICE, coordinator_count=2)
     boards = [network.add_board(serial).switch_on() for serial in "abc"]
@@ -96,8 +154,23 @@ def test_no_generation_of_a_coordinator_is_issued_twice(network):
             network.connect_client().fetch_json("/v1/boards/generations", "POST", body)
 
 
-@pytest.mark.parametrize("is_station_reachable", [True, False])
-def test_approval_revokes_the_certificate_of_an_earlier_replace(network, is_station_reachable):
+@pytest.mark.parametrize(
+    ("is_station_reachable", "uses_directory"),
+    [
+        (True, False),
+        (False, True),
+        pytest.param(
+            False,
+            False,
+            marks=pytest.mark.xfail(
+                reason="both get generation 1", raises=AssertionError, strict=False
+            ),
+        ),
+    ],
+)
+def test_approval_revokes_the_certificate_of_an_earlier_replace(
+    network, is_station_reachable, uses_directory
+):
     network.create_station(*ONE_DEVICE, *RELATIVE_DEVICE_DATA, coordinator_count=1)
     coordinator, device = (network.add_board(serial).switch_on() for serial in "ab")
     network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
@@ -110,7 +183,7 @@ def test_approval_revokes_the_certificate_of_an_earlier_replace(network, is_stat
     network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})
     spare = network.add_board("spare").switch_on()
     network.wait_for_pending("spare")
-    if is_station_reachable:  # As the station page does, without the operator's directory.
+    if not uses_directory:  # As the station page does.
         network.connect_client().fetch_json("/v1/boards/spare/approve", "POST", {"device": 0})
     else:
         network.run_on_station("board", "approve", "spare", "--device", 0, "--yes")
