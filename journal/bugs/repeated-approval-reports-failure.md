@@ -6,5 +6,5 @@
   coordinator, for which the board was no longer pending.
 - **Fix.** An approval that names a board by its id, as the command does, returns that board's present approval for the same node. A serial number does not
   count, because another board can claim it.
-- **Cost.** None. The two nodes of a shared board are still committed one after the other, and a repetition lists only those that have been.
+- **Cost.** A repetition reported [half an approval of a shared board](repeated-approval-omits-shared-device.md) as a success, until both records became one transaction.
 - **Test.** `test_repeated_approval_returns_the_first_one`.

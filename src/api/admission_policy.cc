@@ -110,6 +110,13 @@ Result<coordinator::AdmissionRecord> AdmissionPolicy::PlanReinstatement(
     return MakeError(StatusCode::kInvalidArgument, "a reinstatement needs a reason for the record");
   }
   if (!status.slots[slot].is_excluded) {
+    // The client may not have received the response to an earlier request with this `reason`.
+    const coordinator::AdmissionRecord* latest =
+        FindAdmission({net::NodeRole::kDevice, slot}, status.slots[slot].generation);
+    if (latest != nullptr && latest->reason == reason &&
+        latest->action == coordinator::AdmissionRecord::Action::kReinstatement) {
+      return *latest;
+    }
     return MakeError(StatusCode::kConflict, "device {} is not excluded", slot);
   }
   return coordinator::AdmissionRecord{

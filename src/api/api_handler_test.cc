@@ -39,7 +39,8 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(std::optional<coordinator::ApiKeyRecord>, FindApiKey, (const Digest&),
               (const, override));
   MOCK_METHOD(std::vector<coordinator::ApiKeyRecord>, ListApiKeys, (), (const, override));
-  MOCK_METHOD(void, AddAdmission, (coordinator::AdmissionRecord, StatusCallback), (override));
+  MOCK_METHOD(void, AddAdmissions, (std::vector<coordinator::AdmissionRecord>, StatusCallback),
+              (override));
   MOCK_METHOD(const std::vector<coordinator::AdmissionRecord>&, GetAdmissions, (),
               (const, override));
   MOCK_METHOD(void, UpdateNodeRecord,

@@ -163,6 +163,11 @@ Status RecordIssuedGeneration(coordinator::RequestLog& log, const RouteCall& cal
   return {};
 }
 
+// Whether `plan` has the stored records of an earlier request. New records have no time yet.
+bool IsRepeatedAdmission(const Result<Admissions>& plan) {
+  return plan.IsOk() && plan->front().created_unix_seconds != 0;
+}
+
 Result<Admissions> PlanRequestedApproval(const BoardService& service, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(
       const Json body,
@@ -172,13 +177,18 @@ Result<Admissions> PlanRequestedApproval(const BoardService& service, const Rout
   ApprovalRequest request{call.path_argument};
   const coordinator::StationStatus status = service.GetPolicy().status;
   CODEDLM_ASSIGN_OR_RETURN(request.node, ReadSelectedNode(body, status));
-  CODEDLM_RETURN_IF_ERROR(CheckExpectedDevice(body, request, status));
   CODEDLM_ASSIGN_OR_RETURN(request.reason, ReadAdmissionReason(body));
   CODEDLM_ASSIGN_OR_RETURN(request.certificates.certificate,
                            ReadBoundedText(body, "certificate", kMaxAdmissionPemBytes));
   CODEDLM_ASSIGN_OR_RETURN(request.certificates.https_chain,
                            ReadBoundedText(body, "https_chain", kMaxAdmissionPemBytes));
-  return service.PlanApproval(request);
+  Result<Admissions> admissions = service.PlanApproval(request);
+  const Status expectation = CheckExpectedDevice(body, request, status);
+  // The request that this one repeats has changed the slot itself.
+  if (expectation.GetCode() == StatusCode::kConflict && IsRepeatedAdmission(admissions))
+    return admissions;
+  CODEDLM_RETURN_IF_ERROR(expectation);
+  return admissions;
 }
 
 Result<Admissions> PlanRequestedReinstatement(const BoardService& service, const RouteCall& call) {
@@ -194,18 +204,22 @@ Result<Admissions> PlanRequestedReinstatement(const BoardService& service, const
                    AbbreviateJson(call.path_argument), policy.status.slots.size() - 1);
 }
 
-// Commits the records from `index` onwards, and then responds with all of them.
-void CommitAdmissions(coordinator::RequestLog& log, const Admissions& admissions, size_t index,
+// Commits the records that `plan` returns, and then responds with them.
+void CommitAdmissions(coordinator::RequestLog& log, const std::function<Result<Admissions>()>& plan,
                       const std::shared_ptr<net::HttpResponder>& responder) {
-  if (index < admissions.size()) {
-    return log.AddAdmission(admissions[index], [=, &log](const Status& status) {
-      if (!status.IsOk()) return responder->SendResponse(MakeErrorResponse(status));
-      CommitAdmissions(log, admissions, index + 1, responder);
-    });
-  }
-  Json body;
-  for (const auto& admission : admissions) body["admissions"].push_back(FormatAdmission(admission));
-  responder->SendResponse(MakeJsonResponse(body));
+  const Result<Admissions> admissions = plan();
+  if (!admissions.IsOk()) return responder->SendResponse(MakeErrorResponse(admissions.GetStatus()));
+  log.AddAdmissions(*admissions, [=, &log](const Status& status) {
+    // The request that this one repeats may have committed meanwhile, with another time.
+    if (status.GetCode() == StatusCode::kConflict && !IsRepeatedAdmission(admissions) &&
+        IsRepeatedAdmission(plan())) {
+      return CommitAdmissions(log, plan, responder);
+    }
+    if (!status.IsOk()) return responder->SendResponse(MakeErrorResponse(status));
+    Json body;
+    for (const auto& record : *admissions) body["admissions"].push_back(FormatAdmission(record));
+    responder->SendResponse(MakeJsonResponse(body));
+  });
 }
 
 }  // namespace
@@ -221,9 +235,8 @@ std::vector<Route> MakeBoardRoutes(const BoardService& service, coordinator::Req
   };
   const auto make_committer = [&](auto plan) {
     return [&service, &log, plan](const RouteCall& call) {
-      const Result<Admissions> admissions = plan(service, call);
-      if (admissions.IsOk()) return CommitAdmissions(log, *admissions, 0, call.responder);
-      call.responder->SendResponse(MakeErrorResponse(admissions.GetStatus()));
+      CommitAdmissions(
+          log, [&service, plan, call] { return plan(service, call); }, call.responder);
     };
   };
   const auto list_boards = [&service](const RouteCall& call) {

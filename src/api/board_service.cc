@@ -128,13 +128,13 @@ void BoardService::RecordSetup(const station::ReportingBoard& board,
   const std::string name = station::FormatNodeName(node.name);
   if (!nodes_being_recorded_.insert(name).second) return;
   // After an error, the board's next report repeats this.
-  log_.AddAdmission(
-      {.is_coordinator = node.name.role == net::NodeRole::kCoordinator,
-       .node_id = node.name.id,
-       .generation = node.generation,
-       .action = coordinator::AdmissionRecord::Action::kSetup,
-       .board_serial = node.approved_serial,
-       .key_fingerprint = board.key_fingerprint},
+  log_.AddAdmissions(
+      {{.is_coordinator = node.name.role == net::NodeRole::kCoordinator,
+        .node_id = node.name.id,
+        .generation = node.generation,
+        .action = coordinator::AdmissionRecord::Action::kSetup,
+        .board_serial = node.approved_serial,
+        .key_fingerprint = board.key_fingerprint}},
       guard_.WrapCallback([this, name](const Status&) { nodes_being_recorded_.erase(name); }));
 }
 

@@ -182,10 +182,12 @@ class ReplicatedRequestLog final : public RequestLog {
     return api_keys;
   }
 
-  void AddAdmission(AdmissionRecord admission, StatusCallback on_done) override {
-    // A stored record keeps its time, so that adding it again succeeds.
-    if (admission.created_unix_seconds == 0) admission.created_unix_seconds = GetUnixSeconds();
-    CommitUserMutation(MakeAdmission(admission), std::move(on_done));
+  void AddAdmissions(std::vector<AdmissionRecord> admissions, StatusCallback on_done) override {
+    for (AdmissionRecord& admission : admissions) {
+      // A stored record keeps its time, so that adding it again succeeds.
+      if (admission.created_unix_seconds == 0) admission.created_unix_seconds = GetUnixSeconds();
+    }
+    CommitUserMutation(MakeAdmissions(admissions), std::move(on_done));
   }
 
   const std::vector<AdmissionRecord>& GetAdmissions() const override {

@@ -100,8 +100,9 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   virtual std::optional<ApiKeyRecord> FindApiKey(const Digest& key_digest) const = 0;
   virtual std::vector<ApiKeyRecord> ListApiKeys() const = 0;
 
-  // Sets the record's time. Fails with kConflict if another board has this generation.
-  virtual void AddAdmission(AdmissionRecord admission, StatusCallback on_done) = 0;
+  // Sets the records' time. Fails with kConflict if another board has one of their generations.
+  // `admissions` are one board's records, which have one `node_id`. Stores all of them or none.
+  virtual void AddAdmissions(std::vector<AdmissionRecord> admissions, StatusCallback on_done) = 0;
   // Reads the mirror, which may lag. The order is arbitrary.
   virtual const std::vector<AdmissionRecord>& GetAdmissions() const = 0;
 

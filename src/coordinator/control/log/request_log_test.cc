@@ -294,12 +294,12 @@ TEST_F(RequestLogTest, OnlyOneAdmissionGetsAGenerationAndItSurvivesARestart) {
   StartStation();
   std::multiset<StatusCode> codes;
   const auto on_done = [&](const Status& status) { codes.insert(status.GetCode()); };
-  GetLog(0).AddAdmission({.node_id = 2, .generation = 1, .board_serial = "a"}, on_done);
-  GetLog(1).AddAdmission({.node_id = 2, .generation = 1, .board_serial = "b"}, on_done);
+  GetLog(0).AddAdmissions({{.node_id = 2, .generation = 1, .board_serial = "a"}}, on_done);
+  GetLog(1).AddAdmissions({{.node_id = 2, .generation = 1, .board_serial = "b"}}, on_done);
   RunFor(2);
   EXPECT_EQ(codes, (std::multiset{StatusCode::kOk, StatusCode::kConflict}));
   GetLog(0).OnAccusation({.slot = 2, .generation = 1});
-  GetLog(2).AddAdmission({false, 2, 2, AdmissionRecord::Action::kReinstatement}, on_done);
+  GetLog(2).AddAdmissions({{false, 2, 2, AdmissionRecord::Action::kReinstatement}}, on_done);
   RunFor(2);
   for (uint32_t id = 0; id < 3; ++id) KillReplica(id);
   for (uint32_t id = 0; id < 3; ++id) StartReplica(id);
@@ -311,10 +311,29 @@ TEST_F(RequestLogTest, OnlyOneAdmissionGetsAGenerationAndItSurvivesARestart) {
   EXPECT_EQ(slot.ResolveGeneration(1), 2);
 }
 
+TEST_F(RequestLogTest, AdmissionsOfOneBoardAreStoredTogetherOrNotAtAll) {
+  StartStation();
+  std::vector<StatusCode> codes;
+  const auto on_done = [&](const Status& status) { codes.push_back(status.GetCode()); };
+  GetLog(0).AddAdmissions({{.node_id = 2, .generation = 1, .board_serial = "a"}}, on_done);
+  RunFor(2);
+  for (const uint32_t device_generation : {1, 2}) {
+    EXPECT_EQ(GetLog(0).GetAdmissions().size(), 1);
+    GetLog(1).AddAdmissions(
+        {{.is_coordinator = true, .node_id = 2, .generation = 1, .board_serial = "b"},
+         {.node_id = 2, .generation = device_generation, .board_serial = "b"}},
+        on_done);
+    RunFor(2);
+  }
+  EXPECT_EQ(codes, (std::vector{StatusCode::kOk, StatusCode::kConflict, StatusCode::kOk}));
+  EXPECT_EQ(GetLog(0).GetAdmissions().size(), 3);
+  EXPECT_EQ(GetGenerator(0).slots[2].generation, 2);
+}
+
 TEST_F(RequestLogTest, ReplacementGetsANewGenerationIfAReinstatementHasItsNumber) {
   StartStation();
   GetLog(0).OnAccusation({.slot = 2, .generation = 0});
-  GetLog(0).AddAdmission({false, 2, 1, AdmissionRecord::Action::kReinstatement}, [](Status) {});
+  GetLog(0).AddAdmissions({{false, 2, 1, AdmissionRecord::Action::kReinstatement}}, [](Status) {});
   RunFor(2);
   GetLog(0).OnAccusation({.slot = 2, .generation = 1});
   RunFor(2);

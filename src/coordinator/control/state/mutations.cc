@@ -89,29 +89,35 @@ Mutation MakeReplacement(uint32_t slot, uint32_t certificate_generation) {
   return {.subject = EncodeSlot(slot, 0).key, .plan = std::move(plan)};
 }
 
-Mutation MakeAdmission(const AdmissionRecord& admission) {
-  auto plan = [admission](const StationState& state,
-                          store::Transaction& transaction) -> PlanResult {
-    if (std::ranges::count(state.GetAdmissions(), admission) > 0) return Status();
-    const store::Transaction::Put put = EncodeAdmission(admission);
-    const SlotRecord slot = state.GetSlotRecord(admission.node_id);
-    const bool raises_slot =
-        !admission.is_coordinator && admission.action != AdmissionRecord::Action::kSetup;
-    if (state.GetKeyRevision(put.key) != 0 ||
-        (raises_slot && slot.generation >= admission.generation)) {
-      return MakeError(StatusCode::kConflict, "generation {} already belongs to another board",
-                       admission.generation);
+Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions) {
+  auto plan = [admissions](const StationState& state,
+                           store::Transaction& transaction) -> PlanResult {
+    // `transaction` may have other mutations' writes, and must stay unchanged after an error.
+    std::vector<store::Transaction::Put> puts;
+    for (const AdmissionRecord& admission : admissions) {
+      if (std::ranges::count(state.GetAdmissions(), admission) > 0) continue;
+      const store::Transaction::Put put = EncodeAdmission(admission);
+      const SlotRecord slot = state.GetSlotRecord(admission.node_id);
+      const bool raises_slot =
+          !admission.is_coordinator && admission.action != AdmissionRecord::Action::kSetup;
+      if (state.GetKeyRevision(put.key) != 0 ||
+          (raises_slot && slot.generation >= admission.generation)) {
+        return MakeError(StatusCode::kConflict, "generation {} already belongs to another board",
+                         admission.generation);
+      }
+      if (raises_slot) {
+        const bool is_reinstatement = admission.action == AdmissionRecord::Action::kReinstatement;
+        const uint32_t reinstatement_count = is_reinstatement ? slot.reinstatement_count + 1 : 0;
+        puts.push_back(EncodeSlot(admission.node_id, admission.generation, reinstatement_count));
+      }
+      puts.push_back(put);
     }
-    if (raises_slot) {
-      const bool is_reinstatement = admission.action == AdmissionRecord::Action::kReinstatement;
-      const uint32_t reinstatement_count = is_reinstatement ? slot.reinstatement_count + 1 : 0;
-      PlanPut(state, EncodeSlot(admission.node_id, admission.generation, reinstatement_count),
-              transaction);
-    }
-    return PlanPut(state, put, transaction);
+    if (puts.empty()) return Status();
+    for (const store::Transaction::Put& put : puts) PlanPut(state, put, transaction);
+    return std::nullopt;
   };
   // MakeReplacement has the same subject, because it writes the same key.
-  return {.subject = EncodeSlot(admission.node_id, 0).key, .plan = std::move(plan)};
+  return {.subject = EncodeSlot(admissions.at(0).node_id, 0).key, .plan = std::move(plan)};
 }
 
 Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update) {

@@ -22,8 +22,8 @@ Mutation MakeCancellation(const std::string& id, const std::string& reason);
 Mutation MakeExclusion(const ExclusionRecord& exclusion);
 // Succeeds once the slot belongs to the device with this certificate, or to a later one.
 Mutation MakeReplacement(uint32_t slot, uint32_t certificate_generation);
-// Succeeds once this record exists. A device's slot gets its generation in the same transaction.
-Mutation MakeAdmission(const AdmissionRecord& admission);
+// Succeeds once these records exist. One transaction has them all, and a device's new generation.
+Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions);
 Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update);
 Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key);
 Mutation MakeApiKeyRevocation(const std::string& user);
