@@ -17,7 +17,12 @@ Making a new key without being asked was rejected: with a current directory and 
 silently get different keys. The boards' digests are no help beyond this, because a recovery needs the survivor to run anyway.
 
 **Cost.** In a cooperative, `replace --coordinator` no longer works offline with the same key, and the replacement of a station's only
-coordinator changes the key. `enroll` asks no station, so the files that it writes from a backup have the backup's key. A spare also
+coordinator changes the key. A spare
 gets the directory's `station.toml` until the next `station update`.
 
-**Test.** `tests/boards/test_outdated_directory.py`.
+**Still open.** `enroll` asks no station, so the files that it writes from a backup have the backup's key. So do those of an offline `replace`
+outside a cooperative, where only a manual edit changes the key. Nothing in a backup shows that it is outdated, and both commands must work
+without a station. A refusal after a 401 would cover only the online case, and would also refuse a second `enroll` after a manual key change
+that the hosts have not got yet.
+
+**Test.** `tests/boards/test_outdated_directory.py`. `test_enroll_writes_no_replaced_key` in `tests/boards/test_update_keys.py` is expected to fail.

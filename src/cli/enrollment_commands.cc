@@ -103,6 +103,19 @@ Result<Json> FetchNodeGenerations(api::StationClient& client) {
   return Json{{"nodes", status.at("devices")}};
 }
 
+// While the store runs, a key that only one new coordinator gets would replace nothing.
+Status CheckStoreIsDown(const station::StationDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
+                           api::StationClient::Create({directory.GetPath()}));
+  const Status reply = FetchNodeGenerations(client).GetStatus();
+  if (reply.GetCode() == StatusCode::kUnavailable) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{}, so omit --new-api-key; `codedlm station update --new-api-key` replaces the "
+                   "key",
+                   reply.IsOk() ? "the station's store runs"
+                                : fmt::format("a coordinator answers ({})", reply.GetMessage()));
+}
+
 Status ReplaceSelectedNode(const NodeSelection& selection) {
   const station::StationDirectory directory(selection.directory);
   CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(directory));
@@ -110,6 +123,8 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
   if (selection.replaces_api_key) {
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
     CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, node));
+    CODEDLM_RETURN_IF_ERROR(directory.CheckCooperativeMembership());
+    CODEDLM_RETURN_IF_ERROR(CheckStoreIsDown(directory));
     CODEDLM_RETURN_IF_ERROR(api::ReplaceDirectoryKey(directory).GetStatus());
   } else if (node.role == net::NodeRole::kCoordinator) {
     CODEDLM_RETURN_IF_ERROR(api::VerifyDirectoryKey(directory));

@@ -17,6 +17,7 @@
 #include "coordinator_node/generator_bridge.h"
 #include "coordinator_node/node_options.h"
 #include "net/transport_multiplexer.h"
+#include "station/certificates.h"
 #include "station/station_directory.h"
 #include "station/transports.h"
 #include "store/etcd_store.h"
@@ -119,7 +120,10 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t own_generation,
                            station::ReadNodeGeneration(config.credentials.certificate_file,
                                                        {net::NodeRole::kCoordinator, config.id}));
-  OwnNodeRecord own_record(control_loop, *log, config, own_generation);
+  CODEDLM_ASSIGN_OR_RETURN(const auto certificate,
+                           station::ReadCertificate(config.credentials.certificate_file));
+  const bool is_on_board = !station::GetSubjectAttribute(*certificate, NID_serialNumber).empty();
+  OwnNodeRecord own_record(control_loop, *log, config, own_generation, is_on_board);
   std::optional<coordinator::ModelChanger> models;
   WorkerPool disk_worker(control_loop, 1);  // Ends first, because its tasks use `models`.
   models.emplace(MakeChangerOptions(config, damage, engine, own_record, fleet_generator),

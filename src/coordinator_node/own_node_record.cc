@@ -14,10 +14,12 @@ constexpr Duration kNodeRecordCheckInterval = std::chrono::milliseconds(100);
 }  // namespace
 
 OwnNodeRecord::OwnNodeRecord(EventLoop& loop, coordinator::RequestLog& log,
-                             const station::CoordinatorConfig& config, uint32_t generation)
+                             const station::CoordinatorConfig& config, uint32_t generation,
+                             bool is_on_board)
     : log_(log),
       config_(config),
       generation_(generation),
+      needs_admission_(config.has_https_chain && generation > 0 && !is_on_board),
       timer_(loop, kNodeRecordCheckInterval, [this] { WriteRecord(); }) {}
 
 bool OwnNodeRecord::IsCodeOutdated() {
@@ -53,10 +55,29 @@ void OwnNodeRecord::WriteRecord() {
   const coordinator::NodeRecord stored = log_.GetNodeRecord({true, config_.id});
   coordinator::NodeRecord updated = stored;
   update(updated);
-  if (updated == stored) return;
+  if (updated == stored) {
+    if (needs_admission_) WriteAdmission();
+    return;
+  }
   is_writing_ = true;
   log_.UpdateNodeRecord({true, config_.id}, update,
                         guard_.WrapCallback([this](const Status&) { is_writing_ = false; }));
+}
+
+// Only an admission shows that the board of an earlier generation has been replaced.
+void OwnNodeRecord::WriteAdmission() {
+  if (std::ranges::any_of(log_.GetAdmissions(), [this](const auto& admission) {
+        return admission.is_coordinator && admission.node_id == config_.id &&
+               admission.generation >= generation_;
+      })) {
+    return;
+  }
+  is_writing_ = true;
+  log_.AddAdmissions({{.is_coordinator = true,
+                       .node_id = config_.id,
+                       .generation = generation_,
+                       .action = coordinator::AdmissionRecord::Action::kSetup}},
+                     guard_.WrapCallback([this](const Status&) { is_writing_ = false; }));
 }
 
 }  // namespace codedlm::coordinator_node

@@ -1,15 +1,21 @@
 """A board that keeps a device beside a coordinator that station.toml no longer has."""
 
+import subprocess
+
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
+
+from load_tool.station import get_binary_path
 
 pytestmark = requires_root
 
 
-def test_device_beside_a_removed_coordinator_gets_updates(network):
+def prepare_coordinator_removal(network, max_faulty_count):
+    """Returns the boards of a running station whose station.toml has lost coordinator 3."""
     network.run_codedlm("cooperative", "init", "--directory", "cooperative")
     hosts = ",".join([*COORDINATOR_HOSTS, "192.168.1.13"])
     network.run_on_station(
-        *("init", "--coordinator", hosts, "--boards", 5, "--devices", 5, "-k", 2, "-f", 1),
+        *("init", "--coordinator", hosts, "--boards", 5, "--devices", 5),
+        *("-k", 2, "-f", max_faulty_count),
         *("--coordinator-option", f"model_directory={network.model}"),
     )
     boards = [network.add_board(serial).switch_on() for serial in "abcde"]
@@ -18,6 +24,11 @@ def test_device_beside_a_removed_coordinator_gets_updates(network):
     spec_file = network.directory / STATION / "station.toml"
     spec_file.write_text(spec_file.read_text().rpartition("[[coordinators]]")[0])
     network.edit_spec("shared_board_count = 4", "shared_board_count = 3")
+    return boards
+
+
+def test_device_beside_a_removed_coordinator_gets_updates(network):
+    boards = prepare_coordinator_removal(network, 1)
     network.run_on_station("station", "update")
 
     network.edit_spec("[device_options]\n", "[device_options]\nthread_count = 1\n")
@@ -26,4 +37,23 @@ def test_device_beside_a_removed_coordinator_gets_updates(network):
         assert "thread_count = 1" in (board.directory / "device/device.toml").read_text()
     network.wait_for_states()
     assert "192.168.1.13" not in boards[3].list_addresses()
+    network.check_answer()
+
+
+def test_removal_of_a_coordinator_is_rolled_back(network):
+    boards = prepare_coordinator_removal(network, 0)
+    options = ("--timeout-seconds", "30", "--directory", network.directory / STATION)
+    command = [get_binary_path(), "station", "update", *options]
+    lines = []
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        for line in process.stderr:
+            if "Restarted the board of coordinator 2" in line and line not in lines:
+                boards[4].switch_off()  # It is the last board, so device 3 gets its files first.
+            if "is being rolled back" in line:
+                boards[4].switch_on()
+            lines.append(line)
+    assert any("Restarted the board of device 3" in line for line in lines), lines
+    assert "the update was rolled back" in lines[-1], lines
+    network.wait_for_states()
+    assert len(network.connect_client().fetch_json("/v1/status")["coordinators"]) == 4
     network.check_answer()

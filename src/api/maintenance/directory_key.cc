@@ -8,9 +8,26 @@
 
 namespace codedlm::api {
 
+Status CheckKeyIsLatest(const std::filesystem::path& key_file,
+                        const std::vector<std::string>& recorded_keys) {
+  CODEDLM_ASSIGN_OR_RETURN(const std::string key, station::ReadSecretFile(key_file));
+  if (std::ranges::count(recorded_keys, key) == 0 || key == recorded_keys.back()) return {};
+  return MakeError(StatusCode::kPermissionDenied,
+                   "the record of an update has a later key, so {} is a replaced key. Use the "
+                   "current copy of this directory, finish an interrupted `codedlm station "
+                   "update`, or add --new-api-key",
+                   key_file.string());
+}
+
 Result<bool> ProbeDirectoryKey(const station::StationDirectory& directory) {
-  CODEDLM_ASSIGN_OR_RETURN(const StationClient client,
-                           StationClient::Create({directory.GetPath()}));
+  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({directory.GetPath()}));
+  CODEDLM_ASSIGN_OR_RETURN(const std::vector<std::string> keys, directory.ReadUpdateKeys());
+  const auto enrolled_key_file = directory.GetTemplateDirectory() / station::kApiKeyFileName;
+  CODEDLM_RETURN_IF_ERROR(CheckKeyIsLatest(directory.GetApiKeyFile(), keys));
+  CODEDLM_RETURN_IF_ERROR(CheckKeyIsLatest(enrolled_key_file, keys));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string key, station::ReadSecretFile(enrolled_key_file));
+  // A record without `key` is from another copy of the directory.
+  if (std::ranges::count(keys, key) == 0) client.SetAlternativeKeys({});
   const std::vector<Status> replies = ProbeCoordinators(client);
   const auto refusal = std::ranges::find_if(replies, IsKeyRefusal);
   if (refusal == replies.end()) return std::ranges::any_of(replies, &Status::IsOk);
@@ -36,7 +53,7 @@ Result<std::vector<std::string>> ReplaceDirectoryKey(const station::StationDirec
   CODEDLM_ASSIGN_OR_RETURN(UpdateRecord record, UpdateRecord::Read(directory));
   const auto record_key = [&](const std::filesystem::path& key_file) -> Status {
     CODEDLM_ASSIGN_OR_RETURN(const std::string key, station::ReadSecretFile(key_file));
-    record.AddApiKey(key);
+    if (std::ranges::count(record.api_keys, key) == 0) record.AddApiKey(key);
     return record.SaveProgress();
   };
   CODEDLM_RETURN_IF_ERROR(record_key(template_directory.GetPath() / station::kApiKeyFileName));

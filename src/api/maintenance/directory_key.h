@@ -7,8 +7,14 @@
 // the station's directory would therefore make a replaced key valid again.
 namespace codedlm::api {
 
-// Fails with kPermissionDenied if a coordinator refuses every key of `directory`. Otherwise returns
-// whether any coordinator answers, which needs no store.
+// Fails with kPermissionDenied if `recorded_keys`, the `api_keys` of an UpdateRecord, have the key
+// of `key_file` before their last. A backup that is copied over a directory leaves its record.
+Status CheckKeyIsLatest(const std::filesystem::path& key_file,
+                        const std::vector<std::string>& recorded_keys);
+
+// Fails with kPermissionDenied if the UpdateRecord has a later key than `directory`, or if a
+// coordinator accepts neither the directory's key nor one that precedes it in that record.
+// Otherwise returns whether any coordinator answers, which needs no store.
 Result<bool> ProbeDirectoryKey(const station::StationDirectory& directory);
 
 // Call this before a new coordinator gets its files from `directory`. Fails unless the station

@@ -1,8 +1,10 @@
 #include "api/maintenance/station_update.h"
 
 #include <map>
+#include <tuple>
 #include <utility>
 
+#include "api/maintenance/directory_key.h"
 #include "api/maintenance/drain.h"
 #include "api/maintenance/progress_wait.h"
 #include "api/maintenance/update_check.h"
@@ -98,8 +100,16 @@ class StationUpdate {
     CODEDLM_ASSIGN_OR_RETURN(const std::string key,
                              station::ReadSecretFile(directory_.GetApiKeyFile()));
     std::vector<std::string>& keys = record_.api_keys;
-    if (std::ranges::count(keys, enrolled_key) == 0) keys.insert(keys.begin(), enrolled_key);
-    if (!record_.IsInProgress() || std::ranges::count(keys, key) == 0) record_.AddApiKey(key);
+    if (!record_.IsInProgress() && !options_.replaces_api_key) {
+      CODEDLM_RETURN_IF_ERROR(
+          CheckKeyIsLatest(directory_.GetApiKeyFile(), keys).AddContext("no board was changed"));
+    }
+    if (std::ranges::count(keys, enrolled_key) == 0) {
+      // The record is from another copy of the directory, so its keys prove nothing about this one.
+      if (!record_.IsInProgress()) keys.clear();
+      keys.insert(keys.begin(), enrolled_key);
+    }
+    if (std::ranges::count(keys, key) == 0) record_.AddApiKey(key);
     // Only a complete rollback withdraws a new key.
     return key == keys.back() ? Status() : WriteApiKey(keys.back());
   }
@@ -312,6 +322,7 @@ class StationUpdate {
                        JoinUpdateNodeNames(unreached_nodes));
     }
     CODEDLM_RETURN_IF_ERROR(RecordMissedNodes(missing_nodes).GetStatus());
+    record_.AddApiKey(rollback_key_);
     return record_.EndUpdate();
   }
 
@@ -399,10 +410,14 @@ class StationUpdate {
   Status UpdateInTurn(ReportingBoards boards, StationClient& client) {
     if (boards.empty()) return {};
     CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(client));
-    // A board that does not serve costs no margin, and its repair can add some.
+    // A board that does not serve costs no margin, and its repair can add some. A coordinator that
+    // only one of the two specs has can be drained only after the others have that spec.
+    const size_t common_count =
+        std::min(change_.former_spec.coordinators.size(), change_.spec.coordinators.size());
     std::ranges::stable_sort(boards, {}, [&](const station::ReportingBoard& board) {
       const StatusNode node = ConvertNodeName(board.nodes[0].name);
-      return std::pair(!node.is_coordinator, IsListedAsServing(status, node));
+      return std::tuple(!node.is_coordinator, node.is_coordinator && node.id >= common_count,
+                        IsListedAsServing(status, node));
     });
     for (const station::ReportingBoard& board : boards) {
       const StatusNode node = ConvertNodeName(board.nodes[0].name);
