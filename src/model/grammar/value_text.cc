@@ -22,6 +22,8 @@ constexpr std::array<std::string_view, 12> kMonthNames = {
     "january", "february", "march",     "april",   "may",      "june",
     "july",    "august",   "september", "october", "november", "december"};
 constexpr std::array<std::string_view, 6> kIgnoredSymbols = {"$", "€", "£", "°c", "°f", "°"};
+// After more newlines, the value is empty. A bias for the newline would fill every lookahead.
+constexpr ptrdiff_t kMaxLeadingNewlineCount = 3;
 constexpr std::string_view kMarkupBytes = "*'`(";
 
 bool IsLowercaseByte(char byte) { return byte >= 'a' && byte <= 'z'; }
@@ -83,7 +85,9 @@ bool ContainsDigit(std::string_view text) { return std::ranges::any_of(text, IsD
 
 std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_rule) {
   std::string_view bytes = text.bytes;
-  bytes.remove_prefix(std::min(bytes.find_first_not_of(" \t\r\n"), bytes.size()));
+  const std::string_view whitespace = bytes.substr(0, bytes.find_first_not_of(" \t\r\n"));
+  if (std::ranges::count(whitespace, '\n') > kMaxLeadingNewlineCount) return ModelValue{};
+  bytes.remove_prefix(whitespace.size());
   ModelValue value{.is_quoted = bytes.starts_with('"')};
   if (value.is_quoted) bytes.remove_prefix(1);
   const auto finish_value = [&](size_t size, ModelValue::End end) {

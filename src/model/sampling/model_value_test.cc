@@ -467,6 +467,21 @@ TEST(ModelValueTest, LookaheadEndsAtItsLimitAndAtTheEndOfTheContext) {
   }
 }
 
+TEST(ModelValueTest, RunOfNewlinesEndsTheLookahead) {
+  const TextCodec& codec = GetBoundaryCodec();
+  size_t pass_count = 0;
+  const auto compute_logits = [&](const std::vector<TokenId>& /*context*/) {
+    ++pass_count;
+    std::vector<int32_t> logits(codec.GetVocabularySize());
+    logits['\n'] = 100 * kLogitUnit;
+    return logits;
+  };
+  TokenSampler sampler(codec, {.max_token_count = 9, .grammar = R"({"json":{"type":"boolean"}})"},
+                       1);
+  EXPECT_EQ(SampleFinalToken(sampler, {0}, compute_logits).error, "");
+  EXPECT_EQ(pass_count, 4);
+}
+
 TEST(ModelValueTest, ReplacementOfAnotherTypeKeepsTheStartOfTheModelsNumber) {
   const std::vector<std::array<std::string, 3>> cases = {
       {R"({"type":"string"})", "-120", R"("-120")"},
