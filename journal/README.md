@@ -123,12 +123,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [address-change-copies-damaged-database](bugs/address-change-copies-damaged-database.md): A change of addresses copied one voter's damaged database over two intact ones
 - [address-change-drops-outcomes](bugs/address-change-drops-outcomes.md): A change of addresses dropped streamed tokens and outcomes, without any fault
 - [address-change-forks-store](bugs/address-change-forks-store.md): A power cut during a change of addresses later discarded acknowledged writes
-- [answers-fill-recent-bytes](bugs/answers-fill-recent-bytes.md): One user's admitted answers grew beyond the 48 MiB limit, and every other user got 429
+- [answers-fill-recent-bytes](bugs/answers-fill-recent-bytes.md): One user's admitted answers grew beyond the 48 MiB limit, and every other user got 429.
 - [approval-shares-generation-with-replace](bugs/approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
 - [ask-alters-question](bugs/ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
 - [ask-ignores-write-error](bugs/ask-ignores-write-error.md): `ask` reported a cut output as complete
 - [ask-url-does-not-retry](bugs/ask-url-does-not-retry.md): `ask` with one URL gave up at once while that coordinator restarted
-- [batch-evicts-unread-answer](bugs/batch-evicts-unread-answer.md): One user's batch deleted another user's unread answer, and its id then named a different answer
+- [batch-evicts-unread-answer](bugs/batch-evicts-unread-answer.md): One user's batch deleted another user's unread answer, and its id then named a different answer.
 - [board-tests-wait-for-cpu-time](bugs/board-tests-wait-for-cpu-time.md): Tests of boards timed out on a loaded machine, because they waited for starved coordinators to be `ready`
 - [broken-link-fills-devices](bugs/broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
 - [call-data-in-other-member-dropped](bugs/call-data-in-other-member-dropped.md): A call's arguments, a result's text or its id were dropped if they had another name
@@ -137,20 +137,20 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [chat-request-aborts-coordinator](bugs/chat-request-aborts-coordinator.md): One chat request of 250 bytes ended the coordinator that parsed it
 - [chat-storage-full](bugs/chat-storage-full.md): A full browser storage blocked the sign-in, and a reload discarded unsaved turns
 - [chat-table-shifts-columns](bugs/chat-table-shifts-columns.md): A number in a table stood under the wrong header
-- [commit-budget-delays-last-token](bugs/commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds
+- [commit-budget-delays-last-token](bugs/commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds.
 - [compaction-hides-reported-damage](bugs/compaction-hides-reported-damage.md): A restart after a compaction let a damaged only copy serve again
 - [compaction-skips-content-check](bugs/compaction-skips-content-check.md): A compaction during the comparison of a member's content let a damaged member pass unchecked
 - [compaction-strands-mirror](bugs/compaction-strands-mirror.md): A watch that resumed at the compacted revision missed that revision's deletions
 - [continue-breaks-character](bugs/continue-breaks-character.md): Continue corrupted a character that the token limit had cut
 - [continue-splits-number](bugs/continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
 - [continued-reasoning-follows-empty-block](bugs/continued-reasoning-follows-empty-block.md): Continue put an empty, closed block of reasoning before the reasoning that was cut off
-- [coordinator-kills-refuse-request](bugs/coordinator-kills-refuse-request.md): Nine kills of one coordinator at a time refused a request that had caused none of them
+- [coordinator-kills-refuse-request](bugs/coordinator-kills-refuse-request.md): Nine kills of one coordinator at a time refused a request that had caused none of them.
 - [cut-row-shifts-table-columns](bugs/cut-row-shifts-table-columns.md): A short table row was shifted if only some rows had a leading pipe
 - [damage-before-first-checksum](bugs/damage-before-first-checksum.md): A database that was damaged before an upgrade served, and its damage became its checksum
 - [damaged-database-stops-station](bugs/damaged-database-stops-station.md): One flipped bit in one voter's database stopped all three
 - [damaged-evidence-is-downloaded](bugs/damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
 - [damaged-leader-blocks-rejoin](bugs/damaged-leader-blocks-rejoin.md): An empty voter copied the leader's damaged database again and again
-- [dead-link-counts-as-delivery](bugs/dead-link-counts-as-delivery.md): An answer of which the client had received no token counted as delivered, and a batch deleted it
+- [dead-link-counts-as-delivery](bugs/dead-link-counts-as-delivery.md): An answer of which the client had received no token counted as delivered, and a batch deleted it.
 - [diverged-voter-is-never-detected](bugs/diverged-voter-is-never-detected.md): A voter whose revision had jumped ahead served its own history unnoticed
 - [drain-allows-two-coordinators](bugs/drain-allows-two-coordinators.md): `drain` called two paused coordinators safe to restart at once
 - [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
@@ -170,17 +170,17 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [failed-install-switches-later](bugs/failed-install-switches-later.md): A failed `model install` changed the model later by itself
 - [failed-rollback-forgets-moved-store](bugs/failed-rollback-forgets-moved-store.md): After a failed rollback of a `data_directory` change, `--all-at-once` returned the voters to their outdated stores
 - [false-loss-after-late-devices](bugs/false-loss-after-late-devices.md): A partition of 1 s made an intact station report lost revisions
-- [fatal-request-never-refused](bugs/fatal-request-never-refused.md): A request that crashed every owner was never refused while one coordinator restarted in a loop
-- [fatal-requests-lower-each-other](bugs/fatal-requests-lower-each-other.md): Several requests that crashed their owners lowered each other's counts, and took up to 23 crashes each
+- [fatal-request-never-refused](bugs/fatal-request-never-refused.md): A request that crashed every owner was never refused while one coordinator restarted in a loop.
+- [fatal-requests-lower-each-other](bugs/fatal-requests-lower-each-other.md): Several requests that crashed their owners lowered each other's counts, and took up to 23 crashes each.
 - [final-410-is-retried](bugs/final-410-is-retried.md): The proxy and `ask` retried a final 410 while one URL failed
 - [foreign-disk-overwrites-store](bugs/foreign-disk-overwrites-store.md): A replacement host that had served another station overwrote the store of a running one
 - [foreign-disk-replaces-store](bugs/foreign-disk-replaces-store.md): One card from another station replaced the whole store
 - [foreign-peer-gets-member-list](bugs/foreign-peer-gets-member-list.md): A peer outside the cooperative received the members' names
 - [forked-log-with-later-term](bugs/forked-log-with-later-term.md): A returning voter whose lost history had a later term never served again
 - [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
-- [former-coordinator-leaves-answers-undelivered](bugs/former-coordinator-leaves-answers-undelivered.md): A batch that read every answer during an upgrade got every user refused for a day afterwards
+- [former-coordinator-leaves-answers-undelivered](bugs/former-coordinator-leaves-answers-undelivered.md): A batch that read every answer during an upgrade got every user refused for a day afterwards.
 - [former-coordinators-block-each-other](bugs/former-coordinators-block-each-other.md): In a manual upgrade from 0.2.0 with four or more coordinators, no remaining one could be drained
-- [freezing-request-refused-late](bugs/freezing-request-refused-late.md): A request that froze its owners without ending their processes was refused only by its progress clock
+- [freezing-request-refused-late](bugs/freezing-request-refused-late.md): A request that froze its owners without ending their processes was refused only by its progress clock.
 - [full-cache-pauses-healthy-station](bugs/full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
 - [full-disk-blocks-other-voter](bugs/full-disk-blocks-other-voter.md): One voter's full disk kept another from rejoining after a reboot
 - [full-store-restarts-slowly](bugs/full-store-restarts-slowly.md): A station with many retained requests needed minutes to restart, and blamed its coordinators
@@ -203,28 +203,35 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [interrupted-update-test-misses-key-change](bugs/interrupted-update-test-misses-key-change.md): A test of an interrupted `station update` waited for a file that exists for 40 ms, and so sometimes never interrupted the command
 - [interrupted-upgrade-refuses-requests](bugs/interrupted-upgrade-refuses-requests.md): A repeated `codedlm upgrade` ended the drain while neither version had enough devices
 - [invalid-answer-finishes-with-stop](bugs/invalid-answer-finishes-with-stop.md): JSON that a stop string had cut, or with a repeated name, finished with `stop`
-- [isolation-takes-only-working-coordinator](bugs/isolation-takes-only-working-coordinator.md): A request was refused on a paused coordinator while an isolated request had the only working one
+- [isolation-takes-only-working-coordinator](bugs/isolation-takes-only-working-coordinator.md): A request was refused on a paused coordinator while an isolated request had the only working one.
 - [key-create-response-lost](bugs/key-create-response-lost.md): A lost response to `key create` left a key that nobody had
 - [key-output-error-ignored](bugs/key-output-error-ignored.md): The key commands succeeded although no key was written
 - [lagging-voters-deadlock-store](bugs/lagging-voters-deadlock-store.md): After one rollback and a power cut, the store stopped for good although all nodes ran
 - [large-body-memory](bugs/large-body-memory.md): One request of 2 MB raised a coordinator's memory by up to 333 MB
-- [large-requests-exceed-memory-plan](bugs/large-requests-exceed-memory-plan.md): One user's large requests took every coordinator far beyond its memory plan
+- [large-requests-exceed-memory-plan](bugs/large-requests-exceed-memory-plan.md): One user's large requests took every coordinator far beyond its memory plan.
 - [late-check-ends-at-half-the-devices](bugs/late-check-ends-at-half-the-devices.md): Seven silent witnesses of fourteen hid a restored backup
 - [leftover-update-restores-old-key](bugs/leftover-update-restores-old-key.md): The rollback of an unrelated update restored a key that an interrupted update had replaced long before
-- [link-reset-cancels-connected-client](bugs/link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client
+- [link-reset-cancels-connected-client](bugs/link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
 - [long-integer-refused](bugs/long-integer-refused.md): A valid integer of 309 digits was refused
-- [long-pass-is-refused](bugs/long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout
+- [long-pass-is-refused](bugs/long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout.
+- [lookahead-runs-progress-clock](bugs/lookahead-runs-progress-clock.md): A healthy station refused a request as paused during a lookahead
 - [lost-data-restores-old-certificate](bugs/lost-data-restores-old-certificate.md): A coordinator that lost its data directory served its HTTPS certificate from before the last renewal
+- [manual-replacement-leaks-new-key](bugs/manual-replacement-leaks-new-key.md): `station update` gave the new key to a board that a manually installed coordinator had replaced
 - [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
 - [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
+- [mask-changes-time-zone](bugs/mask-changes-time-zone.md): "10:00 EST" was verified as equal to 10:00Z
 - [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model started a value that the schema forbids, the mask gave one with another meaning
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
+- [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
 - [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
+- [mask-refuses-capitalized-yes](bugs/mask-refuses-capitalized-yes.md): "Yes, plants need water" was invalid under an `enum` of "Yes" and "No"
 - [mask-refuses-top-level-string](bugs/mask-refuses-top-level-string.md): Under `{"type": "string"}`, a model that went on after its string got a 422
 - [mask-replaces-first-byte-of-number](bugs/mask-replaces-first-byte-of-number.md): The mask replaced the start of the model's number, so -120 became "120" and 7 became 100
+- [mask-splits-quoted-array-item](bugs/mask-splits-quoted-array-item.md): The quoted array item "12,500" became the two items 12 and 500
+- [mask-turns-no-into-true](bugs/mask-turns-no-into-true.md): The model's unquoted No became `true` or `"Yes"`
 - [member-list-misread](bugs/member-list-misread.md): `key import` misread stray quotes, a second table and Turkish capitals
 - [message-text-outside-content-dropped](bugs/message-text-outside-content-dropped.md): A message whose text was not in `content` reached the model empty
-- [mirror-reload-keeps-failing](bugs/mirror-reload-keeps-failing.md): A mirror's reload could keep losing its watch, so its replica broke streams or missed a deleted answer
+- [mirror-reload-keeps-failing](bugs/mirror-reload-keeps-failing.md): A mirror's reload could keep losing its watch, so its replica broke streams or missed a deleted answer.
 - [missed-code-change-overwrites-shards](bugs/missed-code-change-overwrites-shards.md): A coordinator that had missed a change of k made restarted devices overwrite their shards
 - [mixed-pipes-shift-table-columns](bugs/mixed-pipes-shift-table-columns.md): A row whose outer pipes differed from the table's was shifted
 - [mixed-version-stream-loses-call](bugs/mixed-version-stream-loses-call.md): During an upgrade, a resumed stream lost its tool call or delivered it twice
@@ -238,13 +245,13 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [object-arguments-altered-in-prompt](bugs/object-arguments-altered-in-prompt.md): Arguments that a client sent as an object were sorted and rounded in the prompt
 - [old-etcd-cannot-start-epoch](bugs/old-etcd-cannot-start-epoch.md): The package accepted releases of etcd on which a recovery never starts
 - [one-link-outage-pins-jobs](bugs/one-link-outage-pins-jobs.md): One outage of a station's uplink counted as three crashes, and got a started answer refused
-- [one-user-fills-store-quota](bugs/one-user-fills-store-quota.md): One user's large requests filled the store's database, and every other user got 429
+- [one-user-fills-store-quota](bugs/one-user-fills-store-quota.md): One user's large requests filled the store's database, and every other user got 429.
 - [open-object-never-closes](bugs/open-object-never-closes.md): A small model adds undeclared properties to an open object until `max_tokens`
 - [other-model-directory-stops-station](bugs/other-model-directory-stops-station.md): After a return to the first model, another model in `model_directory` stopped the station
 - [outcome-and-tokens-vanish](bugs/outcome-and-tokens-vanish.md): A refused request ran again after a rollback, and a resume got a final 400
 - [outdated-coordinator-suspends-added-one](bugs/outdated-coordinator-suspends-added-one.md): A coordinator that missed an update stopped the coordinator that the update added
 - [partial-address-change-stops-store](bugs/partial-address-change-stops-store.md): After two voters moved while the third was empty, the store never started
-- [partitioned-owner-pins-devices](bugs/partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests
+- [partitioned-owner-pins-devices](bugs/partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
 - [paused-coordinator-fills-devices](bugs/paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
 - [paused-coordinator-holds-device-cache](bugs/paused-coordinator-holds-device-cache.md): The blocks of a paused coordinator filled the devices, and the others refused admitted requests
 - [paused-coordinator-removes-member](bugs/paused-coordinator-removes-member.md): A coordinator that woke from a pause of 60 s had its healthy member removed
@@ -252,8 +259,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [peer-holds-job](bugs/peer-holds-job.md): A peer station with full memory accepted jobs, and computed nothing for them
 - [peer-identifies-user](bugs/peer-identifies-user.md): A peer station could tell which user had sent a delegated prompt
 - [pending-install-starves-new-coordinator](bugs/pending-install-starves-new-coordinator.md): While an installation was pending, a new coordinator never got the station's model
-- [power-cuts-isolate-all-answers](bugs/power-cuts-isolate-all-answers.md): Three power cuts isolated every ordinary answer, and each waited 10 s for every other
-- [power-cuts-reset-recomputation-limit](bugs/power-cuts-reset-recomputation-limit.md): Repeated power cuts kept a request running that never passed its furthest position
+- [power-cuts-isolate-all-answers](bugs/power-cuts-isolate-all-answers.md): Three power cuts isolated every ordinary answer, and each waited 10 s for every other.
+- [power-cuts-reset-recomputation-limit](bugs/power-cuts-reset-recomputation-limit.md): Repeated power cuts kept a request running that never passed its furthest position.
 - [proxy-descriptor-crash](bugs/proxy-descriptor-crash.md): The proxy aborted when it ran out of descriptors
 - [proxy-memory-without-key](bugs/proxy-memory-without-key.md): Requests without a valid key made the proxy allocate gigabytes
 - [proxy-retries-without-end](bugs/proxy-retries-without-end.md): The proxy and `ask` never gave up after a power strip failed
@@ -262,13 +269,14 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [proxy-trace-crash](bugs/proxy-trace-crash.md): One TRACE request ended the proxy
 - [proxy-trailing-slash-loses-failover](bugs/proxy-trailing-slash-loses-failover.md): A final slash in the path turned off the proxy's failover
 - [proxy-waits-on-dead-connection](bugs/proxy-waits-on-dead-connection.md): The proxy waited for ever on a connection that had died silently
-- [queue-limit-ignores-memory](bugs/queue-limit-ignores-memory.md): The queue grew far beyond `max_queued_requests` when memory limited the running requests
-- [quota-evicts-newest-answer](bugs/quota-evicts-newest-answer.md): The station's newest answer was deleted after 60 s, because it alone exceeded its user's quota
+- [queue-limit-ignores-memory](bugs/queue-limit-ignores-memory.md): The queue grew far beyond `max_queued_requests` when memory limited the running requests.
+- [quota-evicts-newest-answer](bugs/quota-evicts-newest-answer.md): The station's newest answer was deleted after 60 s, because it alone exceeded its user's quota.
 - [ready-peer-hides-paused-owner](bugs/ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
 - [recovery-drops-completed-answer](bugs/recovery-drops-completed-answer.md): The recovery from two broken coordinators dropped the end of a delivered answer
 - [registry-resends-clog-link](bugs/registry-resends-clog-link.md): Repeated registry records delayed a revocation on a slow link
 - [reinstall-deleted-model](bugs/reinstall-deleted-model.md): The first model could not be installed again after `model_directory` was deleted
 - [relative-data-directory-erased](bugs/relative-data-directory-erased.md): `station update` deleted the data of every node whose `data_directory` was a relative path
+- [removal-rollback-fails](bugs/removal-rollback-fails.md): The rollback of a coordinator's removal from a shared board failed with "there is no coordinator 3"
 - [removal-without-quorum](bugs/removal-without-quorum.md): With one voter down, two exits of another's etcd stopped the store for good
 - [removed-coordinator-hides-shared-device](bugs/removed-coordinator-hides-shared-device.md): After the removal of a shared board's coordinator, `station update` silently skipped that board's device
 - [removed-coordinator-keeps-old-key](bugs/removed-coordinator-keeps-old-key.md): A coordinator that `station update` had removed kept serving the store to a replaced key
@@ -278,6 +286,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [renew-skips-station-after-restore](bugs/renew-skips-station-after-restore.md): `cooperative renew` omitted a station that a restored directory lacked
 - [renewed-removal-removes-successor](bugs/renewed-removal-removes-successor.md): Signing an old removal again removed the station that had taken its name
 - [renewed-removal-skips-removed-station](bugs/renewed-removal-skips-removed-station.md): A re-signed removal never reached the removed station
+- [repeated-approval-conflicts](bugs/repeated-approval-conflicts.md): A repeated approval or reinstatement got 409 although the first one had succeeded
+- [repeated-approval-omits-shared-device](bugs/repeated-approval-omits-shared-device.md): `board approve --coordinator` of a shared board exited 0 without approving its device
 - [repeated-approval-reports-failure](bugs/repeated-approval-reports-failure.md): `board approve` failed with "no pending board" although it had approved the board
 - [repeated-drain-is-not-renewed](bugs/repeated-drain-is-not-renewed.md): A repeated `drain` did not renew its 30 minutes
 - [repeated-key-creation-conflicts](bugs/repeated-key-creation-conflicts.md): A repeated key creation got 409 while the first was in flight
@@ -293,9 +303,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [reported-loss-ends-at-restart](bugs/reported-loss-ends-at-restart.md): A restart ended the stop for lost revisions
 - [required-call-returned-as-content](bugs/required-call-returned-as-content.md): A required call arrived as content with `stop`
 - [restart-forgets-divergence](bugs/restart-forgets-divergence.md): A restart let a member serve again whose mirror had differed from both others
-- [restarts-keep-undelivered-answers](bugs/restarts-keep-undelivered-answers.md): Restarts kept undelivered answers, and the refusals that they caused, beyond the retention period
+- [restarts-keep-undelivered-answers](bugs/restarts-keep-undelivered-answers.md): Restarts kept undelivered answers, and the refusals that they caused, beyond the retention period.
 - [restore-without-model-accepts-revoked-key](bugs/restore-without-model-accepts-revoked-key.md): Restored coordinators without a model ignored their running devices
 - [restored-backup-serves-without-devices](bugs/restored-backup-serves-without-devices.md): Three restored voters serve their old content until a device answers
+- [restored-data-overwrites-renewal](bugs/restored-data-overwrites-renewal.md): A restored data directory brought back an older HTTPS renewal, which then overwrote the newer one in the store
 - [resumed-setup-ignores-named-boards](bugs/resumed-setup-ignores-named-boards.md): A repeated `station setup` ignored the boards that it named, and gave the secrets to another
 - [retry-timeout-ignored](bugs/retry-timeout-ignored.md): The proxy and `ask` retried for ever when each 503 was slow
 - [returned-coordinator-keeps-old-key](bugs/returned-coordinator-keeps-old-key.md): A coordinator that was off during a key change kept the former key, and no repeat of the command ended that
@@ -333,7 +344,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [strict-tool-turns-calls-into-content](bugs/strict-tool-turns-calls-into-content.md): One strict tool turned valid bare calls into content
 - [swapped-addresses-lose-redundancy](bugs/swapped-addresses-lose-redundancy.md): After two voters swapped addresses, the store did not start or had no spare voter
 - [swapped-coordinators-lose-former-answers](bugs/swapped-coordinators-lose-former-answers.md): Replacing the coordinators' disks one at a time lost the answers of a former model
-- [switch-outage-isolates-answers](bugs/switch-outage-isolates-answers.md): A short outage of the switch counted as three crashes, and stalled running answers for minutes
+- [switch-outage-isolates-answers](bugs/switch-outage-isolates-answers.md): A short outage of the switch counted as three crashes, and stalled running answers for minutes.
 - [sync-confirms-stale-station](bugs/sync-confirms-stale-station.md): `cooperative sync` confirmed a station that lacked a revocation which the command had just fetched
 - [template-dotted-attribute-is-empty](bugs/template-dotted-attribute-is-empty.md): Some template constructs silently gave other text than Jinja2
 - [text-before-start-tag-dropped](bugs/text-before-start-tag-dropped.md): Text before `<think>` in a message did not reach the model
@@ -343,11 +354,13 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [truncated-log-stops-station](bugs/truncated-log-stops-station.md): A log that had lost its tail elected a leader without confirmed writes
 - [two-damaged-voters](bugs/two-damaged-voters.md): With the logs of two voters damaged, the intact third waited for ever
 - [two-replaced-coordinators-drop-streamed-tokens](bugs/two-replaced-coordinators-drop-streamed-tokens.md): A running survivor lost streamed tokens when the other two voters came back empty
-- [undelivered-answers-refuse-everyone](bugs/undelivered-answers-refuse-everyone.md): Abandoned streams of six users got every user, and the administrator, refused for a day
+- [undelivered-answers-refuse-everyone](bugs/undelivered-answers-refuse-everyone.md): Abandoned streams of six users got every user, and the administrator, refused for a day.
 - [unicode-tables-change-tokens](bugs/unicode-tables-change-tokens.md): A build with newer Unicode tables gave other tokens and masks
 - [unlisted-station-misses-revocations](bugs/unlisted-station-misses-revocations.md): `cooperative sync` succeeded while a station that had lost its name accepted revoked keys
 - [unprotected-revocation-is-confirmed](bugs/unprotected-revocation-is-confirmed.md): `key revoke` confirmed a revocation that a rollback could lose
 - [update-leaves-coordinator-drained](bugs/update-leaves-coordinator-drained.md): A rolling `station update` left a coordinator drained, if its board's device had moved to a board of its own
+- [update-record-passes-key-check](bugs/update-record-passes-key-check.md): A backup that was copied over the directory passed the key check, and a spare got the replaced key
+- [update-record-restores-replaced-key](bugs/update-record-restores-replaced-key.md): `station update` made a replaced key valid again after a backup was copied over the directory
 - [upgrade-after-downgrade-discards-disks](bugs/upgrade-after-downgrade-discards-disks.md): An upgrade after a downgrade declared current disks obsolete
 - [upgrade-ends-constrained-requests](bugs/upgrade-ends-constrained-requests.md): An upgrade ended constrained requests of the former version with `invalid_answer`
 - [upgrade-ends-operator-drain](bugs/upgrade-ends-operator-drain.md): `upgrade` and `station update --all-at-once` silently ended the operator's drain of the station

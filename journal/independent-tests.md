@@ -48,15 +48,20 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | d01f101 | Two runs on 14 boards with liars and full devices, one without a resident cache: 2,008 calls and 68 faults | 12,721 tokens right, and 158 evidence files verified. Nine token gaps could not be judged on the loaded machine |
 | 8e8451e | 989 constrained requests with lookaheads, under 44 faults, preemption and delegation; 198 requests that waited across an upgrade | All equal the reference |
 | 4215cfc | 37 kills of one to three coordinators, with 9 wiped stores | All 772 answers intact, and no false report of damage |
+| ccd62c7 | 278 calls from the `openai` package and LangChain under 41 faults; 806 random chats; about 100 templates | Nothing beyond the listed bugs |
+| ccd62c7 | 25 rounds of updates and model installations with kills, 7 interrupted set-ups, 4 recoveries, and upgrades from 0.3.0: 3 with shared boards, 2 with a damaged database, 2 after a downgrade | Nothing beyond the listed bugs |
+| ccd62c7 | 847 requests under 176 faults; 298 jumps of the calendar clock; the largest retention | Nothing beyond the listed bugs. A coordinator used at most 237 MB of the planned 300, and the database 162 MB |
+| ccd62c7 | 4 upgrades with 90 requests; 247 cases of stop strings | All answers exact |
+| After 2bf8042 | 2,280 constrained requests under 74 faults; 7,500 random schemas | All answers of the station equal the reference |
+| After c848a71 | 116 random rounds of store faults with 2,777 requests and 746 revocations; 2 rolling upgrades | No loss in these runs |
+| 008122b | Variants of power cuts and pauses; 904 arrangements of reasoning tags | No false freeze, and nothing beyond the listed bugs |
 
 ## Not run
 
-- `13b` itself, in 4 GB or with a rebuild; Open WebUI, LangChain and the ARM kernels on hardware; clock jumps; the store's quota of 1 GiB.
-- A damaged database during the first upgrade, before it has a checksum, and an upgrade after a downgrade with a voter down.
-- An upgrade of boards that run a coordinator and a device, by an independent tester.
-- `accept-loss` while coordinators have another model; a stray quote in the header of a member list; the back-forward cache of Safari and Firefox.
+- `13b` itself, in 4 GB or with a rebuild; Open WebUI; the ARM kernels on hardware; the store's quota of 1 GiB.
+- The back-forward cache of Safari and Firefox.
 - Independent tests of the last fixes: 1eba0a9 (prompts), 6c22787 and 9104ed7 (masks), f178042 (crashes and retention) and 26b620c (the store).
-- A coordinator's memory with the 64 MiB of finished requests that it can now retain, and the store with etcd 3.5.
+- The store with etcd 3.5.
 - A board of 0.3.0 erases its coordinator at once when a server says that it is not configured (by reading).
 - In one of five runs with a peer, four devices ended while they were paused. No log was kept, and four repetitions showed nothing.
 - Non-voting coordinators once stalled for 6 s during a one-way cut at a voter. The cause is unknown.

@@ -529,6 +529,12 @@ TEST(ModelValueTest, KnownIssueMaskChoosesAValueThatTheModelDidNotMean) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer.text, R"("benign")"), "benign");
 }
 
+TEST(ModelValueTest, KnownIssueMaskChoosesANumberInPlaceOfASentence) {
+  const GeneratedAnswer answer =
+      GenerateFromTexts(R"({"type":"integer"})", {"The yield is 2 million", "7"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer.last_token.finish_reason, FinishReason::kStop), "kStop");
+}
+
 // The model's token is the forbidden 'x' in a third of the draws, which must not bias the result.
 TEST(ModelValueTest, ReplacementFollowsTheModelsDistribution) {
   const TextCodec& codec = GetBoundaryCodec();
