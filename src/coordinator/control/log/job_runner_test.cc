@@ -49,6 +49,19 @@ TEST_F(CutOffOwnerTest, RestartsItsJobWhenTheStoreReturns) {
   ExpectFullAnswer(OpenStream(owner_id_, request_id_), spec_);
 }
 
+// A commit that timed out can apply after the outage, which causes a third start.
+TEST_F(CutOffOwnerTest, RestartsItsJobAfterAnOutageWithACommitInFlight) {
+  KillReplica((owner_id_ + 1) % 3);
+  KillReplica((owner_id_ + 2) % 3);
+  RunFor(6);
+  EXPECT_EQ(CountJobs()[owner_id_], 0);
+  StartReplica((owner_id_ + 1) % 3);
+  RunFor(5);
+  EXPECT_THAT(GetGenerator(owner_id_).started_ids, ::testing::SizeIs(::testing::AnyOf(2, 3)));
+  EXPECT_THAT(GetGenerator(owner_id_).started_ids, ::testing::Each(request_id_));
+  ExpectFullAnswer(OpenStream(owner_id_, request_id_), spec_);
+}
+
 TEST_F(CutOffOwnerTest, KeepsItsJobWhileItReachesNoDevice) {
   for (auto& device : GetGenerator(owner_id_).status.devices)
     device.state = DeviceState::kUnavailable;
