@@ -8,7 +8,7 @@ After a power cut a request stays on its restarted owner, so no other coordinato
 
 **Fix.** A crash after a new token clears the count if all other coordinators have failed too, apart from those that were already down. One restarting board
 does not meet that condition while a third coordinator runs. Boards start at different times, so one that was down at an assignment is compared from its return on.
-A single coordinator has no other one that could fail, so its crashes count as before.
+A single coordinator has no other one that could fail, so its crashes count as before. The first version [missed a coordinator that had died as an owner](power-cuts-with-dead-board-isolate.md).
 
 **Cost.** A coordinator's return rewrites the assignments that were made in its absence. As in 0.3.0, requests that get tokens and crash all coordinators together are not
 isolated, and neither is one whose owner has only a restarting peer; they advance to their ends.

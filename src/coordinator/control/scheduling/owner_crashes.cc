@@ -41,7 +41,7 @@ bool IsCoordinatorMonitored(const CrashRecord& record, uint32_t id, const Coordi
 }
 
 // Whether another coordinator has failed since the assignment, and so have all the others, except
-// those that were already down without a pending suspicion.
+// those that were already down.
 bool HaveAllOtherCoordinatorsFailed(const RequestEntry& entry,
                                     std::span<const CoordinatorView> views) {
   const CrashRecord& record = entry.run_record.crashes;
@@ -50,8 +50,7 @@ bool HaveAllOtherCoordinatorsFailed(const RequestEntry& entry,
     if (id == entry.assignment.owner_id) continue;
     if (record.HasProcessEnded(id, views[id].process_id)) {
       has_failure = true;
-    } else if (GetValueOrZero(record.process_ids, id) != 0 ||
-               GetValueOrZero(record.suspected_counts, id) != 0) {
+    } else if (GetValueOrZero(record.process_ids, id) != 0) {
       return false;
     }
   }

@@ -386,11 +386,17 @@ TEST_F(OwnerCrashTest, PowerCutsRefuseNoRequestEvenBeforeItsFirstToken) {
 // The parameter is the delay in seconds between the starts of two coordinators after a power cut.
 class PowerCutTest : public OwnerCrashTest {
  protected:
-  void ExpectNoIsolationAfterPowerCuts(uint32_t live_count) {
+  void StartRequests() {
     SubmitRequests(9, 100000, other_requests_);
     RunFor(2);
+  }
+
+  // Coordinator 0 fails `kill_delay_s` before the others.
+  void ExpectNoIsolationAfterPowerCuts(uint32_t live_count, double kill_delay_s = 0) {
     for (int count = 0; count < 12; ++count) {
-      for (uint32_t id = 0; id < live_count; ++id) KillReplica(id);
+      KillReplica(0);
+      if (kill_delay_s > 0) RunFor(kill_delay_s);
+      for (uint32_t id = 1; id < live_count; ++id) KillReplica(id);
       RunFor(1);
       for (uint32_t index = 0; index < live_count; ++index) {
         if (index > 0) RunFor(GetParam());
@@ -410,6 +416,7 @@ INSTANTIATE_TEST_SUITE_P(StartDelaySeconds, PowerCutTest, ::testing::Values(0, 1
 
 TEST_P(PowerCutTest, AnswersThatGetTokensAreNotIsolated) {
   StartStation();
+  StartRequests();
   ExpectNoIsolationAfterPowerCuts(3);
 }
 
@@ -417,7 +424,57 @@ TEST_P(PowerCutTest, AnswersThatGetTokensAreNotIsolatedWhileOneCoordinatorIsDown
   StartStation();
   KillReplica(2);
   RunFor(2);
+  StartRequests();
   ExpectNoIsolationAfterPowerCuts(2);
+}
+
+// No new process of coordinator 2 resolves its suspected crash.
+TEST_P(PowerCutTest, AnswersThatGetTokensAreNotIsolatedWhileAFormerOwnerIsDown) {
+  StartStation();
+  StartRequests();
+  ASSERT_GT(CountJobs()[2], 0);
+  KillReplica(2);
+  RunFor(3);
+  ExpectNoIsolationAfterPowerCuts(2);
+}
+
+TEST_P(PowerCutTest, AnswersThatGetTokensAreNotIsolatedIfOneCoordinatorFailsFirst) {
+  StartStation();
+  StartRequests();
+  ExpectNoIsolationAfterPowerCuts(3, /*kill_delay_s=*/2);
+}
+
+TEST_F(OwnerCrashTest, FatalRequestThatGetsTokensIsRefusedWhileAFormerOwnerIsDown) {
+  crash_delay_ = std::chrono::seconds(4);
+  StartStation();
+  SubmitRequests(6, 3000, other_requests_);
+  SubmitRequests(1, 100000, fatal_requests_);
+  RunFor(2);
+  const uint32_t dead_id = FindOwner(fatal_requests_[0]).value();
+  KillReplica(dead_id);
+  RunWithCrashes(std::chrono::minutes(4));
+  ASSERT_EQ(crashed_job_counts_.size(), kRefusalCrashCount - 1);
+  EXPECT_THAT(std::span(crashed_job_counts_).last(kRefusalCrashCount - kIsolationCrashCount),
+              ::testing::Each(1));
+  EXPECT_EQ((*GetRequest((dead_id + 1) % 3, fatal_requests_[0].id))->state, RequestState::kRefused);
+  StartReplica(dead_id);
+  RunFor(5);
+  ExpectOutcomes(RequestState::kRefused);
+}
+
+// No crash is recorded without a quorum, so the restart delay counts towards kCrashWindow.
+TEST_F(OwnerCrashTest, KnownIssueFatalRequestThatGetsTokensIsNotRefusedAcrossStoreOutages) {
+  crash_delay_ = std::chrono::seconds(4);
+  restart_delay_ = kCrashWindow;
+  StartStation();
+  KillReplica(2);
+  RunFor(2);
+  SubmitRequests(1, 100000, fatal_requests_);
+  RunWithCrashes(std::chrono::minutes(5));
+  ASSERT_TRUE(RunUntil([&] { return replicas_[0] && replicas_[1]; }));
+  RunFor(5);
+  const RequestState state = (*GetRequest(0, fatal_requests_[0].id))->state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, RequestState::kRefused), "state");
 }
 
 // No observation differs from that of PowerCutsRefuseNoRequestEvenBeforeItsFirstToken.
