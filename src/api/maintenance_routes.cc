@@ -52,7 +52,7 @@ Json FormatMaintenance(const ApiContext& context) {
           {"is_switching_model", record.is_switching_model},
           {"former_model_requests", former_request_count},
           {"former_mask_requests", status.former_mask_request_count},
-          {"held_requests", status.held_request_count},
+          {"held_request_ids", status.held_request_ids},
           {"is_station_drained", record.is_drained},
           {"running_requests", status.running_request_count},
           {"is_coordinator_drained", status.is_coordinator_drained},

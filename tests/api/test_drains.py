@@ -30,3 +30,12 @@ def test_failed_station_drain_ends_no_other_drain(launch_station):
         run_codedlm(station, "drain", "--station", "--timeout-seconds=0", exit_code=1)
     assert not replica.fetch_json("/v1/maintenance")["is_station_drained"]
     assert station.replicas[2].fetch_json("/v1/maintenance")["is_coordinator_drained"]
+
+
+def test_maintenance_state_lists_held_requests_by_their_api_ids(launch_station):
+    station = launch_station()
+    replica = station.replicas[0]
+    replica.fetch_json("/v1/maintenance/drains/station", "POST")
+    with replica.send_request("POST", "/v1/completions", LONG_REQUEST):
+        [request] = replica.fetch_json("/v1/requests")["data"]
+        assert replica.fetch_json("/v1/maintenance")["held_request_ids"] == [request["id"]]

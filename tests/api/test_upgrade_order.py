@@ -97,7 +97,9 @@ class MockStation:
             "is_coordinator_drained": coordinator_id in self.drained_ids,
             "former_mask_requests": min(self.former_poll_count, 1),
             "running_requests": list(self.request_states.values()).count("running"),
-            "held_requests": list(self.request_states.values()).count("held"),
+            "held_request_ids": [
+                request_id for request_id, state in self.request_states.items() if state == "held"
+            ],
             "owned_requests": 0,
             "open_answers": self.open_answer_count,
         }
@@ -211,6 +213,16 @@ def test_held_request_does_not_end_the_drain_while_another_is_unfinished(station
     station.request_states = {"first": state, "second": "held"}
     with pytest.raises(LoadToolError, match="1 clients wait on it"):
         drain_former_coordinator(station, 0)
+
+
+def test_later_held_request_does_not_end_the_drain_while_an_earlier_one_is_queued(station):
+    station.request_states = {"first": "queued", "second": "held"}
+    next_states = iter(["queued", "running"])
+    station.on_request_list = lambda: station.request_states.update(
+        first=next(next_states, "completed"), third="held"
+    )
+    drain_former_coordinator(station, 60)
+    assert station.request_states["first"] == "completed"
 
 
 def test_drain_waits_neither_for_held_requests_nor_for_later_ones(station):

@@ -114,7 +114,7 @@ using RequestIds = std::set<std::string>;
 // An earlier version reports how many clients wait on it, but not for which requests. Returns
 // whether only held requests remain of `awaited_ids`, which the first call sets to all unfinished
 // ones. A drained coordinator takes no later request, and a busy station always has some.
-Result<bool> HasOnlyHeldRequests(const StationClient& client, int64_t held_count,
+Result<bool> HasOnlyHeldRequests(const StationClient& client, const RequestIds& held_ids,
                                  std::optional<RequestIds>& awaited_ids) {
   CODEDLM_ASSIGN_OR_RETURN(const Json requests, client.FetchJsonOnce({.path = "/v1/requests"}));
   RequestIds unfinished_ids;
@@ -127,7 +127,7 @@ Result<bool> HasOnlyHeldRequests(const StationClient& client, int64_t held_count
     is_any_running |= state == "running";
   }
   awaited_ids = std::move(unfinished_ids);
-  return !is_any_running && std::ssize(*awaited_ids) <= held_count;
+  return !is_any_running && std::ranges::includes(held_ids, *awaited_ids);
 }
 
 // As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
@@ -136,19 +136,19 @@ Result<std::string> AdvanceCoordinatorDrain(const StationClient& client, size_t 
                                             std::optional<RequestIds>& awaited_ids) {
   CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJsonOnce({"POST", kCoordinatorDrainPath}));
   CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(station_client));
-  int64_t held_count = 0;
+  RequestIds held_ids;
   const Json& coordinators = status.at("coordinators");
   if (std::ranges::any_of(coordinators, IsUpgraded) && !IsUpgraded(coordinators.at(id))) {
     CODEDLM_ASSIGN_OR_RETURN(const Json station, FetchCurrentMaintenance(station_client));
     const std::string text = DescribeFormerRequests(station);
     if (!text.empty() && !HasOtherFormerCoordinator(status, id)) return text;
     // These requests may be waiting for the upgrade of this coordinator.
-    held_count = station.value("held_requests", 0);
+    held_ids = station.value("held_request_ids", RequestIds());
   }
-  if (state.at("owned_requests") == 0 && state.at("open_answers") <= held_count) {
+  if (state.at("owned_requests") == 0 && state.at("open_answers") <= held_ids.size()) {
     if (state.at("open_answers") == 0) return std::string();
     CODEDLM_ASSIGN_OR_RETURN(const bool is_drained,
-                             HasOnlyHeldRequests(station_client, held_count, awaited_ids));
+                             HasOnlyHeldRequests(station_client, held_ids, awaited_ids));
     if (is_drained) return std::string();
   }
   return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it", id,

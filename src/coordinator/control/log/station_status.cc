@@ -76,7 +76,7 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
     const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
     const RequestRecord& request = *entry->record;
     const bool is_held = !FindMaintenanceReason(request, state.GetMaintenance(), views).empty();
-    if (is_held) ++status.held_request_count;
+    if (is_held) status.held_request_ids.push_back(request.id);
     if (request.HasFormerMaskTokens() || (request.HasFormerMask() && !is_held)) {
       ++status.former_mask_request_count;
     }

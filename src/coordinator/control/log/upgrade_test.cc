@@ -339,7 +339,7 @@ TEST_P(UpgradeFromFirstMaskTest, RequestWithoutATokenWaitsForTheUpgradeAndGetsTh
   EXPECT_EQ(stream.pause_reason, "the station is being upgraded");
   EXPECT_EQ(GetOwner(id), std::nullopt);
   EXPECT_EQ(GetLog(0).GetStationStatus().former_mask_request_count, 0);
-  EXPECT_EQ(GetLog(0).GetStationStatus().held_request_count, 1);
+  EXPECT_EQ(GetLog(0).GetStationStatus().held_request_ids, std::vector{id});
 
   UpgradeFormerCoordinator();
   ExpectFullAnswer(stream, spec);

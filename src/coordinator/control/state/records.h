@@ -162,7 +162,7 @@ struct StationStatus {
   uint32_t retained_request_count = 0;  // Finished, and still readable.
   LogCounters counters;
   std::map<Digest, uint32_t> active_request_counts;  // By model; none is 0.
-  uint32_t held_request_count = 0;  // Of the queued ones; they wait for maintenance to end.
+  std::vector<std::string> held_request_ids;  // The queued ones that wait for maintenance to end.
   // Those with HasFormerMask that have tokens, or can get one now.
   uint32_t former_mask_request_count = 0;
   MaintenanceRecord maintenance;
