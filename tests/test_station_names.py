@@ -124,6 +124,63 @@ def test_removal_reaches_a_station_whose_directory_was_renamed(
         assert "still accepts" not in run_cooperative_command(laptop, "sync").stderr
 
 
+@pytest.mark.parametrize("has_signed_removal", [True, False])
+def test_first_confirmation_does_not_cover_a_second_removal(
+    office, tiny_model, tmp_path, has_signed_removal
+):
+    key = run_key_command(office, "create", "Ana")
+    with start_station(tiny_model, office / "stations/east", ONE_COORDINATOR):
+        assert run_cooperative_command(office, "remove", "east", "--yes").returncode == 0
+    (office / "stations/east").rename(office / "stations/south")
+    enroll_south(office)
+    with start_station(tiny_model, office / "stations/south", ONE_COORDINATOR) as station:
+        assert is_key_accepted(station, key)
+        laptop = shutil.copytree(office, tmp_path / "laptop", ignore=shutil.ignore_patterns("data"))
+        station_directory = (laptop / "stations/south").rename(tmp_path / "south")
+        assert run_cooperative_command(laptop, "remove", "south", "--yes").returncode == 1
+        if not has_signed_removal:
+            init_south(laptop)
+            shutil.rmtree(laptop / "stations/south")
+        station_directory.rename(laptop / "stations/south-old")
+        sync = run_cooperative_command(laptop, "sync")
+        if has_signed_removal:
+            assert sync.returncode == 0
+            assert not is_key_accepted(station, key)
+            station.kill_nodes(station.coordinators)
+            assert run_cooperative_command(laptop, "sync").returncode == 0
+        else:
+            assert re.search("south-old still accepts.*switch the station off", sync.stderr)
+
+
+@pytest.mark.parametrize("is_successor_at_peer", [False, True])
+def test_removal_is_delivered_after_another_copy_created_a_successor(
+    office, tiny_model, tmp_path, is_successor_at_peer
+):
+    key = run_key_command(office, "create", "Ana")
+    with (
+        start_station(tiny_model, office / "stations/north", ONE_COORDINATOR),
+        start_station(tiny_model, office / "stations/south", ONE_COORDINATOR) as station,
+    ):
+        coordinator = station.coordinators[0]
+        station.kill_nodes([coordinator])
+        assert run_cooperative_command(office, "remove", "south", "--yes").returncode == 1
+        ignore = shutil.ignore_patterns("data", "south")
+        laptop = shutil.copytree(office, tmp_path / "laptop", ignore=ignore)
+        init_south(laptop)
+        if is_successor_at_peer:
+            (office / "stations/south/removal-record").unlink()  # Version 0.3.0 writes none.
+            assert "1 of 2 stations" in run_cooperative_command(laptop, "sync").stderr
+        else:
+            merge_registry(laptop, office)
+        assert "station south still accepts" in run_cooperative_command(office, "sync").stderr
+
+        station.start_node(coordinator)
+        wait_until(lambda: station.has_joined(coordinator), "the coordinator serves again")
+        assert is_key_accepted(station, key)
+        assert "still accepts" not in run_cooperative_command(office, "sync").stderr
+        assert not is_key_accepted(station, key)
+
+
 def test_removed_station_without_a_saved_removal_is_reported(office):
     init_south(office)
     (office / "stations/south").rename(office / "stations/south-old")
@@ -131,6 +188,13 @@ def test_removed_station_without_a_saved_removal_is_reported(office):
     sync = run_cooperative_command(office, "sync")
     assert sync.returncode == 1
     assert "removed station south-old still accepts" in sync.stderr
+
+
+def test_removal_is_unconfirmed_for_a_directory_without_station_toml(office):
+    init_south(office)
+    (office / "stations/south/station.toml").unlink()
+    removal = run_cooperative_command(office, "remove", "south", "--yes")
+    assert "south itself has not confirmed it" in removal.stderr
 
 
 def test_init_refuses_the_name_of_an_active_station(office):

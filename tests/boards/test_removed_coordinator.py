@@ -2,11 +2,19 @@
 
 import subprocess
 
+import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
 
-from load_tool.station import get_binary_path
+from load_tool.errors import LoadToolError
+from load_tool.station import get_binary_path, run_command
 
 pytestmark = requires_root
+
+# The operator's computer reaches the coordinators, but no board can report to it.
+BOARD_REPORT_FILTER = """table ip operator {
+chain input { type filter hook input priority 0; tcp dport 7400 reject with tcp reset; }
+}
+"""
 
 
 def prepare_coordinator_removal(network, max_faulty_count):
@@ -38,6 +46,19 @@ def test_device_beside_a_removed_coordinator_gets_updates(network):
     network.wait_for_states()
     assert "192.168.1.13" not in boards[3].list_addresses()
     network.check_answer()
+
+
+def test_removal_reports_the_boards_that_were_not_discovered(network):
+    boards = prepare_coordinator_removal(network, 1)
+    update = ("station", "update", "--timeout-seconds", 20)
+    run_command("nft", "-f", "-", input_text=BOARD_REPORT_FILTER)
+    with pytest.raises(LoadToolError, match=r"no board was changed: no board .* coordinator 0"):
+        network.run_on_station(*update)
+    assert not (network.directory / STATION / "unfinished-update").exists()
+    run_command("nft", f"insert rule ip operator input ip saddr {boards[4].address} accept")
+    # Without an updated coordinator, the removed one does not stop.
+    with pytest.raises(LoadToolError, match="the update has not reached coordinator 0"):
+        network.run_on_station(*update)
 
 
 def test_removal_of_a_coordinator_is_rolled_back(network):

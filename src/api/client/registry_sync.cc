@@ -1,6 +1,10 @@
 #include "api/client/registry_sync.h"
 
+#include <fmt/ranges.h>
+
+#include <fstream>
 #include <future>
+#include <set>
 
 #include "api/client/station_client.h"
 #include "api/client/terminal_text.h"
@@ -14,6 +18,7 @@ constexpr size_t kRecordsPerCall = 256;
 
 constexpr std::string_view kRemovalMarkerFileName = "removal-confirmed";
 // The registry loses a removal's record when a new station takes the name, so this file keeps it.
+// Each line is one signed record in base64.
 constexpr std::string_view kRemovalRecordFileName = "removal-record";
 
 Result<Json> PostRegistryUpdate(StationClient& client, const cooperative::RegistryUpdate& update) {
@@ -22,30 +27,71 @@ Result<Json> PostRegistryUpdate(StationClient& client, const cooperative::Regist
   return client.FetchJson({"POST", "/v1/registry", {}, body});
 }
 
-Status DeliverRemoval(const station::StationDirectory& station, const std::string& signed_record) {
-  // The marker holds the record, so it does not apply to a later removal of this directory.
-  const std::filesystem::path marker_file = station.GetPath() / kRemovalMarkerFileName;
-  const Result<Bytes> marker = ReadFile(marker_file);
-  if (marker.IsOk() && ViewText(*marker) == signed_record) return {};
-  // A directory that cannot be written must not prevent the delivery.
-  static_cast<void>(
-      WriteFileAtomically(station.GetPath() / kRemovalRecordFileName, {ViewBytes(signed_record)}));
-  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath()}));
-  CODEDLM_ASSIGN_OR_RETURN(const Json reply,
-                           PostRegistryUpdate(client, {.signed_records = {signed_record}}));
-  if (GetMember(reply, "is_station_removed") != true) {
-    return MakeError(StatusCode::kConflict, "its version ignores a removal; upgrade it");
-  }
-  return WriteFileAtomically(marker_file, {ViewBytes(signed_record)});
+// Returns the records of `prefix` that have the CA of `station` and the given `is_revoked`.
+std::vector<cooperative::RegistryRecord> ListMatchingRecords(
+    const station::StationDirectory& station, const cooperative::Registry& registry,
+    std::string_view prefix, bool is_revoked) {
+  std::vector<cooperative::RegistryRecord> records = registry.ListRecords(prefix);
+  std::erase_if(records, [&](const cooperative::RegistryRecord& record) {
+    return record.is_revoked != is_revoked || !station::MatchesRecord(station, record);
+  });
+  return records;
 }
 
-// For a removed station whose directory's name has no record of that removal.
-Status DeliverSavedRemoval(const station::StationDirectory& station) {
-  const Result<Bytes> record = ReadFile(station.GetPath() / kRemovalRecordFileName);
-  if (record.IsOk()) return DeliverRemoval(station, std::string(ViewText(*record)));
-  if (ReadFile(station.GetPath() / kRemovalMarkerFileName).IsOk()) return {};
-  return MakeError(StatusCode::kNotFound,
-                   "its directory has no record of the removal to send, so switch the station off");
+// Adds the signed removals of `station` in `registry` to its saved ones, and returns all of them.
+std::set<std::string> SaveRemovalRecords(const station::StationDirectory& station,
+                                         const cooperative::Registry& registry) {
+  const std::filesystem::path record_file = station.GetPath() / kRemovalRecordFileName;
+  std::set<std::string> records;
+  std::ifstream lines(record_file);
+  for (std::string line; lines >> line;) {
+    if (const auto record = DecodeBase64(line)) records.insert(*record);
+  }
+  const size_t saved_count = records.size();
+  for (const cooperative::RegistryRecord& record : ListMatchingRecords(
+           station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/true)) {
+    records.insert(record.signed_bytes);
+  }
+  if (records.size() == saved_count) return records;
+  std::string text;
+  for (const std::string& record : records) text += EncodeBase64(record) + '\n';
+  // A directory that cannot be written must not prevent the delivery.
+  static_cast<void>(WriteFileAtomically(record_file, {ViewBytes(text)}));
+  return records;
+}
+
+// Sends the removals of all names that `station` has had, because it obeys only that of the name
+// in its configuration. `former_records` has one record for each of those names.
+Status DeliverRemoval(const station::StationDirectory& station,
+                      const std::set<std::string>& signed_records,
+                      const std::vector<cooperative::RegistryRecord>& former_records) {
+  // The marker lists what was confirmed, so it does not apply to a later removal of this station.
+  // After a single removal it is only the signed record, as in version 0.3.0.
+  std::set<std::string> marker_entries = signed_records;
+  if (former_records.size() > 1) {
+    for (const auto& record : former_records) marker_entries.insert(record.name);
+  }
+  const std::filesystem::path marker_file = station.GetPath() / kRemovalMarkerFileName;
+  const Result<Bytes> marker = ReadFile(marker_file);
+  if (marker.IsOk() && std::ranges::all_of(marker_entries, [&](const std::string& entry) {
+        return ViewText(*marker).find(entry) != std::string_view::npos;
+      })) {
+    return {};
+  }
+  constexpr std::string_view kMissingRecordMessage =
+      "its directory has no record of the removal to send, so switch the station off";
+  if (signed_records.empty()) return MakeError(StatusCode::kNotFound, "{}", kMissingRecordMessage);
+  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath()}));
+  const std::vector<std::string> records(signed_records.begin(), signed_records.end());
+  CODEDLM_ASSIGN_OR_RETURN(const Json reply,
+                           PostRegistryUpdate(client, {.signed_records = records}));
+  const Json& is_removed = GetMember(reply, "is_station_removed");
+  if (is_removed == false) return MakeError(StatusCode::kNotFound, "{}", kMissingRecordMessage);
+  if (is_removed != true) {
+    return MakeError(StatusCode::kConflict, "its version ignores a removal; upgrade it");
+  }
+  return WriteFileAtomically(marker_file,
+                             {ViewBytes(fmt::to_string(fmt::join(marker_entries, "\n")))});
 }
 
 // Returns the signed records of the station that `registry` may lack.
@@ -145,27 +191,23 @@ void ReportUnlistedStations(station::CooperativeRegistry& cooperative, SyncRepor
 // Adds the removed stations that have not confirmed their removal, by the name of the directory.
 void DeliverRemovals(station::CooperativeRegistry& cooperative, SyncReport& report) {
   const cooperative::Registry& registry = cooperative.GetRegistry();
-  const auto records = registry.ListRecords(cooperative::kStationRecordPrefix);
-  const auto former_records = registry.ListRecords(cooperative::kFormerStationRecordPrefix);
   std::map<std::string, std::future<Status>> removals;
-  for (const cooperative::RegistryRecord& record : records) {
-    const auto station = cooperative.GetDirectory().GetStation(record.GetSubject());
-    if (!record.is_revoked || !station::MatchesRecord(station, record)) continue;
-    removals[record.GetSubject()] =
-        std::async(std::launch::async, DeliverRemoval, station, record.signed_bytes);
+  auto stations = cooperative.GetDirectory().ListStations();
+  // ListStations omits a directory without station.toml, whose removal must be reported too.
+  for (const auto& record : registry.ListRecords(cooperative::kStationRecordPrefix)) {
+    stations.emplace(record.GetSubject(),
+                     cooperative.GetDirectory().GetStation(record.GetSubject()));
   }
-  for (const auto& entry : cooperative.GetDirectory().ListStations()) {
-    if (removals.contains(entry.first) || report.errors.contains(entry.first)) continue;
-    const auto has_record = [&](const auto& candidates, bool is_revoked) {
-      return std::ranges::any_of(candidates, [&](const cooperative::RegistryRecord& record) {
-        return record.is_revoked == is_revoked && station::MatchesRecord(entry.second, record);
-      });
-    };
+  for (const auto& [name, station] : stations) {
+    const auto former_records = ListMatchingRecords(
+        station, registry, cooperative::kFormerStationRecordPrefix, /*is_revoked=*/true);
+    if (former_records.empty()) continue;
     // A removed station may have been enrolled again under another name.
-    if (has_record(former_records, /*is_revoked=*/true) &&
-        !has_record(records, /*is_revoked=*/false)) {
-      removals[entry.first] = std::async(std::launch::async, DeliverSavedRemoval, entry.second);
-    }
+    const auto active_records = ListMatchingRecords(
+        station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false);
+    if (!active_records.empty() && !station::WasStationRemoved(station, registry)) continue;
+    removals[name] = std::async(std::launch::async, DeliverRemoval, station,
+                                SaveRemovalRecords(station, registry), former_records);
   }
   for (auto& [name, removal] : removals) {
     const Status status = removal.get();
@@ -177,6 +219,10 @@ void DeliverRemovals(station::CooperativeRegistry& cooperative, SyncReport& repo
 
 Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative) {
   CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
+  // A reply can replace the record of a removal with that of the station's successor.
+  for (const auto& [name, station] : cooperative.GetDirectory().ListStations()) {
+    SaveRemovalRecords(station, cooperative.GetRegistry());
+  }
   SyncReport report;
   // A round confirms only the records that it sent, so those from its replies need another round.
   for (bool has_changed = true; has_changed;) {

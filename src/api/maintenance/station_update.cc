@@ -265,6 +265,12 @@ class StationUpdate {
     }
     CODEDLM_RETURN_IF_ERROR(
         CheckStationChange(directory_, change_, record_.is_all_at_once, client));
+    if (change_.boards.empty()) {
+      return MakeError(StatusCode::kUnavailable,
+                       "no board with the join file runs {}; if this computer's broadcasts do not "
+                       "reach the boards, give --board-addresses",
+                       JoinUpdateNodeNames(change_.missing_nodes));
+    }
 
     rollback_key_ = record_.api_keys.back();
     if (options_.replaces_api_key) {
@@ -539,9 +545,14 @@ class StationUpdate {
 
   // Fails if a node that has no running board lacks a change.
   Result<std::string> FinishUpdate() {
-    CODEDLM_RETURN_IF_ERROR(
-        WaitForRemovedCoordinators().AddContext("all other boards are updated; switch off the "
-                                                "removed coordinator, and run the command again"));
+    CODEDLM_RETURN_IF_ERROR(WaitForRemovedCoordinators().AddContext(
+        change_.missing_nodes.empty()
+            ? "all other boards are updated; switch off the removed coordinator, and run the "
+              "command again"
+            : fmt::format("the update has not reached {}, which no board with the join file runs; "
+                          "run the command again, and switch off the removed coordinator once the "
+                          "other coordinators are updated",
+                          JoinUpdateNodeNames(change_.missing_nodes))));
     if (record_.has_operator_drain) {
       PrintProgress("The station was drained before the update; run 'codedlm resume'.");
     }
