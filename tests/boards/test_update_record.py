@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from board_network import STATION, requires_root
+from test_removed_coordinator import BOARD_REPORT_FILTER
 
 from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
@@ -63,6 +64,19 @@ def test_coordinator_that_missed_a_key_change_gets_it_and_a_backup_does_not_undo
     for client, former_client in zip(clients, former_clients, strict=True):
         network.check_answer(client)
         check_key_is_refused(former_client)
+
+
+def test_update_fails_until_a_running_board_is_discovered(network):
+    boards = set_up_two_boards(network)
+    wait_until(lambda: network.fetch_boards()["nodes"][1]["serial"], "the store has the serial")
+    network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}thread_count = 1\n")
+    run_command("nft", "-f", "-", input_text=BOARD_REPORT_FILTER)
+    run_command("nft", f"insert rule ip operator input ip saddr {boards[0].address} accept")
+    for _ in range(2):
+        with pytest.raises(LoadToolError, match="no board with the join file runs device 0"):
+            network.run_on_station(*UPDATE, "--all-at-once")
+    run_command("nft", "delete", "table", "ip", "operator")
+    assert "Boards updated: 1." in network.run_on_station(*UPDATE, "--all-at-once")
 
 
 def test_update_compares_station_toml_with_the_boards(network):

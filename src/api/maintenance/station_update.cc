@@ -157,8 +157,10 @@ class StationUpdate {
     const Result<Json> boards = client.FetchJsonOnce({.path = "/v1/boards"});
     if (!boards.IsOk()) return;
     for (const Json& node : boards->at("nodes")) {
-      if (node.at("role") != "coordinator") continue;
-      coordinator_generations_[node.at("id").get<uint32_t>()] = node.at("generation");
+      const StatusNode listed_node{node.at("role") == "coordinator", node.at("id").get<uint32_t>()};
+      if (GetMember(node, "serial").is_string()) admitted_board_nodes_.push_back(listed_node);
+      if (!listed_node.is_coordinator) continue;
+      coordinator_generations_[listed_node.id] = node.at("generation");
     }
   }
 
@@ -494,10 +496,11 @@ class StationUpdate {
     return station::ComputeFilesDigest(former_files) != station::ComputeFilesDigest(files);
   }
 
-  // A node that runs although no board reports it was installed by hand, and no later run can
+  // A node that runs without a board's report or serial was installed by hand, and no later run can
   // confirm its files. A coordinator can still show that it has the present key.
   Result<bool> IsBeyondUpdates(StatusNode node) const {
     if (!IsListed(change_.status, node) || !node.IsInContact(change_.status)) return false;
+    if (std::ranges::count(admitted_board_nodes_, node) > 0) return false;
     if (!node.is_coordinator) return true;
     CODEDLM_ASSIGN_OR_RETURN(const StationClient client,
                              StationClient::Create({.directory = directory_.GetPath(),
@@ -593,6 +596,7 @@ class StationUpdate {
   const UpdateOptions& options_;
   StationChange change_;
   std::map<uint32_t, uint32_t> coordinator_generations_;  // By id; empty without the store.
+  StatusNodes admitted_board_nodes_;  // The store has a board's serial for each of these.
   Status key_refusal_;  // The reply of a coordinator that accepts none of the record's keys.
   bool is_key_verified_ = true;
   std::string rollback_key_;  // The former key, unless it may have been replaced before this run.
