@@ -1,5 +1,7 @@
 // The store continues from one disk, with real etcd processes.
 
+#include <gtest/gtest-spi.h>
+
 #include "store/recovery_fixture.h"
 
 namespace codedlm::store {
@@ -53,6 +55,39 @@ TEST_F(EpochChangeTest, SoleSurvivorKeepsItsLastWriteAndEndsItsWatch) {
   }
   ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return !error.IsOk(); }));
   EXPECT_EQ(error.GetCode(), StatusCode::kConflict);
+}
+
+// The survivor's log has the confirmed write, but only its marker is compared with the devices.
+TEST_F(EpochChangeTest, KnownIssueSoleSurvivorWithALaggingMarkerReportsALoss) {
+  StartCluster(3);
+  WaitForAllMarkers();
+  Revision revision = 0;
+  // The periodic protection can advance the marker before the coordinator stops.
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    revision = CommitTransaction(GetStore(0), {.puts = {{"last", ""}}});
+    // etcd can apply an entry before it has synced it, but syncs it before it applies the next.
+    CommitTransaction(GetStore(0), {.deleted_prefixes = {"absent"}});
+    StopCoordinator(0);
+    if (MemberDirectory(GetDisk(0)).ReadMarker() < revision) return true;
+    StartCoordinator(0);
+    return false;
+  }));
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    return AwaitResult<Status>(
+               [&](auto on_done) { GetStore(1).ProtectRevision(revision, on_done); })
+        .IsOk();
+  }));
+  StopAll();
+  for (const uint32_t id : {1, 2}) WipeDisk(id);
+  StartAll();
+  bool is_loss_reported = false;
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    is_loss_reported = GetStore(0).GetWaitReason().find("was confirmed") != std::string::npos;
+    return is_loss_reported || ReadPosition(GetStore(0)).IsOk();
+  }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_reported), "is_loss_reported");
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  ExpectContents(ElementsAre(Key("last")));
 }
 
 TEST_F(EpochChangeTest, TwoVotersMoveWhileTheThirdKeepsItsAddressWithAnEmptyDisk) {

@@ -23,6 +23,7 @@ class RecoveryTest : public EtcdClusterTest {
   void SaveKeyWithoutCoordinator2() {
     StartCluster(3);
     SaveKey(0, "old");
+    WaitForAllMarkers();
     StopCoordinator(1);
     SaveDisk(1);
     StartCoordinator(1);
@@ -53,13 +54,14 @@ class RecoveryTest : public EtcdClusterTest {
   void SaveKeyAfterBackup() {
     StartCluster(3);
     SaveKey(0, "old");
+    WaitForAllMarkers();
     StopAll();
     for (uint32_t id = 0; id < 3; ++id) SaveDisk(id);
     StartAll();
     for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
     SaveKey(0, "new");
-    testing::RunLoopFor(loop_,
-                        std::chrono::milliseconds(1200));  // The devices learn it within a second.
+    WaitForAllMarkers();
+    WaitForDeviceRecords();
     StopAll();
   }
 
@@ -77,6 +79,7 @@ class RecoveryTest : public EtcdClusterTest {
   void ExpectCloneToRejoin(bool has_owner_file) {
     StartCluster(3);
     SaveKey(0, "a");
+    WaitForAllMarkers();
     const std::filesystem::path owner_file = GetDisk(0) / "etcd/owner";
     ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return std::filesystem::exists(owner_file); }));
     StopCoordinator(0);
@@ -110,6 +113,7 @@ class RecoveryTest : public EtcdClusterTest {
   uint32_t RollBackUnfinishedMove() {
     StartCluster(3);
     SaveKey(0, "old");
+    WaitForAllMarkers();
     const std::vector<EtcdAddress> addresses = coordinators_[0].options.coordinators;
     const uint32_t device_count = std::exchange(online_device_count_, 0);
     RestartWithNewPorts(3);
@@ -191,7 +195,8 @@ class RecoveryTest : public EtcdClusterTest {
     std::filesystem::remove(GetDisk(id) / "etcd/station");
   }
 
-  // Waits until all three markers have the current revision and name the station.
+  // Waits until all three markers have the current revision and name the station. SaveKey
+  // guarantees only two markers, which need not include that of the writing coordinator.
   void WaitForAllMarkers() {
     for (uint32_t id = 0; id < 3; ++id) {
       ASSERT_TRUE(WaitForAccess(id));

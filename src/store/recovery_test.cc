@@ -58,6 +58,7 @@ TEST_F(RecoveryTest, UnfinishedMoveOutlastsTheLossOfTheChosenDisk) {
 TEST_F(RecoveryTest, OldDisksFormNoQuorumAfterAnUnfinishedReplacement) {
   StartCluster(3);
   SaveKey(0, "old");
+  WaitForAllMarkers();
   StopAll();
   for (const uint32_t id : {1, 2}) {
     SaveDisk(id);
@@ -120,6 +121,7 @@ TEST_F(RecoveryTest, TwoWipedMembersAreNotAFirstBootAndCopyTheSurvivor) {
 TEST_F(RecoveryTest, CopiesOfASoleSurvivorIncludeItsLastAppliedWrite) {
   StartCluster(3);
   SaveKey(0, "old");
+  WaitForAllMarkers();
   testing::RunLoopFor(loop_, std::chrono::seconds(1));
   // No later entry syncs this write's commit index, but the periodic database commit stores it.
   CommitTransaction(GetStore(0), {.puts = {{"last", ""}}});
@@ -169,6 +171,7 @@ TEST_F(RecoveryTest, WipedRolledBackDamagedAndDivergentMembersRejoinALiveCluster
 TEST_F(RecoveryTest, SecondSwapWhileTheFirstMemberIsALearner) {
   StartCluster(3);
   SaveKey(0, "a");
+  WaitForAllMarkers();
   StopCoordinator(1);
   WipeDisk(1);
   StartCoordinator(1);
