@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/temporary_directory.h"
+#include "net/http/pooled_https_client.h"
 #include "store/etcd_client.h"
 #include "store/etcd_store.h"
 #include "testing/tls/test_network.h"
@@ -184,14 +185,23 @@ class EtcdClusterTest : public ::testing::Test {
                                {{"127.0.0.1", options.coordinators[id].client_port}});
   }
 
-  // Does at once what the periodic compaction does within two minutes.
+  // Does at once what the periodic compaction does within two minutes. With "physical", etcd
+  // replies only after it has deleted the compacted revisions from its database.
   void CompactHistory(uint32_t id, Revision revision) {
-    const auto client = ConnectMember(id);
+    const EtcdOptions& options = coordinators_[id].options;
+    const auto gateway = net::PooledHttpsClient::Create(
+        loop_,
+        *net::CreateMutualTlsContext(options.credentials, options.credentials.coordinator_ca_file),
+        {"127.0.0.1", options.coordinators[id].client_port});
     ASSERT_TRUE(RetryUntilSuccess([&] {
-      const auto status =
-          AwaitResult<Status>([&](auto on_done) { client->CompactHistory(revision, on_done); });
+      const auto reply = AwaitResult<Result<net::HttpsReply>>([&](auto on_done) {
+        gateway->PostRequest("/v3/kv/compaction",
+                             fmt::format(R"({{"revision": {}, "physical": true}})", revision),
+                             std::chrono::minutes(1), on_done);
+      });
       // An attempt that timed out may have succeeded.
-      return status.IsOk() || status.GetCode() == StatusCode::kNotFound;
+      return reply.IsOk() && (reply->status_code == 200 ||
+                              reply->body.find("has been compacted") != std::string::npos);
     }));
   }
 
