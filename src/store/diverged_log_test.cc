@@ -8,11 +8,20 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::Key;
 
+struct ForkOptions {
+  // The leader before the fork. If it is 2, both histories begin with an election of the same term.
+  uint32_t leader_id = 0;
+  // These describe the lost history, in this order.
+  int empty_write_count = 0;
+  int election_count = 0;
+  int revision_count = 5;
+};
+
 class DivergedLogTest : public RecoveryTest {
  protected:
   // Leaves coordinator 0 stopped, with the highest marker and a history that the others have lost.
   // They run, and have acknowledged "new" instead.
-  void ForkHistory(int lost_election_count = 0) {
+  void ForkHistory(const ForkOptions& fork = {}) {
     StartCluster(3);
     for (Coordinator& node : coordinators_) node.options.stuck_timeout = std::chrono::seconds(15);
     SaveKey(0, "old");
@@ -22,13 +31,14 @@ class DivergedLogTest : public RecoveryTest {
     StartCoordinator(1);
     ASSERT_TRUE(WaitForAccess(1));
     ASSERT_TRUE(RetryUntilSuccess([&] {
-      GetStore(FindLeaderId()).TransferLeadership(0);
-      return GetStore(0).IsLeader() && ReadPosition(GetStore(2)).IsOk();
+      GetStore(FindLeaderId()).TransferLeadership(fork.leader_id);
+      return GetStore(fork.leader_id).IsLeader() && ReadPosition(GetStore(2)).IsOk();
     }));
     WaitForAllMarkers();
     const uint32_t device_count = std::exchange(online_device_count_, 0);
     StopCoordinator(2);
-    for (int index = 0; index < lost_election_count; ++index) {
+    ExtendLog(fork.empty_write_count);
+    for (int index = 0; index < fork.election_count; ++index) {
       const uint32_t successor_id = 1 - FindLeaderId();
       ASSERT_TRUE(RetryUntilSuccess([&] {
         GetStore(1 - successor_id).TransferLeadership(successor_id);
@@ -36,8 +46,11 @@ class DivergedLogTest : public RecoveryTest {
       }));
     }
     Revision revision = 0;
-    for (int index = 0; index < 5; ++index)
-      revision = CommitTransaction(GetStore(0), {.puts = {{"unprotected", ""}}});
+    for (int index = 0; index < fork.revision_count; ++index) {
+      // The condition keeps a retry after a timeout from adding a revision.
+      const std::string key = fmt::format("unprotected {}", index);
+      revision = CommitTransaction(GetStore(0), {.conditions = {{key, 0}}, .puts = {{key, ""}}});
+    }
     ASSERT_TRUE(RetryUntilSuccess([&] {
       GetStore(0).ProtectRevision(revision, [](const Status&) {});
       return MemberDirectory(GetDisk(0)).ReadMarker() >= revision;
@@ -50,8 +63,8 @@ class DivergedLogTest : public RecoveryTest {
   }
 
   // Appends log entries that change no revision.
-  void ExtendLog() {
-    for (int index = 0; index < 30; ++index)
+  void ExtendLog(int entry_count) {
+    for (int index = 0; index < entry_count; ++index)
       CommitTransaction(GetStore(1), {.deleted_prefixes = {"absent"}});
   }
 
@@ -74,20 +87,64 @@ class DivergedLogTest : public RecoveryTest {
 
 TEST_F(DivergedLogTest, RestartOfAllVotersWithAShorterLogKeepsTheAcknowledgedHistory) {
   ForkHistory();
-  ExtendLog();
+  ExtendLog(30);
   RestartAfterDivergedVoter();
   ExpectAcknowledgedHistory();
 }
 
 TEST_F(DivergedLogTest, ReturningVoterWithALaterTermIsReplaced) {
-  ForkHistory(/*lost_election_count=*/4);
+  ForkHistory({.election_count = 4});
   StartCoordinator(0);
   ExpectAcknowledgedHistory();
 }
 
 TEST_F(DivergedLogTest, RestartOfAllVotersWithALaterTermKeepsTheAcknowledgedHistory) {
-  ForkHistory(/*lost_election_count=*/4);
+  ForkHistory({.election_count = 4});
   RestartAfterDivergedVoter();
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, ReturningVoterWithTheSameTermAndRevisionIsReplaced) {
+  ForkHistory({.leader_id = 2, .revision_count = 1});
+  ExtendLog(30);
+  StartCoordinator(0);
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, TwoVotersWithAForkInTheSameTermWaitForTheThird) {
+  ForkHistory({.leader_id = 2, .empty_write_count = 30, .revision_count = 1});
+  StopAll();
+  for (const uint32_t id : {0, 1}) StartCoordinator(id);
+  ASSERT_TRUE(WaitForReason(0, "contradicts"));
+  ExpectNoAccess(0);
+  StartCoordinator(2);
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, VoterWithElectionsAfterThePeersLastIndexIsReplaced) {
+  ForkHistory({.empty_write_count = 60, .election_count = 4});
+  RestartAfterDivergedVoter();
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, ForkBelowTheDeviceRecordsAndAnEmptyDiskAreReplaced) {
+  ForkHistory({.election_count = 4, .revision_count = 1});
+  CommitTransaction(GetStore(1), {.puts = {{"new", "new"}}});
+  SaveKey(1, "new");
+  StopCoordinator(2);
+  WipeDisk(2);
+  for (const uint32_t id : {0, 2}) StartCoordinator(id);
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, ForkAboveTheDeviceRecordsAndAnEmptyDiskPermitAcceptLoss) {
+  ForkHistory({.election_count = 4});
+  StopAll();
+  WipeDisk(2);
+  StartAll();
+  ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
+  ExpectNoAccess(0);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
   ExpectAcknowledgedHistory();
 }
 

@@ -42,9 +42,15 @@ bool ApplyLogRecord(const proto::EtcdLogRecord& record, LogSummary& summary) {
       // An entry replaces those with the same or a higher index.
       proto::EtcdEntry entry;
       if (!entry.ParseFromString(record.data())) return false;
-      summary.terms.erase(summary.terms.lower_bound(entry.index()), summary.terms.end());
-      if (summary.terms.empty() || summary.terms.rbegin()->second != entry.term())
-        summary.terms[entry.index()] = entry.term();
+      LogTerms& terms = summary.terms;
+      terms.erase(terms.lower_bound(entry.index()), terms.end());
+      // A gap follows a snapshot from the leader, which replaces all earlier entries.
+      if (entry.index() > summary.last_index + 1) terms.clear();
+      if (terms.empty() || terms.rbegin()->second.term != entry.term()) {
+        terms[entry.index()] = {.term = entry.term()};
+      } else if (terms.rbegin()->first + 1 == entry.index()) {
+        terms.rbegin()->second.checksum = ExtendCrc(0, entry.data());
+      }
       summary.last_term = entry.term();
       summary.last_index = entry.index();
       return true;
@@ -105,7 +111,7 @@ void ScanLogFile(std::istream& file, LogSummary& summary) {
     const proto::EtcdSnapshot& snapshot = summary.snapshot;
     if (snapshot.index() <= summary.hard_state.commit_index() &&
         (snapshot.index() > summary.last_index || snapshot.term() > summary.last_term)) {
-      summary.terms = {{snapshot.index(), snapshot.term()}};
+      summary.terms = {{snapshot.index(), {.term = snapshot.term()}}};
       summary.last_term = snapshot.term();
       summary.last_index = snapshot.index();
     }
@@ -113,12 +119,21 @@ void ScanLogFile(std::istream& file, LogSummary& summary) {
 }
 
 LogSummary ScanLog(const std::filesystem::path& log_directory) {
+  return ResumeLogScan(log_directory, {});
+}
+
+LogSummary ResumeLogScan(const std::filesystem::path& log_directory, LogSummary summary) {
   const std::vector<std::filesystem::path> paths = ListLogFiles(log_directory);
-  LogSummary summary;
-  for (const auto& path : std::span(paths).last(std::min(paths.size(), kScannedFileCount))) {
-    std::ifstream file(path, std::ios::binary);
+  size_t file_count = paths.end() - std::ranges::find(paths, summary.end_file);
+  if (file_count == 0) {
+    summary = {};
+    file_count = std::min(paths.size(), kScannedFileCount);
+  }
+  for (const auto& path : std::span(paths).last(file_count)) {
+    if (path != summary.end_file) summary.end_offset = 0;
     summary.end_file = path;
-    summary.end_offset = 0;
+    std::ifstream file(path, std::ios::binary);
+    file.seekg(static_cast<std::streamoff>(summary.end_offset));
     ScanLogFile(file, summary);
     if (summary.end_offset == 0) break;
   }

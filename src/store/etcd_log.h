@@ -13,8 +13,16 @@
 
 namespace codedlm::store {
 
-// The terms of a log's entries, each by the first known index that has it.
-using LogTerms = std::map<uint64_t, uint64_t>;
+struct LogTerm {
+  uint64_t term = 0;
+  // The CRC-32C of the data of the term's second entry; 0 without one. The first entry is empty,
+  // and each later one has a unique request id.
+  uint32_t checksum = 0;
+};
+
+// The terms of a log's entries, each by the first known index that has it. Only the first term can
+// have earlier entries that are unknown.
+using LogTerms = std::map<uint64_t, LogTerm>;
 
 // The state of a log after its last valid record.
 struct LogSummary {
@@ -38,6 +46,9 @@ void ScanLogFile(std::istream& file, LogSummary& summary);
 
 // Scans the last two files in `log_directory`. It blocks. An unreadable log has no entries.
 LogSummary ScanLog(const std::filesystem::path& log_directory);
+
+// Adds the records that were appended since `summary` was scanned. The member may run. It blocks.
+LogSummary ResumeLogScan(const std::filesystem::path& log_directory, LogSummary summary);
 
 // Raises the stored commit index to the last entry, because --force-new-cluster drops the entries
 // above it. etcd syncs that index only with a later entry, so those can include applied ones. The

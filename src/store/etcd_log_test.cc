@@ -27,6 +27,7 @@ class EtcdLogTest : public RecoveryTest {
 
 TEST_F(EtcdLogTest, ScanContinuesInTheNextFileAndEtcdAcceptsTheCommittedTail) {
   StartCluster(1);
+  const LogSummary early_log = ScanLog(GetLogDirectory());
   // etcd starts a new file after 64 MB.
   for (int index = 0; index < 66; ++index)
     CommitTransaction(GetStore(0),
@@ -37,6 +38,9 @@ TEST_F(EtcdLogTest, ScanContinuesInTheNextFileAndEtcdAcceptsTheCommittedTail) {
   EXPECT_TRUE(log.end_file.filename().string().starts_with("0000000000000001-"));
   EXPECT_EQ(log.member_id, status.member_id);
   EXPECT_GE(log.last_index, status.applied_index);
+  const LogSummary resumed_log = ResumeLogScan(GetLogDirectory(), early_log);
+  EXPECT_EQ(resumed_log.last_index, log.last_index);
+  EXPECT_EQ(resumed_log.crc, log.crc);
 
   // A torn record follows the last valid one.
   std::fstream(log.end_file, std::ios::in | std::ios::out)

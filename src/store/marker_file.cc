@@ -74,6 +74,7 @@ void MarkerFile::PublishMarker(const proto::StoredMarker& marker) {
   state.set_needs_new_cluster(marker.needs_new_cluster());
   state.set_rejects_legacy_markers(marker.rejects_legacy_markers());
   *state.mutable_committed_entry() = marker.committed_entry();
+  *state.mutable_term_starts() = marker.term_starts();
   log_index_ = marker.log_index();
   digest_revision_ = marker.content_digest().revision();
   write_time_ = loop_.GetTime();

@@ -88,9 +88,13 @@ proto::StoredMarker MemberDirectory::ReadStoredMarker() const {
   const fs::path path = GetDataDirectory() / "marker";
   auto marker = ReadMessageFile<proto::StoredMarker>(path, kMarkerMagic);
   if (marker.marker() != 0) return marker;
-  marker.set_marker(ReadIntegerFile(path, kLegacyMarkerMagic).value_or(0));
+  marker.set_marker(ReadLegacyMarker());
   marker.set_station_id(ReadStationId());
   return marker;
+}
+
+Marker MemberDirectory::ReadLegacyMarker() const {
+  return ReadIntegerFile(GetDataDirectory() / "marker", kLegacyMarkerMagic).value_or(0);
 }
 
 Status MemberDirectory::WriteMarker(const proto::StoredMarker& marker) const {

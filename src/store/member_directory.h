@@ -38,6 +38,8 @@ class MemberDirectory {
   bool HasData() const;
   // Returns 0 if there is no data, or the marker is missing or damaged.
   Marker ReadMarker() const { return ReadStoredMarker().marker(); }
+  // Returns 0 unless the file has format version 1, which only versions up to 0.3.0 write.
+  Marker ReadLegacyMarker() const;
   proto::StoredMarker ReadStoredMarker() const;
   Status WriteMarker(const proto::StoredMarker& marker) const;
   // Returns an empty message if the file is missing or damaged.

@@ -121,7 +121,11 @@ void MemberSupervisor::RunTick() {
   state_.set_member_id(state_.has_data() && owner_check_.IsOwnerKnown() ? member_id_ : 0);
   trust_.UpdateTrust(voters);
   if (state_.has_data() && !process_.IsStarted() && !log_) return ScanMemberLog();
-  if (CountContradictedPeers(voters, options_.coordinator_id, scanned_terms_) == 2) {
+  // The choice of an epoch's survivor depends on is_forked, so a lost contact must not clear it.
+  state_.set_is_forked(IsLogForked(voters, options_.coordinator_id, latest_log_) ||
+                       (state_.is_forked() && state_.accepted_epoch() != 0));
+  if (CountContradictedPeers(voters, options_.coordinator_id, latest_log_) == 2 ||
+      IsForkRefutedByDevices(voters, options_.coordinator_id)) {
     last_failure_ = "the other voters have continued without the end of this disk's log";
     state_.set_is_failing(true);
   }
@@ -215,7 +219,7 @@ void MemberSupervisor::ScanMemberLog() {
       guard_.WrapCallback([this, log] {
         is_accessing_data_ = false;
         log_ = *log;
-        scanned_terms_ = log->terms;
+        latest_log_ = *log;
         scan_time_ = loop_.GetTime();
         member_id_ = log->member_id;
         // A restart is enough for a stuck member whose log has grown. On a slow link it also drops
@@ -261,8 +265,7 @@ void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
   if (state_.is_leader() || !HasLeader(voters)) healthy_time_ = time;
   // Without a leader, staying up is all that a member can show.
   if (!HasLeader(voters) && time - start_time_ > kStableUptime) state_.set_is_failing(false);
-  if (IsLogForked(voters, options_.coordinator_id, scanned_terms_))
-    return StopMember("its log contradicts its peers' committed entries");
+  if (state_.is_forked()) return StopMember("its log contradicts its peers' committed entries");
   if (!trust_.MayRun(voters)) return StopMember("it is behind, and no current member supports it");
   if (time - healthy_time_ > options_.stuck_timeout) {
     replacement_deadline_ = time + kReplacementTimeout;
@@ -328,7 +331,7 @@ std::string MemberSupervisor::SuperviseStoppedMember(const VoterStates& voters) 
     if (time - scan_time_ > kLogRescanInterval) log_.reset();  // A read may have failed.
     return last_failure_;
   }
-  if (IsLogForked(voters, own_id, scanned_terms_))
+  if (state_.is_forked())
     return "this disk's log contradicts another voter's; waiting for both other voters";
   if (!trust_.MayRun(voters)) return trust_.DescribeWait();
   if (has_leader && !owner_check_.IsOwnerKnown())
@@ -364,7 +367,7 @@ void MemberSupervisor::DiscardDataAndStart(const EtcdLaunch& launch) {
     superseding_epoch_ = 0;
     state_.set_is_superseded(false);
     member_id_ = scanned_index_ = 0;
-    scanned_terms_.clear();
+    latest_log_ = {};
     log_.reset();
     if (!status->IsOk()) return HandleExit(status->GetMessage());
     // A new member has promised nothing, so it has nothing to forget.
@@ -406,7 +409,7 @@ void MemberSupervisor::StartMember(const EtcdLaunch& launch) {
     epoch_change_.DeferProposal(is_only_member ? kForcedStartTimeout : Duration::zero());
   epoch_change_.RestartUrlCheck();
   is_forced_ = launch.forces_new_cluster;
-  verifier_.emplace(options_.coordinator_id, loop_, voter_clients_, exchange_, trust_, marker_file_,
+  verifier_.emplace(options_, loop_, voter_clients_, exchange_, trust_, marker_file_, latest_log_,
                     on_marker_changed_);
   state_.clear_epoch_vote();
   state_.set_has_data(true);

@@ -88,12 +88,12 @@ class MemberSupervisor {
   OwnerCheck owner_check_;
   MarkerFile marker_file_;
   EpochChange epoch_change_;
+  LogSummary latest_log_;                   // From the latest scan, which `verifier_` resumes.
   std::optional<MemberVerifier> verifier_;  // While the member runs.
 
   std::optional<LogSummary> log_;  // From the scan of a stopped member until its start.
   TimePoint scan_time_;
   uint64_t scanned_index_ = 0;  // The log's last index at that time.
-  LogTerms scanned_terms_;
   uint64_t member_id_ = 0;
   std::string obsolete_reason_;
   uint32_t superseding_epoch_ = 0;  // Nonzero if only this epoch makes the data obsolete.

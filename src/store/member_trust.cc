@@ -62,6 +62,14 @@ MemberTrust::MemberTrust(const EtcdOptions& options, EventLoop& loop, MemberExch
   if (trust_.station_id() != station_id) trust_.Clear();
   trust_.set_station_id(station_id);
   written_bytes_ = trust_.SerializeAsString();
+  // A version up to 0.3.0 has run since the check began, and has written device records above
+  // check_marker. The check is forgotten, not completed, so that a peer's pending one still counts.
+  if (trust_.is_check_pending() && trust_.unchecked_record() == 0 &&
+      directory_.ReadLegacyMarker() > trust_.check_marker()) {
+    trust_.clear_check_number();
+    trust_.clear_check_marker();
+    trust_.clear_is_check_pending();
+  }
   exchange_.SetGenerations({trust_.generations().begin(), trust_.generations().end()});
   PublishTrust();
 }
@@ -251,11 +259,8 @@ bool MemberTrust::MayRun(const VoterStates& voters) const {
     return false;
   if (!IsCheckSaved() && !state_.is_running()) return false;
   if (!state_.is_trusted() && FindUncheckedRecord(voters)) return false;
-  // Only a peer can tell that a marker of version 1 is another station's.
-  if (state_.has_legacy_marker() && !state_.is_running() &&
-      CountVotersInContact(voters) <= voters.size() / 2) {
-    return false;
-  }
+  // Only a peer can tell that a log has forked, or that a marker of version 1 is another station's.
+  if (!state_.is_running() && CountVotersInContact(voters) <= voters.size() / 2) return false;
   return state_.is_trusted() ||
          (required_marker_ && MayCatchUp(voters, options_.coordinator_id, *required_marker_));
 }

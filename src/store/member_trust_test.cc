@@ -267,5 +267,42 @@ TEST_F(MemberTrustTest, LateCheckContinuesUntilAReadQuorumHasAnswered) {
   for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForReason(id, "store accept-loss"));
 }
 
+TEST_F(MemberTrustTest, RecordsWrittenDuringADowngradeAreNoLoss) {
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StartCluster(3);
+  SaveKey(0, "old");
+  const proto::StoredTrust pending_trust = MemberDirectory(GetDisk(0)).ReadTrust();
+  ASSERT_TRUE(pending_trust.is_check_pending());
+  online_device_count_ = device_count;
+  SaveKey(0, "new");
+  WaitForAllMarkers();
+  WaitForDeviceRecords();
+  StopAll();
+  // Versions up to 0.3.0 write markers and device records, but never the state file.
+  for (uint32_t id = 0; id < 3; ++id) {
+    DowngradeMarker(id, 0);
+    ASSERT_TRUE(MemberDirectory(GetDisk(id)).WriteTrust(pending_trust).IsOk());
+  }
+  StartAll();
+  for (uint32_t id = 0; id < 3; ++id)
+    ASSERT_TRUE(WaitForAccess(id)) << GetStore(id).GetWaitReason();
+  ExpectContents(ElementsAre(Key("new"), Key("old")));
+}
+
+TEST_F(MemberTrustTest, DowngradeOfOneVoterKeepsThePendingCheck) {
+  SaveKeyAfterBackup();
+  for (uint32_t id = 0; id < 3; ++id) RestoreDisk(id);
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StartAll();
+  for (const char* key : {"a", "b"}) SaveKey(0, key);
+  WaitForAllMarkers();
+  StopCoordinator(0);
+  DowngradeMarker(0, 0);
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForAccess(0));
+  online_device_count_ = device_count;
+  ExpectLossReport();
+}
+
 }  // namespace
 }  // namespace codedlm::store

@@ -12,29 +12,45 @@ namespace {
 
 constexpr Duration kMarkerRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kMarkerWriteRetryDelay = std::chrono::seconds(5);
+constexpr Duration kLogTailScanInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
-MemberVerifier::MemberVerifier(uint32_t own_id, EventLoop& loop,
+MemberVerifier::MemberVerifier(const EtcdOptions& options, EventLoop& loop,
                                const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
                                MemberExchange& exchange, MemberTrust& trust,
-                               MarkerFile& marker_file, EventLoop::Task on_marker_changed)
-    : own_id_(own_id),
+                               MarkerFile& marker_file, LogSummary& log,
+                               EventLoop::Task on_marker_changed)
+    : own_id_(options.coordinator_id),
       loop_(loop),
       voter_clients_(voter_clients),
-      client_(*voter_clients[own_id]),
+      client_(*voter_clients[own_id_]),
       exchange_(exchange),
       trust_(trust),
       marker_file_(marker_file),
+      log_directory_(MemberDirectory(options.directory).GetWriteAheadLogDirectory()),
+      log_(log),
       on_marker_changed_(std::move(on_marker_changed)),
       state_(exchange.GetOwnState()),
       revision_check_(
-          own_id, loop, voter_clients, exchange, [this] { CheckContent(); },
+          own_id_, loop, voter_clients, exchange, [this] { CheckContent(); },
           [this](Marker kept_marker) { HandleLoss(kept_marker); }) {}
 
 void MemberVerifier::VerifyMember() {
   revision_check_.CheckRevision();
   PublishVerification();
+  if (loop_.GetTime() < next_scan_time_) return;
+  next_scan_time_ = TimePoint::max();
+  ScanLogTail([this] { next_scan_time_ = loop_.GetTime() + kLogTailScanInterval; });
+}
+
+void MemberVerifier::ScanLogTail(EventLoop::Task on_done) {
+  auto log = std::make_shared<LogSummary>(log_);
+  loop_.RunInBackground([path = log_directory_, log] { *log = ResumeLogScan(path, *log); },
+                        guard_.WrapCallback([this, log, on_done = std::move(on_done)] {
+                          log_ = std::move(*log);
+                          on_done();
+                        }));
 }
 
 void MemberVerifier::CheckContent() {
@@ -115,8 +131,7 @@ void MemberVerifier::WriteMarker(Marker marker, uint64_t term) {
                                     HaveAllCurrentMarkers(exchange_.GetVoterStates()));
   auto on_status = [this, stored, term,
                     on_written](const Result<EtcdMemberStatus>& status) mutable {
-    // Damage may have been saved meanwhile, and this write would erase it.
-    is_updating_marker_ = status.IsOk() && !state_.is_damaged();
+    is_updating_marker_ = status.IsOk();
     if (!is_updating_marker_) return;
     stored.set_log_index(status->applied_index);
     proto::CommittedEntry& entry = *stored.mutable_committed_entry() = state_.committed_entry();
@@ -124,7 +139,18 @@ void MemberVerifier::WriteMarker(Marker marker, uint64_t term) {
       entry.set_term(term);
       entry.set_index(status->applied_index);
     }
-    marker_file_.WriteMarker(stored, guard_, on_written);
+    ScanLogTail([this, stored, on_written]() mutable {
+      // Damage may have been saved meanwhile, and this write would erase it.
+      is_updating_marker_ = !state_.is_damaged();
+      if (!is_updating_marker_) return;
+      // A new member continues the leader's history, but its log can begin at a snapshot.
+      const VoterStates voters = exchange_.GetVoterStates();
+      const uint32_t source_id =
+          state_.marker() == 0 ? FindLeader(voters).value_or(own_id_) : own_id_;
+      *stored.mutable_term_starts() = voters[source_id]->term_starts();
+      AppendTermStarts(log_, stored);
+      marker_file_.WriteMarker(stored, guard_, on_written);
+    });
   };
   client_.GetMemberStatus(guard_.WrapCallback(on_status));
 }

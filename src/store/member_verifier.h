@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "store/content_check.h"
+#include "store/etcd_log.h"
 #include "store/marker_file.h"
 #include "store/member_trust.h"
 #include "store/revision_check.h"
@@ -17,11 +18,11 @@ namespace codedlm::store {
 class MemberVerifier {
  public:
   // `voter_clients[id]` calls the member of voter `id` only. `on_marker_changed` runs after a
-  // write.
-  MemberVerifier(uint32_t own_id, EventLoop& loop,
+  // write. `log` is the scan from before the start, and is kept up to date.
+  MemberVerifier(const EtcdOptions& options, EventLoop& loop,
                  const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
                  MemberExchange& exchange, MemberTrust& trust, MarkerFile& marker_file,
-                 EventLoop::Task on_marker_changed);
+                 LogSummary& log, EventLoop::Task on_marker_changed);
 
   // Call periodically.
   void VerifyMember();
@@ -40,6 +41,7 @@ class MemberVerifier {
  private:
   bool IsVerified() const { return revision_check_.IsVerified() && is_content_verified_; }
   void PublishVerification();
+  void ScanLogTail(EventLoop::Task on_done);
   void HandleLoss(Marker kept_marker);
   // `term` is the member's from before the write that has just been applied.
   void WriteMarker(Marker marker, uint64_t term);
@@ -51,6 +53,9 @@ class MemberVerifier {
   MemberExchange& exchange_;
   MemberTrust& trust_;
   MarkerFile& marker_file_;
+  std::filesystem::path log_directory_;
+  LogSummary& log_;
+  TimePoint next_scan_time_;
   EventLoop::Task on_marker_changed_;
   proto::MemberState& state_;
   RevisionCheck revision_check_;

@@ -113,7 +113,8 @@ void RevisionProtector::ReleaseWaiters() {
   std::vector<Marker> markers;
   bool is_voter_missing = false;
   for (const proto::MemberState* state : voters) {
-    markers.push_back(state == nullptr ? 0 : state->marker());
+    // A forked voter's marker counts the revisions of another history.
+    markers.push_back(state == nullptr || state->is_forked() ? 0 : state->marker());
     is_voter_missing |= state == nullptr || !state->is_running();
   }
   std::sort(markers.begin(), markers.end());

@@ -90,6 +90,14 @@ TEST_F(RevisionProtectorTest, AllMarkersSufficeWithoutDevices) {
   EXPECT_EQ(record_, MakeRecord(5, options_.station_secret));
 }
 
+TEST_F(RevisionProtectorTest, IgnoresTheMarkerOfAForkedVoter) {
+  exchanges_[2].GetOwnState().set_is_forked(true);
+  for (uint32_t id = 0; id < 3; ++id) SetMarker(id, 5);
+  ProtectRevision(5);
+  scheduler_.RunFor(seconds(1));
+  EXPECT_FALSE(status_);
+}
+
 TEST_F(RevisionProtectorTest, KeepsTheRecordsWhileAVoterHasNotReadThem) {
   exchanges_[1].GetOwnState().set_unchecked_marker(0);
   for (uint32_t id = 0; id < 3; ++id) SetMarker(id, 5);

@@ -9,6 +9,8 @@
 namespace codedlm::store {
 namespace {
 
+constexpr int kMaxTermStartCount = 64;
+
 // Returns the highest value of `field` among the voters in contact.
 template <typename Value>
 Value FindMaximum(const VoterStates& voters, Value (proto::MemberState::*field)() const) {
@@ -53,6 +55,32 @@ size_t CountIntactVoters(const VoterStates& voters) {
 
 Marker GetLogMarker(const proto::MemberState& state) {
   return std::max(state.marker(), state.applied_marker());
+}
+
+// Whether `log` is known to have no entry of `term` at `index`.
+bool LacksEntry(const LogSummary& log, uint64_t term, uint64_t index) {
+  const auto next = log.terms.upper_bound(index);
+  return index > log.last_index ||
+         (next != log.terms.begin() && std::prev(next)->second.term != term);
+}
+
+bool ContradictsTermStart(const LogSummary& log, const proto::TermStart& start) {
+  // A term has one leader, so its entries are the same in every log.
+  for (const auto& [first_index, own] : log.terms) {
+    if (own.term != start.term() || first_index == log.terms.begin()->first) continue;
+    return first_index != start.first_index() ||
+           (own.checksum != 0 && start.checksum() != 0 && own.checksum != start.checksum());
+  }
+  return start.first_index() <= std::min(log.hard_state.commit_index(), log.last_index) &&
+         LacksEntry(log, start.term(), start.first_index());
+}
+
+bool ContradictsPeer(const LogSummary& log, const proto::MemberState& peer) {
+  const proto::CommittedEntry& entry = peer.committed_entry();
+  return (entry.term() != 0 && log.last_term > entry.term() &&
+          LacksEntry(log, entry.term(), entry.index())) ||
+         std::ranges::any_of(peer.term_starts(),
+                             [&](const auto& start) { return ContradictsTermStart(log, start); });
 }
 
 }  // namespace
@@ -159,9 +187,11 @@ bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id) {
   const bool have_all_voted = std::ranges::all_of(voters, [&](const auto* state) {
     return state->marker() == 0 || state->epoch_vote().epoch() == epoch;
   });
-  const auto get_rank = [](const proto::MemberState* state) {
+  const bool has_fork = HasForkWithoutMajority(voters);
+  const auto get_rank = [&](const proto::MemberState* state) {
     return std::tuple(state->marker() > 0, GetMarkerEpoch(state->marker()), HasIntactData(*state),
-                      state->epoch_vote().log_term(), state->epoch_vote().log_index());
+                      has_fork ? -state->marker() : 0, state->epoch_vote().log_term(),
+                      state->epoch_vote().log_index());
   };
   return have_all_voted &&
          std::ranges::max_element(voters, {}, get_rank) - voters.begin() == own_id;
@@ -255,10 +285,19 @@ std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters) {
   });
   if (CountVotersInContact(voters) < voters.size() || has_intact_leader ||
       FindHighestMarker(voters) == 0 ||
-      (CountIntactVoters(voters) > voters.size() / 2 && HasIntactCopyOfAll(voters))) {
+      (CountIntactVoters(voters) > voters.size() / 2 && HasIntactCopyOfAll(voters) &&
+       !HasForkWithoutMajority(voters))) {
     return std::nullopt;
   }
-  return CompareIntactMarkers(voters);
+  proto::StoreLoss loss = CompareIntactMarkers(voters);
+  if (HasForkWithoutMajority(voters) && CountIntactVoters(voters) == 2) {
+    // As in IsChosenSurvivor. The higher marker is from another history, so it is no known loss.
+    for (const proto::MemberState* state : voters) {
+      if (state->marker() > 0) loss.set_kept_marker(std::min(loss.kept_marker(), state->marker()));
+    }
+    loss.set_lost_marker(loss.kept_marker());
+  }
+  return loss;
 }
 
 bool MayWriteWitnesses(const VoterStates& voters) {
@@ -269,24 +308,49 @@ bool MayWriteWitnesses(const VoterStates& voters) {
          });
 }
 
-size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const LogTerms& terms) {
+void AppendTermStarts(const LogSummary& log, proto::StoredMarker& marker) {
+  auto& starts = *marker.mutable_term_starts();
+  for (const auto& [first_index, own] : log.terms) {
+    if (first_index == log.terms.begin()->first || first_index > marker.log_index() ||
+        (!starts.empty() && own.term <= starts.rbegin()->term())) {
+      continue;
+    }
+    proto::TermStart& start = *starts.Add();
+    start.set_term(own.term);
+    start.set_first_index(first_index);
+    start.set_checksum(own.checksum);
+  }
+  starts.DeleteSubrange(0, std::max(0, starts.size() - kMaxTermStartCount));
+}
+
+size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const LogSummary& log) {
   const proto::MemberState* own = voters[own_id];
   return std::ranges::count_if(voters, [&](const auto* peer) {
     if (peer == nullptr || peer == own || own->marker() == 0 ||
         GetMarkerEpoch(peer->marker()) != GetMarkerEpoch(own->marker())) {
       return false;
     }
-    const proto::CommittedEntry& entry = peer->committed_entry();
-    const auto next = terms.upper_bound(entry.index());
-    return entry.term() != 0 && next != terms.begin() && std::prev(next)->second > entry.term();
+    return ContradictsPeer(log, *peer);
   });
 }
 
-bool IsLogForked(const VoterStates& voters, uint32_t own_id, const LogTerms& terms) {
-  const size_t contradicted_count = CountContradictedPeers(voters, own_id, terms);
+bool IsLogForked(const VoterStates& voters, uint32_t own_id, const LogSummary& log) {
+  const size_t contradicted_count = CountContradictedPeers(voters, own_id, log);
   const size_t marked_count = std::ranges::count_if(
       voters, [](const auto* state) { return state != nullptr && state->marker() > 0; });
   return contradicted_count > 0 && contradicted_count + 1 == marked_count;
+}
+
+bool HasForkWithoutMajority(const VoterStates& voters) {
+  return CountVotersInContact(voters) == voters.size() &&
+         std::ranges::any_of(voters, &proto::MemberState::is_forked) &&
+         std::ranges::count(voters, 0, &proto::MemberState::marker) == 1;
+}
+
+bool IsForkRefutedByDevices(const VoterStates& voters, uint32_t own_id) {
+  const Marker witnessed_marker = FindWitnessedMarker(voters);
+  return HasForkWithoutMajority(voters) && voters[own_id]->marker() < witnessed_marker &&
+         witnessed_marker <= FindHighestMarker(voters);
 }
 
 bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_marker) {

@@ -6,6 +6,7 @@
 #include "store/etcd_log.h"
 #include "store/marker.h"
 #include "store/member_exchange.h"
+#include "store/stored_member.pb.h"
 
 // When an etcd member may run. Raft assumes that a disk never loses what it has synced; a member on
 // an old or empty disk breaks that, and its vote can elect a leader without a committed write.
@@ -64,6 +65,7 @@ bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id);
 
 // Whether this voter must carry its data into the epoch that has just been started. Of the intact
 // disks it has the most up-to-date log, which includes every committed entry that any of them has.
+// Of two forked logs it has the lower marker, which exceeds the devices' records the least.
 bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id);
 
 // Whether another voter has saved that epoch. Once the survivor has a marker of it, no quorum of
@@ -105,12 +107,19 @@ std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters);
 // Whether a coordinator may replace its record on the devices, which may be the proof of a loss.
 bool MayWriteWitnesses(const VoterStates& voters);
 
-// Counts the peers that have committed an entry at whose index `terms` already has a later term.
-// Raft rules that out, so two voters have continued after the rollback of one. The log with the
-// later term would win each election, and no follower would accept its entries.
-size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const LogTerms& terms);
-// Whether `terms` contradicts a peer, and no other peer with a marker is in contact and agrees.
-bool IsLogForked(const VoterStates& voters, uint32_t own_id, const LogTerms& terms);
+// Appends the terms that `log` has started up to the marker's log_index, and keeps the latest ones.
+void AppendTermStarts(const LogSummary& log, proto::StoredMarker& marker);
+
+// Counts the peers whose committed entries cannot be in one Raft history with `log`, because two
+// voters have continued after the rollback of one. Raft compares only terms and indexes, so it
+// could join the two histories, or elect a leader whose entries no follower accepts.
+size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const LogSummary& log);
+// Whether `log` contradicts a peer, and no other peer with a marker is in contact and agrees.
+bool IsLogForked(const VoterStates& voters, uint32_t own_id, const LogSummary& log);
+// Whether two voters' logs contradict each other, and the third is in contact and has no marker.
+bool HasForkWithoutMajority(const VoterStates& voters);
+// Whether, in addition, only the other one has reached the revision that the devices have recorded.
+bool IsForkRefutedByDevices(const VoterStates& voters, uint32_t own_id);
 
 // Whether a member below `required_marker` may run now, to catch up. It may while every majority
 // that it can be part of has a member at that revision, which wins or blocks each election.

@@ -7,6 +7,14 @@
 namespace codedlm::store {
 namespace {
 
+LogSummary MakeLogSummary(const LogTerms& terms, uint64_t commit_index = 0) {
+  LogSummary log{.last_term = terms.rbegin()->second.term,
+                 .last_index = terms.rbegin()->first + 100,
+                 .terms = terms};
+  log.hard_state.set_commit_index(commit_index);
+  return log;
+}
+
 class StartPolicyTest : public ::testing::Test {
  protected:
   // A marker of 0 is an empty disk.
@@ -152,22 +160,43 @@ TEST_F(StartPolicyTest, MembersWithDifferentRequiredMarkersCatchUpInTurn) {
   EXPECT_TRUE(MayCatchUp(voters_, 1, 6));
 }
 
-TEST_F(StartPolicyTest, LogIsForkedOnlyByALaterTermAtOrBeforeACommittedEntry) {
+TEST_F(StartPolicyTest, LogWithALaterTermMustHaveEachCommittedEntry) {
   SetMarkers({9, 7, 7});
   for (const size_t id : {1, 2}) {
     states_[id].mutable_committed_entry()->set_term(3);
     states_[id].mutable_committed_entry()->set_index(50);
   }
-  EXPECT_FALSE(IsLogForked(voters_, 0, {{1, 2}}));
-  EXPECT_FALSE(IsLogForked(voters_, 0, {{1, 2}, {40, 3}, {51, 4}}));
-  const LogTerms forked_terms = {{1, 2}, {50, 4}};
-  EXPECT_TRUE(IsLogForked(voters_, 0, forked_terms));
+  EXPECT_FALSE(IsLogForked(voters_, 0, MakeLogSummary({{1, {2}}})));
+  EXPECT_FALSE(IsLogForked(voters_, 0, MakeLogSummary({{1, {2}}, {40, {3}}, {51, {4}}})));
+  EXPECT_FALSE(IsLogForked(voters_, 0, MakeLogSummary({{60, {4}}})));
+  EXPECT_TRUE(IsLogForked(voters_, 0, MakeLogSummary({{1, {2}}, {60, {4}}})));
+  const LogSummary forked_log = MakeLogSummary({{1, {2}}, {50, {4}}});
+  EXPECT_TRUE(IsLogForked(voters_, 0, forked_log));
   states_[2].mutable_committed_entry()->set_term(4);
-  EXPECT_FALSE(IsLogForked(voters_, 0, forked_terms)) << "voter 1 is the one that has forked";
+  EXPECT_FALSE(IsLogForked(voters_, 0, forked_log)) << "voter 1 is the one that has forked";
   voters_[2] = nullptr;
-  EXPECT_TRUE(IsLogForked(voters_, 0, forked_terms));
+  EXPECT_TRUE(IsLogForked(voters_, 0, forked_log));
   states_[0].set_marker(MakeMarker(1, 9));
-  EXPECT_FALSE(IsLogForked(voters_, 0, forked_terms));
+  EXPECT_FALSE(IsLogForked(voters_, 0, forked_log));
+}
+
+TEST_F(StartPolicyTest, LogMustAgreeWithEachCommittedTermStart) {
+  SetMarkers({9, 7, 7});
+  proto::StoredMarker marker;
+  marker.set_log_index(70);
+  AppendTermStarts(MakeLogSummary({{1, {2}}, {40, {3, 7}}, {60, {5, 8}}, {71, {6}}}), marker);
+  ASSERT_EQ(marker.term_starts_size(), 2);
+  for (const size_t id : {1, 2}) *states_[id].mutable_term_starts() = marker.term_starts();
+  const auto is_forked = [&](const LogTerms& terms, uint64_t commit_index) {
+    return IsLogForked(voters_, 0, MakeLogSummary(terms, commit_index));
+  };
+  EXPECT_FALSE(is_forked({{1, {2}}, {40, {3, 7}}}, 59));
+  EXPECT_FALSE(is_forked({{1, {2}}, {40, {3}}}, 40)) << "the term has no second entry";
+  EXPECT_FALSE(is_forked({{45, {3, 9}}}, 59)) << "the scan begins within the term";
+  EXPECT_FALSE(is_forked({{1, {2}}, {40, {4, 9}}}, 39)) << "Raft replaces uncommitted entries";
+  EXPECT_TRUE(is_forked({{1, {2}}, {40, {3, 9}}}, 39));
+  EXPECT_TRUE(is_forked({{1, {2}}, {41, {3}}}, 39));
+  EXPECT_TRUE(is_forked({{1, {2}}}, 40));
 }
 
 TEST_F(StartPolicyTest, RunningMemberThatLagsBlocksARestartedOne) {

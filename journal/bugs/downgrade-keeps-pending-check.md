@@ -1,0 +1,25 @@
+# An upgrade after a downgrade reported a loss that had not happened
+
+An independent tester of the store (a model) found it on a real station. Only the name of its report survived, so the trigger below is a
+reconstruction, reproduced with real etcd members.
+
+A station starts without its devices and is downgraded. It serves with them, and is upgraded again. All three voters then ask for `accept-loss`.
+
+## Cause
+
+`store/state` still had the start without devices, after which any higher record proves a loss. Version 0.3.0 ignores that file, and had written
+such records.
+
+## Fix
+
+A marker of format 1 above that start's marker shows that an earlier version has run since. The voter then forgets the start, unless it had
+already seen a higher record. It does not report the comparison as completed, so it still adopts a peer's pending one.
+
+## Cost
+
+A downgrade of all voters ends the comparison, as every restart of 0.3.0 does. A voter that was down throughout the downgrade keeps it, and
+still causes the report; nothing tells those records from a real loss.
+
+## Tests
+
+`MemberTrustTest.RecordsWrittenDuringADowngradeAreNoLoss`. `DowngradeOfOneVoterKeepsThePendingCheck` guards against forgetting too much.
