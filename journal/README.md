@@ -152,6 +152,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [damaged-leader-blocks-rejoin](bugs/damaged-leader-blocks-rejoin.md): An empty voter copied the leader's damaged database again and again
 - [dead-link-counts-as-delivery](bugs/dead-link-counts-as-delivery.md): An answer of which the client had received no token counted as delivered, and a batch deleted it.
 - [diverged-voter-is-never-detected](bugs/diverged-voter-is-never-detected.md): A voter whose revision had jumped ahead served its own history unnoticed
+- [downgrade-keeps-pending-check](bugs/downgrade-keeps-pending-check.md): An upgrade after a downgrade reported a loss that had not happened
 - [drain-allows-two-coordinators](bugs/drain-allows-two-coordinators.md): `drain` called two paused coordinators safe to restart at once
 - [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
 - [drained-station-starts-request](bugs/drained-station-starts-request.md): An answer started after `drain --station` had succeeded
@@ -176,6 +177,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [foreign-disk-overwrites-store](bugs/foreign-disk-overwrites-store.md): A replacement host that had served another station overwrote the store of a running one
 - [foreign-disk-replaces-store](bugs/foreign-disk-replaces-store.md): One card from another station replaced the whole store
 - [foreign-peer-gets-member-list](bugs/foreign-peer-gets-member-list.md): A peer outside the cooperative received the members' names
+- [fork-and-empty-disk-stop-store](bugs/fork-and-empty-disk-stop-store.md): A forked log and an empty disk stopped the store for good
 - [forked-log-with-later-term](bugs/forked-log-with-later-term.md): A returning voter whose lost history had a later term never served again
 - [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
 - [former-coordinator-leaves-answers-undelivered](bugs/former-coordinator-leaves-answers-undelivered.md): A batch that read every answer during an upgrade got every user refused for a day afterwards.
@@ -206,10 +208,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [isolation-takes-only-working-coordinator](bugs/isolation-takes-only-working-coordinator.md): A request was refused on a paused coordinator while an isolated request had the only working one.
 - [key-create-response-lost](bugs/key-create-response-lost.md): A lost response to `key create` left a key that nobody had
 - [key-output-error-ignored](bugs/key-output-error-ignored.md): The key commands succeeded although no key was written
+- [lagging-marker-reports-false-loss](bugs/lagging-marker-reports-false-loss.md): A sole survivor whose marker lags its log reports a loss that has not occurred
 - [lagging-voters-deadlock-store](bugs/lagging-voters-deadlock-store.md): After one rollback and a power cut, the store stopped for good although all nodes ran
 - [large-body-memory](bugs/large-body-memory.md): One request of 2 MB raised a coordinator's memory by up to 333 MB
 - [large-requests-exceed-memory-plan](bugs/large-requests-exceed-memory-plan.md): One user's large requests took every coordinator far beyond its memory plan.
 - [late-check-ends-at-half-the-devices](bugs/late-check-ends-at-half-the-devices.md): Seven silent witnesses of fourteen hid a restored backup
+- [late-elections-hide-forked-log](bugs/late-elections-hide-forked-log.md): A forked log whose elections came late stopped the store
 - [leftover-update-restores-old-key](bugs/leftover-update-restores-old-key.md): The rollback of an unrelated update restored a key that an interrupted update had replaced long before
 - [link-reset-cancels-connected-client](bugs/link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
 - [long-integer-refused](bugs/long-integer-refused.md): A valid integer of 309 digits was refused
@@ -261,6 +265,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [pending-install-starves-new-coordinator](bugs/pending-install-starves-new-coordinator.md): While an installation was pending, a new coordinator never got the station's model
 - [power-cuts-isolate-all-answers](bugs/power-cuts-isolate-all-answers.md): Three power cuts isolated every ordinary answer, and each waited 10 s for every other.
 - [power-cuts-reset-recomputation-limit](bugs/power-cuts-reset-recomputation-limit.md): Repeated power cuts kept a request running that never passed its furthest position.
+- [power-cuts-with-dead-board-isolate](bugs/power-cuts-with-dead-board-isolate.md): With one coordinator dead, two power cuts isolated ordinary answers.
 - [proxy-descriptor-crash](bugs/proxy-descriptor-crash.md): The proxy aborted when it ran out of descriptors
 - [proxy-memory-without-key](bugs/proxy-memory-without-key.md): Requests without a valid key made the proxy allocate gigabytes
 - [proxy-retries-without-end](bugs/proxy-retries-without-end.md): The proxy and `ask` never gave up after a power strip failed
@@ -316,6 +321,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [revoke-misses-turkish-case](bugs/revoke-misses-turkish-case.md): `key revoke` missed a name in Turkish capitals
 - [revoked-key-runs-after-store-outage](bugs/revoked-key-runs-after-store-outage.md): A revoked key started and cancelled requests at a coordinator whose store had stalled
 - [rollback-reaches-no-board](bugs/rollback-reaches-no-board.md): `station update` reported a rollback that had reached no board, and deleted the only copy of the new key
+- [same-term-fork-accepts-revoked-key](bugs/same-term-fork-accepts-revoked-key.md): A voter whose log had forked within one term served without an acknowledged write
 - [saved-check-reports-false-loss](bugs/saved-check-reports-false-loss.md): A saved start without devices later became a false, permanent loss
 - [second-approval-revokes-first](bugs/second-approval-revokes-first.md): Two clicks on the station page gave two spares the same slot, so the second revoked the first without a question
 - [second-import-damages-model](bugs/second-import-damages-model.md): Two imports into one directory destroyed its model
@@ -330,6 +336,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [stale-directory-restores-api-key](bugs/stale-directory-restores-api-key.md): `station update` from a restored backup made a replaced administrator's key valid again
 - [stale-enroll-undoes-removal](bugs/stale-enroll-undoes-removal.md): A stale copy of the directory undid a station's removal
 - [stale-import-reissues-revoked-member](bugs/stale-import-reissues-revoked-member.md): An import from a restored backup gave a revoked member a new key
+- [stale-marker-hides-second-removal](bugs/stale-marker-hides-second-removal.md): The confirmation of a station's first removal hid its second removal
 - [stale-model-directory-overwrites-shards](bugs/stale-model-directory-overwrites-shards.md): A coordinator with a former model made every device overwrite its shards
 - [stale-replacement-erases-store](bugs/stale-replacement-erases-store.md): An approval that was not in the store made current coordinators erase their stores
 - [stale-survivor-evicts-current-voters](bugs/stale-survivor-evicts-current-voters.md): The survivor of an interrupted recovery later evicted the two voters that had served without it
@@ -342,6 +349,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [stream-delivers-invalid-strict-call](bugs/stream-delivers-invalid-strict-call.md): A stream delivered a strict call before it was validated
 - [strict-call-skips-schema-with-response-format](bugs/strict-call-skips-schema-with-response-format.md): A strict call was delivered unchecked if the request also had a `response_format`
 - [strict-tool-turns-calls-into-content](bugs/strict-tool-turns-calls-into-content.md): One strict tool turned valid bare calls into content
+- [successor-elsewhere-stops-removal](bugs/successor-elsewhere-stops-removal.md): A successor from another copy of the directory stopped the delivery of a removal
 - [swapped-addresses-lose-redundancy](bugs/swapped-addresses-lose-redundancy.md): After two voters swapped addresses, the store did not start or had no spare voter
 - [swapped-coordinators-lose-former-answers](bugs/swapped-coordinators-lose-former-answers.md): Replacing the coordinators' disks one at a time lost the answers of a former model
 - [switch-outage-isolates-answers](bugs/switch-outage-isolates-answers.md): A short outage of the switch counted as three crashes, and stalled running answers for minutes.
@@ -361,6 +369,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [update-leaves-coordinator-drained](bugs/update-leaves-coordinator-drained.md): A rolling `station update` left a coordinator drained, if its board's device had moved to a board of its own
 - [update-record-passes-key-check](bugs/update-record-passes-key-check.md): A backup that was copied over the directory passed the key check, and a spare got the replaced key
 - [update-record-restores-replaced-key](bugs/update-record-restores-replaced-key.md): `station update` made a replaced key valid again after a backup was copied over the directory
+- [update-without-boards-claims-success](bugs/update-without-boards-claims-success.md): An update that discovered no board said that all other boards were updated
 - [upgrade-after-downgrade-discards-disks](bugs/upgrade-after-downgrade-discards-disks.md): An upgrade after a downgrade declared current disks obsolete
 - [upgrade-ends-constrained-requests](bugs/upgrade-ends-constrained-requests.md): An upgrade ended constrained requests of the former version with `invalid_answer`
 - [upgrade-ends-operator-drain](bugs/upgrade-ends-operator-drain.md): `upgrade` and `station update --all-at-once` silently ended the operator's drain of the station
