@@ -105,7 +105,7 @@ TEST_F(DivergedLogTest, RestartOfAllVotersWithALaterTermKeepsTheAcknowledgedHist
 }
 
 TEST_F(DivergedLogTest, ReturningVoterWithTheSameTermAndRevisionIsReplaced) {
-  ForkHistory({.leader_id = 2, .revision_count = 1});
+  ForkHistory({.leader_id = 2, .empty_write_count = 15, .revision_count = 1});
   ExtendLog(30);
   StartCoordinator(0);
   ExpectAcknowledgedHistory();
