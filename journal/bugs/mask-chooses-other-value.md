@@ -2,7 +2,7 @@
 
 Two independent testers of the masks (models) found it with SmolLM2-135M. `"unsafe"` under an `enum` of `safe` and `dangerous` became `"safe"`, and
 `"inactive"` became `"active"`. For an integer, the model began `"1,200`; the mask dropped the quote, and the model then wrote 1. All ended with `stop`.
-**It is fixed for numbers, dates and related words, and open for prose and for a word that shares nothing with a listed one.**
+**It is fixed, except for a string that replaces an object or prose.** The first fix left many cases, which [a second one](#second-fix-invalid-by-default) removed.
 
 ## Cause
 
@@ -19,7 +19,7 @@ sees the same value again. The tokens therefore still hold all state, and a new 
 ## What did not work
 
 - **Refusing every value that no allowed one equals**, which is the complete fix. A model does not see an `enum`, so this refuses most requests whose prompt
-  does not name it. The last row below has that cost: it removed 3 wrong answers and 21 right ones. So `"toxic"` can still become `"benign"`.
+  does not name it. The last row below has that cost: it removed 3 wrong answers and 21 right ones. The second fix accepted that cost.
 - **The longest token of the right spelling.** After `cels`, the model closed the string. The replacement is now drawn from all tokens that start the spelling.
 - **Refusing each part of a listed string.** `"POS"` for `"positive"` then failed 5 of 12 requests that named the values. A start that ends inside a word is left to the mask.
 - **Forcing the whole spelling** was not built: a new owner could not tell from the tokens that it is inside a forced value.
@@ -52,8 +52,27 @@ The new failures are numbers that the model wrote differently with and without t
 
 The first set took 984 lookahead passes for 8,994 tokens, and the amounts 633 for 1,049. A session holds three copies of one position's logits during a lookahead.
 
+## Second fix: invalid by default
+
+An independent tester of the clients (a model) then found nine more cases. `JudgeChoice` listed the replacements that change a value, and allowed all others.
+It now lists those that keep the value, and rejects all others. The searches for contained words and abbreviations are gone.
+
+These are 100 requests to SmolLM2-135M-Instruct for records, arrays, enums, booleans, top-level values and strict tools; 29 have temperature 0.7, and the others are greedy.
+Wrong answers again include the model's own mistakes.
+
+| | Right | Invalid | Wrong |
+|---|---|---|---|
+| Before | 56 | 12 | 32 |
+| After | 45 | 32 | 23 |
+| Also rejecting an object in place of a string | 35 | 46 | 19 |
+
+Of the 20 newly invalid answers, 8 have a sentence in place of the value, 6 an object in place of a number or a boolean, and 6 a value that the `enum` lacks.
+
+**What stays open.** The model often starts an object where the schema has a string. Rejecting that failed 9 of 10 requests for an array of strings, so the mask
+still inserts a quote there. It also still replaces prose where the whole answer may be an unlisted string. The model writes the string itself, but nothing compares it with the discarded text.
+
 ## Tests
 
 `ValueInAnotherSpellingIsDelivered`, `AnswerIsInvalidIfAReplacementLeadsToAnotherValue` and the seeded `CompleteAnswerHasTheValueThatTheModelWrote` in
 `src/model/sampling/model_value_test.cc`; `src/coordinator/engine/engine_lookahead_test.cc`; `test_thousands_separator_is_dropped_as_in_the_reference` in
-`tests/api/test_structured_output.py`. `KnownIssueMaskChoosesAValueThatTheModelDidNotMean` shows the remainder, and is expected to fail.
+`tests/api/test_structured_output.py`. `KnownIssueStringReplacesASentenceOrAnObject` shows the remainder, and is expected to fail.

@@ -22,7 +22,7 @@ SCHEMA = {
 }
 TOOLS = [{"type": "function", "function": {"name": "read_gauge", "parameters": SCHEMA}}]
 # Random weights would end a listed string early or continue it, which makes an answer invalid.
-NEWLINE_BIAS = {ord("\n"): 100}
+CONTROL_CHARACTER_BIAS = {1: 100}
 PENALTIES = {"top_k": 30, "min_p": 0.01, "repetition_penalty": 1.3, "frequency_penalty": 0.2}
 
 
@@ -46,7 +46,7 @@ def test_streamed_tool_call_equals_the_whole_one_and_its_result_is_accepted(clie
     request = {"model": "any", "messages": QUESTION, "tools": TOOLS, "seed": 1}
     named_request = request | {
         "tool_choice": {"type": "function", "function": {"name": "read_gauge"}},
-        "logit_bias": NEWLINE_BIAS,
+        "logit_bias": CONTROL_CHARACTER_BIAS,
     }
     [choice] = client.chat.completions.create(**named_request).choices
     [call] = choice.message.tool_calls
@@ -126,7 +126,7 @@ def test_constrained_and_penalized_answers_survive_a_kill_and_replay(launch_stat
         base,
         base
         | {"response_format": response_format, "ignore_eos": False, "max_tokens": 4000}
-        | {"logit_bias": NEWLINE_BIAS},
+        | {"logit_bias": CONTROL_CHARACTER_BIAS},
     ]
     for body in bodies:
         with station.replicas[0].send_request("POST", "/v1/completions", body) as response:

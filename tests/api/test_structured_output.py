@@ -41,8 +41,8 @@ def make_schema_request(schema, seed=1):
 def make_biases(schema, seed):
     """The mask neither chooses a pattern's characters nor cuts a value, as random weights need."""
     if "pattern" not in schema:
-        # A newline ends a number and a listed string.
-        return {"logit_bias": {ord("\n"): 100}}
+        # A newline ends a number, and the mask replaces a control character.
+        return {"logit_bias": {ord("\n") if schema.get("type") == "number" else 1: 100}}
     # The penalty puts each letter below the end token after its first use.
     letter_biases = dict.fromkeys(b"ab" if seed % 2 else b"bc", 100)
     return {"logit_bias": letter_biases | {END_TOKEN: 75}, "repetition_penalty": 2}
@@ -100,7 +100,7 @@ def test_refused_comma_ends_a_number_unless_a_digit_follows(shared_station, tiny
     replica = shared_station.replicas[0]
     request = make_schema_request({"type": "array", "items": {"type": "number"}, "maxItems": 1})
     request |= {"logit_bias": dict.fromkeys(b"7,", 100), "temperature": 2, "logprobs": 0}
-    bodies = [request | {"seed": seed} for seed in range(16)]
+    bodies = [request | {"seed": seed} for seed in range(64)]
     outcomes = set()
     for body, expected in zip(bodies, run_reference(tiny_model, bodies), strict=True):
         stream = stream_completion(replica, body)
@@ -167,7 +167,8 @@ def test_stream_has_no_call_that_breaks_its_schema(shared_station):
         "seed": 1,
     }
     for letter, expected_status in (("t", 200), ("f", 422)):
-        request = body | {"logit_bias": {ord(letter): 100}}
+        # The mask replaces the control character, and prefers the letter.
+        request = body | {"logit_bias": {1: 100, ord(letter): 50}}
         assert call_api(replica, "POST", "/v1/chat/completions", request).status == expected_status
         request["stream"] = True
         with replica.send_request("POST", "/v1/chat/completions", request) as response:

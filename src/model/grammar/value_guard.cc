@@ -1,7 +1,9 @@
 #include "model/grammar/value_guard.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "base/utf8.h"
@@ -15,6 +17,7 @@ constexpr std::string_view kWhitespaceBytes = " \t\r\n";
 constexpr size_t kMaxExcerptSize = 60;
 constexpr ptrdiff_t kMinSentenceSpaceCount = 3;
 constexpr size_t kIsoDateSize = 10;  // YYYY-MM-DD
+constexpr std::array<std::string_view, 3> kJsonLiterals = {"true", "false", "null"};
 
 bool IsStringKind(ValueKind kind) { return kind >= ValueKind::kFixedString; }
 
@@ -75,6 +78,61 @@ Status MakeNumberError(std::string_view content) {
 bool AcceptsText(StateTable& table, StateId state, std::string_view text) {
   for (const char byte : text) state = table.GetNextState(state, byte);
   return state != kDeadState;
+}
+
+Status MakeChoiceError(std::string_view content) {
+  return MakeValueError(fmt::format(
+      "the model wrote '{}', which identifies no value that the 'type', 'enum', 'pattern' or "
+      "'format' allows; name the allowed values in the prompt",
+      FormatExcerpt(content)));
+}
+
+// Returns the literal that starts with `prefix`, or an empty string.
+std::string_view FindLiteral(std::string_view prefix) {
+  for (const std::string_view literal : kJsonLiterals) {
+    if (!prefix.empty() && literal.starts_with(prefix)) return literal;
+  }
+  return {};
+}
+
+// Returns the literals that may start at `state`, which follows `last_byte`.
+std::set<std::string_view> ListLiterals(StateTable& table, StateId state, char last_byte) {
+  std::set<std::string_view> literals;
+  // After these bytes, a letter belongs to a name.
+  if (last_byte == '"' || last_byte == '_' || IsLetterByte(last_byte)) return literals;
+  for (const std::string_view literal : kJsonLiterals) {
+    // Free text would accept a further letter.
+    if (AcceptsText(table, state, literal) &&
+        !AcceptsText(table, state, std::string(literal) + 'e'))
+      literals.insert(literal);
+  }
+  return literals;
+}
+
+// Returns whether a value that is not the only one of its schema may start at `state`.
+bool HasValueChoice(StateTable& table, StateId state, char last_byte) {
+  return FindValueKind(table, table.GetNextState(state, '"')) > ValueKind::kFixedString ||
+         ListLiterals(table, state, last_byte).size() > 1 || HasNumberChoice(table, state);
+}
+
+// Returns whether `refused_byte` shows that `literal_text` is another word than a literal.
+bool DivergesFromLiteral(std::string_view literal_text, char refused_byte) {
+  return !literal_text.empty() &&
+         (FindLiteral(literal_text) != literal_text || IsLetterByte(refused_byte));
+}
+
+// No allowed value equals `content`. Returns `rule` only if the model's `continuation`, which
+// starts with the refused byte, is not text and so has no value to keep.
+Result<ReplacementRule> RejectUnlessBinary(const ModelText& continuation, std::string_view content,
+                                           const ReplacementRule& rule) {
+  const std::optional<ModelValue> value = ReadModelValue(continuation, CommaRule::kAny);
+  if (!value) return ReplacementRule{.needs_lookahead = true};
+  if (value->end == ModelValue::End::kBinary) return rule;
+  return MakeChoiceError(content);
+}
+
+bool StartsWithIsoDate(std::string_view text) {
+  return text.size() >= kIsoDateSize && text[4] == '-' && text[7] == '-';
 }
 
 std::vector<NodeId> ListNodes(const StateTable& table, StateId state) {
@@ -150,33 +208,25 @@ class ValueJudge {
 
   StateId GetStateInString() { return table_.GetNextState(position_.state, '"'); }
 
-  bool AcceptsBooleans() {
-    return position_.value_text.empty() && AcceptsText(table_, position_.state, "true") &&
-           AcceptsText(table_, position_.state, "false");
-  }
-
   // Returns whether the refused byte starts a value where the schema has a choice.
-  bool StartsValue() {
-    return FindValueKind(table_, GetStateInString()) > ValueKind::kFixedString ||
-           HasNumberChoice(table_, position_.state) || AcceptsBooleans();
-  }
+  bool StartsValue() { return HasValueChoice(table_, position_.state, position_.last_byte); }
 
   bool IsItem() const {
     return position_.last_punctuation == '[' || position_.last_punctuation == ',';
   }
 
-  // Returns whether the model starts its answer with prose, of which only the first word can be
-  // taken for a value.
-  bool IsSentence(const ModelValue& value) const {
+  // Returns whether the model starts its answer with a sentence or a code fence, and not a value.
+  bool IsPreamble(const ModelValue& value) const {
     return position_.last_punctuation == 0 && position_.value_text.empty() && !value.is_quoted &&
-           std::ranges::count(value.content, ' ') >= kMinSentenceSpaceCount &&
-           IsLetterByte(value.content.front());
+           (value.content.starts_with("```") ||
+            (std::ranges::count(value.content, ' ') >= kMinSentenceSpaceCount &&
+             IsLetterByte(value.content.front())));
   }
 
   bool FollowsDate() const {
     const std::string_view text = position_.value_text;
     return (refused_byte_ == ' ' || refused_byte_ == 'T') && text.size() == 1 + kIsoDateSize &&
-           text[5] == '-' && text[8] == '-';
+           StartsWithIsoDate(text.substr(1));
   }
 
   // Makes the replacement start `json_text`. Returns false if the grammar does not accept that.
@@ -241,30 +291,39 @@ class ValueJudge {
     return MakeStringError();
   }
 
-  // Returns the JSON texts of the listed strings and the booleans that the value can have.
-  std::vector<std::string_view> ListChoices() {
-    std::vector<std::string_view> choices;
-    if (AcceptsBooleans()) choices = {"true", "false"};
+  // Returns the JSON texts of the listed strings and the literals that the value can have.
+  std::set<std::string_view> ListChoices() {
+    std::set<std::string_view> choices;
+    if (position_.value_text.empty())
+      choices = ListLiterals(table_, position_.state, position_.last_byte);
     for (const NodeId node : position_.value_text.empty() ? ListNodes(table_, GetStateInString())
                                                           : position_.string_start_nodes) {
       const auto entry = network_.GetListedStrings().find(node);
       if (entry == network_.GetListedStrings().end()) continue;
       for (const std::string& choice : entry->second) {
         if (!table_.GetBudget().ChargeSteps(kStepsPerLookup + 4 * choice.size())) return choices;
-        choices.push_back(choice);
+        choices.insert(choice);
       }
     }
     return choices;
   }
 
-  // Returns whether one of `choices` is `words` in another spelling, and makes the rule lead to it.
-  bool SpellChoice(const std::vector<std::string_view>& choices, const std::string& words) {
-    const auto match = std::ranges::find_if(choices, [&](std::string_view choice) {
-      return MatchesChoice(choice, words) && SpellValue(choice);
+  // Returns whether `content` identifies one of `choices`, and makes the rule lead to it. If
+  // several choices differ only in spelling, `content` must equal one.
+  bool SpellChoice(const std::set<std::string_view>& choices, std::string_view content) {
+    const std::string words = NormalizeWords(content);
+    std::vector<std::string_view> matches;
+    for (const std::string_view choice : choices) {
+      if (MatchesChoice(choice, words)) matches.push_back(choice);
+    }
+    const bool is_exact = matches.size() > 1;
+    const auto match = std::ranges::find_if(matches, [&](std::string_view choice) {
+      return (!is_exact || RemoveQuotes(choice) == content) && SpellValue(choice);
     });
-    if (match == choices.end()) return false;
+    if (match == matches.end()) return false;
     ExpectedValue expected = MakeExpectedValue(RemoveQuotes(*match));
     expected.is_listed = true;
+    expected.is_exact = is_exact;
     size_t shared_size = written_text_.size();
     for (const std::string_view choice : choices) {
       const size_t size = std::ranges::mismatch(choice, *match).in1 - choice.begin();
@@ -281,47 +340,51 @@ class ValueJudge {
            ValueKind::kString;
   }
 
-  // The refused byte starts `value`, or leaves the strings of an enum.
+  // The refused byte starts `value`, or leaves the strings of an enum. Fails unless an allowed
+  // value is known to equal `value`, or the model has written none.
   Result<ReplacementRule> JudgeChoice(const ModelValue& value) {
     // The string that the model began must not become an empty one.
     if (kind_ == ValueKind::kString && !written_text_.empty()) rule_.next_bytes = "\"";
     if (value.end == ModelValue::End::kBinary) return rule_;
-    const std::vector<std::string_view> choices = ListChoices();
-    const std::string words = NormalizeWords(value.content);
-    if ((value.is_quoted || !words.empty()) && SpellChoice(choices, words)) return rule_;
+    const std::set<std::string_view> choices = ListChoices();
+    std::string content = value.content;
+    if (!value.is_quoted && content.ends_with(',')) content.pop_back();
+    const bool has_value = value.is_quoted || !content.empty();
+    if (has_value && SpellChoice(choices, content)) return rule_;
     // Before a bracket, the model may leave out the closing quote.
     if (IsStringKind(kind_) && IsValueEndByte(refused_byte_) &&
-        SpellChoice(choices, NormalizeWords(position_.value_text.substr(1))))
+        SpellChoice(choices, position_.value_text.substr(1)))
       return rule_;
-    const bool is_sentence = IsSentence(value);
-    if (ContainsDigit(words) && !is_sentence) {
-      if (AcceptsUnlistedString() ||
-          (!IsStringKind(kind_) && HasNumberChoice(table_, position_.state))) {
-        const std::vector<std::string> terms = ListQuantityTerms(value.content);
-        // Otherwise the mask draws the start, as for "May 5, 2026" as a date.
-        if (!SpellValue('"' + value.content + '"') && terms.size() == 1) SpellValue(terms.front());
-        return ExpectValue(value.content);
-      }
-      if (std::ranges::any_of(choices, ContainsDigit)) return MakeNumberError(value.content);
-    }
-    const std::string boolean = FindLeadingBoolean(value.content);
+    const std::string boolean = FindLeadingBoolean(content);
     if (!boolean.empty() && SpellChoice(choices, boolean)) return rule_;
-    const std::string first_word = NormalizeWords(GetFirstWord(value.content));
-    for (const std::string_view choice : choices) {
-      const std::string listed_words = NormalizeWords(RemoveQuotes(choice));
-      const bool is_cut = choice == position_.value_text + '"' ||
-                          (!first_word.empty() && MatchesChoice(choice, first_word)) ||
-                          (!is_sentence && ContainsWords(words, listed_words));
-      const bool is_extended = value.end == ModelValue::End::kComplete &&
-                               ContainsWords(listed_words, words) &&
-                               !IsAbbreviation(value.content, RemoveQuotes(choice));
-      if (is_cut || is_extended) {
-        return MakeValueError(fmt::format(
-            "the model wrote '{}', which the 'enum' or 'type' does not allow, and {} would {} it",
-            FormatExcerpt(value.content), FormatExcerpt(choice), is_cut ? "cut" : "extend"));
+    if (!value.is_quoted && (content == "null" || content == "None")) {
+      if (SpellChoice(choices, "null")) return rule_;
+      return MakeChoiceError(content);
+    }
+    const bool is_container =
+        !value.is_quoted && (content.starts_with('[') || content.starts_with('{'));
+    // Only the white space before the bracket was refused.
+    if (is_container && SpellValue(content.substr(0, 1))) return rule_;
+    // A quote replaces the brace of an object, and the model then writes the whole string itself.
+    if (is_container && content.starts_with('{') && SpellValue("\"")) return rule_;
+    if (AcceptsUnlistedString()) {
+      if (IsPreamble(value)) return rule_;
+      if (has_value && !is_container && value.end == ModelValue::End::kComplete &&
+          SpellValue('"' + content + '"')) {
+        rule_.expected_value.emplace(MakeExpectedValue(content)).is_exact = true;
+        return rule_;
       }
     }
-    return rule_;
+    if (ContainsDigit(content) &&
+        (AcceptsUnlistedString() ||
+         (!IsStringKind(kind_) && HasNumberChoice(table_, position_.state)))) {
+      // With several terms, the mask draws the start, as for "May 5, 2026" as a date.
+      const std::vector<std::string> terms = ListQuantityTerms(content);
+      if (terms.size() == 1) SpellValue(terms.front());
+      return ExpectValue(content);
+    }
+    return RejectUnlessBinary(
+        {model_text_.bytes.substr(position_.value_text.size()), model_text_.end}, content, rule_);
   }
 
   const Network& network_;
@@ -346,8 +409,22 @@ void TextPosition::AppendBytes(StateTable& table, std::string_view bytes, StateI
       (IsStringKind(kind)
            ? bytes.find('"') == std::string_view::npos
            : value_text.empty() && bytes.find_first_of("0123456789-\"") == std::string_view::npos);
+  const auto starts_literal = [&](size_t offset) {
+    const std::string_view literal = FindLiteral(bytes.substr(offset, 1));
+    if (kind != ValueKind::kNone || literal.empty() || IsLetterByte(last_byte)) return false;
+    StateId byte_state = state;
+    for (const char byte : bytes.substr(0, is_uniform ? offset : 0))
+      byte_state = table.GetNextState(byte_state, byte);
+    return ListLiterals(table, byte_state, last_byte).contains(literal) &&
+           HasValueChoice(table, byte_state, last_byte);
+  };
   for (size_t offset = 0; offset < bytes.size(); ++offset) {
-    const char byte = last_byte = bytes[offset];
+    const char byte = bytes[offset];
+    if (!literal_text.empty() || starts_literal(offset)) {
+      literal_text += byte;
+      if (FindLiteral(literal_text).empty()) literal_text.clear();
+    }
+    last_byte = byte;
     const ValueKind previous_kind = kind;
     if (!is_uniform) {
       state = offset + 1 == bytes.size() ? next_state : table.GetNextState(state, byte);
@@ -419,6 +496,7 @@ Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& 
   }
   const std::string_view bytes = std::string_view{model_text.bytes}.substr(0, token_size);
   ReplacementRule rule;
+  TextPosition literal_start;  // Before `position.literal_text`, if that starts in this token.
   for (size_t offset = 0; offset < bytes.size(); ++offset) {
     const char byte = bytes[offset];
     if (kind == ValueKind::kNumber) rule = {std::string(bytes.substr(0, offset)), kNumberBytes};
@@ -431,13 +509,25 @@ Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& 
                                         std::ranges::none_of(kDigitBytes, [&](char digit) {
                                           return AcceptsText(table, next_state, {&digit, 1});
                                         });
+    if (position.literal_text.empty()) literal_start = position;
     if (is_refused || may_separate_thousands) {
+      size_t accepted_size = offset;
+      // The n of "no" is accepted as the start of null, so the whole word is judged.
+      if (DivergesFromLiteral(position.literal_text, byte)) {
+        if (position.literal_text.size() > offset) {
+          return RejectUnlessBinary({model_text.bytes.substr(offset), model_text.end},
+                                    position.literal_text + std::string(bytes.substr(offset)),
+                                    rule);
+        }
+        accepted_size -= position.literal_text.size();
+        position = literal_start;
+      }
       if (position.suffix == ValueSuffix::kNumberComma && !IsDigitByte(byte))
         position = {.state = position.state, .last_punctuation = position.last_punctuation};
       rule.follows_value =
           position.suffix == ValueSuffix::kNumber || position.suffix == ValueSuffix::kString;
-      return ValueJudge(network, table, token_state, position, bytes.substr(0, offset),
-                        {model_text.bytes.substr(offset), model_text.end}, std::move(rule))
+      return ValueJudge(network, table, token_state, position, bytes.substr(0, accepted_size),
+                        {model_text.bytes.substr(accepted_size), model_text.end}, std::move(rule))
           .FindRule();
     }
     position.AppendBytes(table, bytes.substr(offset, 1), next_state);
@@ -453,11 +543,13 @@ Result<bool> VerifyReplacedValue(const ExpectedValue& expected, ModelText replac
       ReadModelValue(replaced_text, expected.is_item ? CommaRule::kAny : CommaRule::kAfterNumber);
   if (!value) return false;
   const std::string boolean = FindLeadingBoolean(value->content);
-  if (expected.is_listed && !boolean.empty() && MatchesChoice(expected.content, boolean))
-    return true;
-  const bool is_equal =
-      expected.is_listed ? NormalizeWords(value->content) == NormalizeWords(expected.content)
-                         : ListQuantityTerms(value->content) == ListQuantityTerms(expected.content);
+  bool is_equal = value->content == expected.content;
+  if (expected.is_listed && !expected.is_exact) {
+    if (!boolean.empty() && MatchesChoice(expected.content, boolean)) return true;
+    is_equal = NormalizeWords(value->content) == NormalizeWords(expected.content);
+  } else if (!expected.is_exact && (!value->is_quoted || StartsWithIsoDate(value->content))) {
+    is_equal = ListQuantityTerms(value->content) == ListQuantityTerms(expected.content);
+  }
   if (is_equal && value->end == ModelValue::End::kComplete) return true;
   return MakeValueError(fmt::format(
       "the model meant '{}', but in the form that the schema allows it would write '{}'",

@@ -34,6 +34,8 @@ struct TextPosition {
   size_t closing_quote_offset = 0;         // In `value_text`, for ValueSuffix::kString.
   std::vector<NodeId> string_start_nodes;  // Those after the opening quote of `value_text`.
   char last_punctuation = 0;               // The last byte before `value_text` that is not blank.
+  // The start of true, false or null that ends the text, unless its schema has no other value.
+  std::string literal_text;
 };
 
 // The value that the model must write after a replacement, in any spelling.
@@ -42,6 +44,7 @@ struct ExpectedValue {
   size_t start_offset = 0;   // Where it starts or continues in the replacement.
   std::string content;
   bool is_listed = false;  // Its words are compared, and not only its quantities.
+  bool is_exact = false;   // Another spelling would be another value.
   bool is_item = false;    // Of an array, where any comma ends a number.
   // A replacement of at least this size leaves the grammar no other listed value.
   size_t decisive_size = std::string::npos;

@@ -22,8 +22,6 @@ constexpr std::array<std::string_view, 12> kMonthNames = {
     "january", "february", "march",     "april",   "may",      "june",
     "july",    "august",   "september", "october", "november", "december"};
 constexpr std::array<std::string_view, 6> kIgnoredSymbols = {"$", "€", "£", "°c", "°f", "°"};
-// After more newlines, the value is empty. A bias for the newline would fill every lookahead.
-constexpr ptrdiff_t kMaxLeadingNewlineCount = 3;
 constexpr std::string_view kMarkupBytes = "*'`(";
 
 bool IsLowercaseByte(char byte) { return byte >= 'a' && byte <= 'z'; }
@@ -79,15 +77,21 @@ size_t FindMonthNumber(std::string_view word) {
   return 0;
 }
 
+// Returns the first word of `content` in lower case, without any markup before it.
+std::string GetFirstWord(std::string_view content) {
+  content.remove_prefix(std::min(content.find_first_not_of(kMarkupBytes), content.size()));
+  return LowerAsciiLetters(content.substr(0, content.find_first_of(" ,.!;:*'`)")));
+}
+
 }  // namespace
 
 bool ContainsDigit(std::string_view text) { return std::ranges::any_of(text, IsDigitByte); }
 
 std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_rule) {
   std::string_view bytes = text.bytes;
-  const std::string_view whitespace = bytes.substr(0, bytes.find_first_not_of(" \t\r\n"));
-  if (std::ranges::count(whitespace, '\n') > kMaxLeadingNewlineCount) return ModelValue{};
-  bytes.remove_prefix(whitespace.size());
+  bytes.remove_prefix(std::min(bytes.find_first_not_of(" \t\r\n"), bytes.size()));
+  if (bytes.empty() && text.end == ModelText::End::kTooLong)
+    return ModelValue{.end = ModelValue::End::kBinary};
   ModelValue value{.is_quoted = bytes.starts_with('"')};
   if (value.is_quoted) bytes.remove_prefix(1);
   const auto finish_value = [&](size_t size, ModelValue::End end) {
@@ -118,11 +122,6 @@ std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_
   return finish_value(bytes.size(), text.end == ModelText::End::kAnswer
                                         ? ModelValue::End::kComplete
                                         : ModelValue::End::kUnterminated);
-}
-
-std::string GetFirstWord(std::string_view content) {
-  content.remove_prefix(std::min(content.find_first_not_of(kMarkupBytes), content.size()));
-  return LowerAsciiLetters(content.substr(0, content.find_first_of(" ,.!;:*'`)")));
 }
 
 std::string_view NormalizeBoolean(std::string_view words) {
@@ -169,17 +168,6 @@ std::string NormalizeWords(std::string_view content) {
   if (words.size() > 1 && (words.back() == '.' || words.back() == ',' || words.back() == '!'))
     words.pop_back();
   return words;
-}
-
-bool ContainsWords(std::string_view words, std::string_view part) {
-  if (part.size() >= 4) return words.find(part) != std::string_view::npos;
-  return part.size() >= 2 && (words.starts_with(part) || words.ends_with(part));
-}
-
-bool IsAbbreviation(std::string_view content, std::string_view full_text) {
-  const std::string text = LowerAsciiLetters(full_text);
-  return text.starts_with(LowerAsciiLetters(content)) &&
-         IsLowercaseByte(GetByteAt(text, content.size()));
 }
 
 std::vector<std::string> ListQuantityTerms(std::string_view content) {

@@ -26,7 +26,8 @@ struct ModelValue {
   enum class End {
     kComplete,
     kUnterminated,  // A string with a raw newline, or a value that exceeds the lookahead.
-    kBinary,        // At a control character or at invalid UTF-8, as random weights write them.
+    // Not text: a control character, invalid UTF-8, or white space that fills the lookahead.
+    kBinary,
   };
 
   std::string content;  // Without the quotes and the trailing spaces. Escapes are not decoded.
@@ -47,9 +48,6 @@ bool ContainsDigit(std::string_view text);
 enum class CommaRule { kAny, kAfterNumber };  // kAfterNumber: only if no digit follows.
 std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_rule);
 
-// Returns the first word of `content` in lower case, without any markup before it.
-std::string GetFirstWord(std::string_view content);
-
 // Returns "true" for yes or true, "false" for no or false, and otherwise `words`.
 std::string_view NormalizeBoolean(std::string_view words);
 
@@ -64,13 +62,6 @@ std::optional<bool> IsClosingQuote(const ModelText& text, size_t quote_offset);
 // Returns `content` in lower case, without the spaces, underscores and hyphens between words, and
 // without a final period, comma or exclamation mark.
 std::string NormalizeWords(std::string_view content);
-
-// Returns whether `words` has `part`. Both are results of NormalizeWords. A `part` of two or three
-// bytes counts only at either end, and a shorter one never does.
-bool ContainsWords(std::string_view words, std::string_view part);
-
-// Returns whether `content` is, in any case, a start of `full_text` that ends inside a word.
-bool IsAbbreviation(std::string_view content, std::string_view full_text);
 
 // Returns `content` in a normal form: its numbers without thousands separators, and each word and
 // symbol that is not known to leave them unchanged, as a unit does. A date has the order of

@@ -100,8 +100,10 @@ TEST(ChatRequestTest, RequiredAndNamedCallsParseInEveryFormat) {
     for (uint64_t seed = 0; seed < 8; ++seed) {
       const bool is_named = seed % 2 == 0;
       const std::string choice = is_named ? R"({"function": {"name": "rain"}})" : R"("required")";
-      const AnswerDelta answer = SampleAnswer(
-          codec, *ParseChat(codec, fmt::format(R"({}, "tool_choice": {})", kTools, choice)), seed);
+      // Token 1 is a control character, which is not a value, so the mask chooses every token.
+      const std::string members =
+          fmt::format(R"({}, "tool_choice": {}, "logit_bias": {{"1": 100}})", kTools, choice);
+      const AnswerDelta answer = SampleAnswer(codec, *ParseChat(codec, members), seed);
       std::string calls;
       for (const ToolCall& entry : answer.tool_calls)
         calls += entry.name + Json::parse(entry.arguments).dump();

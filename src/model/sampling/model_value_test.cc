@@ -18,9 +18,9 @@ constexpr int32_t kLogitUnit = 1 << 16;
 // As in real vocabularies, some tokens span the end of a value.
 const TextCodec& GetBoundaryCodec() {
   static const TextCodec kCodec = CreateTestCodec(
-      {"<s>", "</s>"},
-      {"\",", "\"}", "\"]", "\"\"", "\"\",", ".\"", ".\",", ".\"}", ".\"]", "b\",", "ab", "12",
-       "00",  ".5",  "5,",  "5}",   ", ",    "}}",  "]}",   "\":",  " \"",  "\"-",  "½",  "−"});
+      {"<s>", "</s>"}, {"\",",  "\"}", "\"]", "\"\"", "\"\",", ".\"", ".\",", ".\"}", ".\"]",
+                        "b\",", "ab",  "12",  "00",   ".5",    "5,",  "5}",   ", ",   "}}",
+                        "]}",   "\":", " \"", "\"-",  "½",     "−",   "no"});
   return kCodec;
 }
 
@@ -180,7 +180,7 @@ class ValueCaseGenerator {
     if (random_.DrawBelow(2) == 0) {
       value.text = "[" + value.text + (has_second ? separator + "true]" : "]");
       value.schema = {{"prefixItems", Json::array({value.schema})},
-                      {"items", {{"type", "boolean"}}},
+                      {"items", {{"const", true}}},
                       {DrawText({"minItems", "maxItems"}), 1 + random_.DrawBelow(2)}};
       return 0;
     }
@@ -190,7 +190,7 @@ class ValueCaseGenerator {
                     {"required", {"v"}},
                     {"additionalProperties", random_.DrawBelow(2) == 0}};
     if (random_.DrawBelow(2) == 0) {
-      value.schema["properties"]["missing"] = {{"type", "boolean"}};
+      value.schema["properties"]["missing"] = {{"const", true}};
       value.schema["required"].push_back("missing");
     }
     return "v";
@@ -409,16 +409,61 @@ TEST(ModelValueTest, UnquotedNoNeverBecomesYes) {
       EXPECT_EQ(text, no_text) << model_text;
     }
     EXPECT_THAT(GenerateFromTexts(schema, {"No cow can fly.", yes_text}).last_token.error,
-                HasSubstr("would cut it"));
+                HasSubstr("wrote 'No cow can fly.'"));
   }
   EXPECT_THAT(GenerateFromTexts(cases[1][0], {"No.", R"("Yes")"}).last_token.error,
               HasSubstr("meant 'No'"));
 }
 
-TEST(ModelValueTest, AnswerThatStartsWithProseIsLeftToTheMask) {
-  const auto [text, last_token] =
-      GenerateFromTexts(R"({"enum":["safe","toxic"]})", {"All 3 plants are safe.", R"("safe")"});
-  EXPECT_EQ(last_token.finish_reason, FinishReason::kStop) << last_token.error;
+TEST(ModelValueTest, ValueThatEqualsNoAllowedValueIsInvalid) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {R"({"enum":["benign","dangerous"]})", R"("toxic")", R"("benign")"},
+      {R"({"enum":["ok","failed"]})", R"("not ok at all")", R"("ok")"},
+      {R"({"enum":["A","B"]})", R"("not A")", R"("A")"},
+      {R"({"enum":["cannot","may"]})", R"("Can")", R"("cannot")"},
+      {R"({"enum":["Mg","mg"]})", "MG", R"("Mg")"},
+      {R"({"enum":["safe","toxic"]})", "None of them is safe.", R"("safe")"},
+      {R"({"enum":[true,null]})", "false", "true"},
+      {R"({"type":"boolean"})", R"("Answer: No")", "true"},
+      {R"({"type":"boolean"})", "[No]", "true"},
+      {R"({"type":"boolean"})", "toxic", "true"},
+      {R"({"type":["boolean","null"]})", "no", "null"},
+      {R"({"type":["number","null"]})", "negative 5", "null"},
+      {R"({"type":"number"})", "½", "1"},
+      {R"({"type":"number"})", R"("२५")", "10"},
+      {R"({"type":"integer"})", "null", "7"},
+      {R"({"type":"integer"})", "\n\n\n\n\n\n750", "1000"},
+      {R"({"type":"string"})", "false", R"("true")"},
+      {R"({"type":"string","pattern":"^active$"})", R"("inactive")", R"("active")"},
+      {R"({"type":"integer"})", "The yield is 2 million", "7"},
+      {R"({"items":{"type":"integer"},"minItems":1})", "[]", "[7]"},
+      {R"({"type":"string"})", "null", R"("null")"},
+      {R"({"type":"string"})", "Lima", R"("Oslo")"},
+      {R"({"type":"string"})", "+254700", R"("254700")"},
+      {R"({"type":"string"})", "3.10", R"("3.1")"},
+      {R"({"type":"string","pattern":"^5 kg$"})", "5 mg", R"("5 kg")"}};
+  for (const auto& [schema, model_text, replaced_text] : cases) {
+    for (const auto& [text, last_token] : {GenerateFromTexts(schema, {model_text, replaced_text}),
+                                           GenerateMember(schema, model_text, replaced_text, true)})
+      EXPECT_EQ(last_token.finish_reason, FinishReason::kError) << model_text << ": " << text;
+  }
+}
+
+TEST(ModelValueTest, ExactChoiceIsPreferredToASimilarChoice) {
+  const std::vector<std::array<std::string, 4>> cases = {
+      {R"({"enum":["Mg","mg"]})", "mg", R"("mg")", R"("Mg")"},
+      {R"({"type":["boolean","null"]})", " no", " false", " null"},
+      {R"({"enum":["yes","no",null]})", " no", R"( "no")", " null"},
+      {R"({"type":["integer","null"]})", "None", "null", "0"}};
+  for (const auto& [schema, model_text, expected_text, similar_text] : cases) {
+    const std::string trimmed_text = Json::parse(expected_text).dump();
+    const auto [text, last_token] =
+        GenerateFromTexts(schema, {model_text, expected_text, trimmed_text});
+    EXPECT_EQ(last_token.finish_reason, FinishReason::kStop) << last_token.error;
+    EXPECT_THAT(text, HasSubstr(trimmed_text));
+    const GeneratedAnswer answer = GenerateFromTexts(schema, {model_text, similar_text});
+    EXPECT_EQ(answer.last_token.finish_reason, FinishReason::kError) << answer.text;
+  }
 }
 
 // The token `",` is the best one that the grammar allows, and would write a comma into the value.
@@ -467,7 +512,7 @@ TEST(ModelValueTest, LookaheadEndsAtItsLimitAndAtTheEndOfTheContext) {
   }
 }
 
-TEST(ModelValueTest, RunOfNewlinesEndsTheLookahead) {
+TEST(ModelValueTest, MaskChoosesAValueIfNewlinesFillTheLookahead) {
   const TextCodec& codec = GetBoundaryCodec();
   size_t pass_count = 0;
   const auto compute_logits = [&](const std::vector<TokenId>& /*context*/) {
@@ -479,7 +524,7 @@ TEST(ModelValueTest, RunOfNewlinesEndsTheLookahead) {
   TokenSampler sampler(codec, {.max_token_count = 9, .grammar = R"({"json":{"type":"boolean"}})"},
                        1);
   EXPECT_EQ(SampleFinalToken(sampler, {0}, compute_logits).error, "");
-  EXPECT_EQ(pass_count, 4);
+  EXPECT_EQ(pass_count, 33);
 }
 
 TEST(ModelValueTest, ReplacementOfAnotherTypeKeepsTheStartOfTheModelsNumber) {
@@ -522,17 +567,14 @@ TEST(ModelValueTest, DigitOfALiteralTextReplacesAnyToken) {
   }
 }
 
-// The model's word shares nothing with a listed one, so the mask takes the model's second choice.
-TEST(ModelValueTest, KnownIssueMaskChoosesAValueThatTheModelDidNotMean) {
-  const GeneratedAnswer answer = GenerateFromTexts(R"({"enum":["benign","dangerous"]})",
-                                                   {R"("toxic")", R"("benign")", R"("dangerous")"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer.text, R"("benign")"), "benign");
-}
-
-TEST(ModelValueTest, KnownIssueMaskChoosesANumberInPlaceOfASentence) {
-  const GeneratedAnswer answer =
-      GenerateFromTexts(R"({"type":"integer"})", {"The yield is 2 million", "7"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer.last_token.finish_reason, FinishReason::kStop), "kStop");
+// The model's text is discarded, and is not compared with the string that it writes instead.
+TEST(ModelValueTest, KnownIssueStringReplacesASentenceOrAnObject) {
+  for (const char* model_text : {"The plant is not safe", R"({"safe":false})"}) {
+    const GeneratedAnswer answer =
+        GenerateFromTexts(R"({"type":"string"})", {model_text, R"("safe")"});
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer.last_token.finish_reason, FinishReason::kStop),
+                            "kStop");
+  }
 }
 
 // The model's token is the forbidden 'x' in a third of the draws, which must not bias the result.

@@ -1,0 +1,11 @@
+# The model's `½` became 1
+
+An independent tester of the clients (a model) found it on a station with SmolLM2-135M. The answer ended with `stop`.
+
+**Cause.** Only a value with an ASCII digit was compared with its replacement.
+
+**Fix.** A value that equals no allowed one is invalid.
+
+**Cost.** More answers are invalid; [the common fix](mask-chooses-other-value.md#second-fix-invalid-by-default) has the figures.
+
+**Test.** `ValueThatEqualsNoAllowedValueIsInvalid` in `src/model/sampling/model_value_test.cc`.
