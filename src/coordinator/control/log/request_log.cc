@@ -187,7 +187,7 @@ class ReplicatedRequestLog final : public RequestLog {
       // A stored record keeps its time, so that adding it again succeeds.
       if (admission.created_unix_seconds == 0) admission.created_unix_seconds = GetUnixSeconds();
     }
-    CommitUserMutation(MakeAdmissions(admissions), std::move(on_done));
+    CommitUserMutation(MakeAdmissions(admissions, GetAdmissions()), std::move(on_done));
   }
 
   const std::vector<AdmissionRecord>& GetAdmissions() const override {

@@ -311,6 +311,33 @@ TEST_F(RequestLogTest, OnlyOneAdmissionGetsAGenerationAndItSurvivesARestart) {
   EXPECT_EQ(slot.ResolveGeneration(1), 2);
 }
 
+TEST_F(RequestLogTest, ConcurrentApprovalsConflictOnlyIfTheyHaveTheSameKey) {
+  StartStation();
+  uint32_t generation = 0;
+  for (const uint32_t replica_id : {0, 1}) {
+    for (const bool is_coordinator : {false, true}) {
+      for (const bool has_same_key : {false, true}) {
+        std::multiset<StatusCode> codes;
+        const auto on_done = [&](const Status& status) { codes.insert(status.GetCode()); };
+        const std::string key = std::to_string(++generation);
+        GetLog(0).AddAdmissions({{.node_id = 1, .generation = generation, .key_fingerprint = key}},
+                                on_done);
+        GetLog(replica_id)
+            .AddAdmissions({{.is_coordinator = is_coordinator,
+                             .node_id = 2,
+                             .generation = generation,
+                             .key_fingerprint = has_same_key ? key : "other-" + key}},
+                           on_done);
+        GetLog(0).OnReplacementConnected(0, generation);
+        RunFor(2);
+        const StatusCode expected = has_same_key ? StatusCode::kConflict : StatusCode::kOk;
+        EXPECT_EQ(codes, (std::multiset{StatusCode::kOk, expected})) << generation;
+        EXPECT_EQ(GetGenerator(2).slots[0], (SlotRecord{generation, false}));
+      }
+    }
+  }
+}
+
 TEST_F(RequestLogTest, AdmissionsOfOneBoardAreStoredTogetherOrNotAtAll) {
   StartStation();
   std::vector<StatusCode> codes;

@@ -18,6 +18,11 @@ PlanResult PlanPut(const StationState& state, store::Transaction::Put put,
   return std::nullopt;
 }
 
+// etcd rejects a transaction that writes a key twice.
+bool HasPut(const std::vector<store::Transaction::Put>& puts, const std::string& key) {
+  return std::ranges::count(puts, key, &store::Transaction::Put::key) > 0;
+}
+
 // The condition on the record makes a drain final: no request for a former model can follow it.
 PlanResult PlanSpec(const StationState& state, const Digest& model_digest,
                     const store::Transaction::Put& put, store::Transaction& transaction) {
@@ -83,15 +88,17 @@ Mutation MakeReplacement(uint32_t slot, uint32_t certificate_generation) {
     const SlotRecord record = state.GetSlotRecord(slot);
     const uint32_t generation = record.ResolveGeneration(certificate_generation);
     if (record.generation >= generation) return Status();
+    if (HasPut(transaction.puts, EncodeSlot(slot, 0).key)) return std::nullopt;
     return PlanPut(state, EncodeSlot(slot, generation, generation - certificate_generation),
                    transaction);
   };
   return {.subject = EncodeSlot(slot, 0).key, .plan = std::move(plan)};
 }
 
-Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions) {
-  auto plan = [admissions](const StationState& state,
-                           store::Transaction& transaction) -> PlanResult {
+Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions,
+                        const std::vector<AdmissionRecord>& checked_admissions) {
+  auto plan = [admissions, checked_admissions](const StationState& state,
+                                               store::Transaction& transaction) -> PlanResult {
     // `transaction` may have other mutations' writes, and must stay unchanged after an error.
     std::vector<store::Transaction::Put> puts;
     for (const AdmissionRecord& admission : admissions) {
@@ -105,6 +112,16 @@ Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions) {
         return MakeError(StatusCode::kConflict, "generation {} already belongs to another board",
                          admission.generation);
       }
+      if (admission.action == AdmissionRecord::Action::kApproval &&
+          !admission.key_fingerprint.empty() &&
+          std::ranges::any_of(state.GetAdmissions(), [&](const AdmissionRecord& other) {
+            return other.key_fingerprint == admission.key_fingerprint &&
+                   std::ranges::count(checked_admissions, other) == 0;
+          })) {
+        return MakeError(StatusCode::kConflict,
+                         "board {} is already approved by a concurrent request",
+                         admission.board_serial);
+      }
       if (raises_slot) {
         const bool is_reinstatement = admission.action == AdmissionRecord::Action::kReinstatement;
         const uint32_t reinstatement_count = is_reinstatement ? slot.reinstatement_count + 1 : 0;
@@ -113,6 +130,16 @@ Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions) {
       puts.push_back(put);
     }
     if (puts.empty()) return Status();
+    if (admissions[0].action == AdmissionRecord::Action::kApproval) {
+      // Every approval rewrites slot 0, whose revision thus serializes those of different nodes.
+      const SlotRecord slot = state.GetSlotRecord(0);
+      store::Transaction::Put put = EncodeSlot(0, slot.generation, slot.reinstatement_count);
+      if (!HasPut(puts, put.key)) puts.push_back(std::move(put));
+    }
+    if (std::ranges::any_of(puts,
+                            [&](const auto& put) { return HasPut(transaction.puts, put.key); })) {
+      return std::nullopt;  // The next transaction plans this mutation again.
+    }
     for (const store::Transaction::Put& put : puts) PlanPut(state, put, transaction);
     return std::nullopt;
   };

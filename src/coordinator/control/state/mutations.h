@@ -23,7 +23,10 @@ Mutation MakeExclusion(const ExclusionRecord& exclusion);
 // Succeeds once the slot belongs to the device with this certificate, or to a later one.
 Mutation MakeReplacement(uint32_t slot, uint32_t certificate_generation);
 // Succeeds once these records exist. One transaction has them all, and a device's new generation.
-Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions);
+// `checked_admissions` are the stored records against which the caller has checked `admissions`.
+// An approval fails with kConflict if any other stored record has its key_fingerprint.
+Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions,
+                        const std::vector<AdmissionRecord>& checked_admissions);
 Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update);
 Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key);
 Mutation MakeApiKeyRevocation(const std::string& user);
