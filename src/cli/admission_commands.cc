@@ -6,6 +6,7 @@
 #include "api/maintenance/drain.h"
 #include "api/maintenance/issued_generations.h"
 #include "api/maintenance/progress_wait.h"
+#include "api/maintenance/update_check.h"
 #include "cli/board_addresses_option.h"
 #include "cli/client_command.h"
 #include "cli/confirmation.h"
@@ -92,6 +93,18 @@ Result<std::string> DescribeEviction(api::StationClient& client,
   return std::string();
 }
 
+// A new coordinator copies the administrator's key from whichever coordinator replies first.
+Status CheckCoordinatorsShareKey(api::StationClient client) {
+  client.SetAlternativeKeys({});
+  const std::vector<Status> replies = api::ProbeCoordinators(client);
+  const auto refusal = std::ranges::find_if(replies, api::IsKeyRefusal);
+  if (refusal == replies.end()) return {};
+  return MakeError(StatusCode::kConflict,
+                   "no board was approved: a coordinator refuses the key ({}), and could give the "
+                   "board a replaced one; run `codedlm station update --all-at-once` first",
+                   refusal->GetMessage());
+}
+
 // `boards` is the body of GET /v1/boards.
 Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments& arguments,
                              Json boards) {
@@ -124,6 +137,7 @@ Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments
   if (arguments.device_id) body["device"] = *arguments.device_id;
   if (arguments.coordinator_id) {
     const station::NodeName name{net::NodeRole::kCoordinator, *arguments.coordinator_id};
+    CODEDLM_RETURN_IF_ERROR(CheckCoordinatorsShareKey(client));
     const uint32_t generation = api::GetIssuedGeneration(boards, name);
     CODEDLM_ASSIGN_OR_RETURN(
         const station::NodeCertificates certificates,
