@@ -234,6 +234,18 @@ def test_drain_waits_neither_for_held_requests_nor_for_later_ones(station):
     assert station.request_states["first"] == "completed"
 
 
+def test_drained_former_coordinator_is_no_successor_of_one_that_is_down(station):
+    station.upgraded_names = {"coordinator 0"}
+    station.unavailable_ids = {2}
+    station.former_poll_count = 1
+    command = [get_binary_path(), "drain", "--coordinator", 2, "--timeout-seconds", 0]
+    command += ["--url", station.urls[0], "--api-key", "key"]
+    run_command(*command)
+    station.drained_ids = {1}
+    with pytest.raises(LoadToolError, match="coordinator 2 is down, so start it without"):
+        run_command(*command)
+
+
 def test_upgrade_without_an_outdated_node_ends_no_drain(station, tmp_path):
     station.upgraded_names = {
         *(f"coordinator {index}" for index in range(3)),

@@ -88,7 +88,7 @@ Status FinishFormerRequests(StationClient& client, Duration timeout,
 bool HasOtherFormerCoordinator(const Json& status, size_t id) {
   return std::ranges::any_of(ListStatusNodes(status), [&](StatusNode node) {
     return node.is_coordinator && node.id != id && node.IsServing(status) &&
-           !IsUpgraded(node.GetEntry(status));
+           !node.IsDrained(status) && !IsUpgraded(node.GetEntry(status));
   });
 }
 

@@ -53,9 +53,7 @@ std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
         std::max(node.id, other.id) >= voter_count) {
       continue;
     }
-    // Version 0.3.0 and earlier report a drain only as the reason of a state.
-    if (GetMember(other.GetEntry(status), "is_drained") == true ||
-        GetText(other.GetEntry(status), "reason") == coordinator::kDrainedReason) {
+    if (other.IsDrained(status)) {
       return other.GetName() + " is drained; restart it first, or run 'codedlm resume'";
     }
     has_successor |= other.IsServing(status);
@@ -122,6 +120,12 @@ bool StatusNode::IsInContact(const Json& status) const {
 bool StatusNode::IsServing(const Json& status) const {
   const std::string state = GetState(status);
   return state == "ready" || state == "impaired" || state == "rebuilding";
+}
+
+bool StatusNode::IsDrained(const Json& status) const {
+  // Version 0.3.0 and earlier report a drain only as the reason of a state.
+  return GetMember(GetEntry(status), "is_drained") == true ||
+         GetText(GetEntry(status), "reason") == coordinator::kDrainedReason;
 }
 
 StatusNodes ListStatusNodes(const Json& status) {

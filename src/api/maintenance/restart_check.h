@@ -19,6 +19,8 @@ struct StatusNode {
   bool IsInContact(const Json& status) const;
   // Whether a device takes part in rounds, or a coordinator can own requests.
   bool IsServing(const Json& status) const;
+  // IsServing can be true for a drained coordinator.
+  bool IsDrained(const Json& status) const;
 
   bool is_coordinator = false;
   size_t id = 0;
