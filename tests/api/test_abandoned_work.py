@@ -126,7 +126,8 @@ def test_question_overtakes_a_batch_whose_streams_show_their_progress(station, t
             body = LONG_REQUEST | {"prompt": prompt, "max_tokens": 6000}
             return stack.enter_context(batch_user.send_request("POST", "/v1/completions", body))
 
-        progress = read_progress(open_stream([7] * 2000), "prompt")
+        with stop_devices(station):  # Otherwise the prompt can end between two heartbeats.
+            progress = read_progress(open_stream([7] * 2000), "prompt")
         assert progress["done_tokens"] < progress["total_tokens"] == 2000
         for index in range(2):
             open_stream([index])
