@@ -21,4 +21,4 @@ Each voter writes its marker once after each election. Peers of 0.3.0 publish no
 ## Tests
 
 `DivergedLogTest.ReturningVoterWithALaterTermIsReplaced`, `RestartOfAllVotersWithALaterTermKeepsTheAcknowledgedHistory`, and
-`StartPolicyTest.LogIsForkedOnlyByALaterTermAtOrBeforeACommittedEntry`.
+`StartPolicyTest.LogWithALaterTermMustHaveEachCommittedEntry`.
