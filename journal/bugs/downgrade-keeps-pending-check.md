@@ -23,3 +23,4 @@ still causes the report; nothing tells those records from a real loss.
 ## Tests
 
 `MemberTrustTest.RecordsWrittenDuringADowngradeAreNoLoss`. `DowngradeOfOneVoterKeepsThePendingCheck` guards against forgetting too much.
+`KnownIssuePendingCheckOfAVoterThatMissedADowngradeReportsALoss` shows the open case as an expected failure.

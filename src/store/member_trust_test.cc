@@ -289,6 +289,34 @@ TEST_F(MemberTrustTest, RecordsWrittenDuringADowngradeAreNoLoss) {
   ExpectContents(ElementsAre(Key("new"), Key("old")));
 }
 
+TEST_F(MemberTrustTest, KnownIssuePendingCheckOfAVoterThatMissedADowngradeReportsALoss) {
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StartCluster(3);
+  SaveKey(0, "old");
+  WaitForAllMarkers();
+  proto::StoredTrust pending_trust;
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    pending_trust = MemberDirectory(GetDisk(2)).ReadTrust();
+    return pending_trust.is_check_pending();
+  }));
+  StopCoordinator(2);
+  online_device_count_ = device_count;
+  SaveKey(0, "new");
+  WaitForDeviceRecords();
+  StopAll();
+  for (const uint32_t id : {0, 1}) {
+    DowngradeMarker(id, 0);
+    ASSERT_TRUE(MemberDirectory(GetDisk(id)).WriteTrust(pending_trust).IsOk());
+  }
+  StartAll();
+  bool is_loss_reported = false;
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    is_loss_reported = GetStore(2).GetWaitReason().find("store accept-loss") != std::string::npos;
+    return is_loss_reported || ReadPosition(GetStore(2)).IsOk();
+  }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_reported), "is_loss_reported");
+}
+
 TEST_F(MemberTrustTest, DowngradeOfOneVoterKeepsThePendingCheck) {
   SaveKeyAfterBackup();
   for (uint32_t id = 0; id < 3; ++id) RestoreDisk(id);
