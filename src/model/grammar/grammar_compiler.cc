@@ -41,7 +41,7 @@ class ExpressionCompiler {
     const Schema& value = kind.empty() ? expression : expression.front();
     if (kind == "json") return AppendJson(source, value);
     if (kind == "text" && value.is_string())
-      return network_.AppendText(source, value.get<std::string>());
+      return AppendLiteralText(source, value.get<std::string>());
     if (kind == "whitespace") return network_.AppendWhitespace(source);
     if (kind == "until" && IsAsciiString(value, kMaxTerminatorSize))
       return text_rules_.AppendTextUntil(source, value.get<std::string>());
@@ -67,6 +67,20 @@ class ExpressionCompiler {
   }
 
  private:
+  // Marks the function name if `text` is the head of a call that is not required.
+  NodeId AppendLiteralText(NodeId source, std::string_view text) {
+    constexpr std::string_view kNamePrefix = R"("name": ")";
+    const std::optional<DeliveryFormat>& format = grammar_.delivery_format;
+    if (!format || format->content_kind == ContentKind::kNone || !text.starts_with(kNamePrefix))
+      return network_.AppendText(source, text);
+    const size_t name_end = text.find('"', kNamePrefix.size());
+    for (size_t offset = 0; offset < text.size(); ++offset) {
+      if (offset >= kNamePrefix.size() && offset <= name_end) network_.MarkFunctionName(source);
+      source = network_.AppendText(source, text.substr(offset, 1));
+    }
+    return source;
+  }
+
   Result<NodeId> AppendJson(NodeId source, const Schema& schema) {
     // A SentencePiece model starts its answer with a space.
     if (source == kStartNode) {

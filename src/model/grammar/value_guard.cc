@@ -181,6 +181,12 @@ class ValueJudge {
   }
 
   Result<ReplacementRule> FindRule() {
+    if (kind_ == ValueKind::kNone &&
+        std::ranges::any_of(table_.GetItems(position_.state), [&](const Item& item) {
+          return table_.GetNode(item.node).is_function_name;
+        })) {
+      return MakeValueError("the model called a function that 'tools' does not offer");
+    }
     if (position_.suffix == ValueSuffix::kString) return JudgeClosingQuote();
     if (kind_ == ValueKind::kFixedString || (position_.value_text.empty() && !StartsValue()))
       return rule_;

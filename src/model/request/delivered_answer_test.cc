@@ -144,6 +144,15 @@ TEST(DeliveredAnswerTest, BareStrictCallIsValidatedInEverySpelling) {
   }
 }
 
+TEST(DeliveredAnswerTest, OptionalCallOfAnUnofferedFunctionIsNotRenamed) {
+  const TextCodec codec = CreateCallCodec();
+  for (const char* name : {"remove", "app", "apply_all"}) {
+    const std::string call = fmt::format(
+        "<tool_call>\n{{\"name\": \"{}\", \"arguments\": {{\"dose\": 5}}}}\n</tool_call>", name);
+    ExpectInvalidAnswer(DeliverAnswer(codec, kDoseTools, call), "'tools' does not offer");
+  }
+}
+
 TEST(DeliveredAnswerTest, CallIsNotReleasedBeforeItsValidation) {
   const TextCodec codec = CreateCallCodec();
   for (const std::string& members : {kDoseTools, kRequiredDoseTools}) {
