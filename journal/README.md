@@ -155,6 +155,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [downgrade-keeps-pending-check](bugs/downgrade-keeps-pending-check.md): An upgrade after a downgrade reported a loss that had not happened
 - [drain-allows-two-coordinators](bugs/drain-allows-two-coordinators.md): `drain` called two paused coordinators safe to restart at once
 - [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
+- [drained-coordinator-counts-as-successor](bugs/drained-coordinator-counts-as-successor.md): A drain counted a drained coordinator of the former version as a successor
 - [drained-station-starts-request](bugs/drained-station-starts-request.md): An answer started after `drain --station` had succeeded
 - [empty-continuation-exposes-reasoning](bugs/empty-continuation-exposes-reasoning.md): The continuation of an empty message returned its reasoning as content
 - [empty-option-takes-question-word](bugs/empty-option-takes-question-word.md): `ask --system=` took the question's first word as its value
@@ -223,16 +224,25 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [manual-replacement-leaks-new-key](bugs/manual-replacement-leaks-new-key.md): `station update` gave the new key to a board that a manually installed coordinator had replaced
 - [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
 - [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
+- [mask-changes-case-of-listed-value](bugs/mask-changes-case-of-listed-value.md): Under an `enum` of `Mg` and `mg`, the model's unquoted `mg` became `"Mg"`
+- [mask-changes-non-ascii-number](bugs/mask-changes-non-ascii-number.md): The model's `½` became 1
 - [mask-changes-time-zone](bugs/mask-changes-time-zone.md): "10:00 EST" was verified as equal to 10:00Z
 - [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model started a value that the schema forbids, the mask gave one with another meaning
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
 - [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
+- [mask-drops-symbols-of-string](bugs/mask-drops-symbols-of-string.md): For a string, the model's unquoted `+254700` became `"254700"`
 - [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
+- [mask-misses-short-listed-word](bugs/mask-misses-short-listed-word.md): The model's `"not ok at all"` became the listed `"ok"`
 - [mask-refuses-capitalized-yes](bugs/mask-refuses-capitalized-yes.md): "Yes, plants need water" was invalid under an `enum` of "Yes" and "No"
 - [mask-refuses-top-level-string](bugs/mask-refuses-top-level-string.md): Under `{"type": "string"}`, a model that went on after its string got a 422
 - [mask-replaces-first-byte-of-number](bugs/mask-replaces-first-byte-of-number.md): The mask replaced the start of the model's number, so -120 became "120" and 7 became 100
+- [mask-replaces-string-with-pattern](bugs/mask-replaces-string-with-pattern.md): Under a `pattern`, the model's `"inactive"` became `"active"`
+- [mask-skips-value-after-four-newlines](bugs/mask-skips-value-after-four-newlines.md): The model's 750 after four newlines became 1000
 - [mask-splits-quoted-array-item](bugs/mask-splits-quoted-array-item.md): The quoted array item "12,500" became the two items 12 and 500
+- [mask-turns-false-into-true-string](bugs/mask-turns-false-into-true-string.md): For a string, the model's unquoted `false` became `"true"`
+- [mask-turns-inner-no-into-true](bugs/mask-turns-inner-no-into-true.md): For a boolean, the model's `"Answer: No"` became `true`
 - [mask-turns-no-into-true](bugs/mask-turns-no-into-true.md): The model's unquoted No became `true` or `"Yes"`
+- [mask-turns-nullable-no-into-true](bugs/mask-turns-nullable-no-into-true.md): For a nullable boolean, the model's unquoted `no` became `true` or `null`
 - [member-list-misread](bugs/member-list-misread.md): `key import` misread stray quotes, a second table and Turkish capitals
 - [message-text-outside-content-dropped](bugs/message-text-outside-content-dropped.md): A message whose text was not in `content` reached the model empty
 - [mirror-reload-keeps-failing](bugs/mirror-reload-keeps-failing.md): A mirror's reload could keep losing its watch, so its replica broke streams or missed a deleted answer.
@@ -248,6 +258,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [node-id-reinterpreted](bugs/node-id-reinterpreted.md): `--device 010` named device 8, and an empty id named device 0
 - [object-arguments-altered-in-prompt](bugs/object-arguments-altered-in-prompt.md): Arguments that a client sent as an object were sorted and rounded in the prompt
 - [old-etcd-cannot-start-epoch](bugs/old-etcd-cannot-start-epoch.md): The package accepted releases of etcd on which a recovery never starts
+- [one-board-gets-two-slots](bugs/one-board-gets-two-slots.md): Two simultaneous approvals gave one board two device slots
 - [one-link-outage-pins-jobs](bugs/one-link-outage-pins-jobs.md): One outage of a station's uplink counted as three crashes, and got a started answer refused
 - [one-user-fills-store-quota](bugs/one-user-fills-store-quota.md): One user's large requests filled the store's database, and every other user got 429.
 - [open-object-never-closes](bugs/open-object-never-closes.md): A small model adds undeclared properties to an open object until `max_tokens`
@@ -266,6 +277,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [power-cuts-isolate-all-answers](bugs/power-cuts-isolate-all-answers.md): Three power cuts isolated every ordinary answer, and each waited 10 s for every other.
 - [power-cuts-reset-recomputation-limit](bugs/power-cuts-reset-recomputation-limit.md): Repeated power cuts kept a request running that never passed its furthest position.
 - [power-cuts-with-dead-board-isolate](bugs/power-cuts-with-dead-board-isolate.md): With one coordinator dead, two power cuts isolated ordinary answers.
+- [progress-test-misses-prompt](bugs/progress-test-misses-prompt.md): A test waited for the progress of a prompt that had already ended
 - [proxy-descriptor-crash](bugs/proxy-descriptor-crash.md): The proxy aborted when it ran out of descriptors
 - [proxy-memory-without-key](bugs/proxy-memory-without-key.md): Requests without a valid key made the proxy allocate gigabytes
 - [proxy-retries-without-end](bugs/proxy-retries-without-end.md): The proxy and `ask` never gave up after a power strip failed
@@ -333,6 +345,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [shared-prefix-stops-upgraded-station](bugs/shared-prefix-stops-upgraded-station.md): A separator of turns in the operator's own text kept every coordinator from starting
 - [slow-learner-never-rejoins](bugs/slow-learner-never-rejoins.md): A voter whose copy of the store took over 60 s never rejoined
 - [slow-link-shard-download-collapses](bugs/slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
+- [spare-gets-replaced-key](bugs/spare-gets-replaced-key.md): A spare got the replaced administrator's key from an outdated coordinator
 - [stale-directory-restores-api-key](bugs/stale-directory-restores-api-key.md): `station update` from a restored backup made a replaced administrator's key valid again
 - [stale-enroll-undoes-removal](bugs/stale-enroll-undoes-removal.md): A stale copy of the directory undid a station's removal
 - [stale-import-reissues-revoked-member](bugs/stale-import-reissues-revoked-member.md): An import from a restored backup gave a revoked member a new key
@@ -348,6 +361,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [storeless-approval-revokes-device](bugs/storeless-approval-revokes-device.md): The approval of a coordinator without a store revoked a working device and did not say so
 - [stream-delivers-invalid-strict-call](bugs/stream-delivers-invalid-strict-call.md): A stream delivered a strict call before it was validated
 - [strict-call-skips-schema-with-response-format](bugs/strict-call-skips-schema-with-response-format.md): A strict call was delivered unchecked if the request also had a `response_format`
+- [strict-tool-renames-unoffered-call](bugs/strict-tool-renames-unoffered-call.md): With a strict tool, a call of the unoffered `close_valve` was delivered as `open_valve`
 - [strict-tool-turns-calls-into-content](bugs/strict-tool-turns-calls-into-content.md): One strict tool turned valid bare calls into content
 - [successor-elsewhere-stops-removal](bugs/successor-elsewhere-stops-removal.md): A successor from another copy of the directory stopped the delivery of a removal
 - [swapped-addresses-lose-redundancy](bugs/swapped-addresses-lose-redundancy.md): After two voters swapped addresses, the store did not start or had no spare voter
