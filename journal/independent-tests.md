@@ -55,6 +55,9 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | After 2bf8042 | 2,280 constrained requests under 74 faults; 7,500 random schemas | All answers of the station equal the reference |
 | After c848a71 | 116 random rounds of store faults with 2,777 requests and 746 revocations; 2 rolling upgrades | No loss in these runs |
 | 008122b | Variants of power cuts and pauses; 904 arrangements of reasoning tags | No false freeze, and nothing beyond the listed bugs |
+| 4a9b47d | 8,452 calls with 61,609 tokens under 413 faults; 196 rounds of disk faults | No find |
+| 4a9b47d | 793 streams through the proxy under 26 faults; 458 constrained requests; 92 random updates | Nothing beyond the listed bugs |
+| After 4a9b47d | 124 sequences of station removals; 32 power cuts; 22 restarts of voters with another version; 31 kills of two voters | Nothing beyond the listed bugs |
 
 ## Not run
 
