@@ -94,6 +94,8 @@ void JobRunner::ReconcileJob(const std::string& id) {
   // The answer is ahead of the job if another owner had the request in between.
   if (position == jobs_.end() || position->second.spec_revision != entry->spec_revision ||
       position->second.output.answer.size() < entry->record->answer.size()) {
+    // The reload that follows any damage reconciles the job again.
+    if (!mirror_.VerifyRequest(*entry)) return;
     StartJob(*entry);
   }
   Job& job = jobs_.at(id);

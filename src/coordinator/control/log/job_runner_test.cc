@@ -49,6 +49,22 @@ TEST_F(CutOffOwnerTest, RestartsItsJobWhenTheStoreReturns) {
   ExpectFullAnswer(OpenStream(owner_id_, request_id_), spec_);
 }
 
+TEST_F(CutOffOwnerTest, RestartsNoJobFromAPromptThatWasDamagedDuringTheOutage) {
+  GetGenerator(owner_id_).blocked_request_ids = {request_id_};
+  RunFor(2);
+  const SharedRequest request = *GetRequest(owner_id_, request_id_);
+  KillReplica((owner_id_ + 1) % 3);
+  KillReplica((owner_id_ + 2) % 3);
+  RunFor(6);
+  ASSERT_EQ(CountJobs()[owner_id_], 0);
+  const_cast<TokenId&>(request->spec.prompt[0]) ^= 4;
+  StartReplica((owner_id_ + 1) % 3);
+  RunFor(5);
+  EXPECT_EQ(GetGenerator(owner_id_).jobs.at(request_id_).tokens[0], spec_.prompt[0]);
+  GetGenerator(owner_id_).blocked_request_ids.clear();
+  ExpectFullAnswer(OpenStream(owner_id_, request_id_), spec_);
+}
+
 // A commit that timed out can apply after the outage, which causes a third start.
 TEST_F(CutOffOwnerTest, RestartsItsJobAfterAnOutageWithACommitInFlight) {
   KillReplica((owner_id_ + 1) % 3);
