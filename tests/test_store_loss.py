@@ -1,6 +1,6 @@
 """A station that has lost confirmed revisions serves nothing until the operator accepts that."""
 
-import time
+import re
 
 import pytest
 
@@ -14,6 +14,19 @@ def run_client_command(station, *arguments):
     return run_command(get_binary_path(), *arguments, "--directory", station.directory)
 
 
+def read_marker(coordinator):
+    """Decodes field 1 of the coordinator's StoredMarker, which is a varint."""
+    content = (coordinator.data_directory / "store/etcd/marker").read_bytes()
+    varint = re.match(rb"codedlm marker 2\x08([\x80-\xff]*[\x00-\x7f])", content)[1]
+    return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint))
+
+
+def read_highest_record(device):
+    path = device.data_directory / "witness"
+    records = re.findall(rb"(?s)witness1(.{8})", path.read_bytes()) if path.exists() else []
+    return max((int.from_bytes(record, "little") for record in records), default=0)
+
+
 def test_restored_backup_serves_nothing_until_the_loss_is_accepted(launch_station, tmp_path):
     station = launch_station()
     key = run_client_command(station, "key", "create", "ana").strip()
@@ -22,7 +35,12 @@ def test_restored_backup_serves_nothing_until_the_loss_is_accepted(launch_statio
     run_client_command(station, "key", "revoke", "ana")
     with pytest.raises(LoadToolError, match="has lost no revision"):
         run_client_command(station, "store", "accept-loss")
-    time.sleep(2)  # The devices learn a confirmed revision within 1 s.
+    # The revocation is in at least two markers.
+    marker = sorted(read_marker(node) for node in station.coordinators)[1]
+    wait_until(
+        lambda: all(read_highest_record(node) >= marker for node in station.devices),
+        "every device has a record of the revocation",
+    )
 
     station.kill_nodes(station.coordinators, with_store_members=True)
     for node in station.coordinators:

@@ -1,32 +1,49 @@
-# A sole survivor whose marker lags its log reports a loss that has not occurred
+# A sole survivor whose marker lagged its log reported a loss that had not occurred
 
 `RecoveryTest.OldDisksFormNoQuorumAfterAnUnfinishedReplacement` failed once in a full run, and in 1 of 15 repetitions under CPU and disk
-load: "the coordinators' disks end at revision 1, but revision 2 was confirmed". The bug is open.
+load: "the coordinators' disks end at revision 1, but revision 2 was confirmed". A narrower case is still open.
 
 ## Cause
 
 A revision is protected once two markers and the devices have it, if the third marker takes over 50 ms. `FindLoss` compares the devices'
-record with the markers only, and a marker advances only through a quorum. If the two faster disks are lost before the third marker is
-written, the survivor reports a loss, whatever its log holds.
+record with the markers only, and a marker advanced only through a quorum. If the two faster disks were lost before the third marker was
+written, the survivor reported a loss, whatever its log held.
 
 A probe stopped all voters after each of 101 protected writes under load. 13 of the 303 markers lagged. Each of those 13 logs had the
-entry, at or below its stored commit index.
+entry, at or below its stored commit index. The unexamined report in [independent-tests.md](../independent-tests.md) may have had this cause.
 
-No data is lost: `codedlm store accept-loss` commits the survivor's whole log. The station serves nothing until then, and the message is
-wrong. The unexamined report in [independent-tests.md](../independent-tests.md) may have had this cause, or a log that did lag.
+## Fix
 
-## Possible fixes
+The empty write before each marker now names that marker in its key, after a linearizable read has reached it. The revision was therefore
+committed before the entry was proposed, and every log with the entry has it. If no intact marker has the highest known revision, an intact
+voter raises its marker to the highest one that its log names, unless a fork is known. The member's database must still reach the marker
+before it serves.
 
-None has been implemented.
+The log proves only a marker that the voter could have written itself. Like a marker, it names no history: a survivor from an unprotected
+fork, whose two peers are both empty, passes for current if it has reached the devices' revision.
 
-- Counting all entries of the log is unsafe. A device's record has no term, so an uncommitted entry of a former leader could pass for the
-  confirmed one, and hide a real loss.
-- Counting the entries up to the stored commit index avoids that, and covers all 13 cases. But an entry does not name its revision. The
-  untrusted member would have to run without a quorum and replay its log, and its unverified database would decide whether there is a loss.
+## Failed attempts
+
+Commits 9ebd03f and e5273c0 changed the tests instead of the system. They made eight tests and fixture functions wait until no marker
+lagged, and relaxed the 1.2 s in which `SaveKeyAfterBackup` expects the devices' records to 60 s. An independent reviewer (a model) judged
+them weaker than before. The 1.2 s and the recovery guide's test are restored. The other seven now force a marker to lag, which the originals left to chance.
+
+Two fixes were rejected:
+
+- Counting all entries of the log. A device's record has no term, so an uncommitted entry of a former leader could pass for the confirmed one.
+- Replaying the log without a quorum. An unverified database would decide whether there is a loss.
+
+## Still open
+
+The survivor's log can end after the write and before the entry that names it. It then holds nothing that gives the write's revision, so the
+report stays. It also stays if the survivor first starts without its devices. `codedlm store accept-loss` commits the whole log, and keeps the write.
+
+## Cost
+
+One linearizable read before each marker, and so before each acknowledgement.
 
 ## Tests
 
-`EpochChangeTest.KnownIssueSoleSurvivorWithALaggingMarkerReportsALoss` shows the report, and that accepting it keeps the write.
-
-Three tests and four fixture functions of `RecoveryTest` assumed that a certain voter's marker has a protected revision. They now wait for
-all three markers. `test_guide_recovers_from_two_broken_coordinators` waits for the survivor's marker before the second board breaks.
+`EpochChangeTest.SoleSurvivorWithALaggingMarkerContinuesFromItsLog`, and `RecoveryTest.CopiesOfASoleSurvivorIncludeItsLastAppliedWrite` for a
+survivor that keeps running. `SoleSurvivorWhoseLogProvesOnlyAnEarlierWriteReportsTheLoss` guards a real loss.
+`KnownIssueSoleSurvivorThatStoppedBeforeTheProtectionReportsALoss` shows the open case, and that accepting it keeps the write.

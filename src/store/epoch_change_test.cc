@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "store/etcd_log.h"
 #include "store/recovery_fixture.h"
 
 namespace codedlm::store {
@@ -57,18 +58,43 @@ TEST_F(EpochChangeTest, SoleSurvivorKeepsItsLastWriteAndEndsItsWatch) {
   EXPECT_EQ(error.GetCode(), StatusCode::kConflict);
 }
 
-// The survivor's log has the confirmed write, but only its marker is compared with the devices.
-TEST_F(EpochChangeTest, KnownIssueSoleSurvivorWithALaggingMarkerReportsALoss) {
+TEST_F(EpochChangeTest, SoleSurvivorWithALaggingMarkerContinuesFromItsLog) {
+  StartCluster(3);
+  SaveKeyWithLaggingMarker(0, "last");
+  StopAll();
+  UnblockMarker(0);
+  for (const uint32_t id : {1, 2}) WipeDisk(id);
+  StartAll();
+  ASSERT_TRUE(WaitForAccess(0)) << GetStore(0).GetWaitReason();
+  ExpectContents(ElementsAre(Key("last")));
+}
+
+TEST_F(EpochChangeTest, SoleSurvivorWhoseLogProvesOnlyAnEarlierWriteReportsTheLoss) {
+  StartCluster(3);
+  SaveKeyWithLaggingMarker(0, "kept");
+  StopCoordinator(0);
+  UnblockMarker(0);
+  SaveKey(1, "lost");
+  StopAll();
+  for (const uint32_t id : {1, 2}) WipeDisk(id);
+  StartAll();
+  ExpectLossReport();
+  EXPECT_THAT(GetStore(0).GetWaitReason(), HasSubstr("end at revision 2, but revision 3"));
+}
+
+// The survivor's log has the confirmed write, but ends before the entry that names its revision.
+TEST_F(EpochChangeTest, KnownIssueSoleSurvivorThatStoppedBeforeTheProtectionReportsALoss) {
   StartCluster(3);
   WaitForAllMarkers();
   Revision revision = 0;
-  // The periodic protection can advance the marker before the coordinator stops.
+  // The periodic protection can name the revision before the coordinator stops.
   ASSERT_TRUE(RetryUntilSuccess([&] {
     revision = CommitTransaction(GetStore(0), {.puts = {{"last", ""}}});
     // etcd can apply an entry before it has synced it, but syncs it before it applies the next.
     CommitTransaction(GetStore(0), {.deleted_prefixes = {"absent"}});
     StopCoordinator(0);
-    if (MemberDirectory(GetDisk(0)).ReadMarker() < revision) return true;
+    if (ScanLog(MemberDirectory(GetDisk(0)).GetWriteAheadLogDirectory()).proven_marker < revision)
+      return true;
     StartCoordinator(0);
     return false;
   }));

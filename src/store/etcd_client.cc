@@ -197,8 +197,9 @@ bool EtcdClient::SelectServer(const std::function<bool(size_t)>& is_usable) {
   return false;
 }
 
-void EtcdClient::CommitEmptyWrite(Callback<StorePosition> on_done) {
-  CommitTransaction({.deleted_prefixes = {"~unused/"}}, std::move(on_done));
+void EtcdClient::CommitEmptyWrite(Marker proven_marker, Callback<StorePosition> on_done) {
+  CommitTransaction({.deleted_prefixes = {fmt::format("{}{}/", kEmptyWritePrefix, proven_marker)}},
+                    std::move(on_done));
 }
 
 void EtcdClient::CommitTransaction(const Transaction& transaction,

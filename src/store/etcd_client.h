@@ -8,6 +8,7 @@
 
 #include "net/http/pooled_https_client.h"
 #include "store/key_value_store.h"
+#include "store/marker.h"
 
 namespace codedlm::store {
 
@@ -50,8 +51,9 @@ class EtcdClient {
   void ReadRange(const std::string& first_key, Revision revision, Callback<RangePage> on_done);
   void WatchChanges(Revision first_revision, Callback<std::vector<KeyChange>> on_changes);
 
-  // Commits a log entry that changes no key.
-  void CommitEmptyWrite(Callback<StorePosition> on_done);
+  // Commits a log entry that changes no key. A read through this client must have reached the
+  // revision of `proven_marker`, unless that is 0. Every log with the entry then has that revision.
+  void CommitEmptyWrite(Marker proven_marker, Callback<StorePosition> on_done);
 
   // These two answer from the server's own state, without a quorum.
   void GetMemberStatus(Callback<EtcdMemberStatus> on_done);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/crc.hpp>
+#include <charconv>
 #include <fstream>
 #include <string>
 #include <vector>
@@ -29,6 +30,18 @@ uint32_t ExtendCrc(uint32_t crc, const std::string& data) {
   return computer.checksum();
 }
 
+// Returns 0 unless `entry` is from EtcdClient::CommitEmptyWrite.
+Marker ParseProvenMarker(const proto::EtcdEntry& entry) {
+  proto::EtcdRequest request;
+  if (!request.ParseFromString(entry.data()) || request.transaction().operations_size() != 1)
+    return 0;
+  const std::string& key = request.transaction().operations(0).deletion().key();
+  Marker marker = 0;
+  if (key.starts_with(kEmptyWritePrefix))
+    std::from_chars(key.data() + kEmptyWritePrefix.size(), key.data() + key.size(), marker);
+  return marker;
+}
+
 // Returns false if the record's data is malformed.
 bool ApplyLogRecord(const proto::EtcdLogRecord& record, LogSummary& summary) {
   switch (record.type()) {
@@ -51,6 +64,7 @@ bool ApplyLogRecord(const proto::EtcdLogRecord& record, LogSummary& summary) {
       } else if (terms.rbegin()->first + 1 == entry.index()) {
         terms.rbegin()->second.checksum = ExtendCrc(0, entry.data());
       }
+      summary.proven_marker = std::max(summary.proven_marker, ParseProvenMarker(entry));
       summary.last_term = entry.term();
       summary.last_index = entry.index();
       return true;

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "store/etcd_formats.pb.h"
+#include "store/marker.h"
 
 // Reads and extends the write-ahead log of a stopped etcd member. etcd reports nothing about its
 // log until it has had a quorum, and by then the log has already decided an election.
@@ -30,6 +31,9 @@ struct LogSummary {
   uint64_t last_term = 0;
   uint64_t last_index = 0;
   LogTerms terms;
+  // The highest that an entry of EtcdClient::CommitEmptyWrite names. That entry need not be
+  // committed, because the revision was committed before the entry was proposed.
+  Marker proven_marker = 0;
   proto::EtcdHardState hard_state;
   // The latest snapshot record. It counts once hard_state has committed its index.
   proto::EtcdSnapshot snapshot;

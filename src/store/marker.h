@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "store/key_value_store.h"
 
@@ -13,6 +14,8 @@ namespace codedlm::store {
 using Marker = int64_t;
 
 inline constexpr int kMarkerRevisionBits = 44;
+// No key has this prefix. An empty write deletes it, followed by a marker in decimal and a slash.
+inline constexpr std::string_view kEmptyWritePrefix = "~unused/";
 
 constexpr Marker MakeMarker(uint32_t epoch, Revision revision) {
   return (Marker{epoch} << kMarkerRevisionBits) | revision;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -11,6 +12,12 @@ namespace codedlm::store {
 namespace {
 
 constexpr Duration kDigestSaveInterval = std::chrono::seconds(20);  // The history covers 60 s.
+constexpr Duration kRaiseRetryDelay = std::chrono::seconds(2);
+
+bool IsLowerInSameEpoch(Marker marker, Marker proven_marker) {
+  return marker > 0 && marker < proven_marker &&
+         GetMarkerEpoch(marker) == GetMarkerEpoch(proven_marker);
+}
 
 }  // namespace
 
@@ -28,6 +35,33 @@ bool MarkerFile::LoadMarker() {
   if (marker.has_content_digest())
     *exchange_.GetOwnState().mutable_content_digest() = marker.content_digest();
   return true;
+}
+
+void MarkerFile::RaiseMarker(const LogSummary& log) {
+  if (!IsLowerInSameEpoch(exchange_.GetOwnState().marker(), log.proven_marker) ||
+      loop_.GetTime() < next_raise_time_) {
+    return;
+  }
+  next_raise_time_ = loop_.GetTime() + kRaiseRetryDelay;
+  auto stored = std::make_shared<proto::StoredMarker>();
+  // The file is read again, because another write may be queued.
+  auto write_marker = [directory = directory_, stored, log] {
+    proto::StoredMarker marker = directory.ReadStoredMarker();
+    if (!IsLowerInSameEpoch(marker.marker(), log.proven_marker)) return;
+    marker.set_marker(log.proven_marker);
+    marker.set_log_index(
+        std::max(marker.log_index(), std::min(log.hard_state.commit_index(), log.last_index)));
+    const Status status = directory.WriteMarker(marker);
+    if (!status.IsOk()) return spdlog::warn("{}", status.GetMessage());
+    *stored = marker;
+  };
+  loop_.RunInBackground(write_marker, guard_.WrapCallback([this, stored] {
+    if (!IsLowerInSameEpoch(exchange_.GetOwnState().marker(), stored->marker())) return;
+    spdlog::info("store: this disk's log has revision {}, which its marker lacked",
+                 GetMarkerRevision(stored->marker()));
+    PublishMarker(*stored);
+    exchange_.PublishState();
+  }));
 }
 
 void MarkerFile::SaveDamage() {

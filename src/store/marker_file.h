@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/event_loop.h"
+#include "store/etcd_log.h"
 #include "store/etcd_options.h"
 #include "store/member_directory.h"
 #include "store/member_exchange.h"
@@ -23,6 +24,8 @@ class MarkerFile {
   void WriteMarker(proto::StoredMarker marker, const CallbackGuard& guard,
                    std::function<void(const Status&)> on_done);
 
+  // Raises the marker to the one that `log` proves, if that is higher and of the same epoch.
+  void RaiseMarker(const LogSummary& log);
   // Adds is_damaged to the file, if there is one.
   void SaveDamage();
 
@@ -41,6 +44,8 @@ class MarkerFile {
   uint64_t log_index_ = 0;
   Revision digest_revision_ = 0;
   TimePoint write_time_;
+  TimePoint next_raise_time_;
+  CallbackGuard guard_;
 };
 
 }  // namespace codedlm::store

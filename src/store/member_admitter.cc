@@ -101,9 +101,10 @@ void MemberAdmitter::RemoveVoter(const VoterStates& voters, uint32_t coordinator
   const uint32_t third_id = (0 + 1 + 2) - options_.coordinator_id - coordinator_id;
   if (voters[third_id] == nullptr || !IsVoting(*voters[third_id])) return;
   is_busy_ = true;
-  voter_clients_[third_id]->CommitEmptyWrite(guard_.WrapCallback(
-      [this, coordinator_id, member_id,
-       join_token = voters[coordinator_id]->join_token()](const Result<StorePosition>& position) {
+  voter_clients_[third_id]->CommitEmptyWrite(
+      /*proven_marker=*/0, guard_.WrapCallback([this, coordinator_id, member_id,
+                                                join_token = voters[coordinator_id]->join_token()](
+                                                   const Result<StorePosition>& position) {
         const proto::MemberState* state = exchange_.GetVoterStates()[coordinator_id];
         is_busy_ = position.IsOk() && state != nullptr && state->join_token() == join_token;
         if (!is_busy_) return;

@@ -129,6 +129,7 @@ void MemberSupervisor::RunTick() {
     last_failure_ = "the other voters have continued without the end of this disk's log";
     state_.set_is_failing(true);
   }
+  if (MayRaiseMarker(voters, options_.coordinator_id)) marker_file_.RaiseMarker(latest_log_);
 
   const std::optional<proto::StoreLoss> loss = FindLoss(voters);
   std::string reason;

@@ -109,7 +109,12 @@ void MemberVerifier::UpdateMarker() {
     const Marker marker = std::min(applied, requested);
     if (marker != state_.marker() || is_file_outdated) WriteMarker(marker, term);
   };
-  client_.CommitEmptyWrite(guard_.WrapCallback(on_applied));
+  // The entry names a revision that precedes it, for a voter whose marker does not follow in time.
+  client_.ReadPosition(guard_.WrapCallback([=, this](const Result<StorePosition>& position) {
+    if (!position.IsOk()) return on_applied(position);
+    client_.CommitEmptyWrite(std::min(MakeMarker(epoch, position->revision), requested),
+                             guard_.WrapCallback(on_applied));
+  }));
 }
 
 void MemberVerifier::WriteMarker(Marker marker, uint64_t term) {

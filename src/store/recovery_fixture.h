@@ -19,16 +19,33 @@ namespace codedlm::store {
 // Three voters whose disks, addresses and etcd processes a test can change.
 class RecoveryTest : public EtcdClusterTest {
  protected:
+  // As SaveKey through coordinator 0, but the marker of `lagging_id` stays below the write, which
+  // its log has. Its marker file is unwritable until UnblockMarker.
+  void SaveKeyWithLaggingMarker(uint32_t lagging_id, const std::string& key) {
+    WaitForAllMarkers();
+    const std::filesystem::path path = GetDisk(lagging_id) / "etcd/marker.tmp";
+    std::error_code error;  // The path is a file during a write.
+    ASSERT_TRUE(RetryUntilSuccess([&] { return std::filesystem::create_directory(path, error); }));
+    SaveKey(0, key);
+    // etcd can apply an entry before it has synced it, but syncs it before it applies the next.
+    for (int index = 0; index < 2; ++index)
+      CommitTransaction(GetStore(lagging_id), {.deleted_prefixes = {"absent"}});
+    ASSERT_LT(MemberDirectory(GetDisk(lagging_id)).ReadMarker(),
+              CommitTransaction(GetStore(0), {}));
+  }
+
+  void UnblockMarker(uint32_t id) { std::filesystem::remove(GetDisk(id) / "etcd/marker.tmp"); }
+
   // Leaves all coordinators stopped. 0 and 1 have "new", 2 lags, and 1's saved disk lacks it too.
   void SaveKeyWithoutCoordinator2() {
     StartCluster(3);
-    SaveKey(0, "old");
-    WaitForAllMarkers();
+    SaveKeyWithLaggingMarker(2, "old");
     StopCoordinator(1);
     SaveDisk(1);
     StartCoordinator(1);
     ASSERT_TRUE(WaitForAccess(1));
     StopCoordinator(2);
+    UnblockMarker(2);
     SaveKey(0, "new");
     StopCoordinator(0);
     StopCoordinator(1);
@@ -53,15 +70,15 @@ class RecoveryTest : public EtcdClusterTest {
   // Leaves all coordinators stopped, each with a saved disk that has "old" but not "new".
   void SaveKeyAfterBackup() {
     StartCluster(3);
-    SaveKey(0, "old");
-    WaitForAllMarkers();
+    SaveKeyWithLaggingMarker(0, "old");
     StopAll();
+    UnblockMarker(0);
     for (uint32_t id = 0; id < 3; ++id) SaveDisk(id);
     StartAll();
     for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
     SaveKey(0, "new");
-    WaitForAllMarkers();
-    WaitForDeviceRecords();
+    // The devices learn it within a second.
+    testing::RunLoopFor(loop_, std::chrono::milliseconds(1200));
     StopAll();
   }
 
@@ -78,11 +95,11 @@ class RecoveryTest : public EtcdClusterTest {
   // Replaces the disk of the running coordinator 1 by a copy of coordinator 0's.
   void ExpectCloneToRejoin(bool has_owner_file) {
     StartCluster(3);
-    SaveKey(0, "a");
-    WaitForAllMarkers();
+    SaveKeyWithLaggingMarker(0, "a");
     const std::filesystem::path owner_file = GetDisk(0) / "etcd/owner";
     ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return std::filesystem::exists(owner_file); }));
     StopCoordinator(0);
+    UnblockMarker(0);
     SaveDisk(0);
     StartCoordinator(0);
     SaveKey(0, "b");
@@ -112,11 +129,11 @@ class RecoveryTest : public EtcdClusterTest {
   // addresses. Returns that voter's id, with all coordinators stopped. No device learns the epoch.
   uint32_t RollBackUnfinishedMove() {
     StartCluster(3);
-    SaveKey(0, "old");
-    WaitForAllMarkers();
+    SaveKeyWithLaggingMarker(0, "old");
     const std::vector<EtcdAddress> addresses = coordinators_[0].options.coordinators;
     const uint32_t device_count = std::exchange(online_device_count_, 0);
     RestartWithNewPorts(3);
+    UnblockMarker(0);
     uint32_t id = 0;
     EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] {
       id = (id + 1) % 3;

@@ -57,9 +57,9 @@ TEST_F(RecoveryTest, UnfinishedMoveOutlastsTheLossOfTheChosenDisk) {
 
 TEST_F(RecoveryTest, OldDisksFormNoQuorumAfterAnUnfinishedReplacement) {
   StartCluster(3);
-  SaveKey(0, "old");
-  WaitForAllMarkers();
+  SaveKeyWithLaggingMarker(0, "old");
   StopAll();
+  UnblockMarker(0);
   for (const uint32_t id : {1, 2}) {
     SaveDisk(id);
     WipeDisk(id);
@@ -120,8 +120,7 @@ TEST_F(RecoveryTest, TwoWipedMembersAreNotAFirstBootAndCopyTheSurvivor) {
 
 TEST_F(RecoveryTest, CopiesOfASoleSurvivorIncludeItsLastAppliedWrite) {
   StartCluster(3);
-  SaveKey(0, "old");
-  WaitForAllMarkers();
+  SaveKeyWithLaggingMarker(0, "old");
   testing::RunLoopFor(loop_, std::chrono::seconds(1));
   // No later entry syncs this write's commit index, but the periodic database commit stores it.
   CommitTransaction(GetStore(0), {.puts = {{"last", ""}}});
@@ -130,6 +129,7 @@ TEST_F(RecoveryTest, CopiesOfASoleSurvivorIncludeItsLastAppliedWrite) {
     WipeDisk(id);
     StartCoordinator(id);
   }
+  UnblockMarker(0);
   ASSERT_TRUE(WaitForAccess(1));
   for (uint32_t id = 0; id < 3; ++id)
     EXPECT_EQ(ReadContents(GetStore(id)), ReadContents(GetStore(0)));
@@ -170,14 +170,14 @@ TEST_F(RecoveryTest, WipedRolledBackDamagedAndDivergentMembersRejoinALiveCluster
 
 TEST_F(RecoveryTest, SecondSwapWhileTheFirstMemberIsALearner) {
   StartCluster(3);
-  SaveKey(0, "a");
-  WaitForAllMarkers();
+  SaveKeyWithLaggingMarker(0, "a");
   StopCoordinator(1);
   WipeDisk(1);
   StartCoordinator(1);
   // The learner has its log long before it can be promoted.
   ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return MemberDirectory(GetDisk(1)).HasData(); }));
   StopCoordinator(2);
+  UnblockMarker(0);
   WipeDisk(2);
   StartCoordinator(2);
   ExpectContents(ElementsAre(Key("a")));

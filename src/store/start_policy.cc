@@ -300,6 +300,13 @@ std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters) {
   return loss;
 }
 
+bool MayRaiseMarker(const VoterStates& voters, uint32_t own_id) {
+  const proto::MemberState& own = *voters[own_id];
+  const std::optional<proto::StoreLoss> loss = FindPossibleLoss(voters);
+  return loss && loss->kept_marker() < loss->lost_marker() && HasIntactData(own) &&
+         !own.has_legacy_marker() && std::ranges::none_of(voters, &proto::MemberState::is_forked);
+}
+
 bool MayWriteWitnesses(const VoterStates& voters) {
   // A majority includes a voter that knows of each unchecked start.
   return CountVotersInContact(voters) > voters.size() / 2 &&

@@ -104,6 +104,10 @@ std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters);
 // unless the administrator accepts a loss. The two can be equal, since absent disks may have more.
 std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters);
 
+// Whether this voter may take its marker from its log, because no intact disk's marker has the
+// highest known revision. Otherwise a marker advances only through a quorum.
+bool MayRaiseMarker(const VoterStates& voters, uint32_t own_id);
+
 // Whether a coordinator may replace its record on the devices, which may be the proof of a loss.
 bool MayWriteWitnesses(const VoterStates& voters);
 

@@ -1,7 +1,5 @@
 """The operator's computer replaces two broken coordinators."""
 
-import re
-
 import pytest
 from board_network import read_guide_commands, requires_root
 
@@ -9,13 +7,6 @@ from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 
 pytestmark = requires_root
-
-
-def read_marker(board):
-    """Decodes field 1 of the board's StoredMarker, which is a varint."""
-    content = (board.directory / "data/coordinator/store/etcd/marker").read_bytes()
-    varint = re.match(rb"codedlm marker 2\x08([\x80-\xff]*[\x00-\x7f])", content)[1]
-    return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint))
 
 
 @pytest.mark.starts_first
@@ -29,12 +20,6 @@ def test_guide_recovers_from_two_broken_coordinators(network):
     commands = read_guide_commands("Recover from two broken coordinators")
     for board, command in zip(coordinators[1:], commands, strict=True):
         board.break_down()
-        if board is coordinators[1]:
-            # A confirmed revision is in two markers, so in this board's or in the survivor's.
-            wait_until(
-                lambda: read_marker(coordinators[0]) >= read_marker(coordinators[1]),
-                "the survivor's marker has every confirmed revision",
-            )
         network.add_board(command[2]).switch_on()
     wait_until(
         lambda: network.connect_client().fetch_json("/v1/status")["margin"]["coordinators"] == -1,
