@@ -64,23 +64,36 @@ bool LacksEntry(const LogSummary& log, uint64_t term, uint64_t index) {
          (next != log.terms.begin() && std::prev(next)->second.term != term);
 }
 
-bool ContradictsTermStart(const LogSummary& log, const proto::TermStart& start) {
-  // A term has one leader, so its entries are the same in every log.
+// A term has one leader, so its entries are the same in every log.
+bool DiffersFromTermStart(uint64_t first_index, uint32_t checksum, const proto::TermStart& start) {
+  return first_index != start.first_index() ||
+         (checksum != 0 && start.checksum() != 0 && checksum != start.checksum());
+}
+
+bool ContradictsTermStart(const LogSummary& log, const proto::MemberState& state,
+                          const proto::TermStart& start) {
+  // The marker also lists terms that began before the scanned part of the log.
+  for (const proto::TermStart& own : state.term_starts()) {
+    if (own.term() == start.term() &&
+        DiffersFromTermStart(own.first_index(), own.checksum(), start))
+      return true;
+  }
   for (const auto& [first_index, own] : log.terms) {
     if (own.term != start.term() || first_index == log.terms.begin()->first) continue;
-    return first_index != start.first_index() ||
-           (own.checksum != 0 && start.checksum() != 0 && own.checksum != start.checksum());
+    return DiffersFromTermStart(first_index, own.checksum, start);
   }
   return start.first_index() <= std::min(log.hard_state.commit_index(), log.last_index) &&
          LacksEntry(log, start.term(), start.first_index());
 }
 
-bool ContradictsPeer(const LogSummary& log, const proto::MemberState& peer) {
+bool ContradictsPeer(const LogSummary& log, const proto::MemberState& own,
+                     const proto::MemberState& peer) {
   const proto::CommittedEntry& entry = peer.committed_entry();
   return (entry.term() != 0 && log.last_term > entry.term() &&
           LacksEntry(log, entry.term(), entry.index())) ||
-         std::ranges::any_of(peer.term_starts(),
-                             [&](const auto& start) { return ContradictsTermStart(log, start); });
+         std::ranges::any_of(peer.term_starts(), [&](const auto& start) {
+           return ContradictsTermStart(log, own, start);
+         });
 }
 
 }  // namespace
@@ -318,8 +331,11 @@ bool MayWriteWitnesses(const VoterStates& voters) {
 void AppendTermStarts(const LogSummary& log, proto::StoredMarker& marker) {
   auto& starts = *marker.mutable_term_starts();
   for (const auto& [first_index, own] : log.terms) {
-    if (first_index == log.terms.begin()->first || first_index > marker.log_index() ||
-        (!starts.empty() && own.term <= starts.rbegin()->term())) {
+    if (first_index == log.terms.begin()->first || first_index > marker.log_index()) continue;
+    if (!starts.empty() && own.term <= starts.rbegin()->term()) {
+      // The previous marker may have preceded the term's second entry.
+      proto::TermStart& last = *starts.rbegin();
+      if (last.term() == own.term && last.checksum() == 0) last.set_checksum(own.checksum);
       continue;
     }
     proto::TermStart& start = *starts.Add();
@@ -337,7 +353,7 @@ size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const 
         GetMarkerEpoch(peer->marker()) != GetMarkerEpoch(own->marker())) {
       return false;
     }
-    return ContradictsPeer(log, *peer);
+    return ContradictsPeer(log, *own, *peer);
   });
 }
 

@@ -199,6 +199,37 @@ TEST_F(StartPolicyTest, LogMustAgreeWithEachCommittedTermStart) {
   EXPECT_TRUE(is_forked({{1, {2}}}, 40));
 }
 
+TEST_F(StartPolicyTest, TermStartGetsItsChecksumOnceTheTermHasASecondEntry) {
+  SetMarkers({9, 7, 7});
+  proto::StoredMarker marker;
+  marker.set_log_index(40);
+  AppendTermStarts(MakeLogSummary({{1, {2}}, {40, {3}}}), marker);
+  marker.set_log_index(70);
+  AppendTermStarts(MakeLogSummary({{1, {2}}, {40, {3, 7}}, {60, {5, 8}}}), marker);
+  for (const size_t id : {1, 2}) *states_[id].mutable_term_starts() = marker.term_starts();
+  EXPECT_TRUE(IsLogForked(voters_, 0, MakeLogSummary({{1, {2}}, {40, {3, 9}}}, 59)));
+  EXPECT_FALSE(IsLogForked(voters_, 0, MakeLogSummary({{1, {2}}, {40, {3, 7}}}, 59)));
+}
+
+TEST_F(StartPolicyTest, OwnMarkerShowsAForkThatPrecedesTheScannedLog) {
+  SetMarkers({9, 7, 7});
+  const auto set_term_start = [&](size_t id, uint64_t first_index, uint32_t checksum) {
+    proto::StoredMarker marker;
+    marker.set_log_index(70);
+    AppendTermStarts(MakeLogSummary({{1, {2}}, {first_index, {3, checksum}}}), marker);
+    *states_[id].mutable_term_starts() = marker.term_starts();
+  };
+  const LogSummary log = MakeLogSummary({{45, {3}}}, 59);
+  for (const size_t id : {0, 1, 2}) set_term_start(id, 40, 7);
+  EXPECT_FALSE(IsLogForked(voters_, 0, log));
+  set_term_start(0, 40, 0);
+  EXPECT_FALSE(IsLogForked(voters_, 0, log));
+  set_term_start(0, 40, 9);
+  EXPECT_TRUE(IsLogForked(voters_, 0, log));
+  set_term_start(0, 41, 7);
+  EXPECT_TRUE(IsLogForked(voters_, 0, log));
+}
+
 TEST_F(StartPolicyTest, RunningMemberThatLagsBlocksARestartedOne) {
   SetMarkers({9, 7, 5});
   for (const size_t id : {0, 2}) {
