@@ -20,7 +20,14 @@ already seen a higher record. It does not report the comparison as completed, so
 A downgrade of all voters ends the comparison, as every restart of 0.3.0 does. A voter that was down throughout the downgrade keeps it, and
 still causes the report; nothing tells those records from a real loss.
 
+## Failed attempt
+
+The downgraded voters can report the comparison as completed, which ends the absent voter's too. That hid a real loss in two tests: a
+restored backup starts without devices, passes the recorded revision, and is downgraded. Its markers, state files and device records are then like
+those of the harmless case, and the pending comparison is the only evidence. The false report therefore stays.
+
 ## Tests
 
 `MemberTrustTest.RecordsWrittenDuringADowngradeAreNoLoss`. `DowngradeOfOneVoterKeepsThePendingCheck` guards against forgetting too much.
-`KnownIssuePendingCheckOfAVoterThatMissedADowngradeReportsALoss` shows the open case as an expected failure.
+`KnownIssuePendingCheckOfAVoterThatMissedADowngradeReportsALoss` shows the open case as an expected failure, and that `accept-loss`
+keeps every write. `PendingCheckOfAVoterThatMissedADowngradeReportsARealLoss` shows the real loss.

@@ -29,3 +29,4 @@ One more field in the state message.
 ## Tests
 
 `DivergedLogTest.ForkBelowTheDeviceRecordsAndAnEmptyDiskAreReplaced` and `ForkAboveTheDeviceRecordsAndAnEmptyDiskPermitAcceptLoss`.
+`KnownIssueAcceptLossBesideAnEmptyDiskKeepsTheUnacknowledgedFork` shows a wrong guess, and `RestoredThirdDiskDecidesAForkThatTheDevicesCannot` the workaround.

@@ -1,5 +1,7 @@
 // Two voters continue without unprotected writes that the third still has. These use real etcd.
 
+#include <gtest/gtest-spi.h>
+
 #include "store/recovery_fixture.h"
 
 namespace codedlm::store {
@@ -78,6 +80,22 @@ class DivergedLogTest : public RecoveryTest {
     online_device_count_ = device_count;
   }
 
+  // Leaves all coordinators stopped. Both histories have the devices' revision, the acknowledged
+  // one has the higher marker, and the disk of coordinator 2 is saved and empty.
+  void ForkBelowTheAcknowledgedMarker() {
+    ForkHistory({.election_count = 4, .revision_count = 1});
+    const uint32_t device_count = std::exchange(online_device_count_, 0);
+    const Revision revision = CommitTransaction(GetStore(1), {.puts = {{"new", "new"}}});
+    ASSERT_TRUE(RetryUntilSuccess([&] {
+      GetStore(1).ProtectRevision(revision, [](const Status&) {});
+      return MemberDirectory(GetDisk(1)).ReadMarker() >= revision;
+    }));
+    StopAll();
+    online_device_count_ = device_count;
+    SaveDisk(2);
+    WipeDisk(2);
+  }
+
   void ExpectAcknowledgedHistory() {
     for (const uint32_t id : {1, 2, 0})
       ASSERT_TRUE(WaitForAccess(id)) << id << GetStore(id).GetWaitReason();
@@ -145,6 +163,26 @@ TEST_F(DivergedLogTest, ForkAboveTheDeviceRecordsAndAnEmptyDiskPermitAcceptLoss)
   ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
   ExpectNoAccess(0);
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  ExpectAcknowledgedHistory();
+}
+
+// A device's record names no history, so accept-loss guesses, and keeps the lower marker.
+TEST_F(DivergedLogTest, KnownIssueAcceptLossBesideAnEmptyDiskKeepsTheUnacknowledgedFork) {
+  ForkBelowTheAcknowledgedMarker();
+  StartAll();
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  const Contents contents = ReadContents(GetStore(1));
+  EXPECT_TRUE(contents.contains("old"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("new")), "new");
+}
+
+TEST_F(DivergedLogTest, RestoredThirdDiskDecidesAForkThatTheDevicesCannot) {
+  ForkBelowTheAcknowledgedMarker();
+  StartAll();
+  ASSERT_TRUE(WaitForReason(0, "contradicts"));
+  StopCoordinator(2);
+  RestoreDisk(2);
+  StartCoordinator(2);
   ExpectAcknowledgedHistory();
 }
 

@@ -315,6 +315,21 @@ TEST_F(MemberTrustTest, KnownIssuePendingCheckOfAVoterThatMissedADowngradeReport
     return is_loss_reported || ReadPosition(GetStore(2)).IsOk();
   }));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_reported), "is_loss_reported");
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(2).AcceptLoss().IsOk(); }));
+  ExpectContents(ElementsAre(Key("new"), Key("old")));
+}
+
+// The markers, state files and records are as in the test above, but here a write is lost.
+TEST_F(MemberTrustTest, PendingCheckOfAVoterThatMissedADowngradeReportsARealLoss) {
+  RestoreBackup();
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StartAll();
+  for (const char* key : {"a", "b"}) SaveKey(0, key);
+  StopAll();
+  for (const uint32_t id : {0, 1}) DowngradeMarker(id, 0);
+  online_device_count_ = device_count;
+  StartAll();
+  ExpectLossReport();
 }
 
 TEST_F(MemberTrustTest, DowngradeOfOneVoterKeepsThePendingCheck) {
