@@ -116,6 +116,26 @@ TEST_F(DivergedLogTest, ReturningVoterWithALaterTermIsReplaced) {
   ExpectAcknowledgedHistory();
 }
 
+TEST_F(DivergedLogTest, ForkedVoterReloadsItsMirror) {
+  ForkHistory();
+  StopAll();
+  StartCoordinator(0);
+  Status error;
+  const auto watch_changes = [&] {
+    GetStore(0).WatchChanges(1, [&error](const auto& changes) { error = changes.GetStatus(); });
+  };
+  watch_changes();
+  for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  // A mirror resumes its watch after kUnavailable.
+  EXPECT_TRUE(RetryUntilSuccess([&] {
+    if (error.GetCode() == StatusCode::kUnavailable) {
+      error = {};
+      watch_changes();
+    }
+    return error.GetCode() == StatusCode::kConflict;
+  }));
+}
+
 TEST_F(DivergedLogTest, RestartOfAllVotersWithALaterTermKeepsTheAcknowledgedHistory) {
   ForkHistory({.election_count = 4});
   RestartAfterDivergedVoter();

@@ -183,7 +183,9 @@ class SupervisedEtcdStore final : public EtcdStore {
       epoch_ = epoch;
       EndWatch(MakeError(StatusCode::kConflict, "the store continues in epoch {}", epoch));
     }
-    const bool is_damaged = exchange_.GetOwnState().is_damaged();
+    // The mirror of a forked member has writes that its replacement lacks.
+    const bool is_damaged =
+        exchange_.GetOwnState().is_damaged() || exchange_.GetOwnState().is_forked();
     if (!std::exchange(is_damaged_, is_damaged) && is_damaged)
       EndWatch({StatusCode::kConflict, "this coordinator's member is damaged"});
   }

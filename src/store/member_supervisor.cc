@@ -66,6 +66,7 @@ MemberSupervisor::MemberSupervisor(const EtcdOptions& options, EventLoop& loop,
       attached_time_(loop.GetTime()),
       timer_(loop, kSupervisionInterval, [this] { RunTick(); }) {
   state_.set_is_unverified(true);
+  state_.set_incarnation_id(DrawJoinToken());
   LoadData();
 }
 
@@ -365,6 +366,7 @@ void MemberSupervisor::DiscardDataAndStart(const EtcdLaunch& launch) {
     is_accessing_data_ = false;
     state_.clear_join_token();
     marker_file_.ClearMarker();
+    state_.set_incarnation_id(DrawJoinToken());
     superseding_epoch_ = 0;
     state_.set_is_superseded(false);
     member_id_ = scanned_index_ = 0;

@@ -44,6 +44,10 @@ void RevisionProtector::ProtectRevision(Revision revision, std::function<void(St
 
 void RevisionProtector::AddWaiter(Waiter waiter) {
   const bool raises_request = MakeMarker(epoch_, waiter.revision) > GetRequestedMarker();
+  const VoterStates voters = exchange_.GetVoterStates();
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    if (voters[id] != nullptr) waiter.incarnation_ids[id] = voters[id]->incarnation_id();
+  }
   waiters_.push_back(std::move(waiter));
   if (raises_request) on_marker_requested_();
   loop_.PostTask(guard_.WrapCallback([this] { ReleaseWaiters(); }));
@@ -67,8 +71,10 @@ void RevisionProtector::ProtectCurrentRevision() {
       released_marker_ = 0;
     }
     if (marker == written_marker) witnesses_.RefreshRecord();
-    AddWaiter(
-        {position->revision, loop_.GetTime(), /*needs_witnesses=*/true, [](const Status&) {}});
+    AddWaiter({.revision = position->revision,
+               .start_time = loop_.GetTime(),
+               .needs_witnesses = true,
+               .on_done = [](const Status&) {}});
   }));
 }
 
@@ -97,37 +103,65 @@ void RevisionProtector::ProtectVisibleRevision() {
                   [this](const Status&) { is_protecting_visible_revision_ = false; });
 }
 
+void RevisionProtector::FailWaiters(const Status& status) {
+  for (const Waiter& waiter : std::exchange(waiters_, {}))
+    loop_.PostTask(guard_.WrapCallback([on_done = waiter.on_done, status] { on_done(status); }));
+}
+
+// A history without the write needs a voter that had it, and has since returned on older data.
+VoterStates RevisionProtector::FindHolders(const VoterStates& voters, const Waiter& waiter) const {
+  const auto has_revision = [&](const proto::MemberState* state) {
+    return state != nullptr && !state->is_forked() &&
+           state->marker() >= MakeMarker(epoch_, waiter.revision);
+  };
+  for (const proto::MemberState* reference : voters) {
+    if (!has_revision(reference)) continue;
+    VoterStates holders;
+    size_t unchanged_count = 0;
+    bool has_own_data = false;  // The write was read from that data.
+    for (uint32_t id = 0; id < voters.size(); ++id) {
+      if (!has_revision(voters[id]) || !HaveSameHistory(*reference, *voters[id])) continue;
+      holders.push_back(voters[id]);
+      const auto entry = waiter.incarnation_ids.find(id);
+      if (entry == waiter.incarnation_ids.end() || entry->second != voters[id]->incarnation_id())
+        continue;
+      ++unchanged_count;
+      has_own_data |= voters[id] == &exchange_.GetOwnState();
+    }
+    if ((has_own_data ? holders.size() : unchanged_count) > voters.size() / 2) return holders;
+  }
+  return {};
+}
+
 void RevisionProtector::ReleaseWaiters() {
   const VoterStates voters = exchange_.GetVoterStates();
   if (const uint32_t epoch = FindEpoch(voters); epoch > epoch_) {
     epoch_ = epoch;
     visible_revision_ = 0;
     // The new epoch may give the same revisions to other writes.
-    for (const Waiter& waiter : std::exchange(waiters_, {})) {
-      loop_.PostTask(guard_.WrapCallback([on_done = waiter.on_done, epoch] {
-        on_done(MakeError(StatusCode::kUnavailable,
+    FailWaiters(MakeError(StatusCode::kUnavailable,
                           "the write was not confirmed before the store's epoch {}", epoch));
-      }));
-    }
   }
-  std::vector<Marker> markers;
-  bool is_voter_missing = false;
-  for (const proto::MemberState* state : voters) {
-    // A forked voter's marker counts the revisions of another history.
-    markers.push_back(state == nullptr || state->is_forked() ? 0 : state->marker());
-    is_voter_missing |= state == nullptr || !state->is_running();
+  const bool is_forked = exchange_.GetOwnState().is_forked();
+  if (is_forked)
+    FailWaiters({StatusCode::kUnavailable, "this coordinator's log contradicts another voter's"});
+  if (!std::exchange(is_forked_, is_forked) && is_forked) {
+    witnesses_.ResetMarker();
+    released_marker_ = 0;
   }
-  std::sort(markers.begin(), markers.end());
-  const Marker majority_marker = markers[markers.size() / 2];
+  const bool is_voter_missing = std::ranges::any_of(
+      voters, [](const auto* state) { return state == nullptr || !state->is_running(); });
 
   Marker urgent_marker = 0;
   std::vector<std::pair<Waiter, Status>> finished;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const Duration age = loop_.GetTime() - waiter->start_time;
     const Marker marker = MakeMarker(epoch_, waiter->revision);
-    const bool has_majority = majority_marker >= marker;
-    if (witnesses_.GetConfirmedMarker() >= marker ||
-        (markers.front() >= marker && !waiter->needs_witnesses)) {
+    const VoterStates holders = FindHolders(voters, *waiter);
+    const bool has_majority = !holders.empty();
+    // A voter that restarted before the devices had the record may not have read it.
+    if ((has_majority && witnesses_.GetConfirmedMarker() >= marker) ||
+        (holders.size() == voters.size() && !waiter->needs_witnesses)) {
       released_marker_ = std::max(released_marker_, marker);
       finished.emplace_back(std::move(*waiter), Status());
     } else if (age >= kTimeout) {

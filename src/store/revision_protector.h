@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 
 #include "base/event_loop.h"
 #include "store/key_value_store.h"
@@ -15,7 +16,8 @@ namespace codedlm::store {
 // - a majority's markers have it and the witnesses know it, so that two voters without it can tell.
 // Markers come first: a witnessed revision that no honest pair can prove would block a restart.
 // The witnesses also learn a revision of the first kind within a second, so that they expose a
-// rollback of all voters.
+// rollback of all voters. After a rollback, two histories can have the same revision, so a marker
+// counts only if it is of the waiter's history, and only while its voter is in contact.
 class RevisionProtector {
  public:
   using PositionReader = std::function<void(KeyValueStore::Callback<StorePosition>)>;
@@ -39,9 +41,13 @@ class RevisionProtector {
     TimePoint start_time;
     bool needs_witnesses = false;  // Even if every voter has the revision.
     std::function<void(Status)> on_done;
+    std::map<uint32_t, uint64_t> incarnation_ids;  // Of the voters in contact at start_time, by id.
   };
 
   void AddWaiter(Waiter waiter);
+  void FailWaiters(const Status& status);
+  // Returns the voters whose markers have the waiter's write, or none without a majority.
+  VoterStates FindHolders(const VoterStates& voters, const Waiter& waiter) const;
   void ProtectCurrentRevision();
   void ProtectVisibleRevision();
   void WriteWitnesses(Marker urgent_marker);
@@ -53,6 +59,7 @@ class RevisionProtector {
   EventLoop::Task on_marker_requested_;
   std::list<Waiter> waiters_;
   uint32_t epoch_ = 0;
+  bool is_forked_ = false;
   Marker released_marker_ = 0;  // The highest that was reported as protected.
   TimePoint witness_write_time_;
   Revision visible_revision_ = 0;

@@ -42,6 +42,21 @@ class RevisionProtectorTest : public ::testing::Test {
     scheduler_.RunFor(seconds(1));
   }
 
+  // Gives the marker of voter `id` a last term, whose second entry has `checksum`.
+  void SetTerm(uint32_t id, uint64_t term, uint32_t checksum = 1) {
+    proto::TermStart& start = *exchanges_[id].GetOwnState().add_term_starts();
+    start.set_term(term);
+    start.set_checksum(checksum);
+  }
+
+  // Voters 0 and 1 have the waiting revision 5, until 1 restarts on older data.
+  void RollBackSecondVoter() {
+    ProtectRevision(5);
+    for (const uint32_t id : {0, 1}) SetMarker(id, 5);
+    exchanges_[1].GetOwnState().set_incarnation_id(1);
+    SetMarker(1, 4);
+  }
+
   // Slots [first_slot, end_slot) answer the last request.
   void AnswerRequest(uint32_t first_slot, uint32_t end_slot,
                      const std::vector<std::string>& records = {}) {
@@ -96,6 +111,54 @@ TEST_F(RevisionProtectorTest, IgnoresTheMarkerOfAForkedVoter) {
   ProtectRevision(5);
   scheduler_.RunFor(seconds(1));
   EXPECT_FALSE(status_);
+}
+
+TEST_F(RevisionProtectorTest, LateRecordConfirmsNoWriteUntilASecondVoterHasItAgain) {
+  RollBackSecondVoter();
+  AnswerRequest(0, 14);
+  EXPECT_FALSE(status_);
+  SetMarker(1, 5);
+  ASSERT_TRUE(status_);
+  EXPECT_TRUE(status_->IsOk());
+}
+
+TEST_F(RevisionProtectorTest, MarkersOfALaterTermConfirmNoWriteUntilTheOwnMarkerHasIt) {
+  SetTerm(0, 2);
+  RollBackSecondVoter();
+  for (const uint32_t id : {1, 2}) SetTerm(id, 3);
+  for (const uint32_t id : {1, 2}) SetMarker(id, 5);
+  AnswerRequest(0, 14);
+  EXPECT_FALSE(status_);
+  SetTerm(0, 3);
+  scheduler_.RunFor(seconds(1));
+  ASSERT_TRUE(status_);
+  EXPECT_TRUE(status_->IsOk());
+}
+
+TEST_F(RevisionProtectorTest, MarkersOfAnotherHistoryConfirmNoWrite) {
+  SetTerm(0, 2);
+  RollBackSecondVoter();
+  for (const uint32_t id : {1, 2}) SetTerm(id, 2, /*checksum=*/7);
+  for (const uint32_t id : {1, 2}) SetMarker(id, 5);
+  AnswerRequest(0, 14);
+  EXPECT_FALSE(status_);
+  // The own member is replaced by a copy of that history.
+  proto::MemberState& own = exchanges_[0].GetOwnState();
+  own.set_incarnation_id(1);
+  own.clear_term_starts();
+  SetTerm(0, 2, /*checksum=*/7);
+  scheduler_.RunFor(seconds(10));
+  ASSERT_TRUE(status_);
+  EXPECT_EQ(status_->GetCode(), StatusCode::kUnavailable);
+}
+
+TEST_F(RevisionProtectorTest, ForkedVoterFailsItsWaitersAndEndsItsDeviceWrites) {
+  RollBackSecondVoter();
+  exchanges_[0].GetOwnState().set_is_forked(true);
+  scheduler_.RunFor(seconds(1));
+  ASSERT_TRUE(status_);
+  EXPECT_EQ(status_->GetCode(), StatusCode::kUnavailable);
+  EXPECT_EQ(record_, "");
 }
 
 TEST_F(RevisionProtectorTest, KeepsTheRecordsWhileAVoterHasNotReadThem) {

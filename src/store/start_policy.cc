@@ -70,14 +70,22 @@ bool DiffersFromTermStart(uint64_t first_index, uint32_t checksum, const proto::
          (checksum != 0 && start.checksum() != 0 && checksum != start.checksum());
 }
 
+bool ListsOtherStart(const proto::MemberState& state, const proto::TermStart& start) {
+  return std::ranges::any_of(state.term_starts(), [&](const auto& own) {
+    return own.term() == start.term() &&
+           DiffersFromTermStart(own.first_index(), own.checksum(), start);
+  });
+}
+
+uint64_t GetMarkerTerm(const proto::MemberState& state) {
+  const auto& starts = state.term_starts();
+  return std::max(state.committed_entry().term(), starts.empty() ? 0 : starts.rbegin()->term());
+}
+
 bool ContradictsTermStart(const LogSummary& log, const proto::MemberState& state,
                           const proto::TermStart& start) {
   // The marker also lists terms that began before the scanned part of the log.
-  for (const proto::TermStart& own : state.term_starts()) {
-    if (own.term() == start.term() &&
-        DiffersFromTermStart(own.first_index(), own.checksum(), start))
-      return true;
-  }
+  if (ListsOtherStart(state, start)) return true;
   for (const auto& [first_index, own] : log.terms) {
     if (own.term != start.term() || first_index == log.terms.begin()->first) continue;
     return DiffersFromTermStart(first_index, own.checksum, start);
@@ -344,6 +352,13 @@ void AppendTermStarts(const LogSummary& log, proto::StoredMarker& marker) {
     start.set_checksum(own.checksum);
   }
   starts.DeleteSubrange(0, std::max(0, starts.size() - kMaxTermStartCount));
+}
+
+bool HaveSameHistory(const proto::MemberState& first, const proto::MemberState& second) {
+  if (GetMarkerTerm(first) == 0 || GetMarkerTerm(second) == 0) return true;
+  return GetMarkerTerm(first) == GetMarkerTerm(second) &&
+         std::ranges::none_of(first.term_starts(),
+                              [&](const auto& start) { return ListsOtherStart(second, start); });
 }
 
 size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const LogSummary& log) {

@@ -114,6 +114,10 @@ bool MayWriteWitnesses(const VoterStates& voters);
 // Appends the terms that `log` has started up to the marker's log_index, and keeps the latest ones.
 void AppendTermStarts(const LogSummary& log, proto::StoredMarker& marker);
 
+// Whether both markers were written under the same leader, so that their revisions are of one
+// history. A marker of a version up to 0.3.0 has no term, and matches every other.
+bool HaveSameHistory(const proto::MemberState& first, const proto::MemberState& second);
+
 // Counts the peers whose committed entries cannot be in one Raft history with `log`, because two
 // voters have continued after the rollback of one. Raft compares only terms and indexes, so it
 // could join the two histories, or elect a leader whose entries no follower accepts.
