@@ -252,6 +252,7 @@ void Engine::EndPass(std::vector<SessionChunk> chunks) {
       sessions_.FinishSession(session);
       continue;
     }
+    session.last_result_time = loop_.GetTime();
     session.SetLookahead(std::move(chunks[i].token.lookahead));
     if (!session.lookahead) tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
   }

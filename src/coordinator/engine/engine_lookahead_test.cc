@@ -79,7 +79,8 @@ class EngineLookaheadTest : public EngineFixture {
   Session& WaitForLookahead(size_t token_count) {
     const auto& sessions = engines_[0]->engine.GetSessions().GetAdmittedSessions();
     WaitUntil([&] {
-      return answers_["job"].size() >= token_count && sessions.at(0)->CountLookaheadTokens() >= 2;
+      return answers_["job"].size() >= token_count && !sessions.empty() &&
+             sessions.at(0)->CountLookaheadTokens() >= 2;
     });
     return *sessions.at(0);
   }
@@ -101,6 +102,57 @@ TEST_F(EngineLookaheadTest, LookaheadEndsWithOneRowPerPass) {
   for (size_t length = model::kBlockPositions - 6; length <= model::kBlockPositions; ++length)
     StartConstrainedJob(fmt::format("job{}", length), length);
   ExpectConstrainedAnswers();
+}
+
+// The progress clock of a decoding session runs while it waits for a pass, so it must get a token
+// or a lookahead token before the others have had two each.
+TEST_F(EngineLookaheadTest, AnswersTakeTurnsIfTheirLookaheadsExceedThePasses) {
+  constexpr size_t kJobCount = 8;
+  constexpr size_t kTokenCount = 10;
+  tuning_.max_pass_row_count = 1;
+  StartStation();
+  for (size_t index = 0; index < kJobCount; ++index)
+    StartConstrainedJob(fmt::format("job{}", index), 1 + index);
+  std::map<std::string, std::vector<TokenId>> sequences;
+  size_t result_count = 0;
+  std::map<std::string, size_t> last_result_counts;  // At each session's last result.
+  size_t max_wait_count = 0;
+  WaitUntil([&] {
+    for (const auto& session : engines_[0]->engine.GetSessions().GetAdmittedSessions()) {
+      if (!session->IsDecoding()) continue;
+      const std::string& id = session->job.request_id;
+      const auto& tokens = session->sequence->GetTokens();
+      if (!std::ranges::equal(sequences[id], tokens)) {
+        sequences[id].assign(tokens.begin(), tokens.end());
+        last_result_counts[id] = ++result_count;
+      }
+      max_wait_count = std::max(max_wait_count, result_count - last_result_counts[id]);
+    }
+    return std::ranges::all_of(
+        jobs_, [&](const auto& job) { return answers_[job.first].size() >= kTokenCount; });
+  });
+  EXPECT_GT(result_count, 2 * kJobCount * kTokenCount);
+  EXPECT_LT(max_wait_count, 2 * kJobCount);
+}
+
+TEST_F(EngineLookaheadTest, LookaheadOfAFirstTokenDoesNotWaitForARecomputation) {
+  tuning_.max_pass_row_count = 8;
+  StartStation();
+  constexpr int32_t kBias = model::SamplingParameters::kMaxBias;
+  // Without a penalty, the run of x has the maximum length of a branch.
+  jobs_["job"] = {.request_id = "job",
+                  .tokens = MakePrompt(2, 10),
+                  .prompt_token_count = 10,
+                  .parameters = {.max_token_count = kAnswerLength,
+                                 .sampling = {.logit_bias = {{'x', kBias}, {'1', kBias / 2}}},
+                                 .grammar = R"({"json": {"type": "integer"}})"}};
+  ResumeJob(0, "job");
+  WaitForLookahead(0);
+  ASSERT_THAT(answers_["job"], ::testing::IsEmpty());
+  answers_["long"] = {1};
+  StartJob(0, "long", MakePrompt(1, 1000), 2);
+  WaitForTokens("job", 1);
+  EXPECT_EQ(answers_["long"].size(), 1);
 }
 
 TEST_F(EngineLookaheadTest, StandbyTakesOverDuringALookahead) {

@@ -84,6 +84,13 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
     return session.answer_token_count > 0 ? std::pair<int, uint64_t>(0, session.pending_row_count)
                                           : std::pair(1, session.prompt_rank);
   });
+  // The progress clock of a decoding session runs while it waits, so those sessions take turns, and
+  // the lookahead of a first token precedes the prompts.
+  const auto get_result_time = [&](size_t index) { return sessions[index].last_result_time; };
+  std::ranges::stable_sort(plan.answers, {}, get_result_time);
+  std::ranges::stable_sort(plan.prompts, {}, [&](size_t index) {
+    return sessions[index].is_decoding_lookahead ? get_result_time(index) : TimePoint::max();
+  });
   // Beside answers that do not yield, prompts get what fits one lane.
   const uint32_t row_count =
       do_answers_yield ? snapshot.max_row_count
@@ -94,8 +101,6 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   if (do_answers_yield || std::ranges::count_if(sessions, IsAnswer) < kBusyAnswerCount)
     plan.offered_row_count = row_count;
 
-  std::ranges::stable_sort(plan.answers, {},
-                           [&](size_t index) { return sessions[index].last_token_time; });
   if (plan.answers.empty()) return plan;
   const bool has_new_answer = !std::ranges::all_of(
       plan.answers, [&](size_t index) { return sessions[index].has_had_answer_pass; });
@@ -108,8 +113,9 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   plan.restarts_answer_passes = snapshot.excess_round_trip > Duration::zero() &&
                                 !snapshot.answer_pass_progress.empty() &&
                                 std::ranges::count_if(plan.answers, is_arrival) > 1;
-  const TimePoint answer_time =
-      sessions[plan.answers.front()].last_token_time + ScaleToRowCost(kYieldTime, snapshot);
+  const auto get_token_time = [&](size_t index) { return sessions[index].last_token_time; };
+  const TimePoint answer_time = get_token_time(std::ranges::min(plan.answers, {}, get_token_time)) +
+                                ScaleToRowCost(kYieldTime, snapshot);
   if (do_answers_yield && snapshot.answer_pass_time >= kMinYieldingPassTime &&
       !plan.pauses_prompts && snapshot.now < answer_time) {
     plan.answer_time = answer_time;

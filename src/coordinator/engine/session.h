@@ -77,6 +77,7 @@ struct Session {
   TimePoint admission_time;
   TimePoint first_token_time;
   TimePoint last_token_time;
+  TimePoint last_result_time;
   bool has_had_answer_pass = false;
   // Positive while another session, here or on a peer, waits for a block of this prompt.
   uint32_t awaited_tick_count = 0;
