@@ -17,10 +17,7 @@ to three working boards if one lost its power before the others.
 **Cost.** If a third board fails while the previous owner restarts, the next crash of a request that gets tokens looks like a power cut. In 64 combinations of
 crash, restart and loop times in virtual time, such a request was always refused, but after 9 to 15 crashes instead of 9 to 11. The most in another run was 21.
 
-**Still open**, with and without this fix. A crash is recorded only when the store has a quorum, so an outage of the store counts towards the 10 s after which an owner's
-token clears the count. A request that gets tokens is then never refused, although it advances: 69 crashes in 12 minutes of virtual time, with one coordinator dead,
-a crash after 4 s and restarts of 6 s. Restarts of 20 s do the same with all three. No fix was attempted.
-`OwnerCrashTest.KnownIssueFatalRequestThatGetsTokensIsNotRefusedAcrossStoreOutages` shows it.
+Those measurements also showed that [outages of the store hid a fatal request](store-outages-hide-fatal-request.md), with and without this fix.
 
 **Tests.** `PowerCutTest.AnswersThatGetTokensAreNotIsolatedWhileAFormerOwnerIsDown` and `AnswersThatGetTokensAreNotIsolatedIfOneCoordinatorFailsFirst` fail without the fix.
 The earlier test killed its coordinator before any request existed. `OwnerCrashTest.FatalRequestThatGetsTokensIsRefusedWhileAFormerOwnerIsDown` checks that isolation and refusal remain.
