@@ -62,3 +62,10 @@ def get_counter(traffic, name):
 
 def format_devices(device_ids):
     return "device:" + ",".join(map(str, device_ids))
+
+
+def throttle_devices(station):
+    """Delays rounds by 0.1 s, so that 7,000 tokens last for minutes and no pause is reported."""
+    throttle = {"stall_probability": 1, "stall_min_ms": 100, "stall_max_ms": 100}
+    for device in station.devices:
+        station.set_device_fault(device, "throttle", throttle)

@@ -9,3 +9,7 @@ The product was right: a stream reports progress only while it waits.
 The requests and assertions are unchanged.
 
 **Cost.** None.
+
+**Two similar tests** had not failed, but needed a report of progress within the 0.7 s of a 7,000-token prompt: `test_ask_shows_the_queue_position_and_the_prompts_progress_on_a_terminal`
+and `test_page_shows_progress_and_uses_the_operators_defaults`. They expect computed tokens, so stopped devices would not do. Their devices now delay the rounds by 0.1 s,
+which also holds the queue. Their requests and assertions are unchanged.

@@ -20,6 +20,7 @@ from api_support import (
 from load_tool.api_client import CONNECTION_ERRORS, read_server_events
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
+from station_checks import throttle_devices
 
 LIE = {"mode": "off_by_one", "scope": "all", "probability": 1.0, "seed": 1}
 
@@ -57,8 +58,10 @@ def test_ask_resumes_on_a_coordinator_that_it_discovered(launch_station):
 
 
 def test_ask_shows_the_queue_position_and_the_prompts_progress_on_a_terminal(launch_station):
-    options = ["--coordinators=1", "--coordinator-option=max_jobs_per_owner=1"]
-    replica = launch_station(*options).replicas[0]
+    options = ["--coordinators=1", "--faulty-devices", "--coordinator-option=max_jobs_per_owner=1"]
+    station = launch_station(*options)
+    throttle_devices(station)
+    replica = station.replicas[0]
     controller, terminal = os.openpty()
 
     def read_until(pattern):

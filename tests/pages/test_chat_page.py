@@ -19,6 +19,8 @@ from page_support import (
 )
 from playwright.sync_api import expect
 
+from station_checks import throttle_devices
+
 pytestmark = pytest.mark.xdist_group("chat_page")
 
 MARKUP = "<img src=x onerror=alert(1)><script>alert(2)</script> &amp; <b>bold</b>"
@@ -245,7 +247,11 @@ def test_reasoning_is_shown_apart_and_is_left_out_of_later_prompts(page, shared_
 
 def test_page_shows_progress_and_uses_the_operators_defaults(page, launch_station):
     options = ["max_jobs_per_owner=1", 'request_defaults={"temperature": 0.25}']
-    replica = launch_station("--coordinators=1", "--coordinator-option", *options).replicas[0]
+    station = launch_station(
+        "--coordinators=1", "--faulty-devices", "--coordinator-option", *options
+    )
+    throttle_devices(station)
+    replica = station.replicas[0]
     open_page(page, replica)
     body = {"prompt": [1], "max_tokens": 8000, "ignore_eos": True, "stream": True}
     with ExitStack() as stack:
