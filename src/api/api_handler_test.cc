@@ -24,8 +24,8 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(void, SubmitRequest, (coordinator::RequestSpec, std::string, RequestCallback),
               (override));
   MOCK_METHOD(void, GetRequest, (std::string, RequestCallback), (override));
-  MOCK_METHOD(void, GetKeyedRequest, (const std::string&, const std::string&, RequestCallback),
-              (override));
+  MOCK_METHOD(void, GetKeyedRequest,
+              (const coordinator::RequestSpec&, const std::string&, RequestCallback), (override));
   MOCK_METHOD(void, CancelRequest, (std::string, RequestCallback), (override));
   MOCK_METHOD(coordinator::Subscription, SubscribeToRequest, (std::string, UpdateListener),
               (override));

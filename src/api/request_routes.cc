@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <bit>
 #include <charconv>
+#include <limits>
 
 #include "api/answer_delivery.h"
 #include "api/answer_format.h"
@@ -8,6 +9,7 @@
 #include "api/route.h"
 #include "base/parameter_error.h"
 #include "base/random.h"
+#include "model/grammar/exact_json.h"
 
 namespace codedlm::api {
 namespace {
@@ -31,6 +33,40 @@ std::optional<Digest> ComputeBodyDigest(const std::string& body) {
   const Result<Json> object = ParseJsonObject(body);
   if (!object.IsOk()) return std::nullopt;
   return ComputeDigest(ViewBytes(FormatJson(*object)));
+}
+
+// Turns each number of the valid JSON `text` into a string, if a double might round it.
+std::string QuoteLongNumbers(std::string_view text) {
+  std::string quoted_text;
+  size_t copied_size = 0;
+  for (size_t index = 0; (index = text.find_first_of("\"-0123456789", index)) < text.size();) {
+    const std::string_view value =
+        text.substr(index, model::grammar::FindValueSize(text.substr(index)));
+    if (!value.starts_with('"') && (value.size() > std::numeric_limits<double>::digits10 ||
+                                    value.find_first_of("eE") != std::string_view::npos)) {
+      quoted_text += fmt::format("{}\"{}\"", text.substr(copied_size, index - copied_size), value);
+      copied_size = index + value.size();
+    }
+    index += value.size();
+  }
+  return quoted_text.append(text.substr(copied_size));
+}
+
+// See RequestSpec.
+struct BodyDigests {
+  Digest exact{};
+  Digest former{};
+};
+
+// Schemas and tools keep all digits of a number, whereas ComputeBodyDigest reads it as a double.
+std::optional<BodyDigests> ComputeBodyDigests(const std::string& body) {
+  const std::optional<Digest> former = ComputeBodyDigest(body);
+  if (!former) return std::nullopt;
+  const std::string quoted_body = QuoteLongNumbers(body);
+  if (quoted_body == body) return BodyDigests{*former, *former};
+  // With `former`, a quoted number differs from a string of the same digits.
+  const std::array digests = {*former, ComputeBodyDigest(quoted_body).value_or(Digest())};
+  return BodyDigests{ComputeDigest(ViewBytes(digests)), *former};
 }
 
 Result<ParsedRequest> ParseRequest(const RouteCall& call, const model::TextCodec& codec,
@@ -159,7 +195,7 @@ class RequestRoutes {
     RouteCall call;
     model::RequestKind kind;
     std::optional<Result<ParsedRequest>> parsed;
-    std::optional<Digest> body_digest;  // Of a JSON object that is valid or has a key.
+    std::optional<BodyDigests> body_digests;  // Of a JSON object that is valid or has a key.
   };
 
   ComputeTask MakeParseTask(const std::shared_ptr<ParseJob>& job) {
@@ -179,7 +215,7 @@ class RequestRoutes {
                   // A refused body may be large, so it is parsed only to find an earlier request.
                   if (job->parsed->IsOk() ||
                       !net::GetHeader(job->call.request.headers, "idempotency-key").empty()) {
-                    job->body_digest = ComputeBodyDigest(job->call.request.body);
+                    job->body_digests = ComputeBodyDigests(job->call.request.body);
                   }
                 },
             .on_done =
@@ -189,7 +225,7 @@ class RequestRoutes {
                     job->call.request.body_reservation.reset();
                   }
                   SubmitRequest(std::move(job->call), job->kind, *model, *std::move(job->parsed),
-                                job->body_digest);
+                                job->body_digests);
                 }};
   }
 
@@ -232,19 +268,17 @@ class RequestRoutes {
   }
 
   // The body may have been valid for the model, the limits or the version that acknowledged it.
-  void RejectUnlessRepeated(const RouteCall& call, const std::optional<Digest>& body_digest,
+  void RejectUnlessRepeated(const RouteCall& call, const std::optional<BodyDigests>& digests,
                             const Status& error) {
     const std::string key(net::GetHeader(call.request.headers, "idempotency-key"));
-    if (key.empty() || !body_digest) {
+    if (key.empty() || !digests) {
       return call.responder->SendResponse(MakeValidationResponse(error));
     }
     context_.log.GetKeyedRequest(
-        call.user, key,
-        guard_.WrapCallback([=, this](const Result<coordinator::SharedRequest>& request) {
+        {.user = call.user, .body_digest = digests->exact, .former_body_digest = digests->former},
+        key, guard_.WrapCallback([=, this](const Result<coordinator::SharedRequest>& request) {
           if (RejectRevokedKey(call)) return;
-          if (request.IsOk() && (*request)->spec.body_digest == body_digest) {
-            return DeliverAnswer(call, *request);
-          }
+          if (request.IsOk()) return DeliverAnswer(call, *request);
           const bool is_unknown = request.GetStatus().GetCode() == StatusCode::kUnavailable;
           call.responder->SendResponse(is_unknown ? MakeErrorResponse(request.GetStatus())
                                                   : MakeValidationResponse(error));
@@ -253,11 +287,14 @@ class RequestRoutes {
 
   // `call` has its body only during a model change.
   void SubmitRequest(RouteCall call, model::RequestKind kind, const coordinator::ServedModel& model,
-                     Result<ParsedRequest> parsed, const std::optional<Digest>& body_digest) {
+                     Result<ParsedRequest> parsed, const std::optional<BodyDigests>& digests) {
     const Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
-    if (!status.IsOk()) return RejectUnlessRepeated(call, body_digest, status);
+    if (!status.IsOk()) return RejectUnlessRepeated(call, digests, status);
     if (RejectRevokedKey(call)) return;
-    parsed->spec.body_digest = body_digest.value_or(Digest());
+    if (digests) {
+      parsed->spec.body_digest = digests->exact;
+      parsed->spec.former_body_digest = digests->former;
+    }
     parsed->spec.prompt_model_digest = model.digest;
     context_.log.SubmitRequest(
         std::move(parsed->spec),

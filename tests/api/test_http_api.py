@@ -92,6 +92,28 @@ def test_idempotency_key_resolves_to_one_request_on_any_replica(replicas):
     assert first.headers["X-Request-Id"] == first.body["id"]
 
 
+@pytest.mark.parametrize(
+    "number", ["10000000000000000000000{}", "0.10000000000000000000{}", "{}e-400"]
+)
+def test_idempotency_key_distinguishes_numbers_that_round_to_one_double(replicas, number):
+    def post_limit(replica, digit, indent=None):
+        parameters = {"type": "object", "properties": {"id": {"maximum": "NUMBER"}}}
+        body = {
+            "messages": [{"role": "user", "content": "Hi \ud83d"}],
+            "tools": [{"type": "function", "function": {"name": "f", "parameters": parameters}}],
+            "max_tokens": 20,
+            "seed": 1,
+        }
+        text = json.dumps(body, indent=indent, sort_keys=bool(indent))
+        data = text.replace('"NUMBER"', number.format(digit)).encode()
+        return call_api(replica, "POST", "/v1/chat/completions", data, {"Idempotency-Key": number})
+
+    first = post_limit(replicas[0], 1)
+    assert first.status == 200
+    assert post_limit(replicas[1], 1, indent=2).body == first.body
+    assert post_limit(replicas[2], 2).status == 409
+
+
 def test_cancel_on_another_replica_ends_the_stream_with_an_error(replicas):
     with replicas[0].send_request("POST", "/v1/completions", LONG_REQUEST) as response:
         path = "/v1/requests/" + response.headers["X-Request-Id"]

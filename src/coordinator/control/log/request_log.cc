@@ -117,11 +117,16 @@ class ReplicatedRequestLog final : public RequestLog {
     SynchronizeMirror(MakeRequestReply(std::move(id), std::move(on_done)));
   }
 
-  void GetKeyedRequest(const std::string& user, const std::string& idempotency_key,
+  void GetKeyedRequest(const RequestSpec& spec, const std::string& idempotency_key,
                        RequestCallback on_done) override {
-    SynchronizeMirror([this, key_digest = ComputeKeyDigest(user, idempotency_key),
+    SynchronizeMirror([this, spec, key_digest = ComputeKeyDigest(spec.user, idempotency_key),
                        on_done = std::move(on_done)](const Status& status) {
-      status.IsOk() ? GetRequest(ResolveRequestId(key_digest), on_done) : on_done(status);
+      if (!status.IsOk()) return on_done(status);
+      GetRequest(ResolveRequestId(key_digest), [=](const Result<SharedRequest>& request) {
+        if (!request.IsOk()) return on_done(request);
+        const Status comparison = CheckRepeatedBody(**request, key_digest, spec);
+        on_done(comparison.IsOk() ? request : comparison);
+      });
     });
   }
 

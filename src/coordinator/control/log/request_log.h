@@ -72,8 +72,9 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   // Returns a state at least as recent as any that a replica exposed before the call, or kNotFound.
   // Counts as a read of the request, as a subscription does for as long as it lasts.
   virtual void GetRequest(std::string id, RequestCallback on_done) = 0;
-  // As GetRequest, for the request that `user` has submitted with the non-empty `idempotency_key`.
-  virtual void GetKeyedRequest(const std::string& user, const std::string& idempotency_key,
+  // As GetRequest, for the request that `spec.user` has submitted with the non-empty
+  // `idempotency_key`. Fails with kConflict if that request has another body than `spec`.
+  virtual void GetKeyedRequest(const RequestSpec& spec, const std::string& idempotency_key,
                                RequestCallback on_done) = 0;
   // Returns the finished request, whose state is not kCancelled if it had finished before.
   virtual void CancelRequest(std::string id, RequestCallback on_done) = 0;

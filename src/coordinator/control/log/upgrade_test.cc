@@ -121,6 +121,30 @@ TEST_P(UpgradeTest, IdempotencyKeyResolvesToOneRequestAcrossAnUpgrade) {
   EXPECT_EQ(SubmitRequest(2, MakeSpec(5), "key"), id);
 }
 
+TEST_P(UpgradeTest, RequestThatAFormerCoordinatorCanFindHasTheFormerBodyDigest) {
+  RequestSpec spec = MakeSpec(5);
+  spec.body_digest = {1};
+  spec.former_body_digest = Digest{2};
+  const std::string indexed_id = SubmitRequest(0, spec, "before");
+  StartFormerCoordinator(2);
+  const std::string id = SubmitRequest(0, spec, "key");
+  EXPECT_EQ((*GetRequest(1, id))->spec.body_digest, spec.former_body_digest);
+  EXPECT_EQ(SubmitRequest(1, spec, "before"), indexed_id);
+  UpgradeFormerCoordinator();
+  RunFor(3);
+  EXPECT_EQ(SubmitRequest(2, spec, "key"), id);
+  const auto get_keyed_request = [&](const std::string& key) {
+    return AwaitResult<Result<SharedRequest>>(
+        [&](auto on_done) { GetLog(2).GetKeyedRequest(spec, key, on_done); });
+  };
+  EXPECT_EQ((*get_keyed_request("key"))->id, id);
+  EXPECT_EQ((*get_keyed_request("before"))->id, indexed_id);
+  spec.body_digest = {3};
+  EXPECT_EQ(get_keyed_request("before").GetStatus().GetCode(), StatusCode::kConflict);
+  EXPECT_EQ(AwaitReply(StartSubmission(2, spec, "before")).GetStatus().GetCode(),
+            StatusCode::kConflict);
+}
+
 TEST_P(UpgradeTest, RequestWithAFormerMaskStaysOnTheDrainedFormerCoordinator) {
   StartFormerCoordinator(2);
   former_->heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);

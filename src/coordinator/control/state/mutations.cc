@@ -35,20 +35,37 @@ PlanResult PlanSpec(const StationState& state, const Digest& model_digest,
   return PlanPut(state, put, transaction);
 }
 
+// Returns the digest of `submission` that the request `id` stores. A request whose id is its
+// `submission_id` has the format of version 0.3.0 and earlier.
+Digest SelectBodyDigest(const std::string& id, const std::string& submission_id,
+                        const RequestSpec& submission) {
+  return id == submission_id ? submission.former_body_digest.value_or(submission.body_digest)
+                             : submission.body_digest;
+}
+
 }  // namespace
 
 Status MakeUnknownRequestError(const std::string& id) {
   return MakeError(StatusCode::kNotFound, "no request has the id {}", id);
 }
 
+Status CheckRepeatedBody(const RequestRecord& request, const std::string& submission_id,
+                         const RequestSpec& submission) {
+  if (request.spec.body_digest == SelectBodyDigest(request.id, submission_id, submission))
+    return {};
+  return MakeError(StatusCode::kConflict, "the idempotency key was used with a different body");
+}
+
 Mutation MakeSubmission(const RequestRecord& request, const std::string& submission_id) {
-  auto plan = [submission_id, id = request.id, body_digest = request.spec.body_digest,
-               model_digest = request.model_digest, put = EncodeSpec(request)](
-                  const StationState& state, store::Transaction& transaction) -> PlanResult {
-    if (const RequestEntry* entry = state.FindSubmission(submission_id)) {
-      if (entry->record->spec.body_digest == body_digest) return Status();
-      return MakeError(StatusCode::kConflict, "the idempotency key was used with a different body");
-    }
+  const RequestSpec digests{.body_digest = request.spec.body_digest,
+                            .former_body_digest = request.spec.former_body_digest};
+  RequestRecord stored = request;
+  stored.spec.body_digest = SelectBodyDigest(request.id, submission_id, digests);
+  auto plan = [submission_id, id = request.id, digests, model_digest = request.model_digest,
+               put = EncodeSpec(stored)](const StationState& state,
+                                         store::Transaction& transaction) -> PlanResult {
+    if (const RequestEntry* entry = state.FindSubmission(submission_id))
+      return CheckRepeatedBody(*entry->record, submission_id, digests);
     if (PlanResult error = PlanSpec(state, model_digest, put, transaction)) return error;
     // Another replica may store the same idempotency key, with or without an index entry.
     const std::string index_key = MakeIdempotencyIndexKey(submission_id);

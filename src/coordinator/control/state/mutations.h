@@ -13,6 +13,10 @@ inline constexpr const char* kRevocationReason = "its API key was revoked";
 
 // Each function returns a mutation without a deadline or a callback.
 
+// Fails with kConflict unless `request`, which StationState::FindSubmission(submission_id) has
+// returned, has the body of `submission`.
+Status CheckRepeatedBody(const RequestRecord& request, const std::string& submission_id,
+                         const RequestSpec& submission);
 // Succeeds once StationState::FindSubmission(submission_id) has the body digest of `request`.
 // `submission_id` is the digest of the idempotency key, or without one the id of `request`.
 Mutation MakeSubmission(const RequestRecord& request, const std::string& submission_id);

@@ -26,6 +26,8 @@ struct RequestSpec {
   std::string user;  // Scopes idempotency keys, queue limits and fairness.
   // Identifies the client's body; a repeated idempotency key must come with the same digest.
   Digest body_digest{};
+  // For a submission: the body's digest in version 0.3.0 and earlier. The default is body_digest.
+  std::optional<Digest> former_body_digest;
   std::vector<TokenId> prompt;
   model::InferenceParameters parameters;
   std::string api_options;  // Opaque to the log: whatever the API needs to format the answer.
