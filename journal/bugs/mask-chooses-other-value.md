@@ -71,6 +71,9 @@ Of the 20 newly invalid answers, 8 have a sentence in place of the value, 6 an o
 **What stays open.** The model often starts an object where the schema has a string. Rejecting that failed 9 of 10 requests for an array of strings, so the mask
 still inserts a quote there. It also still replaces prose where the whole answer may be an unlisted string. The model writes the string itself, but nothing compares it with the discarded text.
 
+A comparison was built and dropped: the string had to equal the object's first member value, or the whole sentence. On the 254 requests of
+[the later measurement](mask-rejects-ordinary-requests.md#figures), it removed 9 wrong answers and 10 right ones, such as `["maize", "beans"]` after `{"name": "Maize"`.
+
 ## Tests
 
 `ValueInAnotherSpellingIsDelivered`, `AnswerIsInvalidIfAReplacementLeadsToAnotherValue` and the seeded `CompleteAnswerHasTheValueThatTheModelWrote` in

@@ -12,6 +12,9 @@ it lengthens one name without end, and it repeats a list of members. Each of tho
 
 - **The required name first.** With `"is_urgent":` forced as the first member, one of the three prompts finished. The other two went on
   with undeclared members after it. The order would also forbid valid answers.
+- **The required name first, and no repeated name.** The three answers were continued greedily from `"is_urgent": false`. All reached 300 tokens, and only one
+  repeats a name within an object. The others nest `"data"` or lengthen a name, so only a rule that forbids valid values could end them.
+- **Closing the object once the model starts an undeclared name** was not built: it would drop members that the schema allows, and report `stop`.
 - **A limit on undeclared members**, by count or by size, was not built. One that ends these answers within 300 tokens also cuts a long
   valid member, and reports the result as complete.
 - **Closing the object shortly before `max_tokens`** was not built either: it would report a truncated answer with an invented value as `stop`.

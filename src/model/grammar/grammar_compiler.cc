@@ -66,18 +66,22 @@ class ExpressionCompiler {
     return MakeError(StatusCode::kInvalidArgument, "the grammar has a malformed expression");
   }
 
+  const std::set<NodeId>& GetCallHeadNodes() const { return call_head_nodes_; }
+
  private:
   // Marks the function name if `text` is the head of a call that is not required.
   NodeId AppendLiteralText(NodeId source, std::string_view text) {
     constexpr std::string_view kNamePrefix = R"("name": ")";
     const std::optional<DeliveryFormat>& format = grammar_.delivery_format;
-    if (!format || format->content_kind == ContentKind::kNone || !text.starts_with(kNamePrefix))
-      return network_.AppendText(source, text);
+    if (!format || !text.starts_with(kNamePrefix)) return network_.AppendText(source, text);
+    const bool is_optional = format->content_kind != ContentKind::kNone;
     const size_t name_end = text.find('"', kNamePrefix.size());
     for (size_t offset = 0; offset < text.size(); ++offset) {
-      if (offset >= kNamePrefix.size() && offset <= name_end) network_.MarkFunctionName(source);
+      if (is_optional && offset >= kNamePrefix.size() && offset <= name_end)
+        network_.MarkFunctionName(source);
       source = network_.AppendText(source, text.substr(offset, 1));
     }
+    call_head_nodes_.insert(source);
     return source;
   }
 
@@ -119,6 +123,7 @@ class ExpressionCompiler {
   Network& network_;
   TextRules text_rules_{network_};
   const TokenVocabulary& vocabulary_;
+  std::set<NodeId> call_head_nodes_;
 };
 
 // Returns nullopt unless `root` has the form {"answer": ..., "options": ..., "content": ...}.
@@ -154,16 +159,17 @@ Result<Grammar> CompileGrammar(std::string_view text, const TokenVocabulary& voc
   Network& network = grammar.network;
   const Schema& root = *grammar.source;
   grammar.delivery_format = ParseDeliveryFormat(root);
+  ExpressionCompiler compiler(grammar, vocabulary);
   CODEDLM_ASSIGN_OR_RETURN(
       const NodeId end,
-      ExpressionCompiler(grammar, vocabulary)
-          .AppendExpression(kStartNode, grammar.delivery_format ? root["answer"] : root));
+      compiler.AppendExpression(kStartNode, grammar.delivery_format ? root["answer"] : root));
   network.AddEmptyEdge(end, kFinalNode);
   CODEDLM_RETURN_IF_ERROR(network.ChargeSteps(0));
   if (!network.RemoveDeadEnds(vocabulary.GetSingleByteTokens())) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the schema accepts no value that the model can generate");
   }
+  network.MarkNodesBeforeToolCalls(compiler.GetCallHeadNodes());
   return grammar;
 }
 

@@ -1,6 +1,7 @@
 #include "model/grammar/network.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace codedlm::model::grammar {
 namespace {
@@ -110,6 +111,22 @@ bool Network::RemoveDeadEnds(const std::bitset<256>& single_byte_tokens) {
     std::erase_if(node.edges, [&](const Edge& edge) { return !leads_to_live_node(edge); });
   }
   return is_live[kStartNode];
+}
+
+void Network::MarkNodesBeforeToolCalls(const std::set<NodeId>& head_nodes) {
+  if (head_nodes.empty()) return;
+  std::vector<std::vector<NodeId>> sources(nodes_.size());
+  for (NodeId source = kStartNode; source < nodes_.size(); ++source) {
+    nodes_[source].precedes_tool_call = true;
+    for (const Edge& edge : nodes_[source].edges) sources[edge.target].push_back(source);
+  }
+  std::vector<NodeId> unmarked_nodes = {kReturnNode, kFinalNode, kEarlyEndNode};
+  for (size_t index = 0; index < unmarked_nodes.size(); ++index) {
+    if (head_nodes.contains(unmarked_nodes[index])) continue;
+    for (const NodeId source : sources[unmarked_nodes[index]]) {
+      if (std::exchange(nodes_[source].precedes_tool_call, false)) unmarked_nodes.push_back(source);
+    }
+  }
 }
 
 }  // namespace codedlm::model::grammar

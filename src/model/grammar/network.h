@@ -3,6 +3,7 @@
 #include <bitset>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -68,6 +69,7 @@ struct Node {
   bool is_after_name = false;     // A string rule that returns here reads a name, and not a value.
   bool is_fixed_number = false;   // Inside a number that is the only value of its schema.
   bool is_function_name = false;  // Inside the name of a call that is not required.
+  bool precedes_tool_call = false;  // Every path from here to the end has the head of a tool call.
 };
 
 // A grammar as a recursive transition network over bytes. No rule reaches a call of itself before
@@ -116,6 +118,9 @@ class Network {
   // Removes the edges after which no text of `single_byte_tokens` completes the rule. Returns
   // whether the grammar accepts any such text.
   bool RemoveDeadEnds(const std::bitset<256>& single_byte_tokens);
+
+  // Sets `precedes_tool_call`. Each of `head_nodes` follows the name of a tool call's function.
+  void MarkNodesBeforeToolCalls(const std::set<NodeId>& head_nodes);
 
   const std::vector<Node>& GetNodes() const { return nodes_; }
 

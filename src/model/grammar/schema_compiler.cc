@@ -19,6 +19,8 @@ struct RuleKey {
   SchemaList schemas;
   SchemaList resolved_choices;  // Arrays of anyOf or oneOf that the rule does not branch on.
   TypeSet types = kAllTypes;
+  // Inside one of several alternatives, where a constant can select the alternative.
+  bool is_in_union = false;
   // NOLINTNEXTLINE(modernize-use-nullptr): a false positive of clang-tidy 14.
   auto operator<=>(const RuleKey&) const = default;
 };
@@ -77,8 +79,8 @@ class SchemaCompiler {
   NodeId GetRule(const SchemaList& schemas, const SchemaList& resolved_choices = {},
                  TypeSet types = kAllTypes) {
     if (!budget_.ChargeSteps(kStepsPerLookup * (resolved_choices.size() + 3))) return kReturnNode;
-    const auto [entry, is_new] =
-        rules_.try_emplace({document_.ExpandSchemas(schemas, budget_), resolved_choices, types});
+    const auto [entry, is_new] = rules_.try_emplace(
+        {document_.ExpandSchemas(schemas, budget_), resolved_choices, types, is_in_union_});
     if (is_new) {
       entry->second = network_.AddNode();
       pending_rules_.push_back(entry);
@@ -92,6 +94,7 @@ class SchemaCompiler {
 
   Status BuildRule(const RuleKey& key, NodeId rule) {
     const SchemaList& schemas = key.schemas;
+    is_in_union_ = key.is_in_union;
     TypeSet types = key.types;
     for (const Schema* schema : schemas) {
       budget_.ChargeSteps(kStepsPerLookup * GetKeyword(*schema, "type").size());
@@ -134,6 +137,10 @@ class SchemaCompiler {
       }
     }
     if (first_choice == nullptr) return false;
+    is_in_union_ |=
+        std::count_if(first_choice->begin(), first_choice->end(), [](const Schema& alternative) {
+          return GetAllowedTypes(alternative) != kNullType;
+        }) > 1;
     SchemaList schemas = key.schemas;
     for (const Schema& alternative : *first_choice) {
       schemas.push_back(&alternative);
@@ -145,7 +152,7 @@ class SchemaCompiler {
 
   void BuildEnum(const RuleKey& key, const SchemaList& values, TypeSet types, NodeId rule) {
     const SchemaList& schemas = key.schemas;
-    const bool has_choice = values.size() > 1 || !key.resolved_choices.empty();
+    const bool has_choice = values.size() > 1 || !key.resolved_choices.empty() || key.is_in_union;
     const NodeId after_quote = network_.AppendText(rule, "\"");
     for (const Schema* value : values) {
       const bool is_allowed = std::ranges::all_of(schemas, [&](const Schema* schema) {
@@ -303,6 +310,7 @@ class SchemaCompiler {
   SchemaValidator validator_;
   std::map<RuleKey, NodeId> rules_;
   std::deque<std::map<RuleKey, NodeId>::const_iterator> pending_rules_;
+  bool is_in_union_ = false;  // For the rules that the current BuildRule call requests.
   NodeId number_rule_ = 0;
 };
 

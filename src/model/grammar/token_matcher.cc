@@ -163,13 +163,38 @@ class NetworkMatcher final : public TokenMatcher {
     return first_error.value_or(MakeValueEndError());
   }
 
+  // Returns whether `state` can end only after the head of a further tool call.
+  bool PrecedesToolCall(StateId state) const {
+    return state != kDeadState &&
+           std::ranges::all_of(table_.GetItems(state), [&](const Item& item) {
+             // The white space between two calls is a rule without nested rules.
+             return table_.GetNode(item.node).precedes_tool_call ||
+                    (item.callers != kDeadState &&
+                     std::ranges::all_of(table_.GetItems(item.callers), [&](const Item& caller) {
+                       return table_.GetNode(caller.node).precedes_tool_call;
+                     }));
+           });
+  }
+
+  // Only the model starts an optional or a further call, unless `mask` has no other token.
+  TokenId DrawWithoutToolCall(TokenMask mask, const TokenDraw& sample_token) {
+    TokenId token = sample_token(mask);
+    if (PrecedesToolCall(position_.state)) return token;
+    while (PrecedesToolCall(ReadToken(token, vocabulary_->GetTokenBytes(token)))) {
+      mask[token / 64] &= ~(uint64_t{1} << (token % 64));
+      if (std::ranges::all_of(mask, std::logical_not<>())) break;
+      token = sample_token(mask);
+    }
+    return token;
+  }
+
   Result<TokenId> DrawReplacement(TokenId model_token, const ReplacementRule& rule,
                                   const TokenDraw& sample_token) {
     const auto draw_token = [&](const auto& is_candidate) -> Result<TokenId> {
       const TokenMask mask = FilterMask(
           [&](std::string_view bytes) { return rule.AllowsBytes(bytes) && is_candidate(bytes); });
       if (std::ranges::all_of(mask, std::logical_not<>())) return MakeValueEndError();
-      return sample_token(mask);
+      return DrawWithoutToolCall(mask, sample_token);
     };
     TokenId token = model_token;
     if (!IsTokenAllowed(mask_, model_token)) {

@@ -14,6 +14,7 @@ namespace {
 constexpr std::string_view kNumberBytes = "0123456789+-.eE";
 constexpr std::string_view kDigitBytes = "0123456789";
 constexpr std::string_view kWhitespaceBytes = " \t\r\n";
+constexpr std::string_view kValueMemberStart = R"("value":)";
 constexpr size_t kMaxExcerptSize = 60;
 constexpr ptrdiff_t kMinSentenceSpaceCount = 3;
 constexpr size_t kIsoDateSize = 10;  // YYYY-MM-DD
@@ -121,13 +122,20 @@ bool DivergesFromLiteral(std::string_view literal_text, char refused_byte) {
          (FindLiteral(literal_text) != literal_text || IsLetterByte(refused_byte));
 }
 
+// A word or a number before the first binary byte is still the model's value. A repetition of one
+// byte, which a `logit_bias` produces, is not a word.
+bool IsBinaryValue(const ModelValue& value) {
+  return value.end == ModelValue::End::kBinary && !ContainsDigit(value.content) &&
+         value.content.find_first_not_of(value.content.substr(0, 1)) == std::string::npos;
+}
+
 // No allowed value equals `content`. Returns `rule` only if the model's `continuation`, which
-// starts with the refused byte, is not text and so has no value to keep.
+// starts with the refused character, is not text and so has no value to keep.
 Result<ReplacementRule> RejectUnlessBinary(const ModelText& continuation, std::string_view content,
                                            const ReplacementRule& rule) {
   const std::optional<ModelValue> value = ReadModelValue(continuation, CommaRule::kAny);
   if (!value) return ReplacementRule{.needs_lookahead = true};
-  if (value->end == ModelValue::End::kBinary) return rule;
+  if (IsBinaryValue(*value)) return rule;
   return MakeChoiceError(content);
 }
 
@@ -188,8 +196,9 @@ class ValueJudge {
       return MakeValueError("the model called a function that 'tools' does not offer");
     }
     if (position_.suffix == ValueSuffix::kString) return JudgeClosingQuote();
-    if (kind_ == ValueKind::kFixedString || (position_.value_text.empty() && !StartsValue()))
-      return rule_;
+    if (kind_ == ValueKind::kFixedString) return rule_;
+    if (position_.value_text.empty() && !StartsValue())
+      return StartsNestedContainer() ? JudgeContainerStart() : rule_;
     const bool is_in_string = IsStringKind(kind_) && position_.value_text.size() > 1;
     if (IsStringKind(kind_) && refused_byte_ == '"') return MakeValueEndError();
     if (is_in_string && kind_ == ValueKind::kString && !FollowsDate()) return MakeStringError();
@@ -216,6 +225,12 @@ class ValueJudge {
 
   // Returns whether the refused byte starts a value where the schema has a choice.
   bool StartsValue() { return HasValueChoice(table_, position_.state, position_.last_byte); }
+
+  // Returns whether an array or an object may start here, as a member's value or as an item.
+  bool StartsNestedContainer() {
+    return (IsItem() || position_.last_punctuation == ':') &&
+           (AcceptsText(table_, position_.state, "[") || AcceptsText(table_, position_.state, "{"));
+  }
 
   bool IsItem() const {
     return position_.last_punctuation == '[' || position_.last_punctuation == ',';
@@ -297,6 +312,60 @@ class ValueJudge {
     return MakeStringError();
   }
 
+  // The schema allows only an array, an object or null. A number of the model must become the first
+  // item of an array, and its null must stay null or become an empty container.
+  Result<ReplacementRule> JudgeContainerStart() {
+    const std::optional<ModelValue> value = ReadModelValue(model_text_, CommaRule::kAfterNumber);
+    if (!value) return RequestLookahead();
+    std::string_view content = value->content;
+    if (!value->is_quoted && content.ends_with(',')) content.remove_suffix(1);
+    const bool is_null = !value->is_quoted && (content == "null" || content == "None");
+    const bool is_number = value->is_quoted
+                               ? ContainsDigit(content) && ListQuantityTerms(content).size() == 1
+                               : ContainsDigit(content.substr(0, 2)) && content.front() != '[';
+    if (!is_null && !is_number) {
+      if (value->is_quoted || FindLeadingBoolean(content).empty()) return rule_;
+      return MakeChoiceError(content);
+    }
+    if (is_null && SpellChoice(ListChoices(), "null")) return rule_;
+    if (!(is_null ? SpellValue("[]") || SpellValue("{}") : SpellValue("[")))
+      return MakeChoiceError(content);
+    ExpectedValue& expected =
+        rule_.expected_value.emplace(MakeExpectedValue(is_null ? "" : content));
+    expected.is_item = expected.is_in_container = true;
+    expected.is_exact = is_null;
+    return rule_;
+  }
+
+  // The model starts an object where the schema has a number or a literal. An object that repeats
+  // a schema, or has only the member "value", is structure around that member's value.
+  Result<ReplacementRule> JudgeObject() {
+    const size_t end_offset = model_text_.bytes.find('}');
+    if (end_offset == std::string::npos && model_text_.end == ModelText::End::kOpen)
+      return RequestLookahead();
+    const std::string members = model_text_.bytes.substr(0, end_offset);
+    const size_t name_offset = members.find(kValueMemberStart);
+    const bool is_schema = StartsSchemaObject(members);
+    if (is_schema && name_offset == std::string::npos) return rule_;
+    if (name_offset == std::string::npos || (!is_schema && std::ranges::count(members, ':') > 1))
+      return MakeChoiceError(members);
+    return JudgeValueAt(name_offset + kValueMemberStart.size());
+  }
+
+  // Discards the model's text before `offset`, which is structure, and judges the value after it.
+  Result<ReplacementRule> JudgeValueAt(size_t offset) {
+    model_text_.bytes.erase(0, offset);
+    const std::optional<ModelValue> value = ReadModelValue(model_text_, CommaRule::kAfterNumber);
+    return value ? JudgeChoice(*value) : RequestLookahead();
+  }
+
+  // Returns the model's text from the first byte of the refused character.
+  ModelText GetContinuation() const {
+    size_t offset = position_.value_text.size();
+    while (offset > 0 && IsContinuationByte(model_text_.bytes[offset])) --offset;
+    return {model_text_.bytes.substr(offset), model_text_.end};
+  }
+
   // Returns the JSON texts of the listed strings and the literals that the value can have.
   std::set<std::string_view> ListChoices() {
     std::set<std::string_view> choices;
@@ -351,7 +420,9 @@ class ValueJudge {
   Result<ReplacementRule> JudgeChoice(const ModelValue& value) {
     // The string that the model began must not become an empty one.
     if (kind_ == ValueKind::kString && !written_text_.empty()) rule_.next_bytes = "\"";
-    if (value.end == ModelValue::End::kBinary) return rule_;
+    if (value.end == ModelValue::End::kBinary &&
+        (IsBinaryValue(value) || kind_ == ValueKind::kString))
+      return rule_;
     const std::set<std::string_view> choices = ListChoices();
     std::string content = value.content;
     if (!value.is_quoted && content.ends_with(',')) content.pop_back();
@@ -372,7 +443,7 @@ class ValueJudge {
     // Only the white space before the bracket was refused.
     if (is_container && SpellValue(content.substr(0, 1))) return rule_;
     // A quote replaces the brace of an object, and the model then writes the whole string itself.
-    if (is_container && content.starts_with('{') && SpellValue("\"")) return rule_;
+    if (is_container && content.starts_with('{')) return SpellValue("\"") ? rule_ : JudgeObject();
     if (AcceptsUnlistedString()) {
       if (IsPreamble(value)) return rule_;
       if (has_value && !is_container && value.end == ModelValue::End::kComplete &&
@@ -381,6 +452,8 @@ class ValueJudge {
         return rule_;
       }
     }
+    if (!value.is_quoted && (content == "```" || content == "```json"))
+      return JudgeValueAt(model_text_.bytes.find(content) + content.size());
     if (ContainsDigit(content) &&
         (AcceptsUnlistedString() ||
          (!IsStringKind(kind_) && HasNumberChoice(table_, position_.state)))) {
@@ -389,8 +462,9 @@ class ValueJudge {
       if (terms.size() == 1) SpellValue(terms.front());
       return ExpectValue(content);
     }
-    return RejectUnlessBinary(
-        {model_text_.bytes.substr(position_.value_text.size()), model_text_.end}, content, rule_);
+    const std::string_view digit_boolean = content == "1" ? "true" : content == "0" ? "false" : "";
+    if (choices.contains(digit_boolean) && SpellChoice(choices, digit_boolean)) return rule_;
+    return RejectUnlessBinary(GetContinuation(), content, rule_);
   }
 
   const Network& network_;
@@ -545,6 +619,8 @@ Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& 
 
 Result<bool> VerifyReplacedValue(const ExpectedValue& expected, ModelText replaced_text) {
   replaced_text.bytes.replace(0, expected.start_offset, expected.written_text);
+  if (expected.is_in_container)
+    replaced_text.bytes.erase(0, replaced_text.bytes.find_first_not_of(" \t\r\n[{"));
   const std::optional<ModelValue> value =
       ReadModelValue(replaced_text, expected.is_item ? CommaRule::kAny : CommaRule::kAfterNumber);
   if (!value) return false;

@@ -43,9 +43,10 @@ struct ExpectedValue {
   std::string written_text;  // Its part in the tokens before the replacement.
   size_t start_offset = 0;   // Where it starts or continues in the replacement.
   std::string content;
-  bool is_listed = false;  // Its words are compared, and not only its quantities.
-  bool is_exact = false;   // Another spelling would be another value.
-  bool is_item = false;    // Of an array, where any comma ends a number.
+  bool is_listed = false;        // Its words are compared, and not only its quantities.
+  bool is_exact = false;         // Another spelling would be another value.
+  bool is_item = false;          // Of an array, where any comma ends a number.
+  bool is_in_container = false;  // The replacement opens an array or an object before it.
   // A replacement of at least this size leaves the grammar no other listed value.
   size_t decisive_size = std::string::npos;
 };

@@ -8,16 +8,20 @@
 namespace codedlm::model::grammar {
 namespace {
 
-// These words change no number or date. Each has a space before and after it. "m" and "t" are not
-// units here, because they also abbreviate magnitudes.
-constexpr std::string_view kIgnoredWords =
+// In these lists, each word has a space before and after it.
+// These words change no single number. "m" and "t" are absent, because they also abbreviate
+// magnitudes.
+constexpr std::string_view kUnitWords =
     " mg g kg gram grams kilogram kilograms tonne tonnes ton tons lb lbs oz pounds ml l litre "
     "litres liter liters gallons cup cups mm cm km metre metres meter meters miles inches ft feet "
     "ha hectare hectares acre acres second seconds minute minutes hour hours day days week weeks "
     "month months year years degrees kw kwh dollars euros usd eur gbp celsius fahrenheit items "
-    "units pieces people old each per about approximately st nd rd th of at on monday tuesday "
-    "wednesday thursday friday saturday sunday dollar euro peso pesos rupee rupees shilling "
-    "shillings francs naira yen yuan ";
+    "units pieces people old each per about approximately dollar euro peso pesos rupee rupees "
+    "shilling shillings francs naira yen yuan ";
+constexpr std::string_view kWeekdayWords =
+    " monday tuesday wednesday thursday friday saturday sunday ";
+// These words change no number or date.
+constexpr std::string_view kIgnoredWords = " st nd rd th of at on ";
 constexpr std::array<std::string_view, 12> kMonthNames = {
     "january", "february", "march",     "april",   "may",      "june",
     "july",    "august",   "september", "october", "november", "december"};
@@ -136,6 +140,15 @@ std::string FindLeadingBoolean(std::string_view content) {
   return std::string(is_clause && (boolean == "true" || boolean == "false") ? boolean : "");
 }
 
+bool StartsSchemaObject(std::string_view text) {
+  std::string compact_text(text);
+  std::erase_if(compact_text, [](char byte) { return static_cast<uint8_t>(byte) <= ' '; });
+  return std::ranges::any_of(
+      std::array{"integer", "number", "boolean", "string"}, [&](const char* type) {
+        return compact_text.starts_with(std::string(R"({"type":")") + type + '"');
+      });
+}
+
 std::optional<bool> IsClosingQuote(const ModelText& text, size_t quote_offset) {
   const std::string_view rest = std::string_view{text.bytes}.substr(quote_offset + 1);
   const size_t next_offset = rest.find_first_not_of(" \t");
@@ -181,6 +194,7 @@ std::vector<std::string> ListQuantityTerms(std::string_view content) {
   std::vector<std::string> terms;
   size_t month_number = 0;
   bool has_time = false;
+  std::string_view unit;
   for (std::string_view rest = text; !rest.empty();) {
     const char byte = rest.front();
     const char previous_byte = GetByteAt(text, text.size() - rest.size() - 1);
@@ -205,6 +219,10 @@ std::vector<std::string> ListQuantityTerms(std::string_view content) {
       rest.remove_prefix(word.size());
       if (month_number == 0 && FindMonthNumber(word) != 0) {
         month_number = FindMonthNumber(word);
+      } else if (ContainsWord(kUnitWords, word)) {
+        unit = word;
+      } else if (ContainsWord(kWeekdayWords, word)) {
+        if (!terms.empty()) unit = word;
       } else if (!ContainsWord(kIgnoredWords, word)) {
         terms.emplace_back(word == "utc" ? "z" : word);
       }
@@ -219,6 +237,8 @@ std::vector<std::string> ListQuantityTerms(std::string_view content) {
   } else if (month_number != 0) {
     terms.emplace_back(kMonthNames[month_number - 1]);
   }
+  // The 3 of "3rd week" or "3rd Monday" is not the day of a date.
+  if (!unit.empty() && terms.size() > 1) terms.emplace_back(unit);
   // After a date, zero seconds and midnight in UTC may be omitted.
   const bool is_utc = terms.size() > 3 && terms.back() == "z";
   if (is_utc) terms.pop_back();

@@ -55,6 +55,9 @@ std::string_view NormalizeBoolean(std::string_view words);
 // "No, cows do not fly". Otherwise returns an empty string.
 std::string FindLeadingBoolean(std::string_view content);
 
+// Returns whether `text` starts an object whose first member is the `type` of a JSON schema.
+bool StartsSchemaObject(std::string_view text);
+
 // Returns whether the quote at `quote_offset` ends its string, and is not an unescaped part of it,
 // or nullopt if more bytes are needed.
 std::optional<bool> IsClosingQuote(const ModelText& text, size_t quote_offset);

@@ -42,6 +42,13 @@ TextCodec CreateCallCodec(const std::string& call = kCallInTags) {
   return CreateTestCodec({"<s>", "</s>"}, {}, MakeCallTemplate(call));
 }
 
+// The template has no reasoning and no calls, so the model gets the format with an array of calls.
+TextCodec CreateCallArrayCodec() {
+  return CreateTestCodec(
+      {"<s>", "</s>"}, {},
+      {{"chat_template", "Chat:{% for m in messages %}{{ m.content }}{% endfor %}:"}});
+}
+
 struct DeliveredAnswer {
   AnswerDelta delta;
   SampledToken last_token;
@@ -151,6 +158,55 @@ TEST(DeliveredAnswerTest, OptionalCallOfAnUnofferedFunctionIsNotRenamed) {
         "<tool_call>\n{{\"name\": \"{}\", \"arguments\": {{\"dose\": 5}}}}\n</tool_call>", name);
     ExpectInvalidAnswer(DeliverAnswer(codec, kDoseTools, call), "'tools' does not offer");
   }
+}
+
+// Returns the token after `answer_text`. The model prefers the tokens in the order of their
+// `bytes`.
+TokenId SampleNextToken(const TextCodec& codec, const std::string& members,
+                        const std::string& answer_text, std::string_view bytes) {
+  const CompletionRequest request = ParseGreedyChat(codec, members);
+  std::vector<TokenId> tokens = request.prompt_tokens;
+  tokens.insert(tokens.end(), answer_text.begin(), answer_text.end());
+  TokenSampler sampler(codec, request.parameters, request.prompt_tokens.size());
+  return SampleFinalToken(sampler, tokens,
+                          [&](const std::vector<TokenId>& /*context*/) {
+                            std::vector<int32_t> logits(codec.GetVocabularySize());
+                            for (size_t index = 0; index < bytes.size(); ++index)
+                              logits[bytes[index]] = 1 << (20 - index);
+                            return logits;
+                          })
+      .token;
+}
+
+TEST(DeliveredAnswerTest, ReplacementStartsNoOptionalOrFurtherCall) {
+  const TextCodec codec = CreateCallArrayCodec();
+  const std::string tools_and_format = kDoseTools + "," + kDoseFormat;
+  EXPECT_EQ(SampleNextToken(codec, tools_and_format, "", "D<{"), '{');
+  EXPECT_EQ(SampleNextToken(codec, tools_and_format, "", "<{"), '<');
+  EXPECT_EQ(SampleNextToken(codec, kRequiredDoseTools, "", "D<{"), '<');
+  const std::string call = R"(<tool_call>[{"name": "apply", "arguments": {"dose": 5}})";
+  for (const std::string& members : {kDoseTools, kRequiredDoseTools}) {
+    EXPECT_EQ(SampleNextToken(codec, members, call, "<,]"), ']');
+    EXPECT_EQ(SampleNextToken(codec, members, call, ",]"), ',');
+  }
+}
+
+// Within the array, the model may repeat a call that it would have written once.
+TEST(DeliveredAnswerTest, KnownIssueMaskOpensAnArrayForASingleCall) {
+  const TokenId token = SampleNextToken(CreateCallArrayCodec(), kDoseTools, "<tool_call>", "{[");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(token, '{'), "token");
+}
+
+TEST(DeliveredAnswerTest, ValueAfterReasoningIsKeptOrInvalid) {
+  const TextCodec codec = CreateCallCodec();
+  const std::string format =
+      R"("response_format": {"type": "json_object", "schema": {"type": "integer"}})";
+  const std::string reasoning = "<think>Is it \"1,200\", [7] or: no</think>\n\n";
+  const DeliveredAnswer answer = DeliverAnswer(codec, format, reasoning + "12");
+  EXPECT_EQ(answer.last_token.error, "");
+  EXPECT_EQ(answer.delta.content, "12");
+  for (const char* model_text : {"2 million", "2,5", "I do not know that."})
+    ExpectInvalidAnswer(DeliverAnswer(codec, format, reasoning + model_text), model_text);
 }
 
 TEST(DeliveredAnswerTest, CallIsNotReleasedBeforeItsValidation) {

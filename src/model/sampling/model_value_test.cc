@@ -5,6 +5,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/random.h"
+#include "base/utf8.h"
 #include "model/sampling/test_sampling.h"
 #include "model/text/test_codec.h"
 
@@ -51,7 +52,9 @@ GeneratedAnswer GenerateFromTexts(const std::string& schema,
     for (const char byte : std::string_view(is_on_script ? "0.ab" : "0ab\"]}"))
       logits[byte] += 10 * kLogitUnit;
     if (is_on_script) {
-      logits[codec.EncodePrompt(script->substr(text.size()) + "</s>")->at(1)] = 100 * kLogitUnit;
+      const std::string rest = script->substr(text.size()) + "</s>";
+      logits[IsValidUtf8(rest) ? codec.EncodePrompt(rest)->at(1) : static_cast<uint8_t>(rest[0])] =
+          100 * kLogitUnit;
     } else if (text.size() >= model_texts.front().size()) {
       // The model repeats its end token, so that it does not continue a value that the mask closed.
       logits[codec.GetEndTokens().front()] = 100 * kLogitUnit;
@@ -565,6 +568,110 @@ TEST(ModelValueTest, DigitOfALiteralTextReplacesAnyToken) {
     TokenSampler sampler(codec, {.max_token_count = 9, .grammar = R"({"text":"3 cm"})"}, 1);
     EXPECT_TRUE(sampler.SampleToken(logits, std::vector<TokenId>{0}) == SampledToken{.token = '3'});
   }
+}
+
+// The model writes `model_value`, and after a replacement, `replaced_value`. An empty
+// `expected_value` stands for an invalid answer.
+struct ReplacementCase {
+  std::string schema;
+  std::string model_value;
+  std::string replaced_value;
+  std::string expected_value = {};
+};
+
+void ExpectMemberValues(const std::vector<ReplacementCase>& cases) {
+  for (const auto& [schema, model_value, replaced_value, expected_value] : cases) {
+    const auto [text, last_token] = GenerateMember(schema, model_value, replaced_value, true);
+    SCOPED_TRACE(fmt::format("{} became {}: {}", model_value, text, last_token.error));
+    EXPECT_EQ(last_token.finish_reason,
+              expected_value.empty() ? FinishReason::kError : FinishReason::kStop);
+    if (expected_value.empty() || last_token.finish_reason != FinishReason::kStop) continue;
+    EXPECT_EQ(Json::parse(text).at("v"), Json::parse(expected_value));
+  }
+}
+
+TEST(ModelValueTest, SchemaObjectOrCodeFenceAroundAValueIsStructure) {
+  const std::string integer = R"({"type":"integer"})";
+  ExpectMemberValues({{integer, R"({"type": "integer"})", "0", "0"},
+                      {integer, R"({"type":"integer","value":12})", "12", "12"},
+                      {integer, R"({"type":"integer","value":12})", "120"},
+                      {integer, R"({"value": -12})", "-12", "-12"},
+                      {integer, R"({"value": -12})", "12"},
+                      {integer, R"({"value":2,"unit":"million"})", "2"},
+                      {integer, R"({"min":5,"max":10})", "5"},
+                      {integer, R"({"type":"loss","amount":5})", "5"},
+                      {integer, "{}", "0"},
+                      {R"({"type":"boolean"})", R"({"value":false})", "false", "false"},
+                      {integer, "```json\n42\n```", "42", "42"},
+                      {integer, "```json\n42\n```", "4"},
+                      {R"({"enum":["safe","toxic"]})", "```\n\"unsafe\"\n```", R"("safe")"}});
+}
+
+TEST(ModelValueTest, OneAndZeroSpellBooleans) {
+  const std::string boolean = R"({"type":"boolean"})";
+  ExpectMemberValues({{boolean, "1", "true", "true"},
+                      {boolean, "0", "false", "false"},
+                      {boolean, "10", "true"},
+                      {boolean, "0.9", "false"},
+                      {R"({"enum":["no","low"]})", "0", R"("no")"}});
+}
+
+TEST(ModelValueTest, ScalarInPlaceOfAContainerIsKeptOrInvalid) {
+  const std::string numbers = R"({"type":"array","items":{"type":"number"}})";
+  const std::string optional_numbers = R"({"anyOf":[)" + numbers + R"(,{"type":"null"}]})";
+  ExpectMemberValues({{numbers, "2.5", "[2.5]", "[2.5]"},
+                      {numbers, R"("2.5")", "[2.5]", "[2.5]"},
+                      {numbers, "2.5", "[-1.5]"},
+                      {numbers, "1,200", "[1,200]"},
+                      {numbers, "null", "[]", "[]"},
+                      {numbers, "null", "[1]"},
+                      {numbers, "false", "[1]"},
+                      {optional_numbers, "250", "null"},
+                      {optional_numbers, "None", "null", "null"},
+                      {optional_numbers, "None", "[1]", "null"},
+                      {R"({"type":"object"})", "250", R"({"amount":100})"},
+                      {R"({"type":"object"})", "null", "{}", "{}"},
+                      {R"({"type":"array","items":{"type":"object"}})", "[250]", "[]"}});
+}
+
+TEST(ModelValueTest, ConstantThatSelectsAnAlternativeIsNotChosenByTheMask) {
+  const auto make_union = [](const char* first_tag, const char* second_tag) {
+    return fmt::format(R"({{"anyOf":[{{"properties":{{"k":{{"const":{}}}}}}},)"
+                       R"({{"properties":{{"k":{{"const":{}}}}}}}]}})",
+                       first_tag, second_tag);
+  };
+  const std::string words = make_union(R"("safe")", R"("toxic")");
+  ExpectMemberValues(
+      {{words, R"({"k":"unsafe"})", R"({"k":"safe"})"},
+       {words, R"({"k":"sad"})", R"({"k":"safe"})"},
+       {words, R"({"k":"Toxic"})", R"({"k":"toxic"})", R"({"k":"toxic"})"},
+       {make_union("1", "2"), R"({"k":4})", R"({"k":2})"},
+       {R"({"anyOf":[{"type":"object","properties":{"k":{"const":"x"}}},{"type":"null"}]})",
+        R"({"k":"y"})", R"({"k":"x"})", R"({"k":"x"})"}});
+}
+
+TEST(ModelValueTest, TextIsNotReadAsBinary) {
+  ExpectMemberValues({{R"({"enum":["да","ток"]})", R"("не")", R"("да")"},
+                      {R"({"enum":["सुरक्षित","विषाक्त"]})", R"("असुरक्षित")", R"("सुरक्षित")"},
+                      {R"({"enum":["safe","toxic"]})", "\"unsafe\x01\"", R"("safe")"},
+                      {R"({"type":"boolean"})", "No\x01", "false", "false"},
+                      {R"({"type":"boolean"})", "No\x01", "true"},
+                      {R"({"enum":[5,7]})", "6\xff", "7"}});
+}
+
+TEST(ModelValueTest, OrdinalOfAWeekOrAWeekdayIsNotADayOfTheMonth) {
+  const std::string date = R"({"format":"date"})";
+  const std::string june_third = R"("2025-06-03")";
+  ExpectMemberValues({{date, R"("June 2025, 3rd week")", june_third},
+                      {date, R"("3rd Monday of June 2025")", june_third},
+                      {date, R"("June 2025, 3 days")", june_third},
+                      {date, R"("Tuesday, 3rd of June 2025")", june_third, june_third}});
+}
+
+TEST(ModelValueTest, NumberThatStartsLikeItsConstantIsNeitherExtendedNorCut) {
+  const std::string constant = R"({"const":2025})";
+  ExpectMemberValues(
+      {{constant, "20", "2025"}, {constant, "2023", "2025"}, {constant, "20251", "2025"}});
 }
 
 // The model's text is discarded, and is not compared with the string that it writes instead.
