@@ -143,13 +143,14 @@ def test_first_confirmation_does_not_cover_a_second_removal(
             shutil.rmtree(laptop / "stations/south")
         station_directory.rename(laptop / "stations/south-old")
         sync = run_cooperative_command(laptop, "sync")
+        assert "still accepts" not in sync.stderr
+        assert not is_key_accepted(station, key)
+        station.kill_nodes(station.coordinators)
+        final_sync = run_cooperative_command(laptop, "sync")
+        assert "still accepts" not in final_sync.stderr
+        # Otherwise the successor, which has no directory, is pending.
         if has_signed_removal:
-            assert sync.returncode == 0
-            assert not is_key_accepted(station, key)
-            station.kill_nodes(station.coordinators)
-            assert run_cooperative_command(laptop, "sync").returncode == 0
-        else:
-            assert re.search("south-old still accepts.*switch the station off", sync.stderr)
+            assert sync.returncode == final_sync.returncode == 0
 
 
 @pytest.mark.parametrize("is_successor_at_peer", [False, True])
@@ -210,3 +211,52 @@ def test_directory_without_a_record_is_reported(office):
     sync = run_cooperative_command(office, "sync")
     assert sync.returncode == 1
     assert "Station south gets no revocations" in sync.stderr
+
+
+def test_successor_keeps_a_pending_removal_of_an_earlier_version(office, tiny_model, tmp_path):
+    key = run_key_command(office, "create", "Ana")
+    with start_station(tiny_model, office / "stations/south", ONE_COORDINATOR) as station:
+        coordinator = station.coordinators[0]
+        station.kill_nodes([coordinator])
+        laptop = shutil.copytree(office, tmp_path / "laptop", ignore=shutil.ignore_patterns("data"))
+        assert run_cooperative_command(laptop, "remove", "south", "--yes").returncode == 1
+        (laptop / "stations/south/removal-record").unlink()  # Version 0.3.0 writes none.
+        (laptop / "stations/south").rename(laptop / "stations/south-old")
+        init_south(laptop)
+        shutil.rmtree(laptop / "stations/south")
+
+        station.start_node(coordinator)
+        wait_until(lambda: station.has_joined(coordinator), "the coordinator serves again")
+        assert is_key_accepted(station, key)
+        assert "still accepts" not in run_cooperative_command(laptop, "sync").stderr
+        assert not is_key_accepted(station, key)
+
+
+@pytest.mark.parametrize("loses_name_by_removal", [True, False])
+def test_backup_does_not_undo_the_removal_of_a_renamed_station(
+    office, tiny_model, tmp_path, loses_name_by_removal
+):
+    key = run_key_command(office, "create", "Ana")
+    laptop = shutil.copytree(office, tmp_path / "laptop")
+    south, east = office / "stations/south", office / "stations/east"
+    with start_station(tiny_model, south, ONE_COORDINATOR):
+        backup = shutil.copytree(office, tmp_path / "backup", ignore=shutil.ignore_patterns("data"))
+        if loses_name_by_removal:
+            assert run_cooperative_command(office, "remove", "south", "--yes").returncode == 0
+            merge_registry(office, laptop)
+    init_south(laptop, launcher=("faketime", "-f", "+1h"))
+    merge_registry(laptop, office)
+    south.rename(east)
+    with start_station(tiny_model, east, ONE_COORDINATOR) as station:
+        assert "1 of 2 stations" in run_cooperative_command(office, "sync").stderr
+        assert is_key_accepted(station, key)
+        assert "is removed" in run_cooperative_command(office, "remove", "east", "--yes").stdout
+        assert not is_key_accepted(station, key)
+
+    # The station keeps its store, and gets the files of the backup, in which its name is south.
+    shutil.copytree(east, backup / "stations/south", dirs_exist_ok=True)
+    with start_station(tiny_model, backup / "stations/south", ONE_COORDINATOR) as station:
+        assert not is_key_accepted(station, key)
+    merge_registry(office, backup)
+    with pytest.raises(LoadToolError, match="station south was removed"):
+        enroll_south(backup)

@@ -5,14 +5,20 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/ip/address.hpp>
 #include <ctime>
+#include <fstream>
 #include <set>
 
+#include "base/base64.h"
 #include "cooperative/member_key.h"
 #include "station/certificates.h"
 #include "station/fleet_config.h"
 
 namespace codedlm::station {
 namespace {
+
+// The registry loses a removal's record when a new station takes the name, so this file keeps it.
+// Each line is one signed record in base64.
+constexpr std::string_view kRemovalRecordFileName = "removal-record";
 
 std::string NormalizeHost(const std::string& host) {
   return net::IsIpAddress(host) ? boost::asio::ip::make_address(host).to_string()
@@ -62,6 +68,12 @@ Status CooperativeRegistry::SaveChanges() {
   return {};
 }
 
+void CooperativeRegistry::SaveAllRemovalRecords() const {
+  for (const auto& [name, station] : directory_.ListStations()) {
+    SaveRemovalRecords(station, registry_);
+  }
+}
+
 Status CooperativeRegistry::SignRecord(cooperative::RegistryRecord record) {
   return registry_.SignRecord(*signing_key_, std::move(record), std::time(nullptr));
 }
@@ -106,12 +118,22 @@ Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
     }
   }
   // The new record may replace a removal.
+  SaveAllRemovalRecords();
   CODEDLM_RETURN_IF_ERROR(registry_.SignFormerStations(*signing_key_, std::time(nullptr)));
   return SignRecord(std::move(record));
 }
 
 Status CooperativeRegistry::RemoveStation(const cooperative::RegistryRecord& station) {
   if (station.is_revoked) return {};
+  // A stale copy still has the station under each name that it has lost without a removal.
+  CODEDLM_RETURN_IF_ERROR(registry_.SignFormerStations(*signing_key_, std::time(nullptr)));
+  for (const auto& former : registry_.ListRecords(cooperative::kFormerStationRecordPrefix)) {
+    if (station.name.starts_with(cooperative::kStationRecordPrefix) && !former.is_revoked &&
+        former.coordinator_ca == station.coordinator_ca) {
+      CODEDLM_RETURN_IF_ERROR(SignRecord(
+          {.name = former.name, .is_revoked = true, .coordinator_ca = former.coordinator_ca}));
+    }
+  }
   return SignRecord(
       {.name = station.name, .is_revoked = true, .coordinator_ca = station.coordinator_ca});
 }
@@ -152,6 +174,38 @@ std::string CooperativeRegistry::GetKey(const std::string& user) const {
 bool MatchesRecord(const StationDirectory& station, const cooperative::RegistryRecord& record) {
   const auto authority = ReadCertificate(station.GetCaFile(net::NodeRole::kCoordinator));
   return authority.IsOk() && FormatCertificate(**authority) == record.coordinator_ca;
+}
+
+std::vector<cooperative::RegistryRecord> ListMatchingRecords(const StationDirectory& station,
+                                                             const cooperative::Registry& registry,
+                                                             std::string_view prefix,
+                                                             bool is_revoked) {
+  std::vector<cooperative::RegistryRecord> records = registry.ListRecords(prefix);
+  std::erase_if(records, [&](const cooperative::RegistryRecord& record) {
+    return record.is_revoked != is_revoked || !MatchesRecord(station, record);
+  });
+  return records;
+}
+
+std::set<std::string> SaveRemovalRecords(const StationDirectory& station,
+                                         const cooperative::Registry& registry) {
+  const std::filesystem::path record_file = station.GetPath() / kRemovalRecordFileName;
+  std::set<std::string> records;
+  std::ifstream lines(record_file);
+  for (std::string line; lines >> line;) {
+    if (const auto record = DecodeBase64(line)) records.insert(*record);
+  }
+  const size_t saved_count = records.size();
+  for (const cooperative::RegistryRecord& record : ListMatchingRecords(
+           station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/true)) {
+    records.insert(record.signed_bytes);
+  }
+  if (records.size() == saved_count) return records;
+  std::string text;
+  for (const std::string& record : records) text += EncodeBase64(record) + '\n';
+  // A directory that cannot be written must not prevent the delivery.
+  static_cast<void>(WriteFileAtomically(record_file, {ViewBytes(text)}));
+  return records;
 }
 
 bool WasStationRemoved(const StationDirectory& station, const cooperative::Registry& registry) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ class CooperativeRegistry {
   const CooperativeDirectory& GetDirectory() const { return directory_; }
   cooperative::Registry& GetRegistry() { return registry_; }
   Status SaveChanges();
+  // Calls SaveRemovalRecords for each station. A successor's record replaces that of a removal.
+  void SaveAllRemovalRecords() const;
 
   // Adds `station`, or updates its CA and addresses. Fails if it was removed, or if another
   // station has its name.
@@ -56,6 +59,16 @@ class CooperativeRegistry {
 
 // Whether `station` is the directory of the station in `record`, and not of another with its name.
 bool MatchesRecord(const StationDirectory& station, const cooperative::RegistryRecord& record);
+
+// Returns the records of `prefix` that have the CA of `station` and the given `is_revoked`.
+std::vector<cooperative::RegistryRecord> ListMatchingRecords(const StationDirectory& station,
+                                                             const cooperative::Registry& registry,
+                                                             std::string_view prefix,
+                                                             bool is_revoked);
+
+// Adds the signed removals of `station` in `registry` to its saved ones, and returns all of them.
+std::set<std::string> SaveRemovalRecords(const StationDirectory& station,
+                                         const cooperative::Registry& registry);
 
 // Whether `station` was removed under its present name, even if another has had that name since.
 bool WasStationRemoved(const StationDirectory& station, const cooperative::Registry& registry);

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <fstream>
 #include <future>
 #include <set>
 
@@ -17,47 +16,11 @@ namespace {
 constexpr size_t kRecordsPerCall = 256;
 
 constexpr std::string_view kRemovalMarkerFileName = "removal-confirmed";
-// The registry loses a removal's record when a new station takes the name, so this file keeps it.
-// Each line is one signed record in base64.
-constexpr std::string_view kRemovalRecordFileName = "removal-record";
 
 Result<Json> PostRegistryUpdate(StationClient& client, const cooperative::RegistryUpdate& update) {
   const std::string body =
       FormatJson({{"message", EncodeBase64(cooperative::EncodeRegistryUpdate(update))}});
   return client.FetchJson({"POST", "/v1/registry", {}, body});
-}
-
-// Returns the records of `prefix` that have the CA of `station` and the given `is_revoked`.
-std::vector<cooperative::RegistryRecord> ListMatchingRecords(
-    const station::StationDirectory& station, const cooperative::Registry& registry,
-    std::string_view prefix, bool is_revoked) {
-  std::vector<cooperative::RegistryRecord> records = registry.ListRecords(prefix);
-  std::erase_if(records, [&](const cooperative::RegistryRecord& record) {
-    return record.is_revoked != is_revoked || !station::MatchesRecord(station, record);
-  });
-  return records;
-}
-
-// Adds the signed removals of `station` in `registry` to its saved ones, and returns all of them.
-std::set<std::string> SaveRemovalRecords(const station::StationDirectory& station,
-                                         const cooperative::Registry& registry) {
-  const std::filesystem::path record_file = station.GetPath() / kRemovalRecordFileName;
-  std::set<std::string> records;
-  std::ifstream lines(record_file);
-  for (std::string line; lines >> line;) {
-    if (const auto record = DecodeBase64(line)) records.insert(*record);
-  }
-  const size_t saved_count = records.size();
-  for (const cooperative::RegistryRecord& record : ListMatchingRecords(
-           station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/true)) {
-    records.insert(record.signed_bytes);
-  }
-  if (records.size() == saved_count) return records;
-  std::string text;
-  for (const std::string& record : records) text += EncodeBase64(record) + '\n';
-  // A directory that cannot be written must not prevent the delivery.
-  static_cast<void>(WriteFileAtomically(record_file, {ViewBytes(text)}));
-  return records;
 }
 
 // Sends the removals of all names that `station` has had, because it obeys only that of the name
@@ -82,7 +45,9 @@ Status DeliverRemoval(const station::StationDirectory& station,
       "its directory has no record of the removal to send, so switch the station off";
   if (signed_records.empty()) return MakeError(StatusCode::kNotFound, "{}", kMissingRecordMessage);
   CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({station.GetPath()}));
-  const std::vector<std::string> records(signed_records.begin(), signed_records.end());
+  std::vector<std::string> records(signed_records.begin(), signed_records.end());
+  // Versions up to 0.3.0 only store these.
+  for (const auto& record : former_records) records.push_back(record.signed_bytes);
   CODEDLM_ASSIGN_OR_RETURN(const Json reply,
                            PostRegistryUpdate(client, {.signed_records = records}));
   const Json& is_removed = GetMember(reply, "is_station_removed");
@@ -199,15 +164,15 @@ void DeliverRemovals(station::CooperativeRegistry& cooperative, SyncReport& repo
                      cooperative.GetDirectory().GetStation(record.GetSubject()));
   }
   for (const auto& [name, station] : stations) {
-    const auto former_records = ListMatchingRecords(
+    const auto former_records = station::ListMatchingRecords(
         station, registry, cooperative::kFormerStationRecordPrefix, /*is_revoked=*/true);
     if (former_records.empty()) continue;
     // A removed station may have been enrolled again under another name.
-    const auto active_records = ListMatchingRecords(
+    const auto active_records = station::ListMatchingRecords(
         station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false);
     if (!active_records.empty() && !station::WasStationRemoved(station, registry)) continue;
     removals[name] = std::async(std::launch::async, DeliverRemoval, station,
-                                SaveRemovalRecords(station, registry), former_records);
+                                station::SaveRemovalRecords(station, registry), former_records);
   }
   for (auto& [name, removal] : removals) {
     const Status status = removal.get();
@@ -220,9 +185,7 @@ void DeliverRemovals(station::CooperativeRegistry& cooperative, SyncReport& repo
 Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative) {
   CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
   // A reply can replace the record of a removal with that of the station's successor.
-  for (const auto& [name, station] : cooperative.GetDirectory().ListStations()) {
-    SaveRemovalRecords(station, cooperative.GetRegistry());
-  }
+  cooperative.SaveAllRemovalRecords();
   SyncReport report;
   // A round confirms only the records that it sent, so those from its replies need another round.
   for (bool has_changed = true; has_changed;) {

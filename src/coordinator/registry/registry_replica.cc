@@ -25,6 +25,8 @@ RegistryReplica::RegistryReplica(cooperative::Registry initial, std::string stat
       log_(log),
       on_changed_(std::move(on_changed)),
       timer_(loop, kRegistryTickInterval, [this] { RunTick(); }) {
+  if (const auto* record = registry_.FindRecord(cooperative::kStationRecordPrefix, station_name_))
+    own_record_ = *record;
   transport_.SetHandler(*this);
 }
 
@@ -32,13 +34,14 @@ std::optional<std::string> RegistryReplica::FindUser(std::string_view key) {
   std::optional<std::string> user = cooperative::VerifyMemberKey(registry_.GetPublicKey(), key);
   if (!user || (!has_read_store_ && !log_.CheckStoreAccess().IsOk())) return std::nullopt;
   for (const std::string& name : cooperative::ListRevocationNames(*user)) MergeStoredRecord(name);
-  const std::string prefix = cooperative::MakeHistoryPrefix(cooperative::GetMemberName(*user));
-  const RegistryEntries& entries = log_.GetRegistryEntries();
-  for (auto entry = entries.lower_bound(prefix);
-       entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
-    MergeStoredRecord(entry->first);
-  }
+  MergeStoredRecordsWithPrefix(cooperative::MakeHistoryPrefix(cooperative::GetMemberName(*user)));
   return IsStationRemoved() || registry_.IsKeyRevoked(*user) ? std::nullopt : user;
+}
+
+bool RegistryReplica::IsStationRemoved() {
+  MergeStoredRecordsWithPrefix(std::string(cooperative::kFormerStationRecordPrefix) +
+                               station_name_ + '#');
+  return IsStationRemoved(station_name_) || registry_.HasSeenRemoval(own_record_);
 }
 
 bool RegistryReplica::IsStationRemoved(const std::string& name) {
@@ -95,6 +98,14 @@ void RegistryReplica::RunTick() {
 void RegistryReplica::MergeStoredRecords() {
   for (const auto& [name, entry] : log_.GetRegistryEntries()) {
     if (std::exchange(stored_serials_[name], entry.serial) != entry.serial) MergeStoredRecord(name);
+  }
+}
+
+void RegistryReplica::MergeStoredRecordsWithPrefix(const std::string& prefix) {
+  const RegistryEntries& entries = log_.GetRegistryEntries();
+  for (auto entry = entries.lower_bound(prefix);
+       entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
+    MergeStoredRecord(entry->first);
   }
 }
 

@@ -30,7 +30,8 @@ class RegistryReplica final : private TransportHandler {
   // After a start, no key is valid until the store has been read.
   std::optional<std::string> FindUser(std::string_view key);
   // A removed station gets no further revocations, so no member key is valid there.
-  bool IsStationRemoved() { return IsStationRemoved(station_name_); }
+  // That also holds after another station has taken its name.
+  bool IsStationRemoved();
   // Also reads the log's mirror, so it knows of a removal before `on_changed` reports it.
   bool IsStationRemoved(const std::string& name);
 
@@ -48,6 +49,7 @@ class RegistryReplica final : private TransportHandler {
 
   void RunTick();
   void MergeStoredRecords();
+  void MergeStoredRecordsWithPrefix(const std::string& prefix);
   void MergeStoredRecord(const std::string& name);
   void CancelRevokedRequests();
   void CommitMissingRecords();
@@ -61,6 +63,7 @@ class RegistryReplica final : private TransportHandler {
 
   cooperative::Registry registry_;
   std::string station_name_;
+  cooperative::RegistryRecord own_record_;  // In the initial registry, so it has this station's CA.
   Transport& transport_;
   const std::vector<std::string>& peer_names_;
   RequestLog& log_;
