@@ -1,5 +1,6 @@
 #include "api/board_service.h"
 
+#include "api/api_key.h"
 #include "base/file.h"
 #include "station/config_parser.h"
 #include "station/cooperative_certificates.h"
@@ -77,6 +78,7 @@ Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
                             board.key_fingerprint, request.reason));
     admissions[0].certificate = request.certificates.certificate;
     admissions[0].https_chain = request.certificates.https_chain;
+    admissions[0].api_key_digest = FormatHex(ComputeKeyDigest(config_.api_key));
     CODEDLM_RETURN_IF_ERROR(CheckCoordinatorCertificates(admissions[0]));
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec,
                              station::StationDirectory(config_.directory).ReadSpec());
@@ -192,6 +194,15 @@ Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingB
   for (const coordinator::AdmissionRecord& approval : policy.ListApprovals(board.key_fingerprint)) {
     const station::NodeName node = GetAdmittedNode(approval);
     if (std::ranges::count(board.nodes, node, &station::ReportedNode::name) > 0) continue;
+    // The board would copy this coordinator's key, which may be a replaced one.
+    if (!approval.api_key_digest.empty() &&
+        approval.api_key_digest != FormatHex(ComputeKeyDigest(config_.api_key))) {
+      return MakeError(
+          StatusCode::kConflict,
+          "this coordinator has another administrator's key than the approval of {}; if "
+          "the key has changed since then, write this board's image and approve it again",
+          station::FormatNodeName(node));
+    }
     add_state(node, "approved");
     CODEDLM_ASSIGN_OR_RETURN(*reply.add_nodes_to_install(),
                              station::MakeNodeFiles(config_.directory, node,

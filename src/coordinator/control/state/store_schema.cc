@@ -285,6 +285,7 @@ store::Transaction::Put EncodeAdmission(const AdmissionRecord& admission) {
   value.set_key_fingerprint(admission.key_fingerprint);
   value.set_certificate(admission.certificate);
   value.set_https_chain(admission.https_chain);
+  value.set_api_key_digest(admission.api_key_digest);
   return EncodeValue(
       fmt::format("admission/{}/{}/{}", admission.is_coordinator ? "coordinator" : "device",
                   admission.node_id, admission.generation),
@@ -303,7 +304,8 @@ Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change) {
                          .created_unix_seconds = value.created_unix_seconds(),
                          .key_fingerprint = value.key_fingerprint(),
                          .certificate = value.certificate(),
-                         .https_chain = value.https_chain()};
+                         .https_chain = value.https_chain(),
+                         .api_key_digest = value.api_key_digest()};
 }
 
 store::Transaction::Put EncodeNode(const NodeKey& node, const NodeRecord& record) {
