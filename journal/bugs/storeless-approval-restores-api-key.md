@@ -20,9 +20,13 @@ silently get different keys. The boards' digests are no help beyond this, becaus
 coordinator changes the key. A spare
 gets the directory's `station.toml` until the next `station update`.
 
-**Still open.** `enroll` asks no station, so the files that it writes from a backup have the backup's key. So do those of an offline `replace`
-outside a cooperative, where only a manual edit changes the key. Nothing in a backup shows that it is outdated, and both commands must work
-without a station. A refusal after a 401 would cover only the online case, and would also refuse a second `enroll` after a manual key change
-that the hosts have not got yet.
+**`enroll`** got the check later, for a coordinator's files in a directory that has finished `station setup`. It fails after a 401, and goes on
+without an answer, which costs a timeout of 5 s. Elsewhere the operator changes the key by editing it, so a refusal would also stop a second `enroll` before
+the hosts have the new key.
 
-**Test.** `tests/boards/test_outdated_directory.py`. `test_enroll_writes_no_replaced_key` in `tests/boards/test_update_keys.py` is expected to fail.
+**Still open.** `enroll` from a backup writes the backup's key if no coordinator answers, or if the backup lacks a finished setup or the files of
+`coordinator-0`. So does an offline `replace` outside a cooperative. Without an answer no fix is possible: a backup has the same bytes as the directory
+had while it was current, and both commands must work without a station.
+
+**Test.** `tests/boards/test_outdated_directory.py`, and `test_enroll_writes_no_replaced_key` in `tests/boards/test_update_keys.py`, whose case
+without a coordinator is expected to fail.

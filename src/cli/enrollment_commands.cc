@@ -82,9 +82,23 @@ Status CheckEditedSpec(const station::StationDirectory& directory) {
   return enrolled_spec.IsOk() ? api::CheckVoterCount(*enrolled_spec, spec) : Status();
 }
 
+// Without `station setup`, the operator changes the key by editing it, and the hosts get it only
+// after `enroll`. Other errors do not count, because `enroll` restores the files that a probe
+// needs.
+Status CheckKeyIsNotReplaced(const NodeSelection& selection) {
+  const station::StationDirectory directory(selection.directory);
+  if ((selection.node && selection.node->role == net::NodeRole::kDevice) ||
+      !std::filesystem::exists(directory.GetFirstBoardsFile())) {
+    return {};
+  }
+  const Status status = api::ProbeDirectoryKey(directory).GetStatus();
+  return status.GetCode() == StatusCode::kPermissionDenied ? status : Status();
+}
+
 CommandRegistration::Action DefineEnroll(CLI::App& command) {
   return [selection = DefineNodeSelection(command, /*is_node_required=*/false)] {
     CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(station::StationDirectory(selection->directory)));
+    CODEDLM_RETURN_IF_ERROR(CheckKeyIsNotReplaced(*selection));
     return PrintReport(
         station::EnrollNodes(station::StationDirectory(selection->directory), selection->node));
   };

@@ -91,7 +91,7 @@ Status SetUpStation(const InstallerArguments& arguments) {
   station::StationInstaller installer(station, std::chrono::seconds(arguments.timeout_seconds));
   CODEDLM_RETURN_IF_ERROR(installer.StartServer(arguments.board_addresses));
   const std::filesystem::path plan_file = station.GetPath() / "unfinished-setup.toml";
-  const std::filesystem::path record_file = station.GetPath() / "first-boards.toml";
+  const std::filesystem::path record_file = station.GetFirstBoardsFile();
   const bool is_resumed = std::filesystem::exists(plan_file);
   Status conflict(StatusCode::kConflict,
                   "this station is already set up; swap boards with `codedlm board approve`");

@@ -70,6 +70,8 @@ class StationDirectory {
   Result<StationSpec> ReadEnrolledSpec() const {
     return StationDirectory(GetTemplateDirectory()).ReadSpec();
   }
+  // Exists once `codedlm station setup` has finished.
+  std::filesystem::path GetFirstBoardsFile() const { return path_ / "first-boards.toml"; }
   // Takes effect when the coordinators get their files again.
   Status WriteNewApiKey() const;
   // Lists the keys that coordinators may have until `station update` has reached all of them.

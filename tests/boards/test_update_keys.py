@@ -81,14 +81,30 @@ def test_board_that_a_manual_host_has_replaced_gets_no_new_key(network):
     network.check_answer()
 
 
-@pytest.mark.xfail(reason="`enroll` asks no station", raises=AssertionError, strict=False)
-def test_enroll_writes_no_replaced_key(network):
-    set_up_station(network, 1)
+@pytest.mark.parametrize(
+    "is_station_reachable",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                reason="nothing shows the backup's age", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_enroll_writes_no_replaced_key(network, is_station_reachable):
+    boards = set_up_station(network, 2)
     shutil.copytree(network.directory / "cooperative", network.directory / "backup")
     former_key = read_api_key(network, STATION)
     network.run_on_station(*KEY_CHANGE)
+    network.run_on_station("enroll")
+    if not is_station_reachable:
+        for board in boards:
+            board.switch_off()
     backup = network.directory / "backup/stations/north"
-    key_file = backup / "coordinator-0/api-key"
+    network.run_codedlm("enroll", "--directory", backup, "--device", 0)
+    key_file = backup / "coordinator-1/api-key"
     key_file.unlink()
     with contextlib.suppress(LoadToolError):
         network.run_codedlm("enroll", "--directory", backup)
