@@ -11,11 +11,14 @@ shared an exclusion. In the same way, `replace --coordinator` from a backup issu
 next. The record revokes nothing, so the old host still works until the new one connects. `replace` and `board approve --directory` also report each
 certificate that the directory issued while the station did not answer, and each coordinator records its own.
 
-**Other options.** Comparing each connection's key with the approved one would not help if `replace` had run twice.
+The station cannot know a certificate that was issued without it and never reported or used, so an approval on the station page can still repeat
+its generation. A coordinator therefore accepts the generation of an approval only with the approved board's key, which the admission already has.
 
-**Cost.** Generations can have gaps. Versions up to 0.3.0 ignore the key, so their approvals do not use it.
+**Cost.** Generations can have gaps. Versions up to 0.3.0 ignore the key, so their approvals do not use it, and they accept both certificates. After
+the upgrade, a host that shares an approved board's generation is refused until `replace` is repeated.
 
-**Still open.** The station cannot know a certificate that was issued without it and never reported or used. An approval on the station page, or by a command without
-that `--directory`, can still repeat its generation, and both certificates are then accepted. `replace` warns in that case.
+**Limit.** If `replace` ran twice without the station, its second certificate has a higher generation than the next approval. It counts as a later
+replacement, and revokes the approved board when it connects. The slot still has only one valid certificate.
 
-**Tests.** `test_approval_revokes_the_certificate_of_an_earlier_replace`, whose third case shows the open part and is expected to fail, and `test_no_generation_of_a_coordinator_is_issued_twice`.
+**Tests.** `test_approval_revokes_the_certificate_of_an_earlier_replace`, `test_no_generation_of_a_coordinator_is_issued_twice`, and
+`RequestLogTest.ApprovalRevokesOtherKeysOfItsGenerationAlsoAfterAReinstatement`.

@@ -16,9 +16,10 @@ struct Frame {
 
 // The identity that a peer's certificate proves.
 struct PeerIdentity {
-  uint32_t index = 0;       // A device's slot, or a coordinator's id.
-  uint32_t generation = 0;  // Increases each time that an operator replaces the node.
-  std::string address;      // The connection's remote IP address, which no certificate proves.
+  uint32_t index = 0;           // A device's slot, or a coordinator's id.
+  uint32_t generation = 0;      // Increases each time that an operator replaces the node.
+  std::string address;          // The connection's remote IP address, which no certificate proves.
+  std::string key_fingerprint;  // Of the certificate's public key.
 };
 
 // Receives a transport's events on its event loop, never from inside a call to the transport.

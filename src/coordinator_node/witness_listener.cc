@@ -49,8 +49,7 @@ void WitnessListener::SendWitnessRequest(uint64_t request_id, const std::string&
 bool WitnessListener::IsPeerAllowed(const PeerIdentity& peer) {
   if (peer.index >= peers_.size() || peer.generation < peers_[peer.index].generation) return false;
   if (slot_records_.empty()) return true;
-  const coordinator::SlotRecord& record = slot_records_[peer.index];
-  return record.ResolveGeneration(peer.generation) >= record.generation;
+  return !slot_records_[peer.index].IsRevoked(peer.generation, peer.key_fingerprint);
 }
 
 void WitnessListener::OnFrame(uint32_t slot, Frame frame) {

@@ -8,6 +8,8 @@
 #include <chrono>
 #include <system_error>
 
+#include "base/digest.h"
+
 namespace codedlm::net {
 namespace {
 
@@ -132,6 +134,12 @@ std::string TakeOpenSslError() {
 std::string FormatCommonName(NodeRole role, const PeerIdentity& identity) {
   return fmt::format("{}-{}{}{}", GetRoleName(role), identity.index, kGenerationInfix,
                      identity.generation);
+}
+
+std::string GetKeyFingerprint(const X509& certificate) {
+  Digest digest{};
+  CODEDLM_CHECK(X509_pubkey_digest(&certificate, EVP_sha256(), digest.data(), nullptr) == 1);
+  return FormatHex(digest);
 }
 
 std::optional<PeerIdentity> ReadPeerIdentity(const X509& certificate, NodeRole role) {

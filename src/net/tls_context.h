@@ -53,5 +53,7 @@ constexpr std::string_view GetRoleName(NodeRole role) {
 std::string FormatCommonName(NodeRole role, const PeerIdentity& identity);
 // Returns nullopt unless the common name of `certificate` is FormatCommonName(role, ...).
 std::optional<PeerIdentity> ReadPeerIdentity(const X509& certificate, NodeRole role);
+// Returns the SHA-256 of the certificate's public key, in hexadecimal.
+std::string GetKeyFingerprint(const X509& certificate);
 
 }  // namespace codedlm::net

@@ -243,6 +243,7 @@ class TlsTransport final : public StationTransport, private TlsConnection::Obser
     }
     pending.identity = *identity;
     pending.identity.address = connection.GetRemoteAddress().to_string();
+    pending.identity.key_fingerprint = GetKeyFingerprint(connection.GetPeerCertificate());
     if (pending.dialed_index) connection.SendFrame({greeting_, nullptr});
   }
 
@@ -252,7 +253,8 @@ class TlsTransport final : public StationTransport, private TlsConnection::Obser
     }
     if (FindPending(connection)->dialed_index && frame.header == kRevocationNotice) {
       return connection.CloseConnection(
-          "this node's generation is revoked, because the station has recorded a later one");
+          "this node's generation is revoked, because the station has recorded a later one, "
+          "or has approved another board with it");
     }
     if (frame.header != greeting_) {
       return connection.CloseConnection(fmt::format(

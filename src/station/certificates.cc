@@ -151,12 +151,6 @@ int64_t GetExpiryUnixSeconds(const X509& certificate) {
   return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) == 1 ? timegm(&expiry) : 0;
 }
 
-std::string GetKeyFingerprint(const X509& certificate) {
-  Digest digest{};
-  CODEDLM_CHECK(X509_pubkey_digest(&certificate, EVP_sha256(), digest.data(), nullptr) == 1);
-  return FormatHex(digest);
-}
-
 bool IsSignedBy(X509& certificate, const X509& authority) {
   const bool is_signed = X509_verify(&certificate, X509_get0_pubkey(&authority)) == 1;
   ERR_clear_error();

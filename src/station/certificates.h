@@ -55,8 +55,7 @@ bool ListsHost(X509& certificate, const std::string& host);
 // Returns the subject's attribute with the NID `id`, or an empty string.
 std::string GetSubjectAttribute(const X509& certificate, int id);
 int64_t GetExpiryUnixSeconds(const X509& certificate);
-// Returns the SHA-256 of the certificate's public key, in hexadecimal.
-std::string GetKeyFingerprint(const X509& certificate);
+using net::GetKeyFingerprint;
 bool IsSignedBy(X509& certificate, const X509& authority);
 
 using CertificateChain = std::vector<net::OpenSslPointer<X509>>;  // The subject, then its issuers.

@@ -73,7 +73,7 @@ def test_renewed_certificate_outlasts_the_data_directory(network):
     assert installed_expiry_time < fetch_expiry_time(client) < expiry_time
 
 
-@pytest.mark.xfail(reason="the store is lost too", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="the store is lost too", raises=AssertionError, strict=True)
 def test_renewed_certificate_outlasts_the_data_directory_of_the_only_coordinator(network):
     network.create_station(*ONE_DEVICE, *RELATIVE_DATA, coordinator_count=1)
     station = network.directory / STATION
@@ -159,13 +159,7 @@ def test_no_generation_of_a_coordinator_is_issued_twice(network):
     [
         (True, False),
         (False, True),
-        pytest.param(
-            False,
-            False,
-            marks=pytest.mark.xfail(
-                reason="both get generation 1", raises=AssertionError, strict=False
-            ),
-        ),
+        (False, False),
     ],
 )
 def test_approval_revokes_the_certificate_of_an_earlier_replace(

@@ -22,10 +22,20 @@ struct SlotRecord {
     return std::max(certificate_generation, generation + 1);
   }
 
+  // Whether a device's certificate is outdated. `codedlm replace` without the station can issue the
+  // generation of an approved board to another key.
+  bool IsRevoked(uint32_t certificate_generation, const std::string& key_fingerprint) const {
+    if (certificate_generation != generation - reinstatement_count)
+      return ResolveGeneration(certificate_generation) < generation;
+    return !approved_key_fingerprint.empty() && key_fingerprint != approved_key_fingerprint;
+  }
+
   uint32_t generation = 0;  // Devices of a lower generation are revoked.
   bool is_excluded = false;
   // By how much reinstatements have raised `generation` above that of the device's certificate.
   uint32_t reinstatement_count = 0;
+  // Of the board whose approval issued the present certificate. Empty if no approval did.
+  std::string approved_key_fingerprint;
   bool operator==(const SlotRecord&) const = default;
 };
 

@@ -45,7 +45,7 @@ void DevicePool::SetSlotRecords(const std::vector<SlotRecord>& records) {
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) slots_[slot].record = records[slot];
   coding::ForEachSlot(connected_slots_, [&](uint32_t slot) {
     const Device& device = devices_[slot];
-    if (device.generation < records[slot].generation ||
+    if (records[slot].IsRevoked(device.certificate_generation, device.key_fingerprint) ||
         device.generation != records[slot].ResolveGeneration(device.certificate_generation)) {
       transport_.CloseConnection(slot);
     }
@@ -148,14 +148,15 @@ DeviceReport DevicePool::MakeReport(uint32_t slot) const {
 bool DevicePool::IsPeerAllowed(const PeerIdentity& peer) {
   if (peer.index >= slots_.size()) return false;
   const SlotRecord& record = slots_[peer.index].record;
-  return record.ResolveGeneration(peer.generation) >=
-         std::max(record.generation, devices_[peer.index].generation);
+  return !record.IsRevoked(peer.generation, peer.key_fingerprint) &&
+         record.ResolveGeneration(peer.generation) >= devices_[peer.index].generation;
 }
 
 void DevicePool::OnConnected(const PeerIdentity& peer) {
   const uint32_t slot = peer.index;
   devices_[slot] = {.generation = slots_[slot].record.ResolveGeneration(peer.generation),
                     .certificate_generation = peer.generation,
+                    .key_fingerprint = peer.key_fingerprint,
                     .connection_tick = tick_,
                     .answered_tick = tick_,
                     .address = peer.address,

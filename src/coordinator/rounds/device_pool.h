@@ -97,6 +97,7 @@ class DevicePool final : private TransportHandler {
   struct Device {
     uint32_t generation = 0;
     uint32_t certificate_generation = 0;
+    std::string key_fingerprint;
     uint64_t connection_tick = 0;
     uint64_t answered_tick = 0;     // The last answered ping, or connection_tick.
     uint64_t suspension_ticks = 0;  // Of its last suspension.

@@ -1,6 +1,7 @@
 #include "coordinator/control/log/request_log.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/store_schema.h"
@@ -336,6 +337,42 @@ TEST_F(RequestLogTest, ConcurrentApprovalsConflictOnlyIfTheyHaveTheSameKey) {
       }
     }
   }
+}
+
+TEST_F(RequestLogTest, KnownIssueApprovalThroughAnEarlierVersionIsNotSerialized) {
+  StartStation();
+  // Version 0.3.0 plans this transaction, whose conditions are only the keys that it writes.
+  store::Transaction transaction{
+      .puts = {EncodeSlot(2, 1),
+               EncodeAdmission({.node_id = 2, .generation = 1, .key_fingerprint = "a"})}};
+  for (const auto& put : transaction.puts) transaction.conditions.push_back({put.key, 0});
+  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(0).AddAdmissions({{.node_id = 1, .generation = 1, .key_fingerprint = "a"}},
+                                        on_done);
+              }).IsOk());
+  GetStore(1).CommitTransaction(transaction, [](const auto&) {});
+  RunFor(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetLog(0).GetAdmissions().size(), 1), "GetAdmissions");
+}
+
+TEST_F(RequestLogTest, ApprovalRevokesOtherKeysOfItsGenerationAlsoAfterAReinstatement) {
+  StartStation();
+  for (const AdmissionRecord& admission :
+       {AdmissionRecord{.node_id = 2, .generation = 1, .key_fingerprint = "approved"},
+        AdmissionRecord{false, 2, 2, AdmissionRecord::Action::kReinstatement}}) {
+    GetLog(0).AddAdmissions({admission}, [](const Status&) {});
+    RunFor(2);
+    const SlotRecord slot = GetGenerator(1).slots[2];
+    ASSERT_EQ(slot.generation, admission.generation);
+    EXPECT_FALSE(slot.IsRevoked(1, "approved"));
+    EXPECT_TRUE(slot.IsRevoked(1, "other"));
+    EXPECT_TRUE(slot.IsRevoked(0, "approved"));
+    EXPECT_FALSE(slot.IsRevoked(2, "other"));
+  }
+  GetLog(0).OnReplacementConnected(2, 2);
+  RunFor(2);
+  EXPECT_FALSE(GetGenerator(1).slots[2].IsRevoked(2, "other"));
+  EXPECT_TRUE(GetGenerator(1).slots[2].IsRevoked(1, "approved"));
 }
 
 TEST_F(RequestLogTest, AdmissionsOfOneBoardAreStoredTogetherOrNotAtAll) {

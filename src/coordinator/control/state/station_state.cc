@@ -206,7 +206,16 @@ SlotRecord StationState::GetSlotRecord(uint32_t slot) const {
   const auto position = slot_generations_.find(slot);
   const SlotGeneration stored =
       position == slot_generations_.end() ? SlotGeneration() : position->second;
-  return {stored.generation, HasExclusion(slot, stored.generation), stored.reinstatement_count};
+  SlotRecord record{stored.generation, HasExclusion(slot, stored.generation),
+                    stored.reinstatement_count};
+  for (const AdmissionRecord& admission : admissions_) {
+    if (admission.action == AdmissionRecord::Action::kApproval && !admission.is_coordinator &&
+        admission.node_id == slot &&
+        admission.generation == stored.generation - stored.reinstatement_count) {
+      record.approved_key_fingerprint = admission.key_fingerprint;
+    }
+  }
+  return record;
 }
 
 std::vector<SlotRecord> StationState::GetSlotRecords(uint32_t device_count) const {
