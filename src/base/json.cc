@@ -43,21 +43,6 @@ uint16_t ReadCodeUnit(std::string_view text, size_t offset) {
   return is_valid ? unit : 0;
 }
 
-// JavaScript writes half of a surrogate pair when a string was cut inside an emoji.
-std::string ReplaceUnpairedSurrogates(std::string text) {
-  for (size_t offset = text.find('\\'); offset != std::string::npos;
-       offset = text.find('\\', offset + 2)) {
-    const uint16_t unit = ReadCodeUnit(text, offset);
-    if (unit < 0xd800 || unit > 0xdfff) continue;
-    if (unit < 0xdc00 && (ReadCodeUnit(text, offset + kEscapeSize) & 0xfc00) == 0xdc00) {
-      offset += kEscapeSize;
-    } else {
-      text.replace(offset, kEscapeSize, "\\ufffd");
-    }
-  }
-  return text;
-}
-
 // The library's own builder searches an ordered object for each new name, and copies all its values
 // whenever it grows. This one creates each object once, with its final size.
 class OrderedJsonBuilder final : public nlohmann::json_sax<OrderedJson> {
@@ -153,6 +138,21 @@ Result<Value> ParseValue(std::string_view text, const Parser& parse) {
 }
 
 }  // namespace
+
+// JavaScript writes half of a surrogate pair when a string was cut inside an emoji.
+std::string ReplaceUnpairedSurrogates(std::string text) {
+  for (size_t offset = text.find('\\'); offset != std::string::npos;
+       offset = text.find('\\', offset + 2)) {
+    const uint16_t unit = ReadCodeUnit(text, offset);
+    if (unit < 0xd800 || unit > 0xdfff) continue;
+    if (unit < 0xdc00 && (ReadCodeUnit(text, offset + kEscapeSize) & 0xfc00) == 0xdc00) {
+      offset += kEscapeSize;
+    } else {
+      text.replace(offset, kEscapeSize, "\\ufffd");
+    }
+  }
+  return text;
+}
 
 Result<Json> ParseJsonObject(std::string_view text) {
   if (text.starts_with("\x1f\x8b")) {

@@ -17,6 +17,9 @@ inline constexpr int kMaxJsonDepth = 32;
 inline constexpr size_t kMaxOrderedMemberCount = 1024;
 inline constexpr size_t kMaxOrderedContainerCount = 65536;
 
+// Replaces the escape of each unpaired surrogate in the JSON `text` with that of U+FFFD.
+std::string ReplaceUnpairedSurrogates(std::string text);
+
 // Parses untrusted `text`, which must be one object nested at most kMaxJsonDepth deep. Accepts a
 // byte order mark. All strings of the result are valid UTF-8: the escape of an unpaired surrogate
 // becomes U+FFFD.

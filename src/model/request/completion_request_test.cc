@@ -56,6 +56,13 @@ TEST_F(CompletionRequestTest, OnlySeedMinusOneIsRandom) {
   EXPECT_EQ(ParseMembers(R"("seed": 18446744073709551615)")->parameters.sampling.seed, UINT64_MAX);
 }
 
+TEST_F(CompletionRequestTest, UnpairedSurrogateDoesNotRoundTheNumbersOfASchema) {
+  const Result<CompletionRequest> request = ParseMembers(
+      R"("prompt": "\ud83c", "response_format": {"type": "json_object",
+         "schema": {"const": 100000000000000000000001}})");
+  EXPECT_THAT(request->parameters.grammar, ::testing::HasSubstr("100000000000000000000001"));
+}
+
 TEST_F(CompletionRequestTest, UntidyRequestEqualsTheCleanOne) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {R"("max_tokens": 8.0, "seed": 7.0, "top_k": 3.0, "prompt": [1.0])",

@@ -76,8 +76,10 @@ Result<OrderedJson> ParameterReader::ReadOrderedValue(std::string_view name) {
 
 const Json& ParameterReader::ReadExactValue(std::string_view name) {
   read_names_.insert(name);
-  if (!exact_body_ && IsInBody(name)) exact_body_ = grammar::ParseExactJson(text_, kMaxJsonDepth);
-  // Only `body_` has its unpaired surrogates replaced.
+  if (!exact_body_ && IsInBody(name)) {
+    exact_body_ =
+        grammar::ParseExactJson(ReplaceUnpairedSurrogates(std::string(text_)), kMaxJsonDepth);
+  }
   return GetMember(exact_body_ ? *exact_body_ : body_, name);
 }
 
