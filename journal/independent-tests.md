@@ -66,5 +66,5 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 - Independent tests of the last fixes: 1eba0a9 (prompts), 6c22787 and 9104ed7 (masks), f178042 (crashes and retention) and 26b620c (the store).
 - The store with etcd 3.5.
 - A board of 0.3.0 erases its coordinator at once when a server says that it is not configured (by reading).
-- In one of five runs with a peer, four devices ended while they were paused. No log was kept, and four repetitions showed nothing.
+- In one of five runs with a peer, four devices ended while they were paused. No log was kept, and four repetitions showed nothing. Nor did 18 pauses of four or seven devices, of up to 35 s, under load and without a peer.
 - Non-voting coordinators once stalled for 6 s during a one-way cut at a voter. The cause is unknown.
