@@ -8,7 +8,8 @@ back. An update that put the table back failed in the same way.
 **Cause.** A regression from the fix that gave such a device its updates. The board came first because its coordinator did not serve, and the
 drain refused an id that the running coordinators lacked.
 
-**Fix.** A coordinator that only one of the two configurations has comes after the other coordinators.
+**Fix.** A coordinator that only one of the two configurations has comes after the other coordinators. [A later fix](undone-removal-cannot-finish.md)
+has replaced this rule.
 
 **Cost.** None.
 

@@ -13,7 +13,7 @@ digests differ, the command takes the former `station.toml` from a coordinator (
 rollback. Refusing every difference of digests was rejected, because `codedlm enroll` causes one too.
 
 **Cost.** One more route. After `enroll`, an update of a station that does not answer needs a new key, and one of a station of version
-0.3.0 needs `--all-at-once`. A backup that was taken during an update is not recognized while no coordinator answers.
+0.3.0 needs `--all-at-once`. A backup that was taken during an update needed [another fix](stale-update-record-skips-checks.md).
 
 **Test.** `test_coordinator_that_missed_a_key_change_gets_it_and_a_backup_does_not_undo_it` in `tests/boards/test_update_record.py`,
 and `test_update_compares_station_toml_with_the_boards`.

@@ -51,6 +51,11 @@ Result<std::vector<std::string>> ReplaceDirectoryKey(const station::StationDirec
   CODEDLM_RETURN_IF_ERROR(directory.CheckCooperativeMembership());
   const station::StationDirectory template_directory(directory.GetTemplateDirectory());
   CODEDLM_ASSIGN_OR_RETURN(UpdateRecord record, UpdateRecord::Read(directory));
+  CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, template_directory.ReadSpec());
+  // An update keeps the former keys until each of these has confirmed the new one.
+  for (uint32_t id = 0; id < spec.coordinators.size(); ++id) {
+    record.missed_nodes.insert(station::FormatNodeName({net::NodeRole::kCoordinator, id}));
+  }
   const auto record_key = [&](const std::filesystem::path& key_file) -> Status {
     CODEDLM_ASSIGN_OR_RETURN(const std::string key, station::ReadSecretFile(key_file));
     if (std::ranges::count(record.api_keys, key) == 0) record.AddApiKey(key);

@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "station/config_parser.h"
 #include "station/enrollment.h"
+#include "store/key_value_store.h"
 
 namespace codedlm::api {
 namespace {
@@ -37,6 +38,13 @@ bool IsListed(const Json& status, StatusNode node) {
 
 bool IsListedAsServing(const Json& status, StatusNode node) {
   return IsListed(status, node) && node.IsServing(status);
+}
+
+ReportingBoards SelectCoordinatorBoards(ReportingBoards boards) {
+  std::erase_if(boards, [](const station::ReportingBoard& board) {
+    return board.nodes[0].name.role != net::NodeRole::kCoordinator;
+  });
+  return boards;
 }
 
 Result<std::string> ReadSpecText(const station::StationDirectory& directory) {
@@ -151,17 +159,48 @@ class StationUpdate {
     return client;
   }
 
+  // The store records each board of `station setup` only at a later report of that board.
+  bool HasUnrecordedFirstBoard(const Json& admissions) const {
+    const Result<toml::table> plan = station::ReadTomlFile(directory_.GetFirstBoardsFile());
+    for (size_t index = 0; plan.IsOk() && (*plan)["boards"][index]; ++index) {
+      const std::string serial = (*plan)["boards"][index]["serial"].value_or("");
+      if (std::ranges::none_of(admissions, [&](const Json& admission) {
+            return GetText(admission, "serial") == serial;
+          }))
+        return true;
+    }
+    return false;
+  }
+
   // Without the store, only a board's own report shows that it has been replaced.
   void FetchCoordinatorGenerations(const StationClient& client) {
     if (change_.status.is_null()) return;
     const Result<Json> boards = client.FetchJsonOnce({.path = "/v1/boards"});
     if (!boards.IsOk()) return;
-    for (const Json& node : boards->at("nodes")) {
-      const StatusNode listed_node{node.at("role") == "coordinator", node.at("id").get<uint32_t>()};
-      if (GetMember(node, "serial").is_string()) admitted_board_nodes_.push_back(listed_node);
-      if (!listed_node.is_coordinator) continue;
-      coordinator_generations_[listed_node.id] = node.at("generation");
+    // The admissions also name the boards of removed nodes.
+    for (const Json& admission : boards->at("admissions")) {
+      if (GetMember(admission, "serial").is_string())
+        admitted_board_nodes_.insert(GetText(admission, "node"));
     }
+    are_admissions_known_ = true;
+    const bool has_unrecorded_board = HasUnrecordedFirstBoard(boards->at("admissions"));
+    for (const Json& node : boards->at("nodes")) {
+      const bool is_coordinator = node.at("role") == "coordinator";
+      const station::NodeName name{
+          is_coordinator ? net::NodeRole::kCoordinator : net::NodeRole::kDevice,
+          node.at("id").get<uint32_t>()};
+      if (has_unrecorded_board && node.at("generation") == 0) {
+        admitted_board_nodes_.insert(station::FormatNodeName(name));
+      } else if (!GetMember(node, "serial").is_string()) {
+        admitted_board_nodes_.erase(station::FormatNodeName(name));
+      }
+      if (is_coordinator) coordinator_generations_[name.id] = node.at("generation");
+    }
+  }
+
+  // False only if the store shows that `node` has no board with the join file.
+  bool MayHaveBoard(const station::NodeName& node) const {
+    return !are_admissions_known_ || admitted_board_nodes_.contains(station::FormatNodeName(node));
   }
 
   bool HasEnrolledFiles(const station::ReportingBoard& board) const {
@@ -198,11 +237,13 @@ class StationUpdate {
   // Returns the station.toml that the boards have, which a backup or `codedlm enroll` can make
   // differ from the template directory's. Clears `is_key_verified_` if nothing shows their key.
   Result<std::string> FindInstalledSpec(StationClient& client) {
-    ReportingBoards coordinators = change_.boards;
-    std::erase_if(coordinators, [](const station::ReportingBoard& board) {
-      return board.nodes[0].name.role != net::NodeRole::kCoordinator;
-    });
-    if (coordinators.empty() ||
+    const ReportingBoards coordinators = SelectCoordinatorBoards(change_.boards);
+    const bool has_undiscovered_coordinator =
+        !change_.boards.empty() && !change_.status.is_null() &&
+        std::ranges::any_of(change_.missing_nodes, [this](const station::NodeName& node) {
+          return node.role == net::NodeRole::kCoordinator && MayHaveBoard(node);
+        });
+    if ((coordinators.empty() && !has_undiscovered_coordinator) ||
         std::ranges::any_of(coordinators,
                             std::bind_front(&StationUpdate::HasEnrolledFiles, this))) {
       return ReadSpecText(template_directory_);
@@ -221,6 +262,23 @@ class StationUpdate {
     return ReadSpecText(template_directory_);
   }
 
+  // A backup that was copied during an update has its record, whatever the boards have got since.
+  Status CheckRecordIsCurrent() const {
+    ReportingBoards boards = SelectCoordinatorBoards(change_.boards);
+    if (boards.empty()) boards = change_.boards;
+    if (boards.empty() || std::ranges::any_of(boards, [this](const station::ReportingBoard& board) {
+          return record_.HasRecordedFiles(board.nodes[0]);
+        })) {
+      return {};
+    }
+    return MakeError(StatusCode::kConflict,
+                     "the boards have other files than the interrupted update in {} has found or "
+                     "sent, so that record is outdated. Use the current copy of the station's "
+                     "directory, or compare station.toml with the station, delete the record, and "
+                     "run the command again",
+                     record_.GetFormerDirectory().GetPath().string());
+  }
+
   // A rollback or an undone edit returns the coordinators to their outdated stores, which is safe
   // only for one at a time. A record of version 0.3.0 lacks has_moved_store.
   Status CheckInterruptedMove() {
@@ -228,9 +286,12 @@ class StationUpdate {
                              directory_.ReadEnrolledSpec());
     record_.has_moved_store |=
         ChangesStoreDirectory(change_.former_spec, enrolled_spec) &&
-        std::ranges::any_of(enrolled_spec.ListNodes(), [this](const station::NodeName& node) {
-          return node.role == net::NodeRole::kCoordinator && IsChanged(node);
-        });
+        (std::ranges::any_of(enrolled_spec.ListNodes(),
+                             [this](const station::NodeName& node) {
+                               return node.role == net::NodeRole::kCoordinator && IsChanged(node);
+                             }) ||
+         std::ranges::any_of(SelectCoordinatorBoards(change_.boards),
+                             std::bind_front(&StationUpdate::HasEnrolledFiles, this)));
     if (!record_.has_moved_store || !options_.is_all_at_once) return {};
     return MakeError(StatusCode::kConflict,
                      "an interrupted update has changed the coordinators' data_directory, so "
@@ -241,6 +302,7 @@ class StationUpdate {
   // Checks the change, and records it.
   Status PrepareUpdate(StationClient& client) {
     is_resumed_ = record_.IsInProgress();
+    if (is_resumed_) CODEDLM_RETURN_IF_ERROR(CheckRecordIsCurrent());
     is_key_verified_ = key_refusal_.IsOk();
     CODEDLM_ASSIGN_OR_RETURN(
         const std::string former_text,
@@ -267,7 +329,9 @@ class StationUpdate {
     }
     CODEDLM_RETURN_IF_ERROR(
         CheckStationChange(directory_, change_, record_.is_all_at_once, client));
-    if (change_.boards.empty()) {
+    if (change_.boards.empty() &&
+        std::ranges::any_of(change_.missing_nodes,
+                            std::bind_front(&StationUpdate::MayHaveBoard, this))) {
       return MakeError(StatusCode::kUnavailable,
                        "no board with the join file runs {}; if this computer's broadcasts do not "
                        "reach the boards, give --board-addresses",
@@ -281,6 +345,10 @@ class StationUpdate {
                                station::ReadSecretFile(directory_.GetApiKeyFile()));
       record_.AddApiKey(key);
       if (!is_key_verified_) rollback_key_ = key;
+    }
+    for (const station::ReportingBoard& board : change_.boards) {
+      for (const station::ReportedNode& node : board.nodes)
+        record_.found_digests.insert(node.files_digest);
     }
     if (record_.former_status.is_null()) record_.former_status = change_.status;
     needs_drain_ = !change_.status.is_null() && GetText(change_.status, "health") != "paused";
@@ -301,7 +369,8 @@ class StationUpdate {
       // That run has drained the station, whose store stops until all have their new addresses.
       if (!unchecked_boards.empty() && ChangesAddresses(change_)) needs_drain_ = false;
     } else {
-      CODEDLM_RETURN_IF_ERROR(WaitForNodes(unchecked_boards, former_client));
+      CODEDLM_RETURN_IF_ERROR(
+          WaitForNodes(OmitStoppedNonVoters(unchecked_boards, change_.status), former_client));
       CODEDLM_RETURN_IF_ERROR(EndDrains(former_client));
     }
     return DistributeFiles(change_.boards, former_client);
@@ -388,7 +457,14 @@ class StationUpdate {
       if (!changed_files.empty()) outdated_boards.push_back(board);
     }
     updated_count_ = outdated_boards.size();
-    if (!record_.is_all_at_once) return UpdateInTurn(outdated_boards, client);
+    CODEDLM_RETURN_IF_ERROR(record_.RecordSentFiles());
+    if (!record_.is_all_at_once) {
+      CODEDLM_RETURN_IF_ERROR(UpdateInTurn(outdated_boards, client));
+      ReportingBoards non_voters = SelectChangedBoards(boards);
+      std::erase_if(non_voters,
+                    [this](const auto& board) { return !IsNonVoter(board.nodes[0].name); });
+      return non_voters.empty() ? Status() : WaitForNodes(non_voters, client);
+    }
     // Requests that wait in a drained station are not refused, however long the restart takes.
     if (!outdated_boards.empty() && std::exchange(needs_drain_, false)) {
       CODEDLM_RETURN_IF_ERROR(DrainStation(outdated_client, options_.timeout));
@@ -415,21 +491,43 @@ class StationUpdate {
     });
   }
 
+  // An update can add or remove only such a coordinator.
+  bool IsNonVoter(const station::NodeName& node) const {
+    return node.role == net::NodeRole::kCoordinator &&
+           node.id >= store::GetVoterCount(change_.spec.coordinators.size());
+  }
+
+  // A removed coordinator stays suspended until the voters' files have it again, so it can be
+  // neither drained nor awaited before then.
+  ReportingBoards OmitStoppedNonVoters(ReportingBoards boards, const Json& status) const {
+    for (station::ReportingBoard& board : boards) {
+      std::erase_if(board.nodes, [&](const station::ReportedNode& reported) {
+        const StatusNode node = ConvertNodeName(reported.name);
+        return IsNonVoter(reported.name) && (!IsListed(status, node) || !node.IsInContact(status));
+      });
+    }
+    std::erase_if(boards, [](const station::ReportingBoard& board) { return board.nodes.empty(); });
+    return boards;
+  }
+
   Status UpdateInTurn(ReportingBoards boards, StationClient& client) {
     if (boards.empty()) return {};
     CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(client));
-    // A board that does not serve costs no margin, and its repair can add some. A coordinator that
-    // only one of the two specs has can be drained only after the others have that spec.
-    const size_t common_count =
-        std::min(change_.former_spec.coordinators.size(), change_.spec.coordinators.size());
+    // A board that does not serve costs no margin, and its repair can add some. A suspended
+    // coordinator must have its files, and so the present key, before the voters let it run.
     std::ranges::stable_sort(boards, {}, [&](const station::ReportingBoard& board) {
       const StatusNode node = ConvertNodeName(board.nodes[0].name);
-      return std::tuple(!node.is_coordinator, node.is_coordinator && node.id >= common_count,
-                        IsListedAsServing(status, node));
+      return std::tuple(!node.is_coordinator, IsListedAsServing(status, node),
+                        IsListed(status, node));
     });
     for (const station::ReportingBoard& board : boards) {
       const StatusNode node = ConvertNodeName(board.nodes[0].name);
-      const Result<StatusNodes> drained_nodes = DrainBoard(client, node, options_.timeout);
+      const ReportingBoards awaited_boards = OmitStoppedNonVoters({board}, status);
+      const Result<StatusNodes> drained_nodes =
+          awaited_boards.empty()
+              ? StatusNodes{node}
+              : DrainBoard(client, ConvertNodeName(awaited_boards[0].nodes[0].name),
+                           options_.timeout);
       CODEDLM_RETURN_IF_ERROR(drained_nodes.GetStatus().AddContext(
           MovesStore() ? "a change of the coordinators' data_directory needs a node to spare"
                        : "a station without a node to spare needs --all-at-once"));
@@ -442,7 +540,7 @@ class StationUpdate {
         EndCoordinatorDrain(client, first.id);
       }
       CODEDLM_RETURN_IF_ERROR(result);
-      CODEDLM_RETURN_IF_ERROR(WaitForNodes({board}, client));
+      CODEDLM_RETURN_IF_ERROR(WaitForNodes(awaited_boards, client));
       PrintProgress(fmt::format("Restarted the board of {}.", node.GetName()));
     }
     return {};
@@ -487,7 +585,9 @@ class StationUpdate {
   }
 
   // Whether the node's files differ from those before the update.
-  Result<bool> HasNewFiles(const station::NodeName& node) const {
+  Result<bool> HasNewFiles(const station::StationSpec& former_spec,
+                           const station::NodeName& node) const {
+    if (!directory_.CheckNodeExists(former_spec, node).IsOk()) return true;
     CODEDLM_ASSIGN_OR_RETURN(
         const auto former_files,
         station::MakeNodeFiles(record_.GetFormerDirectory().GetTemplateDirectory(), node, {}));
@@ -498,9 +598,10 @@ class StationUpdate {
 
   // A node that runs without a board's report or serial was installed by hand, and no later run can
   // confirm its files. A coordinator can still show that it has the present key.
-  Result<bool> IsBeyondUpdates(StatusNode node) const {
+  Result<bool> IsBeyondUpdates(const station::NodeName& name) const {
+    const StatusNode node = ConvertNodeName(name);
     if (!IsListed(change_.status, node) || !node.IsInContact(change_.status)) return false;
-    if (std::ranges::count(admitted_board_nodes_, node) > 0) return false;
+    if (MayHaveBoard(name)) return false;
     if (!node.is_coordinator) return true;
     CODEDLM_ASSIGN_OR_RETURN(const StationClient client,
                              StationClient::Create({.directory = directory_.GetPath(),
@@ -514,15 +615,31 @@ class StationUpdate {
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec former_spec,
                              record_.GetFormerDirectory().ReadSpec());
     const std::set<std::string> earlier_nodes = std::exchange(record_.missed_nodes, {});
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory_.ReadEnrolledSpec());
+    // The board of a removed coordinator keeps its key, and runs it again if an update adds it.
+    std::set<std::string> former_nodes = earlier_nodes;
+    for (const station::NodeName& node : former_spec.ListNodes())
+      former_nodes.insert(station::FormatNodeName(node));
+    for (const station::NodeName& node : spec.ListNodes())
+      former_nodes.erase(station::FormatNodeName(node));
+    std::ranges::copy_if(former_nodes,
+                         std::inserter(record_.missed_nodes, record_.missed_nodes.end()),
+                         [](const std::string& name) {
+                           return name.starts_with(net::GetRoleName(net::NodeRole::kCoordinator));
+                         });
     NodeNames missed_nodes;
     for (const station::NodeName& node : missing_nodes) {
-      if (!directory_.CheckNodeExists(former_spec, node).IsOk()) continue;
+      if (!directory_.CheckNodeExists(spec, node).IsOk()) continue;
       const std::string name = station::FormatNodeName(node);
-      CODEDLM_ASSIGN_OR_RETURN(const bool has_new_files, HasNewFiles(node));
+      if (!directory_.CheckNodeExists(former_spec, node).IsOk() &&
+          (node.role == net::NodeRole::kDevice ||
+           (!earlier_nodes.contains(name) && !admitted_board_nodes_.contains(name)))) {
+        continue;
+      }
+      CODEDLM_ASSIGN_OR_RETURN(const bool has_new_files, HasNewFiles(former_spec, node));
       const bool is_concerned = has_new_files || IsChanged(node);
       if (!is_concerned && !earlier_nodes.contains(name)) continue;
-      CODEDLM_ASSIGN_OR_RETURN(const bool is_beyond_updates,
-                               IsBeyondUpdates(ConvertNodeName(node)));
+      CODEDLM_ASSIGN_OR_RETURN(const bool is_beyond_updates, IsBeyondUpdates(node));
       if (!is_beyond_updates) record_.missed_nodes.insert(name);
       if (!is_beyond_updates || is_concerned) missed_nodes.push_back(node);
     }
@@ -570,10 +687,17 @@ class StationUpdate {
     CODEDLM_ASSIGN_OR_RETURN(const NodeNames missed_nodes,
                              RecordMissedNodes(change_.missing_nodes));
     CODEDLM_RETURN_IF_ERROR(record_.EndUpdate());
+    if (!missed_nodes.empty() && change_.boards.empty()) {
+      return MakeError(
+          StatusCode::kUnavailable,
+          "the nodes' directories are updated, but no board with the join file runs {}; "
+          "install those directories on their hosts, and run the command again without options{}",
+          JoinUpdateNodeNames(missed_nodes), key_line.empty() ? "" : "." + key_line);
+    }
     if (!missed_nodes.empty()) {
       return MakeError(StatusCode::kUnavailable,
                        "all other boards are updated, but no board with the join file runs {}; run "
-                       "the command again when one does{}",
+                       "the command again when one does, which may be an approved spare{}",
                        JoinUpdateNodeNames(missed_nodes), key_line.empty() ? "" : "." + key_line);
     }
     std::string report = fmt::format("Boards updated: {}.", updated_count_);
@@ -596,7 +720,9 @@ class StationUpdate {
   const UpdateOptions& options_;
   StationChange change_;
   std::map<uint32_t, uint32_t> coordinator_generations_;  // By id; empty without the store.
-  StatusNodes admitted_board_nodes_;  // The store has a board's serial for each of these.
+  // By FormatNodeName. The store has a board's serial for each of these, or may still get it.
+  std::set<std::string> admitted_board_nodes_;
+  bool are_admissions_known_ = false;
   Status key_refusal_;  // The reply of a coordinator that accepts none of the record's keys.
   bool is_key_verified_ = true;
   std::string rollback_key_;  // The former key, unless it may have been replaced before this run.

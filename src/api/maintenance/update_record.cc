@@ -53,6 +53,7 @@ Status UpdateRecord::ReadProgress() {
   read_names("missed_nodes", missed_nodes);
   if (!IsInProgress()) return {};
   read_names("changed_nodes", changed_nodes);
+  read_names("found_digests", found_digests);
   former_status = GetMember(progress, "former_status");
   is_all_at_once = GetMember(progress, "is_all_at_once") == true;
   has_moved_store = GetMember(progress, "has_moved_store") == true;
@@ -65,9 +66,19 @@ void UpdateRecord::AddApiKey(const std::string& key) {
   api_keys.push_back(key);
 }
 
-Status UpdateRecord::BeginUpdate(const std::string& former_spec_text) {
-  const fs::path copy = former_directory_.GetTemplateDirectory();
-  CODEDLM_RETURN_IF_ERROR(SaveProgress());
+bool UpdateRecord::HasRecordedFiles(const station::ReportedNode& node) const {
+  if (found_digests.contains(node.files_digest)) return true;
+  std::vector<fs::path> sources = ListReadableEntries(GetSentDirectory());
+  // A record of version 0.3.0 has only these two.
+  sources.push_back(former_directory_.GetTemplateDirectory());
+  sources.push_back(directory_.GetTemplateDirectory());
+  return std::ranges::any_of(sources, [&](const fs::path& source) {
+    const auto files = station::MakeNodeFiles(source, node.name, node.certificates);
+    return files.IsOk() && station::ComputeFilesDigest(*files) == node.files_digest;
+  });
+}
+
+Status UpdateRecord::CopyTemplateDirectory(const fs::path& copy) const {
   CODEDLM_RETURN_IF_ERROR(RemoveRecordEntry(copy));
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(copy));
   for (const auto& entry : fs::directory_iterator(directory_.GetTemplateDirectory())) {
@@ -75,6 +86,20 @@ Status UpdateRecord::BeginUpdate(const std::string& former_spec_text) {
     CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(entry));
     CODEDLM_RETURN_IF_ERROR(WriteRecordFile(copy / entry.path().filename(), ViewText(content)));
   }
+  return {};
+}
+
+Status UpdateRecord::RecordSentFiles() const {
+  CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(GetSentDirectory()));
+  return CopyTemplateDirectory(GetSentDirectory() /
+                               std::to_string(ListReadableEntries(GetSentDirectory()).size()));
+}
+
+Status UpdateRecord::BeginUpdate(const std::string& former_spec_text) {
+  const fs::path copy = former_directory_.GetTemplateDirectory();
+  CODEDLM_RETURN_IF_ERROR(SaveProgress());
+  CODEDLM_RETURN_IF_ERROR(RemoveRecordEntry(GetSentDirectory()));
+  CODEDLM_RETURN_IF_ERROR(CopyTemplateDirectory(copy));
   CODEDLM_RETURN_IF_ERROR(WriteRecordFile(copy / station::kSpecFileName, former_spec_text));
   return WriteRecordFile(former_directory_.GetSpecFile(), former_spec_text);
 }
@@ -86,6 +111,7 @@ Status UpdateRecord::SaveProgress() const {
   return WriteRecordFile(GetProgressFile(),
                          FormatJson({{"missed_nodes", missed_nodes},
                                      {"changed_nodes", changed_nodes},
+                                     {"found_digests", found_digests},
                                      {"former_status", former_status},
                                      {"is_all_at_once", is_all_at_once},
                                      {"has_moved_store", has_moved_store},
@@ -97,6 +123,7 @@ Status UpdateRecord::EndUpdate() {
   CODEDLM_RETURN_IF_ERROR(RenameDurably(former_directory_.GetSpecFile(),
                                         former_directory_.GetPath() / "former-station.toml"));
   changed_nodes.clear();
+  found_digests.clear();
   former_status = {};
   is_all_at_once = false;
   has_moved_store = false;

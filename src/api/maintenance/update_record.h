@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/json.h"
+#include "station/boards/board_roster.h"
 #include "station/station_directory.h"
 
 namespace codedlm::api {
@@ -13,6 +14,7 @@ namespace codedlm::api {
 //
 //   station.toml     the spec that a rollback restores; present only while an update is in progress
 //   coordinator-0/   the template directory from before that update
+//   sent/N/          the template directory of each attempt and each rollback of that update
 //   api-keys         `api_keys`, one a line
 //   progress.json    the other members
 //
@@ -28,17 +30,23 @@ class UpdateRecord {
   // Makes `key` the last of `api_keys`.
   void AddApiKey(const std::string& key);
 
-  // Each of these three is durable, and leaves a valid record if it is interrupted.
+  // Whether `node` has files that the update in progress has found or may have sent.
+  bool HasRecordedFiles(const station::ReportedNode& node) const;
+
+  // Each of these four is durable, and leaves a valid record if it is interrupted.
   Status BeginUpdate(const std::string& former_spec_text);
   Status SaveProgress() const;
+  Status RecordSentFiles() const;  // Call this before a board gets the template directory's files.
   Status EndUpdate();
 
   // Each administrator's key that a coordinator may have. The last is the one that it must get.
   std::vector<std::string> api_keys;
-  // Nodes, by FormatNodeName, whose boards were absent when an earlier update concerned them.
+  // Nodes, by FormatNodeName, whose boards may lack a change: they were absent when an update or a
+  // key change concerned them, or they are coordinators that an update has removed.
   std::set<std::string> missed_nodes;
   // The following members describe the update in progress.
   std::set<std::string> changed_nodes;  // Those that may have received files.
+  std::set<std::string> found_digests;  // The files_digest of each node at the start of each run.
   Json former_status;  // The body of GET /v1/status before it, or null if it is unknown.
   bool is_all_at_once = false;
   bool has_moved_store = false;     // A coordinator may have another data_directory than before it.
@@ -51,7 +59,9 @@ class UpdateRecord {
   std::filesystem::path GetProgressFile() const {
     return former_directory_.GetPath() / "progress.json";
   }
+  std::filesystem::path GetSentDirectory() const { return former_directory_.GetPath() / "sent"; }
   Status ReadProgress();
+  Status CopyTemplateDirectory(const std::filesystem::path& copy) const;
 
   station::StationDirectory directory_;
   station::StationDirectory former_directory_;

@@ -1,0 +1,123 @@
+"""`station update` with an outdated record, or with nodes that it cannot discover."""
+
+import shutil
+
+import pytest
+from board_network import COORDINATOR_HOSTS, STATION, requires_root
+from test_manual_hosts import ONE_DEVICE, RELATIVE_DATA, RELATIVE_DEVICE_DATA, install_node
+from test_outdated_directory import check_key_is_refused, read_api_key, set_up_station
+from test_removed_coordinator import BOARD_REPORT_FILTER
+from test_update import COORDINATOR_OPTIONS, DEVICE_OPTIONS, interrupt_update
+from test_update_members import KEY_CHANGE
+from test_update_record import set_up_two_boards
+
+from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
+from load_tool.station import run_command
+
+pytestmark = requires_root
+
+UPDATE = ("station", "update", "--all-at-once")
+# A board then cannot report to its own coordinator.
+OWN_REPORT_FILTER = """table ip reports {
+chain input { type filter hook input priority 0; iif lo tcp dport 7400 reject with tcp reset; }
+}
+"""
+
+
+def block_reports(board):
+    """The board then reaches the coordinators, but not the operator's computer."""
+    run_command("nft", "-f", "-", input_text=BOARD_REPORT_FILTER)
+    run_command("nft", f"insert rule ip operator input ip saddr != {board.address} accept")
+
+
+def test_update_keeps_the_key_of_a_coordinator_that_missed_a_recovery(network):
+    boards = set_up_station(network, 3)
+    former_key = read_api_key(network, STATION)
+    for board in boards:
+        board.switch_off()
+    network.run_on_station("replace", "--coordinator", 1, "--new-api-key")
+    for board in boards[:2]:
+        board.switch_on()
+    wait_until(lambda: boards[1].read_log().count("serves the API") == 2, "coordinator 1 runs")
+    with pytest.raises(LoadToolError, match="no board with the join file runs coordinator 2"):
+        network.run_on_station(*UPDATE)
+    boards[2].switch_on()
+    network.wait_for_states()
+    assert "Boards updated: 1." in network.run_on_station(*UPDATE)
+    check_key_is_refused(network, former_key, COORDINATOR_HOSTS[2])
+    assert not (network.directory / STATION / "unfinished-update").exists()
+
+
+def test_record_in_a_backup_does_not_replace_the_comparison_with_the_boards(network):
+    coordinator, _ = set_up_two_boards(network)
+    station = network.directory / STATION
+    network.edit_spec(COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}notice = 'First'\n")
+    interrupt_update(network, ["--all-at-once"], coordinator)
+    backup = shutil.copytree(station, network.directory / "backup")
+    network.edit_spec("192.168.1.10", "192.168.1.20")
+    network.run_on_station(*KEY_CHANGE)
+    network.coordinator_hosts = ["192.168.1.20"]
+    client = network.connect_client()
+
+    shutil.rmtree(station)
+    backup.rename(station)
+    with pytest.raises(LoadToolError, match=r"no board was changed.*that record is outdated"):
+        network.run_on_station(*UPDATE)
+    network.check_answer(client)
+
+
+def test_station_without_boards_gets_a_new_key(network):
+    network.create_station(*ONE_DEVICE, *RELATIVE_DATA, *RELATIVE_DEVICE_DATA, coordinator_count=1)
+    host = network.add_board("manual", COORDINATOR_HOSTS[0])
+    install_node(network, host, "coordinator", 0)
+    install_node(network, network.add_board("manual"), "device", 0)
+    network.wait_for_states()
+    former_key = read_api_key(network, STATION)
+    with pytest.raises(LoadToolError, match=r"runs coordinator 0; install those directories"):
+        network.run_on_station("station", "update", "--new-api-key")
+    install_node(network, host, "coordinator", 0)
+    network.wait_for_states()
+    check_key_is_refused(network, former_key, COORDINATOR_HOSTS[0])
+    network.run_on_station("station", "update")
+    assert not (network.directory / STATION / "unfinished-update").exists()
+
+
+def test_update_without_the_store_remembers_an_undiscovered_board(network):
+    coordinators = set_up_station(network, 3)
+    for board in coordinators[1:]:
+        board.switch_off()
+        with (board.directory / "coordinator/coordinator.toml").open("r+") as config_file:
+            text = config_file.read()
+            config_file.seek(0)
+            config_file.write(f"etcd_executable = 'absent'\n{text}")
+        board.switch_on()
+    wait_until(
+        lambda: network.connect_client().fetch_json("/v1/status")["health"] == "paused",
+        "the station is paused without its store",
+    )
+    block_reports(network.boards[-1])
+    network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}thread_count = 1\n")
+    for _ in range(2):
+        with pytest.raises(LoadToolError, match=r"are updated, but no board .* runs device 0"):
+            network.run_on_station(*UPDATE)
+
+
+@pytest.mark.parametrize("is_board_recorded", [True, False])
+def test_undiscovered_coordinator_lacks_a_change_that_was_enrolled(network, is_board_recorded):
+    network.create_station(*ONE_DEVICE, coordinator_count=1)
+    coordinator, _ = [network.add_board(serial).switch_on() for serial in "ab"]
+    if not is_board_recorded:
+        coordinator.run_program("nft", OWN_REPORT_FILTER)
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
+    network.wait_for_states()
+    serials = ["a" if is_board_recorded else None, "b"]
+    wait_until(
+        lambda: [node["serial"] for node in network.fetch_boards()["nodes"]] == serials,
+        f"the store has the serials {serials}",
+    )
+    network.edit_spec(COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}notice = 'Changed'\n")
+    network.run_on_station("enroll")
+    block_reports(coordinator)
+    with pytest.raises(LoadToolError, match="no board with the join file runs coordinator 0"):
+        network.run_on_station(*UPDATE)
