@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "api/maintenance/board_history.h"
+#include "api/maintenance/directory_code.h"
 #include "api/maintenance/directory_key.h"
 #include "api/maintenance/drain.h"
 #include "api/maintenance/issued_generations.h"
@@ -196,6 +197,10 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
   if (status.IsOk() && node.IsInContact(*status)) {
     return MakeError(StatusCode::kConflict, "{} is running; name a coordinator that is broken",
                      node.GetName());
+  }
+  if (status.IsOk()) {
+    CODEDLM_RETURN_IF_ERROR(
+        api::CheckDirectoryCode(station, *status).AddContext("no board was approved"));
   }
   std::erase_if(boards, [](const station::ReportingBoard& board) { return !board.nodes.empty(); });
   CODEDLM_ASSIGN_OR_RETURN(const auto board, station::FindBoard(boards, arguments.board_name));

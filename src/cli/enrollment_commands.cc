@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "api/client/station_client.h"
+#include "api/maintenance/directory_code.h"
 #include "api/maintenance/directory_key.h"
 #include "api/maintenance/drain.h"
 #include "api/maintenance/issued_generations.h"
@@ -105,9 +106,9 @@ CommandRegistration::Action DefineEnroll(CLI::App& command) {
 }
 
 // Returns the body of GET /v1/boards. Version 0.1.0 lacks that route, and has only the devices'
-// generations.
-Result<Json> FetchNodeGenerations(api::StationClient& client) {
-  CODEDLM_RETURN_IF_ERROR(api::FetchBestStatus(client).GetStatus());
+// generations. `best_status` is the result of FetchBestStatus, which selects the coordinator.
+Result<Json> FetchNodeGenerations(api::StationClient& client, const Result<Json>& best_status) {
+  CODEDLM_RETURN_IF_ERROR(best_status.GetStatus());
   Result<Json> boards = client.FetchJson({.path = "/v1/boards"});
   if (boards.IsOk() || boards.GetStatus().GetCode() != StatusCode::kNotFound) return boards;
   // This route waits until the coordinator's mirror of the store is current.
@@ -121,7 +122,7 @@ Result<Json> FetchNodeGenerations(api::StationClient& client) {
 Status CheckStoreIsDown(const station::StationDirectory& directory) {
   CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
                            api::StationClient::Create({directory.GetPath()}));
-  const Status reply = FetchNodeGenerations(client).GetStatus();
+  const Status reply = FetchNodeGenerations(client, api::FetchBestStatus(client)).GetStatus();
   if (reply.GetCode() == StatusCode::kUnavailable) return {};
   return MakeError(StatusCode::kInvalidArgument,
                    "{}, so omit --new-api-key; `codedlm station update --new-api-key` replaces the "
@@ -144,7 +145,10 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
     CODEDLM_RETURN_IF_ERROR(api::VerifyDirectoryKey(directory));
   }
   Result<api::StationClient> client = api::StationClient::Create({selection.directory});
-  Result<Json> boards = client.IsOk() ? FetchNodeGenerations(*client) : client.GetStatus();
+  const Result<Json> status = client.IsOk() ? api::FetchBestStatus(*client) : client.GetStatus();
+  if (status.IsOk() && node.role == net::NodeRole::kCoordinator)
+    CODEDLM_RETURN_IF_ERROR(api::CheckDirectoryCode(directory, *status));
+  Result<Json> boards = client.IsOk() ? FetchNodeGenerations(*client, status) : status;
   // The voters refuse a coordinator whose generation is below that of an approved board, so this
   // uses the time, as an approval without the store does.
   const bool uses_time = !boards.IsOk() && node.role == net::NodeRole::kCoordinator &&

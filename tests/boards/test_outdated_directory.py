@@ -8,7 +8,8 @@ from test_replaced_coordinator import cut_power
 
 from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
-from load_tool.station import Station
+from load_tool.processes import wait_until
+from load_tool.station import Station, run_command
 
 pytestmark = requires_root
 
@@ -66,6 +67,33 @@ def test_backup_is_refused_unless_it_gets_a_new_key(network):
     network.run_codedlm(*replacement, "--new-api-key")
     new_key = (network.directory / BACKUP / "coordinator-1/api-key").read_text().strip()
     assert new_key == read_api_key(network, BACKUP) != former_key
+
+
+def test_directory_with_another_code_gives_no_coordinator_its_files(network):
+    boards = set_up_station(network, 2)
+    # The directory then equals a backup from before a reduction of n.
+    network.edit_spec("device_count = 1", "device_count = 2")
+    network.run_on_station("enroll")
+    cut_power(boards[0])
+    run_command("ip", "route", "add", "unreachable", COORDINATOR_HOSTS[0])  # Saves the timeouts.
+    spare = network.add_board("spare").switch_on()
+    spare.wait_for_log("is blank")
+    survivor = network.connect_client(1)
+    wait_until(
+        lambda: survivor.fetch_json("/v1/status")["coordinators"][0]["state"] == "unavailable",
+        "coordinator 1 has lost coordinator 0",
+    )
+    replacement = ("replace", "--coordinator", 0)
+    for command in (replacement, (*APPROVAL, 0)):
+        with pytest.raises(
+            LoadToolError, match=r"has device_count = 1, .* directory has 2, 1 and 0"
+        ):
+            network.run_on_station(*command)
+    assert not (spare.directory / "coordinator").exists()
+
+    network.edit_spec("device_count = 2", "device_count = 1")
+    network.run_on_station("enroll")
+    assert "Wrote" in network.run_on_station(*replacement)
 
 
 def test_approval_with_a_new_key_replaces_the_only_coordinator(network):

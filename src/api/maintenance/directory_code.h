@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/json.h"
+#include "station/station_directory.h"
+
+namespace codedlm::api {
+
+// Call this before a new coordinator gets its files from `directory`. Fails if `status`, the body
+// of GET /v1/status, has another n, k or f than the directory's last enrollment.
+Status CheckDirectoryCode(const station::StationDirectory& directory, const Json& status);
+
+}  // namespace codedlm::api
