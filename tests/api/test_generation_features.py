@@ -23,6 +23,8 @@ SCHEMA = {
 TOOLS = [{"type": "function", "function": {"name": "read_gauge", "parameters": SCHEMA}}]
 # Random weights would end a listed string early or continue it, which makes an answer invalid.
 CONTROL_CHARACTER_BIAS = {1: 100}
+# A UTF-8 lead byte needs one lookahead pass, whose second lead byte shows that it is not text.
+LEAD_BYTE_BIAS = {0xC4: 100}
 PENALTIES = {"top_k": 30, "min_p": 0.01, "repetition_penalty": 1.3, "frequency_penalty": 0.2}
 
 
@@ -126,7 +128,7 @@ def test_constrained_and_penalized_answers_survive_a_kill_and_replay(launch_stat
         base,
         base
         | {"response_format": response_format, "ignore_eos": False, "max_tokens": 4000}
-        | {"logit_bias": CONTROL_CHARACTER_BIAS},
+        | {"logit_bias": LEAD_BYTE_BIAS},
     ]
     for body in bodies:
         with station.replicas[0].send_request("POST", "/v1/completions", body) as response:

@@ -41,8 +41,8 @@ def make_schema_request(schema, seed=1):
 def make_biases(schema, seed):
     """The mask neither chooses a pattern's characters nor cuts a value, as random weights need."""
     if "pattern" not in schema:
-        # A newline ends a number, and the mask replaces a control character.
-        return {"logit_bias": {ord("\n") if schema.get("type") == "number" else 1: 100}}
+        # A newline ends a number, and the mask replaces a UTF-8 lead byte after a lookahead.
+        return {"logit_bias": {ord("\n") if schema.get("type") == "number" else 0xC4: 100}}
     # The penalty puts each letter below the end token after its first use.
     letter_biases = dict.fromkeys(b"ab" if seed % 2 else b"bc", 100)
     return {"logit_bias": letter_biases | {END_TOKEN: 75}, "repetition_penalty": 2}

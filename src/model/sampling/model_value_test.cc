@@ -607,6 +607,13 @@ TEST(ModelValueTest, SchemaObjectOrCodeFenceAroundAValueIsStructure) {
                       {R"({"enum":["safe","toxic"]})", "```\n\"unsafe\"\n```", R"("safe")"}});
 }
 
+TEST(ModelValueTest, CodeFenceBeforeATopLevelStringIsDiscarded) {
+  const auto [text, last_token] =
+      GenerateFromTexts(R"({"type":"string"})", {"```text\nLima\n```", R"("Lima")"});
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_THAT(text, ::testing::StartsWith(R"("Lima")"));
+}
+
 TEST(ModelValueTest, OneAndZeroSpellBooleans) {
   const std::string boolean = R"({"type":"boolean"})";
   ExpectMemberValues({{boolean, "1", "true", "true"},
