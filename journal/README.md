@@ -128,6 +128,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [ask-alters-question](bugs/ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
 - [ask-ignores-write-error](bugs/ask-ignores-write-error.md): `ask` reported a cut output as complete
 - [ask-url-does-not-retry](bugs/ask-url-does-not-retry.md): `ask` with one URL gave up at once while that coordinator restarted
+- [backup-undoes-removal-of-renamed-station](bugs/backup-undoes-removal-of-renamed-station.md): Files from a backup made a renamed and removed station accept member keys again
 - [batch-evicts-unread-answer](bugs/batch-evicts-unread-answer.md): One user's batch deleted another user's unread answer, and its id then named a different answer.
 - [board-tests-wait-for-cpu-time](bugs/board-tests-wait-for-cpu-time.md): Tests of boards timed out on a loaded machine, because they waited for starved coordinators to be `ready`
 - [broken-link-fills-devices](bugs/broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
@@ -141,6 +142,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [compaction-hides-reported-damage](bugs/compaction-hides-reported-damage.md): A restart after a compaction let a damaged only copy serve again
 - [compaction-skips-content-check](bugs/compaction-skips-content-check.md): A compaction during the comparison of a member's content let a damaged member pass unchecked
 - [compaction-strands-mirror](bugs/compaction-strands-mirror.md): A watch that resumed at the compacted revision missed that revision's deletions
+- [concurrent-lookaheads-refuse-requests](bugs/concurrent-lookaheads-refuse-requests.md): Simultaneous structured requests were refused as paused
 - [continue-breaks-character](bugs/continue-breaks-character.md): Continue corrupted a character that the token limit had cut
 - [continue-splits-number](bugs/continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
 - [continued-reasoning-follows-empty-block](bugs/continued-reasoning-follows-empty-block.md): Continue put an empty, closed block of reasoning before the reasoning that was cut off
@@ -180,6 +182,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [foreign-peer-gets-member-list](bugs/foreign-peer-gets-member-list.md): A peer outside the cooperative received the members' names
 - [fork-and-empty-disk-stop-store](bugs/fork-and-empty-disk-stop-store.md): A forked log and an empty disk stopped the store for good
 - [forked-log-with-later-term](bugs/forked-log-with-later-term.md): A returning voter whose lost history had a later term never served again
+- [forked-voter-acknowledges-lost-write](bugs/forked-voter-acknowledges-lost-write.md): A coordinator acknowledged a write that only its forked log had
 - [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
 - [former-coordinator-leaves-answers-undelivered](bugs/former-coordinator-leaves-answers-undelivered.md): A batch that read every answer during an upgrade got every user refused for a day afterwards.
 - [former-coordinators-block-each-other](bugs/former-coordinators-block-each-other.md): In a manual upgrade from 0.2.0 with four or more coordinators, no remaining one could be drained
@@ -194,6 +197,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [hosted-batch-blocks-local-user](bugs/hosted-batch-blocks-local-user.md): Another station's batch kept a station's own user waiting for memory
 - [hosted-schemas-stall-peer](bugs/hosted-schemas-stall-peer.md): One member's schemas stalled all coordinators of a peer station
 - [http10-stream-ends-cleanly](bugs/http10-stream-ends-cleanly.md): A broken stream looked complete over HTTP/1.0
+- [idempotency-key-rounds-numbers](bugs/idempotency-key-rounds-numbers.md): A reused idempotency key got the answer to another number
 - [idempotent-repeat-after-model-change](bugs/idempotent-repeat-after-model-change.md): A repeated `Idempotency-Key` got 400 after a model change
 - [impaired-coordinator-hosts-jobs](bugs/impaired-coordinator-hosts-jobs.md): An impaired coordinator lost its own requests, and then took those of other stations
 - [import-hides-attention-loss](bugs/import-hides-attention-loss.md): An import could be far from the float model without a warning
@@ -209,7 +213,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [isolation-takes-only-working-coordinator](bugs/isolation-takes-only-working-coordinator.md): A request was refused on a paused coordinator while an isolated request had the only working one.
 - [key-create-response-lost](bugs/key-create-response-lost.md): A lost response to `key create` left a key that nobody had
 - [key-output-error-ignored](bugs/key-output-error-ignored.md): The key commands succeeded although no key was written
-- [lagging-marker-reports-false-loss](bugs/lagging-marker-reports-false-loss.md): A sole survivor whose marker lags its log reports a loss that has not occurred
+- [lagging-marker-reports-false-loss](bugs/lagging-marker-reports-false-loss.md): A sole survivor whose marker lagged its log reported a loss that had not occurred
 - [lagging-voters-deadlock-store](bugs/lagging-voters-deadlock-store.md): After one rollback and a power cut, the store stopped for good although all nodes ran
 - [large-body-memory](bugs/large-body-memory.md): One request of 2 MB raised a coordinator's memory by up to 333 MB
 - [large-requests-exceed-memory-plan](bugs/large-requests-exceed-memory-plan.md): One user's large requests took every coordinator far beyond its memory plan.
@@ -222,23 +226,29 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [lookahead-runs-progress-clock](bugs/lookahead-runs-progress-clock.md): A healthy station refused a request as paused during a lookahead
 - [lost-data-restores-old-certificate](bugs/lost-data-restores-old-certificate.md): A coordinator that lost its data directory served its HTTPS certificate from before the last renewal
 - [manual-replacement-leaks-new-key](bugs/manual-replacement-leaks-new-key.md): `station update` gave the new key to a board that a manually installed coordinator had replaced
+- [manual-station-cannot-replace-key](bugs/manual-station-cannot-replace-key.md): `station update --new-api-key` refused a station that has only manually installed hosts
 - [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
 - [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
 - [mask-changes-case-of-listed-value](bugs/mask-changes-case-of-listed-value.md): Under an `enum` of `Mg` and `mg`, the model's unquoted `mg` became `"Mg"`
 - [mask-changes-non-ascii-number](bugs/mask-changes-non-ascii-number.md): The model's `½` became 1
 - [mask-changes-time-zone](bugs/mask-changes-time-zone.md): "10:00 EST" was verified as equal to 10:00Z
 - [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model started a value that the schema forbids, the mask gave one with another meaning
+- [mask-chooses-union-tag](bugs/mask-chooses-union-tag.md): The tag `"unsafe"` of a union of objects became `"safe"`
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
 - [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
 - [mask-drops-symbols-of-string](bugs/mask-drops-symbols-of-string.md): For a string, the model's unquoted `+254700` became `"254700"`
 - [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
 - [mask-misses-short-listed-word](bugs/mask-misses-short-listed-word.md): The model's `"not ok at all"` became the listed `"ok"`
+- [mask-reads-text-as-binary](bugs/mask-reads-text-as-binary.md): A Hindi word for "unsafe" became the listed word for "safe"
 - [mask-refuses-capitalized-yes](bugs/mask-refuses-capitalized-yes.md): "Yes, plants need water" was invalid under an `enum` of "Yes" and "No"
 - [mask-refuses-top-level-string](bugs/mask-refuses-top-level-string.md): Under `{"type": "string"}`, a model that went on after its string got a 422
+- [mask-rejects-ordinary-requests](bugs/mask-rejects-ordinary-requests.md): Strict tools with a number or a boolean argument ended as invalid answers
 - [mask-replaces-first-byte-of-number](bugs/mask-replaces-first-byte-of-number.md): The mask replaced the start of the model's number, so -120 became "120" and 7 became 100
+- [mask-replaces-scalar-with-container](bugs/mask-replaces-scalar-with-container.md): `2.5` became `[-1.5, -2.5]`, and `None` a list of allergens
 - [mask-replaces-string-with-pattern](bugs/mask-replaces-string-with-pattern.md): Under a `pattern`, the model's `"inactive"` became `"active"`
 - [mask-skips-value-after-four-newlines](bugs/mask-skips-value-after-four-newlines.md): The model's 750 after four newlines became 1000
 - [mask-splits-quoted-array-item](bugs/mask-splits-quoted-array-item.md): The quoted array item "12,500" became the two items 12 and 500
+- [mask-starts-optional-call](bugs/mask-starts-optional-call.md): The mask started a tool call that the model had not made
 - [mask-turns-false-into-true-string](bugs/mask-turns-false-into-true-string.md): For a string, the model's unquoted `false` became `"true"`
 - [mask-turns-inner-no-into-true](bugs/mask-turns-inner-no-into-true.md): For a boolean, the model's `"Answer: No"` became `true`
 - [mask-turns-no-into-true](bugs/mask-turns-no-into-true.md): The model's unquoted No became `true` or `"Yes"`
@@ -288,8 +298,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [proxy-waits-on-dead-connection](bugs/proxy-waits-on-dead-connection.md): The proxy waited for ever on a connection that had died silently
 - [queue-limit-ignores-memory](bugs/queue-limit-ignores-memory.md): The queue grew far beyond `max_queued_requests` when memory limited the running requests.
 - [quota-evicts-newest-answer](bugs/quota-evicts-newest-answer.md): The station's newest answer was deleted after 60 s, because it alone exceeded its user's quota.
+- [readded-coordinator-accepts-replaced-key](bugs/readded-coordinator-accepts-replaced-key.md): A coordinator that was removed and added again accepted a replaced administrator's key
 - [ready-peer-hides-paused-owner](bugs/ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
 - [recovery-drops-completed-answer](bugs/recovery-drops-completed-answer.md): The recovery from two broken coordinators dropped the end of a delivered answer
+- [recovery-from-backup-reverts-code](bugs/recovery-from-backup-reverts-code.md): The recovery of two coordinators from a backup gave the spares a former n, k and f
 - [registry-resends-clog-link](bugs/registry-resends-clog-link.md): Repeated registry records delayed a revocation on a slow link
 - [reinstall-deleted-model](bugs/reinstall-deleted-model.md): The first model could not be installed again after `model_directory` was deleted
 - [relative-data-directory-erased](bugs/relative-data-directory-erased.md): `station update` deleted the data of every node whose `data_directory` was a relative path
@@ -320,6 +332,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [reported-loss-ends-at-restart](bugs/reported-loss-ends-at-restart.md): A restart ended the stop for lost revisions
 - [required-call-returned-as-content](bugs/required-call-returned-as-content.md): A required call arrived as content with `stop`
 - [restart-forgets-divergence](bugs/restart-forgets-divergence.md): A restart let a member serve again whose mirror had differed from both others
+- [restarted-job-reads-damaged-prompt](bugs/restarted-job-reads-damaged-prompt.md): A job that restarted after an outage read its prompt from unverified memory
 - [restarts-keep-undelivered-answers](bugs/restarts-keep-undelivered-answers.md): Restarts kept undelivered answers, and the refusals that they caused, beyond the retention period.
 - [restore-without-model-accepts-revoked-key](bugs/restore-without-model-accepts-revoked-key.md): Restored coordinators without a model ignored their running devices
 - [restored-backup-serves-without-devices](bugs/restored-backup-serves-without-devices.md): Three restored voters serve their old content until a device answers
@@ -354,21 +367,27 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [stale-replacement-erases-store](bugs/stale-replacement-erases-store.md): An approval that was not in the store made current coordinators erase their stores
 - [stale-survivor-evicts-current-voters](bugs/stale-survivor-evicts-current-voters.md): The survivor of an interrupted recovery later evicted the two voters that had served without it
 - [stale-tab-overwrites-answer](bugs/stale-tab-overwrites-answer.md): A frozen tab overwrote a finished answer with its first characters
+- [stale-update-record-skips-checks](bugs/stale-update-record-skips-checks.md): `station update` from a backup with an interrupted update skipped the comparison with the station
 - [station-page-resets-slot](bugs/station-page-resets-slot.md): The station page reset a chosen slot to the default whenever any device changed its state
 - [stop-during-outage-sends-no-cancel](bugs/stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
 - [stop-string-missed-in-leading-whitespace](bugs/stop-string-missed-in-leading-whitespace.md): A stop string that began in an answer's leading whitespace was missed
+- [store-outages-hide-fatal-request](bugs/store-outages-hide-fatal-request.md): A request that crashed its owners was never refused if each crash stopped the store
 - [storeless-approval-restores-api-key](bugs/storeless-approval-restores-api-key.md): `board approve --coordinator` from a backup made a replaced administrator's key valid again
 - [storeless-approval-revokes-device](bugs/storeless-approval-revokes-device.md): The approval of a coordinator without a store revoked a working device and did not say so
+- [storeless-update-forgets-missed-board](bugs/storeless-update-forgets-missed-board.md): An update that began without the store forgot a running board that it had not discovered
 - [stream-delivers-invalid-strict-call](bugs/stream-delivers-invalid-strict-call.md): A stream delivered a strict call before it was validated
 - [strict-call-skips-schema-with-response-format](bugs/strict-call-skips-schema-with-response-format.md): A strict call was delivered unchecked if the request also had a `response_format`
 - [strict-tool-renames-unoffered-call](bugs/strict-tool-renames-unoffered-call.md): With a strict tool, a call of the unoffered `close_valve` was delivered as `open_valve`
 - [strict-tool-turns-calls-into-content](bugs/strict-tool-turns-calls-into-content.md): One strict tool turned valid bare calls into content
 - [successor-elsewhere-stops-removal](bugs/successor-elsewhere-stops-removal.md): A successor from another copy of the directory stopped the delivery of a removal
+- [successor-erases-pending-removal](bugs/successor-erases-pending-removal.md): `init` of a successor erased a pending removal from version 0.3.0
+- [surrogate-rounds-schema-numbers](bugs/surrogate-rounds-schema-numbers.md): A cut emoji in a prompt rounded the numbers of the schema
 - [swapped-addresses-lose-redundancy](bugs/swapped-addresses-lose-redundancy.md): After two voters swapped addresses, the store did not start or had no spare voter
 - [swapped-coordinators-lose-former-answers](bugs/swapped-coordinators-lose-former-answers.md): Replacing the coordinators' disks one at a time lost the answers of a former model
 - [switch-outage-isolates-answers](bugs/switch-outage-isolates-answers.md): A short outage of the switch counted as three crashes, and stalled running answers for minutes.
 - [sync-confirms-stale-station](bugs/sync-confirms-stale-station.md): `cooperative sync` confirmed a station that lacked a revocation which the command had just fetched
 - [template-dotted-attribute-is-empty](bugs/template-dotted-attribute-is-empty.md): Some template constructs silently gave other text than Jinja2
+- [term-starts-miss-fork](bugs/term-starts-miss-fork.md): Two gaps in the list of term starts could hide a forked log
 - [text-before-start-tag-dropped](bugs/text-before-start-tag-dropped.md): Text before `<think>` in a message did not reach the model
 - [text-before-think-tag-dropped](bugs/text-before-think-tag-dropped.md): Text before `</think>` in a message, and a boolean result, did not reach the model
 - [text-marker-ends-turn](bugs/text-marker-ends-turn.md): A user could end a turn by writing a marker that is not a token
@@ -377,9 +396,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [two-damaged-voters](bugs/two-damaged-voters.md): With the logs of two voters damaged, the intact third waited for ever
 - [two-replaced-coordinators-drop-streamed-tokens](bugs/two-replaced-coordinators-drop-streamed-tokens.md): A running survivor lost streamed tokens when the other two voters came back empty
 - [undelivered-answers-refuse-everyone](bugs/undelivered-answers-refuse-everyone.md): Abandoned streams of six users got every user, and the administrator, refused for a day.
+- [undiscovered-coordinator-hides-enrolled-change](bugs/undiscovered-coordinator-hides-enrolled-change.md): After `enroll`, an update that discovered no coordinator's board said that the change did not concern them
+- [undone-removal-cannot-finish](bugs/undone-removal-cannot-finish.md): An update that undid the interrupted removal of a coordinator could not finish
 - [unicode-tables-change-tokens](bugs/unicode-tables-change-tokens.md): A build with newer Unicode tables gave other tokens and masks
 - [unlisted-station-misses-revocations](bugs/unlisted-station-misses-revocations.md): `cooperative sync` succeeded while a station that had lost its name accepted revoked keys
 - [unprotected-revocation-is-confirmed](bugs/unprotected-revocation-is-confirmed.md): `key revoke` confirmed a revocation that a rollback could lose
+- [update-forgets-key-of-recovery](bugs/update-forgets-key-of-recovery.md): `station update` forgot the key of a coordinator that had missed a recovery's `--new-api-key`
 - [update-leaves-coordinator-drained](bugs/update-leaves-coordinator-drained.md): A rolling `station update` left a coordinator drained, if its board's device had moved to a board of its own
 - [update-record-passes-key-check](bugs/update-record-passes-key-check.md): A backup that was copied over the directory passed the key check, and a spare got the replaced key
 - [update-record-restores-replaced-key](bugs/update-record-restores-replaced-key.md): `station update` made a replaced key valid again after a backup was copied over the directory
@@ -396,3 +418,4 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [upgraded-request-skips-delivery-check](bugs/upgraded-request-skips-delivery-check.md): A request that got the new mask version in an upgrade could still deliver an invalid call
 - [upload-restarts-from-zero](bugs/upload-restarts-from-zero.md): A restart of the receiving coordinator repeated the whole upload of a model
 - [vanished-peer-state-crashes-coordinator](bugs/vanished-peer-state-crashes-coordinator.md): A peer's contact that timed out between two lines crashed the coordinator
+- [week-becomes-day-of-date](bugs/week-becomes-day-of-date.md): "June 2025, 3rd week" was delivered as the date 2025-06-03
