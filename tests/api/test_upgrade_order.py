@@ -140,15 +140,19 @@ def station():
         yield mock
 
 
-def run_upgrade(station, directory):
+def make_upgrade_command(station, directory, ssh_program):
     (directory / "package/DEBIAN").mkdir(parents=True, mode=0o755)
     (directory / "package/DEBIAN/control").write_text(
         f"Package: codedlm\nVersion: {station.version}\nArchitecture: all\n"
         "Maintainer: none\nDescription: empty\n"
     )
     run_command("dpkg-deb", "--build", directory / "package", directory / "codedlm.deb")
-    command = [get_binary_path(), "upgrade", directory / "codedlm.deb", "--ssh", "true"]
-    command += ["--url", station.urls[0], "--api-key", "key"]
+    command = [get_binary_path(), "upgrade", directory / "codedlm.deb", "--ssh", ssh_program]
+    return [*command, "--url", station.urls[0], "--api-key", "key"]
+
+
+def run_upgrade(station, directory):
+    command = make_upgrade_command(station, directory, "true")
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as upgrade:
         for line in upgrade.stderr:
             if line.startswith("upgrading "):
@@ -166,6 +170,36 @@ def test_repeated_upgrade_keeps_the_drain_until_a_version_has_enough_devices(sta
     station.is_drained = True
     run_upgrade(station, tmp_path)
     assert station.events == [list_device_names(5), "resume", ["coordinator 2"]]
+
+
+@pytest.mark.parametrize("has_separate_host", [False, True])
+def test_shared_board_with_two_addresses_gets_one_installation(
+    station, tmp_path, has_separate_host
+):
+    station.upgraded_names = {"coordinator 0", "coordinator 2", *list_device_names(1)}
+    names_by_address = {"127.0.0.2": ["coordinator 1"], "127.0.0.3": ["device 0"]}
+    if not has_separate_host:
+        names_by_address = dict.fromkeys(names_by_address, ("coordinator 1", "device 0"))
+    address_file, ssh_program = tmp_path / "addresses", tmp_path / "ssh"
+    address_file.touch()
+    ssh_program.write_text(
+        '#!/bin/sh\nwhile [ "$1" != -- ]; do shift; done\n'
+        f'case "$3" in *--install*) echo "$2" >>"{address_file}" ;; esac\n'
+    )
+    ssh_program.chmod(0o755)
+
+    def format_status(coordinator_id):
+        for address in address_file.read_text().split():
+            station.install_packages(names_by_address[address])
+        status = MockStation.format_status(station, coordinator_id)
+        status["coordinators"][1].update(board="coordinator-1", address="127.0.0.2")
+        status["devices"][0].update(board="coordinator-1", address="127.0.0.3")
+        return status
+
+    station.format_status = format_status
+    run_command(*make_upgrade_command(station, tmp_path, ssh_program))
+    expected_addresses = ["127.0.0.2", "127.0.0.3"] if has_separate_host else ["127.0.0.2"]
+    assert address_file.read_text().split() == expected_addresses
 
 
 def test_last_former_coordinator_finishes_the_requests_of_its_mask_version(station, tmp_path):

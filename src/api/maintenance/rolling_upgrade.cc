@@ -201,7 +201,25 @@ class RollingUpgrade {
 
   Status InstallPackages(const StatusNodes& nodes) {
     PrintProgress("upgrading " + JoinNodeNames(nodes));
-    CODEDLM_RETURN_IF_ERROR(RunOnBoards(nodes, options_.install_package));
+    // The nodes of one board can have different addresses.
+    StatusNodes first_nodes;
+    StatusNodes other_nodes;
+    for (const StatusNode node : nodes) {
+      const bool is_first =
+          *std::ranges::find_first_of(nodes, ListBoardNodes(status_, node)) == node;
+      (is_first ? first_nodes : other_nodes).push_back(node);
+    }
+    CODEDLM_RETURN_IF_ERROR(RunOnBoards(first_nodes, options_.install_package));
+    CODEDLM_RETURN_IF_ERROR(WaitForReturn(first_nodes));
+    // A node that has not restarted with its board is on another host than the layout says.
+    std::erase_if(other_nodes, [this](StatusNode node) {
+      return !node.IsInContact(status_) || IsUpgraded(node) || GetState(node) == "excluded";
+    });
+    CODEDLM_RETURN_IF_ERROR(RunOnBoards(other_nodes, options_.install_package));
+    return WaitForReturn(nodes);
+  }
+
+  Status WaitForReturn(const StatusNodes& nodes) {
     return WaitForCompletion(options_.timeout, [&]() -> Result<std::string> {
       CODEDLM_RETURN_IF_ERROR(UpdateStatus());
       StatusNodes pending_nodes = nodes;
