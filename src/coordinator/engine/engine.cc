@@ -121,6 +121,12 @@ void Engine::HandleTick() {
   integrity_.HandleTick();
   key_monitor_.HandleTick(runner_.GetOldestRoundAge());
   if (sessions_.GetLoad().decoding_session_count() == 0) decode_pass_time_ = {};
+  // Without a quorum, StartPasses does not end a pause.
+  if (prompts_.IsPaused() && devices_.HasQuorum(devices_.GetReadySlots())) {
+    excess_pause_time_ += kTickPeriod;
+  } else if (excess_pause_time_ > Duration::zero()) {
+    excess_pause_time_ -= kTickPeriod;
+  }
   StartPasses();
 
   const auto& sessions = sessions_.GetAdmittedSessions();
@@ -191,6 +197,7 @@ EngineSnapshot Engine::MakeSnapshot() const {
                           .sessions = sessions_.MakeSnapshots(),
                           .answer_pass_time = decode_pass_time_,
                           .excess_round_trip = devices_.GetExcessRoundTrip(),
+                          .excess_pause_time = excess_pause_time_,
                           .is_computing_slice = slice_server_.GetSession() != nullptr,
                           .max_row_count = options_.tuning.max_pass_row_count,
                           .min_lane_row_count = options_.tuning.lanes.min_lane_row_count};

@@ -134,6 +134,7 @@ class Engine final : public Generator, private DeviceObserver {
   GeneratorCounters counters_;
   TimePoint answer_timer_time_;
   Duration decode_pass_time_{};
+  Duration excess_pause_time_{};
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;
   PeriodicTimer timer_;

@@ -257,6 +257,27 @@ TEST_F(EngineRoundsTest, AwaitedPrefixOvertakesShorterPrompt) {
   ExpectReferenceAnswers();
 }
 
+// The answers take turns in the passes, so the token gap of at least one is always long.
+TEST_F(EngineRoundsTest, AnswersThatAreOutOfPhaseDoNotStarveAPrompt) {
+  constexpr size_t kAnswerCount = 12;
+  constexpr uint32_t kAnswerLength = 30;
+  tuning_.max_pass_row_count = 1;
+  StartStation();
+  for (size_t index = 0; index < kAnswerCount; ++index)
+    StartJob(0, std::to_string(index), MakePrompt(index, 1), kAnswerLength);
+  WaitForTokens(std::to_string(kAnswerCount - 1), 1);
+  for (auto& [slot, node] : devices_) {
+    node->faults.SetConfig(
+        {.throttle = {.stall_probability = 1, .stall_min_ms = 100, .stall_max_ms = 100}});
+  }
+  scheduler_.RunFor(std::chrono::seconds(10));
+  StartJob(0, "prompt", MakePrompt(kAnswerCount, 4), 1);
+  EXPECT_TRUE(
+      scheduler_.RunUntil([&] { return !answers_["prompt"].empty(); }, std::chrono::seconds(20)));
+  EXPECT_LT(answers_["0"].size(), kAnswerLength);
+  ExpectReferenceAnswers();
+}
+
 TEST_F(EngineRoundsTest, ShortPromptOvertakesLongPrompt) {
   StartStation();
   StartJob(0, "long", MakePrompt(1, 3000), 1);

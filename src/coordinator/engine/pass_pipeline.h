@@ -46,6 +46,7 @@ class PassPipeline {
   void DropUnusedPass();
   // While paused, a pass starts no round and no attention.
   void SetPaused(bool is_paused);
+  bool IsPaused() const { return is_paused_; }
   // Starts whatever the running pass is ready for. Call it after its exchange has received a layer.
   void StartReadyWork();
   uint32_t CountOwnRows() const;

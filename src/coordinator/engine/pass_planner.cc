@@ -42,11 +42,15 @@ Duration ScaleToRowCost(Duration wait, const EngineSnapshot& snapshot) {
          std::max(kWideModelLaneRowCount, snapshot.min_lane_row_count);
 }
 
+Duration GetMaxPausingGap(const EngineSnapshot& snapshot) {
+  return kMaxPausingGap + 2 * kPausingDelayFactor * snapshot.excess_round_trip;
+}
+
 bool IsLate(const SessionSnapshot& answer, const EngineSnapshot& snapshot) {
   const Duration gap = snapshot.now - answer.last_token_time;
   const Duration delay = kPausingDelayFactor * snapshot.excess_round_trip;
   const Duration min_gap = ScaleToRowCost(kYieldTime + delay, snapshot) + kMinPausingPassTime;
-  return (IsTakenOver(answer) || gap >= min_gap) && gap < kMaxPausingGap + 2 * delay;
+  return (IsTakenOver(answer) || gap >= min_gap) && gap < GetMaxPausingGap(snapshot);
 }
 
 // The last request of a burst needs as many passes for its answer as the first one, so the burst
@@ -62,18 +66,22 @@ bool DoesAnswerYield(const SessionSnapshot& answer, TimePoint prompt_time) {
 PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   const std::vector<SessionSnapshot>& sessions = snapshot.sessions;
   PassPlan plan;
+  bool has_late_answer = false;
   TimePoint prompt_time = snapshot.peer_prompt_time;
   for (size_t index = 0; index < sessions.size(); ++index) {
     const SessionSnapshot& session = sessions[index];
     if (session.is_runnable) (IsAnswer(session) ? plan.answers : plan.prompts).push_back(index);
     if (IsAnswer(session)) {
-      plan.pauses_prompts |= IsLate(session, snapshot);
+      has_late_answer |= IsLate(session, snapshot);
     } else if (session.answer_token_count > 0) {
       prompt_time = TimePoint::min();  // It has lost its cache, and its client is waiting.
     } else if (session.pending_row_count <= kMaxBurstPromptRowCount) {
       plan.prompt_time = std::min(plan.prompt_time, session.admission_time);
     }
   }
+  // Of answers that are out of phase, one can be late at all times. The progress clock of a paused
+  // prompt runs, so the prompts then keep half of the time.
+  plan.pauses_prompts = has_late_answer && snapshot.excess_pause_time < GetMaxPausingGap(snapshot);
   prompt_time = std::min(prompt_time, plan.prompt_time);
   const bool do_answers_yield = std::ranges::all_of(sessions, [&](const SessionSnapshot& session) {
     return !IsAnswer(session) || DoesAnswerYield(session, prompt_time);
@@ -104,7 +112,7 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   if (plan.answers.empty()) return plan;
   const bool has_new_answer = !std::ranges::all_of(
       plan.answers, [&](size_t index) { return sessions[index].has_had_answer_pass; });
-  if (!do_answers_yield || plan.pauses_prompts) plan.network_wait = snapshot.excess_round_trip;
+  if (!do_answers_yield || has_late_answer) plan.network_wait = snapshot.excess_round_trip;
   // Several answers arrive together when their owner has failed, and their clients have waited
   // longest. On a slow network, one pass for all answers ends sooner than theirs beside another.
   const auto is_arrival = [&](size_t index) {
@@ -116,8 +124,8 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   const auto get_token_time = [&](size_t index) { return sessions[index].last_token_time; };
   const TimePoint answer_time = get_token_time(std::ranges::min(plan.answers, {}, get_token_time)) +
                                 ScaleToRowCost(kYieldTime, snapshot);
-  if (do_answers_yield && snapshot.answer_pass_time >= kMinYieldingPassTime &&
-      !plan.pauses_prompts && snapshot.now < answer_time) {
+  if (do_answers_yield && snapshot.answer_pass_time >= kMinYieldingPassTime && !has_late_answer &&
+      snapshot.now < answer_time) {
     plan.answer_time = answer_time;
     plan.answers.clear();
   }

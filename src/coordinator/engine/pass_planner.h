@@ -35,6 +35,8 @@ struct EngineSnapshot {
   std::vector<double> answer_pass_progress;
   Duration answer_pass_time{};  // A moving average.
   Duration excess_round_trip{};
+  // Rises while the prompts pause, and falls to zero at the same rate while they do not.
+  Duration excess_pause_time{};
   // The earliest admission_time of the other owners' burst prompts.
   TimePoint peer_prompt_time = TimePoint::max();
   bool is_computing_slice = false;  // For another owner.
