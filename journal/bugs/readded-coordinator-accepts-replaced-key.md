@@ -19,7 +19,8 @@ board would block that id for good.
 **Cost.** `unfinished-update/` remains after a removal. Adding the table again without the former board exits 1 until a board is approved.
 
 **Still open.** A former board that returns after that failure accepts its former key until the next update or approval, as does any coordinator
-that [missed a key change](returned-coordinator-keeps-old-key.md).
+that [missed a key change](returned-coordinator-keeps-old-key.md). Closing that needs the key's digest in the store, which changes its format, and
+was not attempted.
 
 **Test.** `test_running_board_gets_the_present_key_before_its_coordinator_returns` and `test_update_fails_until_the_former_board_has_the_present_key`
-in `tests/boards/test_update_readded_node.py`.
+in `tests/boards/test_update_readded_node.py`. `test_former_board_refuses_the_replaced_key_before_an_update_reaches_it` is expected to fail.

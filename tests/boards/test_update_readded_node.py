@@ -1,5 +1,6 @@
 """`station update` adds a node again that an earlier run has removed."""
 
+import contextlib
 import shutil
 import subprocess
 
@@ -81,6 +82,25 @@ def test_update_fails_until_the_former_board_has_the_present_key(network, has_re
     board.switch_on()
     network.wait_for_states()
     assert "Boards updated" in network.run_on_station(*(UPDATE if has_record else KEY_CHANGE))
+    check_key_is_refused(network, former_key, HOSTS[3])
+
+
+@pytest.mark.xfail(
+    reason="a coordinator accepts the key of its own files",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_former_board_refuses_the_replaced_key_before_an_update_reaches_it(network):
+    board, former_text = prepare_removal(network, SEPARATE_BOARDS)
+    former_key = read_api_key(network, STATION)
+    board.switch_off()
+    network.wait_for_states({"coordinator-3": "unavailable"})
+    network.run_on_station(*KEY_CHANGE)
+    write_spec(network, former_text)
+    with contextlib.suppress(LoadToolError):
+        network.run_on_station(*UPDATE, "--all-at-once")
+    board.switch_on()
+    network.wait_for_states()
     check_key_is_refused(network, former_key, HOSTS[3])
 
 
