@@ -200,7 +200,7 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
   }
   if (status.IsOk()) {
     CODEDLM_RETURN_IF_ERROR(
-        api::CheckDirectoryCode(station, *status).AddContext("no board was approved"));
+        api::CheckDirectoryCode(station, spec, *status).AddContext("no board was approved"));
   }
   std::erase_if(boards, [](const station::ReportingBoard& board) { return !board.nodes.empty(); });
   CODEDLM_ASSIGN_OR_RETURN(const auto board, station::FindBoard(boards, arguments.board_name));

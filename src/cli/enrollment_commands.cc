@@ -146,8 +146,10 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
   }
   Result<api::StationClient> client = api::StationClient::Create({selection.directory});
   const Result<Json> status = client.IsOk() ? api::FetchBestStatus(*client) : client.GetStatus();
-  if (status.IsOk() && node.role == net::NodeRole::kCoordinator)
-    CODEDLM_RETURN_IF_ERROR(api::CheckDirectoryCode(directory, *status));
+  if (status.IsOk() && node.role == net::NodeRole::kCoordinator) {
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
+    CODEDLM_RETURN_IF_ERROR(api::CheckDirectoryCode(directory, spec, *status));
+  }
   Result<Json> boards = client.IsOk() ? FetchNodeGenerations(*client, status) : status;
   // The voters refuse a coordinator whose generation is below that of an approved board, so this
   // uses the time, as an approval without the store does.

@@ -69,6 +69,13 @@ def test_backup_is_refused_unless_it_gets_a_new_key(network):
     assert new_key == read_api_key(network, BACKUP) != former_key
 
 
+def test_replacement_refuses_a_code_that_is_only_edited(network):
+    set_up_station(network, 1)
+    network.edit_spec("device_count = 1", "device_count = 2")
+    with pytest.raises(LoadToolError, match=r"has device_count = 1, .* directory has 2, 1 and 0"):
+        network.run_on_station("replace", "--coordinator", 0)
+
+
 def test_directory_with_another_code_gives_no_coordinator_its_files(network):
     boards = set_up_station(network, 2)
     # The directory then equals a backup from before a reduction of n.

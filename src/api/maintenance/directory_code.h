@@ -5,8 +5,9 @@
 
 namespace codedlm::api {
 
-// Call this before a new coordinator gets its files from `directory`. Fails if `status`, the body
-// of GET /v1/status, has another n, k or f than the directory's last enrollment.
-Status CheckDirectoryCode(const station::StationDirectory& directory, const Json& status);
+// Call this before a new coordinator gets its files from `spec`, a station.toml of `directory`.
+// Fails if `status`, the body of GET /v1/status, has another n, k or f.
+Status CheckDirectoryCode(const station::StationDirectory& directory,
+                          const station::StationSpec& spec, const Json& status);
 
 }  // namespace codedlm::api
