@@ -11,8 +11,8 @@ it can under heavy overload.
 its `station.toml`.
 
 **Failed attempt.** The first fix trusted the store's serials as soon as it had any. Under load, its test once ran the update before the store had
-recorded the coordinator's board, which happens only at a report after `station setup`. While the store lacks a board of `first-boards.toml`, each
-node of generation 0 now counts as a board's.
+recorded the coordinator's board, which happens only at a report after `station setup`. While the store lacks a board of `first-boards.toml`, that
+board's nodes now count as a board's. This rule first covered [too many nodes](lost-first-board-blocks-updates.md).
 
 **Cost.** In that case, coordinators of version 0.3.0 or earlier make the command fail until a coordinator's board is discovered.
 

@@ -11,9 +11,10 @@ from test_update import COORDINATOR_OPTIONS, DEVICE_OPTIONS, interrupt_update
 from test_update_members import KEY_CHANGE
 from test_update_record import set_up_two_boards
 
+from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
-from load_tool.station import run_command
+from load_tool.station import Station, run_command
 
 pytestmark = requires_root
 
@@ -121,3 +122,39 @@ def test_undiscovered_coordinator_lacks_a_change_that_was_enrolled(network, is_b
     block_reports(coordinator)
     with pytest.raises(LoadToolError, match="no board with the join file runs coordinator 0"):
         network.run_on_station(*UPDATE)
+
+
+def test_unrecorded_first_board_makes_no_manual_host_a_board(network):
+    network.create_station(*ONE_DEVICE, *RELATIVE_DEVICE_DATA, coordinator_count=1)
+    coordinator, _ = [network.add_board(serial).switch_on() for serial in "ab"]
+    coordinator.run_program("nft", OWN_REPORT_FILTER)  # As a board that a new store never sees.
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
+    network.wait_for_states()
+    network.edit_spec("device_count = 1", "device_count = 2")
+    network.run_on_station(*UPDATE)
+    install_node(network, network.add_board("manual"), "device", 1)
+    network.wait_for_states()
+    network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}thread_count = 1\n")
+    with pytest.raises(LoadToolError, match="no board with the join file runs device 1"):
+        network.run_on_station(*UPDATE)
+    assert not (network.directory / STATION / "unfinished-update").exists()
+
+
+@pytest.mark.xfail(
+    reason="a board's digest omits the registry, which has the name",
+    raises=HttpStatusError,
+    strict=True,
+)
+def test_update_delivers_a_new_name(network):
+    set_up_station(network, 1)
+    cooperative = ("--cooperative", "cooperative")
+    output = network.run_codedlm("key", "create", "Ana", *cooperative)
+    key = next(word for word in output.split() if word.startswith("cdlm-"))
+    ca_file = network.directory / "cooperative/root-ca.pem"
+    client = Station([f"https://{COORDINATOR_HOSTS[0]}:8443"], key, ca_file).replicas[0]
+    network.run_codedlm("cooperative", "remove", "north", "--yes", *cooperative)
+    renamed = (network.directory / STATION).rename(network.directory / "cooperative/stations/east")
+    for command in (("enroll",), UPDATE):
+        network.run_codedlm(*command, "--directory", renamed)
+    network.run_codedlm("cooperative", "sync", *cooperative)
+    client.fetch_json("/v1/models")

@@ -160,16 +160,15 @@ class StationUpdate {
   }
 
   // The store records each board of `station setup` only at a later report of that board.
-  bool HasUnrecordedFirstBoard(const Json& admissions) const {
+  bool HasUnrecordedFirstBoard(const station::NodeName& node, const Json& admissions) const {
     const Result<toml::table> plan = station::ReadTomlFile(directory_.GetFirstBoardsFile());
-    for (size_t index = 0; plan.IsOk() && (*plan)["boards"][index]; ++index) {
-      const std::string serial = (*plan)["boards"][index]["serial"].value_or("");
-      if (std::ranges::none_of(admissions, [&](const Json& admission) {
-            return GetText(admission, "serial") == serial;
-          }))
-        return true;
-    }
-    return false;
+    if (!plan.IsOk()) return false;
+    const NodeNames boards = change_.spec.ListBoards();
+    const size_t index = std::ranges::find(boards, change_.spec.GetBoard(node)) - boards.begin();
+    const std::string serial = (*plan)["boards"][index]["serial"].value_or("");
+    return !serial.empty() && std::ranges::none_of(admissions, [&](const Json& admission) {
+      return GetText(admission, "serial") == serial;
+    });
   }
 
   // Without the store, only a board's own report shows that it has been replaced.
@@ -183,13 +182,12 @@ class StationUpdate {
         admitted_board_nodes_.insert(GetText(admission, "node"));
     }
     are_admissions_known_ = true;
-    const bool has_unrecorded_board = HasUnrecordedFirstBoard(boards->at("admissions"));
     for (const Json& node : boards->at("nodes")) {
       const bool is_coordinator = node.at("role") == "coordinator";
       const station::NodeName name{
           is_coordinator ? net::NodeRole::kCoordinator : net::NodeRole::kDevice,
           node.at("id").get<uint32_t>()};
-      if (has_unrecorded_board && node.at("generation") == 0) {
+      if (node.at("generation") == 0 && HasUnrecordedFirstBoard(name, boards->at("admissions"))) {
         admitted_board_nodes_.insert(station::FormatNodeName(name));
       } else if (!GetMember(node, "serial").is_string()) {
         admitted_board_nodes_.erase(station::FormatNodeName(name));
