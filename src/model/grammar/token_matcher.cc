@@ -27,6 +27,10 @@ Status MakeStepLimitError(std::string_view task, size_t max_step_count) {
                    task, max_step_count);
 }
 
+std::string_view RemoveLeadingWhitespace(std::string_view bytes) {
+  return bytes.substr(std::min(bytes.find_first_not_of(kWhitespaceBytes), bytes.size()));
+}
+
 class NetworkMatcher final : public TokenMatcher {
  public:
   NetworkMatcher(Grammar grammar, std::shared_ptr<const TokenVocabulary> vocabulary)
@@ -72,6 +76,18 @@ class NetworkMatcher final : public TokenMatcher {
         IsTokenAllowed(mask_, model_token) && ReplaceEarlyEnd(model_token) == model_token;
     if (is_accepted && !MayEndWithThousandsSeparator(position_, bytes))
       return TokenSelection{model_token};
+    if (!is_accepted && bytes.find_first_of(kWhitespaceBytes) == 0 && MayStartToolCall()) {
+      const ModelText text = read_lookahead(model_token);
+      const auto next = std::ranges::find_if_not(text.tokens, [&](TokenId token) {
+        const std::string_view token_bytes = vocabulary_->GetTokenBytes(token);
+        return !token_bytes.empty() && RemoveLeadingWhitespace(token_bytes).empty();
+      });
+      if (next == text.tokens.end()) {
+        if (text.end == ModelText::End::kOpen) return TokenSelection{model_token, true};
+      } else if (const std::optional<TokenId> token = FindCallStart(*next)) {
+        return TokenSelection{*token};
+      }
+    }
     table_.StartTask(kMaxMaskStepCount);
     const Result<ReplacementRule> rule = FindReplacementRule(
         grammar_.network, table_, position_, read_lookahead(model_token), bytes.size());
@@ -174,6 +190,28 @@ class NetworkMatcher final : public TokenMatcher {
                        return table_.GetNode(caller.node).precedes_tool_call;
                      }));
            });
+  }
+
+  // Returns whether the next token can start an optional or a further call.
+  bool MayStartToolCall() const {
+    return !PrecedesToolCall(position_.state) &&
+           std::ranges::any_of(table_.GetItems(position_.state), [&](const Item& item) {
+             return std::ranges::any_of(table_.GetNode(item.node).edges, [&](const Edge& edge) {
+               return table_.GetNode(edge.target).precedes_tool_call;
+             });
+           });
+  }
+
+  // Returns `model_token` without its leading white space, if that is allowed and starts a call.
+  std::optional<TokenId> FindCallStart(TokenId model_token) {
+    const std::string_view bytes = RemoveLeadingWhitespace(vocabulary_->GetTokenBytes(model_token));
+    for (TokenId token = 0; token < vocabulary_->GetTokenCount(); ++token) {
+      const bool is_equal =
+          bytes.empty() ? token == model_token : vocabulary_->GetTokenBytes(token) == bytes;
+      if (is_equal && IsTokenAllowed(mask_, token) && PrecedesToolCall(ReadToken(token, bytes)))
+        return token;
+    }
+    return std::nullopt;
   }
 
   // Only the model starts an optional or a further call, unless `mask` has no other token.

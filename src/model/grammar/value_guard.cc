@@ -13,7 +13,6 @@ namespace {
 
 constexpr std::string_view kNumberBytes = "0123456789+-.eE";
 constexpr std::string_view kDigitBytes = "0123456789";
-constexpr std::string_view kWhitespaceBytes = " \t\r\n";
 constexpr std::string_view kValueMemberStart = R"("value":)";
 constexpr size_t kMaxExcerptSize = 60;
 constexpr ptrdiff_t kMinSentenceSpaceCount = 3;
@@ -345,9 +344,12 @@ class ValueJudge {
       return RequestLookahead();
     const std::string members = model_text_.bytes.substr(0, end_offset);
     const size_t name_offset = members.find(kValueMemberStart);
-    const bool is_schema = StartsSchemaObject(members);
+    if (end_offset == std::string::npos && model_text_.end == ModelText::End::kTooLong)
+      return MakeChoiceError(members);
+    const bool is_schema = IsSchemaWithoutValue(members.substr(0, name_offset));
     if (is_schema && name_offset == std::string::npos) return rule_;
-    if (name_offset == std::string::npos || (!is_schema && std::ranges::count(members, ':') > 1))
+    if (name_offset == std::string::npos ||
+        std::ranges::count(members.substr(is_schema ? name_offset : 0), ':') > 1)
       return MakeChoiceError(members);
     return JudgeValueAt(name_offset + kValueMemberStart.size());
   }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/utf8.h"
+#include "model/grammar/exact_json.h"
 
 namespace codedlm::model::grammar {
 namespace {
@@ -140,13 +141,16 @@ std::string FindLeadingBoolean(std::string_view content) {
   return std::string(is_clause && (boolean == "true" || boolean == "false") ? boolean : "");
 }
 
-bool StartsSchemaObject(std::string_view text) {
-  std::string compact_text(text);
-  std::erase_if(compact_text, [](char byte) { return static_cast<uint8_t>(byte) <= ' '; });
-  return std::ranges::any_of(
-      std::array{"integer", "number", "boolean", "string"}, [&](const char* type) {
-        return compact_text.starts_with(std::string(R"({"type":")") + type + '"');
-      });
+bool IsSchemaWithoutValue(std::string_view text) {
+  text = text.substr(0, text.find_last_not_of(" \t\r\n,") + 1);
+  std::optional<ExactJson> object = ParseExactJson(std::string(text) + '}', /*max_depth=*/2);
+  if (!object || !object->is_object() || ContainsDigit(text)) return false;
+  object->erase("description");
+  object->erase("title");
+  return std::ranges::any_of(std::array{"integer", "number", "boolean", "string"},
+                             [&](const char* type) {
+                               return *object == ExactJson{{"type", type}};
+                             });
 }
 
 std::optional<bool> IsClosingQuote(const ModelText& text, size_t quote_offset) {

@@ -5,10 +5,14 @@
 #include <string_view>
 #include <vector>
 
+#include "base/token_id.h"
+
 // Reads the numbers and strings that a model writes without a mask, which need not be valid JSON,
 // and compares their spellings.
 
 namespace codedlm::model::grammar {
+
+inline constexpr std::string_view kWhitespaceBytes = " \t\r\n";
 
 // The bytes of consecutive tokens that the model chose without a mask.
 struct ModelText {
@@ -20,6 +24,8 @@ struct ModelText {
 
   std::string bytes;
   End end = End::kOpen;
+  // Of a whole lookahead. A special token has no bytes.
+  std::vector<TokenId> tokens = {};
 };
 
 struct ModelValue {
@@ -55,8 +61,9 @@ std::string_view NormalizeBoolean(std::string_view words);
 // "No, cows do not fly". Otherwise returns an empty string.
 std::string FindLeadingBoolean(std::string_view content);
 
-// Returns whether `text` starts an object whose first member is the `type` of a JSON schema.
-bool StartsSchemaObject(std::string_view text);
+// Returns whether `text`, an object without its closing brace, has the `type` of a JSON schema, and
+// otherwise at most a `title` and a `description` without digits.
+bool IsSchemaWithoutValue(std::string_view text);
 
 // Returns whether the quote at `quote_offset` ends its string, and is not an unescaped part of it,
 // or nullopt if more bytes are needed.

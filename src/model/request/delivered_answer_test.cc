@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <boost/algorithm/string/erase.hpp>
 #include <cstring>
 #include <functional>
 
@@ -188,6 +189,44 @@ TEST(DeliveredAnswerTest, ReplacementStartsNoOptionalOrFurtherCall) {
   for (const std::string& members : {kDoseTools, kRequiredDoseTools}) {
     EXPECT_EQ(SampleNextToken(codec, members, call, "<,]"), ']');
     EXPECT_EQ(SampleNextToken(codec, members, call, ",]"), ',');
+  }
+}
+
+// Returns the token after `answer_text`. The model's next tokens are those of `model_text`.
+TokenId SampleTokenForText(const TextCodec& codec, const std::string& members,
+                           const std::string& answer_text, const std::string& model_text) {
+  const CompletionRequest request = ParseGreedyChat(codec, members);
+  std::vector<TokenId> tokens = request.prompt_tokens;
+  const std::vector<TokenId> answer_tokens = *codec.EncodePrompt(answer_text);
+  tokens.insert(tokens.end(), answer_tokens.begin() + 1, answer_tokens.end());
+  const std::vector<TokenId> model_tokens = *codec.EncodePrompt(model_text + "</s>");
+  TokenSampler sampler(codec, request.parameters, request.prompt_tokens.size());
+  const auto compute_logits = [&](const std::vector<TokenId>& context) {
+    std::vector<int32_t> logits(codec.GetVocabularySize());
+    logits[model_tokens.at(1 + context.size() - tokens.size())] = 1 << 20;
+    return logits;
+  };
+  return SampleFinalToken(sampler, tokens, compute_logits).token;
+}
+
+TEST(DeliveredAnswerTest, CallAfterRefusedWhitespaceIsKept) {
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  const std::string tools_and_format = kDoseTools + "," + kDoseFormat;
+  Json bundle = MakeCallTemplate(kCallInTags);
+  bundle["chat_template"] =
+      boost::erase_first_copy(bundle["chat_template"].get<std::string>(), "</think>");
+  for (const TextCodec& codec :
+       {CreateTestCodec({"<s>", "</s>"}, {}, bundle),
+        CreateTestCodec({"<s>", "</s>"}, {"<tool_call>", "</tool_call>"}, bundle),
+        CreateTestCodec({"<s>", "</s>", "<tool_call>", "</tool_call>"}, {}, bundle)}) {
+    const TokenId start_token = codec.EncodePrompt(call)->at(1);
+    EXPECT_EQ(SampleTokenForText(codec, tools_and_format, "", "\n \n" + call), start_token);
+    EXPECT_EQ(SampleTokenForText(codec, kRequiredDoseTools, call, " " + call), start_token);
+    EXPECT_EQ(SampleTokenForText(codec, kRequiredDoseTools, call + "\n", "\n" + call), start_token);
+    for (const char* text : {"\n", "\nDone.", "\n<s>"}) {
+      EXPECT_NE(SampleTokenForText(codec, tools_and_format, "", text), start_token) << text;
+      EXPECT_NE(SampleTokenForText(codec, kRequiredDoseTools, call + "\n", text), start_token);
+    }
   }
 }
 

@@ -607,6 +607,18 @@ TEST(ModelValueTest, SchemaObjectOrCodeFenceAroundAValueIsStructure) {
                       {R"({"enum":["safe","toxic"]})", "```\n\"unsafe\"\n```", R"("safe")"}});
 }
 
+TEST(ModelValueTest, SchemaObjectThatMayStateAnotherValueIsInvalid) {
+  const std::string number = R"({"type":"number"})";
+  ExpectMemberValues({{number, R"({"type":"number","title":"A"})", "0", "0"},
+                      {number, R"({"type":"number","title":"7"})", "5"},
+                      {number, R"({"type":"number","title":"A","value":7})", "5"},
+                      {number, R"({"type":"number","title":"}","value":7})", "5"},
+                      {number, R"({"type":"number","amount":-12})", "12"},
+                      {number, R"({"type":"number","enum":[7]})", "10"},
+                      {number, R"({"type":"number","value":2,"u":1})", "2"},
+                      {R"({"type":"boolean"})", R"({"type":"boolean","on":false})", "true"}});
+}
+
 TEST(ModelValueTest, CodeFenceBeforeATopLevelStringIsDiscarded) {
   const auto [text, last_token] =
       GenerateFromTexts(R"({"type":"string"})", {"```text\nLima\n```", R"("Lima")"});

@@ -95,7 +95,9 @@ grammar::ModelText TokenSampler::ReadBranch(const Branches& branches, TokenId to
   }
   grammar::ModelText text;
   for (const TokenId branch_token : branch) {
-    if (std::ranges::count(codec_.GetEndTokens(), branch_token) > 0) return {text.bytes, kAnswer};
+    if (std::ranges::count(codec_.GetEndTokens(), branch_token) > 0)
+      return {text.bytes, kAnswer, text.tokens};
+    text.tokens.push_back(branch_token);
     text.bytes += codec_.GetTokenBytes(branch_token);
   }
   if (branch.size() > kMaxLookaheadTokenCount ||
