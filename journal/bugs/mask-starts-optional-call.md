@@ -7,9 +7,18 @@ and the client got `apply({"dose": 250})`.
 
 **Fix.** The compiler marks the nodes from which the answer cannot end without a further call. A replacement that leads there is drawn again, unless no other token is allowed.
 
-**Still open.** If a template has no format for calls, the grammar needs an array of calls. Where the model writes a single object, the mask opens that array, and in the tester's case the model then
-repeated its call, with its own comma. A grammar for both forms needs a third copy of each schema, which would push accepted requests over the limit of 128 KiB.
-
 **Cost.** A model that announces its call in prose gets the `response_format`'s JSON instead of the call.
 
-**Test.** `ReplacementStartsNoOptionalOrFurtherCall`, and the expected failure `KnownIssueMaskOpensAnArrayForASingleCall`, in `src/model/request/delivered_answer_test.cc`.
+## A call that was repeated
+
+If a template has no format for calls, the grammar required an array of calls. Where the model wrote a single object, the mask opened that array, and in the tester's case the model then
+repeated its call, with its own comma.
+
+**Fix.** That format now also allows one object in each pair of tags. A third copy of each schema would have pushed accepted requests over the limit of 128 KiB, so `repeat` has an optional
+`separator`, with which the array needs one copy instead of two. The `[TOOL_CALLS]` format still requires the array that its template writes.
+
+**Rejected.** Allowing no second item in an array that the mask opened: the tokens do not show who chose the bracket, so a new owner would not know.
+
+**Cost.** The grammar is a few hundred bytes longer. The outcomes of [254 requests](mask-rejects-ordinary-requests.md#figures) did not change.
+
+**Tests.** `ReplacementStartsNoOptionalOrFurtherCall` and `MaskOpensNoArrayForASingleCall` in `src/model/request/delivered_answer_test.cc`.

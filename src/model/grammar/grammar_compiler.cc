@@ -36,6 +36,8 @@ class ExpressionCompiler {
       grammar_.named_expressions.emplace(name.get<std::string>(), end);
       return end;
     }
+    if (expression.size() == 2 && expression.contains("repeat") && expression.contains("separator"))
+      return AppendRepetition(source, expression["repeat"], &expression["separator"]);
     const std::string kind =
         expression.is_object() && expression.size() == 1 ? expression.begin().key() : "";
     const Schema& value = kind.empty() ? expression : expression.front();
@@ -111,11 +113,16 @@ class ExpressionCompiler {
     return end;
   }
 
-  Result<NodeId> AppendRepetition(NodeId source, const Schema& expression) {
+  Result<NodeId> AppendRepetition(NodeId source, const Schema& expression,
+                                  const Schema* separator = nullptr) {
     const NodeId start = network_.AddNode();
     network_.AddEmptyEdge(source, start);
     CODEDLM_ASSIGN_OR_RETURN(const NodeId end, AppendExpression(start, expression));
-    network_.AddEmptyEdge(end, start);
+    NodeId separator_end = end;
+    if (separator != nullptr) {
+      CODEDLM_ASSIGN_OR_RETURN(separator_end, AppendExpression(end, *separator));
+    }
+    network_.AddEmptyEdge(separator_end, start);
     return end;
   }
 

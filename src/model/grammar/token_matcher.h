@@ -54,7 +54,7 @@ struct TokenSelection {
 //   {"until": STRING}      any UTF-8 text, through the first occurrence of the ASCII STRING
 //   {"without": [...]}     any UTF-8 text, also an empty one, that has none of the ASCII strings
 //   {"sequence": [...]}, {"choice": [...]}
-//   {"repeat": EXPRESSION} one or more times
+//   {"repeat": EXPRESSION} one or more times; an optional "separator": EXPRESSION is between them
 // The root may also be {"answer": EXPRESSION, "options": BASE64, "content": KIND}, a
 // DeliveryFormat. Requests store their grammar. Raise InferenceParameters::kMaskVersion with any
 // change to what a method returns for a grammar, which includes a change to the limits and to the

@@ -230,10 +230,24 @@ TEST(DeliveredAnswerTest, CallAfterRefusedWhitespaceIsKept) {
   }
 }
 
-// Within the array, the model may repeat a call that it would have written once.
-TEST(DeliveredAnswerTest, KnownIssueMaskOpensAnArrayForASingleCall) {
-  const TokenId token = SampleNextToken(CreateCallArrayCodec(), kDoseTools, "<tool_call>", "{[");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(token, '{'), "token");
+// Within an array, the model may repeat a call that it would have written once.
+TEST(DeliveredAnswerTest, MaskOpensNoArrayForASingleCall) {
+  const TextCodec codec = CreateCallArrayCodec();
+  const std::string call = R"({"name": "apply", "arguments": {"dose": 5}})";
+  const std::string block = FormatTaggedCall(R"({"dose": 5})");
+  const std::string tools_and_format = kDoseTools + "," + kDoseFormat;
+  for (const std::string& members : {kDoseTools, kRequiredDoseTools, tools_and_format}) {
+    ASSERT_EQ(SampleNextToken(codec, members, "<tool_call>", "{["), '{');
+    ExpectOneCall(DeliverAnswer(codec, members, block), R"({"dose": 5})");
+    ExpectInvalidAnswer(DeliverAnswer(codec, members, FormatTaggedCall(R"({"dose": 5000})")),
+                        "'maximum'");
+    EXPECT_EQ(SampleNextToken(codec, members, "<tool_call>" + call, ",]<"), '<');
+    EXPECT_EQ(SampleNextToken(codec, members, "<tool_call>[" + call + ",", "]{"), '{');
+    for (const std::string& text : {fmt::format("{0}\n{0}\n{0}", block),
+                                    fmt::format("<tool_call>[{0}, {0},{0}]</tool_call>", call)}) {
+      EXPECT_EQ(DeliverAnswer(codec, members, text).delta.tool_calls.size(), 3) << text;
+    }
+  }
 }
 
 TEST(DeliveredAnswerTest, ValueAfterReasoningIsKeptOrInvalid) {

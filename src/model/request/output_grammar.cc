@@ -38,10 +38,11 @@ Expression MakeTag(const TextCodec& codec, std::string_view tag) {
   return token ? MakeToken(*token) : MakeText(tag);
 }
 
-// Returns `first`, and if `repeats`, any number of `next` after it.
-Expression MakeList(const Expression& first, const Expression& next, bool repeats) {
-  if (!repeats) return first;
-  return MakeSequence({first, MakeOptional(MakeRepetition(next))});
+// Returns `item`, and if `repeats`, any number of further items after commas.
+Expression MakeList(const Expression& item, bool repeats) {
+  if (!repeats) return item;
+  return fmt::format(R"({{"repeat":{},"separator":{}}})", item,
+                     MakeSequence({MakeText(","), MakeWhitespace()}));
 }
 
 // CheckDelivery validates each call of the function `name`, or for "" the content, against
@@ -73,18 +74,21 @@ Expression MakeToolCalls(const TextCodec& codec, const ToolOffer& offer,
   if (format == ToolCallFormat::kLlama) return call;
   const Expression start_tag = MakeTag(codec, kToolCallStartTag);
   const Expression end_tag = MakeTag(codec, kToolCallEndTag);
-  if (format == ToolCallFormat::kTagged) {
-    const Expression block = MakeSequence(
-        {start_tag, MakeText("\n"), call, MakeText("\n"), end_tag, MakeOptional(MakeText("\n"))});
+  const auto make_blocks = [&](const Expression& padding) {
+    const Expression block =
+        MakeSequence({start_tag, padding, call, padding, end_tag, MakeOptional(MakeText("\n"))});
     return offer.allows_parallel_calls ? MakeRepetition(block) : block;
-  }
-  const Expression calls = MakeList(call, MakeSequence({MakeText(","), MakeWhitespace(), call}),
-                                    offer.allows_parallel_calls);
-  const Expression array = MakeSequence(
-      {MakeWhitespace(), MakeText("["), MakeWhitespace(), calls, MakeWhitespace(), MakeText("]")});
-  return format == ToolCallFormat::kMistral
-             ? MakeSequence({MakeTag(codec, kMistralToolCallTag), array})
-             : MakeSequence({start_tag, array, end_tag});
+  };
+  if (format == ToolCallFormat::kTagged) return make_blocks(MakeText("\n"));
+  const Expression array =
+      MakeSequence({MakeWhitespace(), MakeText("["), MakeWhitespace(),
+                    MakeList(call, offer.allows_parallel_calls), MakeWhitespace(), MakeText("]")});
+  if (format == ToolCallFormat::kMistral)
+    return MakeSequence({MakeTag(codec, kMistralToolCallTag), array});
+  const Expression array_block = MakeSequence({start_tag, array, end_tag});
+  // In an array that the mask has opened, a model may repeat a call that it meant to make once.
+  return offer.allows_parallel_calls ? MakeChoice({array_block, make_blocks(MakeWhitespace())})
+                                     : array_block;
 }
 
 // Free text, in which whatever starts a call of a strict function continues as a valid one.
