@@ -217,6 +217,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [lagging-voters-deadlock-store](bugs/lagging-voters-deadlock-store.md): After one rollback and a power cut, the store stopped for good although all nodes ran
 - [large-body-memory](bugs/large-body-memory.md): One request of 2 MB raised a coordinator's memory by up to 333 MB
 - [large-requests-exceed-memory-plan](bugs/large-requests-exceed-memory-plan.md): One user's large requests took every coordinator far beyond its memory plan.
+- [late-answers-starve-prompts](bugs/late-answers-starve-prompts.md): Late answers paused all prompts until they were refused
 - [late-check-ends-at-half-the-devices](bugs/late-check-ends-at-half-the-devices.md): Seven silent witnesses of fourteen hid a restored backup
 - [late-elections-hide-forked-log](bugs/late-elections-hide-forked-log.md): A forked log whose elections came late stopped the store
 - [leftover-update-restores-old-key](bugs/leftover-update-restores-old-key.md): The rollback of an unrelated update restored a key that an interrupted update had replaced long before
@@ -225,6 +226,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [long-pass-is-refused](bugs/long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout.
 - [lookahead-runs-progress-clock](bugs/lookahead-runs-progress-clock.md): A healthy station refused a request as paused during a lookahead
 - [lost-data-restores-old-certificate](bugs/lost-data-restores-old-certificate.md): A coordinator that lost its data directory served its HTTPS certificate from before the last renewal
+- [lost-first-board-blocks-updates](bugs/lost-first-board-blocks-updates.md): After the loss of the store, every update of a station with a manually installed device failed
 - [manual-replacement-leaks-new-key](bugs/manual-replacement-leaks-new-key.md): `station update` gave the new key to a board that a manually installed coordinator had replaced
 - [manual-station-cannot-replace-key](bugs/manual-station-cannot-replace-key.md): `station update --new-api-key` refused a station that has only manually installed hosts
 - [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
@@ -235,9 +237,11 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model started a value that the schema forbids, the mask gave one with another meaning
 - [mask-chooses-union-tag](bugs/mask-chooses-union-tag.md): The tag `"unsafe"` of a union of objects became `"safe"`
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
+- [mask-drops-call-after-whitespace](bugs/mask-drops-call-after-whitespace.md): The mask dropped the model's own tool call after white space
 - [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
 - [mask-drops-symbols-of-string](bugs/mask-drops-symbols-of-string.md): For a string, the model's unquoted `+254700` became `"254700"`
 - [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
+- [mask-ignores-value-in-schema-object](bugs/mask-ignores-value-in-schema-object.md): A number in an object that started like a schema was replaced without a comparison
 - [mask-misses-short-listed-word](bugs/mask-misses-short-listed-word.md): The model's `"not ok at all"` became the listed `"ok"`
 - [mask-reads-text-as-binary](bugs/mask-reads-text-as-binary.md): A Hindi word for "unsafe" became the listed word for "safe"
 - [mask-refuses-capitalized-yes](bugs/mask-refuses-capitalized-yes.md): "Yes, plants need water" was invalid under an `enum` of "Yes" and "No"
@@ -311,6 +315,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [removed-coordinator-keeps-old-key](bugs/removed-coordinator-keeps-old-key.md): A coordinator that `station update` had removed kept serving the store to a replaced key
 - [removed-coordinator-stops-store](bugs/removed-coordinator-stops-store.md): Deleting the third coordinator from `station.toml` left the store dependent on a board that the station no longer listed
 - [removed-station-gets-prompts](bugs/removed-station-gets-prompts.md): After a restart, a station sent prompts to a station that had been removed
+- [renamed-board-station-stays-removed](bugs/renamed-board-station-stays-removed.md): `station update` does not deliver a station's new name
 - [renamed-station-misses-removal](bugs/renamed-station-misses-removal.md): The removal of a renamed station was confirmed but never sent
 - [renew-skips-station-after-restore](bugs/renew-skips-station-after-restore.md): `cooperative renew` omitted a station that a restored directory lacked
 - [renewed-removal-removes-successor](bugs/renewed-removal-removes-successor.md): Signing an old removal again removed the station that had taken its name
@@ -322,6 +327,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [repeated-key-creation-conflicts](bugs/repeated-key-creation-conflicts.md): A repeated key creation got 409 while the first was in flight
 - [repeated-nonce-restores-revoked-key](bugs/repeated-nonce-restores-revoked-key.md): A repeated key creation made a revoked key valid again
 - [repeated-update-skips-rollback](bugs/repeated-update-skips-rollback.md): A repeated `station update --all-at-once` exited 0 while every device kept exiting
+- [replace-installs-unapplied-code](bugs/replace-installs-unapplied-code.md): `replace --coordinator` gave the new coordinator an n, k or f that no update had applied
 - [replace-issues-refused-coordinator](bugs/replace-issues-refused-coordinator.md): `codedlm replace --coordinator` issued a generation that the voters refuse
 - [replaced-board-gets-update](bugs/replaced-board-gets-update.md): `station update` gave the new administrator's key to a replaced coordinator's board, and left the station drained
 - [replaced-model-file-loses-answers](bugs/replaced-model-file-loses-answers.md): Installing a model that had overwritten `model_directory` lost all former answers
@@ -355,6 +361,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [setup-omits-shared-device](bugs/setup-omits-shared-device.md): `station setup` succeeded without the device of a shared board that had lost power between its two installations
 - [setup-waits-for-reimaged-board](bugs/setup-waits-for-reimaged-board.md): A repeated `station setup` never finished after a planned board had got a new image
 - [share-bit-flip-excludes-honest-device](bugs/share-bit-flip-excludes-honest-device.md): One flipped bit in a received share got an honest device excluded
+- [shared-board-gets-two-installations](bugs/shared-board-gets-two-installations.md): `codedlm upgrade` ran two installations at once on a board with a coordinator and a device
 - [shared-prefix-stops-upgraded-station](bugs/shared-prefix-stops-upgraded-station.md): A separator of turns in the operator's own text kept every coordinator from starting
 - [slow-learner-never-rejoins](bugs/slow-learner-never-rejoins.md): A voter whose copy of the store took over 60 s never rejoined
 - [slow-link-shard-download-collapses](bugs/slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
@@ -371,7 +378,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [station-page-resets-slot](bugs/station-page-resets-slot.md): The station page reset a chosen slot to the default whenever any device changed its state
 - [stop-during-outage-sends-no-cancel](bugs/stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
 - [stop-string-missed-in-leading-whitespace](bugs/stop-string-missed-in-leading-whitespace.md): A stop string that began in an answer's leading whitespace was missed
-- [store-outages-hide-fatal-request](bugs/store-outages-hide-fatal-request.md): A request that crashed its owners was never refused if each crash stopped the store
+- [store-outages-hide-fatal-request](bugs/store-outages-hide-fatal-request.md): A request that crashes its owners is not refused if each crash stops the store
 - [storeless-approval-restores-api-key](bugs/storeless-approval-restores-api-key.md): `board approve --coordinator` from a backup made a replaced administrator's key valid again
 - [storeless-approval-revokes-device](bugs/storeless-approval-revokes-device.md): The approval of a coordinator without a store revoked a working device and did not say so
 - [storeless-update-forgets-missed-board](bugs/storeless-update-forgets-missed-board.md): An update that began without the store forgot a running board that it had not discovered

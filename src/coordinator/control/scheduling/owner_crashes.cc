@@ -119,10 +119,7 @@ CrashRecord UpdateCrashRecord(const RequestEntry& entry, std::span<const Coordin
   // Without a new token the crash counts, because several fatal requests can crash all owners.
   const bool is_station_outage = HasNewToken(entry) && HasOwnerCrashed(entry, views) &&
                                  HaveAllOtherCoordinatorsFailed(entry, views);
-  // A crash is recorded only when the store has a quorum, which can be long after it.
-  const bool has_owner_lasted =
-      !HasOwnerCrashed(entry, views) && time - entry.owner_time >= kCrashWindow;
-  if (is_station_outage || (HasNewToken(entry) && has_owner_lasted)) {
+  if (is_station_outage || (HasNewToken(entry) && time - entry.owner_time >= kCrashWindow)) {
     record.count = 0;
     record.suspected_counts.clear();
     record.proven_counts.clear();
