@@ -66,8 +66,10 @@ struct Node {
   NodeId object_rule = 0;
   uint8_t priority = 0;
   ValueKind value_kind = ValueKind::kNone;
-  bool is_after_name = false;     // A string rule that returns here reads a name, and not a value.
-  bool is_fixed_number = false;   // Inside a number that is the only value of its schema.
+  bool is_after_name = false;    // A string rule that returns here reads a name, and not a value.
+  bool is_fixed_number = false;  // Inside a number that is the only value of its schema.
+  bool is_listed_boolean =
+      false;                      // Inside a boolean of an enum, or of one of several alternatives.
   bool is_function_name = false;  // Inside the name of a call that is not required.
   bool precedes_tool_call = false;  // Every path from here to the end has the head of a tool call.
 };
@@ -103,6 +105,7 @@ class Network {
   void SetValueKind(NodeId node, ValueKind kind) { nodes_[node].value_kind = kind; }
   void MarkFunctionName(NodeId node) { nodes_[node].is_function_name = true; }
   void MarkFixedNumber(NodeId node) { nodes_[node].is_fixed_number = true; }
+  void MarkListedBoolean(NodeId node) { nodes_[node].is_listed_boolean = true; }
   // Records the `json_text` of a kListedString, whose opening quote leads to `after_quote`.
   void AddListedString(NodeId after_quote, std::string json_text) {
     listed_strings_[after_quote].push_back(std::move(json_text));

@@ -166,8 +166,10 @@ class SchemaCompiler {
       } else {
         const NodeId first_node = network_.GetNodes().size();
         AddConstant(rule, *value, document_.HasLiteralIntegers() && (types & kFractionType) == 0);
-        for (NodeId node = first_node; !has_choice && node < network_.GetNodes().size(); ++node)
-          network_.MarkFixedNumber(node);
+        for (NodeId node = first_node; node < network_.GetNodes().size(); ++node) {
+          if (!has_choice) network_.MarkFixedNumber(node);
+          if (has_choice && value->is_boolean()) network_.MarkListedBoolean(node);
+        }
       }
     }
   }

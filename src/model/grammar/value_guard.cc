@@ -111,8 +111,16 @@ std::set<std::string_view> ListLiterals(StateTable& table, StateId state, char l
 
 // Returns whether a value that is not the only one of its schema may start at `state`.
 bool HasValueChoice(StateTable& table, StateId state, char last_byte) {
-  return FindValueKind(table, table.GetNextState(state, '"')) > ValueKind::kFixedString ||
-         ListLiterals(table, state, last_byte).size() > 1 || HasNumberChoice(table, state);
+  if (FindValueKind(table, table.GetNextState(state, '"')) > ValueKind::kFixedString) return true;
+  const std::set<std::string_view> literals = ListLiterals(table, state, last_byte);
+  // An earlier member may have excluded the alternative with the other boolean.
+  const auto is_listed = [&](std::string_view literal) {
+    return std::ranges::any_of(
+        table.GetItems(table.GetNextState(state, literal.front())),
+        [&](const Item& item) { return table.GetNode(item.node).is_listed_boolean; });
+  };
+  return literals.size() > 1 || std::ranges::any_of(literals, is_listed) ||
+         HasNumberChoice(table, state);
 }
 
 // Returns whether `refused_byte` shows that `literal_text` is another word than a literal.

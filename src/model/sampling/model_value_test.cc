@@ -669,6 +669,20 @@ TEST(ModelValueTest, ConstantThatSelectsAnAlternativeIsNotChosenByTheMask) {
         R"({"k":"y"})", R"({"k":"x"})", R"({"k":"x"})"}});
 }
 
+TEST(ModelValueTest, BooleanConstantOfAnAlternativeIsNotInverted) {
+  const std::string schema = R"({"anyOf":[
+      {"properties":{"s":{"const":1},"t":{"const":true}}},
+      {"properties":{"s":{"const":2},"t":{"const":false}}}]})";
+  const std::string first = R"({"s":1,"t":true})";
+  const std::string second = R"({"s":2,"t":false})";
+  ExpectMemberValues({{schema, R"({"s":1,"t":false})", first},
+                      {schema, R"({"s":2,"t":true})", second},
+                      {schema, R"({"s":2,"t":failed})", second},
+                      {schema, R"({"s":1,"t":True})", first, first},
+                      {schema, second, second, second},
+                      {R"({"const":true})", "false", "true", "true"}});
+}
+
 TEST(ModelValueTest, TextIsNotReadAsBinary) {
   ExpectMemberValues({{R"({"enum":["да","ток"]})", R"("не")", R"("да")"},
                       {R"({"enum":["सुरक्षित","विषाक्त"]})", R"("असुरक्षित")", R"("सुरक्षित")"},
