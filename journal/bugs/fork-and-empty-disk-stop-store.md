@@ -14,9 +14,9 @@ and `accept-loss` had nothing to accept.
 
 If only one of the two markers has the devices' revision, the other disk counts as failing, and the store continues in a new epoch after 30 s.
 
-If both have it, the store says so and permits `accept-loss`. A device's record has a revision but names no history, so an automatic choice could
-undo a revocation. The command keeps the lower marker, because the devices follow the acknowledged history within about a second. That is a guess,
-which is why it takes the administrator.
+If both have it, the store says so and permits `accept-loss`. At first, a device's record named no history, so the command kept the lower marker, because
+the devices follow the acknowledged history within about a second. That guess could undo a revocation. The record [now names a term](second-rollback-selects-lost-history.md),
+which decides. The guess remains only without such a record, as while the devices are off.
 
 ## Rejected
 
@@ -29,4 +29,5 @@ One more field in the state message.
 ## Tests
 
 `DivergedLogTest.ForkBelowTheDeviceRecordsAndAnEmptyDiskAreReplaced` and `ForkAboveTheDeviceRecordsAndAnEmptyDiskPermitAcceptLoss`.
-`KnownIssueAcceptLossBesideAnEmptyDiskKeepsTheUnacknowledgedFork` shows a wrong guess, and `RestoredThirdDiskDecidesAForkThatTheDevicesCannot` the workaround.
+`AcceptLossBesideAnEmptyDiskKeepsTheHistoryThatTheDevicesName` has the acknowledged history at the higher marker.
+`KnownIssueAcceptLossWithoutDevicesKeepsTheUnacknowledgedFork` shows a wrong guess, and `RestoredThirdDiskDecidesAForkThatTheDevicesCannot` the workaround.

@@ -19,8 +19,8 @@ committed before the entry was proposed, and every log with the entry has it. If
 voter raises its marker to the highest one that its log names, unless a fork is known. The member's database must still reach the marker
 before it serves.
 
-The log proves only a marker that the voter could have written itself. Like a marker, it names no history: a survivor from an unprotected
-fork, whose two peers are both empty, passes for current if it has reached the devices' revision.
+The log proves only a marker that the voter could have written itself. The raised marker is then compared with the
+[term in the devices' record](second-rollback-selects-lost-history.md), like any other.
 
 ## Failed attempts
 

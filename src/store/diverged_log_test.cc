@@ -22,7 +22,7 @@ struct ForkOptions {
 class DivergedLogTest : public RecoveryTest {
  protected:
   // Leaves coordinator 0 stopped, with the highest marker and a history that the others have lost.
-  // They run, and have acknowledged "new" instead.
+  // They run, and have acknowledged "new" instead. The disk that 1 was rolled back to is saved.
   void ForkHistory(const ForkOptions& fork = {}) {
     StartCluster(3);
     for (Coordinator& node : coordinators_) node.options.stuck_timeout = std::chrono::seconds(15);
@@ -58,11 +58,16 @@ class DivergedLogTest : public RecoveryTest {
       return MemberDirectory(GetDisk(0)).ReadMarker() >= revision;
     }));
     StopAll();
+    std::filesystem::rename(GetDisk(1), GetForkedDisk());
     RestoreDisk(1);
+    SaveDisk(1);
     online_device_count_ = device_count;
     for (const uint32_t id : {1, 2}) StartCoordinator(id);
     SaveKey(1, "new");
   }
+
+  // The disk that coordinator 1 had before its rollback.
+  std::filesystem::path GetForkedDisk() { return directory_.GetPath() / "forked"; }
 
   // Appends log entries that change no revision.
   void ExtendLog(int entry_count) {
@@ -186,9 +191,66 @@ TEST_F(DivergedLogTest, ForkAboveTheDeviceRecordsAndAnEmptyDiskPermitAcceptLoss)
   ExpectAcknowledgedHistory();
 }
 
-// A device's record names no history, so accept-loss guesses, and keeps the lower marker.
-TEST_F(DivergedLogTest, KnownIssueAcceptLossBesideAnEmptyDiskKeepsTheUnacknowledgedFork) {
+TEST_F(DivergedLogTest, SecondRollbackWaitsForTheVoterWithTheAcknowledgedHistory) {
+  ForkHistory();
+  StopAll();
+  RestoreDisk(1);
+  for (const uint32_t id : {0, 1}) StartCoordinator(id);
+  ASSERT_TRUE(WaitForReason(0, "contradicts"));
+  ExpectNoAccess(1);
+  StartCoordinator(2);
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, SecondRollbackAndAForkInTheSameTermKeepTheAcknowledgedHistory) {
+  ForkHistory({.leader_id = 2, .revision_count = 1});
+  StopAll();
+  RestoreDisk(1);
+  StartAll();
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, TwoDisksOfTheLostHistoryDoNotReplaceTheAcknowledgedOne) {
+  ForkHistory();
+  StopAll();
+  WipeDisk(1);
+  std::filesystem::rename(GetForkedDisk(), GetDisk(1));
+  for (const uint32_t id : {0, 1}) StartCoordinator(id);
+  for (const uint32_t id : {0, 1}) ASSERT_TRUE(WaitForReason(id, "contradicts"));
+  StartCoordinator(2);
+  ASSERT_TRUE(WaitForReason(2, "contradicts"));
+  ExpectNoAccess(0);
+  // The operator empties the disks that contradict the devices.
+  StopAll();
+  for (const uint32_t id : {0, 1}) WipeDisk(id);
+  StartAll();
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, ForkedSoleSurvivorWaitsForAcceptLoss) {
+  ForkHistory({.election_count = 4});
+  StopAll();
+  for (const uint32_t id : {1, 2}) WipeDisk(id);
+  StartAll();
+  ASSERT_TRUE(WaitForReason(0, "contradicts"));
+  ExpectNoAccess(0);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  ExpectContents(::testing::Contains(Key("old")));
+}
+
+TEST_F(DivergedLogTest, AcceptLossBesideAnEmptyDiskKeepsTheHistoryThatTheDevicesName) {
   ForkBelowTheAcknowledgedMarker();
+  for (const uint32_t id : {0, 2}) StartCoordinator(id);
+  ASSERT_TRUE(WaitForReason(0, "contradicts"));
+  StartCoordinator(1);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  ExpectAcknowledgedHistory();
+}
+
+// Without the devices' record, accept-loss guesses, and keeps the lower marker.
+TEST_F(DivergedLogTest, KnownIssueAcceptLossWithoutDevicesKeepsTheUnacknowledgedFork) {
+  ForkBelowTheAcknowledgedMarker();
+  online_device_count_ = 0;
   StartAll();
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
   const Contents contents = ReadContents(GetStore(1));

@@ -122,10 +122,13 @@ void MemberSupervisor::RunTick() {
   state_.set_member_id(state_.has_data() && owner_check_.IsOwnerKnown() ? member_id_ : 0);
   trust_.UpdateTrust(voters);
   if (state_.has_data() && !process_.IsStarted() && !log_) return ScanMemberLog();
+  const bool contradicts_devices = ContradictsDeviceRecord(voters, options_.coordinator_id);
   // The choice of an epoch's survivor depends on is_forked, so a lost contact must not clear it.
-  state_.set_is_forked(IsLogForked(voters, options_.coordinator_id, latest_log_) ||
+  state_.set_is_forked(contradicts_devices ||
+                       IsLogForked(voters, options_.coordinator_id, latest_log_) ||
                        (state_.is_forked() && state_.accepted_epoch() != 0));
-  if (CountContradictedPeers(voters, options_.coordinator_id, latest_log_) == 2 ||
+  if (contradicts_devices ||
+      CountContradictedPeers(voters, options_.coordinator_id, latest_log_) == 2 ||
       IsForkRefutedByDevices(voters, options_.coordinator_id)) {
     last_failure_ = "the other voters have continued without the end of this disk's log";
     state_.set_is_failing(true);
@@ -334,7 +337,8 @@ std::string MemberSupervisor::SuperviseStoppedMember(const VoterStates& voters) 
     return last_failure_;
   }
   if (state_.is_forked())
-    return "this disk's log contradicts another voter's; waiting for both other voters";
+    return "this disk's log contradicts another voter's or the devices' record; waiting for both "
+           "other voters";
   if (!trust_.MayRun(voters)) return trust_.DescribeWait();
   if (has_leader && !owner_check_.IsOwnerKnown())
     return "asking the leader whether this disk holds this coordinator's member";

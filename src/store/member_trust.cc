@@ -89,6 +89,7 @@ void MemberTrust::UpdateTrust(const VoterStates& voters) {
   state_.set_witnessed_marker(
       std::max(witnesses_.FindHighestRecord(valid_epoch, epoch),
                RebaseMarker(trust_.witnessed_marker(), valid_epoch, epoch)));
+  *state_.mutable_witness_record() = witnesses_.GetHighestRecord();
   const Duration timeout =
       IsFirstBoot(voters) ? kFirstBootWitnessTimeout : options_.witness_timeout;
   state_.set_awaits_witnesses(!witnesses_.HasReadQuorum() &&

@@ -153,12 +153,15 @@ void RevisionProtector::ReleaseWaiters() {
       voters, [](const auto* state) { return state == nullptr || !state->is_running(); });
 
   Marker urgent_marker = 0;
+  VoterStates urgent_holders;
   std::vector<std::pair<Waiter, Status>> finished;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const Duration age = loop_.GetTime() - waiter->start_time;
     const Marker marker = MakeMarker(epoch_, waiter->revision);
     const VoterStates holders = FindHolders(voters, *waiter);
     const bool has_majority = !holders.empty();
+    if (holders.size() == voters.size() && marker >= witnesses_.GetWrittenMarker())
+      witnesses_.ClearTermStart();
     // A voter that restarted before the devices had the record may not have read it.
     if ((has_majority && witnesses_.GetConfirmedMarker() >= marker) ||
         (holders.size() == voters.size() && !waiter->needs_witnesses)) {
@@ -171,25 +174,28 @@ void RevisionProtector::ReleaseWaiters() {
                     has_majority ? "all voting coordinators, nor by enough devices"
                                  : "a majority of the coordinators"));
     } else {
-      if (has_majority && (is_voter_missing || age >= kWitnessDelay)) {
-        urgent_marker = std::max(urgent_marker, marker);
+      if (has_majority && (is_voter_missing || age >= kWitnessDelay) && marker > urgent_marker) {
+        urgent_marker = marker;
+        urgent_holders = holders;
       }
       ++waiter;
       continue;
     }
     waiter = waiters_.erase(waiter);
   }
-  WriteWitnesses(urgent_marker);
+  WriteWitnesses(urgent_marker, urgent_holders);
   for (const auto& [waiter, status] : finished) waiter.on_done(status);
 }
 
-void RevisionProtector::WriteWitnesses(Marker urgent_marker) {
-  if (!MayWriteWitnesses(exchange_.GetVoterStates())) return;
+void RevisionProtector::WriteWitnesses(Marker urgent_marker, const VoterStates& holders) {
+  const VoterStates voters = exchange_.GetVoterStates();
+  if (!MayWriteWitnesses(voters)) return;
   const bool is_due = loop_.GetTime() - witness_write_time_ >= kWitnessWriteInterval;
   const Marker marker = std::max(urgent_marker, is_due ? released_marker_ : 0);
   if (marker <= witnesses_.GetWrittenMarker()) return;
   witness_write_time_ = loop_.GetTime();
-  witnesses_.WriteMarker(marker);
+  witnesses_.WriteMarker(
+      marker, marker == urgent_marker ? FindRecordedTermStart(voters, holders) : std::nullopt);
 }
 
 }  // namespace codedlm::store

@@ -50,7 +50,8 @@ class RevisionProtector {
   VoterStates FindHolders(const VoterStates& voters, const Waiter& waiter) const;
   void ProtectCurrentRevision();
   void ProtectVisibleRevision();
-  void WriteWitnesses(Marker urgent_marker);
+  // `holders` is the result of FindHolders for `urgent_marker`.
+  void WriteWitnesses(Marker urgent_marker, const VoterStates& holders);
 
   EventLoop& loop_;
   MemberExchange& exchange_;

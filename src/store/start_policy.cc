@@ -82,6 +82,23 @@ uint64_t GetMarkerTerm(const proto::MemberState& state) {
   return std::max(state.committed_entry().term(), starts.empty() ? 0 : starts.rbegin()->term());
 }
 
+// Whether a marker that has reached the revision of `record` shows another history.
+bool ContradictsRecord(const proto::MemberState& state, const proto::WitnessRecord& record) {
+  const proto::TermStart& start = record.term_start();
+  const auto& starts = state.term_starts();
+  if (GetMarkerTerm(state) == 0) return false;
+  if (GetMarkerTerm(state) < start.term()) {
+    return state.marker() > record.marker() ||
+           state.committed_entry().index() >= start.first_index();
+  }
+  const auto next = std::ranges::upper_bound(starts, start.term(), {}, &proto::TermStart::term);
+  if (ListsOtherStart(state, start)) return true;
+  // A later term must follow the recorded one, and its second entry if the record has that.
+  return next != starts.begin() && next != starts.end() &&
+         (std::prev(next)->term() != start.term() ||
+          (start.checksum() != 0 && next->first_index() == start.first_index() + 1));
+}
+
 bool ContradictsTermStart(const LogSummary& log, const proto::MemberState& state,
                           const proto::TermStart& start) {
   // The marker also lists terms that began before the scanned part of the log.
@@ -267,7 +284,8 @@ std::optional<Marker> FindRequiredMarker(const VoterStates& voters, uint32_t own
   uint32_t trusted_peer_count = 0;
   for (uint32_t id = 0; id < voters.size(); ++id) {
     // A failing member may never deliver what its marker promises, so it counts as absent.
-    if (voters[id] == nullptr || voters[id]->is_failing()) continue;
+    if (voters[id] == nullptr || voters[id]->is_failing() || ContradictsDeviceRecord(voters, id))
+      continue;
     marker = std::max(marker, voters[id]->marker());
     // A member that has just been created or admitted is trusted, but holds nothing yet.
     if (id != own_id && voters[id]->is_trusted() && voters[id]->marker() > 0) ++trusted_peer_count;
@@ -361,6 +379,41 @@ bool HaveSameHistory(const proto::MemberState& first, const proto::MemberState& 
                               [&](const auto& start) { return ListsOtherStart(second, start); });
 }
 
+std::optional<proto::TermStart> FindRecordedTermStart(const VoterStates& voters,
+                                                      const VoterStates& holders) {
+  const bool has_earlier_version = std::ranges::any_of(
+      voters, [](const auto* state) { return state != nullptr && !state->supports_epoch_votes(); });
+  if (has_earlier_version || holders.size() == voters.size()) return std::nullopt;
+  for (const proto::MemberState* state : holders) {
+    const auto& starts = state->term_starts();
+    if (state->rejects_legacy_markers() && !starts.empty() &&
+        starts.rbegin()->term() == GetMarkerTerm(*state))
+      return *starts.rbegin();
+  }
+  return std::nullopt;
+}
+
+bool ContradictsDeviceRecord(const VoterStates& voters, uint32_t id) {
+  const proto::MemberState& own = *voters[id];
+  const Marker marker = FindWitnessedMarker(voters);
+  if (own.marker() < marker || GetMarkerEpoch(own.marker()) != GetMarkerEpoch(marker)) return false;
+  // The record can be a late one from a history that a running majority has replaced.
+  const bool is_majority_running = std::ranges::count_if(voters, [](const auto* state) {
+                                     return state != nullptr && state->is_running();
+                                   }) > 1;
+  bool is_contradicted = false;
+  for (const proto::MemberState* state : voters) {
+    if (state == nullptr) continue;
+    if (is_majority_running && state->is_running() && state->marker() >= marker &&
+        HaveSameHistory(own, *state))
+      return false;
+    const proto::WitnessRecord& record = state->witness_record();
+    is_contradicted |=
+        record.marker() == marker && record.has_term_start() && ContradictsRecord(own, record);
+  }
+  return is_contradicted;
+}
+
 size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const LogSummary& log) {
   const proto::MemberState* own = voters[own_id];
   return std::ranges::count_if(voters, [&](const auto* peer) {
@@ -395,7 +448,7 @@ bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_mark
   bool has_current_peer = false;
   for (uint32_t id = 0; id < voters.size(); ++id) {
     const proto::MemberState* state = voters[id];
-    if (id == own_id || state == nullptr) continue;
+    if (id == own_id || state == nullptr || ContradictsDeviceRecord(voters, id)) continue;
     // A peer that is catching up has a higher required marker than this member's.
     const bool is_catching_up =
         state->is_running() && !state->is_trusted() &&

@@ -118,6 +118,14 @@ void AppendTermStarts(const LogSummary& log, proto::StoredMarker& marker);
 // history. A marker of a version up to 0.3.0 has no term, and matches every other.
 bool HaveSameHistory(const proto::MemberState& first, const proto::MemberState& second);
 
+// Returns the term start for the record of a revision that only `holders` have. There is none if
+// all voters have it, or if a voter may run a version up to 0.3.0, which would ignore that record.
+std::optional<proto::TermStart> FindRecordedTermStart(const VoterStates& voters,
+                                                      const VoterStates& holders);
+// Whether the marker of voter `id` has reached the devices' highest record in another history than
+// that record names, unless two members run, and one has reached it in that voter's history.
+bool ContradictsDeviceRecord(const VoterStates& voters, uint32_t id);
+
 // Counts the peers whose committed entries cannot be in one Raft history with `log`, because two
 // voters have continued after the rollback of one. Raft compares only terms and indexes, so it
 // could join the two histories, or elect a leader whose entries no follower accepts.

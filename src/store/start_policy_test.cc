@@ -1,5 +1,6 @@
 #include "store/start_policy.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -23,6 +24,26 @@ class StartPolicyTest : public ::testing::Test {
       states_[id].set_marker(markers[id]);
       states_[id].set_has_data(markers[id] > 0);
     }
+  }
+
+  // Gives the marker of voter `id` the starts of `terms`, except for the first.
+  void SetTerms(size_t id, const LogTerms& terms, uint64_t log_index) {
+    proto::StoredMarker marker;
+    marker.set_log_index(log_index);
+    AppendTermStarts(MakeLogSummary(terms), marker);
+    *states_[id].mutable_term_starts() = marker.term_starts();
+    states_[id].mutable_committed_entry()->set_term(terms.rbegin()->second.term);
+    states_[id].mutable_committed_entry()->set_index(log_index);
+  }
+
+  // Voter 1 has read a record of revision 7 in term 4, which starts at index 40.
+  void SetDeviceRecord() {
+    states_[1].set_witnessed_marker(7);
+    proto::WitnessRecord& record = *states_[1].mutable_witness_record();
+    record.set_marker(7);
+    record.mutable_term_start()->set_term(4);
+    record.mutable_term_start()->set_first_index(40);
+    record.mutable_term_start()->set_checksum(7);
   }
 
   std::array<proto::MemberState, 3> states_;
@@ -228,6 +249,49 @@ TEST_F(StartPolicyTest, OwnMarkerShowsAForkThatPrecedesTheScannedLog) {
   EXPECT_TRUE(IsLogForked(voters_, 0, log));
   set_term_start(0, 41, 7);
   EXPECT_TRUE(IsLogForked(voters_, 0, log));
+}
+
+TEST_F(StartPolicyTest, MarkerMustBeOfTheHistoryThatTheDevicesName) {
+  SetDeviceRecord();
+  const auto is_contradicted = [&](Revision marker, const LogTerms& terms, uint64_t log_index) {
+    SetMarkers({marker, 5, 0});
+    SetTerms(0, terms, log_index);
+    return ContradictsDeviceRecord(voters_, 0);
+  };
+  EXPECT_FALSE(is_contradicted(9, {{1, {1}}, {4, {2}}, {40, {4}}, {50, {5}}}, 60));
+  EXPECT_FALSE(is_contradicted(9, {{45, {4}}, {50, {5}}}, 60)) << "the list begins later";
+  EXPECT_FALSE(is_contradicted(6, {{1, {1}}, {4, {2}}}, 39)) << "the voter lags";
+  EXPECT_TRUE(is_contradicted(9, {{1, {1}}, {4, {2}}, {41, {4}}}, 60));
+  EXPECT_TRUE(is_contradicted(9, {{1, {1}}, {4, {2}}, {50, {5}}}, 60));
+  EXPECT_TRUE(is_contradicted(9, {{1, {1}}, {4, {2}}, {40, {4}}, {41, {5}}}, 60));
+  EXPECT_TRUE(is_contradicted(7, {{1, {1}}, {4, {2}}}, 40));
+  EXPECT_TRUE(is_contradicted(9, {{1, {1}}, {4, {2}}}, 39));
+  EXPECT_EQ(FindRequiredMarker(voters_, 1, /*has_read_quorum=*/true), 7);
+  states_[0].set_is_running(true);
+  EXPECT_FALSE(MayCatchUp(voters_, 1, 7));
+  states_[1].set_is_running(true);
+  EXPECT_FALSE(ContradictsDeviceRecord(voters_, 0)) << "a late record stops no running majority";
+}
+
+// A voter that had revision 7 of the recorded history, and missed a later election, looks the same.
+TEST_F(StartPolicyTest, KnownIssueShortForkAtExactlyTheRecordedRevisionIsNotDetected) {
+  SetDeviceRecord();
+  SetMarkers({7, 5, 0});
+  SetTerms(0, {{1, {1}}, {4, {2}}}, 39);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ContradictsDeviceRecord(voters_, 0)), "Contradicts");
+}
+
+TEST_F(StartPolicyTest, RecordNamesATermOnlyIfAVoterLacksItAndNoneHasAnEarlierVersion) {
+  for (size_t id = 0; id < 3; ++id) {
+    SetTerms(id, {{1, {1}}, {4, {2}}}, 39);
+    states_[id].set_supports_epoch_votes(true);
+    states_[id].set_rejects_legacy_markers(true);
+  }
+  const VoterStates holders = {voters_[0], voters_[1]};
+  EXPECT_EQ(FindRecordedTermStart(voters_, holders).value_or(proto::TermStart()).term(), 2);
+  EXPECT_FALSE(FindRecordedTermStart(voters_, voters_));
+  states_[2].set_supports_epoch_votes(false);
+  EXPECT_FALSE(FindRecordedTermStart(voters_, holders));
 }
 
 TEST_F(StartPolicyTest, RunningMemberThatLagsBlocksARestartedOne) {

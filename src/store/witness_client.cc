@@ -19,6 +19,26 @@ constexpr std::string_view kRecordMagic = "witness1";
 // One per coordinator.
 constexpr size_t kMaxReplyRecords = 32;
 
+// A device accepts a record of up to 64 bytes, which leaves 16 for this.
+struct EncodedTermStart {
+  uint64_t first_index = 0;
+  uint32_t term = 0;
+  uint32_t checksum = 0;
+};
+
+// Returns nullopt unless `record` has that field.
+std::optional<proto::TermStart> DecodeTermStart(const std::string& record) {
+  constexpr size_t kOffset = kRecordMagic.size() + sizeof(Marker);
+  EncodedTermStart encoded;
+  if (record.size() != kOffset + sizeof(encoded) + sizeof(Digest)) return std::nullopt;
+  std::memcpy(&encoded, record.data() + kOffset, sizeof(encoded));
+  proto::TermStart start;
+  start.set_first_index(encoded.first_index);
+  start.set_term(encoded.term);
+  start.set_checksum(encoded.checksum);
+  return start;
+}
+
 }  // namespace
 
 WitnessClient::WitnessClient(const EtcdOptions& options, EventLoop& loop,
@@ -32,15 +52,23 @@ WitnessClient::WitnessClient(const EtcdOptions& options, EventLoop& loop,
   CODEDLM_CHECK(options.data_shard_count + options.max_faulty_count <= options.device_count);
 }
 
-// The magic text, the marker as 8 bytes, and the HMAC-SHA-256 of both.
-std::string WitnessClient::EncodeRecord(Marker marker) const {
+// The magic text, the marker as 8 bytes, an optional EncodedTermStart, and their HMAC-SHA-256.
+std::string WitnessClient::EncodeRecord(Marker marker,
+                                        const std::optional<proto::TermStart>& term_start) const {
   std::string record(kRecordMagic);
   record += ViewText(ViewBytes(std::span(&marker, 1)));
+  if (term_start) {
+    const EncodedTermStart encoded{term_start->first_index(),
+                                   static_cast<uint32_t>(term_start->term()),
+                                   term_start->checksum()};
+    record += ViewText(ViewBytes(std::span(&encoded, 1)));
+  }
   return record += ViewText(ComputeStationMac(options_.station_secret, record));
 }
 
-void WitnessClient::WriteMarker(Marker marker) {
+void WitnessClient::WriteMarker(Marker marker, const std::optional<proto::TermStart>& term_start) {
   if (marker <= written_marker_) return;
+  written_term_start_ = term_start;
   written_marker_ = marker;
   SendRequest();
 }
@@ -70,7 +98,8 @@ void WitnessClient::SendRequest() {
   recent_requests_[request_id] = written_marker_;
   if (recent_requests_.size() > kMaxRecentRequests)
     recent_requests_.erase(recent_requests_.begin());
-  send_request_(request_id, written_marker_ > 0 ? EncodeRecord(written_marker_) : "");
+  send_request_(request_id,
+                written_marker_ > 0 ? EncodeRecord(written_marker_, written_term_start_) : "");
 }
 
 bool WitnessClient::HasReadQuorum() const {
@@ -97,16 +126,29 @@ void WitnessClient::OnReply(uint32_t slot, uint64_t request_id,
   bool has_later_epoch = false;
   for (const std::string& record : records) {
     Marker marker = 0;
-    if (record.size() != kRecordMagic.size() + sizeof(marker) + sizeof(Digest)) continue;
+    const std::optional<proto::TermStart> term_start = DecodeTermStart(record);
+    if (!term_start && record.size() != kRecordMagic.size() + sizeof(marker) + sizeof(Digest))
+      continue;
     std::memcpy(&marker, record.data() + kRecordMagic.size(), sizeof(marker));
     const uint32_t epoch = GetMarkerEpoch(marker);
     const bool is_later = epoch > GetMarkerEpoch(request->second);
     if (!(is_reading || is_later) ||
-        CRYPTO_memcmp(record.data(), EncodeRecord(marker).data(), record.size()) != 0) {
+        CRYPTO_memcmp(record.data(), EncodeRecord(marker, term_start).data(), record.size()) != 0) {
       continue;
     }
     has_later_epoch |= is_later;
-    if (is_reading) highest_markers_[epoch] = std::max(highest_markers_[epoch], marker);
+    if (!is_reading) continue;
+    highest_markers_[epoch] = std::max(highest_markers_[epoch], marker);
+    if (marker > highest_record_.marker()) {
+      highest_record_.set_marker(marker);
+      highest_record_.clear_term_start();
+    }
+    // A restart in a later term can record the same marker again, and the earlier term says more.
+    if (marker == highest_record_.marker() && term_start &&
+        (!highest_record_.has_term_start() ||
+         term_start->term() < highest_record_.term_start().term())) {
+      *highest_record_.mutable_term_start() = *term_start;
+    }
   }
   if (has_later_epoch) return;
   stored_markers_[slot] = std::max(stored_markers_[slot], request->second);

@@ -2,12 +2,14 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/event_loop.h"
 #include "store/etcd_options.h"
 #include "store/marker.h"
+#include "store/member_state.pb.h"
 
 namespace codedlm::store {
 
@@ -28,7 +30,10 @@ class WitnessClient {
 
   // Replaces this coordinator's record. `marker` must be on the disks of a majority of the
   // voters. A value below an earlier one is ignored, unless ResetMarker has been called since.
-  void WriteMarker(Marker marker);
+  // `term_start` names the marker's history. Versions up to 0.3.0 ignore a record that has one.
+  void WriteMarker(Marker marker, const std::optional<proto::TermStart>& term_start = {});
+  // Omits the term start from later writes of the current record.
+  void ClearTermStart() { written_term_start_.reset(); }
   // Writes the current record again, for devices that missed it or lost their disk.
   void RefreshRecord();
   // For when the store has lost its history, so that earlier markers mean nothing.
@@ -45,13 +50,15 @@ class WitnessClient {
   Marker GetHighestMarker() const { return FindHighestRecord(0, 0); }
   // The same, after RebaseMarker has been applied to each record.
   Marker FindHighestRecord(uint32_t base_epoch, uint32_t last_epoch) const;
+  // The highest record of any epoch in those answers.
+  const proto::WitnessRecord& GetHighestRecord() const { return highest_record_; }
 
   void OnReply(uint32_t slot, uint64_t request_id, const std::vector<std::string>& records);
 
  private:
   void SendRequest();
   void RepeatRequest();
-  std::string EncodeRecord(Marker marker) const;
+  std::string EncodeRecord(Marker marker, const std::optional<proto::TermStart>& term_start) const;
 
   const EtcdOptions& options_;
   WitnessSender send_request_;
@@ -59,11 +66,13 @@ class WitnessClient {
 
   uint32_t answered_mask_ = 0;                  // By slot.
   std::map<uint32_t, Marker> highest_markers_;  // By epoch.
+  proto::WitnessRecord highest_record_;
 
   uint64_t next_request_id_ = 1;
   std::map<uint64_t, Marker> recent_requests_;  // The marker written, by request id.
   std::vector<Marker> stored_markers_;          // By slot.
   Marker written_marker_ = 0;
+  std::optional<proto::TermStart> written_term_start_;
   Marker confirmed_marker_ = 0;
   PeriodicTimer timer_;
 };
