@@ -101,6 +101,26 @@ class DivergedLogTest : public RecoveryTest {
     WipeDisk(2);
   }
 
+  // Starts voters 0 and 1 without 2, and expects the watch of coordinator `id` to end for good.
+  void ExpectReloadAfterFork(uint32_t id) {
+    StopAll();
+    StartCoordinator(0);
+    Status error;
+    const auto watch_changes = [&] {
+      GetStore(id).WatchChanges(1, [&error](const auto& changes) { error = changes.GetStatus(); });
+    };
+    watch_changes();
+    StartCoordinator(1);
+    // A mirror resumes its watch after kUnavailable.
+    EXPECT_TRUE(RetryUntilSuccess([&] {
+      if (error.GetCode() == StatusCode::kUnavailable) {
+        error = {};
+        watch_changes();
+      }
+      return error.GetCode() == StatusCode::kConflict;
+    }));
+  }
+
   void ExpectAcknowledgedHistory() {
     for (const uint32_t id : {1, 2, 0})
       ASSERT_TRUE(WaitForAccess(id)) << id << GetStore(id).GetWaitReason();
@@ -123,22 +143,13 @@ TEST_F(DivergedLogTest, ReturningVoterWithALaterTermIsReplaced) {
 
 TEST_F(DivergedLogTest, ForkedVoterReloadsItsMirror) {
   ForkHistory();
-  StopAll();
-  StartCoordinator(0);
-  Status error;
-  const auto watch_changes = [&] {
-    GetStore(0).WatchChanges(1, [&error](const auto& changes) { error = changes.GetStatus(); });
-  };
-  watch_changes();
-  for (const uint32_t id : {1, 2}) StartCoordinator(id);
-  // A mirror resumes its watch after kUnavailable.
-  EXPECT_TRUE(RetryUntilSuccess([&] {
-    if (error.GetCode() == StatusCode::kUnavailable) {
-      error = {};
-      watch_changes();
-    }
-    return error.GetCode() == StatusCode::kConflict;
-  }));
+  ExpectReloadAfterFork(0);
+}
+
+TEST_F(DivergedLogTest, NonVoterReloadsItsMirrorAfterARestartThatCouldFork) {
+  StartCluster(4);
+  WaitForAllMarkers();
+  ExpectReloadAfterFork(3);
 }
 
 TEST_F(DivergedLogTest, RestartOfAllVotersWithALaterTermKeepsTheAcknowledgedHistory) {

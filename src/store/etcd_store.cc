@@ -1,6 +1,7 @@
 #include "store/etcd_store.h"
 
 #include <algorithm>
+#include <array>
 #include <bitset>
 #include <optional>
 #include <utility>
@@ -188,6 +189,21 @@ class SupervisedEtcdStore final : public EtcdStore {
         exchange_.GetOwnState().is_damaged() || exchange_.GetOwnState().is_forked();
     if (!std::exchange(is_damaged_, is_damaged) && is_damaged)
       EndWatch({StatusCode::kConflict, "this coordinator's member is damaged"});
+    if (!IsVoter(options_)) DetectPossibleFork(voters);
+  }
+
+  // A non-voter has no log to compare. A fork needs a voter that returns while another is missing.
+  void DetectPossibleFork(const VoterStates& voters) {
+    for (uint32_t id = 0; id < voters.size(); ++id) {
+      if (voters[id] == nullptr) continue;
+      const uint64_t previous_id =
+          std::exchange(incarnation_ids_[id], voters[id]->incarnation_id());
+      const bool is_other_missing = std::ranges::any_of(voters, [&](const auto* state) {
+        return state != voters[id] && (state == nullptr || state->voting_member_id() == 0);
+      });
+      if (previous_id != 0 && previous_id != incarnation_ids_[id] && is_other_missing)
+        EndWatch(MakeError(StatusCode::kConflict, "voter {} has restarted without a quorum", id));
+    }
   }
 
   // Fails the current watch with `error`, or else the next one.
@@ -230,6 +246,7 @@ class SupervisedEtcdStore final : public EtcdStore {
   std::optional<MemberAdmitter> admitter_;
 
   std::bitset<GetVoterCount(3)> serving_voters_;  // By id, as each voter last reported it.
+  std::array<uint64_t, GetVoterCount(3)> incarnation_ids_{};  // The same.
   uint32_t epoch_ = 0;
   bool is_damaged_ = false;
   Callback<std::vector<KeyChange>> on_changes_;  // Empty once the watch has ended.

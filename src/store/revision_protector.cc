@@ -138,6 +138,7 @@ void RevisionProtector::ReleaseWaiters() {
   if (const uint32_t epoch = FindEpoch(voters); epoch > epoch_) {
     epoch_ = epoch;
     visible_revision_ = 0;
+    recorded_waiter_ = {};
     // The new epoch may give the same revisions to other writes.
     FailWaiters(MakeError(StatusCode::kUnavailable,
                           "the write was not confirmed before the store's epoch {}", epoch));
@@ -177,6 +178,9 @@ void RevisionProtector::ReleaseWaiters() {
       if (has_majority && (is_voter_missing || age >= kWitnessDelay) && marker > urgent_marker) {
         urgent_marker = marker;
         urgent_holders = holders;
+        if (marker >= witnesses_.GetWrittenMarker())
+          recorded_waiter_ = {.revision = waiter->revision,
+                              .incarnation_ids = waiter->incarnation_ids};
       }
       ++waiter;
       continue;
@@ -184,6 +188,12 @@ void RevisionProtector::ReleaseWaiters() {
     waiter = waiters_.erase(waiter);
   }
   WriteWitnesses(urgent_marker, urgent_holders);
+  // The other voters may continue without that revision, and its record would then show a loss.
+  const Marker recorded_marker = MakeMarker(epoch_, recorded_waiter_.revision);
+  witnesses_.SetWritePaused(recorded_marker == witnesses_.GetWrittenMarker() &&
+                            recorded_marker >
+                                std::max(released_marker_, witnesses_.GetConfirmedMarker()) &&
+                            FindHolders(voters, recorded_waiter_).empty());
   for (const auto& [waiter, status] : finished) waiter.on_done(status);
 }
 

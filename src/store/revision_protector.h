@@ -59,6 +59,7 @@ class RevisionProtector {
   PositionReader read_position_;
   EventLoop::Task on_marker_requested_;
   std::list<Waiter> waiters_;
+  Waiter recorded_waiter_;  // The latest with the highest revision that needed the witnesses.
   uint32_t epoch_ = 0;
   bool is_forked_ = false;
   Marker released_marker_ = 0;  // The highest that was reported as protected.

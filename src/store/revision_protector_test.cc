@@ -53,8 +53,14 @@ class RevisionProtectorTest : public ::testing::Test {
   void RollBackSecondVoter() {
     ProtectRevision(5);
     for (const uint32_t id : {0, 1}) SetMarker(id, 5);
+    write_request_id_ = request_id_;
     exchanges_[1].GetOwnState().set_incarnation_id(1);
     SetMarker(1, 4);
+  }
+
+  void AnswerDelayedWrite() {
+    for (uint32_t slot = 0; slot < 14; ++slot) witnesses_.OnReply(slot, write_request_id_, {});
+    ASSERT_EQ(witnesses_.GetConfirmedMarker(), 5);
   }
 
   // Slots [first_slot, end_slot) answer the last request.
@@ -83,6 +89,7 @@ class RevisionProtectorTest : public ::testing::Test {
   std::vector<std::unique_ptr<Transport>> transports_;
   std::deque<MemberExchange> exchanges_;
   uint64_t request_id_ = 0;
+  uint64_t write_request_id_ = 0;  // The last one before RollBackSecondVoter's rollback.
   std::string record_;
   WitnessClient witnesses_{options_, loop_,
                            [this](uint64_t request_id, std::string record) {
@@ -115,11 +122,21 @@ TEST_F(RevisionProtectorTest, IgnoresTheMarkerOfAForkedVoter) {
 
 TEST_F(RevisionProtectorTest, LateRecordConfirmsNoWriteUntilASecondVoterHasItAgain) {
   RollBackSecondVoter();
-  AnswerRequest(0, 14);
+  AnswerDelayedWrite();
   EXPECT_FALSE(status_);
   SetMarker(1, 5);
   ASSERT_TRUE(status_);
   EXPECT_TRUE(status_->IsOk());
+}
+
+TEST_F(RevisionProtectorTest, RepeatsARecordOnlyWhileTwoVotersHaveItsRevision) {
+  RollBackSecondVoter();
+  EXPECT_EQ(record_, "");
+  AnswerRequest(0, 14);
+  EXPECT_EQ(witnesses_.GetConfirmedMarker(), 0);
+  scheduler_.RunFor(seconds(10));
+  SetMarker(1, 5);
+  EXPECT_EQ(record_, MakeRecord(5, options_.station_secret));
 }
 
 TEST_F(RevisionProtectorTest, MarkersOfALaterTermConfirmNoWriteUntilTheOwnMarkerHasIt) {
@@ -127,7 +144,7 @@ TEST_F(RevisionProtectorTest, MarkersOfALaterTermConfirmNoWriteUntilTheOwnMarker
   RollBackSecondVoter();
   for (const uint32_t id : {1, 2}) SetTerm(id, 3);
   for (const uint32_t id : {1, 2}) SetMarker(id, 5);
-  AnswerRequest(0, 14);
+  AnswerDelayedWrite();
   EXPECT_FALSE(status_);
   SetTerm(0, 3);
   scheduler_.RunFor(seconds(1));
@@ -140,7 +157,7 @@ TEST_F(RevisionProtectorTest, MarkersOfAnotherHistoryConfirmNoWrite) {
   RollBackSecondVoter();
   for (const uint32_t id : {1, 2}) SetTerm(id, 2, /*checksum=*/7);
   for (const uint32_t id : {1, 2}) SetMarker(id, 5);
-  AnswerRequest(0, 14);
+  AnswerDelayedWrite();
   EXPECT_FALSE(status_);
   // The own member is replaced by a copy of that history.
   proto::MemberState& own = exchanges_[0].GetOwnState();

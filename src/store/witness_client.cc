@@ -69,6 +69,7 @@ std::string WitnessClient::EncodeRecord(Marker marker,
 void WitnessClient::WriteMarker(Marker marker, const std::optional<proto::TermStart>& term_start) {
   if (marker <= written_marker_) return;
   written_term_start_ = term_start;
+  is_write_paused_ = false;
   written_marker_ = marker;
   SendRequest();
 }
@@ -90,16 +91,16 @@ void WitnessClient::RestartRead() {
 }
 
 void WitnessClient::RepeatRequest() {
-  if (!HasReadQuorum() || confirmed_marker_ < written_marker_) SendRequest();
+  if (!HasReadQuorum() || (confirmed_marker_ < written_marker_ && !is_write_paused_)) SendRequest();
 }
 
 void WitnessClient::SendRequest() {
   const uint64_t request_id = next_request_id_++;
-  recent_requests_[request_id] = written_marker_;
+  const Marker marker = is_write_paused_ ? 0 : written_marker_;
+  recent_requests_[request_id] = marker;
   if (recent_requests_.size() > kMaxRecentRequests)
     recent_requests_.erase(recent_requests_.begin());
-  send_request_(request_id,
-                written_marker_ > 0 ? EncodeRecord(written_marker_, written_term_start_) : "");
+  send_request_(request_id, marker > 0 ? EncodeRecord(marker, written_term_start_) : "");
 }
 
 bool WitnessClient::HasReadQuorum() const {

@@ -34,6 +34,8 @@ class WitnessClient {
   void WriteMarker(Marker marker, const std::optional<proto::TermStart>& term_start = {});
   // Omits the term start from later writes of the current record.
   void ClearTermStart() { written_term_start_.reset(); }
+  // While paused, requests only read. A higher marker ends the pause.
+  void SetWritePaused(bool is_paused) { is_write_paused_ = is_paused; }
   // Writes the current record again, for devices that missed it or lost their disk.
   void RefreshRecord();
   // For when the store has lost its history, so that earlier markers mean nothing.
@@ -74,6 +76,7 @@ class WitnessClient {
   Marker written_marker_ = 0;
   std::optional<proto::TermStart> written_term_start_;
   Marker confirmed_marker_ = 0;
+  bool is_write_paused_ = false;
   PeriodicTimer timer_;
 };
 
