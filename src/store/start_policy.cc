@@ -404,6 +404,9 @@ bool ContradictsDeviceRecord(const VoterStates& voters, uint32_t id) {
   bool is_contradicted = false;
   for (const proto::MemberState* state : voters) {
     if (state == nullptr) continue;
+    // A record above a start without devices is reported as a loss of all three disks.
+    if (state->has_fork() || (state->has_unchecked_marker() && state->unchecked_marker() < marker))
+      return false;
     if (is_majority_running && state->is_running() && state->marker() >= marker &&
         HaveSameHistory(own, *state))
       return false;

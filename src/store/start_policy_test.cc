@@ -267,6 +267,9 @@ TEST_F(StartPolicyTest, MarkerMustBeOfTheHistoryThatTheDevicesName) {
   EXPECT_TRUE(is_contradicted(7, {{1, {1}}, {4, {2}}}, 40));
   EXPECT_TRUE(is_contradicted(9, {{1, {1}}, {4, {2}}}, 39));
   EXPECT_EQ(FindRequiredMarker(voters_, 1, /*has_read_quorum=*/true), 7);
+  states_[1].set_unchecked_marker(6);
+  EXPECT_FALSE(ContradictsDeviceRecord(voters_, 0)) << "the pending check reports that record";
+  states_[1].set_unchecked_marker(9);
   states_[0].set_is_running(true);
   EXPECT_FALSE(MayCatchUp(voters_, 1, 7));
   states_[1].set_is_running(true);
