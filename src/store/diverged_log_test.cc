@@ -55,7 +55,8 @@ class DivergedLogTest : public RecoveryTest {
     }
     ASSERT_TRUE(RetryUntilSuccess([&] {
       GetStore(0).ProtectRevision(revision, [](const Status&) {});
-      return MemberDirectory(GetDisk(0)).ReadMarker() >= revision;
+      return MemberDirectory(GetDisk(0)).ReadMarker() >= revision &&
+             MemberDirectory(GetDisk(1)).ReadMarker() >= revision;
     }));
     StopAll();
     std::filesystem::rename(GetDisk(1), GetForkedDisk());
@@ -229,8 +230,7 @@ TEST_F(DivergedLogTest, TwoDisksOfTheLostHistoryDoNotReplaceTheAcknowledgedOne) 
   for (const uint32_t id : {0, 1}) StartCoordinator(id);
   for (const uint32_t id : {0, 1}) ASSERT_TRUE(WaitForReason(id, "contradicts"));
   StartCoordinator(2);
-  ASSERT_TRUE(WaitForReason(2, "contradicts"));
-  ExpectNoAccess(0);
+  for (const uint32_t id : {2, 0}) ExpectNoAccess(id);
   // The operator empties the disks that contradict the devices.
   StopAll();
   for (const uint32_t id : {0, 1}) WipeDisk(id);
