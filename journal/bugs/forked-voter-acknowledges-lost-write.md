@@ -14,6 +14,11 @@ When the devices have the record, two voters in contact must still have the writ
 term, and no term with different starts. One must be the coordinator's own, on the data that it had at the write, or two must be from voters that
 have not restarted since. A voter that finds its log forked fails its waiters, stops repeating its record, and reloads its mirror.
 
+## Regression
+
+The first version knew the incarnations only of the voters in contact at the write. A non-voter in a brief partition then gave 503 after 10 s, which another
+independent tester (a model) found. It now uses each voter's latest state (`VotersThatWereOutOfContactAtTheWriteConfirmIt`).
+
 ## Rejected
 
 A read through etcd after the devices' reply. A forked member with a longer log can answer it, because its applied index is above the leader's.

@@ -55,6 +55,13 @@ VoterStates MemberExchange::GetVoterStates() const {
   return states;
 }
 
+std::vector<uint64_t> MemberExchange::GetIncarnationIds() const {
+  std::vector<uint64_t> ids(GetVoterCount(states_.size()));
+  for (uint32_t id = 0; id < ids.size(); ++id)
+    ids[id] = (id == coordinator_id_ ? own_state_ : states_[id]).incarnation_id();
+  return ids;
+}
+
 int64_t MemberExchange::GetRequestedMarker() const {
   int64_t marker = 0;
   for (uint32_t id = 0; id < states_.size(); ++id) {

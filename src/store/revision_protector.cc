@@ -44,10 +44,7 @@ void RevisionProtector::ProtectRevision(Revision revision, std::function<void(St
 
 void RevisionProtector::AddWaiter(Waiter waiter) {
   const bool raises_request = MakeMarker(epoch_, waiter.revision) > GetRequestedMarker();
-  const VoterStates voters = exchange_.GetVoterStates();
-  for (uint32_t id = 0; id < voters.size(); ++id) {
-    if (voters[id] != nullptr) waiter.incarnation_ids[id] = voters[id]->incarnation_id();
-  }
+  waiter.incarnation_ids = exchange_.GetIncarnationIds();
   waiters_.push_back(std::move(waiter));
   if (raises_request) on_marker_requested_();
   loop_.PostTask(guard_.WrapCallback([this] { ReleaseWaiters(); }));
@@ -122,8 +119,8 @@ VoterStates RevisionProtector::FindHolders(const VoterStates& voters, const Wait
     for (uint32_t id = 0; id < voters.size(); ++id) {
       if (!has_revision(voters[id]) || !HaveSameHistory(*reference, *voters[id])) continue;
       holders.push_back(voters[id]);
-      const auto entry = waiter.incarnation_ids.find(id);
-      if (entry == waiter.incarnation_ids.end() || entry->second != voters[id]->incarnation_id())
+      if (id >= waiter.incarnation_ids.size() ||
+          waiter.incarnation_ids[id] != voters[id]->incarnation_id())
         continue;
       ++unchanged_count;
       has_own_data |= voters[id] == &exchange_.GetOwnState();

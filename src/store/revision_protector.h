@@ -2,7 +2,7 @@
 
 #include <functional>
 #include <list>
-#include <map>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "store/key_value_store.h"
@@ -41,7 +41,7 @@ class RevisionProtector {
     TimePoint start_time;
     bool needs_witnesses = false;  // Even if every voter has the revision.
     std::function<void(Status)> on_done;
-    std::map<uint32_t, uint64_t> incarnation_ids;  // Of the voters in contact at start_time, by id.
+    std::vector<uint64_t> incarnation_ids;  // By voter id, as known at start_time.
   };
 
   void AddWaiter(Waiter waiter);

@@ -139,6 +139,20 @@ TEST_F(RevisionProtectorTest, RepeatsARecordOnlyWhileTwoVotersHaveItsRevision) {
   EXPECT_EQ(record_, MakeRecord(5, options_.station_secret));
 }
 
+TEST_F(RevisionProtectorTest, VotersThatWereOutOfContactAtTheWriteConfirmIt) {
+  for (const uint32_t id : {1, 2}) exchanges_[id].GetOwnState().set_incarnation_id(id);
+  scheduler_.RunFor(seconds(1));
+  for (const uint32_t id : {1, 2}) network_.PartitionNodes(0, id);
+  scheduler_.RunFor(seconds(1));
+  ProtectRevision(5);
+  network_.HealPartitions();
+  for (const uint32_t id : {1, 2}) SetMarker(id, 5);
+  scheduler_.RunFor(seconds(3));
+  AnswerRequest(0, 14);
+  ASSERT_TRUE(status_);
+  EXPECT_TRUE(status_->IsOk());
+}
+
 TEST_F(RevisionProtectorTest, MarkersOfALaterTermConfirmNoWriteUntilTheOwnMarkerHasIt) {
   SetTerm(0, 2);
   RollBackSecondVoter();
