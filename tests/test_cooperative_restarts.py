@@ -61,6 +61,32 @@ def test_sync_passes_a_revocation_between_unlinked_stations(cooperative, tiny_mo
             member.fetch_json("/v1/models")
 
 
+def test_enroll_from_an_outdated_directory_keeps_the_registered_addresses(cooperative, tmp_path):
+    station = cooperative / "stations/east"
+
+    def run_station_command(*arguments):
+        return run_command(get_binary_path(), *arguments, "--directory", station)
+
+    def change_host(former_host, host):
+        spec_file = station / "station.toml"
+        spec_file.write_text(spec_file.read_text().replace(former_host, host))
+        run_station_command("enroll")
+
+    run_station_command("init", "--coordinator", "127.0.0.2", "--devices", 1, "-k", 1, "-f", 0)
+    backup = shutil.copytree(station, tmp_path / "backup")
+    change_host("127.0.0.2", "127.0.0.3")
+    registry = (cooperative / "registry").read_bytes()
+    shutil.rmtree(station)
+    backup.rename(station)
+    for command in (("enroll",), ("replace", "--coordinator", 0, "--new-api-key")):
+        with pytest.raises(LoadToolError, match=r"may be an outdated copy: .* 127\.0\.0\.3:"):
+            run_station_command(*command)
+    change_host("127.0.0.2", "127.0.0.3")
+    assert (cooperative / "registry").read_bytes() == registry
+    change_host("127.0.0.3", "127.0.0.2")
+    assert (cooperative / "registry").read_bytes() != registry
+
+
 def test_sync_names_a_station_that_only_a_reply_lists(cooperative, tiny_model, tmp_path):
     with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR):
         backup_file = shutil.copy(cooperative / "registry", tmp_path)

@@ -19,8 +19,16 @@ board would block that id for good.
 **Cost.** `unfinished-update/` remains after a removal. Adding the table again without the former board exits 1 until a board is approved.
 
 **Still open.** A former board that returns after that failure accepts its former key until the next update or approval, as does any coordinator
-that [missed a key change](returned-coordinator-keeps-old-key.md). Closing that needs the key's digest in the store, which changes its format, and
-was not attempted.
+that [missed a key change](returned-coordinator-keeps-old-key.md). Four designs were checked against the code. None was
+implemented, because none is both small and safe:
+
+- *An existing record.* Heartbeats have no digest of the key. An admission has one only for an approved coordinator, and a key change does not renew it.
+- *The key of most voters, by heartbeat.* Keys have no order. After a recovery with `--new-api-key`, the returning majority has the replaced key,
+  so the spare would refuse the administrator's present key. Versions 0.2.0 and 0.3.0 would not vote.
+- *A new kind of record in the store.* Versions 0.2.0 and 0.3.0 decode an unknown key as a slot's record.
+- *A revoked user's record with the replaced key's digest.* Earlier versions can read it, but it needs a new route. The returned coordinator would
+  then accept no administrator's key, so it could not be drained, and the update that repairs it would take its 401 for the sign of an outdated
+  directory. It would also accept the replaced key until it has loaded the store, unless the administrator lost access whenever the store is down.
 
 **Test.** `test_running_board_gets_the_present_key_before_its_coordinator_returns` and `test_update_fails_until_the_former_board_has_the_present_key`
 in `tests/boards/test_update_readded_node.py`. `test_former_board_refuses_the_replaced_key_before_an_update_reaches_it` is expected to fail.

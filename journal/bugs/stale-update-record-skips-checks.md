@@ -14,7 +14,7 @@ coordinator. The check for a moved store also looks at the boards' files, becaus
 
 Discarding such a record automatically was rejected, because a wrong verdict would lose the rollback's target and the guard for a moved store.
 
-**Cost.** A few small files in the record for each attempt. As without a record, one coordinator's board with the directory's files suffices,
-so a board that has missed all later updates hides that the backup is outdated, unless another coordinator refuses the key.
+**Cost.** A few small files in the record for each attempt. One coordinator's board with the directory's files sufficed,
+which needed [another fix](missed-board-hides-outdated-backup.md).
 
 **Test.** `test_record_in_a_backup_does_not_replace_the_comparison_with_the_boards` in `tests/boards/test_update_unverified_nodes.py`.

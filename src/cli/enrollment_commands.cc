@@ -8,6 +8,7 @@
 #include "api/maintenance/issued_generations.h"
 #include "api/maintenance/update_check.h"
 #include "cli/layout_options.h"
+#include "station/cooperative_registry.h"
 #include "station/enrollment.h"
 
 namespace codedlm::cli {
@@ -80,7 +81,9 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
 Status CheckEditedSpec(const station::StationDirectory& directory) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
   const Result<station::StationSpec> enrolled_spec = directory.ReadEnrolledSpec();
-  return enrolled_spec.IsOk() ? api::CheckVoterCount(*enrolled_spec, spec) : Status();
+  if (!enrolled_spec.IsOk()) return {};
+  CODEDLM_RETURN_IF_ERROR(api::CheckVoterCount(*enrolled_spec, spec));
+  return station::CheckAddressesAreCurrent(directory, *enrolled_spec, spec);
 }
 
 // Without `station setup`, the operator changes the key by editing it, and the hosts get it only

@@ -25,6 +25,16 @@ std::string NormalizeHost(const std::string& host) {
                                 : boost::algorithm::to_lower_copy(host);
 }
 
+std::vector<net::Endpoint> ListFleetEndpoints(const StationSpec& spec) {
+  std::vector<net::Endpoint> endpoints;
+  endpoints.reserve(spec.coordinators.size());
+  for (const CoordinatorAddress& address : spec.coordinators) {
+    endpoints.push_back(
+        {address.fleet_host.empty() ? address.host : address.fleet_host, address.fleet_port});
+  }
+  return endpoints;
+}
+
 }  // namespace
 
 Result<cooperative::Registry> ReadRegistry(const std::filesystem::path& public_key_file,
@@ -89,10 +99,7 @@ Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
                            ReadCertificate(station.GetCaFile(net::NodeRole::kCoordinator)));
   cooperative::RegistryRecord record{.name = std::string(cooperative::kStationRecordPrefix) + name,
                                      .coordinator_ca = FormatCertificate(*authority)};
-  for (const CoordinatorAddress& address : spec.coordinators) {
-    record.coordinators.push_back(
-        {address.fleet_host.empty() ? address.host : address.fleet_host, address.fleet_port});
-  }
+  record.coordinators = ListFleetEndpoints(spec);
   if (registry_.HasSeenRemoval(record))
     return MakeError(StatusCode::kConflict, "station {} was removed from the cooperative", name);
   size_t other_count = 0;
@@ -214,6 +221,49 @@ bool WasStationRemoved(const StationDirectory& station, const cooperative::Regis
          registry.HasSeenRemoval({.name = std::string(cooperative::kStationRecordPrefix) +
                                           station.GetPath().filename().string(),
                                   .coordinator_ca = FormatCertificate(**authority)});
+}
+
+Result<bool> HasFormerName(const StationDirectory& station) {
+  const auto directory = CooperativeDirectory::FindForStation(station);
+  if (!directory) return false;
+  CODEDLM_ASSIGN_OR_RETURN(
+      const cooperative::Registry registry,
+      ReadRegistry(directory->GetPublicKeyFile(), directory->GetRegistryFile()));
+  for (const std::string_view prefix :
+       {cooperative::kStationRecordPrefix, cooperative::kFormerStationRecordPrefix}) {
+    for (const cooperative::RegistryRecord& record : registry.ListRecords(prefix)) {
+      const std::string subject = record.GetSubject();
+      if (subject.substr(0, subject.find('#')) != station.GetPath().filename() &&
+          MatchesRecord(station, record)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+Status CheckAddressesAreCurrent(const StationDirectory& station, const StationSpec& enrolled_spec,
+                                const StationSpec& spec) {
+  const auto directory = CooperativeDirectory::FindForStation(station);
+  const std::vector<net::Endpoint> endpoints = ListFleetEndpoints(spec);
+  if (!directory || endpoints != ListFleetEndpoints(enrolled_spec)) return {};
+  CODEDLM_ASSIGN_OR_RETURN(
+      const cooperative::Registry registry,
+      ReadRegistry(directory->GetPublicKeyFile(), directory->GetRegistryFile()));
+  for (const cooperative::RegistryRecord& record : ListMatchingRecords(
+           station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false)) {
+    if (record.coordinators == endpoints) continue;
+    std::string addresses;
+    for (const net::Endpoint& endpoint : record.coordinators)
+      addresses += " " + net::FormatEndpoint(endpoint);
+    return MakeError(StatusCode::kConflict,
+                     "{} may be an outdated copy: the cooperative's registry has other hosts or "
+                     "fleet ports for its coordinators:{}. Use the current copy of the directory, "
+                     "or write those into station.toml and run `codedlm enroll` before any other "
+                     "change of them",
+                     station.GetSpecFile().string(), addresses);
+  }
+  return {};
 }
 
 Status CheckStationRegistered(const CooperativeDirectory& directory,

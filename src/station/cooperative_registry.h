@@ -73,6 +73,14 @@ std::set<std::string> SaveRemovalRecords(const StationDirectory& station,
 // Whether `station` was removed under its present name, even if another has had that name since.
 bool WasStationRemoved(const StationDirectory& station, const cooperative::Registry& registry);
 
+// Whether the cooperative's registry has the CA of `station` under another name.
+Result<bool> HasFormerName(const StationDirectory& station);
+
+// Fails if `spec` keeps the addresses of `enrolled_spec`, but the cooperative's registry has others
+// for `station`. Enrolling `spec` would then revert a change from another copy of the directory.
+Status CheckAddressesAreCurrent(const StationDirectory& station, const StationSpec& enrolled_spec,
+                                const StationSpec& spec);
+
 // Fails unless the registry in `directory` lists `station` with its CA, and has not removed it.
 Status CheckStationRegistered(const CooperativeDirectory& directory,
                               const StationDirectory& station);

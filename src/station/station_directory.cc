@@ -19,6 +19,9 @@ constexpr std::string_view kSpecComment =
     "# join file, run `codedlm enroll` and copy the node directories.\n";
 constexpr std::string_view kConfigComment =
     "# Generated from station.toml. `codedlm enroll` and `codedlm up` overwrite this file.\n";
+// No program reads this file. A coordinator takes its name from the registry at its start, but the
+// digest of its files omits the registry, so only this file makes an update restart it.
+constexpr std::string_view kStationNameFileName = "station-name";
 
 Status WriteRandomSecret(const fs::path& path, std::string_view prefix) {
   Digest secret{};
@@ -321,6 +324,11 @@ Result<uint32_t> StationDirectory::WriteNodeDirectory(
     CODEDLM_RETURN_IF_ERROR(UpdateFile(directory / source.filename(), content, mode));
   }
   CODEDLM_RETURN_IF_ERROR(UpdateFile(GetConfigFile(node), ViewBytes(config), 0644));
+  CODEDLM_ASSIGN_OR_RETURN(const bool is_renamed, is_device ? false : HasFormerName(*this));
+  if (is_renamed) {
+    CODEDLM_RETURN_IF_ERROR(UpdateFile(directory / kStationNameFileName,
+                                       ViewBytes(path_.filename().string() + "\n"), 0644));
+  }
   const std::string host = is_device ? "" : spec.coordinators[node.id].host;
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation,
                            WriteNodeKey(node, host, replaced_generation));

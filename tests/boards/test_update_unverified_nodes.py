@@ -1,20 +1,21 @@
 """`station update` with an outdated record, or with nodes that it cannot discover."""
 
+import fcntl
 import shutil
+import subprocess
 
 import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
 from test_manual_hosts import ONE_DEVICE, RELATIVE_DATA, RELATIVE_DEVICE_DATA, install_node
-from test_outdated_directory import check_key_is_refused, read_api_key, set_up_station
+from test_outdated_directory import BACKUP, check_key_is_refused, read_api_key, set_up_station
 from test_removed_coordinator import BOARD_REPORT_FILTER
 from test_update import COORDINATOR_OPTIONS, DEVICE_OPTIONS, interrupt_update
 from test_update_members import KEY_CHANGE
 from test_update_record import set_up_two_boards
 
-from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
-from load_tool.station import Station, run_command
+from load_tool.station import Station, get_binary_path, run_command
 
 pytestmark = requires_root
 
@@ -22,6 +23,10 @@ UPDATE = ("station", "update", "--all-at-once")
 # A board then cannot report to its own coordinator.
 OWN_REPORT_FILTER = """table ip reports {
 chain input { type filter hook input priority 0; iif lo tcp dport 7400 reject with tcp reset; }
+}
+"""
+API_FILTER = """table ip api {
+chain input { type filter hook input priority 0; tcp dport 8443 reject with tcp reset; }
 }
 """
 
@@ -68,6 +73,34 @@ def test_record_in_a_backup_does_not_replace_the_comparison_with_the_boards(netw
     network.check_answer(client)
 
 
+def test_board_that_missed_a_key_change_does_not_validate_a_backup(network):
+    voter, non_voter = set_up_station(network, 2)
+    shutil.copytree(network.directory / "cooperative", network.directory / "backup")
+    non_voter.switch_off()
+    with pytest.raises(LoadToolError, match="no board with the join file runs coordinator 1"):
+        network.run_on_station(*KEY_CHANGE)
+    non_voter.switch_on()
+    network.wait_for_states()
+    voter.run_program("nft", API_FILTER)
+    with pytest.raises(LoadToolError, match=r"no board was changed.*no answer from coordinator 0"):
+        network.run_codedlm(*UPDATE, "--timeout-seconds", 10, "--directory", BACKUP)
+    key_file = voter.directory / "coordinator/api-key"
+    assert key_file.read_text().strip() == read_api_key(network, STATION)
+
+
+def test_board_with_the_directorys_files_does_not_hide_a_moved_store(network):
+    voter, _ = set_up_station(network, 2)
+    voter.switch_off()
+    # Coordinator 0 then reports the files of a later update from another copy of the directory.
+    (voter.directory / "coordinator/.digest").write_text("0" * 64)
+    spec_file = voter.directory / "coordinator/station.toml"
+    spec_file.write_text(spec_file.read_text().replace("codedlm/coordinator", "codedlm/moved"))
+    voter.switch_on()
+    network.wait_for_states()
+    with pytest.raises(LoadToolError, match="coordinator 0 has another data_directory"):
+        network.run_on_station(*UPDATE)
+
+
 def test_station_without_boards_gets_a_new_key(network):
     network.create_station(*ONE_DEVICE, *RELATIVE_DATA, *RELATIVE_DEVICE_DATA, coordinator_count=1)
     host = network.add_board("manual", COORDINATOR_HOSTS[0])
@@ -84,8 +117,8 @@ def test_station_without_boards_gets_a_new_key(network):
     assert not (network.directory / STATION / "unfinished-update").exists()
 
 
-def test_update_without_the_store_remembers_an_undiscovered_board(network):
-    coordinators = set_up_station(network, 3)
+def disable_store(network, coordinators):
+    """The next change of the coordinators' files repairs the store."""
     for board in coordinators[1:]:
         board.switch_off()
         with (board.directory / "coordinator/coordinator.toml").open("r+") as config_file:
@@ -97,6 +130,29 @@ def test_update_without_the_store_remembers_an_undiscovered_board(network):
         lambda: network.connect_client().fetch_json("/v1/status")["health"] == "paused",
         "the station is paused without its store",
     )
+
+
+def test_update_skips_the_drain_if_the_store_is_lost_after_its_check(network):
+    coordinators = set_up_station(network, 3)
+    station = network.directory / STATION
+    network.edit_spec(COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}notice = 'Changed'\n")
+    command = [get_binary_path(), *UPDATE, "--timeout-seconds", "60", "--directory", station]
+    with (network.directory / "cooperative/authority/signing-key.pem").open() as signing_key_file:
+        # This lock of the registry blocks the update between its check and its drain.
+        fcntl.flock(signing_key_file, fcntl.LOCK_EX)
+        with subprocess.Popen(command) as process:
+            try:
+                wait_until((station / "unfinished-update/station.toml").exists, "the check ends")
+                disable_store(network, coordinators)
+            finally:
+                fcntl.flock(signing_key_file, fcntl.LOCK_UN)
+    assert process.returncode == 0
+    network.wait_for_states()
+    assert network.connect_client().fetch_json("/v1/status")["notice"] == "Changed"
+
+
+def test_update_without_the_store_remembers_an_undiscovered_board(network):
+    disable_store(network, set_up_station(network, 3))
     block_reports(network.boards[-1])
     network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}thread_count = 1\n")
     for _ in range(2):
@@ -140,11 +196,6 @@ def test_unrecorded_first_board_makes_no_manual_host_a_board(network):
     assert not (network.directory / STATION / "unfinished-update").exists()
 
 
-@pytest.mark.xfail(
-    reason="a board's digest omits the registry, which has the name",
-    raises=HttpStatusError,
-    strict=True,
-)
 def test_update_delivers_a_new_name(network):
     set_up_station(network, 1)
     cooperative = ("--cooperative", "cooperative")

@@ -65,10 +65,20 @@ std::string DescribeFormerRequests(const Json& state) {
                     : fmt::format("finishing {} constrained requests of the former version", count);
 }
 
+// With `skips_paused_station`, replaces the kUnavailable of a paused station with a completed poll.
+Result<std::string> FilterDrainResult(Result<std::string> result, StationClient& client,
+                                      bool skips_paused_station) {
+  if (!skips_paused_station || result.GetStatus().GetCode() != StatusCode::kUnavailable)
+    return result;
+  const Result<Json> status = FetchBestStatus(client);
+  if (status.IsOk() && GetText(*status, "health") == "paused") return std::string();
+  return result;
+}
+
 // Only the coordinators of an earlier version can continue the constrained requests that they have
 // acknowledged. They therefore stop taking requests, and finish those while they have devices.
 // Adds the coordinators that it drains to `drained_ids`.
-Status FinishFormerRequests(StationClient& client, Duration timeout,
+Status FinishFormerRequests(StationClient& client, Duration timeout, bool skips_paused_station,
                             std::vector<size_t>& drained_ids) {
   if (!FindCoordinator(client, HasThisVersion)) return {};
   VisitCoordinators(client, [&](const Json& status) {
@@ -80,8 +90,9 @@ Status FinishFormerRequests(StationClient& client, Duration timeout,
     static_cast<void>(client.FetchJsonOnce({"POST", kCoordinatorDrainPath}));
   });
   return WaitForCompletion(timeout, [&]() -> Result<std::string> {
-    CODEDLM_ASSIGN_OR_RETURN(const Json state, FetchCurrentMaintenance(client));
-    return DescribeFormerRequests(state);
+    const Result<Json> state = FetchCurrentMaintenance(client);
+    if (state.IsOk()) return DescribeFormerRequests(*state);
+    return FilterDrainResult(state.GetStatus(), client, skips_paused_station);
   });
 }
 
@@ -241,7 +252,7 @@ void EndCoordinatorDrain(StationClient client, size_t id) {
   static_cast<void>(client.FetchJsonOnce({"DELETE", kCoordinatorDrainPath}));
 }
 
-Status DrainStation(StationClient& client, Duration timeout) {
+Status DrainStation(StationClient& client, Duration timeout, bool skips_paused_station) {
   CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
   const bool was_drained = ReadDrainFlag(client, "is_station_drained");
   const auto describe_drain = [](const Json& state) {
@@ -262,8 +273,11 @@ Status DrainStation(StationClient& client, Duration timeout) {
     return describe_drain(state);
   };
   std::vector<size_t> drained_ids;
-  Status status = FinishFormerRequests(client, timeout, drained_ids);
-  if (status.IsOk()) status = WaitForCompletion(timeout, check_drain);
+  Status status = FinishFormerRequests(client, timeout, skips_paused_station, drained_ids);
+  if (status.IsOk()) {
+    status = WaitForCompletion(
+        timeout, [&] { return FilterDrainResult(check_drain(), client, skips_paused_station); });
+  }
   if (status.IsOk()) return {};
   for (const size_t id : drained_ids) EndCoordinatorDrain(client, id);
   if (!was_drained) static_cast<void>(client.FetchJson({"DELETE", kStationDrainPath}));

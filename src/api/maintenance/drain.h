@@ -28,7 +28,9 @@ Status DrainCoordinator(StationClient client, size_t id, Duration timeout);
 void EndCoordinatorDrain(StationClient client, size_t id);
 // Waits until no answer runs. New requests are acknowledged, and wait. In a station of mixed
 // versions, the coordinators that are not upgraded are also drained.
-Status DrainStation(StationClient& client, Duration timeout);
+// With `skips_paused_station`, it also succeeds if the station is paused and its store is
+// unavailable.
+Status DrainStation(StationClient& client, Duration timeout, bool skips_paused_station = false);
 // Starts the station's drain or restarts its 30 minutes, without waiting for the running answers.
 Status RenewStationDrain(StationClient& client);
 // Ends the drains of the station and of every reachable coordinator that can serve.

@@ -277,6 +277,42 @@ class StationUpdate {
                      record_.GetFormerDirectory().GetPath().string());
   }
 
+  // A board that has missed all updates since a backup has that backup's files, so each other
+  // coordinator's board must be checked too. Returns those whose coordinator accepts no known key.
+  Result<NodeNames> CheckDivergentCoordinators(StationClient client) const {
+    ReportingBoards boards = SelectCoordinatorBoards(change_.boards);
+    std::erase_if(boards, [this](const station::ReportingBoard& board) {
+      const station::ReportedNode& node = board.nodes[0];
+      return node.name.id >= change_.former_spec.coordinators.size() ||
+             record_.missed_nodes.contains(station::FormatNodeName(node.name)) ||
+             (is_resumed_ ? record_.HasRecordedFiles(node) : HasEnrolledFiles(board));
+    });
+    NodeNames unverified_nodes;
+    for (const station::ReportingBoard& board : boards) {
+      const station::NodeName& node = board.nodes[0].name;
+      if (!SelectCoordinatorById(client, node.id).IsOk()) {
+        unverified_nodes.push_back(node);
+        continue;
+      }
+      // Versions up to 0.3.0 lack the route.
+      const Result<Json> reply = client.FetchJsonOnce({.path = "/v1/boards/spec"});
+      if (!reply.IsOk()) continue;
+      CODEDLM_ASSIGN_OR_RETURN(
+          const station::StationSpec spec,
+          station::ParseSpecText(GetText(*reply, "station_toml"), "a coordinator's station.toml"));
+      if ((options_.is_all_at_once || record_.is_all_at_once) &&
+          ChangesStoreDirectory(spec, change_.spec)) {
+        return MakeError(
+            StatusCode::kConflict,
+            "coordinator {} has another data_directory than station.toml, so "
+            "--all-at-once would start it with an empty or outdated store; change that "
+            "in an update without that option",
+            node.id);
+      }
+    }
+    return unverified_nodes;
+  }
+
   // A rollback or an undone edit returns the coordinators to their outdated stores, which is safe
   // only for one at a time. A record of version 0.3.0 lacks has_moved_store.
   Status CheckInterruptedMove() {
@@ -305,18 +341,25 @@ class StationUpdate {
     CODEDLM_ASSIGN_OR_RETURN(
         const std::string former_text,
         is_resumed_ ? ReadSpecText(record_.GetFormerDirectory()) : FindInstalledSpec(client));
+    CODEDLM_ASSIGN_OR_RETURN(change_.former_spec,
+                             station::ParseSpecText(former_text, "the former station.toml"));
+    std::string key_error =
+        key_refusal_.IsOk()
+            ? "no coordinator answers, and their boards have other files than this directory"
+            : fmt::format("a coordinator refuses the key ({})", key_refusal_.GetMessage());
+    CODEDLM_ASSIGN_OR_RETURN(const NodeNames unverified_nodes, CheckDivergentCoordinators(client));
+    if (is_key_verified_ && !unverified_nodes.empty()) {
+      is_key_verified_ = false;
+      key_error = fmt::format("there is no answer from {}, whose files differ from this directory",
+                              JoinUpdateNodeNames(unverified_nodes));
+    }
     if (!is_key_verified_ && !options_.replaces_api_key) {
       return MakeError(
           StatusCode::kPermissionDenied,
           "{}, so {} may be a replaced key. Use the current copy of this directory, or compare its "
           "station.toml with the station and run the command with --new-api-key --all-at-once",
-          key_refusal_.IsOk()
-              ? "no coordinator answers, and their boards have other files than this directory"
-              : fmt::format("a coordinator refuses the key ({})", key_refusal_.GetMessage()),
-          directory_.GetApiKeyFile().string());
+          key_error, directory_.GetApiKeyFile().string());
     }
-    CODEDLM_ASSIGN_OR_RETURN(change_.former_spec,
-                             station::ParseSpecText(former_text, "the former station.toml"));
     if (is_resumed_) CODEDLM_RETURN_IF_ERROR(CheckInterruptedMove());
     // The boards of an interrupted --all-at-once may have different codes or addresses.
     record_.is_all_at_once |= options_.is_all_at_once;
@@ -465,7 +508,8 @@ class StationUpdate {
     }
     // Requests that wait in a drained station are not refused, however long the restart takes.
     if (!outdated_boards.empty() && std::exchange(needs_drain_, false)) {
-      CODEDLM_RETURN_IF_ERROR(DrainStation(outdated_client, options_.timeout));
+      CODEDLM_RETURN_IF_ERROR(
+          DrainStation(outdated_client, options_.timeout, /*skips_paused_station=*/true));
     }
     CODEDLM_RETURN_IF_ERROR(RecordChangedBoards(outdated_boards));
     CODEDLM_RETURN_IF_ERROR(installer_.UpdateBoards(SelectChangedBoards(boards)));
