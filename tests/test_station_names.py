@@ -213,6 +213,17 @@ def test_directory_without_a_record_is_reported(office):
     assert "Station south gets no revocations" in sync.stderr
 
 
+def test_removal_without_a_signed_record_is_reported(office):
+    init_south(office)
+    assert run_cooperative_command(office, "remove", "south", "--yes").returncode == 1
+    removed = (office / "stations/south").rename(office / "stations/south-old")
+    init_south(office)
+    (removed / "removal-record").unlink()  # Version 0.3.0 writes none.
+    sync = run_cooperative_command(office, "sync")
+    assert sync.returncode == 1
+    assert re.search("south-old still accepts.*switch the station off", sync.stderr)
+
+
 def test_successor_keeps_a_pending_removal_of_an_earlier_version(office, tiny_model, tmp_path):
     key = run_key_command(office, "create", "Ana")
     with start_station(tiny_model, office / "stations/south", ONE_COORDINATOR) as station:

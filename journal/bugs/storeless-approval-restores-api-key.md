@@ -28,5 +28,5 @@ the hosts have the new key.
 `coordinator-0`. So does an offline `replace` outside a cooperative. Without an answer no fix is possible: a backup has the same bytes as the directory
 had while it was current, and both commands must work without a station.
 
-**Test.** `tests/boards/test_outdated_directory.py`, and `test_enroll_writes_no_replaced_key` in `tests/boards/test_update_keys.py`, whose case
-without a coordinator is expected to fail.
+**Test.** `tests/boards/test_outdated_directory.py`, and `test_enroll_writes_no_replaced_key` in `tests/boards/test_update_keys.py`, whose cases
+without a coordinator and without the key of `coordinator-0` are expected to fail.

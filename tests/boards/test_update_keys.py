@@ -82,18 +82,26 @@ def test_board_that_a_manual_host_has_replaced_gets_no_new_key(network):
 
 
 @pytest.mark.parametrize(
-    "is_station_reachable",
+    ("is_station_reachable", "coordinator_id"),
     [
-        True,
+        (True, 1),
+        pytest.param(
+            True,
+            0,
+            marks=pytest.mark.xfail(
+                reason="the probe needs coordinator-0's key", raises=AssertionError, strict=True
+            ),
+        ),
         pytest.param(
             False,
+            1,
             marks=pytest.mark.xfail(
                 reason="nothing shows the backup's age", raises=AssertionError, strict=True
             ),
         ),
     ],
 )
-def test_enroll_writes_no_replaced_key(network, is_station_reachable):
+def test_enroll_writes_no_replaced_key(network, is_station_reachable, coordinator_id):
     boards = set_up_station(network, 2)
     shutil.copytree(network.directory / "cooperative", network.directory / "backup")
     former_key = read_api_key(network, STATION)
@@ -104,7 +112,7 @@ def test_enroll_writes_no_replaced_key(network, is_station_reachable):
             board.switch_off()
     backup = network.directory / "backup/stations/north"
     network.run_codedlm("enroll", "--directory", backup, "--device", 0)
-    key_file = backup / "coordinator-1/api-key"
+    key_file = backup / f"coordinator-{coordinator_id}/api-key"
     key_file.unlink()
     with contextlib.suppress(LoadToolError):
         network.run_codedlm("enroll", "--directory", backup)
