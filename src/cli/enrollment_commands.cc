@@ -121,11 +121,15 @@ Result<Json> FetchNodeGenerations(api::StationClient& client, const Result<Json>
   return Json{{"nodes", status.at("devices")}};
 }
 
-// While the store runs, a key that only one new coordinator gets would replace nothing.
-Status CheckStoreIsDown(const station::StationDirectory& directory) {
+// While the store runs, a key that only one new coordinator gets would replace nothing. Also checks
+// the code of `spec`, so that this refusal precedes the change of the key.
+Status CheckStoreIsDown(const station::StationDirectory& directory,
+                        const station::StationSpec& spec) {
   CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
                            api::StationClient::Create({directory.GetPath()}));
-  const Status reply = FetchNodeGenerations(client, api::FetchBestStatus(client)).GetStatus();
+  const Result<Json> status = api::FetchBestStatus(client);
+  if (status.IsOk()) CODEDLM_RETURN_IF_ERROR(api::CheckDirectoryCode(directory, spec, *status));
+  const Status reply = FetchNodeGenerations(client, status).GetStatus();
   if (reply.GetCode() == StatusCode::kUnavailable) return {};
   return MakeError(StatusCode::kInvalidArgument,
                    "{}, so omit --new-api-key; `codedlm station update --new-api-key` replaces the "
@@ -142,7 +146,7 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
     CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, node));
     CODEDLM_RETURN_IF_ERROR(directory.CheckCooperativeMembership());
-    CODEDLM_RETURN_IF_ERROR(CheckStoreIsDown(directory));
+    CODEDLM_RETURN_IF_ERROR(CheckStoreIsDown(directory, spec));
     CODEDLM_RETURN_IF_ERROR(api::ReplaceDirectoryKey(directory).GetStatus());
   } else if (node.role == net::NodeRole::kCoordinator) {
     CODEDLM_RETURN_IF_ERROR(api::VerifyDirectoryKey(directory));

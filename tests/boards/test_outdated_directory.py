@@ -91,12 +91,14 @@ def test_directory_with_another_code_gives_no_coordinator_its_files(network):
         "coordinator 1 has lost coordinator 0",
     )
     replacement = ("replace", "--coordinator", 0)
-    for command in (replacement, (*APPROVAL, 0)):
+    key = read_api_key(network, STATION)
+    for command in (replacement, (*replacement, "--new-api-key"), (*APPROVAL, 0)):
         with pytest.raises(
             LoadToolError, match=r"has device_count = 1, .* directory has 2, 1 and 0"
         ):
             network.run_on_station(*command)
     assert not (spare.directory / "coordinator").exists()
+    assert read_api_key(network, STATION) == key
 
     network.edit_spec("device_count = 2", "device_count = 1")
     network.run_on_station("enroll")

@@ -196,6 +196,21 @@ def test_unrecorded_first_board_makes_no_manual_host_a_board(network):
     assert not (network.directory / STATION / "unfinished-update").exists()
 
 
+def test_update_that_adds_a_coordinator_remembers_an_unrecorded_board(network):
+    network.create_station(*ONE_DEVICE, coordinator_count=1)
+    coordinator, device = [network.add_board(serial).switch_on() for serial in "ab"]
+    # The store then records no serial.
+    coordinator.run_program("nft", OWN_REPORT_FILTER.replace("iif lo ", ""))
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
+    network.wait_for_states()
+    with (network.directory / STATION / "station.toml").open("a") as spec_file:
+        spec_file.write(f"\n[[coordinators]]\nhost = '{COORDINATOR_HOSTS[1]}'\n")
+    block_reports(device)
+    with pytest.raises(LoadToolError, match="no board with the join file runs device 0"):
+        network.run_on_station(*UPDATE)
+    assert (network.directory / STATION / "unfinished-update").exists()
+
+
 def test_update_delivers_a_new_name(network):
     set_up_station(network, 1)
     cooperative = ("--cooperative", "cooperative")

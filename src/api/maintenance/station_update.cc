@@ -162,9 +162,13 @@ class StationUpdate {
   // The store records each board of `station setup` only at a later report of that board.
   bool HasUnrecordedFirstBoard(const station::NodeName& node, const Json& admissions) const {
     const Result<toml::table> plan = station::ReadTomlFile(directory_.GetFirstBoardsFile());
-    if (!plan.IsOk()) return false;
-    const NodeNames boards = change_.spec.ListBoards();
-    const size_t index = std::ranges::find(boards, change_.spec.GetBoard(node)) - boards.begin();
+    // An edit of the number of coordinators shifts the devices' indices.
+    const Result<station::StationSpec> spec = record_.IsInProgress()
+                                                  ? record_.GetFormerDirectory().ReadSpec()
+                                                  : directory_.ReadEnrolledSpec();
+    if (!plan.IsOk() || !spec.IsOk()) return false;
+    const NodeNames boards = spec->ListBoards();
+    const size_t index = std::ranges::find(boards, spec->GetBoard(node)) - boards.begin();
     const std::string serial = (*plan)["boards"][index]["serial"].value_or("");
     return !serial.empty() && std::ranges::none_of(admissions, [&](const Json& admission) {
       return GetText(admission, "serial") == serial;
@@ -737,10 +741,12 @@ class StationUpdate {
           JoinUpdateNodeNames(missed_nodes), key_line.empty() ? "" : "." + key_line);
     }
     if (!missed_nodes.empty()) {
-      return MakeError(StatusCode::kUnavailable,
-                       "all other boards are updated, but no board with the join file runs {}; run "
-                       "the command again when one does, which may be an approved spare{}",
-                       JoinUpdateNodeNames(missed_nodes), key_line.empty() ? "" : "." + key_line);
+      return MakeError(
+          StatusCode::kUnavailable,
+          "all other boards are updated, but no board with the join file runs {}; run "
+          "the command again when one does, which may be an approved spare. A spare that was "
+          "approved as a coordinator before a key change needs a new image and approval{}",
+          JoinUpdateNodeNames(missed_nodes), key_line.empty() ? "" : "." + key_line);
     }
     std::string report = fmt::format("Boards updated: {}.", updated_count_);
     for (const station::NodeName& name : change_.missing_nodes) {
