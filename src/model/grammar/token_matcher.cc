@@ -74,6 +74,17 @@ class NetworkMatcher final : public TokenMatcher {
     const std::string_view bytes = vocabulary_->GetTokenBytes(model_token);
     const bool is_accepted =
         IsTokenAllowed(mask_, model_token) && ReplaceEarlyEnd(model_token) == model_token;
+    if (const size_t offset = bytes.rfind('<'); is_accepted && offset != std::string_view::npos &&
+                                                !PrecedesToolCall(position_.state) &&
+                                                PrecedesToolCall(ReadToken(model_token, bytes))) {
+      const ModelText text = read_lookahead(model_token);
+      const std::optional<bool> is_call = CanReadTag(text.bytes, offset, text.end);
+      if (!is_call || *is_call) return TokenSelection{model_token, !is_call};
+      if (IsComplete()) return TokenSelection{DrawWithoutToolCall(mask_, sample_token)};
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the answer is not valid for its schema: the model wrote a '<' that starts "
+                       "neither a tool call nor a value");
+    }
     if (is_accepted && !MayEndWithThousandsSeparator(position_, bytes))
       return TokenSelection{model_token};
     if (!is_accepted && bytes.find_first_of(kWhitespaceBytes) == 0 && MayStartToolCall()) {
@@ -85,7 +96,12 @@ class NetworkMatcher final : public TokenMatcher {
       if (next == text.tokens.end()) {
         if (text.end == ModelText::End::kOpen) return TokenSelection{model_token, true};
       } else if (const std::optional<TokenId> token = FindCallStart(*next)) {
-        return TokenSelection{*token};
+        const std::optional<bool> is_call =
+            vocabulary_->GetTokenBytes(*token).starts_with('<')
+                ? CanReadTag(RemoveLeadingWhitespace(text.bytes), 0, text.end)
+                : true;
+        if (!is_call) return TokenSelection{model_token, true};
+        if (*is_call) return TokenSelection{*token};
       }
     }
     table_.StartTask(kMaxMaskStepCount);
@@ -200,6 +216,17 @@ class NetworkMatcher final : public TokenMatcher {
                return table_.GetNode(edge.target).precedes_tool_call;
              });
            });
+  }
+
+  // Returns whether the grammar accepts the model's `text` through the end of the tag that starts
+  // at `offset`, or nullopt if that needs a longer lookahead. Otherwise the mask would complete any
+  // tag as the start of a call.
+  std::optional<bool> CanReadTag(std::string_view text, size_t offset, ModelText::End end) {
+    const size_t end_offset = text.find('>', offset);
+    if (end_offset != std::string_view::npos)
+      return CanRead(TokenTrie::kNoToken, text.substr(0, end_offset + 1));
+    if (end == ModelText::End::kOpen && CanRead(TokenTrie::kNoToken, text)) return std::nullopt;
+    return false;
   }
 
   // Returns `model_token` without its leading white space, if that is allowed and starts a call.

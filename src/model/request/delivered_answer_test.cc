@@ -230,6 +230,19 @@ TEST(DeliveredAnswerTest, CallAfterRefusedWhitespaceIsKept) {
   }
 }
 
+TEST(DeliveredAnswerTest, OtherTagIsNotCompletedAsACall) {
+  const TextCodec codec = CreateCallArrayCodec();
+  const std::string call = FormatTaggedCall(R"({"dose": 5})") + "\n";
+  const TokenId end_token = codec.GetEndTokens().front();
+  const std::string tools_and_format = kDoseTools + "," + kDoseFormat;
+  for (const std::string& members : {kRequiredDoseTools, tools_and_format}) {
+    for (const char* text : {"<tool_response>", "\n<tool_response>", "<b>", "<tool_call"})
+      EXPECT_EQ(SampleTokenForText(codec, members, call, text), end_token) << text;
+    EXPECT_EQ(SampleTokenForText(codec, members, call, call), '<');
+  }
+  ExpectInvalidAnswer(DeliverAnswer(codec, tools_and_format, "<tool_response>5"), "starts neither");
+}
+
 // Within an array, the model may repeat a call that it would have written once.
 TEST(DeliveredAnswerTest, MaskOpensNoArrayForASingleCall) {
   const TextCodec codec = CreateCallArrayCodec();
