@@ -28,6 +28,9 @@ A read through etcd after the devices' reply. A forked member with a longer log 
 A write that waits while its second voter stops now waits for another one, or gets 503. One that waits during an election can take until the
 markers have the new term. One more field in the state message.
 
+A non-voter's waiting write gets 503 if most voters restart meanwhile, or the only one does, because it cannot tell that from a rollback. That took 10 s at
+first, and is now immediate (`FailsAtOnceWhenNoVoterCanProveTheHistory`).
+
 ## Limits
 
 A voter counts as in contact for 450 ms after its last message, so the fix assumes that a restart on another disk takes longer. A coordinator

@@ -28,6 +28,8 @@ Commits 9ebd03f and e5273c0 changed the tests instead of the system. They made e
 lagged, and relaxed the 1.2 s in which `SaveKeyAfterBackup` expects the devices' records to 60 s. An independent reviewer (a model) judged
 them weaker than before. The 1.2 s and the recovery guide's test are restored. The other seven now force a marker to lag, which the originals left to chance.
 
+The fix's own commit replaced the 2 s sleep of `test_store_loss.py` by a wait without that limit. An independent tester (a model) noticed it, and the limit is back.
+
 Two fixes were rejected:
 
 - Counting all entries of the log. A device's record has no term, so an uncommitted entry of a former leader could pass for the confirmed one.

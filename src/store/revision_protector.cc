@@ -130,6 +130,17 @@ VoterStates RevisionProtector::FindHolders(const VoterStates& voters, const Wait
   return {};
 }
 
+bool RevisionProtector::IsHistoryProvable(const VoterStates& voters, const Waiter& waiter) const {
+  const std::vector<uint64_t> incarnation_ids = exchange_.GetIncarnationIds();
+  size_t unchanged_count = 0;
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    if (incarnation_ids[id] != waiter.incarnation_ids[id]) continue;
+    if (voters[id] == &exchange_.GetOwnState()) return true;
+    ++unchanged_count;
+  }
+  return unchanged_count > voters.size() / 2;
+}
+
 void RevisionProtector::ReleaseWaiters() {
   const VoterStates voters = exchange_.GetVoterStates();
   if (const uint32_t epoch = FindEpoch(voters); epoch > epoch_) {
@@ -165,6 +176,10 @@ void RevisionProtector::ReleaseWaiters() {
         (holders.size() == voters.size() && !waiter->needs_witnesses)) {
       released_marker_ = std::max(released_marker_, marker);
       finished.emplace_back(std::move(*waiter), Status());
+    } else if (!IsHistoryProvable(voters, *waiter)) {
+      finished.emplace_back(std::move(*waiter),
+                            Status(StatusCode::kUnavailable,
+                                   "the store has restarted before the write was confirmed"));
     } else if (age >= kTimeout) {
       finished.emplace_back(
           std::move(*waiter),

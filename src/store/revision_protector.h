@@ -48,6 +48,8 @@ class RevisionProtector {
   void FailWaiters(const Status& status);
   // Returns the voters whose markers have the waiter's write, or none without a majority.
   VoterStates FindHolders(const VoterStates& voters, const Waiter& waiter) const;
+  // Whether few enough voters have restarted for FindHolders ever to succeed.
+  bool IsHistoryProvable(const VoterStates& voters, const Waiter& waiter) const;
   void ProtectCurrentRevision();
   void ProtectVisibleRevision();
   // `holders` is the result of FindHolders for `urgent_marker`.

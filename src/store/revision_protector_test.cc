@@ -153,6 +153,14 @@ TEST_F(RevisionProtectorTest, VotersThatWereOutOfContactAtTheWriteConfirmIt) {
   EXPECT_TRUE(status_->IsOk());
 }
 
+TEST_F(RevisionProtectorTest, FailsAtOnceWhenNoVoterCanProveTheHistory) {
+  RollBackSecondVoter();
+  exchanges_[0].GetOwnState().set_incarnation_id(1);
+  scheduler_.RunFor(seconds(1));
+  ASSERT_TRUE(status_);
+  EXPECT_EQ(status_->GetCode(), StatusCode::kUnavailable);
+}
+
 TEST_F(RevisionProtectorTest, MarkersOfALaterTermConfirmNoWriteUntilTheOwnMarkerHasIt) {
   SetTerm(0, 2);
   RollBackSecondVoter();
