@@ -11,4 +11,7 @@ With a required call, a blank line between two calls lost the second. No release
 
 **Cost.** One pass for each token of that white space.
 
-**Test.** `CallAfterRefusedWhitespaceIsKept` in `src/model/request/delivered_answer_test.cc`.
+**The same cause in a tag.** Another tester (a model) showed with a scripted model that a refused token such as `>{"` lost the `>` of the start tag, so that a strict call became content.
+The token that only ends the tag now replaces it.
+
+**Tests.** `CallAfterRefusedWhitespaceIsKept` and `RefusedTokenThatEndsTheStartTagKeepsTheCall` in `src/model/request/delivered_answer_test.cc`.

@@ -104,6 +104,15 @@ class NetworkMatcher final : public TokenMatcher {
         if (*is_call) return TokenSelection{*token};
       }
     }
+    // The model has started the call itself if only the bytes after its start tag are refused.
+    if (const std::string_view tag_end = bytes.substr(0, bytes.find('>') + 1);
+        !is_accepted && !tag_end.empty() && !PrecedesToolCall(position_.state) &&
+        PrecedesToolCall(ReadToken(TokenTrie::kNoToken, tag_end))) {
+      const TokenMask mask =
+          FilterMask([&](std::string_view other_bytes) { return other_bytes == tag_end; });
+      if (!std::ranges::all_of(mask, std::logical_not<>()))
+        return TokenSelection{sample_token(mask)};
+    }
     table_.StartTask(kMaxMaskStepCount);
     const Result<ReplacementRule> rule = FindReplacementRule(
         grammar_.network, table_, position_, read_lookahead(model_token), bytes.size());

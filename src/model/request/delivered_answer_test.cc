@@ -243,6 +243,11 @@ TEST(DeliveredAnswerTest, OtherTagIsNotCompletedAsACall) {
   ExpectInvalidAnswer(DeliverAnswer(codec, tools_and_format, "<tool_response>5"), "starts neither");
 }
 
+TEST(DeliveredAnswerTest, RefusedTokenThatEndsTheStartTagKeepsTheCall) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {">{"}, MakeCallTemplate(kCallInTags));
+  EXPECT_EQ(SampleTokenForText(codec, kDoseTools, "<tool_call", ">{"), '>');
+}
+
 // Within an array, the model may repeat a call that it would have written once.
 TEST(DeliveredAnswerTest, MaskOpensNoArrayForASingleCall) {
   const TextCodec codec = CreateCallArrayCodec();
