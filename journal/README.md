@@ -118,6 +118,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [accept-loss-waits-for-impaired-coordinator](bugs/accept-loss-waits-for-impaired-coordinator.md): `store accept-loss` waited for five minutes and failed if a coordinator was impaired or lacked the model
 - [accept-loss-waits-for-model](bugs/accept-loss-waits-for-model.md): After a restore whose model had been deleted, `store accept-loss` failed and the status promised a copy that could not come
 - [activation-bit-flip-changes-tokens](bugs/activation-bit-flip-changes-tokens.md): One flipped bit in a waiting pass changed the answer, and the wrong block stayed in the cache
+- [added-coordinator-shifts-first-boards](bugs/added-coordinator-shifts-first-boards.md): An update that added a coordinator forgot an undiscovered first board
 - [added-tokens-beside-tokenizer-json-ignored](bugs/added-tokens-beside-tokenizer-json-ignored.md): The import ignored added tokens that `tokenizer.json` lacked, so turn markers became plain text
 - [added-tokens-file-ignored](bugs/added-tokens-file-ignored.md): The import ignored `added_tokens.json`, so a chat's turn markers became plain text
 - [address-change-copies-damaged-database](bugs/address-change-copies-damaged-database.md): A change of addresses copied one voter's damaged database over two intact ones
@@ -164,6 +165,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [end-token-beyond-vocabulary-corrupts-heap](bugs/end-token-beyond-vocabulary-corrupts-heap.md): An end token without an embedding made each token mask write outside its memory
 - [end-token-text-in-answer](bugs/end-token-text-in-answer.md): The end token's name was appended to every answer of some models
 - [enroll-disables-update-rollback](bugs/enroll-disables-update-rollback.md): After `codedlm enroll`, a failed `station update` rolled back to the same faulty configuration
+- [enroll-from-backup-reverts-addresses](bugs/enroll-from-backup-reverts-addresses.md): `enroll` from a backup put a station's former addresses into the registry
 - [enroll-hides-move-on-former-version](bugs/enroll-hides-move-on-former-version.md): On boards of 0.3.0, `codedlm enroll` hid a new `data_directory` from `station update --all-at-once`
 - [environment-overrides-directory](bugs/environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
 - [equal-serial-revocation-is-not-stored](bugs/equal-serial-revocation-is-not-stored.md): A revocation with the serial of an active record was never stored
@@ -183,6 +185,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [fork-and-empty-disk-stop-store](bugs/fork-and-empty-disk-stop-store.md): A forked log and an empty disk stopped the store for good
 - [forked-log-with-later-term](bugs/forked-log-with-later-term.md): A returning voter whose lost history had a later term never served again
 - [forked-voter-acknowledges-lost-write](bugs/forked-voter-acknowledges-lost-write.md): A coordinator acknowledged a write that only its forked log had
+- [forked-voter-keeps-stale-mirror](bugs/forked-voter-keeps-stale-mirror.md): A coordinator kept the lost history's mirror after its forked member was replaced
+- [forked-voter-records-false-loss](bugs/forked-voter-records-false-loss.md): A forked coordinator recorded its lost revision on the devices
 - [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
 - [former-coordinator-leaves-answers-undelivered](bugs/former-coordinator-leaves-answers-undelivered.md): A batch that read every answer during an upgrade got every user refused for a day afterwards.
 - [former-coordinators-block-each-other](bugs/former-coordinators-block-each-other.md): In a manual upgrade from 0.2.0 with four or more coordinators, no remaining one could be drained
@@ -236,6 +240,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-changes-time-zone](bugs/mask-changes-time-zone.md): "10:00 EST" was verified as equal to 10:00Z
 - [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model started a value that the schema forbids, the mask gave one with another meaning
 - [mask-chooses-union-tag](bugs/mask-chooses-union-tag.md): The tag `"unsafe"` of a union of objects became `"safe"`
+- [mask-completes-other-tag-as-call](bugs/mask-completes-other-tag-as-call.md): The mask completed `<tool_response>` as a further tool call
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
 - [mask-drops-call-after-whitespace](bugs/mask-drops-call-after-whitespace.md): The mask dropped the model's own tool call after white space
 - [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
@@ -260,6 +265,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [member-list-misread](bugs/member-list-misread.md): `key import` misread stray quotes, a second table and Turkish capitals
 - [message-text-outside-content-dropped](bugs/message-text-outside-content-dropped.md): A message whose text was not in `content` reached the model empty
 - [mirror-reload-keeps-failing](bugs/mirror-reload-keeps-failing.md): A mirror's reload could keep losing its watch, so its replica broke streams or missed a deleted answer.
+- [missed-board-hides-outdated-backup](bugs/missed-board-hides-outdated-backup.md): A board that had missed all later updates hid that a backup was outdated
 - [missed-code-change-overwrites-shards](bugs/missed-code-change-overwrites-shards.md): A coordinator that had missed a change of k made restarted devices overwrite their shards
 - [mixed-pipes-shift-table-columns](bugs/mixed-pipes-shift-table-columns.md): A row whose outer pipes differed from the table's was shifted
 - [mixed-version-stream-loses-call](bugs/mixed-version-stream-loses-call.md): During an upgrade, a resumed stream lost its tool call or delivered it twice
@@ -306,6 +312,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [ready-peer-hides-paused-owner](bugs/ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
 - [recovery-drops-completed-answer](bugs/recovery-drops-completed-answer.md): The recovery from two broken coordinators dropped the end of a delivered answer
 - [recovery-from-backup-reverts-code](bugs/recovery-from-backup-reverts-code.md): The recovery of two coordinators from a backup gave the spares a former n, k and f
+- [refused-replacement-changes-key](bugs/refused-replacement-changes-key.md): `replace --new-api-key` changed the key before it refused another n, k or f
 - [registry-resends-clog-link](bugs/registry-resends-clog-link.md): Repeated registry records delayed a revocation on a slow link
 - [reinstall-deleted-model](bugs/reinstall-deleted-model.md): The first model could not be installed again after `model_directory` was deleted
 - [relative-data-directory-erased](bugs/relative-data-directory-erased.md): `station update` deleted the data of every node whose `data_directory` was a relative path
@@ -315,7 +322,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [removed-coordinator-keeps-old-key](bugs/removed-coordinator-keeps-old-key.md): A coordinator that `station update` had removed kept serving the store to a replaced key
 - [removed-coordinator-stops-store](bugs/removed-coordinator-stops-store.md): Deleting the third coordinator from `station.toml` left the store dependent on a board that the station no longer listed
 - [removed-station-gets-prompts](bugs/removed-station-gets-prompts.md): After a restart, a station sent prompts to a station that had been removed
-- [renamed-board-station-stays-removed](bugs/renamed-board-station-stays-removed.md): `station update` does not deliver a station's new name
+- [renamed-board-station-stays-removed](bugs/renamed-board-station-stays-removed.md): `station update` did not deliver a station's new name
 - [renamed-station-misses-removal](bugs/renamed-station-misses-removal.md): The removal of a renamed station was confirmed but never sent
 - [renew-skips-station-after-restore](bugs/renew-skips-station-after-restore.md): `cooperative renew` omitted a station that a restored directory lacked
 - [renewed-removal-removes-successor](bugs/renewed-removal-removes-successor.md): Signing an old removal again removed the station that had taken its name
@@ -357,6 +364,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [second-approval-revokes-first](bugs/second-approval-revokes-first.md): Two clicks on the station page gave two spares the same slot, so the second revoked the first without a question
 - [second-import-damages-model](bugs/second-import-damages-model.md): Two imports into one directory destroyed its model
 - [second-removal-forgets-first](bugs/second-removal-forgets-first.md): After two stations of one name were removed, a backup made the first a member again
+- [second-rollback-selects-lost-history](bugs/second-rollback-selects-lost-history.md): A second rollback of one disk made a lost history win
 - [second-successor-goes-unreported](bugs/second-successor-goes-unreported.md): Of two successors of a removed station, the loser was not reported
 - [setup-omits-shared-device](bugs/setup-omits-shared-device.md): `station setup` succeeded without the device of a shared board that had lost power between its two installations
 - [setup-waits-for-reimaged-board](bugs/setup-waits-for-reimaged-board.md): A repeated `station setup` never finished after a planned board had got a new image
@@ -412,6 +420,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [update-leaves-coordinator-drained](bugs/update-leaves-coordinator-drained.md): A rolling `station update` left a coordinator drained, if its board's device had moved to a board of its own
 - [update-record-passes-key-check](bugs/update-record-passes-key-check.md): A backup that was copied over the directory passed the key check, and a spare got the replaced key
 - [update-record-restores-replaced-key](bugs/update-record-restores-replaced-key.md): `station update` made a replaced key valid again after a backup was copied over the directory
+- [update-waits-for-drain-without-store](bugs/update-waits-for-drain-without-store.md): `station update --all-at-once` waited for a drain that a station without its store cannot start
 - [update-without-boards-claims-success](bugs/update-without-boards-claims-success.md): An update that discovered no board said that all other boards were updated
 - [upgrade-after-downgrade-discards-disks](bugs/upgrade-after-downgrade-discards-disks.md): An upgrade after a downgrade declared current disks obsolete
 - [upgrade-ends-constrained-requests](bugs/upgrade-ends-constrained-requests.md): An upgrade ended constrained requests of the former version with `invalid_answer`
