@@ -58,13 +58,23 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | 4a9b47d | 8,452 calls with 61,609 tokens under 413 faults; 196 rounds of disk faults | No find |
 | 4a9b47d | 793 streams through the proxy under 26 faults; 458 constrained requests; 92 random updates | Nothing beyond the listed bugs |
 | After 4a9b47d | 124 sequences of station removals; 32 power cuts; 22 restarts of voters with another version; 31 kills of two voters | Nothing beyond the listed bugs |
+| 8e14ecf | 1,645 requests with 116,172 tokens under 188 faults, checked against 40 promises; 179 rounds of disk faults (one run and 29 rounds at 6e5c172) | No violation. Four directed tests of forks found bugs |
+| 8e14ecf, 6e5c172 | 10 reboots or wipes of devices beside 25 answers of 4,000 tokens of context, on `tiny` | All tokens exact; the largest gap was 0.25 s |
+| 8e14ecf | 280 proxied calls, 15 runs of `ask` and 12 answers on the chat page, with two peers and 36 faults | All equal the answers without faults |
+| 8e14ecf | 6 upgrades of two peers with 1,031 answers; 19 model installations with faults; 112 concurrent approvals; 516 key commands, 54 of them killed | No refusal, lost approval or accepted revoked key |
+| 47a9387 | 36 power cuts, 55 kills of two coordinators and 28 alternating restarts; 13 pairs of numbers and 30 races on one `Idempotency-Key` | Nothing beyond the listed bugs |
+| 1a29e7a | 3,000 random schemas and tools, 209 of them on a station | No crash or hang; the station equals the reference |
+| 6ebfb5d to 3bb5f89 | Kills, pauses, partitions, power cuts and rolling upgrades with 1 to 4 coordinators | None of over 15,000 acknowledged requests missing |
 
 ## Not run
 
 - `13b` itself, in 4 GB or with a rebuild; Open WebUI; the ARM kernels on hardware; the store's quota of 1 GiB.
 - The back-forward cache of Safari and Firefox.
-- Independent tests of the last fixes: 1eba0a9 (prompts), 6c22787 and 9104ed7 (masks), f178042 (crashes and retention) and 26b620c (the store).
 - The store with etcd 3.5.
 - A board of 0.3.0 erases its coordinator at once when a server says that it is not configured (by reading).
 - In one of five runs with a peer, four devices ended while they were paused. No log was kept, and four repetitions showed nothing. Nor did 18 pauses of four or seven devices, of up to 35 s, under load and without a peer.
 - Non-voting coordinators once stalled for 6 s during a one-way cut at a voter. The cause is unknown.
+- Streams through the proxy stalled for 8 s while one coordinator's etcd was paused, packet loss at one coordinator gave gaps of 5 to 12 s, and one broken link
+  gave 503 for 14 s. None was repeated. Once in about 95 restarts of all voters, a station was still unhealthy after 40 s; no log was kept.
+- By reading: a fork is missed if the other history's first term starts beyond the forked log's commit index and has another number. With about 117 ms of
+  round trip to the devices, late answers could pause a prompt until it is refused.
