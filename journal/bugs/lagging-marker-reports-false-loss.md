@@ -28,6 +28,10 @@ Commits 9ebd03f and e5273c0 changed the tests instead of the system. They made e
 lagged, and relaxed the 1.2 s in which `SaveKeyAfterBackup` expects the devices' records to 60 s. An independent reviewer (a model) judged
 them weaker than before. The 1.2 s and the recovery guide's test are restored. The other seven now force a marker to lag, which the originals left to chance.
 
+The restored 1.2 s of wall time then failed once under load. `SaveKeyAfterBackup` now counts them in timer ticks of the stores' own event loop, restarts
+the count after a stall of 200 ms, and asserts the record. It then waits for the third marker, which an acknowledgement does not guarantee.
+`RevisionProtectorTest.DevicesLearnARevisionWithinASecondOfThePreviousRecord` checks the limit in virtual time.
+
 The fix's own commit replaced the 2 s sleep of `test_store_loss.py` by a wait without that limit. An independent tester (a model) noticed it, and the limit is back.
 
 Two fixes were rejected:

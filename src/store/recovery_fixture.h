@@ -77,9 +77,30 @@ class RecoveryTest : public EtcdClusterTest {
     StartAll();
     for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
     SaveKey(0, "new");
+    const Marker marker = std::max(MemberDirectory(GetDisk(0)).ReadMarker(),
+                                   MemberDirectory(GetDisk(1)).ReadMarker());
     // The devices learn it within a second.
-    testing::RunLoopFor(loop_, std::chrono::milliseconds(1200));
+    RunLoopWithoutStall(std::chrono::milliseconds(1200));
+    ASSERT_TRUE(HasDeviceRecord(GetMarkerRevision(marker)));
+    // SaveKey guarantees only two markers, and a test uses the third disk as the newer one.
+    ASSERT_TRUE(
+        RetryUntilSuccess([&] { return MemberDirectory(GetDisk(2)).ReadMarker() >= marker; }));
     StopAll();
+  }
+
+  // Runs the loop for `duration`, counted in timer ticks. The stores' timers are on the same loop,
+  // so a slow machine delays them as much. A stall can end the voters' contact, without which they
+  // write no record, so it restarts the count.
+  void RunLoopWithoutStall(Duration duration) {
+    constexpr Duration kTickInterval = std::chrono::milliseconds(50);
+    constexpr Duration kStallThreshold = std::chrono::milliseconds(200);
+    Duration elapsed{};
+    TimePoint tick_time = loop_.GetTime();
+    const PeriodicTimer timer(loop_, kTickInterval, [&] {
+      const TimePoint previous_time = std::exchange(tick_time, loop_.GetTime());
+      elapsed = tick_time - previous_time > kStallThreshold ? Duration{} : elapsed + kTickInterval;
+    });
+    ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return elapsed >= duration; }));
   }
 
   void ExpectLossReport() {
@@ -230,13 +251,16 @@ class RecoveryTest : public EtcdClusterTest {
   // Waits until every online device has a record of the current revision.
   void WaitForDeviceRecords() {
     const Revision revision = CommitTransaction(GetStore(0), {});
-    ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] {
-      return std::ranges::any_of(device_records_[online_device_count_ - 1], [&](const auto& entry) {
-        Marker marker = 0;
-        std::memcpy(&marker, entry.second.data() + 8, sizeof(marker));
-        return GetMarkerRevision(marker) >= revision;
-      });
-    }));
+    ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return HasDeviceRecord(revision); }));
+  }
+
+  // Whether every online device has a record of `revision` or a later one.
+  bool HasDeviceRecord(Revision revision) {
+    return std::ranges::any_of(device_records_[online_device_count_ - 1], [&](const auto& entry) {
+      Marker marker = 0;
+      std::memcpy(&marker, entry.second.data() + 8, sizeof(marker));
+      return GetMarkerRevision(marker) >= revision;
+    });
   }
 
   // Records the error that ends a watch of coordinator `id`'s later changes.
