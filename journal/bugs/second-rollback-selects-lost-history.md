@@ -25,10 +25,7 @@ The first version ignored the record whenever two disks agreed. That would lose 
 A forked disk passes for current if its marker has exactly the recorded revision, and its log ends before the recorded term, which takes a
 second election in the acknowledged history. A voter that has only missed an election looks the same, and must be able to run.
 
-The fix also causes a false report, which another independent tester (a model) showed by holding a narrow window open. A write that waits through an
-election is recorded with the new term. If the voters restart before the next record, a former leader with a higher marker counts as forked. It is replaced, or
-the store waits while the third voter is down. Nothing is lost. That disk looks like a short fork above the record, so accepting it would hide a real loss.
-`StartPolicyTest.KnownIssueLateRecordOfALowerRevisionContradictsAnIntactVoter` shows it.
+The fix also caused a [false report of a fork](late-low-record-erases-intact-voter.md), which is fixed.
 
 ## Cost
 

@@ -163,6 +163,7 @@ void RevisionProtector::ReleaseWaiters() {
 
   Marker urgent_marker = 0;
   VoterStates urgent_holders;
+  Waiter urgent_waiter;
   std::vector<std::pair<Waiter, Status>> finished;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const Duration age = loop_.GetTime() - waiter->start_time;
@@ -190,16 +191,21 @@ void RevisionProtector::ReleaseWaiters() {
       if (has_majority && (is_voter_missing || age >= kWitnessDelay) && marker > urgent_marker) {
         urgent_marker = marker;
         urgent_holders = holders;
-        if (marker >= witnesses_.GetWrittenMarker())
-          recorded_waiter_ = {.revision = waiter->revision,
-                              .incarnation_ids = waiter->incarnation_ids};
+        urgent_waiter = {.revision = waiter->revision, .incarnation_ids = waiter->incarnation_ids};
       }
       ++waiter;
       continue;
     }
     waiter = waiters_.erase(waiter);
   }
-  WriteWitnesses(urgent_marker, urgent_holders);
+  const std::optional<proto::TermStart> term_start = FindRecordedTermStart(voters, urgent_holders);
+  if (term_start && urgent_marker > witnesses_.GetWrittenMarker() &&
+      !CheckTermBound(urgent_marker, *term_start)) {
+    urgent_marker = 0;
+  }
+  if (urgent_marker > 0 && urgent_marker >= witnesses_.GetWrittenMarker())
+    recorded_waiter_ = std::move(urgent_waiter);
+  WriteWitnesses(urgent_marker, term_start);
   // The other voters may continue without that revision, and its record would then show a loss.
   const Marker recorded_marker = MakeMarker(epoch_, recorded_waiter_.revision);
   witnesses_.SetWritePaused(recorded_marker == witnesses_.GetWrittenMarker() &&
@@ -209,15 +215,36 @@ void RevisionProtector::ReleaseWaiters() {
   for (const auto& [waiter, status] : finished) waiter.on_done(status);
 }
 
-void RevisionProtector::WriteWitnesses(Marker urgent_marker, const VoterStates& holders) {
-  const VoterStates voters = exchange_.GetVoterStates();
-  if (!MayWriteWitnesses(voters)) return;
+// A voter that missed the term counts as forked if its marker is above the record. The record must
+// therefore include all revisions of earlier terms, as a read after the term's start does.
+bool RevisionProtector::CheckTermBound(Marker marker, const proto::TermStart& term_start) {
+  const std::string encoded_start = term_start.SerializeAsString();
+  if (encoded_start == term_bound_.encoded_start) {
+    if (marker >= term_bound_.marker) return true;
+    if (GetRequestedMarker() >= term_bound_.marker) return false;
+  }
+  if (std::exchange(is_reading_term_bound_, true)) return false;
+  read_position_(guard_.WrapCallback(
+      [this, encoded_start, epoch = epoch_](const Result<StorePosition>& position) {
+        is_reading_term_bound_ = false;
+        if (!position.IsOk() || epoch != epoch_) return;
+        term_bound_ = {encoded_start, MakeMarker(epoch, position->revision)};
+        // The earlier waiters have already waited for kWitnessDelay.
+        AddWaiter({.revision = position->revision,
+                   .start_time = loop_.GetTime() - kWitnessDelay,
+                   .on_done = [](const Status&) {}});
+      }));
+  return false;
+}
+
+void RevisionProtector::WriteWitnesses(Marker urgent_marker,
+                                       const std::optional<proto::TermStart>& term_start) {
+  if (!MayWriteWitnesses(exchange_.GetVoterStates())) return;
   const bool is_due = loop_.GetTime() - witness_write_time_ >= kWitnessWriteInterval;
   const Marker marker = std::max(urgent_marker, is_due ? released_marker_ : 0);
   if (marker <= witnesses_.GetWrittenMarker()) return;
   witness_write_time_ = loop_.GetTime();
-  witnesses_.WriteMarker(
-      marker, marker == urgent_marker ? FindRecordedTermStart(voters, holders) : std::nullopt);
+  witnesses_.WriteMarker(marker, marker == urgent_marker ? term_start : std::nullopt);
 }
 
 }  // namespace codedlm::store

@@ -44,6 +44,12 @@ class RevisionProtector {
     std::vector<uint64_t> incarnation_ids;  // By voter id, as known at start_time.
   };
 
+  // No term before that of `encoded_start`, a serialized TermStart, has a revision above `marker`.
+  struct TermBound {
+    std::string encoded_start;
+    Marker marker = 0;
+  };
+
   void AddWaiter(Waiter waiter);
   void FailWaiters(const Status& status);
   // Returns the voters whose markers have the waiter's write, or none without a majority.
@@ -52,8 +58,11 @@ class RevisionProtector {
   bool IsHistoryProvable(const VoterStates& voters, const Waiter& waiter) const;
   void ProtectCurrentRevision();
   void ProtectVisibleRevision();
-  // `holders` is the result of FindHolders for `urgent_marker`.
-  void WriteWitnesses(Marker urgent_marker, const VoterStates& holders);
+  // Returns whether a record may pair `marker` with `term_start`. If not, it starts the protection
+  // of a revision that may be paired with it, whose record also confirms `marker`.
+  bool CheckTermBound(Marker marker, const proto::TermStart& term_start);
+  // `term_start` is the result of FindRecordedTermStart for `urgent_marker`.
+  void WriteWitnesses(Marker urgent_marker, const std::optional<proto::TermStart>& term_start);
 
   EventLoop& loop_;
   MemberExchange& exchange_;
@@ -62,6 +71,8 @@ class RevisionProtector {
   EventLoop::Task on_marker_requested_;
   std::list<Waiter> waiters_;
   Waiter recorded_waiter_;  // The latest with the highest revision that needed the witnesses.
+  TermBound term_bound_;
+  bool is_reading_term_bound_ = false;
   uint32_t epoch_ = 0;
   bool is_forked_ = false;
   Marker released_marker_ = 0;  // The highest that was reported as protected.

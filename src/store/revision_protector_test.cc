@@ -58,6 +58,26 @@ class RevisionProtectorTest : public ::testing::Test {
     SetMarker(1, 4);
   }
 
+  // Revision 7 waits through an election. Then only voters 0 and 1 have it, with term 3.
+  void ProtectRevisionAcrossElection() {
+    for (MemberExchange& exchange : exchanges_) {
+      exchange.GetOwnState().set_supports_epoch_votes(true);
+      exchange.GetOwnState().set_rejects_legacy_markers(true);
+    }
+    on_position_ = nullptr;
+    ProtectRevision(7);
+    SetTerm(2, 2);
+    SetMarker(2, 8);
+    for (const uint32_t id : {0, 1}) SetTerm(id, 3);
+    for (const uint32_t id : {0, 1}) SetMarker(id, 7);
+  }
+
+  void AnswerPositionRead(const Result<StorePosition>& position) {
+    ASSERT_TRUE(on_position_);
+    std::exchange(on_position_, nullptr)(position);
+    scheduler_.RunFor(seconds(1));
+  }
+
   void AnswerDelayedWrite() {
     for (uint32_t slot = 0; slot < 14; ++slot) witnesses_.OnReply(slot, write_request_id_, {});
     ASSERT_EQ(witnesses_.GetConfirmedMarker(), 5);
@@ -110,6 +130,47 @@ TEST_F(RevisionProtectorTest, AllMarkersSufficeWithoutDevices) {
   EXPECT_TRUE(status_->IsOk());
   // The devices learn it afterwards, to expose a rollback of all three disks.
   EXPECT_EQ(record_, MakeRecord(5, options_.station_secret));
+}
+
+TEST_F(RevisionProtectorTest, DevicesLearnARevisionWithinASecondOfThePreviousRecord) {
+  for (uint32_t id = 0; id < 3; ++id) SetMarker(id, 6);
+  ProtectRevision(5);
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return !record_.empty(); }, seconds(1)));
+  ProtectRevision(6);
+  scheduler_.RunFor(std::chrono::milliseconds(1050));  // Includes one period of the timer.
+  EXPECT_EQ(record_, MakeRecord(6, options_.station_secret));
+}
+
+TEST_F(RevisionProtectorTest, RecordThatNamesATermIncludesAllRevisionsOfEarlierTerms) {
+  ProtectRevisionAcrossElection();
+  ASSERT_EQ(record_, "");
+  AnswerPositionRead(Status(StatusCode::kUnavailable, "no leader"));
+  AnswerPositionRead(StorePosition{8});
+  EXPECT_EQ(record_, "");
+  EXPECT_EQ(protector_->GetRequestedMarker(), 8);
+  for (const uint32_t id : {0, 1}) SetMarker(id, 8);
+  AnswerRequest(0, 14, {record_});
+  EXPECT_EQ(witnesses_.GetHighestRecord().marker(), 8);
+  EXPECT_EQ(witnesses_.GetHighestRecord().term_start().term(), 3);
+  ASSERT_TRUE(status_);
+  EXPECT_TRUE(status_->IsOk());
+  // A later write of the same term needs no read.
+  ProtectRevision(9);
+  for (const uint32_t id : {0, 1}) SetMarker(id, 9);
+  EXPECT_EQ(witnesses_.GetWrittenMarker(), 9);
+  EXPECT_FALSE(on_position_);
+}
+
+TEST_F(RevisionProtectorTest, RequestsTheRevisionsOfEarlierTermsAgainAfterATimeout) {
+  ProtectRevisionAcrossElection();
+  AnswerPositionRead(StorePosition{8});
+  scheduler_.RunFor(seconds(10));
+  ASSERT_EQ(protector_->GetRequestedMarker(), 0);
+  ProtectRevision(7);
+  scheduler_.RunFor(seconds(1));
+  AnswerPositionRead(StorePosition{8});
+  EXPECT_EQ(protector_->GetRequestedMarker(), 8);
+  EXPECT_EQ(record_, "");
 }
 
 TEST_F(RevisionProtectorTest, IgnoresTheMarkerOfAForkedVoter) {

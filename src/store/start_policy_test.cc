@@ -284,14 +284,6 @@ TEST_F(StartPolicyTest, KnownIssueShortForkAtExactlyTheRecordedRevisionIsNotDete
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ContradictsDeviceRecord(voters_, 0)), "Contradicts");
 }
 
-// Voter 0 has revision 8 of the same history, and revision 7 was recorded only after an election.
-TEST_F(StartPolicyTest, KnownIssueLateRecordOfALowerRevisionContradictsAnIntactVoter) {
-  SetDeviceRecord();
-  SetMarkers({8, 7, 7});
-  SetTerms(0, {{1, {1}}, {4, {2}}}, 39);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ContradictsDeviceRecord(voters_, 0)), "Contradicts");
-}
-
 TEST_F(StartPolicyTest, RecordNamesATermOnlyIfAVoterLacksItAndNoneHasAnEarlierVersion) {
   for (size_t id = 0; id < 3; ++id) {
     SetTerms(id, {{1, {1}}, {4, {2}}}, 39);
