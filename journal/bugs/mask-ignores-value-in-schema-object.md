@@ -7,6 +7,8 @@ So did a `value` after a `description` that filled the lookahead, and `"value": 
 
 **Fix.** The object must end within the lookahead. Apart from a final `value`, it may have only a `type`, and a `title` and a `description` without digits. Anything else is an invalid answer.
 
+**Booleans.** A later check by a model showed that `{"type": "boolean", "description": false}` still became `true`. A `title` and a `description` must now be strings that state no boolean.
+
 **Cost.** Of the 254 requests in those figures, six more are invalid: three that were right and three that were wrong. Of the 100 ordinary greedy requests, 20 are now invalid.
 
 **Test.** `SchemaObjectThatMayStateAnotherValueIsInvalid` in `src/model/sampling/model_value_test.cc`.

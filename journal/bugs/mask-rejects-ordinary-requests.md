@@ -26,8 +26,9 @@ values. Eight calls have temperature 0.7, and the rest are greedy. The second se
 | Release 0.3.0 | 60 / 1 / 28 / 11 | 55 / 1 / 36 / 8 | 27 / 0 / 19 / 8 |
 | Before | 42 / 25 / 26 / 7 | 47 / 26 / 22 / 5 | 13 / 36 / 4 / 1 |
 | After | 47 / 19 / 27 / 7 | 50 / 21 / 24 / 5 | 16 / 31 / 6 / 1 |
+| With the later fixes for [schema objects](mask-ignores-value-in-schema-object.md), [calls](mask-changes-number-of-calls.md) and [`null`](mask-replaces-value-with-null.md) | 46 / 20 / 27 / 7 | 50 / 23 / 22 / 5 | 14 / 34 / 5 / 1 |
 
-In the five new wrong answers, the model wrote a wrong argument itself. Where 0.3.0 was right and the answer is still invalid, the model wrote prose for a top-level scalar,
+In the five wrong answers that this fix added, the model wrote a wrong argument itself. Where 0.3.0 was right and the answer is still invalid, the model wrote prose for a top-level scalar,
 a word that its `enum` lacks, a container of other values, or two different spellings.
 
 **Tests.** `SchemaObjectOrCodeFenceAroundAValueIsStructure` and `OneAndZeroSpellBooleans` in `src/model/sampling/model_value_test.cc`.

@@ -127,6 +127,13 @@ void Network::MarkNodesBeforeToolCalls(const std::set<NodeId>& head_nodes) {
       if (std::exchange(nodes_[source].precedes_tool_call, false)) unmarked_nodes.push_back(source);
     }
   }
+  std::vector<NodeId> marked_nodes(head_nodes.begin(), head_nodes.end());
+  for (size_t index = 0; index < marked_nodes.size(); ++index) {
+    for (const NodeId source : sources[marked_nodes[index]]) {
+      if (!std::exchange(nodes_[source].may_precede_tool_call, true))
+        marked_nodes.push_back(source);
+    }
+  }
 }
 
 }  // namespace codedlm::model::grammar

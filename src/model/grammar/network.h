@@ -68,10 +68,11 @@ struct Node {
   ValueKind value_kind = ValueKind::kNone;
   bool is_after_name = false;    // A string rule that returns here reads a name, and not a value.
   bool is_fixed_number = false;  // Inside a number that is the only value of its schema.
-  bool is_listed_boolean =
-      false;                      // Inside a boolean of an enum, or of one of several alternatives.
-  bool is_function_name = false;  // Inside the name of a call that is not required.
+  // Inside a boolean or a null of an enum, or of one of several alternatives.
+  bool is_listed_literal = false;
+  bool is_function_name = false;    // Inside the name of a call that is not required.
   bool precedes_tool_call = false;  // Every path from here to the end has the head of a tool call.
+  bool may_precede_tool_call = false;  // Some path from here, in the same rule, has one.
 };
 
 // A grammar as a recursive transition network over bytes. No rule reaches a call of itself before
@@ -105,7 +106,7 @@ class Network {
   void SetValueKind(NodeId node, ValueKind kind) { nodes_[node].value_kind = kind; }
   void MarkFunctionName(NodeId node) { nodes_[node].is_function_name = true; }
   void MarkFixedNumber(NodeId node) { nodes_[node].is_fixed_number = true; }
-  void MarkListedBoolean(NodeId node) { nodes_[node].is_listed_boolean = true; }
+  void MarkListedLiteral(NodeId node) { nodes_[node].is_listed_literal = true; }
   // Records the `json_text` of a kListedString, whose opening quote leads to `after_quote`.
   void AddListedString(NodeId after_quote, std::string json_text) {
     listed_strings_[after_quote].push_back(std::move(json_text));
@@ -122,7 +123,8 @@ class Network {
   // whether the grammar accepts any such text.
   bool RemoveDeadEnds(const std::bitset<256>& single_byte_tokens);
 
-  // Sets `precedes_tool_call`. Each of `head_nodes` follows the name of a tool call's function.
+  // Sets `precedes_tool_call` and `may_precede_tool_call`. Each of `head_nodes` follows the name of
+  // a tool call's function.
   void MarkNodesBeforeToolCalls(const std::set<NodeId>& head_nodes);
 
   const std::vector<Node>& GetNodes() const { return nodes_; }

@@ -105,7 +105,11 @@ class SchemaCompiler {
       BuildEnum(key, *values, types, rule);
       return {};
     }
-    if ((types & kNullType) != 0) network_.AddLastText(rule, "null");
+    if ((types & kNullType) != 0) {
+      const NodeId first_node = network_.GetNodes().size();
+      network_.AddLastText(rule, "null");
+      if (key.is_in_union) network_.MarkListedLiteral(first_node);
+    }
     if ((types & kBooleanType) != 0) {
       for (const char* text : {"true", "false"}) network_.AddLastText(rule, text);
     }
@@ -168,7 +172,8 @@ class SchemaCompiler {
         AddConstant(rule, *value, document_.HasLiteralIntegers() && (types & kFractionType) == 0);
         for (NodeId node = first_node; node < network_.GetNodes().size(); ++node) {
           if (!has_choice) network_.MarkFixedNumber(node);
-          if (has_choice && value->is_boolean()) network_.MarkListedBoolean(node);
+          if (has_choice && (value->is_boolean() || value->is_null()))
+            network_.MarkListedLiteral(node);
         }
       }
     }

@@ -27,6 +27,12 @@ Status MakeStepLimitError(std::string_view task, size_t max_step_count) {
                    task, max_step_count);
 }
 
+Status MakeCallCountError() {
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the answer is not valid for its schema: the model's text after a tool call is "
+                   "not allowed, and replacing it would add or drop a call");
+}
+
 std::string_view RemoveLeadingWhitespace(std::string_view bytes) {
   return bytes.substr(std::min(bytes.find_first_not_of(kWhitespaceBytes), bytes.size()));
 }
@@ -80,7 +86,8 @@ class NetworkMatcher final : public TokenMatcher {
       const ModelText text = read_lookahead(model_token);
       const std::optional<bool> is_call = CanReadTag(text.bytes, offset, text.end);
       if (!is_call || *is_call) return TokenSelection{model_token, !is_call};
-      if (IsComplete()) return TokenSelection{DrawWithoutToolCall(mask_, sample_token)};
+      if (const std::string_view prefix = bytes.substr(0, offset); IsCompleteAfterCall(prefix))
+        return SelectTokenAfterCall(model_token, prefix, sample_token, read_lookahead);
       return MakeError(StatusCode::kInvalidArgument,
                        "the answer is not valid for its schema: the model wrote a '<' that starts "
                        "neither a tool call nor a value");
@@ -112,6 +119,17 @@ class NetworkMatcher final : public TokenMatcher {
           FilterMask([&](std::string_view other_bytes) { return other_bytes == tag_end; });
       if (!std::ranges::all_of(mask, std::logical_not<>()))
         return TokenSelection{sample_token(mask)};
+    }
+    if (!is_accepted) {
+      size_t prefix_size = 0;
+      while (prefix_size < bytes.size() && ReadText(bytes.substr(0, prefix_size + 1)) != kDeadState)
+        ++prefix_size;
+      const std::string_view prefix = bytes.substr(0, prefix_size);
+      if (IsCompleteAfterCall(prefix))
+        return SelectTokenAfterCall(model_token, prefix, sample_token, read_lookahead);
+      CODEDLM_ASSIGN_OR_RETURN(const bool is_checked,
+                               CheckCallSeparator(prefix, read_lookahead(model_token)));
+      if (!is_checked) return TokenSelection{model_token, true};
     }
     table_.StartTask(kMaxMaskStepCount);
     const Result<ReplacementRule> rule = FindReplacementRule(
@@ -165,7 +183,10 @@ class NetworkMatcher final : public TokenMatcher {
     TokenMask mask;
   };
 
-  bool IsComplete() const { return table_.GetItems(position_.state).front().node == kFinalNode; }
+  bool IsComplete() const { return IsComplete(position_.state); }
+  bool IsComplete(StateId state) const {
+    return state != kDeadState && table_.GetItems(state).front().node == kFinalNode;
+  }
 
   // Returns the tokens of `mask_` whose bytes `is_kept` accepts.
   template <typename Predicate>
@@ -250,6 +271,76 @@ class NetworkMatcher final : public TokenMatcher {
     return std::nullopt;
   }
 
+  // Returns whether the state after `prefix` is outside values and free text, and a call may
+  // follow.
+  bool MayPrecedeToolCall(std::string_view prefix) {
+    const StateId state = ReadText(prefix);
+    return std::ranges::any_of(
+               table_.GetItems(state),
+               [&](const Item& item) { return table_.GetNode(item.node).may_precede_tool_call; }) &&
+           ReadText(std::string(prefix) + 'x') == kDeadState;
+  }
+
+  // Returns whether only the end of the answer or a further call may follow `prefix`.
+  bool IsCompleteAfterCall(std::string_view prefix) {
+    return IsComplete(ReadText(prefix)) && MayPrecedeToolCall(prefix);
+  }
+
+  // Returns whether `text` has a start tag after `prefix`, with which it starts, or nullopt if that
+  // needs a longer lookahead.
+  std::optional<bool> ContainsStartTag(const ModelText& text, std::string_view prefix) {
+    for (size_t offset = text.bytes.find('<', prefix.size()); offset != std::string::npos;
+         offset = text.bytes.find('<', offset + 1)) {
+      if (CanReadTag(std::string(prefix) + text.bytes.substr(offset), prefix.size(), text.end) ==
+          true)
+        return true;
+    }
+    for (const TokenId token : text.tokens) {
+      if (vocabulary_->GetTokenBytes(token).empty() && PrecedesToolCall(ReadToken(token, "")))
+        return true;
+    }
+    return text.end == ModelText::End::kOpen ? std::nullopt : std::optional(false);
+  }
+
+  // Discards the model's text after `prefix`, a start of `model_token` that completes the answer.
+  // Fails if that would drop a further call, or lead the model to one.
+  Result<TokenSelection> SelectTokenAfterCall(TokenId model_token, std::string_view prefix,
+                                              const TokenDraw& sample_token,
+                                              const LookaheadReader& read_lookahead) {
+    const std::optional<bool> has_call = ContainsStartTag(read_lookahead(model_token), prefix);
+    if (!has_call) return TokenSelection{model_token, true};
+    TokenMask mask(mask_.size());
+    if (IsComplete()) {
+      for (const TokenId token : vocabulary_->GetEndTokens()) AllowToken(mask, token);
+    } else {
+      mask = FilterMask([&](std::string_view bytes) {
+        return prefix.starts_with(bytes) && IsComplete(ReadText(bytes));
+      });
+    }
+    if (std::ranges::all_of(mask, std::logical_not<>())) return MakeCallCountError();
+    const TokenId token = sample_token(mask);
+    const std::optional<bool> keeps_call =
+        IsComplete() ? false
+                     : ContainsStartTag(read_lookahead(token), vocabulary_->GetTokenBytes(token));
+    if (keeps_call && *keeps_call != *has_call) return MakeCallCountError();
+    return TokenSelection{token, !keeps_call};
+  }
+
+  // Fails if the model's `text`, of which only `prefix` is accepted, has a further call without an
+  // allowed separator, or no call after a separator. Returns false if it needs a longer lookahead.
+  Result<bool> CheckCallSeparator(std::string_view prefix, const ModelText& text) {
+    prefix = prefix.substr(0, prefix.find_last_not_of(kWhitespaceBytes) + 1);
+    const char last_byte = prefix.empty() ? position_.last_punctuation : prefix.back();
+    const bool follows_separator = prefix.empty() && last_byte == ',' &&
+                                   PrecedesToolCall(position_.state) && ReadText("{") != kDeadState;
+    if ((!follows_separator && last_byte != '}') || !MayPrecedeToolCall(prefix)) return true;
+    const size_t offset = text.bytes.find_first_not_of(" \t\r\n,;", prefix.size());
+    if (offset == std::string::npos && text.end == ModelText::End::kOpen) return false;
+    const bool has_call = offset != std::string::npos && text.bytes[offset] == '{';
+    if (has_call != follows_separator) return MakeCallCountError();
+    return true;
+  }
+
   // Only the model starts an optional or a further call, unless `mask` has no other token.
   TokenId DrawWithoutToolCall(TokenMask mask, const TokenDraw& sample_token) {
     TokenId token = sample_token(mask);
@@ -296,6 +387,10 @@ class NetworkMatcher final : public TokenMatcher {
     const size_t early_end_count =
         std::erase_if(items, [](const Item& item) { return item.node == kEarlyEndNode; });
     return early_end_count == 0 ? state : table_.InternItems(std::move(items));
+  }
+
+  StateId ReadText(std::string_view bytes) {
+    return bytes.empty() ? position_.state : ReadToken(TokenTrie::kNoToken, bytes);
   }
 
   bool CanRead(TokenId token, std::string_view bytes) {

@@ -113,11 +113,14 @@ std::set<std::string_view> ListLiterals(StateTable& table, StateId state, char l
 bool HasValueChoice(StateTable& table, StateId state, char last_byte) {
   if (FindValueKind(table, table.GetNextState(state, '"')) > ValueKind::kFixedString) return true;
   const std::set<std::string_view> literals = ListLiterals(table, state, last_byte);
-  // An earlier member may have excluded the alternative with the other boolean.
+  // An earlier member may have excluded the alternative with another value.
   const auto is_listed = [&](std::string_view literal) {
+    // JudgeContainerStart decides where a container is allowed beside null.
+    if (literal == "null" && (AcceptsText(table, state, "[") || AcceptsText(table, state, "{")))
+      return false;
     return std::ranges::any_of(
         table.GetItems(table.GetNextState(state, literal.front())),
-        [&](const Item& item) { return table.GetNode(item.node).is_listed_boolean; });
+        [&](const Item& item) { return table.GetNode(item.node).is_listed_literal; });
   };
   return literals.size() > 1 || std::ranges::any_of(literals, is_listed) ||
          HasNumberChoice(table, state);

@@ -145,8 +145,12 @@ bool IsSchemaWithoutValue(std::string_view text) {
   text = text.substr(0, text.find_last_not_of(" \t\r\n,") + 1);
   std::optional<ExactJson> object = ParseExactJson(std::string(text) + '}', /*max_depth=*/2);
   if (!object || !object->is_object() || ContainsDigit(text)) return false;
-  object->erase("description");
-  object->erase("title");
+  for (const char* name : {"description", "title"}) {
+    const auto member = object->find(name);
+    if (member != object->end() && member->is_string() &&
+        FindLeadingBoolean(member->get<std::string>()).empty())
+      object->erase(name);
+  }
   return std::ranges::any_of(std::array{"integer", "number", "boolean", "string"},
                              [&](const char* type) {
                                return *object == ExactJson{{"type", type}};

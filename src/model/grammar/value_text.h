@@ -62,7 +62,7 @@ std::string_view NormalizeBoolean(std::string_view words);
 std::string FindLeadingBoolean(std::string_view content);
 
 // Returns whether `text`, an object without its closing brace, has the `type` of a JSON schema, and
-// otherwise at most a `title` and a `description` without digits.
+// otherwise at most a `title` and a `description`: strings that have no digit and state no boolean.
 bool IsSchemaWithoutValue(std::string_view text);
 
 // Returns whether the quote at `quote_offset` ends its string, and is not an unescaped part of it,

@@ -248,6 +248,100 @@ TEST(DeliveredAnswerTest, RefusedTokenThatEndsTheStartTagKeepsTheCall) {
   EXPECT_EQ(SampleTokenForText(codec, kDoseTools, "<tool_call", ">{"), '>');
 }
 
+// The model writes the first of `model_texts` that continues the answer so far, and otherwise
+// prefers a newline to the end token. Returns the last token, and the text before it.
+std::pair<SampledToken, std::string> GenerateFromTokenLists(
+    const TextCodec& codec, const std::vector<std::vector<std::string>>& model_texts) {
+  const CompletionRequest request = ParseGreedyChat(codec, kRequiredDoseTools);
+  std::vector<std::vector<TokenId>> contexts;
+  for (const std::vector<std::string>& parts : model_texts) {
+    std::vector<TokenId>& context = contexts.emplace_back(request.prompt_tokens);
+    for (const std::string& part : parts) {
+      const std::vector<TokenId> part_tokens = *codec.EncodePrompt(part);
+      context.insert(context.end(), part_tokens.begin() + 1, part_tokens.end());
+    }
+    context.push_back(codec.GetEndTokens().front());
+  }
+  const auto compute_logits = [&](const std::vector<TokenId>& tokens) {
+    std::vector<int32_t> logits(codec.GetVocabularySize());
+    logits['\n'] = 1 << 19;
+    const auto context = std::ranges::find_if(contexts, [&](const std::vector<TokenId>& other) {
+      return other.size() > tokens.size() &&
+             std::equal(tokens.begin(), tokens.end(), other.begin());
+    });
+    logits[context == contexts.end() ? codec.GetEndTokens().front() : context->at(tokens.size())] =
+        1 << 20;
+    return logits;
+  };
+  TokenSampler sampler(codec, request.parameters, request.prompt_tokens.size());
+  std::string text;
+  for (std::vector<TokenId> tokens = request.prompt_tokens;;) {
+    const SampledToken sampled = SampleFinalToken(sampler, tokens, compute_logits);
+    if (sampled.finish_reason) return {sampled, text};
+    tokens.push_back(sampled.token);
+    text += codec.GetTokenBytes(sampled.token);
+  }
+}
+
+TEST(DeliveredAnswerTest, TextAfterACallEndsTheAnswer) {
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  for (const TextCodec& codec : {CreateCallCodec(), CreateCallArrayCodec()}) {
+    const auto [last_token, text] =
+        GenerateFromTokenLists(codec, {{call, "Done."}, {call, "\n", call}});
+    EXPECT_EQ(last_token.error, "");
+    EXPECT_EQ(text, call);
+  }
+}
+
+TEST(DeliveredAnswerTest, TokenThatEndsACallAndStartsAnotherTagAddsNoCall) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {"><"}, MakeCallTemplate(kCallInTags));
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  const auto [last_token, text] = GenerateFromTokenLists(codec, {{call + "<tool_response>"}});
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_EQ(text, call);
+  EXPECT_THAT(
+      GenerateFromTokenLists(codec, {{call + "<tool_response>"}, {call, "\n", call}}).first.error,
+      HasSubstr("add or drop a call"));
+}
+
+TEST(DeliveredAnswerTest, FurtherCallAfterARefusedSeparatorIsNotDropped) {
+  const std::string call = R"({"name": "apply", "arguments": {"dose": 5}})";
+  const std::string block = FormatTaggedCall(R"({"dose": 5})");
+  for (const TextCodec& codec : {CreateCallCodec(), CreateCallArrayCodec(),
+                                 CreateTestCodec({"<s>", "</s>", "<tool_call>", "</tool_call>"}, {},
+                                                 MakeCallTemplate(kCallInTags))}) {
+    for (const std::string& text : {fmt::format("<tool_call>\n{0}, {0}\n</tool_call>", call),
+                                    fmt::format("<tool_call>\n{0}\n{0}\n</tool_call>", call),
+                                    fmt::format("{0} and {0}", block)}) {
+      EXPECT_THAT(GenerateFromTokenLists(codec, {{text}}).first.error,
+                  HasSubstr("add or drop a call"))
+          << text;
+    }
+  }
+}
+
+// The lookahead ends before the start tag of the second call.
+TEST(DeliveredAnswerTest, KnownIssueCallAfterLongProseIsDropped) {
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  const auto [last_token, text] =
+      GenerateFromTokenLists(CreateCallCodec(), {{call, std::string(40, 'a'), call}});
+  const std::string model_text = call + std::string(40, 'a') + call;
+  ASSERT_EQ(DeliverAnswer(CreateCallCodec(), kDoseTools, model_text).delta.tool_calls.size(), 2);
+  const bool is_dropped = last_token.error.empty() && text == call;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
+}
+
+// Only the template's spelling of a bare call is an alternative to the response_format's JSON.
+TEST(DeliveredAnswerTest, KnownIssueIndentedBareCallBecomesContent) {
+  const TextCodec codec = CreateCallCodec(kBareCall);
+  const std::string members = kDoseTools + R"(, "response_format": {"type": "json_object",
+      "schema": {"type": "object", "properties": {"dose": {}}, "additionalProperties": false}})";
+  ASSERT_EQ(SampleNextToken(codec, members, "{\"", "nd"), 'n');
+  ASSERT_EQ(SampleNextToken(codec, kDoseTools, "{\n  \"", "nd"), 'n');
+  const TokenId token = SampleNextToken(codec, members, "{\n  \"", "nd");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(token, 'n'), "token");
+}
+
 // Within an array, the model may repeat a call that it would have written once.
 TEST(DeliveredAnswerTest, MaskOpensNoArrayForASingleCall) {
   const TextCodec codec = CreateCallArrayCodec();
@@ -260,7 +354,8 @@ TEST(DeliveredAnswerTest, MaskOpensNoArrayForASingleCall) {
     ExpectInvalidAnswer(DeliverAnswer(codec, members, FormatTaggedCall(R"({"dose": 5000})")),
                         "'maximum'");
     EXPECT_EQ(SampleNextToken(codec, members, "<tool_call>" + call, ",]<"), '<');
-    EXPECT_EQ(SampleNextToken(codec, members, "<tool_call>[" + call + ",", "]{"), '{');
+    ExpectInvalidAnswer(DeliverAnswer(codec, members, "<tool_call>[" + call + ",]</tool_call>"),
+                        "add or drop a call");
     for (const std::string& text : {fmt::format("{0}\n{0}\n{0}", block),
                                     fmt::format("<tool_call>[{0}, {0},{0}]</tool_call>", call)}) {
       EXPECT_EQ(DeliverAnswer(codec, members, text).delta.tool_calls.size(), 3) << text;

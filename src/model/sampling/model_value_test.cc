@@ -615,6 +615,8 @@ TEST(ModelValueTest, SchemaObjectThatMayStateAnotherValueIsInvalid) {
                       {number, R"({"type":"number","title":"}","value":7})", "5"},
                       {number, R"({"type":"number","amount":-12})", "12"},
                       {number, R"({"type":"number","enum":[7]})", "10"},
+                      {number, R"({"type":"number","title":false})", "0"},
+                      {number, R"({"type":"number","title":"no"})", "0"},
                       {number, R"({"type":"number","value":2,"u":1})", "2"},
                       {R"({"type":"boolean"})", R"({"type":"boolean","on":false})", "true"}});
 }
@@ -681,6 +683,20 @@ TEST(ModelValueTest, BooleanConstantOfAnAlternativeIsNotInverted) {
                       {schema, R"({"s":1,"t":True})", first, first},
                       {schema, second, second, second},
                       {R"({"const":true})", "false", "true", "true"}});
+}
+
+TEST(ModelValueTest, ValueDoesNotBecomeTheNullOfAnAlternative) {
+  const std::string null_text = R"({"s":1,"t":null})";
+  for (const std::string member : {R"({"const":null})", R"({"type":"null"})"}) {
+    const std::string schema = R"({"anyOf":[{"properties":{"s":{"const":2},"t":{"type":"number"}}},
+        {"properties":{"s":{"const":1},"t":)" +
+                               member + "}}]}";
+    ExpectMemberValues({{schema, R"({"s":1,"t":12})", null_text},
+                        {schema, R"({"s":1,"t":"many"})", null_text},
+                        {schema, R"({"s":1,"t":None})", null_text, null_text},
+                        {schema, null_text, null_text, null_text},
+                        {member, "12", "null", "null"}});
+  }
 }
 
 TEST(ModelValueTest, TextIsNotReadAsBinary) {
