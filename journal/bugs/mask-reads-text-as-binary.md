@@ -11,3 +11,4 @@ failed the engine's tests of lookaheads, whose `logit_bias` repeats one letter.
 **Cost.** A model with random weights fails more often without a `logit_bias` for a control character.
 
 **Test.** `TextIsNotReadAsBinary` in `src/model/sampling/model_value_test.cc`.
+Its first version used a codec with only ASCII tokens, and AddressSanitizer showed that it wrote past its logits. It now has a token for each byte.

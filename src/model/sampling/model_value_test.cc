@@ -25,6 +25,19 @@ const TextCodec& GetBoundaryCodec() {
   return kCodec;
 }
 
+// Each of the 256 bytes is a token, so a token can end inside a character.
+TextCodec CreateByteCodec() {
+  Json bundle = Json::parse(R"({"version": 1, "leading_tokens": [256], "end_tokens": [257],
+      "special_tokens": {"bos_token": "<s>", "eos_token": "</s>"}, "chat_template": "",
+      "tokenizer": {"model": {"type": "BPE", "merges": [], "byte_fallback": true},
+        "decoder": {"type": "Sequence", "decoders": [{"type": "ByteFallback"}, {"type": "Fuse"}]},
+        "added_tokens": [{"id": 256, "content": "<s>", "special": true},
+                         {"id": 257, "content": "</s>", "special": true}]}})");
+  for (TokenId token = 0; token < 256; ++token)
+    bundle["tokenizer"]["model"]["vocab"][fmt::format("<0x{:02X}>", token)] = token;
+  return *TextCodec::Load(ViewBytes(FormatJson(bundle)), 258, 4096);
+}
+
 struct GeneratedAnswer {
   std::string text;
   SampledToken last_token;
@@ -33,8 +46,8 @@ struct GeneratedAnswer {
 // The model continues the first of `model_texts` that starts with its context. If none does, all
 // logits are random. In both cases, the runners-up extend a number or a string.
 GeneratedAnswer GenerateFromTexts(const std::string& schema,
-                                  const std::vector<std::string>& model_texts, uint64_t seed = 0) {
-  const TextCodec& codec = GetBoundaryCodec();
+                                  const std::vector<std::string>& model_texts, uint64_t seed = 0,
+                                  const TextCodec& codec = GetBoundaryCodec()) {
   const InferenceParameters parameters{
       .max_token_count = 200,
       .stop_token_ids = codec.GetEndTokens(),
@@ -53,8 +66,8 @@ GeneratedAnswer GenerateFromTexts(const std::string& schema,
       logits[byte] += 10 * kLogitUnit;
     if (is_on_script) {
       const std::string rest = script->substr(text.size()) + "</s>";
-      logits[IsValidUtf8(rest) ? codec.EncodePrompt(rest)->at(1) : static_cast<uint8_t>(rest[0])] =
-          100 * kLogitUnit;
+      logits.at(IsValidUtf8(rest) ? codec.EncodePrompt(rest)->at(1)
+                                  : static_cast<uint8_t>(rest[0])) = 100 * kLogitUnit;
     } else if (text.size() >= model_texts.front().size()) {
       // The model repeats its end token, so that it does not continue a value that the mask closed.
       logits[codec.GetEndTokens().front()] = 100 * kLogitUnit;
@@ -311,10 +324,11 @@ TEST(ModelValueTest, LookaheadErrorEndsWithTheModelsSeparator) {
 
 // The model writes `model_value`, and after a replacement, `replaced_value`.
 GeneratedAnswer GenerateMember(const std::string& schema, const std::string& model_value,
-                               const std::string& replaced_value, bool is_closed) {
+                               const std::string& replaced_value, bool is_closed,
+                               const TextCodec& codec = GetBoundaryCodec()) {
   return GenerateFromTexts(
       fmt::format(R"({{"properties":{{"v":{}}},"additionalProperties":{}}})", schema, !is_closed),
-      {R"({"v":)" + model_value + "}", R"({"v":)" + replaced_value + "}"});
+      {R"({"v":)" + model_value + "}", R"({"v":)" + replaced_value + "}"}, /*seed=*/0, codec);
 }
 
 TEST(ModelValueTest, ValueInAnotherSpellingIsDelivered) {
@@ -579,9 +593,11 @@ struct ReplacementCase {
   std::string expected_value = {};
 };
 
-void ExpectMemberValues(const std::vector<ReplacementCase>& cases) {
+void ExpectMemberValues(const std::vector<ReplacementCase>& cases,
+                        const TextCodec& codec = GetBoundaryCodec()) {
   for (const auto& [schema, model_value, replaced_value, expected_value] : cases) {
-    const auto [text, last_token] = GenerateMember(schema, model_value, replaced_value, true);
+    const auto [text, last_token] =
+        GenerateMember(schema, model_value, replaced_value, true, codec);
     SCOPED_TRACE(fmt::format("{} became {}: {}", model_value, text, last_token.error));
     EXPECT_EQ(last_token.finish_reason,
               expected_value.empty() ? FinishReason::kError : FinishReason::kStop);
@@ -701,11 +717,13 @@ TEST(ModelValueTest, ValueDoesNotBecomeTheNullOfAnAlternative) {
 
 TEST(ModelValueTest, TextIsNotReadAsBinary) {
   ExpectMemberValues({{R"({"enum":["да","ток"]})", R"("не")", R"("да")"},
-                      {R"({"enum":["सुरक्षित","विषाक्त"]})", R"("असुरक्षित")", R"("सुरक्षित")"},
+                      {R"({"enum":["да","ток"]})", R"("да")", R"("да")", R"("да")"},
+                      {R"({"enum":["सुरक्षित","toxic"]})", R"("असुरक्षित")", R"("सुरक्षित")"},
                       {R"({"enum":["safe","toxic"]})", "\"unsafe\x01\"", R"("safe")"},
                       {R"({"type":"boolean"})", "No\x01", "false", "false"},
                       {R"({"type":"boolean"})", "No\x01", "true"},
-                      {R"({"enum":[5,7]})", "6\xff", "7"}});
+                      {R"({"enum":[7,70]})", " 6\xff", " 7"}},
+                     CreateByteCodec());
 }
 
 TEST(ModelValueTest, OrdinalOfAWeekOrAWeekdayIsNotADayOfTheMonth) {
