@@ -224,6 +224,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [late-answers-starve-prompts](bugs/late-answers-starve-prompts.md): Late answers paused all prompts until they were refused
 - [late-check-ends-at-half-the-devices](bugs/late-check-ends-at-half-the-devices.md): Seven silent witnesses of fourteen hid a restored backup
 - [late-elections-hide-forked-log](bugs/late-elections-hide-forked-log.md): A forked log whose elections came late stopped the store
+- [late-low-record-erases-intact-voter](bugs/late-low-record-erases-intact-voter.md): A late record of a lower revision made an intact voter count as forked
 - [leftover-update-restores-old-key](bugs/leftover-update-restores-old-key.md): The rollback of an unrelated update restored a key that an interrupted update had replaced long before
 - [link-reset-cancels-connected-client](bugs/link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
 - [long-integer-refused](bugs/long-integer-refused.md): A valid integer of 309 digits was refused
@@ -237,6 +238,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
 - [mask-changes-case-of-listed-value](bugs/mask-changes-case-of-listed-value.md): Under an `enum` of `Mg` and `mg`, the model's unquoted `mg` became `"Mg"`
 - [mask-changes-non-ascii-number](bugs/mask-changes-non-ascii-number.md): The model's `½` became 1
+- [mask-changes-number-of-calls](bugs/mask-changes-number-of-calls.md): Text after a tool call made the mask add or drop a call
 - [mask-changes-time-zone](bugs/mask-changes-time-zone.md): "10:00 EST" was verified as equal to 10:00Z
 - [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model started a value that the schema forbids, the mask gave one with another meaning
 - [mask-chooses-union-tag](bugs/mask-chooses-union-tag.md): The tag `"unsafe"` of a union of objects became `"safe"`
@@ -255,6 +257,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-replaces-first-byte-of-number](bugs/mask-replaces-first-byte-of-number.md): The mask replaced the start of the model's number, so -120 became "120" and 7 became 100
 - [mask-replaces-scalar-with-container](bugs/mask-replaces-scalar-with-container.md): `2.5` became `[-1.5, -2.5]`, and `None` a list of allergens
 - [mask-replaces-string-with-pattern](bugs/mask-replaces-string-with-pattern.md): Under a `pattern`, the model's `"inactive"` became `"active"`
+- [mask-replaces-value-with-null](bugs/mask-replaces-value-with-null.md): A value became the `null` of an alternative
 - [mask-skips-value-after-four-newlines](bugs/mask-skips-value-after-four-newlines.md): The model's 750 after four newlines became 1000
 - [mask-splits-quoted-array-item](bugs/mask-splits-quoted-array-item.md): The quoted array item "12,500" became the two items 12 and 500
 - [mask-starts-optional-call](bugs/mask-starts-optional-call.md): The mask started a tool call that the model had not made
