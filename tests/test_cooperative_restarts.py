@@ -87,6 +87,21 @@ def test_enroll_from_an_outdated_directory_keeps_the_registered_addresses(cooper
     assert (cooperative / "registry").read_bytes() != registry
 
 
+def test_enroll_undoes_an_edit_that_only_one_coordinator_has(cooperative):
+    station = cooperative / "stations/east"
+    hosts = ("--coordinator", "127.0.0.2", "--coordinator", "127.0.0.3")
+    run_command(get_binary_path(), "init", *hosts, *ONE_DEVICE, "--directory", station)
+    enrollment = (get_binary_path(), "enroll", "--directory", station)
+    spec_file = station / "station.toml"
+    spec_text = spec_file.read_text()
+    spec_file.write_text(spec_text.replace("127.0.0.3", "127.0.0.33"))
+    run_command(*enrollment, "--coordinator", 1)
+    registry = (cooperative / "registry").read_bytes()
+    spec_file.write_text(spec_text)
+    run_command(*enrollment)
+    assert (cooperative / "registry").read_bytes() != registry
+
+
 def test_sync_names_a_station_that_only_a_reply_lists(cooperative, tiny_model, tmp_path):
     with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR):
         backup_file = shutil.copy(cooperative / "registry", tmp_path)

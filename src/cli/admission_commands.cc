@@ -14,6 +14,7 @@
 #include "station/boards/enrollment_protocol.h"
 #include "station/boards/station_installer.h"
 #include "station/certificates.h"
+#include "station/cooperative_registry.h"
 
 namespace codedlm::cli {
 namespace {
@@ -192,6 +193,8 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
               "the station's store does not answer, so this computer must approve the board"));
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadEnrolledSpec());
   CODEDLM_RETURN_IF_ERROR(station.CheckNodeExists(spec, name));
+  CODEDLM_RETURN_IF_ERROR(
+      station::CheckAddressesAreCurrent(station, spec, spec).AddContext("no board was approved"));
   std::vector<station::ReportingBoard> boards = installer.DiscoverBoards();
   const api::StatusNode node{true, name.id};
   if (status.IsOk() && node.IsInContact(*status)) {

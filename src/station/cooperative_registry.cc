@@ -252,7 +252,16 @@ Status CheckAddressesAreCurrent(const StationDirectory& station, const StationSp
       ReadRegistry(directory->GetPublicKeyFile(), directory->GetRegistryFile()));
   for (const cooperative::RegistryRecord& record : ListMatchingRecords(
            station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false)) {
-    if (record.coordinators == endpoints) continue;
+    // `codedlm enroll --coordinator` changes the registry and only that coordinator's directory.
+    const auto has_registered_addresses = [&](const NodeName& node) {
+      const Result<StationSpec> node_spec =
+          StationDirectory(station.GetNodeDirectory(node)).ReadSpec();
+      return node_spec.IsOk() && ListFleetEndpoints(*node_spec) == record.coordinators;
+    };
+    if (record.coordinators == endpoints ||
+        std::ranges::any_of(spec.ListNodes(), has_registered_addresses)) {
+      continue;
+    }
     std::string addresses;
     for (const net::Endpoint& endpoint : record.coordinators)
       addresses += " " + net::FormatEndpoint(endpoint);

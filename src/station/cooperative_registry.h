@@ -73,11 +73,16 @@ std::set<std::string> SaveRemovalRecords(const StationDirectory& station,
 // Whether `station` was removed under its present name, even if another has had that name since.
 bool WasStationRemoved(const StationDirectory& station, const cooperative::Registry& registry);
 
+// No program reads this file. A coordinator takes its name from the registry at its start, but the
+// digest of its files omits the registry, so only this file makes an update restart it.
+inline constexpr std::string_view kStationNameFileName = "station-name";
+
 // Whether the cooperative's registry has the CA of `station` under another name.
 Result<bool> HasFormerName(const StationDirectory& station);
 
 // Fails if `spec` keeps the addresses of `enrolled_spec`, but the cooperative's registry has others
-// for `station`. Enrolling `spec` would then revert a change from another copy of the directory.
+// for `station`, which no coordinator's directory has. Enrolling `spec` would then revert a change
+// from another copy of the directory.
 Status CheckAddressesAreCurrent(const StationDirectory& station, const StationSpec& enrolled_spec,
                                 const StationSpec& spec);
 

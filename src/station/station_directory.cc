@@ -19,9 +19,6 @@ constexpr std::string_view kSpecComment =
     "# join file, run `codedlm enroll` and copy the node directories.\n";
 constexpr std::string_view kConfigComment =
     "# Generated from station.toml. `codedlm enroll` and `codedlm up` overwrite this file.\n";
-// No program reads this file. A coordinator takes its name from the registry at its start, but the
-// digest of its files omits the registry, so only this file makes an update restart it.
-constexpr std::string_view kStationNameFileName = "station-name";
 
 Status WriteRandomSecret(const fs::path& path, std::string_view prefix) {
   Digest secret{};

@@ -11,6 +11,7 @@
 #include "api/maintenance/update_record.h"
 #include "base/file.h"
 #include "station/config_parser.h"
+#include "station/cooperative_registry.h"
 #include "station/enrollment.h"
 #include "store/key_value_store.h"
 
@@ -122,9 +123,11 @@ class StationUpdate {
     return key == keys.back() ? Status() : WriteApiKey(keys.back());
   }
 
-  // The client has the addresses of `source`, and every key that a coordinator may have.
-  Result<StationClient> CreateClient(const station::StationDirectory& source) const {
-    CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({source.GetPath()}));
+  // The client has `urls` or else the addresses of `source`, and every key that a coordinator may
+  // have.
+  Result<StationClient> CreateClient(const station::StationDirectory& source,
+                                     const std::vector<std::string>& urls = {}) const {
+    CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({source.GetPath(), urls}));
     client.SetAlternativeKeys(record_.api_keys);
     return client;
   }
@@ -210,6 +213,21 @@ class StationUpdate {
     return changed_files.IsOk() && changed_files->empty();
   }
 
+  // `codedlm enroll` adds the name file of a renamed station without an edit of station.toml.
+  bool LacksOnlyNameFile(const station::ReportingBoard& board) const {
+    const station::ReportedNode& node = board.nodes[0];
+    auto files =
+        station::MakeNodeFiles(template_directory_.GetPath(), node.name, node.certificates);
+    if (!files.IsOk()) return false;
+    auto& entries = *files->mutable_files();
+    const auto name_file = std::find_if(entries.begin(), entries.end(), [](const auto& file) {
+      return file.name() == station::kStationNameFileName;
+    });
+    if (name_file == entries.end()) return false;
+    entries.erase(name_file);
+    return station::ComputeFilesDigest(*files) == node.files_digest;
+  }
+
   bool IsChanged(const station::NodeName& node) const {
     return record_.changed_nodes.contains(station::FormatNodeName(node));
   }
@@ -246,8 +264,9 @@ class StationUpdate {
           return node.role == net::NodeRole::kCoordinator && MayHaveBoard(node);
         });
     if ((coordinators.empty() && !has_undiscovered_coordinator) ||
-        std::ranges::any_of(coordinators,
-                            std::bind_front(&StationUpdate::HasEnrolledFiles, this))) {
+        std::ranges::any_of(coordinators, [this](const station::ReportingBoard& board) {
+          return HasEnrolledFiles(board) || LacksOnlyNameFile(board);
+        })) {
       return ReadSpecText(template_directory_);
     }
     if (change_.status.is_null()) {
@@ -283,7 +302,7 @@ class StationUpdate {
 
   // A board that has missed all updates since a backup has that backup's files, so each other
   // coordinator's board must be checked too. Returns those whose coordinator accepts no known key.
-  Result<NodeNames> CheckDivergentCoordinators(StationClient client) const {
+  Result<NodeNames> CheckDivergentCoordinators(const StationClient& present_client) const {
     ReportingBoards boards = SelectCoordinatorBoards(change_.boards);
     std::erase_if(boards, [this](const station::ReportingBoard& board) {
       const station::ReportedNode& node = board.nodes[0];
@@ -294,9 +313,17 @@ class StationUpdate {
     NodeNames unverified_nodes;
     for (const station::ReportingBoard& board : boards) {
       const station::NodeName& node = board.nodes[0].name;
+      StationClient client = present_client;
       if (!SelectCoordinatorById(client, node.id).IsOk()) {
-        unverified_nodes.push_back(node);
-        continue;
+        // After `codedlm enroll`, the directory can have an address that the board lacks.
+        const station::CoordinatorAddress& address = change_.former_spec.coordinators[node.id];
+        const std::string url = net::FormatServerUrl(
+            {client.GetCurrentUrl().is_https, {address.host, address.api_port}});
+        CODEDLM_ASSIGN_OR_RETURN(client, CreateClient(directory_, {url}));
+        if (!SelectCoordinatorById(client, node.id).IsOk()) {
+          unverified_nodes.push_back(node);
+          continue;
+        }
       }
       // Versions up to 0.3.0 lack the route.
       const Result<Json> reply = client.FetchJsonOnce({.path = "/v1/boards/spec"});
@@ -397,7 +424,8 @@ class StationUpdate {
     }
     if (record_.former_status.is_null()) record_.former_status = change_.status;
     needs_drain_ = !change_.status.is_null() && GetText(change_.status, "health") != "paused";
-    return is_resumed_ ? record_.SaveProgress() : record_.BeginUpdate(former_text);
+    return is_resumed_ ? record_.SaveProgress()
+                       : record_.BeginUpdate(former_text, SelectCoordinatorBoards(change_.boards));
   }
 
   Status ApplyNewFiles(StationClient& former_client) {

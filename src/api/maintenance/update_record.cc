@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "station/config_parser.h"
+#include "station/cooperative_registry.h"
 
 namespace codedlm::api {
 namespace {
@@ -19,6 +20,11 @@ Status RemoveRecordEntry(const fs::path& path) {
 
 Status WriteRecordFile(const fs::path& path, std::string_view text) {
   return WriteFileAtomically(path, {ViewBytes(text)}, 0600);
+}
+
+bool HasTemplateFiles(const station::ReportedNode& node, const fs::path& template_directory) {
+  const auto files = station::MakeNodeFiles(template_directory, node.name, node.certificates);
+  return files.IsOk() && station::ComputeFilesDigest(*files) == node.files_digest;
 }
 
 }  // namespace
@@ -72,10 +78,8 @@ bool UpdateRecord::HasRecordedFiles(const station::ReportedNode& node) const {
   // A record of version 0.3.0 has only these two.
   sources.push_back(former_directory_.GetTemplateDirectory());
   sources.push_back(directory_.GetTemplateDirectory());
-  return std::ranges::any_of(sources, [&](const fs::path& source) {
-    const auto files = station::MakeNodeFiles(source, node.name, node.certificates);
-    return files.IsOk() && station::ComputeFilesDigest(*files) == node.files_digest;
-  });
+  return std::ranges::any_of(
+      sources, [&](const fs::path& source) { return HasTemplateFiles(node, source); });
 }
 
 Status UpdateRecord::CopyTemplateDirectory(const fs::path& copy) const {
@@ -95,12 +99,20 @@ Status UpdateRecord::RecordSentFiles() const {
                                std::to_string(ListReadableEntries(GetSentDirectory()).size()));
 }
 
-Status UpdateRecord::BeginUpdate(const std::string& former_spec_text) {
+Status UpdateRecord::BeginUpdate(const std::string& former_spec_text,
+                                 const std::vector<station::ReportingBoard>& coordinators) {
   const fs::path copy = former_directory_.GetTemplateDirectory();
   CODEDLM_RETURN_IF_ERROR(SaveProgress());
   CODEDLM_RETURN_IF_ERROR(RemoveRecordEntry(GetSentDirectory()));
   CODEDLM_RETURN_IF_ERROR(CopyTemplateDirectory(copy));
   CODEDLM_RETURN_IF_ERROR(WriteRecordFile(copy / station::kSpecFileName, former_spec_text));
+  // After `codedlm enroll`, the template directory can have a name that the boards lack.
+  if (!coordinators.empty() &&
+      std::ranges::none_of(coordinators, [&](const station::ReportingBoard& board) {
+        return HasTemplateFiles(board.nodes[0], copy);
+      })) {
+    CODEDLM_RETURN_IF_ERROR(RemoveRecordEntry(copy / station::kStationNameFileName));
+  }
   return WriteRecordFile(former_directory_.GetSpecFile(), former_spec_text);
 }
 

@@ -34,7 +34,8 @@ class UpdateRecord {
   bool HasRecordedFiles(const station::ReportedNode& node) const;
 
   // Each of these four is durable, and leaves a valid record if it is interrupted.
-  Status BeginUpdate(const std::string& former_spec_text);
+  Status BeginUpdate(const std::string& former_spec_text,
+                     const std::vector<station::ReportingBoard>& coordinators);
   Status SaveProgress() const;
   Status RecordSentFiles() const;  // Call this before a board gets the template directory's files.
   Status EndUpdate();

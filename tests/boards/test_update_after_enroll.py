@@ -1,0 +1,69 @@
+"""`enroll` changes the station's directory and the registry before the boards have the change."""
+
+import shutil
+
+import pytest
+from board_network import COORDINATOR_HOSTS, STATION, requires_root
+from test_outdated_directory import APPROVAL, set_up_station
+from test_update_unverified_nodes import UPDATE
+
+from load_tool.errors import LoadToolError
+
+pytestmark = requires_root
+
+NEW_HOST = "192.168.1.22"
+
+
+def enroll_renamed_station(network):
+    """Returns the station's new directory."""
+    network.run_codedlm("cooperative", "remove", "north", "--yes", "--cooperative", "cooperative")
+    renamed = (network.directory / STATION).rename(network.directory / "cooperative/stations/east")
+    network.run_codedlm("enroll", "--directory", renamed)
+    return renamed
+
+
+def test_update_changes_an_enrolled_host(network):
+    set_up_station(network, 2)
+    network.edit_spec(COORDINATOR_HOSTS[1], NEW_HOST)
+    network.run_on_station("enroll")
+    network.run_on_station(*UPDATE)
+    network.coordinator_hosts = [COORDINATOR_HOSTS[0], NEW_HOST]
+    network.wait_for_states()
+    network.check_answer(network.connect_client(1))
+
+
+def test_approval_from_a_backup_keeps_the_registered_addresses(network):
+    network.create_station("--devices", 1, "-k", 1, "-f", 0, coordinator_count=1)
+    station = network.directory / STATION
+    backup = shutil.copytree(station, network.directory / "backup")
+    network.edit_spec(COORDINATOR_HOSTS[0], NEW_HOST)
+    network.run_on_station("enroll")
+    registry_file = network.directory / "cooperative/registry"
+    registry = registry_file.read_bytes()
+    shutil.rmtree(station)
+    backup.rename(station)
+    spare = network.add_board("spare").switch_on()
+    with pytest.raises(LoadToolError, match=r"no board was approved: .* may be an outdated copy"):
+        network.run_on_station(*APPROVAL, 0, "--new-api-key")
+    network.edit_spec(COORDINATOR_HOSTS[0], NEW_HOST)
+    network.run_on_station("enroll")
+    network.run_on_station(*APPROVAL, 0, "--new-api-key")
+    assert NEW_HOST in str(spare.list_addresses())
+    assert registry_file.read_bytes() == registry
+
+
+def test_rename_concerns_a_stopped_coordinator(network):
+    _, non_voter = set_up_station(network, 2)
+    non_voter.switch_off()
+    update = (*UPDATE, "--directory", enroll_renamed_station(network))
+    for _ in range(2):
+        with pytest.raises(LoadToolError, match="no board with the join file runs coordinator 1"):
+            network.run_codedlm(*update)
+
+
+def test_rename_needs_no_spec_from_the_coordinators(network):
+    [coordinator] = set_up_station(network, 1)
+    # GET /v1/boards/spec then fails, as on versions up to 0.3.0.
+    (coordinator.directory / "coordinator/station.toml").unlink()
+    network.run_codedlm(*UPDATE, "--directory", enroll_renamed_station(network))
+    assert (coordinator.directory / "coordinator/station-name").read_text() == "east\n"
