@@ -26,3 +26,6 @@ in `src/model/request/delivered_answer_test.cc`. The last one had required the m
   and a lookahead to the end of the answer has no bound but `max_tokens`. The expected failure is `KnownIssueCallAfterLongProseIsDropped`.
 - **An indented Llama 3 call becomes content.** With `tools` and a `response_format`, only the template's spelling of a call is an alternative to the format's JSON. After an indentation or a leading
   space, the mask continues that JSON, and replaces the member `name` if the schema forbids it. No fix was attempted. The expected failure is `KnownIssueIndentedBareCallBecomesContent`.
+- **A further call outside the template's format is dropped.** An independent tester of tool calls (a model) showed it on stations. With a required call, Llama 3's `A; B` and Mistral's
+  `[TOOL_CALLS][A][TOOL_CALLS][B]` lose B, because their grammars have no further call. So does a tagged call without its end tag, also for a strict function, because `CheckCallSeparator`
+  looks only for `{`. Mistral's `[A, B]` with an `id` in each call repeated until `max_tokens`. No fix was attempted. The expected failure is `KnownIssueSecondBareCallIsDropped`, for the first form.

@@ -124,7 +124,10 @@ class NetworkMatcher final : public TokenMatcher {
       size_t prefix_size = 0;
       while (prefix_size < bytes.size() && ReadText(bytes.substr(0, prefix_size + 1)) != kDeadState)
         ++prefix_size;
-      const std::string_view prefix = bytes.substr(0, prefix_size);
+      std::string_view prefix = bytes.substr(0, prefix_size);
+      // A '<' before a refused byte starts no call.
+      if (prefix.ends_with('<') && IsCompleteAfterCall(prefix.substr(0, prefix_size - 1)))
+        prefix.remove_suffix(1);
       if (IsCompleteAfterCall(prefix))
         return SelectTokenAfterCall(model_token, prefix, sample_token, read_lookahead);
       CODEDLM_ASSIGN_OR_RETURN(const bool is_checked,

@@ -320,6 +320,26 @@ TEST(DeliveredAnswerTest, FurtherCallAfterARefusedSeparatorIsNotDropped) {
   }
 }
 
+TEST(DeliveredAnswerTest, FurtherCallAfterAStrayEndTagIsNotDropped) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {"</"}, MakeCallTemplate(kCallInTags));
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  EXPECT_THAT(GenerateFromTokenLists(codec, {{call, "\n</tool_call>\n", call}}).first.error,
+              HasSubstr("add or drop a call"));
+  const auto [last_token, text] = GenerateFromTokenLists(codec, {{call, "</tool_call>"}});
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_EQ(text, call);
+}
+
+// The grammar of a bare call has no further call, so no lookahead reads the text after it.
+TEST(DeliveredAnswerTest, KnownIssueSecondBareCallIsDropped) {
+  const TextCodec codec = CreateCallCodec(kBareCall);
+  const std::string call = R"({"name": "apply", "parameters": {"dose": 5}})";
+  ASSERT_EQ(DeliverAnswer(codec, kDoseTools, call + "; " + call).delta.tool_calls.size(), 2);
+  const auto [last_token, text] = GenerateFromTokenLists(codec, {{call, "; ", call}});
+  const bool is_dropped = last_token.error.empty() && text == call;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
+}
+
 // The lookahead ends before the start tag of the second call.
 TEST(DeliveredAnswerTest, KnownIssueCallAfterLongProseIsDropped) {
   const std::string call = FormatTaggedCall(R"({"dose": 5})");
