@@ -125,6 +125,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [address-change-drops-outcomes](bugs/address-change-drops-outcomes.md): A change of addresses dropped streamed tokens and outcomes, without any fault
 - [address-change-forks-store](bugs/address-change-forks-store.md): A power cut during a change of addresses later discarded acknowledged writes
 - [answers-fill-recent-bytes](bugs/answers-fill-recent-bytes.md): One user's admitted answers grew beyond the 48 MiB limit, and every other user got 429.
+- [approval-from-backup-reverts-addresses](bugs/approval-from-backup-reverts-addresses.md): `board approve` from a backup restored former addresses
 - [approval-shares-generation-with-replace](bugs/approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
 - [ask-alters-question](bugs/ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
 - [ask-ignores-write-error](bugs/ask-ignores-write-error.md): `ask` reported a cut output as complete
@@ -164,6 +165,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [empty-option-takes-question-word](bugs/empty-option-takes-question-word.md): `ask --system=` took the question's first word as its value
 - [end-token-beyond-vocabulary-corrupts-heap](bugs/end-token-beyond-vocabulary-corrupts-heap.md): An end token without an embedding made each token mask write outside its memory
 - [end-token-text-in-answer](bugs/end-token-text-in-answer.md): The end token's name was appended to every answer of some models
+- [enroll-blocks-address-change](bugs/enroll-blocks-address-change.md): After `enroll`, an update of one coordinator's host was refused
 - [enroll-disables-update-rollback](bugs/enroll-disables-update-rollback.md): After `codedlm enroll`, a failed `station update` rolled back to the same faulty configuration
 - [enroll-from-backup-reverts-addresses](bugs/enroll-from-backup-reverts-addresses.md): `enroll` from a backup put a station's former addresses into the registry
 - [enroll-hides-move-on-former-version](bugs/enroll-hides-move-on-former-version.md): On boards of 0.3.0, `codedlm enroll` hid a new `data_directory` from `station update --all-at-once`
@@ -244,6 +246,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-chooses-union-tag](bugs/mask-chooses-union-tag.md): The tag `"unsafe"` of a union of objects became `"safe"`
 - [mask-completes-other-tag-as-call](bugs/mask-completes-other-tag-as-call.md): The mask completed `<tool_response>` as a further tool call
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
+- [mask-drops-call-after-stray-end-tag](bugs/mask-drops-call-after-stray-end-tag.md): A required call was lost after a stray end tag
 - [mask-drops-call-after-whitespace](bugs/mask-drops-call-after-whitespace.md): The mask dropped the model's own tool call after white space
 - [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
 - [mask-drops-symbols-of-string](bugs/mask-drops-symbols-of-string.md): For a string, the model's unquoted `+254700` became `"254700"`
@@ -289,6 +292,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [outcome-and-tokens-vanish](bugs/outcome-and-tokens-vanish.md): A refused request ran again after a rollback, and a resume got a final 400
 - [outdated-coordinator-suspends-added-one](bugs/outdated-coordinator-suspends-added-one.md): A coordinator that missed an update stopped the coordinator that the update added
 - [partial-address-change-stops-store](bugs/partial-address-change-stops-store.md): After two voters moved while the third was empty, the store never started
+- [partial-enroll-blocks-undo](bugs/partial-enroll-blocks-undo.md): `enroll` refused to undo an edit that only one coordinator had
 - [partitioned-owner-pins-devices](bugs/partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
 - [paused-coordinator-fills-devices](bugs/paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
 - [paused-coordinator-holds-device-cache](bugs/paused-coordinator-holds-device-cache.md): The blocks of a paused coordinator filled the devices, and the others refused admitted requests
@@ -325,6 +329,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [removed-coordinator-keeps-old-key](bugs/removed-coordinator-keeps-old-key.md): A coordinator that `station update` had removed kept serving the store to a replaced key
 - [removed-coordinator-stops-store](bugs/removed-coordinator-stops-store.md): Deleting the third coordinator from `station.toml` left the store dependent on a board that the station no longer listed
 - [removed-station-gets-prompts](bugs/removed-station-gets-prompts.md): After a restart, a station sent prompts to a station that had been removed
+- [rename-refused-on-former-version](bugs/rename-refused-on-former-version.md): After `enroll` of a renamed station, coordinators of 0.3.0 got no update
+- [rename-skips-stopped-coordinator](bugs/rename-skips-stopped-coordinator.md): A rename succeeded although a stopped coordinator kept the removed name
 - [renamed-board-station-stays-removed](bugs/renamed-board-station-stays-removed.md): `station update` did not deliver a station's new name
 - [renamed-station-misses-removal](bugs/renamed-station-misses-removal.md): The removal of a renamed station was confirmed but never sent
 - [renew-skips-station-after-restore](bugs/renew-skips-station-after-restore.md): `cooperative renew` omitted a station that a restored directory lacked
