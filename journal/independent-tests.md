@@ -65,6 +65,9 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | 47a9387 | 36 power cuts, 55 kills of two coordinators and 28 alternating restarts; 13 pairs of numbers and 30 races on one `Idempotency-Key` | Nothing beyond the listed bugs |
 | 1a29e7a | 3,000 random schemas and tools, 209 of them on a station | No crash or hang; the station equals the reference |
 | 6ebfb5d to 3bb5f89 | Kills, pauses, partitions, power cuts and rolling upgrades with 1 to 4 coordinators | None of over 15,000 acknowledged requests missing |
+| c2105bc | 4 downgrades, and 4 upgrades with shared boards | Nothing beyond the listed bugs |
+| ae117b5 | 251 faults of the store | All 2,732 acknowledged writes kept |
+| b152242 | 96 ordinary requests with tools; 68 across 5 kills of the leader | Nothing beyond the listed bugs |
 
 ## Not run
 
@@ -75,6 +78,7 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 - In one of five runs with a peer, four devices ended while they were paused. No log was kept, and four repetitions showed nothing. Nor did 18 pauses of four or seven devices, of up to 35 s, under load and without a peer.
 - Non-voting coordinators once stalled for 6 s during a one-way cut at a voter. The cause is unknown.
 - Streams through the proxy stalled for 8 s while one coordinator's etcd was paused, packet loss at one coordinator gave gaps of 5 to 12 s, and one broken link
-  gave 503 for 14 s. None was repeated. Once in about 95 restarts of all voters, a station was still unhealthy after 40 s; no log was kept.
+  gave 503 for 14 s. None was repeated. Once in about 95 restarts of all voters, a station was still unhealthy after 40 s; no log was kept. It recurred once in 237 restarts
+  with "address already in use", probably because the harness took a process whose threads still ran for ended.
 - By reading: a fork is missed if the other history's first term starts beyond the forked log's commit index and has another number. With about 117 ms of
   round trip to the devices, late answers could pause a prompt until it is refused.

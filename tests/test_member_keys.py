@@ -211,7 +211,9 @@ def test_renewal_fails_for_a_station_whose_directory_is_missing(cooperative):
         run_command(get_binary_path(), "cooperative", "renew", "--cooperative", cooperative)
 
 
-@pytest.mark.xfail(reason="a heading cannot be told from a name", raises=AssertionError)
+@pytest.mark.xfail(
+    reason="a heading cannot be told from a name", raises=AssertionError, strict=True
+)
 def test_heading_of_two_words_in_a_single_column_gets_no_key(cooperative):
     with suppress(LoadToolError):
         import_names(cooperative, ["Upper Valley", "Ana Ruiz", "Lower Valley", "Eva Huber"])
