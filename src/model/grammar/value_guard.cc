@@ -132,20 +132,26 @@ bool DivergesFromLiteral(std::string_view literal_text, char refused_byte) {
          (FindLiteral(literal_text) != literal_text || IsLetterByte(refused_byte));
 }
 
-// A word or a number before the first binary byte is still the model's value. A repetition of one
+// Returns whether neither a word nor a digit precedes the first binary byte. A repetition of one
 // byte, which a `logit_bias` produces, is not a word.
 bool IsBinaryValue(const ModelValue& value) {
   return value.end == ModelValue::End::kBinary && !ContainsDigit(value.content) &&
          value.content.find_first_not_of(value.content.substr(0, 1)) == std::string::npos;
 }
 
-// No allowed value equals `content`. Returns `rule` only if the model's `continuation`, which
-// starts with the refused character, is not text and so has no value to keep.
-Result<ReplacementRule> RejectUnlessBinary(const ModelText& continuation, std::string_view content,
+// No allowed value equals `content`. Returns `rule` only if the model's value is not text, and so
+// cannot be kept. It is `accepted_text` and `continuation`, which starts with the refused
+// character.
+Result<ReplacementRule> RejectUnlessBinary(const std::string& accepted_text,
+                                           const ModelText& continuation, std::string_view content,
                                            const ReplacementRule& rule) {
   const std::optional<ModelValue> value = ReadModelValue(continuation, CommaRule::kAny);
   if (!value) return ReplacementRule{.needs_lookahead = true};
   if (IsBinaryValue(*value)) return rule;
+  const std::optional<bool> is_binary =
+      IsBinaryData({accepted_text + continuation.bytes, continuation.end});
+  if (!is_binary) return ReplacementRule{.needs_lookahead = true};
+  if (*is_binary) return rule;
   return MakeChoiceError(content);
 }
 
@@ -372,11 +378,11 @@ class ValueJudge {
     return value ? JudgeChoice(*value) : RequestLookahead();
   }
 
-  // Returns the model's text from the first byte of the refused character.
-  ModelText GetContinuation() const {
+  // Returns the offset in `model_text_` of the first byte of the refused character.
+  size_t FindRefusedCharacter() const {
     size_t offset = position_.value_text.size();
     while (offset > 0 && IsContinuationByte(model_text_.bytes[offset])) --offset;
-    return {model_text_.bytes.substr(offset), model_text_.end};
+    return offset;
   }
 
   // Returns the JSON texts of the listed strings and the literals that the value can have.
@@ -477,7 +483,9 @@ class ValueJudge {
     }
     const std::string_view digit_boolean = content == "1" ? "true" : content == "0" ? "false" : "";
     if (choices.contains(digit_boolean) && SpellChoice(choices, digit_boolean)) return rule_;
-    return RejectUnlessBinary(GetContinuation(), content, rule_);
+    const size_t offset = FindRefusedCharacter();
+    return RejectUnlessBinary(model_text_.bytes.substr(0, offset),
+                              {model_text_.bytes.substr(offset), model_text_.end}, content, rule_);
   }
 
   const Network& network_;
@@ -608,9 +616,9 @@ Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& 
       // The n of "no" is accepted as the start of null, so the whole word is judged.
       if (DivergesFromLiteral(position.literal_text, byte)) {
         if (position.literal_text.size() > offset) {
-          return RejectUnlessBinary({model_text.bytes.substr(offset), model_text.end},
-                                    position.literal_text + std::string(bytes.substr(offset)),
-                                    rule);
+          return RejectUnlessBinary(
+              position.literal_text, {model_text.bytes.substr(offset), model_text.end},
+              position.literal_text + std::string(bytes.substr(offset)), rule);
         }
         accepted_size -= position.literal_text.size();
         position = literal_start;

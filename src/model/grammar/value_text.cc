@@ -23,6 +23,7 @@ constexpr std::string_view kWeekdayWords =
     " monday tuesday wednesday thursday friday saturday sunday ";
 // These words change no number or date.
 constexpr std::string_view kIgnoredWords = " st nd rd th of at on ";
+constexpr std::string_view kLiteralWords = " yes no true false null none ";
 constexpr std::array<std::string_view, 12> kMonthNames = {
     "january", "february", "march",     "april",   "may",      "june",
     "july",    "august",   "september", "october", "november", "december"};
@@ -88,6 +89,38 @@ std::string GetFirstWord(std::string_view content) {
   return LowerAsciiLetters(content.substr(0, content.find_first_of(" ,.!;:*'`)")));
 }
 
+// `content` precedes a binary byte. Random bytes seldom form two multi-byte characters, and a digit
+// after a letter is a part of a word.
+bool HasStatedValue(std::string_view content) {
+  if (ContainsWord(kLiteralWords, GetFirstWord(content))) return true;
+  for (size_t offset = 0; offset < content.size(); ++offset) {
+    if (IsDigitByte(content[offset]) && !IsLetterByte(GetByteAt(content, offset - 1))) return true;
+  }
+  return std::ranges::count_if(Utf8Decoder().DecodeBytes(content),
+                               [](uint8_t byte) { return byte >= 0xc0; }) > 1;
+}
+
+// Returns whether a separator or the end of the answer follows the second quote of `text`.
+bool HasClosedString(const ModelText& text) {
+  const size_t quote_offset = text.bytes.find('"', text.bytes.find('"') + 1);
+  if (quote_offset == std::string::npos) return false;
+  if (quote_offset + 1 == text.bytes.size()) return text.end == ModelText::End::kAnswer;
+  const char next_byte = text.bytes[quote_offset + 1];
+  return IsValueEndByte(next_byte) || next_byte == ',';
+}
+
+size_t CountBinaryRuns(std::string_view bytes) {
+  const std::string text = Utf8Decoder().DecodeBytes(bytes);
+  size_t run_count = 0;
+  bool is_in_run = false;
+  for (std::string_view rest = text; !rest.empty();) {
+    const bool is_binary = IsBinaryCharacter(TakeCharacter(rest));
+    if (is_binary && !is_in_run) ++run_count;
+    is_in_run = is_binary;
+  }
+  return run_count;
+}
+
 }  // namespace
 
 bool ContainsDigit(std::string_view text) { return std::ranges::any_of(text, IsDigitByte); }
@@ -127,6 +160,28 @@ std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_
   return finish_value(bytes.size(), text.end == ModelText::End::kAnswer
                                         ? ModelValue::End::kComplete
                                         : ModelValue::End::kUnterminated);
+}
+
+bool IsBinaryCharacter(std::string_view character) {
+  return character == "\xef\xbf\xbd" ||
+         (static_cast<uint8_t>(character.front()) < ' ' &&
+          kWhitespaceBytes.find(character) == std::string_view::npos);
+}
+
+std::optional<bool> IsBinaryData(const ModelText& text) {
+  const std::optional<ModelValue> value = ReadModelValue(text, CommaRule::kAny);
+  if (!value) return std::nullopt;
+  if (value->end != ModelValue::End::kBinary || HasStatedValue(value->content) ||
+      (value->is_quoted && HasClosedString(text))) {
+    return false;
+  }
+  const bool has_several_runs = CountBinaryRuns(text.bytes) > 1;
+  if (has_several_runs && !value->is_quoted) return true;
+  if (text.end == ModelText::End::kOpen) return std::nullopt;
+  // Among several runs of binary characters, a single delimiter occurs by chance.
+  return has_several_runs ||
+         (text.end == ModelText::End::kTooLong &&
+          text.bytes.find_first_of(",]}\n", text.bytes.find(value->content)) == std::string::npos);
 }
 
 std::string_view NormalizeBoolean(std::string_view words) {

@@ -54,6 +54,15 @@ bool ContainsDigit(std::string_view text);
 enum class CommaRule { kAny, kAfterNumber };  // kAfterNumber: only if no digit follows.
 std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_rule);
 
+// Returns whether `character`, a result of Utf8Decoder, is U+FFFD or a control character other than
+// white space.
+bool IsBinaryCharacter(std::string_view character);
+
+// Returns whether the value at the start of `text` is binary data, and not text with a damaged
+// character, or nullopt if more bytes are needed. A value is text if it states a literal or a
+// number, or has several multi-byte characters, before its first binary byte, or if it is closed.
+std::optional<bool> IsBinaryData(const ModelText& text);
+
 // Returns "true" for yes or true, "false" for no or false, and otherwise `words`.
 std::string_view NormalizeBoolean(std::string_view words);
 

@@ -726,6 +726,28 @@ TEST(ModelValueTest, TextIsNotReadAsBinary) {
                      CreateByteCodec());
 }
 
+// A model with random weights writes words between its binary bytes.
+TEST(ModelValueTest, MaskChoosesAValueInPlaceOfBinaryData) {
+  const std::string boolean = R"({"type":"boolean"})";
+  const std::string labels = R"({"enum":["safe","toxic"]})";
+  const std::string binary_data = "\x01 be\xff kuda\x02";
+  for (const auto& [schema, word] :
+       {std::pair{boolean, "vafa"}, {boolean, "fida2"}, {labels, "\"loda"}, {labels, "\"seda"}}) {
+    const auto [text, last_token] = GenerateFromTexts(
+        schema, {word + binary_data, "true", "false", R"("safe")", R"("toxic")", " true"},
+        /*seed=*/0, CreateByteCodec());
+    EXPECT_EQ(last_token.finish_reason, FinishReason::kStop) << text << last_token.error;
+  }
+  ExpectMemberValues({{boolean, "No" + binary_data, "false", "false"},
+                      {boolean, "No" + binary_data, "true"},
+                      {boolean, "No way" + binary_data, "true"},
+                      {boolean, "about 5" + binary_data, "true"},
+                      {boolean, "Never\x01", "true"},
+                      {labels, "\"unsafe" + binary_data + '"', R"("safe")"},
+                      {labels, "\"असुर" + binary_data, R"("safe")"}},
+                     CreateByteCodec());
+}
+
 TEST(ModelValueTest, OrdinalOfAWeekOrAWeekdayIsNotADayOfTheMonth) {
   const std::string date = R"({"format":"date"})";
   const std::string june_third = R"("2025-06-03")";
