@@ -143,6 +143,8 @@ class NetworkMatcher final : public TokenMatcher {
     if (const std::optional<ExpectedValue>& expected = rule->expected_value)
       return FindVerifiedReplacement(*rule, *expected, sample_token, read_lookahead);
     if (is_accepted) return TokenSelection{model_token};
+    if (!rule->bracket_prefix.empty() && rule->spelling.empty())
+      return KeepClosingBrackets(model_token, *rule, sample_token, read_lookahead);
     CODEDLM_ASSIGN_OR_RETURN(const TokenId token,
                              DrawReplacement(model_token, *rule, sample_token));
     return TokenSelection{token};
@@ -372,6 +374,31 @@ class NetworkMatcher final : public TokenMatcher {
     if (replacement == token || rule.prefix.empty()) return replacement;
     // After only a part of the prefix, the model could continue the value differently.
     return draw_token([&](std::string_view bytes) { return bytes == rule.prefix; });
+  }
+
+  // Selects a replacement that closes the same arrays and objects as `model_token`. If no token has
+  // all of those brackets, a lookahead must show that the model writes the remaining ones next.
+  Result<TokenSelection> KeepClosingBrackets(TokenId model_token, const ReplacementRule& rule,
+                                             const TokenDraw& sample_token,
+                                             const LookaheadReader& read_lookahead) {
+    const std::string& prefix = rule.bracket_prefix;
+    if (const Result<TokenId> token = DrawReplacement(model_token, {prefix}, sample_token);
+        token.IsOk())
+      return TokenSelection{*token};
+    const TokenMask mask = FilterMask([&](std::string_view bytes) {
+      return !bytes.empty() && prefix.starts_with(bytes) && bytes.starts_with(rule.prefix);
+    });
+    if (std::ranges::all_of(mask, std::logical_not<>())) return MakeValueEndError();
+    const TokenId token = sample_token(mask);
+    const ModelText text = read_lookahead(token);
+    const std::string expected_bytes = RemoveWhitespace(prefix);
+    const std::string bytes = RemoveWhitespace(text.bytes);
+    if (bytes.starts_with(expected_bytes)) return TokenSelection{token};
+    if (text.end == ModelText::End::kOpen && expected_bytes.starts_with(bytes))
+      return TokenSelection{token, true};
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the answer is not valid for its schema: no allowed token keeps the end of "
+                     "the model's array or object");
   }
 
   void ChargeAnswerSteps() {

@@ -252,6 +252,15 @@ class ValueJudge {
     return position_.last_punctuation == '[' || position_.last_punctuation == ',';
   }
 
+  // Returns whether the model writes ']' in place of an item that is not a tool call.
+  bool EndsArrayBeforeItem() const {
+    const size_t offset = model_text_.bytes.find_first_not_of(kWhitespaceBytes);
+    return IsItem() && offset != std::string::npos && model_text_.bytes[offset] == ']' &&
+           std::ranges::none_of(table_.GetItems(position_.state), [&](const Item& item) {
+             return table_.GetNode(item.node).precedes_tool_call;
+           });
+  }
+
   // Returns whether the model starts its answer with a sentence or a code fence, and not a value.
   bool IsPreamble(const ModelValue& value) const {
     return position_.last_punctuation == 0 && position_.value_text.empty() && !value.is_quoted &&
@@ -333,6 +342,8 @@ class ValueJudge {
   Result<ReplacementRule> JudgeContainerStart() {
     const std::optional<ModelValue> value = ReadModelValue(model_text_, CommaRule::kAfterNumber);
     if (!value) return RequestLookahead();
+    if (EndsArrayBeforeItem())
+      return MakeValueError("the model ended an array where JSON or its 'minItems' needs an item");
     std::string_view content = value->content;
     if (!value->is_quoted && content.ends_with(',')) content.remove_suffix(1);
     const bool is_null = !value->is_quoted && (content == "null" || content == "None");
@@ -634,6 +645,8 @@ Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& 
     position.AppendBytes(table, bytes.substr(offset, 1), next_state);
     if (IsStringKind(std::exchange(kind, FindValueKind(table, next_state))) && !IsStringKind(kind))
       rule = {std::string(bytes.substr(0, offset + 1))};
+    if (kind == ValueKind::kNone && (byte == ']' || byte == '}'))
+      rule.bracket_prefix = bytes.substr(0, offset + 1);
   }
   return rule;
 }

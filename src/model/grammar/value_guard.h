@@ -62,6 +62,8 @@ struct ReplacementRule {
   // If not empty, the replacement is a start of this, in which spaces after `prefix` are optional.
   std::string spelling;
   std::optional<ExpectedValue> expected_value;
+  // The model's bytes through its last accepted closing bracket, if that follows `prefix`.
+  std::string bracket_prefix;
   bool needs_lookahead = false;  // There is no rule yet: it depends on more of the model's text.
 };
 

@@ -125,6 +125,12 @@ size_t CountBinaryRuns(std::string_view bytes) {
 
 bool ContainsDigit(std::string_view text) { return std::ranges::any_of(text, IsDigitByte); }
 
+std::string RemoveWhitespace(std::string text) {
+  std::erase_if(text,
+                [](char byte) { return kWhitespaceBytes.find(byte) != std::string_view::npos; });
+  return text;
+}
+
 std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_rule) {
   std::string_view bytes = text.bytes;
   bytes.remove_prefix(std::min(bytes.find_first_not_of(" \t\r\n"), bytes.size()));

@@ -47,6 +47,7 @@ inline bool IsValueEndByte(char byte) {
   return byte == '}' || byte == ']' || byte == '\n' || byte == '\r';
 }
 bool ContainsDigit(std::string_view text);
+std::string RemoveWhitespace(std::string text);
 
 // Returns the value at the start of `text`, after any white space, or nullopt if more bytes are
 // needed. Without quotes, it ends at a bracket, a newline, a quote, or a comma that `comma_rule`

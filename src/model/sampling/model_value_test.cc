@@ -47,7 +47,8 @@ struct GeneratedAnswer {
 // logits are random. In both cases, the runners-up extend a number or a string.
 GeneratedAnswer GenerateFromTexts(const std::string& schema,
                                   const std::vector<std::string>& model_texts, uint64_t seed = 0,
-                                  const TextCodec& codec = GetBoundaryCodec()) {
+                                  const TextCodec& codec = GetBoundaryCodec(),
+                                  std::string_view runner_up_bytes = "0.ab") {
   const InferenceParameters parameters{
       .max_token_count = 200,
       .stop_token_ids = codec.GetEndTokens(),
@@ -62,7 +63,7 @@ GeneratedAnswer GenerateFromTexts(const std::string& schema,
     const auto script = std::ranges::find_if(
         model_texts, [&](const std::string& model_text) { return model_text.starts_with(text); });
     const bool is_on_script = script != model_texts.end();
-    for (const char byte : std::string_view(is_on_script ? "0.ab" : "0ab\"]}"))
+    for (const char byte : std::string_view(is_on_script ? runner_up_bytes : "0ab\"]}"))
       logits[byte] += 10 * kLogitUnit;
     if (is_on_script) {
       const std::string rest = script->substr(text.size()) + "</s>";
@@ -746,6 +747,38 @@ TEST(ModelValueTest, MaskChoosesAValueInPlaceOfBinaryData) {
                       {labels, "\"unsafe" + binary_data + '"', R"("safe")"},
                       {labels, "\"असुर" + binary_data, R"("safe")"}},
                      CreateByteCodec());
+}
+
+TEST(ModelValueTest, RefusedCommaDoesNotReopenAContainer) {
+  const std::string schema = R"({"properties":{"v":{}},"additionalProperties":false})";
+  // Only the first codec has a token for each text before a comma.
+  for (const TextCodec& codec :
+       {CreateTestCodec({"<s>", "</s>"}, {"],", "},", "\"],", "[],", "\",", "\"]", "[]"}),
+        CreateTestCodec({"<s>", "</s>"}, {"],", "},", "\"],", "[],", "\","})}) {
+    for (const auto& [value, extended_value] : {std::pair{"[5]", "[5,2025]"},
+                                                {R"(["a"])", R"(["a","b"])"},
+                                                {"[]", "[1]"},
+                                                {R"({"a":1})", R"({"a":1,"b":2})"}}) {
+      const std::string start = R"({"v":)";
+      for (uint64_t seed = 0; seed < 20; ++seed) {
+        const auto [text, last_token] = GenerateFromTexts(
+            schema, {start + value + R"(,"w":2025})", start + extended_value + "}"}, seed, codec,
+            ",");
+        ASSERT_EQ(last_token.finish_reason, FinishReason::kStop) << text << last_token.error;
+        EXPECT_EQ(Json::parse(text).at("v"), Json::parse(value));
+      }
+    }
+  }
+}
+
+TEST(ModelValueTest, MaskAddsNoContainerToAnArrayThatTheModelEnds) {
+  const std::string objects = R"({"type":"array","items":{"type":"object"},"minItems":1})";
+  ExpectMemberValues(
+      {{objects, "[]", "[{}]"},
+       {objects, "[ ]", "[ {}]"},
+       {objects, "[{},]", "[{},{}]"},
+       {objects, "[{}]", "[{}]", "[{}]"},
+       {R"({"type":"array","items":{"type":"array"},"minItems":1})", "[]", "[[1]]"}});
 }
 
 TEST(ModelValueTest, OrdinalOfAWeekOrAWeekdayIsNotADayOfTheMonth) {

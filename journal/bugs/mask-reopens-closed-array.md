@@ -1,0 +1,14 @@
+# The mask added items to an array that the model had closed
+
+An independent tester of the clients (a model) found it on a station with SmolLM2-135M. Under a closed object with only `doses`, the prompt `Convert to JSON: doses = [5], year = 2025` gave
+`{"doses": [5, 2025]}` with `stop`. Under `minItems: 1`, the model's `[]` got invented objects.
+
+**Cause.** The model's token was `],`, and only its comma was refused. A replacement had to keep the token through the end of a number or a string, but not through a bracket, so the mask drew `,`.
+In the second case, the check at the start of an array or an object read the refused `]` as no value, and let the mask open an item.
+
+**Fix.** A replacement keeps the token through its last accepted `]` or `}`. A vocabulary may lack a token for that text. The replacement is then a start of it, and a lookahead must show the rest.
+A `]` in place of an item makes the answer invalid, as it did for numbers and strings.
+
+**Cost.** `[]` under `minItems: 1` and `[{…},]` get a 422.
+
+**Tests.** `RefusedCommaDoesNotReopenAContainer` and `MaskAddsNoContainerToAnArrayThatTheModelEnds` in `src/model/sampling/model_value_test.cc`.
