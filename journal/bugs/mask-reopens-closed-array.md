@@ -11,4 +11,5 @@ A `]` in place of an item makes the answer invalid, as it did for numbers and st
 
 **Cost.** `[]` under `minItems: 1` and `[{…},]` get a 422.
 
-**Tests.** `RefusedCommaDoesNotReopenAContainer` and `MaskAddsNoContainerToAnArrayThatTheModelEnds` in `src/model/sampling/model_value_test.cc`.
+**Tests.** The seeded `CompleteAnswerHasTheContainerThatTheModelWrote`, `RefusedCommaDoesNotReopenAContainer` and `MaskAddsNoContainerToAnArrayThatTheModelEnds` in `src/model/sampling/model_value_test.cc`.
+The test of the step limit in `tests/api/test_structured_output.py` had biased both `[` and `]`, and relied on the mask to replace each `]`. It now biases only `[`.

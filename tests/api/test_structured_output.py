@@ -134,8 +134,7 @@ def test_grammar_that_needs_too_much_work_fails_at_the_same_token_as_in_the_refe
 ):
     alternatives = {"anyOf": [{"type": "array", "items": {"$ref": "#"}, "minItems": 1}] * 2000}
     alternatives["anyOf"].append({"type": "null"})
-    opening_bracket = run_reference(tiny_model, [make_schema_request({"const": []})])[0]
-    bias = dict.fromkeys(opening_bracket["token_ids"][:2], 100)
+    bias = {ord("["): 100}  # A preset's first 256 tokens are the bytes.
     body = make_schema_request(alternatives) | {"logit_bias": bias, "max_tokens": 2000}
     stream = stream_completion(shared_station.replicas[0], body)
     assert "too complex" in json.loads(stream.events[-1].data)["error"]["message"]

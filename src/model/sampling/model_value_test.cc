@@ -268,6 +268,35 @@ TEST(ModelValueTest, CompleteAnswerHasTheValueThatTheModelWrote) {
   EXPECT_GT(respelled_count, 100);
 }
 
+// The model's runner-up is a comma, and each seed has other tokens that span closing brackets.
+TEST(ModelValueTest, CompleteAnswerHasTheContainerThatTheModelWrote) {
+  size_t restructured_count = 0;
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    ValueCaseGenerator generator(seed);
+    const std::string container = generator.DrawText(
+        {"[5]", R"(["a"])", "[]", "[true]", "[[1],[2]]", "{}", R"({"a":1})", R"([{"a":"b"}])"});
+    ValueCase document{container, Json::object()};
+    Json::json_pointer pointer;
+    for (uint64_t depth = 0; depth <= seed / 2 % 2; ++depth)
+      pointer =
+          Json::json_pointer(generator.WrapValue(document).is_string() ? "/v" : "/0") / pointer;
+    SplitMix64 random(~seed);
+    std::vector<std::string> tokens;
+    for (const char* token : {"],", "},", "]}", "}]", "]]", "}}", "]],", "}],", "\"]", "\"],",
+                              "\"}", "\",", "[]", "[],", "{},"}) {
+      if (random.DrawBelow(2) == 0) tokens.emplace_back(token);
+    }
+    const auto [text, last_token] =
+        GenerateFromTexts(document.schema.dump(), {document.text}, seed,
+                          CreateTestCodec({"<s>", "</s>"}, tokens), ",");
+    if (last_token.finish_reason != FinishReason::kStop) continue;
+    ASSERT_EQ(Json::parse(text).at(pointer), Json::parse(container))
+        << "seed " << seed << ": " << document.text << " became " << text;
+    if (text != document.text) ++restructured_count;
+  }
+  EXPECT_GT(restructured_count, 50);
+}
+
 TEST(ModelValueTest, ValueEndsWhereTheSchemaForbidsTheModelsSeparator) {
   const std::string closed_object =
       R"({"properties":{"v":{}},"required":["v"],"additionalProperties":false})";
