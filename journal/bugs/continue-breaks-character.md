@@ -8,4 +8,5 @@
 - **Rejected or wrong.** Omitting the bytes on the station would change the text of stored answers, and the rule that invalid
   UTF-8 becomes U+FFFD.
 - **Cost.** Other clients, such as Open WebUI, still get the visible U+FFFD that the API specifies.
+  [A later fix](api-continuation-repeats-replacement-character.md) keeps it out of their prompts.
 - **Test.** `tests/pages/test_interrupted_turns.py`, `test_continuation_writes_a_cut_character_again`.

@@ -264,6 +264,13 @@ Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, Ending en
     return MakeParameterError("continue_final_message",
                               "needs a last message of the assistant, without tool calls");
   }
+  // A character that max_tokens truncated was delivered as U+FFFD. Without that, the model
+  // generates the character again.
+  constexpr std::string_view kTruncatedCharacter = "\ufffd";
+  if (std::string& content = messages.back().content;
+      ending == Ending::kContinuation && content.ends_with(kTruncatedCharacter)) {
+    content.resize(content.size() - kTruncatedCharacter.size());
+  }
   for (size_t index = messages.size(); index-- > 0 && messages[index].role != "user";)
     messages[index].needs_reasoning = true;
   return messages;

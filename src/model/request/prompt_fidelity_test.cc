@@ -165,6 +165,21 @@ TEST_F(PromptFidelityTest, ContinuedMessageKeepsItsLastSpaces) {
   }
 }
 
+TEST_F(PromptFidelityTest, ContinuedMessageOmitsItsTruncatedCharacter) {
+  codec_ = TextCodec::CreateByteLevel(300, 4096);
+  const auto render_reply = [&](const char* text, bool is_continued = true) {
+    return RenderPrompt(R"({"role": "user", "content": "Q\ufffd"}, )" +
+                            FormatJson({{"role", "assistant"}, {"content", text}}),
+                        fmt::format(R"(, "continue_final_message": {})", is_continued));
+  };
+  const std::string start = "user: Q\ufffd\nassistant: ";
+  EXPECT_EQ(render_reply("20 \ufffd"), start + "20 ");
+  EXPECT_EQ(render_reply("\ufffd"), start);
+  // A truncated character gives one U+FFFD, so the others stand for invalid bytes.
+  EXPECT_EQ(render_reply("\ufffd 20 \ufffd\ufffd"), start + "\ufffd 20 \ufffd");
+  EXPECT_THAT(render_reply("20 \ufffd", false), StartsWith(start + "20 \ufffd\n"));
+}
+
 TEST_F(PromptFidelityTest, SeparatorWithoutATokenCannotBeImitated) {
   const auto render_question = [&](const char* text) {
     return RenderPrompt(FormatJson({{"role", "user"}, {"content", text}}));
