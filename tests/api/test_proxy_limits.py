@@ -2,13 +2,15 @@
 
 import json
 import os
+import re
+import resource
 import ssl
 import subprocess
 import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Event, Semaphore, Thread
@@ -27,6 +29,7 @@ class CoordinatorHandler(BaseHTTPRequestHandler):
 
     request_id = None
     is_final = False
+    response_body = b"{}"
 
     def send_status(self, status):
         self.send_response(status)
@@ -34,9 +37,9 @@ class CoordinatorHandler(BaseHTTPRequestHandler):
             self.send_header("X-Request-Id", self.request_id)
         if self.is_final:
             self.send_header("X-Should-Retry", "false")
-        self.send_header("Content-Length", "2")
+        self.send_header("Content-Length", str(len(self.response_body)))
         self.end_headers()
-        self.wfile.write(b"{}")
+        self.wfile.write(self.response_body)
 
     def do_GET(self):
         self.send_status(next(self.server.get_statuses, 200))
@@ -107,6 +110,88 @@ def test_low_descriptor_limit_lowers_the_number_of_open_requests(cleanups):
             may_respond.set()
     assert Counter(call.result() for call in calls) == {200: 16, 429: 64}
     assert proxy.poll() is None
+
+
+@pytest.fixture
+def unsanitized_binary():
+    if re.search(rb"__[at]san_init", Path(get_binary_path()).read_bytes()):
+        pytest.skip("a sanitizer ends the process at a limit of address space")
+
+
+@contextmanager
+def limit_address_space(process, free_bytes):
+    page_count = int(Path(f"/proc/{process.pid}/statm").read_text().split()[0])
+    limits = resource.prlimit(process.pid, resource.RLIMIT_AS)
+    limit_bytes = page_count * resource.getpagesize() + free_bytes
+    resource.prlimit(process.pid, resource.RLIMIT_AS, (limit_bytes, limits[1]))
+    yield
+    resource.prlimit(process.pid, resource.RLIMIT_AS, limits)
+
+
+@pytest.mark.usefixtures("unsanitized_binary")
+def test_failed_thread_creation_refuses_only_its_call(cleanups):
+    has_call, may_respond = Event(), Event()
+
+    def hold_call(_):
+        has_call.set()
+        return may_respond.wait(TIMEOUT_S) and 200
+
+    # Each thread's stack has this size, so the limit below leaves space only for the heap.
+    launcher = ["prlimit", f"--stack={256 << 20}"]
+    coordinator = start_coordinator(cleanups, hold_call)
+    proxy, url = start_proxy_process(cleanups, coordinator, launcher=launcher)
+    with ThreadPoolExecutor(1) as pool:
+        open_call = pool.submit(send_call, url)
+        try:
+            assert has_call.wait(TIMEOUT_S)
+            with limit_address_space(proxy, 200 << 20):
+                assert send_call(url) == 429
+        finally:
+            may_respond.set()
+    assert open_call.result() == 200
+    assert send_call(url) == 200
+
+
+@pytest.mark.usefixtures("unsanitized_binary")
+def test_failed_allocation_ends_only_its_call(cleanups):
+    def send_large_response(call):
+        if call.body == b"large":
+            memory_limit.enter_context(limit_address_space(proxy, 16 << 20))
+            call.response_body = bytes(60 << 20)
+        return 200
+
+    proxy, url = start_proxy_process(cleanups, start_coordinator(cleanups, send_large_response))
+    with ExitStack() as memory_limit:
+        assert send_call(url, body=b"large") == 503
+    assert send_call(url) == 200
+
+
+@pytest.mark.usefixtures("unsanitized_binary")
+def test_threads_leave_address_space_for_requests(cleanups):
+    may_respond, arrivals = Event(), Semaphore(0)
+
+    def hold_call(_):
+        arrivals.release()
+        return may_respond.wait(TIMEOUT_S) and 200
+
+    launcher = ["prlimit", f"--as={256 << 20}", f"--stack={1 << 20}"]
+    coordinator = start_coordinator(cleanups, hold_call)
+    _, url = start_proxy_process(cleanups, coordinator, launcher=launcher)
+    with ThreadPoolExecutor(257) as pool:
+        calls = []
+
+        def start_call(body):
+            calls.append(pool.submit(send_call, url, body=body))
+            calls[-1].add_done_callback(lambda _: arrivals.release())
+            assert arrivals.acquire(timeout=TIMEOUT_S)
+
+        try:
+            while not any(call.done() for call in calls):
+                start_call(b"{}")
+            start_call(b" " * (2 << 20))
+        finally:
+            may_respond.set()
+    assert {call.result() for call in calls} == {200, 429}
 
 
 def test_nested_arrays_take_no_more_memory_than_their_text(cleanups):

@@ -47,7 +47,11 @@ ProxyExchange::ProxyExchange(EventLoop& loop, StationClient client, net::HttpReq
   responder_->SetWritableCallback([flags] { flags->is_writable = true; });
   thread_ = std::jthread([this, request = std::move(request), retry_timeout,
                           on_finished = std::move(on_finished)]() mutable {
-    ForwardRequest(std::move(request), retry_timeout);
+    try {
+      ForwardRequest(std::move(request), retry_timeout);
+    } catch (const std::exception& error) {
+      ReportException(error);
+    }
     loop_.PostTask([client = client_, on_finished] { on_finished(client); });
   });
 }
@@ -83,6 +87,7 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request, Duration retry_time
     body_reservation_.reset();
     responder_->StartStream(response);
   });
+  has_started_stream_ = true;
   const Status status = call.ReadStream([this](const StreamEvent& event) { WriteEvent(event); });
   if (!status.IsOk()) {
     WriteEvent({.data = FormatJson(
@@ -92,6 +97,15 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request, Duration retry_time
                 .type = "error"});
   }
   loop_.PostTask([this] { responder_->FinishStream(); });
+}
+
+void ProxyExchange::ReportException(const std::exception& error) {
+  const std::string message = fmt::format("the proxy cannot forward the call: {}", error.what());
+  spdlog::warn("{}", message);
+  if (has_started_stream_) return loop_.PostTask([this] { responder_->AbortStream(); });
+  loop_.PostTask([this, response = MakeErrorResponse({503, "unavailable", message})] {
+    responder_->SendResponse(response);
+  });
 }
 
 void ProxyExchange::WriteEvent(const StreamEvent& event) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <exception>
 #include <memory>
 #include <thread>
 
@@ -13,6 +14,7 @@ namespace codedlm::api {
 class ProxyExchange {
  public:
   // `on_finished` runs on `loop`, with the client as the call left it, and may destroy this object.
+  // Throws if the thread cannot be created.
   ProxyExchange(EventLoop& loop, StationClient client, net::HttpRequest request,
                 Duration retry_timeout, std::shared_ptr<net::HttpResponder> responder,
                 std::function<void(const StationClient&)> on_finished);
@@ -30,6 +32,7 @@ class ProxyExchange {
 
   // These run on the thread.
   void ForwardRequest(net::HttpRequest request, Duration retry_timeout);
+  void ReportException(const std::exception& error);
   void WriteEvent(const StreamEvent& event);
 
   EventLoop& loop_;
@@ -37,6 +40,7 @@ class ProxyExchange {
   std::shared_ptr<net::HttpResponder> responder_;  // Used on the loop only.
   std::shared_ptr<void> body_reservation_;         // Likewise; held until a stream starts.
   std::shared_ptr<Flags> flags_ = std::make_shared<Flags>();
+  bool has_started_stream_ = false;  // Used on the thread only.
   std::jthread thread_;
 };
 

@@ -1,6 +1,9 @@
 #include "api/proxy/proxy_server.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "api/json_response.h"
@@ -21,6 +24,19 @@ size_t GetMaxExchangeCount() {
                   static_cast<size_t>(sysconf(_SC_OPEN_MAX)) / 2 / kExchangeDescriptorCount);
 }
 
+// Each arena reserves 64 MiB of address space, and a new thread would create one.
+void LimitMallocArenas() {
+  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
+    mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe): it takes malloc's lock.
+}
+
+// Threads' stacks must not exhaust RLIMIT_AS, because a failed allocation on the loop is fatal.
+bool HasFreeAddressSpace() {
+  constexpr size_t kMinFreeBytes = 64 << 20;
+  void* mapping = mmap(nullptr, kMinFreeBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return mapping != MAP_FAILED && munmap(mapping, kMinFreeBytes) == 0;
+}
+
 class ProxyHandler final : public net::HttpHandler {
  public:
   ProxyHandler(EventLoop& loop, StationClient client, Duration retry_timeout)
@@ -39,19 +55,26 @@ class ProxyHandler final : public net::HttpHandler {
 
   void HandleRequest(net::HttpRequest request,
                      std::shared_ptr<net::HttpResponder> responder) override {
-    if (exchanges_.size() >= GetMaxExchangeCount()) {
+    if (exchanges_.size() >= GetMaxExchangeCount() ||
+        (!exchanges_.empty() && !HasFreeAddressSpace())) {
       return responder->SendResponse(
           MakeProtocolError(429, fmt::format("the proxy has {} open requests", exchanges_.size())));
     }
     const uint64_t id = next_exchange_id_++;
-    exchanges_.try_emplace(
-        id, loop_, client_, std::move(request), retry_timeout_, std::move(responder),
-        [this, id, first_url = client_.GetCurrentUrl()](const StationClient& client) {
-          // Later requests skip the coordinator that this one had to leave.
-          if (client.GetCurrentUrl() != first_url)
-            client_.SelectCoordinator(client.GetCurrentUrl());
-          exchanges_.erase(id);
-        });
+    try {
+      exchanges_.try_emplace(
+          id, loop_, client_, std::move(request), retry_timeout_, responder,
+          [this, id, first_url = client_.GetCurrentUrl()](const StationClient& client) {
+            // Later requests skip the coordinator that this one had to leave.
+            if (client.GetCurrentUrl() != first_url)
+              client_.SelectCoordinator(client.GetCurrentUrl());
+            exchanges_.erase(id);
+          });
+    } catch (const std::exception& error) {  // The limit of threads or of memory is reached.
+      responder->SendResponse(MakeProtocolError(
+          429, fmt::format("the proxy has {} open requests, and cannot start another: {}",
+                           exchanges_.size(), error.what())));
+    }
   }
 
   net::HttpResponse MakeProtocolError(unsigned status, std::string message) override {
@@ -86,6 +109,7 @@ class ProxyHandler final : public net::HttpHandler {
 }  // namespace
 
 Status RunProxy(StationClient client, const ProxyOptions& options) {
+  LimitMallocArenas();
   CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
   net::AsioEventLoop loop;
   ProxyHandler handler(loop, std::move(client), options.retry_timeout);
