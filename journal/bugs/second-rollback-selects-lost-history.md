@@ -12,7 +12,7 @@ contradicted both peers.
 
 A record of a revision that only two markers have also names their last term's start. A voter that has reached that revision in another history
 counts as forked and failing. It does not run, and no peer waits for its marker or catches up from it. That also covers a forked sole survivor, and
-two disks of the lost history. In the second case all three voters wait, and the store continues once those two disks are emptied.
+two disks of the lost history. In the second case all three voters wait, and the store continues once those two disks are emptied, or with `accept-loss`.
 
 The record is ignored while two members run, because it can be a [late one](forked-voter-acknowledges-lost-write.md) from the history that they replaced.
 
@@ -20,12 +20,28 @@ The record is ignored while two members run, because it can be a [late one](fork
 
 The first version ignored the record whenever two disks agreed. That would lose the same writes if B got its disk from before the first rollback back.
 
-## Still open
+## A short fork at the recorded revision
 
-A forked disk passes for current if its marker has exactly the recorded revision, and its log ends before the recorded term, which takes a
-second election in the acknowledged history. A voter that has only missed an election looks the same, and must be able to run.
+A forked disk still passed for current if its marker had exactly the recorded revision, and its log ended before the recorded term, which takes a
+second election in the acknowledged history. With real etcd members, the acknowledged write then vanished from all three disks.
 
-The fix also caused a [false report of a fork](late-low-record-erases-intact-voter.md), which is fixed.
+A voter that has only missed an election looks the same, so such a disk is not failing. It counts as one revision behind: it runs only beside a member
+that has the recorded term, and is trusted once it has followed that member. A record of the same revision without a term exempts it, because all three voters had that revision.
+
+The first attempt stopped the store for good, because the fork had the higher marker of two lagging voters, and so the first turn to catch up. A lagging
+voter that alone contradicts a peer with the devices' revision now counts as forked.
+
+Two other fixes were rejected:
+
+- A flag in the record for a revision that was written in its term. A restart replaces that record by one of a later term.
+- Treating the disk as forked. A voter that had missed an election could then not serve with one peer.
+
+## Without devices
+
+Three voters started without their devices also trusted the forked disk, because it had the highest marker. In the test, the store then served nothing for two
+minutes, and no message named the fork. Two disks that contradict each other now wait for a new read of the devices, unless the third supports one of them.
+
+The first fix also caused a [false report of a fork](late-low-record-erases-intact-voter.md), which is fixed.
 
 ## Cost
 
@@ -33,8 +49,12 @@ Such a record has 64 bytes instead of 48, which devices of all releases accept. 
 voters have run 0.4.0, and while none in contact runs an earlier version. The short form replaces it within about 30 s after the third voter has the revision.
 A downgrade before that has no protection against a simultaneous rollback, until the coordinators have written their records again.
 
+A voter that missed an election, and whose last revision was never recorded for all three, needs `accept-loss` if both other disks are lost. That keeps all its writes.
+
 ## Tests
 
 `DivergedLogTest.SecondRollbackWaitsForTheVoterWithTheAcknowledgedHistory`, `SecondRollbackAndAForkInTheSameTermKeepTheAcknowledgedHistory`,
 `TwoDisksOfTheLostHistoryDoNotReplaceTheAcknowledgedOne`, `ForkedSoleSurvivorWaitsForAcceptLoss` and `StartPolicyTest.MarkerMustBeOfTheHistoryThatTheDevicesName`.
-`KnownIssueShortForkAtExactlyTheRecordedRevisionIsNotDetected` shows the open case.
+The later cases are in `DivergedLogTest.ShortForkAtTheRecordedRevisionWaitsForTheAcknowledgedHistory`, `SoleSurvivorWithAShortForkAtTheRecordedRevisionWaitsForAcceptLoss`,
+`SecondRollbackWithoutDevicesWaitsForThem` and `StartPolicyTest.ShortForkAtExactlyTheRecordedRevisionCountsAsLagging`.
+`VoterThatMissedOnlyAnElectionServesWithOnePeer` guards the ordinary case.

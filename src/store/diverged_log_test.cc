@@ -102,6 +102,37 @@ class DivergedLogTest : public RecoveryTest {
     WipeDisk(2);
   }
 
+  // Leaves all coordinators stopped. The marker of coordinator 0 has exactly the devices' revision,
+  // and its log ends before the term that they name.
+  void ForkAtTheRecordedRevision() {
+    ForkHistory({.revision_count = 1});
+    const uint64_t forked_index = MemberDirectory(GetDisk(0)).ReadStoredMarker().log_index();
+    ExtendLog(static_cast<int>(forked_index));
+    StopAll();
+    for (const uint32_t id : {1, 2}) StartCoordinator(id);
+    ASSERT_TRUE(RetryUntilSuccess(
+        [&] { return std::min(GetRecordedTermIndex(1), GetRecordedTermIndex(2)) > forked_index; }));
+    StopAll();
+  }
+
+  // Returns the first index of the term in the devices' record of coordinator `id`; 0 without one.
+  uint64_t GetRecordedTermIndex(uint32_t id) {
+    const std::string& record = device_records_[0][id];
+    uint64_t first_index = 0;
+    if (record.size() == 64) std::memcpy(&first_index, record.data() + 16, sizeof(first_index));
+    return first_index;
+  }
+
+  // Waits until coordinator `id` refuses to accept a loss without the devices.
+  void ExpectAcceptLossToNeedDevices(uint32_t id) {
+    Status status;
+    ASSERT_TRUE(RetryUntilSuccess([&] {
+      status = GetStore(id).AcceptLoss().GetStatus();
+      return status.IsOk() || status.GetMessage().find("Start 10 devices") != std::string::npos;
+    }));
+    ASSERT_EQ(status.GetCode(), StatusCode::kUnavailable);
+  }
+
   // Starts voters 0 and 1 without 2, and expects the watch of coordinator `id` to end for good.
   void ExpectReloadAfterFork(uint32_t id) {
     StopAll();
@@ -238,6 +269,19 @@ TEST_F(DivergedLogTest, TwoDisksOfTheLostHistoryDoNotReplaceTheAcknowledgedOne) 
   ExpectAcknowledgedHistory();
 }
 
+TEST_F(DivergedLogTest, AcceptLossBesideTwoDisksOfTheLostHistoryKeepsTheAcknowledgedOne) {
+  ForkHistory({.election_count = 4});
+  StopAll();
+  WipeDisk(1);
+  std::filesystem::rename(GetForkedDisk(), GetDisk(1));
+  for (const uint32_t id : {0, 1}) StartCoordinator(id);
+  for (const uint32_t id : {0, 1}) ASSERT_TRUE(WaitForReason(id, "contradicts"));
+  StartCoordinator(2);
+  ExpectNoAccess(2);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  ExpectAcknowledgedHistory();
+}
+
 TEST_F(DivergedLogTest, ForkedSoleSurvivorWaitsForAcceptLoss) {
   ForkHistory({.election_count = 4});
   StopAll();
@@ -258,15 +302,88 @@ TEST_F(DivergedLogTest, AcceptLossBesideAnEmptyDiskKeepsTheHistoryThatTheDevices
   ExpectAcknowledgedHistory();
 }
 
-// Without the devices' record, accept-loss guesses, and keeps the lower marker.
-TEST_F(DivergedLogTest, KnownIssueAcceptLossWithoutDevicesKeepsTheUnacknowledgedFork) {
+TEST_F(DivergedLogTest, AcceptLossBetweenTwoForkedDisksNeedsANewReadOfTheDevices) {
+  ForkBelowTheAcknowledgedMarker();
+  // Coordinator 0 reads the devices as they were before the fork, like a voter in a partition.
+  auto records = std::exchange(device_records_, {});
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForReason(0, "waiting for a second voting coordinator"));
+  device_records_ = std::move(records);
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  for (const uint32_t id : {0, 1, 2}) ASSERT_NO_FATAL_FAILURE(ExpectAcceptLossToNeedDevices(id));
+  online_device_count_ = device_count;
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(2).AcceptLoss().IsOk(); }));
+  // The forked voter forgets that the devices have refuted it.
+  StopCoordinator(0);
+  StartCoordinator(0);
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, AcceptLossWithoutDevicesKeepsTheDiskThatTheOperatorLeaves) {
   ForkBelowTheAcknowledgedMarker();
   online_device_count_ = 0;
   StartAll();
+  ASSERT_NO_FATAL_FAILURE(ExpectAcceptLossToNeedDevices(0));
+  StopCoordinator(0);
+  WipeDisk(0);
+  StartCoordinator(0);
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
-  const Contents contents = ReadContents(GetStore(1));
-  EXPECT_TRUE(contents.contains("old"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("new")), "new");
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, SecondRollbackWithoutDevicesWaitsForThem) {
+  ForkHistory({.leader_id = 2, .empty_write_count = 30});
+  StopAll();
+  RestoreDisk(1);
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StartAll();
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    return GetStore(0).GetWaitReason().find("Start 10 devices") != std::string::npos ||
+           ReadPosition(GetStore(0)).IsOk();
+  }));
+  // The first call outlasts witness_timeout.
+  for (const uint32_t id : {1, 0}) ExpectNoAccess(id);
+  online_device_count_ = device_count;
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, ShortForkAtTheRecordedRevisionWaitsForTheAcknowledgedHistory) {
+  ForkAtTheRecordedRevision();
+  RestoreDisk(1);
+  for (const uint32_t id : {0, 1}) StartCoordinator(id);
+  ASSERT_TRUE(WaitForReason(1, "waiting for a coordinator that has revision"));
+  for (const uint32_t id : {1, 0}) ExpectNoAccess(id);
+  StartCoordinator(2);
+  ExpectAcknowledgedHistory();
+}
+
+TEST_F(DivergedLogTest, SoleSurvivorWithAShortForkAtTheRecordedRevisionWaitsForAcceptLoss) {
+  ForkAtTheRecordedRevision();
+  for (const uint32_t id : {1, 2}) WipeDisk(id);
+  StartAll();
+  ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
+  ExpectNoAccess(0);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  ExpectContents(::testing::Contains(Key("old")));
+}
+
+// Its disk looks like that of a short fork.
+TEST_F(DivergedLogTest, VoterThatMissedOnlyAnElectionServesWithOnePeer) {
+  StartCluster(3);
+  WaitForAllMarkers();
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  SaveKey(0, "old");
+  StopAll();
+  const uint64_t member_id = ReadMemberId(0);
+  const uint64_t log_index = MemberDirectory(GetDisk(0)).ReadStoredMarker().log_index();
+  online_device_count_ = device_count;
+  for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetRecordedTermIndex(1) > log_index; }));
+  StopCoordinator(2);
+  StartCoordinator(0);
+  SaveKey(0, "new");
+  EXPECT_EQ(ReadMemberId(0), member_id);
 }
 
 TEST_F(DivergedLogTest, RestoredThirdDiskDecidesAForkThatTheDevicesCannot) {

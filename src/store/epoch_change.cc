@@ -104,7 +104,7 @@ std::string EpochChange::ProposeEpoch(const VoterStates& voters) {
   if (!MayAbandonFailingVoters(voters)) {
     if (!HasForkWithoutMajority(voters)) return DescribePossibleLoss(options_, *loss);
     return "the logs of two voters contradict each other, and the third voter has no data. Restore "
-           "its disk, or continue with 'codedlm store accept-loss'";
+           "its disk, or start the devices and continue with 'codedlm store accept-loss'";
   }
   if (MayStartEpoch(voters, own_id)) StartEpoch(voters, "etcd cannot run on the other voters");
   return {};

@@ -69,6 +69,30 @@ TEST_F(EpochChangeTest, SoleSurvivorWithALaggingMarkerContinuesFromItsLog) {
   ExpectContents(ElementsAre(Key("last")));
 }
 
+TEST_F(EpochChangeTest, SoleSurvivorWhoseMarkerLagsByAnElectionContinuesFromItsLog) {
+  StartCluster(3);
+  SaveKeyWithLaggingMarker(0, "first");
+  StopAll();
+  StartAll();
+  ASSERT_TRUE(WaitForAccess(0));
+  SaveKey(1, "recorded");
+  // The log then proves a revision above the devices' record.
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  const Revision revision = CommitTransaction(GetStore(1), {.puts = {{"last", ""}}});
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    GetStore(1).ProtectRevision(revision, [](const Status&) {});
+    const LogSummary log = ScanLog(MemberDirectory(GetDisk(0)).GetWriteAheadLogDirectory());
+    return log.proven_marker >= revision;
+  }));
+  StopAll();
+  UnblockMarker(0);
+  for (const uint32_t id : {1, 2}) WipeDisk(id);
+  online_device_count_ = device_count;
+  StartAll();
+  ASSERT_TRUE(WaitForAccess(0)) << GetStore(0).GetWaitReason();
+  ExpectContents(ElementsAre(Key("first"), Key("last"), Key("recorded")));
+}
+
 TEST_F(EpochChangeTest, SoleSurvivorWhoseLogProvesOnlyAnEarlierWriteReportsTheLoss) {
   StartCluster(3);
   SaveKeyWithLaggingMarker(0, "kept");

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <memory>
+#include <tuple>
 #include <utility>
 
+#include "store/start_policy.h"
 #include "store/station_mac.h"
 
 namespace codedlm::store {
@@ -14,9 +16,29 @@ namespace {
 constexpr Duration kDigestSaveInterval = std::chrono::seconds(20);  // The history covers 60 s.
 constexpr Duration kRaiseRetryDelay = std::chrono::seconds(2);
 
-bool IsLowerInSameEpoch(Marker marker, Marker proven_marker) {
-  return marker > 0 && marker < proven_marker &&
-         GetMarkerEpoch(marker) == GetMarkerEpoch(proven_marker);
+// Gives `marker` the revision and the committed terms that `log` proves. Returns whether either is
+// higher than before.
+bool AdvanceMarkerToLog(const LogSummary& log, proto::StoredMarker& marker) {
+  if (marker.marker() == 0 || GetMarkerEpoch(marker.marker()) != GetMarkerEpoch(log.proven_marker))
+    return false;
+  const auto get_position = [&] {
+    const auto& starts = marker.term_starts();
+    return std::tuple(marker.marker(), marker.committed_entry().term(),
+                      starts.empty() ? 0 : starts.rbegin()->term());
+  };
+  const auto previous_position = get_position();
+  const uint64_t commit_index = std::min(log.hard_state.commit_index(), log.last_index);
+  marker.set_marker(std::max(marker.marker(), log.proven_marker));
+  marker.set_log_index(std::max(marker.log_index(), commit_index));
+  AppendTermStarts(log, marker);
+  // A log that begins at a snapshot lacks its term's start. A member that knows no later term has
+  // learned of the commit in the entry's own term.
+  if (!log.terms.empty() && log.terms.rbegin()->first <= commit_index &&
+      log.last_term == log.hard_state.term() && log.last_term > marker.committed_entry().term()) {
+    marker.mutable_committed_entry()->set_term(log.last_term);
+    marker.mutable_committed_entry()->set_index(commit_index);
+  }
+  return get_position() != previous_position;
 }
 
 }  // namespace
@@ -38,27 +60,26 @@ bool MarkerFile::LoadMarker() {
 }
 
 void MarkerFile::RaiseMarker(const LogSummary& log) {
-  if (!IsLowerInSameEpoch(exchange_.GetOwnState().marker(), log.proven_marker) ||
-      loop_.GetTime() < next_raise_time_) {
-    return;
-  }
+  proto::StoredMarker raised = published_marker_;
+  if (loop_.GetTime() < next_raise_time_ || !AdvanceMarkerToLog(log, raised)) return;
   next_raise_time_ = loop_.GetTime() + kRaiseRetryDelay;
   auto stored = std::make_shared<proto::StoredMarker>();
   // The file is read again, because another write may be queued.
   auto write_marker = [directory = directory_, stored, log] {
     proto::StoredMarker marker = directory.ReadStoredMarker();
-    if (!IsLowerInSameEpoch(marker.marker(), log.proven_marker)) return;
-    marker.set_marker(log.proven_marker);
-    marker.set_log_index(
-        std::max(marker.log_index(), std::min(log.hard_state.commit_index(), log.last_index)));
+    if (!AdvanceMarkerToLog(log, marker)) return;
     const Status status = directory.WriteMarker(marker);
     if (!status.IsOk()) return spdlog::warn("{}", status.GetMessage());
     *stored = marker;
   };
   loop_.RunInBackground(write_marker, guard_.WrapCallback([this, stored] {
-    if (!IsLowerInSameEpoch(exchange_.GetOwnState().marker(), stored->marker())) return;
-    spdlog::info("store: this disk's log has revision {}, which its marker lacked",
-                 GetMarkerRevision(stored->marker()));
+    const Marker marker = exchange_.GetOwnState().marker();
+    if (marker == 0 || marker > stored->marker() ||
+        GetMarkerEpoch(marker) != GetMarkerEpoch(stored->marker())) {
+      return;
+    }
+    spdlog::info("store: this disk's log has revision {} in term {}, which its marker lacked",
+                 GetMarkerRevision(stored->marker()), stored->committed_entry().term());
     PublishMarker(*stored);
     exchange_.PublishState();
   }));
@@ -109,7 +130,7 @@ void MarkerFile::PublishMarker(const proto::StoredMarker& marker) {
   state.set_rejects_legacy_markers(marker.rejects_legacy_markers());
   *state.mutable_committed_entry() = marker.committed_entry();
   *state.mutable_term_starts() = marker.term_starts();
-  log_index_ = marker.log_index();
+  published_marker_ = marker;
   digest_revision_ = marker.content_digest().revision();
   write_time_ = loop_.GetTime();
 }

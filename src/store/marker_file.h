@@ -24,12 +24,12 @@ class MarkerFile {
   void WriteMarker(proto::StoredMarker marker, const CallbackGuard& guard,
                    std::function<void(const Status&)> on_done);
 
-  // Raises the marker to the one that `log` proves, if that is higher and of the same epoch.
+  // Raises the marker's revision and terms to those that `log` proves, if it is of the same epoch.
   void RaiseMarker(const LogSummary& log);
   // Adds is_damaged to the file, if there is one.
   void SaveDamage();
 
-  uint64_t GetLogIndex() const { return log_index_; }
+  uint64_t GetLogIndex() const { return published_marker_.log_index(); }
   // Whether the own state's content_digest has been newer than the file's for a while. The saved
   // one is useful only until etcd compacts its revision.
   bool IsDigestOverdue() const;
@@ -41,7 +41,7 @@ class MarkerFile {
   MemberExchange& exchange_;
   MemberDirectory directory_;
   std::string station_id_;
-  uint64_t log_index_ = 0;
+  proto::StoredMarker published_marker_;
   Revision digest_revision_ = 0;
   TimePoint write_time_;
   TimePoint next_raise_time_;

@@ -122,7 +122,8 @@ void MemberSupervisor::RunTick() {
   state_.set_member_id(state_.has_data() && owner_check_.IsOwnerKnown() ? member_id_ : 0);
   trust_.UpdateTrust(voters);
   if (state_.has_data() && !process_.IsStarted() && !log_) return ScanMemberLog();
-  const bool contradicts_devices = ContradictsDeviceRecord(voters, options_.coordinator_id);
+  const bool contradicts_devices = ContradictsDeviceRecord(voters, options_.coordinator_id) ||
+                                   ContradictsCurrentPeer(voters, options_.coordinator_id);
   // The choice of an epoch's survivor depends on is_forked, so a lost contact must not clear it.
   state_.set_is_forked(contradicts_devices ||
                        IsLogForked(voters, options_.coordinator_id, latest_log_) ||

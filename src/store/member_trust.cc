@@ -16,6 +16,14 @@ namespace {
 constexpr Duration kFirstBootWitnessTimeout = std::chrono::seconds(2);
 constexpr Duration kTrustSaveRetryDelay = std::chrono::seconds(2);
 
+std::string DescribeUndecidedFork(const EtcdOptions& options) {
+  return fmt::format(
+      "the logs of two voters contradict each other, and only the devices can tell which one has "
+      "the acknowledged writes. Start {} devices. If that is impossible, stop the voters, move "
+      "store/ away on all but the one to keep, start them, and run 'codedlm store accept-loss'",
+      options.data_shard_count + options.max_faulty_count);
+}
+
 }  // namespace
 
 std::string DescribeLoss(const proto::StoreLoss& loss) {
@@ -78,9 +86,29 @@ void MemberTrust::UpdateTrust(const VoterStates& voters) {
   const std::vector<uint32_t>& generations = exchange_.GetGenerations();
   trust_.mutable_generations()->Assign(generations.begin(), generations.end());
   AdoptPeerReports(voters);
-  // The lost voters may have confirmed writes without this one since it read the devices.
-  const bool has_only_data = HasOnlyData(voters, options_.coordinator_id);
-  if (!std::exchange(has_only_data_, has_only_data) && has_only_data) {
+  UpdateDeviceRecords(voters);
+  CheckLateWitnesses(voters);
+  if (trust_.has_fork()) {
+    state_.set_is_trusted(false);
+    required_marker_.reset();
+  } else if (const std::optional<proto::StoreLoss> loss = FindLoss(voters)) {
+    trust_.set_witnessed_marker(std::max(trust_.witnessed_marker(), loss->lost_marker()));
+  }
+  if (!trust_.has_fork() && !state_.is_trusted() && !NeedsDevicesForFork()) {
+    UpdateRequiredMarker(voters);
+    PublishTrust();
+    state_.set_is_trusted(state_.has_data() && required_marker_ && !FindUncheckedRecord(voters) &&
+                          FindLogMarker(voters, state_) >= *required_marker_);
+  }
+  PublishTrust();
+}
+
+void MemberTrust::UpdateDeviceRecords(const VoterStates& voters) {
+  // The other voters may have confirmed writes without this one since it read the devices.
+  const bool had_only_data =
+      std::exchange(has_only_data_, HasOnlyData(voters, options_.coordinator_id));
+  const bool had_undecided_fork = std::exchange(has_undecided_fork_, HasUndecidedFork(voters));
+  if ((has_only_data_ && !had_only_data) || (has_undecided_fork_ && !had_undecided_fork)) {
     witnesses_.RestartRead();
     start_time_ = loop_.GetTime();
   }
@@ -94,20 +122,6 @@ void MemberTrust::UpdateTrust(const VoterStates& voters) {
       IsFirstBoot(voters) ? kFirstBootWitnessTimeout : options_.witness_timeout;
   state_.set_awaits_witnesses(!witnesses_.HasReadQuorum() &&
                               loop_.GetTime() - start_time_ < timeout);
-  CheckLateWitnesses(voters);
-  if (trust_.has_fork()) {
-    state_.set_is_trusted(false);
-    required_marker_.reset();
-  } else if (const std::optional<proto::StoreLoss> loss = FindLoss(voters)) {
-    trust_.set_witnessed_marker(std::max(trust_.witnessed_marker(), loss->lost_marker()));
-  }
-  if (!trust_.has_fork() && !state_.is_trusted()) {
-    UpdateRequiredMarker(voters);
-    PublishTrust();
-    state_.set_is_trusted(state_.has_data() && required_marker_ && !FindUncheckedRecord(voters) &&
-                          std::max(state_.marker(), state_.applied_marker()) >= *required_marker_);
-  }
-  PublishTrust();
 }
 
 void MemberTrust::AdoptPeerReports(const VoterStates& voters) {
@@ -115,7 +129,10 @@ void MemberTrust::AdoptPeerReports(const VoterStates& voters) {
   state_.set_accepted_epoch(epoch > GetMarkerEpoch(FindHighestMarker(voters)) ? epoch : 0);
   for (const proto::MemberState* peer : voters) {
     if (peer == nullptr || peer == &state_) continue;
-    trust_.set_loss_epoch(std::max(trust_.loss_epoch(), peer->loss_epoch()));
+    if (peer->loss_epoch() > trust_.loss_epoch()) {
+      trust_.set_loss_epoch(peer->loss_epoch());
+      trust_.set_refuted_mask(peer->refuted_mask());
+    }
     if (peer->has_fork() && peer->fork().lost_marker() > 0 &&
         (!trust_.has_fork() || GetMarkerEpoch(peer->fork().lost_marker()) >
                                    GetMarkerEpoch(trust_.fork().lost_marker()))) {
@@ -222,6 +239,7 @@ bool MemberTrust::IsCheckSaved() const {
 
 void MemberTrust::PublishTrust() {
   state_.set_loss_epoch(trust_.loss_epoch());
+  state_.set_refuted_mask(trust_.refuted_mask());
   state_.clear_fork();
   if (trust_.has_fork()) *state_.mutable_fork() = trust_.fork();
   // The end of a check lets the coordinators write higher records. After a restart, those would
@@ -258,7 +276,7 @@ bool MemberTrust::MayRun(const VoterStates& voters) const {
   // The survivor of an accepted loss first writes its marker.
   if (state_.accepted_epoch() != 0 && FindHighestMarker(voters) > 0 && !state_.is_running())
     return false;
-  if (!IsCheckSaved() && !state_.is_running()) return false;
+  if ((!IsCheckSaved() || NeedsDevicesForFork()) && !state_.is_running()) return false;
   if (!state_.is_trusted() && FindUncheckedRecord(voters)) return false;
   // Only a peer can tell that a log has forked, or that a marker of version 1 is another station's.
   if (!state_.is_running() && CountVotersInContact(voters) <= voters.size() / 2) return false;
@@ -269,6 +287,7 @@ bool MemberTrust::MayRun(const VoterStates& voters) const {
 std::string MemberTrust::DescribeWait() const {
   if (state_.accepted_epoch() != 0)
     return "waiting for all three voting coordinators, to continue from the newest disk";
+  if (NeedsDevicesForFork()) return DescribeUndecidedFork(options_);
   if (!save_status_.IsOk()) return save_status_.GetMessage();
   if (!IsCheckSaved()) return "recording that the store starts without its devices";
   if (trust_.is_check_pending() && trust_.unchecked_record() != 0) {
@@ -287,7 +306,8 @@ std::string MemberTrust::DescribeWait() const {
   return fmt::format(
       "this disk has revision {}; waiting for a coordinator that has revision {}, or for all three "
       "voting coordinators to establish its loss",
-      GetMarkerRevision(state_.marker()), GetMarkerRevision(*required_marker_));
+      GetMarkerRevision(FindEffectiveMarker(exchange_.GetVoterStates(), state_)),
+      GetMarkerRevision(*required_marker_));
 }
 
 void MemberTrust::ReportFork(Marker kept_marker, Marker lost_marker) {
@@ -310,11 +330,24 @@ Result<std::string> MemberTrust::AcceptLoss() {
                      "empty disk if need be, so that the newest disk can be chosen",
                      CountVotersInContact(voters), voters.size());
   }
+  // The records no longer count once a loss is accepted, so they must have decided a fork before.
+  UpdateDeviceRecords(voters);
+  if (NeedsDevicesForFork())
+    return Status(StatusCode::kUnavailable, DescribeUndecidedFork(options_));
+  if (HasUnreportedFork(voters)) {
+    return MakeError(StatusCode::kUnavailable,
+                     "a voter is still comparing its log with the devices' record; try again");
+  }
   std::optional<proto::StoreLoss> loss = FindLoss(voters);
   if (!loss) loss = FindPossibleLoss(voters);
   if (!loss) return MakeError(StatusCode::kConflict, "the store has lost no revision");
   const std::string description = DescribeLoss(*loss);
   spdlog::warn("the administrator has accepted a loss: {}", description);
+  // A repeated command keeps the result of the first one, which could still use the records.
+  if (!IsLossAccepted(voters)) trust_.clear_refuted_mask();
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    if (IsRefutedByDevices(voters, id)) trust_.set_refuted_mask(trust_.refuted_mask() | (1U << id));
+  }
   trust_.set_loss_epoch(std::max(GetMarkerEpoch(loss->lost_marker()), FindEpoch(voters)) + 1);
   state_.set_accepted_epoch(trust_.loss_epoch());
   PublishTrust();

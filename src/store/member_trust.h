@@ -38,10 +38,14 @@ class MemberTrust {
   // Reports that the store runs on a history that forked at `kept_marker`. All members then stop.
   void ReportFork(Marker kept_marker, Marker lost_marker);
   // Starts the next epoch, and returns a description of the loss. Fails with kConflict if nothing
-  // is lost, and with kUnavailable while a voter is out of contact.
+  // is lost, and with kUnavailable while a voter is out of contact or NeedsDevicesForFork holds.
   Result<std::string> AcceptLoss();
 
  private:
+  // Reads the devices again if the voters' states require it, and publishes their records.
+  void UpdateDeviceRecords(const VoterStates& voters);
+  // Whether there is an undecided fork, and too few devices have answered since it became known.
+  bool NeedsDevicesForFork() const { return has_undecided_fork_ && !witnesses_.HasReadQuorum(); }
   void AdoptPeerReports(const VoterStates& voters);
   void CheckLateWitnesses(const VoterStates& voters);
   void UpdateRequiredMarker(const VoterStates& voters);
@@ -60,6 +64,7 @@ class MemberTrust {
   proto::MemberState& state_;
   TimePoint start_time_;  // Of the latest read of the devices.
   bool has_only_data_ = false;
+  bool has_undecided_fork_ = false;
   std::optional<Marker> required_marker_;
   std::optional<TimePoint>
       catch_up_time_;  // When this voter, untrusted, first saw two members run.

@@ -152,6 +152,7 @@ TEST_F(RevisionProtectorTest, RecordThatNamesATermIncludesAllRevisionsOfEarlierT
   AnswerRequest(0, 14, {record_});
   EXPECT_EQ(witnesses_.GetHighestRecord().marker(), 8);
   EXPECT_EQ(witnesses_.GetHighestRecord().term_start().term(), 3);
+  EXPECT_FALSE(witnesses_.GetHighestRecord().has_short_form());
   ASSERT_TRUE(status_);
   EXPECT_TRUE(status_->IsOk());
   // A later write of the same term needs no read.
@@ -384,6 +385,7 @@ TEST_F(RevisionProtectorTest, ReadIgnoresForgedRecordsAndFindsTheOneHonestWitnes
                 {MakeRecord(3, options_.station_secret), MakeRecord(7, options_.station_secret)});
   EXPECT_TRUE(witnesses_.HasReadQuorum());
   EXPECT_EQ(witnesses_.GetHighestMarker(), 7);
+  EXPECT_TRUE(witnesses_.GetHighestRecord().has_short_form());
 }
 
 TEST_F(RevisionProtectorTest, RecordFollowsAStoreThatLostItsHistory) {

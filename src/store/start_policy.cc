@@ -32,12 +32,51 @@ Marker FindWitnessedMarker(const VoterStates& voters) {
   return marker;
 }
 
+uint64_t GetMarkerTerm(const proto::MemberState& state) {
+  const auto& starts = state.term_starts();
+  return std::max(state.committed_entry().term(), starts.empty() ? 0 : starts.rbegin()->term());
+}
+
+// Returns the term that a disk needs in addition to the devices' revision; 0 if it needs none.
+uint64_t FindRequiredTerm(const VoterStates& voters) {
+  const Marker marker = FindWitnessedMarker(voters);
+  if (GetMarkerRevision(marker) <= 1) return 0;  // It precedes every write of the epoch.
+  uint64_t term = 0;
+  for (const proto::MemberState* state : voters) {
+    if (state == nullptr || state->witness_record().marker() != marker) continue;
+    const proto::WitnessRecord& record = state->witness_record();
+    if (record.has_short_form()) return 0;
+    if (term == 0 || record.term_start().term() < term) term = record.term_start().term();
+  }
+  // The record can be a late one from a history that a trusted majority has replaced.
+  const auto earlier_count = std::ranges::count_if(voters, [&](const auto* state) {
+    return state != nullptr && IsVoting(*state) && state->marker() >= marker &&
+           GetMarkerTerm(*state) < term;
+  });
+  return earlier_count > 1 ? 0 : term;
+}
+
+// Returns `marker`, which a disk has reached in `term`, but less than the devices' record if `term`
+// precedes the required one. The disk's revision of that number may be from a lost history.
+Marker LimitMarkerByTerm(const VoterStates& voters, Marker marker, uint64_t term) {
+  if (term == 0 || term >= FindRequiredTerm(voters)) return marker;
+  return std::min(marker, FindWitnessedMarker(voters) - 1);
+}
+
+Marker FindHighestEffectiveMarker(const VoterStates& voters) {
+  Marker marker = 0;
+  for (const proto::MemberState* state : voters) {
+    if (state != nullptr) marker = std::max(marker, FindEffectiveMarker(voters, *state));
+  }
+  return marker;
+}
+
 // The highest marker of an intact disk, and the highest that any disk or device has.
 proto::StoreLoss CompareIntactMarkers(const VoterStates& voters) {
   proto::StoreLoss markers;
   for (const proto::MemberState* state : voters) {
     if (state != nullptr && HasIntactData(*state))
-      markers.set_kept_marker(std::max(markers.kept_marker(), state->marker()));
+      markers.set_kept_marker(std::max(markers.kept_marker(), FindEffectiveMarker(voters, *state)));
   }
   markers.set_lost_marker(std::max(FindHighestMarker(voters), FindWitnessedMarker(voters)));
   return markers;
@@ -53,10 +92,6 @@ size_t CountIntactVoters(const VoterStates& voters) {
       voters, [](const auto* state) { return state != nullptr && HasIntactData(*state); });
 }
 
-Marker GetLogMarker(const proto::MemberState& state) {
-  return std::max(state.marker(), state.applied_marker());
-}
-
 // Whether `log` is known to have no entry of `term` at `index`.
 bool LacksEntry(const LogSummary& log, uint64_t term, uint64_t index) {
   const auto next = log.terms.upper_bound(index);
@@ -70,16 +105,36 @@ bool DiffersFromTermStart(uint64_t first_index, uint32_t checksum, const proto::
          (checksum != 0 && start.checksum() != 0 && checksum != start.checksum());
 }
 
+// Whether the history with `start` has no entry of `term`, because `start` follows an earlier one.
+bool SkipsTerm(const proto::TermStart& start, uint64_t term) {
+  return start.previous_term() != 0 && start.previous_term() < term && term < start.term();
+}
+
+// Whether the marker lists a term start that cannot be in one history with `start`.
 bool ListsOtherStart(const proto::MemberState& state, const proto::TermStart& start) {
   return std::ranges::any_of(state.term_starts(), [&](const auto& own) {
-    return own.term() == start.term() &&
-           DiffersFromTermStart(own.first_index(), own.checksum(), start);
+    if (own.term() == start.term())
+      return DiffersFromTermStart(own.first_index(), own.checksum(), start);
+    return SkipsTerm(start, own.term()) || SkipsTerm(own, start.term());
   });
 }
 
-uint64_t GetMarkerTerm(const proto::MemberState& state) {
-  const auto& starts = state.term_starts();
-  return std::max(state.committed_entry().term(), starts.empty() ? 0 : starts.rbegin()->term());
+// Whether the marker cannot be of a history with `start`, whatever its revision.
+bool ExcludesTermStart(const proto::MemberState& state, const proto::TermStart& start) {
+  const proto::CommittedEntry& entry = state.committed_entry();
+  return ListsOtherStart(state, start) ||
+         (entry.term() < start.term() && entry.index() >= start.first_index());
+}
+
+bool ContradictsTermStarts(const proto::MemberState& state, const proto::MemberState& other) {
+  return std::ranges::any_of(other.term_starts(),
+                             [&](const auto& start) { return ExcludesTermStart(state, start); });
+}
+
+// Whether both markers are from two histories of one epoch.
+bool AreMarkersForked(const proto::MemberState& first, const proto::MemberState& second) {
+  return GetMarkerEpoch(first.marker()) == GetMarkerEpoch(second.marker()) &&
+         (ContradictsTermStarts(first, second) || ContradictsTermStarts(second, first));
 }
 
 // Whether a marker that has reached the revision of `record` shows another history.
@@ -94,9 +149,8 @@ bool ContradictsRecord(const proto::MemberState& state, const proto::WitnessReco
   const auto next = std::ranges::upper_bound(starts, start.term(), {}, &proto::TermStart::term);
   if (ListsOtherStart(state, start)) return true;
   // A later term must follow the recorded one, and its second entry if the record has that.
-  return next != starts.begin() && next != starts.end() &&
-         (std::prev(next)->term() != start.term() ||
-          (start.checksum() != 0 && next->first_index() == start.first_index() + 1));
+  return next != starts.end() &&
+         next->first_index() <= start.first_index() + (start.checksum() != 0 ? 1 : 0);
 }
 
 bool ContradictsTermStart(const LogSummary& log, const proto::MemberState& state,
@@ -129,6 +183,18 @@ size_t CountVotersInContact(const VoterStates& voters) {
 
 Marker FindHighestMarker(const VoterStates& voters) {
   return FindMaximum(voters, &proto::MemberState::marker);
+}
+
+Marker FindEffectiveMarker(const VoterStates& voters, const proto::MemberState& state) {
+  // ContradictsDeviceRecord decides about a higher marker.
+  if (state.marker() > FindWitnessedMarker(voters)) return state.marker();
+  return LimitMarkerByTerm(voters, state.marker(), GetMarkerTerm(state));
+}
+
+Marker FindLogMarker(const VoterStates& voters, const proto::MemberState& state) {
+  const uint64_t term = std::max(GetMarkerTerm(state), state.raft_term());
+  return std::max(FindEffectiveMarker(voters, state),
+                  LimitMarkerByTerm(voters, state.applied_marker(), term));
 }
 
 uint32_t FindEpoch(const VoterStates& voters) {
@@ -203,7 +269,7 @@ bool HasOnlyData(const VoterStates& voters, uint32_t own_id) {
 bool IsSoleSurvivor(const VoterStates& voters, uint32_t own_id) {
   return HasOnlyData(voters, own_id) &&
          !FindMaximum(voters, &proto::MemberState::awaits_witnesses) &&
-         voters[own_id]->marker() >= FindWitnessedMarker(voters);
+         FindEffectiveMarker(voters, *voters[own_id]) >= FindWitnessedMarker(voters);
 }
 
 bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id) {
@@ -226,8 +292,15 @@ bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id) {
     return state->marker() == 0 || state->epoch_vote().epoch() == epoch;
   });
   const bool has_fork = HasForkWithoutMajority(voters);
+  uint32_t refuted_mask = 0;
+  for (const proto::MemberState* state : voters) {
+    if (state->loss_epoch() > GetMarkerEpoch(highest_marker)) refuted_mask |= state->refuted_mask();
+  }
   const auto get_rank = [&](const proto::MemberState* state) {
-    return std::tuple(state->marker() > 0, GetMarkerEpoch(state->marker()), HasIntactData(*state),
+    const bool is_refuted =
+        (refuted_mask >> (std::ranges::find(voters, state) - voters.begin())) & 1;
+    return std::tuple(state->marker() > 0, GetMarkerEpoch(state->marker()),
+                      HasIntactData(*state) && !is_refuted, !is_refuted,
                       has_fork ? -state->marker() : 0, state->epoch_vote().log_term(),
                       state->epoch_vote().log_index());
   };
@@ -310,7 +383,7 @@ std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters) {
     }
   }
   proto::StoreLoss loss;
-  loss.set_kept_marker(FindHighestMarker(voters));
+  loss.set_kept_marker(FindHighestEffectiveMarker(voters));
   loss.set_lost_marker(FindWitnessedMarker(voters));
   // In a working cluster, a device can be ahead of the markers that were last published.
   if (!HasAllMarkers(voters) || HasLeader(voters) || loss.kept_marker() >= loss.lost_marker())
@@ -368,6 +441,7 @@ void AppendTermStarts(const LogSummary& log, proto::StoredMarker& marker) {
     start.set_term(own.term);
     start.set_first_index(first_index);
     start.set_checksum(own.checksum);
+    start.set_previous_term(std::prev(log.terms.find(first_index))->second.term);
   }
   starts.DeleteSubrange(0, std::max(0, starts.size() - kMaxTermStartCount));
 }
@@ -442,9 +516,63 @@ bool HasForkWithoutMajority(const VoterStates& voters) {
 }
 
 bool IsForkRefutedByDevices(const VoterStates& voters, uint32_t own_id) {
-  const Marker witnessed_marker = FindWitnessedMarker(voters);
-  return HasForkWithoutMajority(voters) && voters[own_id]->marker() < witnessed_marker &&
-         witnessed_marker <= FindHighestMarker(voters);
+  if (!HasForkWithoutMajority(voters)) return false;
+  const Marker marker = FindWitnessedMarker(voters);
+  if (marker <= FindHighestEffectiveMarker(voters))
+    return FindEffectiveMarker(voters, *voters[own_id]) < marker;
+  return GetMarkerEpoch(marker) == GetMarkerEpoch(voters[own_id]->marker()) &&
+         std::ranges::any_of(voters, [&](const auto* reader) {
+           const proto::WitnessRecord& record = reader->witness_record();
+           const auto excludes_record = [&](const auto* state) {
+             return ExcludesTermStart(*state, record.term_start());
+           };
+           return record.marker() == marker && excludes_record(voters[own_id]) &&
+                  std::ranges::count_if(voters, excludes_record) == 1;
+         });
+}
+
+bool ContradictsCurrentPeer(const VoterStates& voters, uint32_t own_id) {
+  const proto::MemberState& own = *voters[own_id];
+  const Marker marker = FindWitnessedMarker(voters);
+  if (CountVotersInContact(voters) < voters.size() || FindEffectiveMarker(voters, own) >= marker)
+    return false;
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    const proto::MemberState& peer = *voters[id];
+    const auto contradicts_peer = [&](const auto* state) { return AreMarkersForked(*state, peer); };
+    // If the third voter contradicts that peer too, the record is a late one from a lost history.
+    if (FindEffectiveMarker(voters, peer) >= marker && contradicts_peer(&own) &&
+        std::ranges::count_if(voters, contradicts_peer) == 1 &&
+        !ContradictsDeviceRecord(voters, id)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool HasUndecidedFork(const VoterStates& voters) {
+  if (CountVotersInContact(voters) < voters.size()) return false;
+  size_t pair_count = 0;
+  for (size_t id = 0; id < voters.size(); ++id) {
+    for (size_t other_id = 0; other_id < id; ++other_id) {
+      pair_count += HasIntactData(*voters[id]) && HasIntactData(*voters[other_id]) &&
+                    AreMarkersForked(*voters[id], *voters[other_id]);
+    }
+  }
+  return pair_count == 1 || (HasForkWithoutMajority(voters) && CountIntactVoters(voters) == 2);
+}
+
+bool IsRefutedByDevices(const VoterStates& voters, uint32_t id) {
+  return voters[id]->marker() > 0 &&
+         (ContradictsDeviceRecord(voters, id) || IsForkRefutedByDevices(voters, id) ||
+          ContradictsCurrentPeer(voters, id));
+}
+
+bool HasUnreportedFork(const VoterStates& voters) {
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    if (voters[id] != nullptr && HasIntactData(*voters[id]) && IsRefutedByDevices(voters, id))
+      return true;
+  }
+  return false;
 }
 
 bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_marker) {
@@ -456,9 +584,9 @@ bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_mark
     const bool is_catching_up =
         state->is_running() && !state->is_trusted() &&
         std::ranges::any_of(voters, [&](const auto* other) {
-          return other != nullptr && GetLogMarker(*other) > GetLogMarker(*state);
+          return other != nullptr && FindLogMarker(voters, *other) > FindLogMarker(voters, *state);
         });
-    if (GetLogMarker(*state) >= required_marker && !is_catching_up) {
+    if (FindLogMarker(voters, *state) >= required_marker && !is_catching_up) {
       has_current_peer |= state->is_running();
       continue;
     }

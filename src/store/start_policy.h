@@ -20,6 +20,12 @@ size_t CountVotersInContact(const VoterStates& voters);
 Marker FindHighestMarker(const VoterStates& voters);
 uint32_t FindEpoch(const VoterStates& voters);
 
+// The voter's marker, or one less if it equals the devices' record but precedes the record's term.
+// That disk has either missed an election or is a short fork, so it must catch up from a peer.
+Marker FindEffectiveMarker(const VoterStates& voters, const proto::MemberState& state);
+// The same, or the applied_marker of the running member if that is higher.
+Marker FindLogMarker(const VoterStates& voters, const proto::MemberState& state);
+
 // The epoch of the data that voter `id`, which is in contact, has or is about to copy.
 uint32_t FindMemberEpoch(const VoterStates& voters, uint32_t id);
 
@@ -65,7 +71,7 @@ bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id);
 
 // Whether this voter must carry its data into the epoch that has just been started. Of the intact
 // disks it has the most up-to-date log, which includes every committed entry that any of them has.
-// Of two forked logs it has the lower marker, which exceeds the devices' records the least.
+// If the devices have refuted neither of two forked logs, it has the lower marker.
 bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id);
 
 // Whether another voter has saved that epoch. Once the survivor has a marker of it, no quorum of
@@ -134,8 +140,19 @@ size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const 
 bool IsLogForked(const VoterStates& voters, uint32_t own_id, const LogSummary& log);
 // Whether two voters' logs contradict each other, and the third is in contact and has no marker.
 bool HasForkWithoutMajority(const VoterStates& voters);
-// Whether, in addition, only the other one has reached the revision that the devices have recorded.
+// Whether, in addition, only the other one has reached the revision that the devices have recorded,
+// or neither has, and only this one contradicts the record's term.
 bool IsForkRefutedByDevices(const VoterStates& voters, uint32_t own_id);
+// Whether this voter lacks the devices' revision, and its marker alone contradicts that of a peer
+// that has it. It can never catch up, and must not delay a third voter that can.
+bool ContradictsCurrentPeer(const VoterStates& voters, uint32_t own_id);
+// Whether two intact disks contradict each other, and the third voter is in contact but supports
+// neither. Only the devices can then tell which history was acknowledged.
+bool HasUndecidedFork(const VoterStates& voters);
+// Whether the devices' record shows that the disk of voter `id` is from a lost history.
+bool IsRefutedByDevices(const VoterStates& voters, uint32_t id);
+// Whether the devices' record refutes a disk whose voter does not yet report it as failing.
+bool HasUnreportedFork(const VoterStates& voters);
 
 // Whether a member below `required_marker` may run now, to catch up. It may while every majority
 // that it can be part of has a member at that revision, which wins or blocks each election.

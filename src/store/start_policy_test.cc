@@ -251,6 +251,27 @@ TEST_F(StartPolicyTest, OwnMarkerShowsAForkThatPrecedesTheScannedLog) {
   EXPECT_TRUE(IsLogForked(voters_, 0, log));
 }
 
+TEST_F(StartPolicyTest, CommittedTermThatThePeersSkippedIsAFork) {
+  SetMarkers({9, 7, 7});
+  const LogTerms own_terms = {{1, {1}}, {4, {2}}, {30, {3}}};
+  SetTerms(0, own_terms, 35);
+  for (const size_t id : {1, 2}) SetTerms(id, {{1, {1}}, {4, {2}}, {40, {4}}}, 60);
+  EXPECT_EQ(CountContradictedPeers(voters_, 0, MakeLogSummary(own_terms, 35)), 2);
+  for (const size_t id : {1, 2}) SetTerms(id, {{38, {3}}, {40, {4}}}, 60);
+  EXPECT_EQ(CountContradictedPeers(voters_, 0, MakeLogSummary(own_terms, 35)), 0);
+}
+
+TEST_F(StartPolicyTest, SnapshotThatReplacedTheRecordedTermStartIsNoFork) {
+  SetDeviceRecord();
+  SetMarkers({7, 7, 7});
+  proto::StoredMarker marker;
+  marker.set_log_index(9000);
+  AppendTermStarts(MakeLogSummary({{1, {1}}, {4, {2}}}), marker);
+  AppendTermStarts(MakeLogSummary({{8000, {4}}, {8010, {5}}}), marker);
+  *states_[0].mutable_term_starts() = marker.term_starts();
+  EXPECT_FALSE(ContradictsDeviceRecord(voters_, 0));
+}
+
 TEST_F(StartPolicyTest, MarkerMustBeOfTheHistoryThatTheDevicesName) {
   SetDeviceRecord();
   const auto is_contradicted = [&](Revision marker, const LogTerms& terms, uint64_t log_index) {
@@ -277,11 +298,60 @@ TEST_F(StartPolicyTest, MarkerMustBeOfTheHistoryThatTheDevicesName) {
 }
 
 // A voter that had revision 7 of the recorded history, and missed a later election, looks the same.
-TEST_F(StartPolicyTest, KnownIssueShortForkAtExactlyTheRecordedRevisionIsNotDetected) {
+TEST_F(StartPolicyTest, ShortForkAtExactlyTheRecordedRevisionCountsAsLagging) {
   SetDeviceRecord();
   SetMarkers({7, 5, 0});
   SetTerms(0, {{1, {1}}, {4, {2}}}, 39);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ContradictsDeviceRecord(voters_, 0)), "Contradicts");
+  EXPECT_EQ(FindLogMarker(voters_, states_[0]), 6);
+  EXPECT_TRUE(FindLoss(voters_));
+  // It has run in a partition since before the fork.
+  states_[0].set_is_running(true);
+  states_[0].set_is_trusted(true);
+  states_[0].set_applied_marker(8);
+  states_[0].set_raft_term(2);
+  EXPECT_FALSE(MayCatchUp(voters_, 1, 7));
+  SetMarkers({7, 0, 0});
+  EXPECT_FALSE(IsSoleSurvivor(voters_, 0));
+  EXPECT_FALSE(MayAbandonFailingVoters(voters_));
+  states_[1].mutable_witness_record()->set_has_short_form(true);
+  EXPECT_TRUE(IsSoleSurvivor(voters_, 0)) << "all three voters had revision 7";
+}
+
+TEST_F(StartPolicyTest, ForkIsUndecidedUntilTheThirdDiskOrTheDevicesRefuteOneHistory) {
+  SetMarkers({9, 7, 5});
+  SetTerms(0, {{1, {1}}, {4, {2}}}, 39);
+  SetTerms(1, {{1, {1}}, {4, {2}}, {40, {4}}}, 60);
+  SetTerms(2, {{1, {1}}, {4, {2}}}, 30);
+  EXPECT_FALSE(HasUndecidedFork(voters_)) << "two voters lag";
+  SetTerms(0, {{1, {1}}, {4, {2}}}, 40);
+  EXPECT_TRUE(HasUndecidedFork(voters_));
+  EXPECT_FALSE(HasUndecidedFork({voters_[0], voters_[1], voters_[1]}));
+  EXPECT_FALSE(HasUnreportedFork(voters_));
+  SetDeviceRecord();
+  EXPECT_TRUE(HasUnreportedFork(voters_));
+  states_[0].set_is_failing(true);
+  EXPECT_FALSE(HasUndecidedFork(voters_) || HasUnreportedFork(voters_));
+}
+
+TEST_F(StartPolicyTest, LaggingForkYieldsToTheRecordedHistoryUnlessTwoVotersHaveIt) {
+  SetDeviceRecord();
+  SetMarkers({6, 7, 5});
+  SetTerms(1, {{1, {1}}, {4, {2}}, {40, {4}}}, 60);
+  for (const size_t id : {0, 2}) SetTerms(id, {{1, {1}}, {4, {2}}}, 39);
+  EXPECT_FALSE(ContradictsCurrentPeer(voters_, 0));
+  SetTerms(0, {{1, {1}}, {4, {2}}}, 40);
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(ContradictsCurrentPeer(voters_, id), id == 0);
+  SetTerms(2, {{1, {1}}, {4, {2}}}, 40);
+  EXPECT_FALSE(ContradictsCurrentPeer(voters_, 0));
+}
+
+TEST_F(StartPolicyTest, RecordedTermDecidesBetweenTwoForksBelowTheRecordedRevision) {
+  SetDeviceRecord();
+  SetMarkers({5, 6, 0});
+  SetTerms(0, {{1, {1}}, {4, {2}}}, 45);
+  SetTerms(1, {{1, {1}}, {4, {2}}, {40, {4}}}, 60);
+  states_[0].set_is_forked(true);
+  for (const uint32_t id : {0, 1}) EXPECT_EQ(IsForkRefutedByDevices(voters_, id), id == 0);
 }
 
 TEST_F(StartPolicyTest, RecordNamesATermOnlyIfAVoterLacksItAndNoneHasAnEarlierVersion) {

@@ -141,9 +141,10 @@ void WitnessClient::OnReply(uint32_t slot, uint64_t request_id,
     if (!is_reading) continue;
     highest_markers_[epoch] = std::max(highest_markers_[epoch], marker);
     if (marker > highest_record_.marker()) {
+      highest_record_.Clear();
       highest_record_.set_marker(marker);
-      highest_record_.clear_term_start();
     }
+    if (marker == highest_record_.marker() && !term_start) highest_record_.set_has_short_form(true);
     // A restart in a later term can record the same marker again, and the earlier term says more.
     if (marker == highest_record_.marker() && term_start &&
         (!highest_record_.has_term_start() ||
