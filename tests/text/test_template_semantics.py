@@ -7,6 +7,8 @@ from tokenizer_support import tokenize_requests
 VARIABLES = {
     "crops": [{"plant": {"names": ["maize"], "kg": 2.0}}, {"plant": {"names": ["rye"], "kg": 0}}],
     "words": ["straße \ufb01n ŉ ᾳ", "İÇİN ΟΔΟΣ ΣΑΣ. Σ", "ßẞ"],
+    "sigma_words": ["ΩΣ", "ΑΓΡΟ\u0301Σ", "ΠΩΣ'Φ", "Δ.Σ.", "Π.Σ.Δ", "'Σ'"],
+    "title_words": ["ǆep", "ǄEP", "ǅep", "ხორბალი", "ᾠδή"],
 }
 
 
@@ -21,6 +23,8 @@ VARIABLES = {
         "{{ 1 if crops|selectattr('x') else 0 }}{{ 1 if crops|selectattr('x')|list else 0 }}",
         "{% set a = 1 %}{% set b %}{% set a = 2 %}{{ a }}{% endset %}{{ a }}{{ b }}",
         "{% for w in words %}{{ w|upper }} {{ w|lower }} {{ w|capitalize }}{% endfor %}",
+        "{% for w in sigma_words %}{{ w|lower }} {{ w|capitalize }} {% endfor %}",
+        "{% for w in title_words %}{{ w|capitalize }} {% endfor %}",
     ],
 )
 def test_construct_matches_jinja2(tmp_path, source):

@@ -195,6 +195,18 @@ def test_tokens_outside_the_tokenizer_file_match_transformers(tmp_path, tokenize
     assert [expected_ids[0], expected_ids[-1]] == [first_id + 1, first_id + 2]
 
 
+def test_tokenizer_json_overrides_conflicting_options_and_an_ordinary_pad_token(tmp_path):
+    tokenizer = build_tokenizer("qwen")
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    token = {"content": "<|im_end|>", "special": True, "lstrip": True, "rstrip": True}
+    config = {
+        "pad_token": "e",
+        "added_tokens_decoder": {tokenizer.token_to_id(token["content"]): token},
+    }
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps(config))
+    assert_same_tokens(tmp_path, ["the seed <|im_end|>\n"], lambda text: tokenizer.encode(text).ids)
+
+
 def test_added_token_with_the_id_of_another_token_is_refused(tmp_path):
     build_tokenizer("qwen").save(str(tmp_path / "tokenizer.json"))
     (tmp_path / "added_tokens.json").write_text(json.dumps({"<|turn|>": 1}))

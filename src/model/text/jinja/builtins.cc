@@ -70,13 +70,11 @@ Value JoinElements(const List& elements, const MarkedText& separator) {
 
 Value CapitalizeText(const MarkedText& text) {
   if (text.GetText().empty()) return Value::MakeString(text);
-  const size_t first_size = text.GetCharacterOffsets()[1];
-  // The upper case of one character can have several, of which only the first stays upper case.
-  const MarkedText upper = text.GetSubstring(0, first_size).ConvertCase(true);
-  const size_t upper_size = upper.GetCharacterOffsets()[1];
-  MarkedText result = upper.GetSubstring(0, upper_size);
-  result.AppendText(upper.GetSubstring(upper_size).ConvertCase(false));
-  result.AppendText(text.GetSubstring(first_size).ConvertCase(false));
+  const MarkedText first = text.GetSubstring(0, text.GetCharacterOffsets()[1]);
+  MarkedText result = first.ConvertToTitleCase();
+  // The lower case of a sigma can depend on the first character.
+  result.AppendText(
+      text.ConvertCase(false).GetSubstring(first.ConvertCase(false).GetText().size()));
   return Value::MakeString(std::move(result));
 }
 

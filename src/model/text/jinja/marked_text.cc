@@ -42,6 +42,28 @@ bool IsCased(int32_t code_point) {
          category == UTF8PROC_CATEGORY_LT;
 }
 
+// Unicode's property Case_Ignorable.
+bool IsCaseIgnorable(int32_t code_point) {
+  constexpr std::u32string_view kMidWordPunctuation =
+      U"'.:\u00b7\u0387\u055f\u05f4\u2018\u2019\u2024\u2027\ufe13\ufe52\ufe55\uff07\uff0e\uff1a";
+  const utf8proc_category_t category =
+      utf8proc_category(static_cast<int32_t>(FindStableCharacter(code_point, UnicodeVersion::k15)));
+  return category == UTF8PROC_CATEGORY_MN || category == UTF8PROC_CATEGORY_ME ||
+         category == UTF8PROC_CATEGORY_CF || category == UTF8PROC_CATEGORY_LM ||
+         category == UTF8PROC_CATEGORY_SK ||
+         kMidWordPunctuation.find(static_cast<char32_t>(code_point)) != std::u32string_view::npos;
+}
+
+// Skips case-ignorable characters at the start of `text`.
+bool StartsWithCasedLetter(std::string_view text) {
+  for (size_t offset = 0; offset < text.size();) {
+    const Character character = ReadCharacter(text, offset);
+    if (!IsCaseIgnorable(character.code_point)) return IsCased(character.code_point);
+    offset += character.bytes.size();
+  }
+  return false;
+}
+
 // Unicode's full case mapping, without its rules that depend on the context. A character whose
 // other case has several characters, such as U+00DF, folds to their lower case.
 std::string ConvertCharacterCase(int32_t code_point, bool is_upper) {
@@ -110,15 +132,31 @@ MarkedText MarkedText::ConvertCase(bool is_upper) const {
   for (size_t offset = 0; offset < text_.size();) {
     const Character character = ReadCharacter(text_, offset);
     const size_t end = offset + character.bytes.size();
-    const bool is_final_sigma =
-        !is_upper && character.code_point == kCapitalSigma && follows_letter &&
-        (end == text_.size() || !IsCased(ReadCharacter(text_, end).code_point));
+    const bool is_final_sigma = !is_upper && character.code_point == kCapitalSigma &&
+                                follows_letter &&
+                                !StartsWithCasedLetter(std::string_view{text_}.substr(end));
     result.AppendText(
         {is_final_sigma ? "\u03c2" : ConvertCharacterCase(character.code_point, is_upper),
          marks_[offset]});
-    follows_letter = IsCased(character.code_point);
+    if (!IsCaseIgnorable(character.code_point)) follows_letter = IsCased(character.code_point);
     offset = end;
   }
+  return result;
+}
+
+MarkedText MarkedText::ConvertToTitleCase() const {
+  const int32_t code_point = ReadCharacter(text_, 0).code_point;
+  const int32_t title = utf8proc_totitle(code_point);
+  if (IsAssignedCharacter(code_point, UnicodeVersion::k15) &&
+      IsAssignedCharacter(title, UnicodeVersion::k15) &&
+      (title != utf8proc_toupper(code_point) || utf8proc_category(title) == UTF8PROC_CATEGORY_LT)) {
+    return {EncodeCodePoint(title).value(), marks_[0]};
+  }
+  // The upper case of one character can have several, of which only the first stays upper case.
+  const MarkedText upper = ConvertCase(true);
+  const size_t first_size = upper.GetCharacterOffsets()[1];
+  MarkedText result = upper.GetSubstring(0, first_size);
+  result.AppendText(upper.GetSubstring(first_size).ConvertCase(false));
   return result;
 }
 

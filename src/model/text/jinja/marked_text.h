@@ -32,6 +32,8 @@ class MarkedText {
                              std::optional<std::string_view> characters = std::nullopt) const;
   // Converts each character to upper or lower case.
   MarkedText ConvertCase(bool is_upper) const;
+  // The text must be one character.
+  MarkedText ConvertToTitleCase() const;
 
  private:
   static constexpr char kMarkup = 'm';
