@@ -82,8 +82,9 @@ Status CheckUnreadArguments(const std::string& name, const Json& call) {
   const bool is_empty =
       arguments == Json("") || arguments == Json("{}") || arguments == Json::object();
   if (!arguments.is_null() && !is_empty) return {};
-  constexpr std::array<std::string_view, 5> kArgumentKeys = {"arguments", "args", "parameters",
-                                                             "params", "input"};
+  constexpr std::array<std::string_view, 9> kArgumentKeys = {"arguments", "args",   "parameters",
+                                                             "params",    "input",  "argument",
+                                                             "kwargs",    "inputs", "tool_input"};
   for (const Json* object : {&function, &call}) {
     for (const auto& [key, member] : object->items()) {
       const bool may_hold_arguments =
@@ -115,17 +116,18 @@ Result<ToolCall> ParseToolCall(const std::string& name, const Json& call) {
 Status CheckUnreadMembers(const std::string& name, const Json& value, const ChatMessage& message) {
   for (const char* key :
        {"function_call", "audio", "images", "attachments", "experimental_attachments", "toolCalls",
-        "toolCallId", "toolInvocations"}) {
-    if (!GetMember(value, key).empty())
+        "toolCallId", "toolInvocations", "image_url", "input_audio"}) {
+    if (const Json& member = GetMember(value, key); !member.empty() && member != Json(""))
       return MakeParameterError(fmt::format("{}.{}", name, key), "is not implemented");
   }
   if (SkipWhitespace(message.content, 0) < message.content.size()) return {};
   constexpr std::array<std::string_view, 7> kIdentityKeys = {
       "role", "name", "tool_name", "tool_call_id", "call_id", "tool_use_id", "id"};
   // In a message of the assistant, these are a client's own records.
-  constexpr std::array<std::string_view, 12> kDataKeys = {
-      "output", "result", "results",  "response", "error", "data",
-      "value",  "body",   "contents", "message",  "input", "prompt"};
+  constexpr std::array<std::string_view, 20> kDataKeys = {
+      "output",      "result",      "results", "response", "error",    "data",    "value",
+      "body",        "contents",    "message", "input",    "prompt",   "outputs", "tool_output",
+      "tool_result", "observation", "stdout",  "stderr",   "question", "query"};
   const bool lacks_content = GetMember(value, "content").is_null() && message.tool_calls.empty() &&
                              message.reasoning.empty();
   for (const auto& [key, member] : value.items()) {

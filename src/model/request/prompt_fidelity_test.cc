@@ -313,6 +313,28 @@ TEST_F(PromptFidelityTest, CallDataUnderAnotherNameIsRefused) {
               StartsWith("<tool_call>"));
 }
 
+TEST_F(PromptFidelityTest, SynonymsOfDataMembersAreRefused) {
+  for (const char* key : {"argument", "kwargs", "inputs", "tool_input"}) {
+    const Json call = {{"function", {{"name", "f"}, {"arguments", "{}"}, {key, {{"x", 1}}}}}};
+    EXPECT_THAT(
+        RenderPrompt(FormatJson({{"role", "assistant"}, {"tool_calls", Json::array({call})}})),
+        HasSubstr("arguments' is missing"));
+  }
+  const auto render_member = [&](const char* content, const char* key, const char* value) {
+    return RenderPrompt(FormatJson({{"role", "user"}, {"content", content}, {key, value}}));
+  };
+  for (const char* key : {"outputs", "tool_output", "tool_result", "observation", "stdout",
+                          "stderr", "question", "query"}) {
+    EXPECT_THAT(render_member("", key, "9%"), HasSubstr("has no text, and the member"));
+    EXPECT_EQ(render_member("", key, ""), "</s>");
+    EXPECT_EQ(render_member("Q", key, "9%"), "Q</s>");
+  }
+  for (const char* key : {"image_url", "input_audio"}) {
+    EXPECT_THAT(render_member("Q", key, "data"), HasSubstr("is not implemented"));
+    EXPECT_EQ(render_member("Q", key, ""), "Q</s>");
+  }
+}
+
 TEST_F(PromptFidelityTest, ValueCountIsLimited) {
   EXPECT_EQ(CountJsonValues(R"({"a,[": [1, [ ], {}, "\",{"], "b": null})"), 7);
   const auto format_zeros = [](size_t count) { return FormatJson(Json(count, Json(0))); };
