@@ -20,12 +20,37 @@ It also completed a call after a trailing comma, and discarded text that held a 
 **Tests.** `TextAfterACallEndsTheAnswer`, `TokenThatEndsACallAndStartsAnotherTagAddsNoCall`, `FurtherCallAfterARefusedSeparatorIsNotDropped` and `MaskOpensNoArrayForASingleCall`
 in `src/model/request/delivered_answer_test.cc`. The last one had required the mask to start a call after a trailing comma, and now requires an invalid answer.
 
+## Calls outside the template's format
+
+An independent tester of tool calls (a model) showed on stations that Llama 3's `A; B`, Mistral's `[TOOL_CALLS][A][TOOL_CALLS][B]` and a tagged call without its end tag lost B, and that Mistral's
+calls with an `id` repeated until `max_tokens`. With `tools` and a `response_format`, an indented Llama 3 call became the format's content. Measuring the fix showed the loss in plain use:
+for the weather in Lima and Oslo, SmolLM2-360M writes two arrays of calls, and the client got only Lima.
+
+**Cause.** Refused text was read only where the grammar had a further call, and only for a start tag or a brace. The grammar had no `id`, so the mask closed the call before it.
+
+**Fix.** `CheckDiscardedCall` reads the text that any replacement after a call discards, for the name and the arguments of an offered function in any spelling. If it has one, the text after the
+replacement must have one too, or the answer is invalid. The same holds for a Llama 3 answer that starts with a call. A Mistral call may have an `id`, which only the model starts.
+The search reads up to 128 tokens. Beyond 32, the engine commits a lookahead's positions, so that it does not compute them again in each pass.
+
+**Rejected.**
+
+- Further arrays of calls in the grammar. SmolLM2-360M then delivered Oslo, but 7 more of its 96 answers invented calls until `max_tokens`, and 58 of SmolLM2-135M's 160 were invalid.
+- Counting a call that only repeats one of the array before it. That made 48 and 23 answers invalid. The prompt of that format asks for one array, so such a call is a restatement.
+- White space inside a Llama 3 call's grammar. Indented content with a member `name` that its schema lacks would then be a call of an unknown function.
+
+**Cost.** Model-written requests with two tools and `max_tokens` 250 to `codedlm reference`, at temperatures 0 and 0.7. Half of them require a call.
+
+| Model | Requests | Invalid before | Invalid after | Answer tokens | Passes of the search, up to 32 tokens | Up to 128 |
+|---|---|---|---|---|---|---|
+| SmolLM2-135M | 160 | 35 | 39 | 8,142 | 1,997 | 5,790 |
+| SmolLM2-360M | 96 | 5 | 18 | 4,698 | 665 | 1,337 |
+
+One of the 17 new invalid answers had run until `max_tokens`. In the others, the model wrote a further, different call, which it had often invented. `parallel_tool_calls: false` avoids both costs.
+
+**Tests.** `SecondBareCallIsNotDropped`, `SecondArrayOfCallsIsNotDropped`, `CallAfterAMissingEndTagIsKeptOrInvalid`, `MistralCallsMayHaveIds`, `CallAfterProseIsNotDropped` and
+`BareCallInAnotherSpellingDoesNotBecomeContent` in the same file, and `LongLookaheadComputesEachPositionOnce` in `src/coordinator/engine/engine_lookahead_test.cc`.
+
 ## Still open
 
-- **A call after long prose is dropped.** The lookahead ends after 32 tokens, and the answer then ends after the calls so far. Failing instead would reject each call that a long remark follows,
-  and a lookahead to the end of the answer has no bound but `max_tokens`. The expected failure is `KnownIssueCallAfterLongProseIsDropped`.
-- **An indented Llama 3 call becomes content.** With `tools` and a `response_format`, only the template's spelling of a call is an alternative to the format's JSON. After an indentation or a leading
-  space, the mask continues that JSON, and replaces the member `name` if the schema forbids it. No fix was attempted. The expected failure is `KnownIssueIndentedBareCallBecomesContent`.
-- **A further call outside the template's format is dropped.** An independent tester of tool calls (a model) showed it on stations. With a required call, Llama 3's `A; B` and Mistral's
-  `[TOOL_CALLS][A][TOOL_CALLS][B]` lose B, because their grammars have no further call. So does a tagged call without its end tag, also for a strict function, because `CheckCallSeparator`
-  looks only for `{`. Mistral's `[A, B]` with an `id` in each call repeated until `max_tokens`. No fix was attempted. The expected failure is `KnownIssueSecondBareCallIsDropped`, for the first form.
+**A call after long prose is dropped.** The search ends after 128 tokens, and the answer then ends after the calls so far. In the requests above, 36 searches reached that limit, so failing there would reject
+many right calls. A search to the end of the answer has no bound but `max_tokens`, sends the client nothing, and starts again after each failover. The expected failure is `KnownIssueCallAfterLongProseIsDropped`.

@@ -248,8 +248,10 @@ void Engine::EndPass(std::vector<SessionChunk> chunks) {
     const uint32_t row_count = chunks[i].row_count;
     const bool has_result = row_count == sequence.GetPendingCount();
     // To remove a lookahead's positions from a sealed block, that block must be computed again.
-    // They stay pending instead, unless a pass has too few rows for them.
+    // They stay pending instead, unless a pass has too few rows for them, or the lookahead is long.
+    constexpr uint32_t kMaxPendingLookaheadTokenCount = 32;
     if (!has_result || !session.lookahead || !session.IsDecoding() ||
+        session.CountLookaheadTokens() > kMaxPendingLookaheadTokenCount ||
         sequence.GetOpenCount() + row_count < model::kBlockPositions) {
       CountChunk(session, row_count);
       sequence.CommitChunk(row_count);

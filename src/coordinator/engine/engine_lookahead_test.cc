@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/engine/engine_fixture.h"
+#include "model/sampling/answer_grammar.h"
 #include "model/sampling/test_sampling.h"
 
 namespace codedlm::coordinator {
@@ -163,6 +164,27 @@ TEST_F(EngineLookaheadTest, StandbyTakesOverDuringALookahead) {
   engines_[0]->engine.StopJob("job");
   ResumeJob(1, "job");
   ExpectConstrainedAnswers();
+}
+
+// The text is complete after "a", so the sampler searches the model's run of x for a tool call.
+TEST_F(EngineLookaheadTest, LongLookaheadComputesEachPositionOnce) {
+  StartStation();
+  constexpr uint32_t kPromptLength = model::kBlockPositions - 4;
+  jobs_["job"] = {
+      .request_id = "job",
+      .tokens = MakePrompt(kPromptLength, kPromptLength),
+      .prompt_token_count = kPromptLength,
+      .parameters = {.max_token_count = kAnswerLength,
+                     .sampling = {.logit_bias = {{'x', model::SamplingParameters::kMaxBias}}},
+                     .grammar = model::FormatAnswerGrammar(
+                         R"({"text": "a"})", {.tool_call_format = model::ToolCallFormat::kLlama},
+                         model::ContentKind::kText)}};
+  ResumeJob(0, "job");
+  const Session& session = WaitForLookahead(1);
+  WaitUntil([&] { return session.CountLookaheadTokens() > model::kBlockPositions; });
+  EXPECT_EQ(session.sequence->GetPendingCount(), 1);
+  WaitForTokens("job", kAnswerLength);
+  EXPECT_EQ(answers_["job"].front(), 'a');
 }
 
 TEST_F(EngineLookaheadTest, StatusReportsTheLookahead) {

@@ -71,10 +71,18 @@ class ExpressionCompiler {
   const std::set<NodeId>& GetCallHeadNodes() const { return call_head_nodes_; }
 
  private:
-  // Marks the function name if `text` is the head of a call that is not required.
+  // Marks the function name if `text` is the head of a call that is not required, and the
+  // start of a call's id.
   NodeId AppendLiteralText(NodeId source, std::string_view text) {
     constexpr std::string_view kNamePrefix = R"("name": ")";
     const std::optional<DeliveryFormat>& format = grammar_.delivery_format;
+    if (format && text == kCallIdPrefix) {
+      for (const char byte : text) {
+        source = network_.AppendText(source, {&byte, 1});
+        network_.MarkCallId(source);
+      }
+      return source;
+    }
     if (!format || !text.starts_with(kNamePrefix)) return network_.AppendText(source, text);
     const bool is_optional = format->content_kind != ContentKind::kNone;
     const size_t name_end = text.find('"', kNamePrefix.size());

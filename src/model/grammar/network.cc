@@ -134,6 +134,15 @@ void Network::MarkNodesBeforeToolCalls(const std::set<NodeId>& head_nodes) {
         marked_nodes.push_back(source);
     }
   }
+  marked_nodes.assign(head_nodes.begin(), head_nodes.end());
+  for (size_t index = 0; index < marked_nodes.size(); ++index) {
+    for (const Edge& edge : nodes_[marked_nodes[index]].edges) {
+      Node& target = nodes_[edge.target];
+      if (edge.target > kStartNode && !target.precedes_tool_call &&
+          !std::exchange(target.follows_tool_call, true))
+        marked_nodes.push_back(edge.target);
+    }
+  }
 }
 
 }  // namespace codedlm::model::grammar

@@ -71,8 +71,11 @@ struct Node {
   // Inside a boolean or a null of an enum, or of one of several alternatives.
   bool is_listed_literal = false;
   bool is_function_name = false;    // Inside the name of a call that is not required.
+  bool is_call_id = false;          // Inside the name of the optional member "id" of a call.
   bool precedes_tool_call = false;  // Every path from here to the end has the head of a tool call.
   bool may_precede_tool_call = false;  // Some path from here, in the same rule, has one.
+  bool follows_tool_call =
+      false;  // After the arguments of a call, and before a further call starts.
 };
 
 // A grammar as a recursive transition network over bytes. No rule reaches a call of itself before
@@ -105,6 +108,7 @@ class Network {
 
   void SetValueKind(NodeId node, ValueKind kind) { nodes_[node].value_kind = kind; }
   void MarkFunctionName(NodeId node) { nodes_[node].is_function_name = true; }
+  void MarkCallId(NodeId node) { nodes_[node].is_call_id = true; }
   void MarkFixedNumber(NodeId node) { nodes_[node].is_fixed_number = true; }
   void MarkListedLiteral(NodeId node) { nodes_[node].is_listed_literal = true; }
   // Records the `json_text` of a kListedString, whose opening quote leads to `after_quote`.
@@ -123,8 +127,8 @@ class Network {
   // whether the grammar accepts any such text.
   bool RemoveDeadEnds(const std::bitset<256>& single_byte_tokens);
 
-  // Sets `precedes_tool_call` and `may_precede_tool_call`. Each of `head_nodes` follows the name of
-  // a tool call's function.
+  // Sets `precedes_tool_call`, `may_precede_tool_call` and `follows_tool_call`. Each of
+  // `head_nodes` follows the name of a tool call's function.
   void MarkNodesBeforeToolCalls(const std::set<NodeId>& head_nodes);
 
   const std::vector<Node>& GetNodes() const { return nodes_; }

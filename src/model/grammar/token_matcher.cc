@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <list>
+#include <set>
 
 #include "model/grammar/answer_checker.h"
 #include "model/grammar/state_table.h"
@@ -150,6 +151,22 @@ class NetworkMatcher final : public TokenMatcher {
     return TokenSelection{token};
   }
 
+  ReplacementContext DescribeReplacement(TokenId model_token, TokenId replacement) override {
+    const StateId next_state = ReadToken(replacement, vocabulary_->GetTokenBytes(replacement));
+    ReplacementContext context{.continues_call = ContinuesToolCall(next_state),
+                               .requires_call = PrecedesToolCall(next_state)};
+    const std::string_view bytes = vocabulary_->GetTokenBytes(model_token);
+    for (size_t size = 0; size <= bytes.size() && !context.follows_value; ++size) {
+      const StateId state = ReadText(bytes.substr(0, size));
+      if (state == kDeadState) break;
+      context.follows_value =
+          IsComplete(state) || std::ranges::any_of(table_.GetItems(state), [&](const Item& item) {
+            return table_.GetNode(item.node).follows_tool_call;
+          });
+    }
+    return context;
+  }
+
   bool AcceptToken(TokenId token) override {
     if (token >= vocabulary_->GetTokenCount()) return false;
     if (!failure_.IsOk()) return true;
@@ -241,6 +258,20 @@ class NetworkMatcher final : public TokenMatcher {
                        return table_.GetNode(caller.node).precedes_tool_call;
                      }));
            });
+  }
+
+  // Returns whether an item of `state`, or a caller at any depth, is before, in or after a call.
+  bool ContinuesToolCall(StateId state) const {
+    std::vector<StateId> states = {state};
+    std::set<StateId> visited_states = {state};
+    for (size_t index = 0; index < states.size(); ++index) {
+      for (const Item& item : table_.GetItems(states[index])) {
+        const Node& node = table_.GetNode(item.node);
+        if (node.may_precede_tool_call || node.follows_tool_call) return true;
+        if (visited_states.insert(item.callers).second) states.push_back(item.callers);
+      }
+    }
+    return false;
   }
 
   // Returns whether the next token can start an optional or a further call.
@@ -346,11 +377,20 @@ class NetworkMatcher final : public TokenMatcher {
     return true;
   }
 
-  // Only the model starts an optional or a further call, unless `mask` has no other token.
+  bool IsInCallId(StateId state) const {
+    return std::ranges::any_of(table_.GetItems(state), [&](const Item& item) {
+      return table_.GetNode(item.node).is_call_id;
+    });
+  }
+
+  // Only the model starts an optional or a further call, or the id of a call, unless `mask` has no
+  // other token.
   TokenId DrawWithoutToolCall(TokenMask mask, const TokenDraw& sample_token) {
     TokenId token = sample_token(mask);
-    if (PrecedesToolCall(position_.state)) return token;
-    while (PrecedesToolCall(ReadToken(token, vocabulary_->GetTokenBytes(token)))) {
+    if (PrecedesToolCall(position_.state) || IsInCallId(position_.state)) return token;
+    while (true) {
+      const StateId next_state = ReadToken(token, vocabulary_->GetTokenBytes(token));
+      if (!PrecedesToolCall(next_state) && !IsInCallId(next_state)) break;
       mask[token / 64] &= ~(uint64_t{1} << (token % 64));
       if (std::ranges::all_of(mask, std::logical_not<>())) break;
       token = sample_token(mask);

@@ -28,6 +28,9 @@ struct DeliveryFormat {
   ContentKind content_kind = ContentKind::kText;
 };
 
+// With a DeliveryFormat, only the model starts a "text" expression with these bytes.
+inline constexpr std::string_view kCallIdPrefix = R"(, "id": )";
+
 struct NamedValue {
   std::string name;
   std::string text;
@@ -39,6 +42,14 @@ struct TokenSelection {
   bool needs_lookahead = false;
 
   bool operator==(const TokenSelection&) const = default;
+};
+
+// The position of a replaced token relative to the tool calls of an answer.
+struct ReplacementContext {
+  // The refused bytes follow the arguments of a call, or a text that is complete.
+  bool follows_value = false;
+  bool continues_call = false;  // After the replacement, the text can be the start of a call.
+  bool requires_call = false;  // After the replacement, the text cannot end without a further call.
 };
 
 // Constrains one answer to a grammar. The mask is a function of the grammar, the vocabulary and the
@@ -85,6 +96,8 @@ class TokenMatcher {
   // AcceptToken.
   virtual Result<TokenSelection> SelectToken(TokenId model_token, const TokenDraw& sample_token,
                                              const LookaheadReader& read_lookahead) = 0;
+  // `replacement` is a result of SelectToken for `model_token`.
+  virtual ReplacementContext DescribeReplacement(TokenId model_token, TokenId replacement) = 0;
   // Returns false, and changes nothing, unless `token` is a result of ReplaceEarlyEnd. Needs no
   // call of the other methods. Only end tokens may follow an end token.
   [[nodiscard]] virtual bool AcceptToken(TokenId token) = 0;

@@ -22,6 +22,7 @@ using ::testing::HasSubstr;
 
 constexpr const char* kCallInTags = "'<tool_call>' + c|tojson + '</tool_call>'";
 constexpr const char* kBareCall = "{'name': c.name, 'parameters': c.arguments}|tojson";
+constexpr const char* kCallAfterMistralTag = "'[TOOL_CALLS]' + [c]|tojson";
 const std::string kDoseSchema = R"({"type": "object", "required": ["dose"],
     "properties": {"dose": {"type": "integer", "maximum": 100}}})";
 const std::string kDoseFormat =
@@ -245,14 +246,15 @@ TEST(DeliveredAnswerTest, OtherTagIsNotCompletedAsACall) {
 
 TEST(DeliveredAnswerTest, RefusedTokenThatEndsTheStartTagKeepsTheCall) {
   const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {">{"}, MakeCallTemplate(kCallInTags));
-  EXPECT_EQ(SampleTokenForText(codec, kDoseTools, "<tool_call", ">{"), '>');
+  EXPECT_EQ(SampleTokenForText(codec, kDoseTools, "<tool_call", R"(>{"name": "apply")"), '>');
 }
 
 // The model writes the first of `model_texts` that continues the answer so far, and otherwise
 // prefers a newline to the end token. Returns the last token, and the text before it.
 std::pair<SampledToken, std::string> GenerateFromTokenLists(
-    const TextCodec& codec, const std::vector<std::vector<std::string>>& model_texts) {
-  const CompletionRequest request = ParseGreedyChat(codec, kRequiredDoseTools);
+    const TextCodec& codec, const std::vector<std::vector<std::string>>& model_texts,
+    const std::string& members = kRequiredDoseTools) {
+  const CompletionRequest request = ParseGreedyChat(codec, members);
   std::vector<std::vector<TokenId>> contexts;
   for (const std::vector<std::string>& parts : model_texts) {
     std::vector<TokenId>& context = contexts.emplace_back(request.prompt_tokens);
@@ -330,36 +332,162 @@ TEST(DeliveredAnswerTest, FurtherCallAfterAStrayEndTagIsNotDropped) {
   EXPECT_EQ(text, call);
 }
 
-// The grammar of a bare call has no further call, so no lookahead reads the text after it.
-TEST(DeliveredAnswerTest, KnownIssueSecondBareCallIsDropped) {
+TEST(DeliveredAnswerTest, SecondBareCallIsNotDropped) {
   const TextCodec codec = CreateCallCodec(kBareCall);
   const std::string call = R"({"name": "apply", "parameters": {"dose": 5}})";
   ASSERT_EQ(DeliverAnswer(codec, kDoseTools, call + "; " + call).delta.tool_calls.size(), 2);
-  const auto [last_token, text] = GenerateFromTokenLists(codec, {{call, "; ", call}});
-  const bool is_dropped = last_token.error.empty() && text == call;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
+  const std::string tools_and_format = kDoseTools + "," + kDoseFormat;
+  for (const std::string& members : {kRequiredDoseTools, tools_and_format}) {
+    for (const char* text :
+         {R"(; {"name": "apply", "parameters": {"dose": 6}})",
+          "\n{\n  \"name\":\"note\",\n  \"args\": {}\n}", R"( {"parameters": {}, "name": "note"})",
+          R"(;{"name": "note", "id": 2, "parameters": {}})"}) {
+      EXPECT_THAT(GenerateFromTokenLists(codec, {{call, text}}, members).first.error,
+                  HasSubstr("would drop the call"))
+          << text;
+    }
+    for (const char* text : {";", " Done.", R"( {"name": "apply", "content": "ok"})",
+                             R"( {"name": "Ana", "parameters": {}})"}) {
+      const auto [last_token, answer_text] = GenerateFromTokenLists(codec, {{call, text}}, members);
+      EXPECT_EQ(last_token.error, "") << text;
+      EXPECT_EQ(answer_text, call);
+    }
+  }
+  const auto [last_token, text] = GenerateFromTokenLists(
+      codec, {{call, "; ", call}}, kRequiredDoseTools + R"(, "parallel_tool_calls": false)");
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_EQ(text, call);
 }
 
-// The lookahead ends before the start tag of the second call.
+TEST(DeliveredAnswerTest, SecondArrayOfCallsIsNotDropped) {
+  const std::string array = R"([{"name": "apply", "arguments": {"dose": 5}}])";
+  for (const auto& [codec, block] :
+       {std::pair{CreateCallCodec(kCallAfterMistralTag), "[TOOL_CALLS]" + array},
+        {CreateTestCodec({"<s>", "</s>", "[TOOL_CALLS]"}, {},
+                         MakeCallTemplate(kCallAfterMistralTag)),
+         "[TOOL_CALLS]" + array}}) {
+    EXPECT_THAT(GenerateFromTokenLists(codec, {{block, block}}).first.error,
+                HasSubstr("would drop the call"))
+        << block;
+  }
+  const std::string block = "<tool_call>" + array + "</tool_call>";
+  const std::string other_block = R"(<tool_call>[{"name": "apply", "arguments": {"dose": 50}}])";
+  EXPECT_THAT(
+      GenerateFromTokenLists(CreateCallArrayCodec(), {{block, "\n", other_block}}).first.error,
+      HasSubstr("would drop the call"));
+  // The prompt of this format asks for one array, so an equal call after it is a restatement.
+  const auto [last_token, text] =
+      GenerateFromTokenLists(CreateCallArrayCodec(), {{block, "\n", block}});
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_EQ(text, block);
+}
+
+TEST(DeliveredAnswerTest, CallAfterAMissingEndTagIsKeptOrInvalid) {
+  const std::string open_call =
+      "<tool_call>\n{\"name\": \"apply\", \"arguments\": {\"dose\": 5}}\n";
+  const std::string second_call = FormatTaggedCall(R"({"dose": 6})");
+  for (const TextCodec& codec :
+       {CreateCallCodec(), CreateTestCodec({"<s>", "</s>", "<tool_call>", "</tool_call>"}, {},
+                                           MakeCallTemplate(kCallInTags))}) {
+    for (const std::string& members : {kDoseTools, kRequiredDoseTools}) {
+      EXPECT_THAT(GenerateFromTokenLists(codec, {{open_call, second_call}}, members).first.error,
+                  HasSubstr("drop"));
+      const auto [last_token, text] = GenerateFromTokenLists(
+          CreateCallCodec(), {{open_call, second_call}, {open_call, "</tool_call>\n", second_call}},
+          members);
+      EXPECT_EQ(last_token.error, "");
+      EXPECT_THAT(text, HasSubstr(R"({"dose": 6})"));
+    }
+  }
+}
+
+TEST(DeliveredAnswerTest, MistralCallsMayHaveIds) {
+  const TextCodec codec =
+      CreateTestCodec({"<s>", "</s>", "[TOOL_CALLS]"}, {}, MakeCallTemplate(kCallAfterMistralTag));
+  const std::string array = R"([{"name": "apply", "arguments": {"dose": 5}, "id": "a1b2c3d4e"}, )"
+                            R"({"name": "apply", "arguments": {"dose": 6}, "id": "f5g6h7i8j"}])";
+  const std::string tools_and_format = kDoseTools + "," + kDoseFormat;
+  for (const std::string& members : {kDoseTools, kRequiredDoseTools, tools_and_format}) {
+    ASSERT_EQ(GenerateFromTokenLists(codec, {{"[TOOL_CALLS]", array}}, members).second, array);
+    const DeliveredAnswer answer = DeliverAnswer(codec, members, "[TOOL_CALLS]" + array);
+    EXPECT_EQ(answer.last_token.error, "");
+    EXPECT_THAT(answer.delta.tool_calls,
+                ::testing::ElementsAre(::testing::Field(&ToolCall::arguments, R"({"dose": 5})"),
+                                       ::testing::Field(&ToolCall::arguments, R"({"dose": 6})")));
+  }
+}
+
+TEST(DeliveredAnswerTest, StartTagWithoutACallAddsNoOptionalCall) {
+  const std::string tools_and_format = kDoseTools + "," + kDoseFormat;
+  for (const auto& [codec, tag] :
+       {std::pair{CreateCallArrayCodec(), "<tool_call>"},
+        {CreateTestCodec({"<s>", "</s>"}, {">[]"}, MakeCallTemplate(kCallInTags)), "<tool_call>"},
+        {CreateTestCodec({"<s>", "</s>", "[TOOL_CALLS]"}, {},
+                         MakeCallTemplate(kCallAfterMistralTag)),
+         "[TOOL_CALLS]"}}) {
+    for (const std::string& members : {kDoseTools, tools_and_format}) {
+      for (const std::string text :
+           {"[]</tool_call>", "[] I do not apply it.", "[{}]", "\n</tool_call>", "None", ""}) {
+        EXPECT_THAT(GenerateFromTokenLists(codec, {{tag + text}}, members).first.error,
+                    HasSubstr("without a tool call"))
+            << tag << text;
+      }
+    }
+  }
+  const TextCodec codec = CreateCallArrayCodec();
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  EXPECT_THAT(GenerateFromTokenLists(codec, {{call, "<tool_call></tool_call>"}}).first.error,
+              HasSubstr("without a tool call"));
+  EXPECT_EQ(GenerateFromTokenLists(codec, {{"<tool_call></tool_call>"}, {call}}).second, call);
+  EXPECT_EQ(GenerateFromTokenLists(codec, {{"<tool_call>apply(5)"}, {call}}, kDoseTools).second,
+            call);
+}
+
+TEST(DeliveredAnswerTest, CallAfterProseIsNotDropped) {
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  for (const size_t size : {40, 80}) {
+    EXPECT_THAT(GenerateFromTokenLists(CreateCallCodec(), {{call, std::string(size, 'a'), call}})
+                    .first.error,
+                HasSubstr("would drop the call"));
+    const auto [last_token, text] =
+        GenerateFromTokenLists(CreateCallCodec(), {{call, std::string(size, 'a')}});
+    EXPECT_EQ(last_token.error, "");
+    EXPECT_EQ(text, call);
+  }
+}
+
+// The lookahead ends before the second call.
 TEST(DeliveredAnswerTest, KnownIssueCallAfterLongProseIsDropped) {
   const std::string call = FormatTaggedCall(R"({"dose": 5})");
-  const auto [last_token, text] =
-      GenerateFromTokenLists(CreateCallCodec(), {{call, std::string(40, 'a'), call}});
-  const std::string model_text = call + std::string(40, 'a') + call;
+  const std::string model_text = call + std::string(140, 'a') + call;
+  const auto [last_token, text] = GenerateFromTokenLists(CreateCallCodec(), {{model_text}});
   ASSERT_EQ(DeliverAnswer(CreateCallCodec(), kDoseTools, model_text).delta.tool_calls.size(), 2);
   const bool is_dropped = last_token.error.empty() && text == call;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
 }
 
-// Only the template's spelling of a bare call is an alternative to the response_format's JSON.
-TEST(DeliveredAnswerTest, KnownIssueIndentedBareCallBecomesContent) {
+TEST(DeliveredAnswerTest, BareCallInAnotherSpellingDoesNotBecomeContent) {
   const TextCodec codec = CreateCallCodec(kBareCall);
-  const std::string members = kDoseTools + R"(, "response_format": {"type": "json_object",
+  const std::string closed_format = R"("response_format": {"type": "json_object",
       "schema": {"type": "object", "properties": {"dose": {}}, "additionalProperties": false}})";
-  ASSERT_EQ(SampleNextToken(codec, members, "{\"", "nd"), 'n');
-  ASSERT_EQ(SampleNextToken(codec, kDoseTools, "{\n  \"", "nd"), 'n');
-  const TokenId token = SampleNextToken(codec, members, "{\n  \"", "nd");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(token, 'n'), "token");
+  for (const std::string& format : {closed_format, kDoseFormat}) {
+    const std::string members = fmt::format("{},{}", kDoseTools, format);
+    for (const char* call :
+         {"{\n  \"name\": \"apply\",\n  \"parameters\": {\"dose\": 5}\n}",
+          R"( {"name": "apply", "parameters": {"dose": 5}})",
+          R"({"type": "function", "name": "apply", "parameters": {"dose": 5}})"}) {
+      const auto [last_token, text] =
+          GenerateFromTokenLists(codec, {{call}, {R"({"dose": 5})"}}, members);
+      EXPECT_THAT(last_token.error, HasSubstr("would turn it into content"))
+          << call << " became " << text;
+    }
+    ExpectOneCall(DeliverAnswer(codec, members, R"({"name": "apply", "parameters": {"dose": 5}})"),
+                  R"({"dose": 5})");
+  }
+  // The mask still replaces a member "name" of the content.
+  EXPECT_EQ(
+      SampleTokenForText(codec, kDoseTools + "," + closed_format, "{\n  \"", R"(name": "Ana"})"),
+      'd');
 }
 
 // Within an array, the model may repeat a call that it would have written once.

@@ -54,7 +54,13 @@ Expression MakeNamedJson(std::string_view name, std::string_view schema) {
 // A call without its opening brace.
 Expression MakeCallMembers(ToolCallFormat format, const std::string& name,
                            const Expression& arguments) {
-  return MakeSequence({MakeText(FormatCallHead(format, name) + " "), arguments, MakeText("}")});
+  Expression end = MakeText("}");
+  // A Mistral model may write an id after the arguments. The client gets the station's own.
+  if (format == ToolCallFormat::kMistral) {
+    const Expression id = MakeSequence({MakeText(kCallIdPrefix), MakeExpression("json", "{}")});
+    end = MakeSequence({MakeOptional(id), end});
+  }
+  return MakeSequence({MakeText(FormatCallHead(format, name) + " "), arguments, end});
 }
 
 // With `is_only_strict`, the other functions may have any arguments.

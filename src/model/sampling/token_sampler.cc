@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/sampling/delivery_checker.h"
+#include "model/sampling/discarded_call_checker.h"
 #include "model/sampling/sampler.h"
 #include "model/sampling/stop_rule.h"
 
@@ -18,6 +19,8 @@ constexpr size_t kMaxStopStringSize = 1024;
 constexpr size_t kReplacementPositionOffset = size_t{1} << 31;
 // A date-time has up to 30 tokens if each digit is one.
 constexpr size_t kMaxLookaheadTokenCount = 32;
+// For the search for a discarded tool call, as far as `max_token_count` of the answer reaches.
+constexpr size_t kMaxCallLookaheadTokenCount = 128;
 
 bool IsInRange(const SamplingParameters& sampling, uint32_t vocabulary_size) {
   using Limits = SamplingParameters;
@@ -87,12 +90,13 @@ TokenId TokenSampler::SampleAllowedToken(std::span<const int32_t> logits,
 }
 
 grammar::ModelText TokenSampler::ReadBranch(const Branches& branches, TokenId token,
-                                            size_t position) const {
+                                            size_t position, size_t max_token_count) const {
   using enum grammar::ModelText::End;
   std::span<const TokenId> branch(&token, 1);
   for (const std::vector<TokenId>& other_branch : branches) {
     if (other_branch.front() == token) branch = other_branch;
   }
+  branch = branch.first(std::min(branch.size(), max_token_count + 1));
   grammar::ModelText text;
   for (const TokenId branch_token : branch) {
     if (std::ranges::count(codec_.GetEndTokens(), branch_token) > 0)
@@ -100,11 +104,34 @@ grammar::ModelText TokenSampler::ReadBranch(const Branches& branches, TokenId to
     text.tokens.push_back(branch_token);
     text.bytes += codec_.GetTokenBytes(branch_token);
   }
-  if (branch.size() > kMaxLookaheadTokenCount ||
-      position + branch.size() > codec_.GetContextLength()) {
+  if (branch.size() > max_token_count || position + branch.size() > codec_.GetContextLength()) {
     text.end = kTooLong;
   }
   return text;
+}
+
+Result<TokenSelection> TokenSampler::SelectToken(TokenMatcher& matcher, TokenId model_token,
+                                                 std::span<const int32_t> logits,
+                                                 std::span<const TokenId> tokens,
+                                                 const Branches& branches) const {
+  const auto sample_token = [&](std::span<const uint64_t> mask) {
+    return SampleAllowedToken(logits, tokens, mask, kReplacementPositionOffset);
+  };
+  const auto read_lookahead = [&](TokenId token) {
+    return ReadBranch(branches, token, tokens.size(), kMaxLookaheadTokenCount);
+  };
+  CODEDLM_ASSIGN_OR_RETURN(const TokenSelection selection,
+                           matcher.SelectToken(model_token, sample_token, read_lookahead));
+  if (selection.needs_lookahead) return selection;
+  const std::span answer = tokens.subspan(prompt_token_count_);
+  const size_t remaining_count =
+      parameters_.max_token_count - std::min<size_t>(parameters_.max_token_count, answer.size());
+  return CheckDiscardedCall(
+      codec_, matcher, answer, model_token, selection.token, [&](TokenId token) {
+        return ReadBranch(
+            branches, token, tokens.size(),
+            std::clamp(remaining_count, kMaxLookaheadTokenCount, kMaxCallLookaheadTokenCount));
+      });
 }
 
 std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int32_t> logits,
@@ -123,16 +150,10 @@ std::optional<SampledToken> TokenSampler::SampleWithMatchers(std::span<const int
   if (!std::ranges::equal(*masks[0], *masks[1])) return std::nullopt;
   TokenMatcher& first_matcher = *matchers_[0].matcher;
   TokenMatcher& second_matcher = *matchers_[1].matcher;
-  const TokenMatcher::TokenDraw sample_token = [&](std::span<const uint64_t> mask) {
-    return SampleAllowedToken(logits, tokens, mask, kReplacementPositionOffset);
-  };
   const TokenId model_token = SampleAllowedToken(logits, tokens, {});
-  const TokenMatcher::LookaheadReader read_lookahead = [&](TokenId token) {
-    return ReadBranch(branches, token, tokens.size());
-  };
   const std::array selections = {
-      first_matcher.SelectToken(model_token, sample_token, read_lookahead),
-      second_matcher.SelectToken(model_token, sample_token, read_lookahead)};
+      SelectToken(first_matcher, model_token, logits, tokens, branches),
+      SelectToken(second_matcher, model_token, logits, tokens, branches)};
   const std::string& error = selections[0].GetStatus().GetMessage();
   if (error != selections[1].GetStatus().GetMessage()) return std::nullopt;
   if (!selections[0].IsOk())

@@ -54,8 +54,15 @@ class TokenSampler {
   std::optional<SampledToken> SampleWithMatchers(std::span<const int32_t> logits,
                                                  std::span<const TokenId> tokens,
                                                  const Branches& branches);
+  // Returns `model_token`, its replacement, or the token of a branch that must be longer.
+  Result<TokenSelection> SelectToken(TokenMatcher& matcher, TokenId model_token,
+                                     std::span<const int32_t> logits,
+                                     std::span<const TokenId> tokens,
+                                     const Branches& branches) const;
   // Returns the text of the branch that starts with `token` at `position`, or of `token` alone.
-  grammar::ModelText ReadBranch(const Branches& branches, TokenId token, size_t position) const;
+  // At most `max_token_count` tokens follow `token`.
+  grammar::ModelText ReadBranch(const Branches& branches, TokenId token, size_t position,
+                                size_t max_token_count) const;
   // Returns the tokens that the grammar allows after `answer`.
   Result<std::span<const uint64_t>> AdvanceMatcher(size_t index, std::span<const TokenId> answer);
 

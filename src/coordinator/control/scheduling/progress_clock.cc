@@ -12,7 +12,7 @@ namespace {
 // How often a request may recompute its lost cache, without a new furthest position, before the
 // time of that work counts as stalled.
 constexpr uint32_t kMaxRecomputationCount = 3;
-// The lookaheads of one position: up to four branches of 32 tokens.
+// The lookaheads of one position: four branches of 32 tokens, or one search for a tool call.
 constexpr uint32_t kMaxLookaheadPassCount = 128;
 // A request may be blocked for this many refusal timeouts. After one, the request ahead of it is
 // refused, which may have been the only cause.

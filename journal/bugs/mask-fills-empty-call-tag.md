@@ -1,0 +1,14 @@
+# The mask turned an empty list of calls into a call
+
+An independent tester of the clients (a model) found it on stations with SmolLM2-1.7B and 135M. With `tool_choice: "auto"` and a strict function, the model answered "It is raining, so make no calls."
+with `<tool_call>[]</tool_call>`, and the client got a call of `open_valve`.
+
+**Cause.** After a start tag, the grammar requires a call, and the mask chooses punctuation. It replaced the `]` by `{"name": "`.
+
+**Fix.** Before a replacement in the head of an optional or a further call, a lookahead must show an offered name or arguments before the first closing bracket or end tag. Otherwise the answer is invalid.
+
+**Rejected.** An empty list in the grammar would deliver the text as content. The rules that keep the mask from starting a call rely on a call after every start tag.
+
+**Cost.** Such an answer gets a 422, where a function without `strict` gives the text as content.
+
+**Test.** `StartTagWithoutACallAddsNoOptionalCall` in `src/model/request/delivered_answer_test.cc`. The model of `RefusedTokenThatEndsTheStartTagKeepsTheCall` had ended after `<tool_call>{`, and now names its function.

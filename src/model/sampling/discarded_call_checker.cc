@@ -1,0 +1,208 @@
+#include "model/sampling/discarded_call_checker.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/utf8.h"
+#include "model/grammar/exact_json.h"
+#include "model/sampling/response_options.h"
+#include "model/sampling/tool_call_scanner.h"
+
+namespace codedlm::model {
+namespace {
+
+using grammar::ModelText;
+
+constexpr std::string_view kNameMemberStart = R"("name":")";
+// The members that ToolCallScanner accepts beside "name".
+constexpr std::array<std::string_view, 3> kArgumentKeys = {R"("arguments")", R"("parameters")",
+                                                           R"("args")"};
+constexpr std::array<std::string_view, 2> kMetadataKeys = {R"("type")", R"("id")"};
+// A lookahead with no other text ends after this number of tokens.
+constexpr size_t kMaxBlankTokenCount = 8;
+
+bool StartsWithAnyKey(std::string_view text, std::span<const std::string_view> keys) {
+  return std::ranges::any_of(keys, [&](std::string_view key) { return text.starts_with(key); });
+}
+
+// Returns whether `text`, which has no white space, has the name of an offered function at
+// `name_offset`, in an object with arguments. Returns nullopt if that depends on more text. A
+// tool's result and its definition have other members after the name.
+std::optional<bool> IsCallName(const ResponseOptions& response, std::string_view text,
+                               size_t name_offset) {
+  std::string_view rest = text.substr(name_offset + kNameMemberStart.size());
+  const size_t name_size = rest.find('"');
+  if (name_size == std::string_view::npos) return std::nullopt;
+  const std::vector<std::string>& names = response.function_names;
+  if (!names.empty() && std::ranges::count(names, rest.substr(0, name_size)) == 0) return false;
+  do {
+    const size_t end_offset = rest.find_first_of(",}");
+    if (end_offset == std::string_view::npos) return std::nullopt;
+    if (rest[end_offset] == '}') {
+      return response.tool_call_format != ToolCallFormat::kLlama ||
+             std::ranges::any_of(
+                 kArgumentKeys, [&](std::string_view key) { return text.find(key) < name_offset; });
+    }
+    rest.remove_prefix(end_offset + 1);
+    if (rest.find(':') == std::string_view::npos) return std::nullopt;
+  } while (StartsWithAnyKey(rest, kMetadataKeys));
+  return StartsWithAnyKey(rest, kArgumentKeys);
+}
+
+bool ContainsBinaryCharacter(std::string_view bytes) {
+  const std::string text = Utf8Decoder().DecodeBytes(bytes);
+  for (std::string_view rest = text; !rest.empty();) {
+    if (grammar::IsBinaryCharacter(TakeCharacter(rest))) return true;
+  }
+  return false;
+}
+
+// Returns whether a longer lookahead can supply more text. It ends where the model writes none.
+bool CanExtendText(const ModelText& text) {
+  return text.end == ModelText::End::kOpen && !ContainsBinaryCharacter(text.bytes) &&
+         (text.tokens.size() < kMaxBlankTokenCount ||
+          !grammar::RemoveWhitespace(text.bytes).empty());
+}
+
+// Returns nullopt if the result needs a longer lookahead. If `earlier_text` is set, a call that
+// repeats one of it does not count.
+std::optional<bool> ContainsCall(const ResponseOptions& response, const ModelText& model_text,
+                                 const std::optional<std::string>& earlier_text) {
+  std::string text = grammar::RemoveWhitespace(earlier_text.value_or(""));
+  const size_t start_offset = text.size();
+  text += grammar::RemoveWhitespace(model_text.bytes);
+  for (size_t offset = text.find(kNameMemberStart, start_offset); offset != std::string::npos;
+       offset = text.find(kNameMemberStart, offset + 1)) {
+    if (IsCallName(response, text, offset) != true) continue;
+    const std::string members =
+        text.substr(offset, grammar::FindValueSize('{' + text.substr(offset)) - 1);
+    if (!earlier_text || text.find(members) == offset) return true;
+  }
+  return CanExtendText(model_text) ? std::nullopt : std::optional(false);
+}
+
+// Returns whether `content` and then `model_text` start with the object of a call, or nullopt if
+// that needs a longer lookahead.
+std::optional<bool> StartsWithCall(const ResponseOptions& response, const std::string& content,
+                                   const ModelText& model_text) {
+  const std::string text = grammar::RemoveWhitespace(content + model_text.bytes);
+  if (!text.empty() && !text.starts_with('{')) return false;
+  std::optional<bool> is_call;
+  if (text.find(':') != std::string::npos) {
+    std::string_view members = std::string_view{text}.substr(1);
+    while (StartsWithAnyKey(members, kMetadataKeys) &&
+           members.find(':', members.find(',')) != std::string_view::npos)
+      members.remove_prefix(members.find(',') + 1);
+    if (!members.starts_with(R"("name")") && !StartsWithAnyKey(members, kArgumentKeys) &&
+        !StartsWithAnyKey(members, kMetadataKeys)) {
+      return false;
+    }
+    if (const size_t offset = text.find(kNameMemberStart); offset != std::string::npos)
+      is_call = IsCallName(response, text, offset);
+  }
+  return is_call || CanExtendText(model_text) ? is_call : false;
+}
+
+// Returns whether `text`, which follows a start tag and ends with `model_text`, has a function's
+// name or arguments before any closing bracket or end tag, or nullopt if that needs a longer
+// lookahead.
+std::optional<bool> HasCallAfterTag(const ResponseOptions& response, std::string_view text,
+                                    const ModelText& model_text) {
+  const size_t end_offset = std::min(text.find_first_of("]}"), text.find("</"));
+  const auto is_before_end = [&](std::string_view word) { return text.find(word) < end_offset; };
+  const std::string quote = is_before_end(R"("name")") ? "\"" : "";
+  const auto is_named = [&](const std::string& name) {
+    return is_before_end(quote + name + quote);
+  };
+  if (response.function_names.empty() || std::ranges::any_of(response.function_names, is_named) ||
+      (quote.empty() && std::ranges::any_of(kArgumentKeys, is_before_end))) {
+    return true;
+  }
+  return end_offset == std::string_view::npos && CanExtendText(model_text) ? std::nullopt
+                                                                           : std::optional(false);
+}
+
+// Returns the bytes of `answer` after any reasoning.
+std::string ReadContentBytes(const TextCodec& codec, const ResponseOptions& response,
+                             std::span<const TokenId> answer) {
+  std::string bytes;
+  for (const TokenId token : answer) bytes += codec.GetTokenSpelling(token);
+  const size_t offset = bytes.find(kReasoningEndTag);
+  if (response.reasoning_start != ReasoningStart::kNone && offset != std::string::npos)
+    bytes.erase(0, offset + kReasoningEndTag.size());
+  return bytes;
+}
+
+}  // namespace
+
+Result<TokenSelection> CheckDiscardedCall(const TextCodec& codec, TokenMatcher& matcher,
+                                          std::span<const TokenId> answer, TokenId model_token,
+                                          TokenId replacement,
+                                          const TokenMatcher::LookaheadReader& read_lookahead) {
+  const std::optional<DeliveryFormat>& format = matcher.GetDeliveryFormat();
+  const auto is_end_token = [&](TokenId token) {
+    return std::ranges::count(codec.GetEndTokens(), token) > 0;
+  };
+  // With ignore_eos, only end tokens follow the first one.
+  if (!format || replacement == model_token || (!answer.empty() && is_end_token(answer.back())))
+    return TokenSelection{replacement};
+  const ResponseOptions response = DecodeResponseOptions(format->options);
+  if (response.tool_call_format == ToolCallFormat::kNone) return TokenSelection{replacement};
+  const ReplacementContext context = matcher.DescribeReplacement(model_token, replacement);
+  if (context.requires_call) {
+    const std::string_view tag = GetToolCallTag(response.tool_call_format);
+    const std::string content = ReadContentBytes(codec, response, answer);
+    const size_t offset = (content + std::string(codec.GetTokenBytes(model_token))).rfind(tag);
+    const bool is_required_call =
+        format->content_kind == ContentKind::kNone && content.find(tag) >= offset;
+    if (tag.empty() || offset == std::string::npos || is_required_call)
+      return TokenSelection{replacement};
+    const ModelText text = read_lookahead(model_token);
+    const std::optional<bool> has_call =
+        HasCallAfterTag(response, (content + text.bytes).substr(offset + tag.size()), text);
+    if (!has_call) return TokenSelection{model_token, true};
+    if (*has_call) return TokenSelection{replacement};
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the answer is not valid for its schema: the model wrote '{}' without a tool call", tag);
+  }
+
+  if (context.follows_value) {
+    if (response.keeps_one_tool_call) return TokenSelection{replacement};
+    // Without a format in the template, the prompt asks for all calls in one array. Small models
+    // then often restate a call after it.
+    std::optional<std::string> earlier_text;
+    if (codec.GetChatFormat().GetToolCallFormat() == ToolCallFormat::kNone)
+      earlier_text = ReadContentBytes(codec, response, answer);
+    const std::optional<bool> has_call =
+        ContainsCall(response, read_lookahead(model_token), earlier_text);
+    if (!has_call) return TokenSelection{model_token, true};
+    if (!*has_call) return TokenSelection{replacement};
+    const std::optional<bool> keeps_call =
+        ContainsCall(response, read_lookahead(replacement), earlier_text);
+    if (keeps_call != false) return TokenSelection{replacement, !keeps_call};
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the answer is not valid for its schema: the model wrote a further tool call outside the "
+        "format of its template, and replacing that text would drop the call");
+  }
+  if (response.tool_call_format != ToolCallFormat::kLlama ||
+      format->content_kind != ContentKind::kJson) {
+    return TokenSelection{replacement};
+  }
+  const std::string content = ReadContentBytes(codec, response, answer);
+  const std::optional<bool> is_call =
+      StartsWithCall(response, content, read_lookahead(model_token));
+  if (!is_call) return TokenSelection{model_token, true};
+  if (!*is_call) return TokenSelection{replacement};
+  const std::optional<bool> keeps_call =
+      StartsWithCall(response, content, read_lookahead(replacement));
+  if (context.continues_call && keeps_call != false)
+    return TokenSelection{replacement, !keeps_call};
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the answer is not valid for its schema: the model wrote a tool call outside the format of "
+      "its template, and the 'response_format' would turn it into content");
+}
+
+}  // namespace codedlm::model

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "model/grammar/token_matcher.h"
+#include "model/text/text_codec.h"
+
+namespace codedlm::model {
+
+// Fails if the model writes a tool call from `model_token` on, in any spelling, and the answer
+// would lack it after `replacement`, or if `replacement` would add an optional call after a start
+// tag that the model leaves empty. `matcher` has accepted `answer`. Otherwise returns
+// `replacement`, or the token whose lookahead must be longer.
+Result<TokenSelection> CheckDiscardedCall(const TextCodec& codec, TokenMatcher& matcher,
+                                          std::span<const TokenId> answer, TokenId model_token,
+                                          TokenId replacement,
+                                          const TokenMatcher::LookaheadReader& read_lookahead);
+
+}  // namespace codedlm::model
