@@ -45,7 +45,8 @@ The search reads up to 128 tokens. Beyond 32, the engine commits a lookahead's p
 | SmolLM2-135M | 160 | 35 | 39 | 8,142 | 1,997 | 5,790 |
 | SmolLM2-360M | 96 | 5 | 18 | 4,698 | 665 | 1,337 |
 
-One of the 17 new invalid answers had run until `max_tokens`. In the others, the model wrote a further, different call, which it had often invented. `parallel_tool_calls: false` avoids both costs.
+One of the 17 new invalid answers had run until `max_tokens`. In the others, the model wrote a further, different call, which it had often invented. Sixteen required calls to SmolLM2-135M, one at a time on a local station
+with three cores of a loaded server, took 39 s before and 121 s after, or 295 s without the engine's commit. `parallel_tool_calls: false` avoids both costs.
 
 **Tests.** `SecondBareCallIsNotDropped`, `SecondArrayOfCallsIsNotDropped`, `CallAfterAMissingEndTagIsKeptOrInvalid`, `MistralCallsMayHaveIds`, `CallAfterProseIsNotDropped` and
 `BareCallInAnotherSpellingDoesNotBecomeContent` in the same file, and `LongLookaheadComputesEachPositionOnce` in `src/coordinator/engine/engine_lookahead_test.cc`.
