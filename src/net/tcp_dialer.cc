@@ -3,6 +3,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 
+#include "net/host_resolver.h"
+
 namespace codedlm::net {
 namespace {
 
@@ -11,10 +13,8 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 struct DialAttempt {
-  explicit DialAttempt(asio::io_context& context)
-      : resolver(context), socket(context), timer(context) {}
+  explicit DialAttempt(asio::io_context& context) : socket(context), timer(context) {}
 
-  tcp::resolver resolver;
   tcp::socket socket;
   asio::steady_timer timer;
   std::deque<tcp::endpoint> addresses;  // Not yet tried.
@@ -51,17 +51,16 @@ void DialTcp(AsioEventLoop& loop, const Endpoint& endpoint, Duration timeout,
   const auto attempt = std::make_shared<DialAttempt>(loop.GetIoContext());
   attempt->callback = std::move(callback);
   attempt->timeout = timeout;
-  // An address bypasses the resolver, whose one thread may be waiting for another name.
   if (IsIpAddress(endpoint.host)) {
     attempt->addresses.emplace_back(asio::ip::make_address(endpoint.host), endpoint.port);
     return ConnectToNextAddress(attempt, {});
   }
-  attempt->resolver.async_resolve(
-      endpoint.host, std::to_string(endpoint.port), tcp::resolver::numeric_service,
-      [attempt](const error_code& error, const tcp::resolver::results_type& results) {
-        for (const auto& result : results) attempt->addresses.push_back(result.endpoint());
+  asio::use_service<HostResolver>(loop.GetIoContext())
+      .ResolveEndpoint(endpoint, [attempt](const Result<HostResolver::Addresses>& addresses) {
+        if (!addresses.IsOk()) return attempt->callback(addresses.GetStatus());
+        attempt->addresses.assign(addresses->begin(), addresses->end());
         attempt->timeout /= std::max<int64_t>(1, std::ssize(attempt->addresses));
-        ConnectToNextAddress(attempt, error);
+        ConnectToNextAddress(attempt, {});
       });
 }
 

@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "net/host_resolver.h"
+
 namespace codedlm::net {
 namespace {
 
@@ -34,9 +36,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     std::function<void(Result<HttpsReply>, std::unique_ptr<PooledConnection>)> on_done;
   };
 
-  Exchange(std::unique_ptr<PooledConnection> connection, Endpoint endpoint, Callbacks callbacks)
+  Exchange(std::unique_ptr<PooledConnection> connection, HostResolver& resolver, Endpoint endpoint,
+           Callbacks callbacks)
       : connection_(std::move(connection)),
-        resolver_(connection_->get_executor()),
+        resolver_(resolver),
         endpoint_(std::move(endpoint)),
         callbacks_(std::move(callbacks)) {
     parser_.body_limit(boost::none);
@@ -49,9 +52,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     request_.prepare_payload();
     GetTcpStream().expires_after(timeout);
     if (GetTcpStream().socket().is_open()) return WriteRequest();
-    resolver_.async_resolve(endpoint_.host, std::to_string(endpoint_.port),
-                            tcp::resolver::numeric_service,
-                            MakeHandler([this](const auto& addresses) { Connect(addresses); }));
+    resolver_.ResolveEndpoint(endpoint_, [exchange = shared_from_this()](const auto& addresses) {
+      if (exchange->is_cancelled_) return;
+      if (!addresses.IsOk()) return exchange->Fail(addresses.GetStatus().GetMessage());
+      exchange->Connect(*addresses);
+    });
   }
 
   void CancelExchange() {
@@ -82,7 +87,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     return {shared_from_this(), std::move(on_success)};
   }
 
-  void Connect(const tcp::resolver::results_type& addresses) {
+  void Connect(const HostResolver::Addresses& addresses) {
     GetTcpStream().async_connect(
         addresses, MakeHandler([this](const tcp::endpoint&) {
           beast::error_code ignored;  // The handshake reports a broken socket.
@@ -123,7 +128,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   std::unique_ptr<PooledConnection> connection_;
-  tcp::resolver resolver_;
+  HostResolver& resolver_;
   Endpoint endpoint_;
   Callbacks callbacks_;
   http::request<http::string_body> request_;
@@ -197,8 +202,9 @@ class BeastHttpsClient final : public PooledHttpsClient {
       idle_connections_.push_back(
           std::make_unique<PooledConnection>(loop_.GetIoContext(), context_));
     }
-    auto exchange = std::make_shared<Exchange>(std::move(idle_connections_.back()), endpoint_,
-                                               std::move(callbacks));
+    auto exchange = std::make_shared<Exchange>(
+        std::move(idle_connections_.back()), asio::use_service<HostResolver>(loop_.GetIoContext()),
+        endpoint_, std::move(callbacks));
     idle_connections_.pop_back();
     std::erase_if(exchanges_, [](const auto& other) { return other.expired(); });
     exchanges_.push_back(exchange);
