@@ -42,7 +42,8 @@ Two fixes were rejected:
 ## Still open
 
 The survivor's log can end after the write and before the entry that names it. It then holds nothing that gives the write's revision, so the
-report stays. It also stays if the survivor first starts without its devices. `codedlm store accept-loss` commits the whole log, and keeps the write.
+report stays. It also stays if the survivor first starts without its devices, or has [missed the recorded election](second-rollback-selects-lost-history.md).
+`codedlm store accept-loss` commits the whole log, and keeps the write.
 
 ## Cost
 
@@ -53,3 +54,4 @@ One linearizable read before each marker, and so before each acknowledgement.
 `EpochChangeTest.SoleSurvivorWithALaggingMarkerContinuesFromItsLog`, and `RecoveryTest.CopiesOfASoleSurvivorIncludeItsLastAppliedWrite` for a
 survivor that keeps running. `SoleSurvivorWhoseLogProvesOnlyAnEarlierWriteReportsTheLoss` guards a real loss.
 `KnownIssueSoleSurvivorThatStoppedBeforeTheProtectionReportsALoss` shows the open case, and that accepting it keeps the write.
+`KnownIssueSoleSurvivorThatMissedAnElectionReportsALoss` shows the missed election.

@@ -317,6 +317,14 @@ TEST_F(StartPolicyTest, ShortForkAtExactlyTheRecordedRevisionCountsAsLagging) {
   EXPECT_TRUE(IsSoleSurvivor(voters_, 0)) << "all three voters had revision 7";
 }
 
+// Its revision 7 is the recorded one, but the disk of a short fork looks the same.
+TEST_F(StartPolicyTest, KnownIssueSoleSurvivorThatMissedAnElectionReportsALoss) {
+  SetDeviceRecord();
+  SetMarkers({7, 0, 0});
+  SetTerms(0, {{1, {1}}, {4, {2}}}, 39);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(FindLoss(voters_)), "FindLoss");
+}
+
 TEST_F(StartPolicyTest, ForkIsUndecidedUntilTheThirdDiskOrTheDevicesRefuteOneHistory) {
   SetMarkers({9, 7, 5});
   SetTerms(0, {{1, {1}}, {4, {2}}}, 39);
