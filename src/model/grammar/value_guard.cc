@@ -214,7 +214,7 @@ class ValueJudge {
     if (position_.suffix == ValueSuffix::kString) return JudgeClosingQuote();
     if (kind_ == ValueKind::kFixedString) return rule_;
     if (position_.value_text.empty() && !StartsValue())
-      return StartsNestedContainer() ? JudgeContainerStart() : rule_;
+      return StartsNestedContainer() ? JudgeContainerStart() : JudgeTopLevelNull();
     const bool is_in_string = IsStringKind(kind_) && position_.value_text.size() > 1;
     if (IsStringKind(kind_) && refused_byte_ == '"') return MakeValueEndError();
     if (is_in_string && kind_ == ValueKind::kString && !FollowsDate()) return MakeStringError();
@@ -362,6 +362,20 @@ class ValueJudge {
     expected.is_item = expected.is_in_container = true;
     expected.is_exact = is_null;
     return rule_;
+  }
+
+  // If the whole answer may be a container or null, the model's null must stay null.
+  Result<ReplacementRule> JudgeTopLevelNull() {
+    if ((!AcceptsText(table_, position_.state, "[") &&
+         !AcceptsText(table_, position_.state, "{")) ||
+        !ListLiterals(table_, position_.state, position_.last_byte).contains("null")) {
+      return rule_;
+    }
+    const std::optional<ModelValue> value = ReadModelValue(model_text_, CommaRule::kAny);
+    if (!value) return RequestLookahead();
+    const std::string words = NormalizeWords(value->content);
+    if ((words != "null" && words != "none") || SpellChoice(ListChoices(), "null")) return rule_;
+    return MakeChoiceError(value->content);
   }
 
   // The model starts an object where the schema has a number or a literal. An object that repeats

@@ -810,6 +810,20 @@ TEST(ModelValueTest, MaskAddsNoContainerToAnArrayThatTheModelEnds) {
        {R"({"type":"array","items":{"type":"array"},"minItems":1})", "[]", "[[1]]"}});
 }
 
+TEST(ModelValueTest, TopLevelNullIsNotReplacedByAContainer) {
+  const std::string schema = R"({"anyOf":[{"type":"object"},{"type":"null"}]})";
+  const std::string object = R"({"dose":1})";
+  const auto generate_text = [&](const char* model_text) {
+    return GenerateFromTexts(schema, {model_text, object, "null"}, /*seed=*/0, GetBoundaryCodec(),
+                             "{")
+        .text;
+  };
+  for (const char* model_text : {"None", "None.", "NULL", "\nnull"})
+    EXPECT_EQ(generate_text(model_text), "null") << model_text;
+  for (const char* model_text : {"Here it is:", "None of it is lost."})
+    EXPECT_EQ(generate_text(model_text), object) << model_text;
+}
+
 TEST(ModelValueTest, OrdinalOfAWeekOrAWeekdayIsNotADayOfTheMonth) {
   const std::string date = R"({"format":"date"})";
   const std::string june_third = R"("2025-06-03")";
@@ -823,6 +837,18 @@ TEST(ModelValueTest, NumberThatStartsLikeItsConstantIsNeitherExtendedNorCut) {
   const std::string constant = R"({"const":2025})";
   ExpectMemberValues(
       {{constant, "20", "2025"}, {constant, "2023", "2025"}, {constant, "20251", "2025"}});
+}
+
+// No lookahead reads the text after a literal or a listed string, or a refused name.
+TEST(ModelValueTest, KnownIssueQualifierOrListedNameIsDiscarded) {
+  for (const auto& [schema, model_text, wrong_text] :
+       {std::array{R"({"type":"boolean"})", "true or false", "true"},
+        {R"({"enum":["low","high"]})", R"("low" to "high")", R"("low")"},
+        {R"({"propertyNames":{"enum":["soy","maize"]}})", R"({"sorghum":5})", R"({"soy":5})"}}) {
+    const auto [text, last_token] = GenerateFromTexts(schema, {model_text, wrong_text});
+    const bool is_changed = last_token.error.empty() && text == wrong_text;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_changed), "is_changed");
+  }
 }
 
 // The model's text is discarded, and is not compared with the string that it writes instead.

@@ -1,0 +1,11 @@
+# The model's `None` became an invented object
+
+An independent tester of the clients (a model) found it on a station. Under a top-level `anyOf` of an object and `null`, the model's `None` became `{"dose": 0.00}` with `stop`.
+
+**Cause.** The check that keeps a `null` in place of a container ran only for a member or an item. At the top level, the mask opens the container after any refused text, because that is usually prose.
+
+**Fix.** If the whole answer may be a container or `null`, a lookahead reads the refused text. `None` or `null`, in any case, becomes `null`.
+
+**Cost.** Up to 32 passes if the answer to such a schema starts with prose.
+
+**Test.** `TopLevelNullIsNotReplacedByAContainer` in `src/model/sampling/model_value_test.cc`.
