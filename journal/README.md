@@ -125,6 +125,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [address-change-drops-outcomes](bugs/address-change-drops-outcomes.md): A change of addresses dropped streamed tokens and outcomes, without any fault
 - [address-change-forks-store](bugs/address-change-forks-store.md): A power cut during a change of addresses later discarded acknowledged writes
 - [answers-fill-recent-bytes](bugs/answers-fill-recent-bytes.md): One user's admitted answers grew beyond the 48 MiB limit, and every other user got 429.
+- [api-continuation-repeats-replacement-character](bugs/api-continuation-repeats-replacement-character.md): A continuation through the API repeated the U+FFFD of a truncated character
 - [approval-from-backup-reverts-addresses](bugs/approval-from-backup-reverts-addresses.md): `board approve` from a backup restored former addresses
 - [approval-shares-generation-with-replace](bugs/approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
 - [ask-alters-question](bugs/ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
@@ -246,20 +247,24 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-chooses-union-tag](bugs/mask-chooses-union-tag.md): The tag `"unsafe"` of a union of objects became `"safe"`
 - [mask-completes-other-tag-as-call](bugs/mask-completes-other-tag-as-call.md): The mask completed `<tool_response>` as a further tool call
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
+- [mask-discards-qualifier](bugs/mask-discards-qualifier.md): The mask discards a qualifier, or changes a name that is data
 - [mask-drops-call-after-stray-end-tag](bugs/mask-drops-call-after-stray-end-tag.md): A required call was lost after a stray end tag
 - [mask-drops-call-after-whitespace](bugs/mask-drops-call-after-whitespace.md): The mask dropped the model's own tool call after white space
 - [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
 - [mask-drops-symbols-of-string](bugs/mask-drops-symbols-of-string.md): For a string, the model's unquoted `+254700` became `"254700"`
 - [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
+- [mask-fills-empty-call-tag](bugs/mask-fills-empty-call-tag.md): The mask turned an empty list of calls into a call
 - [mask-ignores-value-in-schema-object](bugs/mask-ignores-value-in-schema-object.md): A number in an object that started like a schema was replaced without a comparison
 - [mask-misses-short-listed-word](bugs/mask-misses-short-listed-word.md): The model's `"not ok at all"` became the listed `"ok"`
 - [mask-reads-text-as-binary](bugs/mask-reads-text-as-binary.md): A Hindi word for "unsafe" became the listed word for "safe"
 - [mask-refuses-capitalized-yes](bugs/mask-refuses-capitalized-yes.md): "Yes, plants need water" was invalid under an `enum` of "Yes" and "No"
 - [mask-refuses-top-level-string](bugs/mask-refuses-top-level-string.md): Under `{"type": "string"}`, a model that went on after its string got a 422
 - [mask-rejects-ordinary-requests](bugs/mask-rejects-ordinary-requests.md): Strict tools with a number or a boolean argument ended as invalid answers
+- [mask-reopens-closed-array](bugs/mask-reopens-closed-array.md): The mask added items to an array that the model had closed
 - [mask-replaces-first-byte-of-number](bugs/mask-replaces-first-byte-of-number.md): The mask replaced the start of the model's number, so -120 became "120" and 7 became 100
 - [mask-replaces-scalar-with-container](bugs/mask-replaces-scalar-with-container.md): `2.5` became `[-1.5, -2.5]`, and `None` a list of allergens
 - [mask-replaces-string-with-pattern](bugs/mask-replaces-string-with-pattern.md): Under a `pattern`, the model's `"inactive"` became `"active"`
+- [mask-replaces-top-level-null](bugs/mask-replaces-top-level-null.md): The model's `None` became an invented object
 - [mask-replaces-value-with-null](bugs/mask-replaces-value-with-null.md): A value became the `null` of an alternative
 - [mask-skips-value-after-four-newlines](bugs/mask-skips-value-after-four-newlines.md): The model's 750 after four newlines became 1000
 - [mask-splits-quoted-array-item](bugs/mask-splits-quoted-array-item.md): The quoted array item "12,500" became the two items 12 and 500
@@ -310,11 +315,13 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [proxy-retries-without-end](bugs/proxy-retries-without-end.md): The proxy and `ask` never gave up after a power strip failed
 - [proxy-retry-time-includes-service](bugs/proxy-retry-time-includes-service.md): The proxy counted a call's time in service as retry time
 - [proxy-stuck-on-expired-certificate](bugs/proxy-stuck-on-expired-certificate.md): One expired certificate stopped the proxy and the commands
+- [proxy-thread-exception-ends-process](bugs/proxy-thread-exception-ends-process.md): The proxy exited when a call could not get a thread or memory
 - [proxy-trace-crash](bugs/proxy-trace-crash.md): One TRACE request ended the proxy
 - [proxy-trailing-slash-loses-failover](bugs/proxy-trailing-slash-loses-failover.md): A final slash in the path turned off the proxy's failover
 - [proxy-waits-on-dead-connection](bugs/proxy-waits-on-dead-connection.md): The proxy waited for ever on a connection that had died silently
 - [queue-limit-ignores-memory](bugs/queue-limit-ignores-memory.md): The queue grew far beyond `max_queued_requests` when memory limited the running requests.
 - [quota-evicts-newest-answer](bugs/quota-evicts-newest-answer.md): The station's newest answer was deleted after 60 s, because it alone exceeded its user's quota.
+- [raised-marker-keeps-old-term](bugs/raised-marker-keeps-old-term.md): A marker that was raised from the log kept its old term
 - [readded-coordinator-accepts-replaced-key](bugs/readded-coordinator-accepts-replaced-key.md): A coordinator that was removed and added again accepted a replaced administrator's key
 - [ready-peer-hides-paused-owner](bugs/ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
 - [recovery-drops-completed-answer](bugs/recovery-drops-completed-answer.md): The recovery from two broken coordinators dropped the end of a delivered answer
@@ -380,8 +387,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [share-bit-flip-excludes-honest-device](bugs/share-bit-flip-excludes-honest-device.md): One flipped bit in a received share got an honest device excluded
 - [shared-board-gets-two-installations](bugs/shared-board-gets-two-installations.md): `codedlm upgrade` ran two installations at once on a board with a coordinator and a device
 - [shared-prefix-stops-upgraded-station](bugs/shared-prefix-stops-upgraded-station.md): A separator of turns in the operator's own text kept every coordinator from starting
+- [skipped-term-misjudges-fork](bugs/skipped-term-misjudges-fork.md): A gap in a marker's list of terms hid a fork, or showed a false one
 - [slow-learner-never-rejoins](bugs/slow-learner-never-rejoins.md): A voter whose copy of the store took over 60 s never rejoined
 - [slow-link-shard-download-collapses](bugs/slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
+- [slow-name-lookup-stops-store](bugs/slow-name-lookup-stops-store.md): Slow lookups of a dead coordinator's name stopped the other two
 - [spare-gets-replaced-key](bugs/spare-gets-replaced-key.md): A spare got the replaced administrator's key from an outdated coordinator
 - [stale-directory-restores-api-key](bugs/stale-directory-restores-api-key.md): `station update` from a restored backup made a replaced administrator's key valid again
 - [stale-enroll-undoes-removal](bugs/stale-enroll-undoes-removal.md): A stale copy of the directory undid a station's removal
@@ -410,6 +419,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [swapped-coordinators-lose-former-answers](bugs/swapped-coordinators-lose-former-answers.md): Replacing the coordinators' disks one at a time lost the answers of a former model
 - [switch-outage-isolates-answers](bugs/switch-outage-isolates-answers.md): A short outage of the switch counted as three crashes, and stalled running answers for minutes.
 - [sync-confirms-stale-station](bugs/sync-confirms-stale-station.md): `cooperative sync` confirmed a station that lacked a revocation which the command had just fetched
+- [synonym-of-data-member-dropped](bugs/synonym-of-data-member-dropped.md): Text, arguments or an image under a synonym of a refused name were dropped
+- [template-case-differs-from-python](bugs/template-case-differs-from-python.md): A template's `lower` and `capitalize` differed from Python for some Greek, Georgian and Croatian text
 - [template-dotted-attribute-is-empty](bugs/template-dotted-attribute-is-empty.md): Some template constructs silently gave other text than Jinja2
 - [term-starts-miss-fork](bugs/term-starts-miss-fork.md): Two gaps in the list of term starts could hide a forked log
 - [text-before-start-tag-dropped](bugs/text-before-start-tag-dropped.md): Text before `<think>` in a message did not reach the model
