@@ -107,6 +107,25 @@ Status CheckCoordinatorsShareKey(api::StationClient client) {
                    refusal->GetMessage());
 }
 
+// A new coordinator gets its configuration from the station, but its certificate from `directory`.
+Status CheckCoordinatorHost(api::StationClient client, const station::StationDirectory& directory,
+                            const station::NodeName& name) {
+  CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadEnrolledSpec());
+  CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, name));
+  CODEDLM_ASSIGN_OR_RETURN(const Json status, client.FetchJson({.path = "/v1/status"}));
+  const Json& coordinators = status.at("coordinators");
+  if (name.id >= coordinators.size()) return {};  // The station refuses this approval.
+  CODEDLM_ASSIGN_OR_RETURN(const net::ServerUrl url,
+                           net::ParseServerUrl(api::GetText(coordinators.at(name.id), "url")));
+  const std::string& host = spec.coordinators[name.id].host;
+  if (url.endpoint.host == host) return {};
+  return MakeError(StatusCode::kConflict,
+                   "no board was approved: the station has host = {} for coordinator {}, but this "
+                   "directory has enrolled {}. Use its current copy, or write the station's value "
+                   "into {} and run `codedlm enroll`",
+                   url.endpoint.host, name.id, host, directory.GetSpecFile().string());
+}
+
 // `boards` is the body of GET /v1/boards.
 Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments& arguments,
                              Json boards) {
@@ -140,6 +159,8 @@ Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments
   if (arguments.coordinator_id) {
     const station::NodeName name{net::NodeRole::kCoordinator, *arguments.coordinator_id};
     CODEDLM_RETURN_IF_ERROR(CheckCoordinatorsShareKey(client));
+    CODEDLM_RETURN_IF_ERROR(
+        CheckCoordinatorHost(client, station::StationDirectory(arguments.directory), name));
     const uint32_t generation = api::GetIssuedGeneration(boards, name);
     CODEDLM_ASSIGN_OR_RETURN(
         const station::NodeCertificates certificates,

@@ -52,6 +52,22 @@ def test_approval_from_a_backup_keeps_the_registered_addresses(network):
     assert registry_file.read_bytes() == registry
 
 
+def test_approval_through_the_store_refuses_a_host_that_the_station_lacks(network):
+    _, non_voter = set_up_station(network, 2)
+    network.edit_spec(COORDINATOR_HOSTS[1], NEW_HOST)
+    network.run_on_station("enroll")
+    non_voter.break_down()
+    network.add_board("spare").switch_on()
+    network.wait_for_states({"coordinator-1": "unavailable"})
+    network.wait_for_pending("spare")
+    with pytest.raises(LoadToolError, match=f"no board was approved: .* has enrolled {NEW_HOST}"):
+        network.run_on_station(*APPROVAL, 1)
+    network.edit_spec(NEW_HOST, COORDINATOR_HOSTS[1])
+    network.run_on_station("enroll")
+    network.run_on_station(*APPROVAL, 1)
+    network.wait_for_states()
+
+
 def test_rename_concerns_a_stopped_coordinator(network):
     _, non_voter = set_up_station(network, 2)
     non_voter.switch_off()
