@@ -1,9 +1,11 @@
 """`station update` stops a coordinator that it removes, and keeps drains and moved stores."""
 
+import shutil
 import subprocess
 
 import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
+from test_outdated_directory import set_up_station
 from test_update_record import set_up_two_boards
 
 from load_tool.errors import LoadToolError
@@ -59,6 +61,25 @@ def test_interrupted_move_of_the_store_is_not_undone_all_at_once(network):
     network.run_on_station("enroll")
     with pytest.raises(LoadToolError, match=r"no board was changed.*outdated stores"):
         network.run_on_station("station", "update", "--all-at-once", "--timeout-seconds", 30)
+    assert network.connect_client().fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
+
+
+def test_backup_with_a_replaced_key_does_not_restore_the_former_data_directory(network):
+    coordinators = set_up_station(network, 3)
+    station = network.directory / STATION
+    backup = shutil.copytree(station, network.directory / "backup")
+    network.edit_spec("codedlm/coordinator", "codedlm/moved")
+    network.run_on_station("station", "update", "--new-api-key")
+    request_id = network.check_answer()
+    shutil.rmtree(station)
+    backup.rename(station)
+    update = ("station", "update", "--new-api-key", "--all-at-once", "--timeout-seconds", 60)
+    with pytest.raises(LoadToolError, match=r"no board was changed.*/var/lib/codedlm/moved"):
+        network.run_on_station(*update)
+
+    network.edit_spec("codedlm/coordinator", "codedlm/moved")
+    network.run_on_station("enroll")
+    assert f"Boards updated: {len(coordinators)}." in network.run_on_station(*update)
     assert network.connect_client().fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
 
 

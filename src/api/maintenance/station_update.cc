@@ -364,6 +364,13 @@ class StationUpdate {
                      "change in an update without that option");
   }
 
+  // False if FindInstalledSpec has only assumed that the boards have the enrolled station.toml.
+  bool IsFormerSpecVerified() const {
+    return is_resumed_ || is_key_verified_ ||
+           std::ranges::any_of(SelectCoordinatorBoards(change_.boards),
+                               std::bind_front(&StationUpdate::HasEnrolledFiles, this));
+  }
+
   // Checks the change, and records it.
   Status PrepareUpdate(StationClient& client) {
     is_resumed_ = record_.IsInProgress();
@@ -401,6 +408,9 @@ class StationUpdate {
     }
     CODEDLM_RETURN_IF_ERROR(
         CheckStationChange(directory_, change_, record_.is_all_at_once, client));
+    if (record_.is_all_at_once) {
+      CODEDLM_RETURN_IF_ERROR(CheckReportedStoreDirectories(change_, IsFormerSpecVerified()));
+    }
     if (change_.boards.empty() &&
         std::ranges::any_of(change_.missing_nodes,
                             std::bind_front(&StationUpdate::MayHaveBoard, this))) {

@@ -52,11 +52,15 @@ Status CheckRunningNodes(const StationChange& change) {
                    required_count, device_count);
 }
 
+std::filesystem::path NormalizeDirectoryPath(const std::filesystem::path& path) {
+  return (path / "").lexically_normal();
+}
+
 std::filesystem::path GetOptionPath(const station::StationSpec& spec, net::NodeRole role,
                                     const char* key) {
   const toml::table& options =
       role == net::NodeRole::kDevice ? spec.device_options : spec.coordinator_options;
-  return (std::filesystem::path(options[key].value_or("/")) / "").lexically_normal();
+  return NormalizeDirectoryPath(options[key].value_or("/"));
 }
 
 Status CheckDataDirectories(const StationChange& change, bool is_all_at_once) {
@@ -102,6 +106,36 @@ bool ChangesStoreDirectory(const station::StationSpec& former_spec,
                            const station::StationSpec& spec) {
   return GetOptionPath(former_spec, net::NodeRole::kCoordinator, "data_directory") !=
          GetOptionPath(spec, net::NodeRole::kCoordinator, "data_directory");
+}
+
+Status CheckReportedStoreDirectories(const StationChange& change, bool is_former_spec_verified) {
+  bool has_voter = false;
+  bool has_reported_directory = false;
+  for (const station::ReportingBoard& board : change.boards) {
+    const station::NodeName& node = board.nodes[0].name;
+    if (node.role != net::NodeRole::kCoordinator ||
+        node.id >= store::GetVoterCount(change.spec.coordinators.size())) {
+      continue;
+    }
+    has_voter = true;
+    if (board.coordinator_data_directory.empty()) continue;
+    has_reported_directory = true;
+    if (NormalizeDirectoryPath(board.coordinator_data_directory) !=
+        GetOptionPath(change.spec, node.role, "data_directory")) {
+      return MakeError(
+          StatusCode::kConflict,
+          "coordinator {} has data_directory = {}, and station.toml has another, so --all-at-once "
+          "would start it with an empty or outdated store. If this directory is an outdated copy, "
+          "write that value into station.toml and run `codedlm enroll` first",
+          node.id, FormatJson(board.coordinator_data_directory));
+    }
+  }
+  if (is_former_spec_verified || !has_voter || has_reported_directory) return {};
+  return MakeError(StatusCode::kConflict,
+                   "the coordinators have other files than this directory and do not report their "
+                   "data_directory, so --all-at-once could start them with empty or outdated "
+                   "stores; if they have version 0.3.0 or earlier, first install this version's "
+                   "package on the board of coordinator 0");
 }
 
 Status CheckVoterCount(const station::StationSpec& former_spec, const station::StationSpec& spec) {

@@ -47,6 +47,25 @@ TEST_F(UpdateCheckTest, CoordinatorsDoNotChangeTheirDataDirectoryTogether) {
   EXPECT_THAT(DescribeRefusal(), HasSubstr("empty store"));
 }
 
+TEST_F(UpdateCheckTest, UnverifiedSpecNeedsTheDataDirectoryThatAVoterReports) {
+  const auto describe_refusal = [this](bool is_former_spec_verified) -> std::string {
+    return CheckReportedStoreDirectories(change_, is_former_spec_verified).GetMessage();
+  };
+  change_.spec.coordinators.push_back({.host = "10.0.0.4"});
+  change_.boards = {
+      {.nodes = {{.name = {net::NodeRole::kDevice, 0}}}, .coordinator_data_directory = "/d"},
+      {.nodes = {{.name = {net::NodeRole::kCoordinator, 3}}}, .coordinator_data_directory = "/d"}};
+  EXPECT_EQ(describe_refusal(false), "");
+  change_.boards.push_back({.nodes = {{.name = {net::NodeRole::kCoordinator, 1}}}});
+  EXPECT_EQ(describe_refusal(true), "");
+  EXPECT_THAT(describe_refusal(false), HasSubstr("do not report their data_directory"));
+  change_.boards.push_back(
+      {.nodes = {{.name = {net::NodeRole::kCoordinator, 0}}}, .coordinator_data_directory = "/a/"});
+  EXPECT_EQ(describe_refusal(false), "");
+  change_.boards.back().coordinator_data_directory = "/d";
+  EXPECT_THAT(describe_refusal(true), HasSubstr(R"(coordinator 0 has data_directory = "/d")"));
+}
+
 TEST_F(UpdateCheckTest, BoardOfAnEarlierVersionGetsNoFilesWithARelativeDirectory) {
   change_.boards = {{.serial = "old", .nodes = {{.name = {net::NodeRole::kDevice, 0}}}}};
   EXPECT_EQ(DescribeRefusal(), "");

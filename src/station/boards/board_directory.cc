@@ -146,6 +146,11 @@ Result<proto::BoardReport> BoardDirectory::MakeReport() const {
     if (role == net::NodeRole::kDevice) continue;
     CODEDLM_ASSIGN_OR_RETURN(*node.mutable_https_chain(),
                              ReadNodeFile(directory / kHttpsChainFileName));
+    // RelocateConfig changes the value in the node's own configuration.
+    if (const Result<toml::table> spec = ReadTomlFile(directory / kSpecFileName); spec.IsOk()) {
+      report.set_coordinator_data_directory(
+          (*spec)["coordinator_options"]["data_directory"].value_or(""));
+    }
   }
   return report;
 }

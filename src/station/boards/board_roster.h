@@ -32,6 +32,7 @@ struct ReportingBoard {
   std::string error;                        // As in BoardReport. Printable ASCII.
   bool keeps_relative_directories = false;  // As in BoardReport.
   bool is_coordinator_replaced = false;     // As in BoardReport.
+  std::string coordinator_data_directory;   // As in BoardReport.
 };
 
 // The boards that have recently reported to one enrollment server.

@@ -83,7 +83,8 @@ class HttpEnrollmentServer final : public EnrollmentServer, private net::HttpHan
                          .report_time = loop_.GetTime(),
                          .error = report.error().substr(0, 300),
                          .keeps_relative_directories = report.keeps_relative_directories(),
-                         .is_coordinator_replaced = report.is_coordinator_replaced()};
+                         .is_coordinator_replaced = report.is_coordinator_replaced(),
+                         .coordinator_data_directory = report.coordinator_data_directory()};
     std::ranges::replace_if(
         board.error, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
     for (const proto::BoardReport::InstalledNode& node : report.nodes()) {
