@@ -10,6 +10,6 @@
 its first run, and then renews the drain instead of ending it.
 
 **Cost.** The store does not say who started a drain. So `upgrade` still ends the operator's drain of a partly upgraded station, and after an
-interruption in its last step it asks for `codedlm resume`. A resumed rolling update still ends every coordinator's drain.
+interruption in its last step it asks for `codedlm resume`. The drains of coordinators have [their own fix](command-ends-operator-drain.md).
 
 **Tests.** `test_upgrade_without_an_outdated_node_ends_no_drain` and `test_removed_coordinator_stops_and_the_drain_of_the_operator_remains`.

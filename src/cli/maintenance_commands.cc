@@ -80,7 +80,8 @@ CommandRegistration::Action DefineDrain(CLI::App& command) {
 }
 
 CommandRegistration::Action DefineResume(CLI::App& command) {
-  return DefineClientAction(command, api::ResumeStation);
+  return DefineClientAction(command,
+                            [](api::StationClient& client) { return api::ResumeStation(client); });
 }
 
 CommandRegistration::Action DefineUpgrade(CLI::App& command) {

@@ -295,3 +295,12 @@ def test_upgrade_does_not_end_an_earlier_drain_of_the_operator(station, tmp_path
     station.is_drained = True
     run_upgrade(station, tmp_path)
     assert station.events == [["coordinator 0"], ["coordinator 1"], ["coordinator 2"]]
+
+
+def test_upgrade_keeps_the_operators_drain_of_a_coordinator(station, tmp_path):
+    station.has_one_protocol = False
+    station.upgraded_names = {f"coordinator {index}" for index in range(3)}
+    station.drained_ids = {1}
+    run_upgrade(station, tmp_path)
+    assert station.events == ["drain", list_device_names(0), "resume"]
+    assert station.drained_ids == {1}

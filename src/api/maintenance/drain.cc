@@ -247,6 +247,11 @@ Status DrainCoordinator(StationClient client, size_t id, Duration timeout) {
   return status;
 }
 
+bool IsCoordinatorDrained(StationClient client, size_t id) {
+  return SelectCoordinatorById(client, id).IsOk() &&
+         ReadDrainFlag(client, "is_coordinator_drained");
+}
+
 void EndCoordinatorDrain(StationClient client, size_t id) {
   if (!SelectCoordinatorById(client, id).IsOk()) return;
   static_cast<void>(client.FetchJsonOnce({"DELETE", kCoordinatorDrainPath}));
@@ -289,7 +294,8 @@ Status RenewStationDrain(StationClient& client) {
   return client.FetchJson({"POST", kStationDrainPath}).GetStatus();
 }
 
-Status ResumeStation(StationClient& client) {
+Status ResumeStation(StationClient& client,
+                     const std::function<bool(size_t)>& selects_coordinator) {
   CODEDLM_ASSIGN_OR_RETURN(const Json best_status, FetchBestStatus(client));
   VisitCoordinators(client, [&](const Json& status) {
     // A coordinator of an earlier version that has lost its devices must take no further request.
@@ -298,6 +304,7 @@ Status ResumeStation(StationClient& client) {
         node.GetState(best_status) == "paused") {
       return;
     }
+    if (selects_coordinator && !selects_coordinator(node.id)) return;
     static_cast<void>(client.FetchJsonOnce({"DELETE", kCoordinatorDrainPath}));
   });
   return client.FetchJson({"DELETE", kStationDrainPath}).GetStatus();

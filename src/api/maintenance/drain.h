@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "api/client/station_client.h"
 #include "api/maintenance/restart_check.h"
 
@@ -24,6 +26,8 @@ Result<StatusNodes> DrainBoard(StationClient& client, StatusNode node, Duration 
 // one of an earlier version also finishes that version's constrained requests. One of version 0.1.0
 // cannot drain, and is left as it is.
 Status DrainCoordinator(StationClient client, size_t id, Duration timeout);
+// False if the coordinator does not answer.
+bool IsCoordinatorDrained(StationClient client, size_t id);
 // Ignores a coordinator that does not answer, because its restart ends the drain too.
 void EndCoordinatorDrain(StationClient client, size_t id);
 // Waits until no answer runs. New requests are acknowledged, and wait. In a station of mixed
@@ -34,6 +38,8 @@ Status DrainStation(StationClient& client, Duration timeout, bool skips_paused_s
 // Starts the station's drain or restarts its 30 minutes, without waiting for the running answers.
 Status RenewStationDrain(StationClient& client);
 // Ends the drains of the station and of every reachable coordinator that can serve.
-Status ResumeStation(StationClient& client);
+// `selects_coordinator`, if given, limits those by their ids.
+Status ResumeStation(StationClient& client,
+                     const std::function<bool(size_t)>& selects_coordinator = nullptr);
 
 }  // namespace codedlm::api

@@ -55,7 +55,7 @@ class RollingUpgrade {
     }
     if (must_resume_) {
       const auto resume_station = [this]() -> Result<std::string> {
-        CODEDLM_RETURN_IF_ERROR(ResumeStation(client_));
+        CODEDLM_RETURN_IF_ERROR(EndDrains());
         return std::string();
       };
       CODEDLM_RETURN_IF_ERROR(WaitForCompletion(options_.timeout, resume_station));
@@ -97,10 +97,17 @@ class RollingUpgrade {
     });
   }
 
+  // No run of this command drains an upgraded coordinator, so such a drain is the operator's.
+  Status EndDrains() {
+    return ResumeStation(client_, [this](size_t id) {
+      return !IsUpgraded({/*is_coordinator=*/true, id});
+    });
+  }
+
   // Without the drain, the waiting requests would be refused while no version has enough devices.
   Status ResumeIfServing() {
     if (!must_resume_ || !HasServingCoordinator()) return {};
-    CODEDLM_RETURN_IF_ERROR(ResumeStation(client_));
+    CODEDLM_RETURN_IF_ERROR(EndDrains());
     must_resume_ = false;
     return {};
   }

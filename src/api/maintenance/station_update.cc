@@ -10,6 +10,7 @@
 #include "api/maintenance/update_check.h"
 #include "api/maintenance/update_record.h"
 #include "base/file.h"
+#include "base/version.h"
 #include "station/config_parser.h"
 #include "station/cooperative_registry.h"
 #include "station/enrollment.h"
@@ -24,6 +25,10 @@ using NodeNames = std::vector<station::NodeName>;
 
 StatusNode ConvertNodeName(const station::NodeName& name) {
   return {name.role == net::NodeRole::kCoordinator, name.id};
+}
+
+std::string FormatCoordinatorName(size_t id) {
+  return station::FormatNodeName({net::NodeRole::kCoordinator, static_cast<uint32_t>(id)});
 }
 
 std::string JoinUpdateNodeNames(const NodeNames& names) {
@@ -496,7 +501,7 @@ class StationUpdate {
         })) {
       return;
     }
-    if (const Status result = ResumeStation(client); !result.IsOk()) {
+    if (const Status result = EndStationDrain(client); !result.IsOk()) {
       PrintProgress("The station is still drained; run 'codedlm resume': " + result.GetMessage());
     }
   }
@@ -550,6 +555,7 @@ class StationUpdate {
     }
     // Requests that wait in a drained station are not refused, however long the restart takes.
     if (!outdated_boards.empty() && std::exchange(needs_drain_, false)) {
+      CODEDLM_RETURN_IF_ERROR(RecordFormerVersionDrains(outdated_client));
       CODEDLM_RETURN_IF_ERROR(
           DrainStation(outdated_client, options_.timeout, /*skips_paused_station=*/true));
     }
@@ -562,15 +568,50 @@ class StationUpdate {
     return WaitForNodes(boards, client);
   }
 
+  // Call this before a drain of `node`. An earlier drain that the record lacks is the operator's.
+  Status RecordDrain(const StationClient& client, const Json& status, StatusNode node) {
+    if (!node.is_coordinator || (node.IsInContact(status) && IsCoordinatorDrained(client, node.id)))
+      return {};
+    record_.drained_nodes.insert(FormatCoordinatorName(node.id));
+    return record_.SaveProgress();
+  }
+
+  Result<StatusNodes> RecordAndDrainBoard(StationClient& client, StatusNode node) {
+    CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(client));
+    if (IsListed(status, node)) {
+      CODEDLM_RETURN_IF_ERROR(RecordDrain(client, status, ListBoardNodes(status, node).front()));
+    }
+    return DrainBoard(client, node, options_.timeout);
+  }
+
+  // DrainStation can also drain the coordinators of an earlier version.
+  Status RecordFormerVersionDrains(const StationClient& client) {
+    for (const StatusNode node : ListStatusNodes(change_.status)) {
+      if (GetText(node.GetEntry(change_.status), "version") == GetVersion()) continue;
+      CODEDLM_RETURN_IF_ERROR(RecordDrain(client, change_.status, node));
+    }
+    return {};
+  }
+
+  bool HasOwnDrain(size_t coordinator_id) const {
+    return record_.drained_nodes.contains(FormatCoordinatorName(coordinator_id));
+  }
+
+  Status EndStationDrain(StationClient& client) const {
+    return ResumeStation(client, std::bind_front(&StationUpdate::HasOwnDrain, this));
+  }
+
   // A rolling update drains only coordinators, so it leaves a drain of the station in effect.
   Status EndDrains(StationClient& client) const {
     if (!record_.is_all_at_once) {
-      for (size_t id = 0; id < client.GetUrlCount(); ++id) EndCoordinatorDrain(client, id);
+      for (size_t id = 0; id < client.GetUrlCount(); ++id) {
+        if (HasOwnDrain(id)) EndCoordinatorDrain(client, id);
+      }
       return {};
     }
     return WaitForCompletion(options_.timeout, [&]() -> Result<std::string> {
       CODEDLM_RETURN_IF_ERROR(record_.has_operator_drain ? RenewStationDrain(client)
-                                                         : ResumeStation(client));
+                                                         : EndStationDrain(client));
       return std::string();
     });
   }
@@ -610,8 +651,7 @@ class StationUpdate {
       const Result<StatusNodes> drained_nodes =
           awaited_boards.empty()
               ? StatusNodes{node}
-              : DrainBoard(client, ConvertNodeName(awaited_boards[0].nodes[0].name),
-                           options_.timeout);
+              : RecordAndDrainBoard(client, ConvertNodeName(awaited_boards[0].nodes[0].name));
       CODEDLM_RETURN_IF_ERROR(drained_nodes.GetStatus().AddContext(
           MovesStore() ? "a change of the coordinators' data_directory needs a node to spare"
                        : "a station without a node to spare needs --all-at-once"));
@@ -620,10 +660,13 @@ class StationUpdate {
       // Only a restart ends a drain. A failed installation restarts nothing, and the status can
       // name a coordinator on another board.
       if (const StatusNode first = drained_nodes->front();
-          first.is_coordinator && (!result.IsOk() || first != node)) {
+          first.is_coordinator && HasOwnDrain(first.id) && (!result.IsOk() || first != node)) {
         EndCoordinatorDrain(client, first.id);
       }
       CODEDLM_RETURN_IF_ERROR(result);
+      if (record_.drained_nodes.erase(station::FormatNodeName(board.nodes[0].name)) > 0) {
+        CODEDLM_RETURN_IF_ERROR(record_.SaveProgress());
+      }
       CODEDLM_RETURN_IF_ERROR(WaitForNodes(awaited_boards, client));
       PrintProgress(fmt::format("Restarted the board of {}.", node.GetName()));
     }

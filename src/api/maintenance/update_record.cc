@@ -44,6 +44,7 @@ Result<UpdateRecord> UpdateRecord::Read(const station::StationDirectory& directo
     for (const station::NodeName& node : spec.ListNodes()) {
       record.changed_nodes.insert(station::FormatNodeName(node));
     }
+    record.drained_nodes = record.changed_nodes;
   }
   return record;
 }
@@ -59,6 +60,7 @@ Status UpdateRecord::ReadProgress() {
   read_names("missed_nodes", missed_nodes);
   if (!IsInProgress()) return {};
   read_names("changed_nodes", changed_nodes);
+  read_names("drained_nodes", drained_nodes);
   read_names("found_digests", found_digests);
   former_status = GetMember(progress, "former_status");
   is_all_at_once = GetMember(progress, "is_all_at_once") == true;
@@ -123,6 +125,7 @@ Status UpdateRecord::SaveProgress() const {
   return WriteRecordFile(GetProgressFile(),
                          FormatJson({{"missed_nodes", missed_nodes},
                                      {"changed_nodes", changed_nodes},
+                                     {"drained_nodes", drained_nodes},
                                      {"found_digests", found_digests},
                                      {"former_status", former_status},
                                      {"is_all_at_once", is_all_at_once},
@@ -135,6 +138,7 @@ Status UpdateRecord::EndUpdate() {
   CODEDLM_RETURN_IF_ERROR(RenameDurably(former_directory_.GetSpecFile(),
                                         former_directory_.GetPath() / "former-station.toml"));
   changed_nodes.clear();
+  drained_nodes.clear();
   found_digests.clear();
   former_status = {};
   is_all_at_once = false;

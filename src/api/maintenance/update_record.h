@@ -47,6 +47,7 @@ class UpdateRecord {
   std::set<std::string> missed_nodes;
   // The following members describe the update in progress.
   std::set<std::string> changed_nodes;  // Those that may have received files.
+  std::set<std::string> drained_nodes;  // The coordinators that may have a drain of this update.
   std::set<std::string> found_digests;  // The files_digest of each node at the start of each run.
   Json former_status;  // The body of GET /v1/status before it, or null if it is unknown.
   bool is_all_at_once = false;
