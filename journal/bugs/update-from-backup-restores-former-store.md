@@ -3,6 +3,7 @@
 - **Found by.** An independent tester of the operator's tools (a model).
 - **How it showed.** The backup was older than a move of `data_directory` and a key change. The command that the error recommends restarted every node in its former directory, whose store lacks the later requests, keys and revocations.
 - **Cause.** Only `GET /v1/boards/spec` showed the installed `data_directory`. With a refused key, the command assumed that the boards had the backup's `station.toml`.
-- **Fix.** A coordinator's board reports its `data_directory`, which needs neither the key nor a running coordinator. `--all-at-once` fails if a voter reports another, or if nothing shows the voters' directory.
+- **Fix.** A coordinator's board reports its `data_directory`, which needs neither the key nor a running coordinator. `--all-at-once` fails if a voter reports another, or if nothing shows the voters' directory. The former `station.toml` gets the reported value, so the corrected directory passes the checks, and a rollback keeps the store.
+- **Failed attempt.** The error first recommended `enroll` to correct the former value, but that command also fails with a refused key.
 - **Cost.** A new field in `BoardReport`. Boards up to 0.3.0 lack it, so a recovery from an outdated copy first needs this version on one voter's board. The backup's other options still replace the installed ones.
 - **Tests.** `test_backup_with_a_replaced_key_does_not_restore_the_former_data_directory` in `tests/boards/test_update_scope.py`, and `UpdateCheckTest.UnverifiedSpecNeedsTheDataDirectoryThatAVoterReports`.

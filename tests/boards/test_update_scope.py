@@ -78,7 +78,6 @@ def test_backup_with_a_replaced_key_does_not_restore_the_former_data_directory(n
         network.run_on_station(*update)
 
     network.edit_spec("codedlm/coordinator", "codedlm/moved")
-    network.run_on_station("enroll")
     assert f"Boards updated: {len(coordinators)}." in network.run_on_station(*update)
     assert network.connect_client().fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
 

@@ -285,7 +285,24 @@ class StationUpdate {
           "change cannot be checked; if they have version 0.3.0 or earlier, run `codedlm upgrade` "
           "first");
     }
-    return ReadSpecText(template_directory_);
+    return InferInstalledSpec(coordinators);
+  }
+
+  // Returns the enrolled station.toml with the first data_directory that `coordinators` report, so
+  // that a rollback does not move the store either.
+  Result<std::string> InferInstalledSpec(const ReportingBoards& coordinators) const {
+    CODEDLM_ASSIGN_OR_RETURN(toml::table spec,
+                             station::ReadTomlFile(template_directory_.GetSpecFile()));
+    toml::table* options = spec["coordinator_options"].as_table();
+    const auto board = std::ranges::find_if(coordinators, [](const auto& candidate) {
+      return !candidate.coordinator_data_directory.empty();
+    });
+    if (options == nullptr || board == coordinators.end() ||
+        (*options)["data_directory"].value<std::string>() == board->coordinator_data_directory) {
+      return ReadSpecText(template_directory_);
+    }
+    options->insert_or_assign("data_directory", board->coordinator_data_directory);
+    return station::FormatToml(spec);
   }
 
   // A backup that was copied during an update has its record, whatever the boards have got since.
@@ -411,11 +428,11 @@ class StationUpdate {
           "a coordinator that refuses the key cannot be drained, so the update needs "
           "--all-at-once");
     }
-    CODEDLM_RETURN_IF_ERROR(
-        CheckStationChange(directory_, change_, record_.is_all_at_once, client));
     if (record_.is_all_at_once) {
       CODEDLM_RETURN_IF_ERROR(CheckReportedStoreDirectories(change_, IsFormerSpecVerified()));
     }
+    CODEDLM_RETURN_IF_ERROR(
+        CheckStationChange(directory_, change_, record_.is_all_at_once, client));
     if (change_.boards.empty() &&
         std::ranges::any_of(change_.missing_nodes,
                             std::bind_front(&StationUpdate::MayHaveBoard, this))) {

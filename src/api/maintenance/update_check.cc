@@ -125,8 +125,8 @@ Status CheckReportedStoreDirectories(const StationChange& change, bool is_former
       return MakeError(
           StatusCode::kConflict,
           "coordinator {} has data_directory = {}, and station.toml has another, so --all-at-once "
-          "would start it with an empty or outdated store. If this directory is an outdated copy, "
-          "write that value into station.toml and run `codedlm enroll` first",
+          "would start it with an outdated or empty store. Write that value into station.toml, and "
+          "change it only in an update without that option",
           node.id, FormatJson(board.coordinator_data_directory));
     }
   }
