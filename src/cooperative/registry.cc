@@ -263,6 +263,14 @@ bool Registry::IsKeyRevoked(std::string_view user) const {
   });
 }
 
+std::vector<std::string> Registry::ListBucketRecords(size_t bucket_index) const {
+  std::vector<std::string> signed_records;
+  for (const auto& [name, record] : records_) {
+    if (record.bucket_index == bucket_index) signed_records.push_back(record.signed_bytes);
+  }
+  return signed_records;
+}
+
 std::vector<std::vector<std::string>> Registry::ListDifferingBuckets(
     const RegistrySummary& other) const {
   if (other == summary_) return {};
@@ -281,6 +289,8 @@ std::string EncodeRegistryUpdate(const RegistryUpdate& update) {
     message.mutable_bucket_hashes()->Add(update.summary->begin(), update.summary->end());
   }
   for (const std::string& record : update.signed_records) message.add_signed_records(record);
+  if (update.requested_buckets) message.set_requested_buckets(*update.requested_buckets);
+  message.set_is_bucket_reply(update.is_bucket_reply);
   return message.SerializeAsString();
 }
 
@@ -293,8 +303,11 @@ Result<RegistryUpdate> DecodeRegistryUpdate(const std::string& bytes) {
                      bytes.size());
   }
   std::ranges::copy(message.bucket_hashes(), summary.begin());
-  return RegistryUpdate{message.bucket_hashes().empty() ? std::nullopt : std::optional(summary),
-                        {message.signed_records().begin(), message.signed_records().end()}};
+  return RegistryUpdate{
+      message.bucket_hashes().empty() ? std::nullopt : std::optional(summary),
+      {message.signed_records().begin(), message.signed_records().end()},
+      message.has_requested_buckets() ? std::optional(message.requested_buckets()) : std::nullopt,
+      message.is_bucket_reply()};
 }
 
 }  // namespace codedlm::cooperative

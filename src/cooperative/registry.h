@@ -97,6 +97,7 @@ class Registry {
   Status SignFormerStations(EVP_PKEY& signing_key, int64_t unix_seconds);
 
   const RegistrySummary& GetSummary() const { return summary_; }
+  std::vector<std::string> ListBucketRecords(size_t bucket_index) const;  // As signed bytes.
   // Returns the signed records of each non-empty bucket that differs from `other`.
   std::vector<std::vector<std::string>> ListDifferingBuckets(const RegistrySummary& other) const;
 
@@ -115,6 +116,8 @@ class Registry {
 struct RegistryUpdate {
   std::optional<RegistrySummary> summary;  // Of the sender.
   std::vector<std::string> signed_records;
+  std::optional<uint64_t> requested_buckets;  // These two are as in RegistryMessage.
+  bool is_bucket_reply = false;
 };
 
 std::string EncodeRegistryUpdate(const RegistryUpdate& update);

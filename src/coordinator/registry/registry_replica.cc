@@ -1,5 +1,7 @@
 #include "coordinator/registry/registry_replica.h"
 
+#include <algorithm>
+#include <bit>
 #include <set>
 #include <utility>
 
@@ -11,6 +13,11 @@ namespace {
 constexpr Duration kRegistryTickInterval = std::chrono::milliseconds(500);
 // Bounds the writes that a submission can wait behind.
 constexpr size_t kMaxPendingCommitCount = 128;
+constexpr size_t kMaxPendingBucketCount = 16;  // For each peer.
+// The number of peers that may be asked for one bucket doubles after each such interval.
+constexpr Duration kBucketRetryInterval = std::chrono::seconds(1);
+// While buckets arrive, a summary for every peer in every tick would fill a slow link.
+constexpr Duration kCatchUpSummaryInterval = std::chrono::seconds(4);
 
 }  // namespace
 
@@ -20,6 +27,7 @@ RegistryReplica::RegistryReplica(cooperative::Registry initial, std::string stat
                                  ChangeListener on_changed)
     : registry_(std::move(initial)),
       station_name_(std::move(station_name)),
+      loop_(loop),
       transport_(peers),
       peer_names_(peer_names),
       log_(log),
@@ -92,6 +100,7 @@ void RegistryReplica::RunTick() {
       std::exchange(reported_summary_, registry_.GetSummary()) != registry_.GetSummary()) {
     on_changed_(registry_);
   }
+  RequestMissingBuckets();
   for (auto& [index, peer] : peers_) UpdatePeer(index, peer);
 }
 
@@ -164,14 +173,17 @@ void RegistryReplica::ProtectRecords(RequestLog::StatusCallback on_done) {
   log_.PutRegistryEntry(entries.begin()->second, guard_.WrapCallback(std::move(on_done)));
 }
 
-void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
-  // A peer from a fleet file may be outside the cooperative, and must not learn its members.
+// A peer from a fleet file may be outside the cooperative, and must not learn its members.
+bool RegistryReplica::IsMemberStation(uint32_t peer_index) const {
   const cooperative::RegistryRecord* station =
       registry_.FindRecord(cooperative::kStationRecordPrefix, peer_names_.at(peer_index));
-  if (station == nullptr || station->is_revoked) return;
+  return station != nullptr && !station->is_revoked;
+}
+
+void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
+  if (!IsMemberStation(peer_index)) return;
   const cooperative::RegistrySummary& summary = registry_.GetSummary();
-  const bool has_changed = std::exchange(peer.sent_summary, summary) != summary;
-  if (peer.received_summary) {
+  if (peer.received_summary && !peer.uses_bucket_requests) {
     // The peer's summary lags behind a slow link, but the buckets that were sent will arrive.
     cooperative::RegistrySummary expected_summary = *peer.received_summary;
     for (size_t index = 0; index < summary.size(); ++index) {
@@ -183,16 +195,91 @@ void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
                            {cooperative::EncodeRegistryUpdate({{}, std::move(bucket)})});
     }
   }
-  if (has_changed) transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate({summary})});
+  const bool is_deferred = peer.sent_summary && !bucket_request_times_.empty() &&
+                           loop_.GetTime() < peer.summary_send_time + kCatchUpSummaryInterval;
+  if (is_deferred || std::exchange(peer.sent_summary, summary) == summary) return;
+  peer.summary_send_time = loop_.GetTime();
+  transport_.SendFrame(
+      peer_index,
+      {cooperative::EncodeRegistryUpdate({.summary = summary, .requested_buckets = 0})});
+}
+
+// Requests each unknown hash from one peer that has it, so an outdated bucket never delays a
+// current one. An overdue bucket is also requested from peers without a pending request, which
+// limits the duplicates if the slow link is this station's.
+void RegistryReplica::RequestMissingBuckets() {
+  known_bucket_hashes_.insert(registry_.GetSummary().begin(), registry_.GetSummary().end());
+  std::map<uint64_t, size_t> request_counts;  // Of the pending requests, by unknown hash.
+  std::vector<uint32_t> source_indices;
+  for (const auto& [peer_index, peer] : peers_) {
+    if (!peer.uses_bucket_requests || !IsMemberStation(peer_index)) continue;
+    source_indices.push_back(peer_index);
+    for (const uint64_t hash : peer.pending_hashes) {
+      if (!known_bucket_hashes_.contains(hash)) ++request_counts[hash];
+    }
+  }
+  std::ranges::stable_sort(source_indices, {}, [this](uint32_t peer_index) {
+    return peers_.at(peer_index).pending_hashes.size();
+  });
+  const TimePoint now = loop_.GetTime();
+  const auto is_request_due = [&](const Peer& peer, uint64_t hash) {
+    const auto count = request_counts.find(hash);
+    if (count == request_counts.end()) return peer.pending_hashes.size() < kMaxPendingBucketCount;
+    const int interval_count = std::bit_width(count->second);
+    return peer.pending_hashes.empty() &&
+           now >= bucket_request_times_[hash] + interval_count * kBucketRetryInterval;
+  };
+  for (const uint32_t peer_index : source_indices) {
+    Peer& peer = peers_.at(peer_index);
+    uint64_t bucket_mask = 0;
+    for (size_t index = 0; index < peer.requested_hashes.size(); ++index) {
+      const uint64_t hash = (*peer.received_summary)[index];
+      if (peer.requested_hashes[index] == hash || known_bucket_hashes_.contains(hash) ||
+          !is_request_due(peer, hash)) {
+        continue;
+      }
+      peer.requested_hashes[index] = hash;
+      peer.pending_hashes.push_back(hash);
+      ++request_counts[hash];
+      bucket_request_times_.try_emplace(hash, now);
+      bucket_mask |= uint64_t{1} << index;
+    }
+    if (bucket_mask == 0) continue;
+    transport_.SendFrame(peer_index,
+                         {cooperative::EncodeRegistryUpdate({.requested_buckets = bucket_mask})});
+  }
+  std::erase_if(bucket_request_times_,
+                [&](const auto& entry) { return !request_counts.contains(entry.first); });
+}
+
+void RegistryReplica::SendRequestedBuckets(uint32_t peer_index, Peer& peer, uint64_t bucket_mask) {
+  const cooperative::RegistrySummary& summary = registry_.GetSummary();
+  for (; bucket_mask != 0; bucket_mask &= bucket_mask - 1) {
+    const size_t index = std::countr_zero(bucket_mask);
+    cooperative::RegistryUpdate reply{.is_bucket_reply = true};
+    if (IsMemberStation(peer_index) &&
+        std::exchange(peer.sent_bucket_hashes[index], summary[index]) != summary[index]) {
+      reply.signed_records = registry_.ListBucketRecords(index);
+    }
+    transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate(reply)});
+  }
 }
 
 void RegistryReplica::OnFrame(uint32_t peer_index, Frame frame) {
   const Result<cooperative::RegistryUpdate> update =
       cooperative::DecodeRegistryUpdate(frame.header);
+  if (!update.IsOk()) return;
+  Peer& peer = peers_[peer_index];
+  const bool is_expected_reply = update->is_bucket_reply && !peer.pending_hashes.empty();
+  if (is_expected_reply) peer.pending_hashes.pop_front();
   // A peer from a fleet file may belong to another cooperative.
-  if (!update.IsOk() || !registry_.MergeRecords(update->signed_records).IsOk() || !update->summary)
-    return;
-  peers_[peer_index].received_summary = update->summary;
+  if (!registry_.MergeRecords(update->signed_records).IsOk()) return;
+  if (update->summary) {
+    peer.received_summary = update->summary;
+    peer.uses_bucket_requests = update->requested_buckets.has_value();
+  }
+  SendRequestedBuckets(peer_index, peer, update->requested_buckets.value_or(0));
+  if (is_expected_reply) RequestMissingBuckets();
 }
 
 }  // namespace codedlm::coordinator

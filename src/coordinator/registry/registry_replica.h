@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,6 +47,10 @@ class RegistryReplica final : private TransportHandler {
     std::optional<cooperative::RegistrySummary> sent_summary;
     std::optional<cooperative::RegistrySummary> received_summary;
     cooperative::RegistrySummary sent_bucket_hashes{};  // Of the buckets as they were last sent.
+    TimePoint summary_send_time;
+    bool uses_bucket_requests = false;                // False up to version 0.3.0.
+    cooperative::RegistrySummary requested_hashes{};  // Of the buckets as they were last requested.
+    std::deque<uint64_t> pending_hashes;  // Of the requested buckets without a reply, oldest first.
   };
 
   void RunTick();
@@ -55,7 +61,10 @@ class RegistryReplica final : private TransportHandler {
   void CommitMissingRecords();
   void FinishCommit(const Status& status);
   void ProtectRecords(RequestLog::StatusCallback on_done);
+  bool IsMemberStation(uint32_t peer_index) const;
   void UpdatePeer(uint32_t peer_index, Peer& peer);
+  void RequestMissingBuckets();
+  void SendRequestedBuckets(uint32_t peer_index, Peer& peer, uint64_t bucket_mask);
 
   void OnConnected(const PeerIdentity& peer) override { peers_[peer.index] = {}; }
   void OnFrame(uint32_t peer_index, Frame frame) override;
@@ -64,6 +73,7 @@ class RegistryReplica final : private TransportHandler {
   cooperative::Registry registry_;
   std::string station_name_;
   cooperative::RegistryRecord own_record_;  // In the initial registry, so it has this station's CA.
+  EventLoop& loop_;
   Transport& transport_;
   const std::vector<std::string>& peer_names_;
   RequestLog& log_;
@@ -71,6 +81,10 @@ class RegistryReplica final : private TransportHandler {
   std::optional<cooperative::RegistrySummary> reported_summary_;
   std::map<uint32_t, Peer> peers_;                  // The connected ones, by index.
   std::map<std::string, uint64_t> stored_serials_;  // Of the entries already merged, by name.
+  // Of this copy's present and former buckets. A peer's bucket with such a hash has no new record.
+  std::set<uint64_t> known_bucket_hashes_ = {0};
+  // The time of the first request for each unknown bucket that has a pending one, by hash.
+  std::map<uint64_t, TimePoint> bucket_request_times_;
   bool has_read_store_ = false;
   size_t pending_commit_count_ = 0;
   Status commit_error_;  // Of the pending commits.

@@ -2,6 +2,8 @@
 
 #include <openssl/evp.h>
 
+#include <deque>
+
 #include "cooperative/member_key.h"
 #include "coordinator/control/log/log_fixture.h"
 
@@ -21,6 +23,20 @@ class RecordCounter final : public Transport {
 
   TransportHandler* handler = nullptr;
   std::array<size_t, 2> record_counts{};
+};
+
+// Records the messages that are sent, with their peer indices.
+class RegistryMessageRecorder final : public Transport {
+ public:
+  void SetHandler(TransportHandler& new_handler) override { handler = &new_handler; }
+  void SendFrame(uint32_t peer_index, Frame frame) override {
+    messages.emplace_back(peer_index, std::move(frame));
+  }
+  size_t GetQueuedBytes(uint32_t /*peer_index*/) const override { return 0; }
+  void CloseConnection(uint32_t /*peer_index*/) override {}
+
+  TransportHandler* handler = nullptr;
+  std::deque<std::pair<uint32_t, Frame>> messages;
 };
 
 // The three coordinators of a station without reachable peers.
@@ -149,6 +165,124 @@ TEST_F(RegistryReplicaTest, ACoordinatorWithoutTheStoreConfirmsNothingAndCommits
   network_.HealPartitions();
   EXPECT_TRUE(RunUntil([&] { return !GetLog(1).GetRegistryEntries().empty(); }));
   EXPECT_FALSE(registries_[1]->FindUser(key_));
+}
+
+// A station that has missed an import and a revocation, and connects to all its peers at once.
+class RegistryCatchUpTest : public RegistryReplicaTest {
+ protected:
+  static constexpr uint32_t kPeerCount = 12;
+  static constexpr size_t kMemberCount = 100;
+
+  RegistryCatchUpTest() {
+    IsolateReplica(0);  // The replicas share this log, which must not carry their records.
+    RunFor(5);
+    SignRecord({"station/north"});
+    for (uint32_t index = 0; index < kPeerCount; ++index) {
+      station_names_.push_back(fmt::format("peer{}", index));
+      SignRecord({"station/" + station_names_.back()});
+    }
+    replica_ = CreateReplica(current_registry_, "north", transport_, station_names_);
+    for (size_t index = 0; index < kMemberCount; ++index)
+      SignRecord({fmt::format("key/Member {}#01", index)});
+    outdated_registry_ = current_registry_;
+    SignRecord({.name = fmt::format("key/{}", kUser), .is_revoked = true});
+  }
+
+  void SignRecord(const cooperative::RegistryRecord& record) {
+    EXPECT_TRUE(current_registry_.SignRecord(*signing_key_, record, 1).IsOk());
+  }
+
+  std::unique_ptr<RegistryReplica> CreateReplica(const cooperative::Registry& registry,
+                                                 const std::string& name, Transport& transport,
+                                                 const std::vector<std::string>& peer_names) {
+    return std::make_unique<RegistryReplica>(registry, name, loops_[0], transport, peer_names,
+                                             GetLog(0), [](const cooperative::Registry&) {});
+  }
+
+  // The first `outdated_count` peers lack the revocation.
+  void ConnectPeers(uint32_t outdated_count = 0) {
+    for (uint32_t index = 0; index < kPeerCount; ++index) {
+      peers_[index] = CreateReplica(index < outdated_count ? outdated_registry_ : current_registry_,
+                                    station_names_[index], peer_transports_[index], north_name_);
+      peer_transports_[index].handler->OnConnected({.index = 0});
+      transport_.handler->OnConnected({.index = index});
+    }
+  }
+
+  // A peer of version 0.3.0 neither sends nor reads `requested_buckets`.
+  Frame ConvertFrame(uint32_t peer_index, const Frame& frame) const {
+    cooperative::RegistryUpdate update = *cooperative::DecodeRegistryUpdate(frame.header);
+    if (peer_index < former_version_count_) update.requested_buckets.reset();
+    return {cooperative::EncodeRegistryUpdate(update)};
+  }
+
+  // The first `stalled_count` peers deliver nothing after their summaries.
+  void ExchangeFrames(int seconds, uint32_t stalled_count = 0) {
+    for (int step = 0; step < 10 * seconds; ++step) {
+      RunFor(0.1);
+      for (const auto& [index, frame] : std::exchange(transport_.messages, {})) {
+        const auto update = cooperative::DecodeRegistryUpdate(frame.header);
+        summary_ = update->summary.value_or(summary_);
+        peer_transports_[index].handler->OnFrame(0, ConvertFrame(index, frame));
+      }
+      for (uint32_t index = 0; index < kPeerCount; ++index) {
+        for (auto& messages = peer_transports_[index].messages; !messages.empty();
+             messages.pop_front()) {
+          const Frame& frame = messages.front().second;
+          const auto update = cooperative::DecodeRegistryUpdate(frame.header);
+          if (index < stalled_count && !update->summary) break;
+          peer_summaries_[index] = update->summary.value_or(peer_summaries_[index]);
+          received_record_count_ += update->signed_records.size();
+          transport_.handler->OnFrame(index, ConvertFrame(index, frame));
+        }
+      }
+    }
+  }
+
+  void ExpectConvergence() const {
+    EXPECT_EQ(summary_, current_registry_.GetSummary());
+    for (const auto& summary : peer_summaries_) EXPECT_EQ(summary, current_registry_.GetSummary());
+  }
+
+  cooperative::Registry current_registry_{signing_key_};
+  cooperative::Registry outdated_registry_{signing_key_};
+  const std::vector<std::string> north_name_ = {"north"};
+  std::vector<std::string> station_names_;
+  uint32_t former_version_count_ = 0;
+  RegistryMessageRecorder transport_;
+  std::array<RegistryMessageRecorder, kPeerCount> peer_transports_;
+  std::unique_ptr<RegistryReplica> replica_;
+  std::array<std::unique_ptr<RegistryReplica>, kPeerCount> peers_;
+  cooperative::RegistrySummary summary_{};  // These two have the latest summaries that were sent.
+  std::array<cooperative::RegistrySummary, kPeerCount> peer_summaries_{};
+  size_t received_record_count_ = 0;
+};
+
+TEST_F(RegistryCatchUpTest, EachRecordArrivesFromOnlyOnePeer) {
+  ConnectPeers();
+  ExchangeFrames(6);
+  ExpectConvergence();
+  EXPECT_GT(received_record_count_, kMemberCount);
+  EXPECT_LE(received_record_count_, current_registry_.GetRecords().size());
+}
+
+TEST_F(RegistryCatchUpTest, StalledPeersDoNotBlockARevocation) {
+  ConnectPeers(/*outdated_count=*/2);
+  ExchangeFrames(10, /*stalled_count=*/kPeerCount - 1);
+  EXPECT_EQ(summary_, current_registry_.GetSummary());
+}
+
+TEST_F(RegistryCatchUpTest, OutdatedPeersGetTheRevocationFromTheOnlyCurrentOne) {
+  ConnectPeers(/*outdated_count=*/kPeerCount - 1);
+  ExchangeFrames(6);
+  ExpectConvergence();
+}
+
+TEST_F(RegistryCatchUpTest, PeersOfAFormerVersionExchangeRecordsWithoutRequests) {
+  former_version_count_ = kPeerCount;
+  ConnectPeers(/*outdated_count=*/kPeerCount - 1);
+  ExchangeFrames(6);
+  ExpectConvergence();
 }
 
 }  // namespace
