@@ -11,7 +11,7 @@ left the withdrawn key last in the record.
 **Fix.** A complete rollback now moves its key to the end of the record, so the order is reliable. The command refuses a directory whose key is
 in the record but not last, unless it has `--new-api-key`. A backup can also be older than the whole record. If the record lacks the directory's
 key, its keys are therefore not tried, and the coordinators must accept the directory's own. An interrupted update still continues with the
-record's last key.
+record's last key, [if the record has the directory's](incremental-backup-revives-key.md).
 
 **Cost.** None with a current directory.
 

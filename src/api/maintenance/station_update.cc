@@ -76,7 +76,9 @@ class StationUpdate {
     FetchCoordinatorGenerations(former_client);
     change_.boards =
         installer_.FindMemberBoards(change_.spec, coordinator_generations_, change_.missing_nodes);
-    if (record_.IsInProgress()) CODEDLM_RETURN_IF_ERROR(EndSettledUpdate(former_client));
+    if (record_.IsInProgress() && is_key_order_known_) {
+      CODEDLM_RETURN_IF_ERROR(EndSettledUpdate(former_client));
+    }
     CODEDLM_RETURN_IF_ERROR(PrepareUpdate(former_client).AddContext("no board was changed"));
     const Status status = ApplyNewFiles(former_client);
     if (status.IsOk()) return FinishUpdate();
@@ -121,11 +123,20 @@ class StationUpdate {
     if (std::ranges::count(keys, enrolled_key) == 0) {
       // The record is from another copy of the directory, so its keys prove nothing about this one.
       if (!record_.IsInProgress()) keys.clear();
+      // Either copy may be the later one. A record of version 0.3.0 also lacks its own new key.
+      is_key_order_known_ = !record_.IsInProgress();
+      if (!is_key_order_known_ && !options_.replaces_api_key) {
+        return MakeError(StatusCode::kPermissionDenied,
+                         "no board was changed: the interrupted update in {} has other keys than "
+                         "this directory, so either may have a replaced key. Run the command with "
+                         "--new-api-key, or delete that record if its update was finished",
+                         record_.GetFormerDirectory().GetPath().string());
+      }
       keys.insert(keys.begin(), enrolled_key);
     }
     if (std::ranges::count(keys, key) == 0) record_.AddApiKey(key);
     // Only a complete rollback withdraws a new key.
-    return key == keys.back() ? Status() : WriteApiKey(keys.back());
+    return key == keys.back() || !is_key_order_known_ ? Status() : WriteApiKey(keys.back());
   }
 
   // The client has `urls` or else the addresses of `source`, and every key that a coordinator may
@@ -395,6 +406,7 @@ class StationUpdate {
 
   // Checks the change, and records it.
   Status PrepareUpdate(StationClient& client) {
+    if (options_.replaces_api_key) CODEDLM_RETURN_IF_ERROR(CheckDefaultKeyFile(change_.spec));
     is_resumed_ = record_.IsInProgress();
     if (is_resumed_) CODEDLM_RETURN_IF_ERROR(CheckRecordIsCurrent());
     is_key_verified_ = key_refusal_.IsOk();
@@ -448,7 +460,7 @@ class StationUpdate {
       CODEDLM_ASSIGN_OR_RETURN(const std::string key,
                                station::ReadSecretFile(directory_.GetApiKeyFile()));
       record_.AddApiKey(key);
-      if (!is_key_verified_) rollback_key_ = key;
+      if (!is_key_verified_ || !is_key_order_known_) rollback_key_ = key;
     }
     for (const station::ReportingBoard& board : change_.boards) {
       for (const station::ReportedNode& node : board.nodes)
@@ -871,6 +883,7 @@ class StationUpdate {
   bool are_admissions_known_ = false;
   Status key_refusal_;  // The reply of a coordinator that accepts none of the record's keys.
   bool is_key_verified_ = true;
+  bool is_key_order_known_ = true;  // Whether CollectApiKeys has found the latest key.
   std::string rollback_key_;  // The former key, unless it may have been replaced before this run.
   bool is_resumed_ = false;
   bool needs_drain_ = false;

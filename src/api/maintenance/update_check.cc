@@ -3,6 +3,7 @@
 #include <future>
 
 #include "api/maintenance/restart_check.h"
+#include "station/config_parser.h"
 #include "store/key_value_store.h"
 
 namespace codedlm::api {
@@ -147,6 +148,16 @@ Status CheckVoterCount(const station::StationSpec& former_spec, const station::S
       "with {} [[coordinators]] tables instead of {}, the store's number of voters would "
       "change from {} to {}, which needs a new station from `codedlm init`",
       spec.coordinators.size(), former_spec.coordinators.size(), former_count, count);
+}
+
+Status CheckDefaultKeyFile(const station::StationSpec& spec) {
+  const auto path = spec.coordinator_options["api_key_file"].value<std::string>();
+  if (!path || std::filesystem::path(*path).lexically_normal() == station::kApiKeyFileName)
+    return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "with api_key_file = {}, the coordinators would ignore the key of "
+                   "--new-api-key; remove that option from station.toml",
+                   FormatJson(*path));
 }
 
 std::vector<Status> ProbeCoordinators(StationClient client) {

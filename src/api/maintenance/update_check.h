@@ -30,6 +30,9 @@ Status CheckReportedStoreDirectories(const StationChange& change, bool is_former
 // Fails if the two specs differ in the store's number of voters, which etcd's members keep.
 Status CheckVoterCount(const station::StationSpec& former_spec, const station::StationSpec& spec);
 
+// For --new-api-key. Fails if the coordinators read their key from a file that no update writes.
+Status CheckDefaultKeyFile(const station::StationSpec& spec);
+
 // Returns the result of GET /v1/status at each coordinator, starting with the current one.
 std::vector<Status> ProbeCoordinators(StationClient client);
 
