@@ -126,6 +126,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [address-change-forks-store](bugs/address-change-forks-store.md): A power cut during a change of addresses later discarded acknowledged writes
 - [answers-fill-recent-bytes](bugs/answers-fill-recent-bytes.md): One user's admitted answers grew beyond the 48 MiB limit, and every other user got 429.
 - [api-continuation-repeats-replacement-character](bugs/api-continuation-repeats-replacement-character.md): A continuation through the API repeated the U+FFFD of a truncated character
+- [approval-certifies-other-host](bugs/approval-certifies-other-host.md): `board approve --coordinator` certified a host that the station does not use
 - [approval-from-backup-reverts-addresses](bugs/approval-from-backup-reverts-addresses.md): `board approve` from a backup restored former addresses
 - [approval-shares-generation-with-replace](bugs/approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
 - [ask-alters-question](bugs/ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
@@ -141,6 +142,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [chat-request-aborts-coordinator](bugs/chat-request-aborts-coordinator.md): One chat request of 250 bytes ended the coordinator that parsed it
 - [chat-storage-full](bugs/chat-storage-full.md): A full browser storage blocked the sign-in, and a reload discarded unsaved turns
 - [chat-table-shifts-columns](bugs/chat-table-shifts-columns.md): A number in a table stood under the wrong header
+- [command-ends-operator-drain](bugs/command-ends-operator-drain.md): `upgrade` and `station update` silently ended the operator's drain of a coordinator
 - [commit-budget-delays-last-token](bugs/commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds.
 - [compaction-hides-reported-damage](bugs/compaction-hides-reported-damage.md): A restart after a compaction let a damaged only copy serve again
 - [compaction-skips-content-check](bugs/compaction-skips-content-check.md): A compaction during the comparison of a member's content let a damaged member pass unchecked
@@ -172,6 +174,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [enroll-hides-move-on-former-version](bugs/enroll-hides-move-on-former-version.md): On boards of 0.3.0, `codedlm enroll` hid a new `data_directory` from `station update --all-at-once`
 - [environment-overrides-directory](bugs/environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
 - [equal-serial-revocation-is-not-stored](bugs/equal-serial-revocation-is-not-stored.md): A revocation with the serial of an active record was never stored
+- [every-peer-resends-registry](bugs/every-peer-resends-registry.md): Every peer sent its own copy of the registry, which delayed a revocation
 - [evidence-list-hides-exclusions](bugs/evidence-list-hides-exclusions.md): `evidence list` said that nobody was excluded while a liar was
 - [evidence-on-one-disk](bugs/evidence-on-one-disk.md): An exclusion outlived its only evidence file
 - [excluded-board-becomes-coordinator](bugs/excluded-board-becomes-coordinator.md): A board that one station had excluded became a coordinator of another
@@ -209,6 +212,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [impaired-coordinator-hosts-jobs](bugs/impaired-coordinator-hosts-jobs.md): An impaired coordinator lost its own requests, and then took those of other stations
 - [import-hides-attention-loss](bugs/import-hides-attention-loss.md): An import could be far from the float model without a warning
 - [incomplete-character-beside-stop-string](bugs/incomplete-character-beside-stop-string.md): An incomplete character escaped a stop string, and put a stop string into the log probabilities
+- [incremental-backup-revives-key](bugs/incremental-backup-revives-key.md): The record of an earlier update made `station update` reinstall a replaced key
 - [install-cannot-repair-damaged-model](bugs/install-cannot-repair-damaged-model.md): `model install` could not replace the damaged file of the running model
 - [install-waits-on-drained-station](bugs/install-waits-on-drained-station.md): `model install` on a drained station waited until its timeout
 - [interrupted-key-change-locks-out](bugs/interrupted-key-change-locks-out.md): An interrupted `station update --new-api-key` could not be repeated, and discarded a key that a coordinator used
@@ -218,6 +222,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [interrupted-upgrade-refuses-requests](bugs/interrupted-upgrade-refuses-requests.md): A repeated `codedlm upgrade` ended the drain while neither version had enough devices
 - [invalid-answer-finishes-with-stop](bugs/invalid-answer-finishes-with-stop.md): JSON that a stop string had cut, or with a repeated name, finished with `stop`
 - [isolation-takes-only-working-coordinator](bugs/isolation-takes-only-working-coordinator.md): A request was refused on a paused coordinator while an isolated request had the only working one.
+- [key-change-ignores-api-key-file](bugs/key-change-ignores-api-key-file.md): With `api_key_file`, `station update --new-api-key` exited 0 and replaced nothing
 - [key-create-response-lost](bugs/key-create-response-lost.md): A lost response to `key create` left a key that nobody had
 - [key-output-error-ignored](bugs/key-output-error-ignored.md): The key commands succeeded although no key was written
 - [lagging-marker-reports-false-loss](bugs/lagging-marker-reports-false-loss.md): A sole survivor whose marker lagged its log reported a loss that had not occurred
@@ -437,6 +442,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [unlisted-station-misses-revocations](bugs/unlisted-station-misses-revocations.md): `cooperative sync` succeeded while a station that had lost its name accepted revoked keys
 - [unprotected-revocation-is-confirmed](bugs/unprotected-revocation-is-confirmed.md): `key revoke` confirmed a revocation that a rollback could lose
 - [update-forgets-key-of-recovery](bugs/update-forgets-key-of-recovery.md): `station update` forgot the key of a coordinator that had missed a recovery's `--new-api-key`
+- [update-from-backup-restores-former-store](bugs/update-from-backup-restores-former-store.md): `station update --new-api-key --all-at-once` from a backup returned the coordinators to their former stores
 - [update-leaves-coordinator-drained](bugs/update-leaves-coordinator-drained.md): A rolling `station update` left a coordinator drained, if its board's device had moved to a board of its own
 - [update-record-passes-key-check](bugs/update-record-passes-key-check.md): A backup that was copied over the directory passed the key check, and a spare got the replaced key
 - [update-record-restores-replaced-key](bugs/update-record-restores-replaced-key.md): `station update` made a replaced key valid again after a backup was copied over the directory
