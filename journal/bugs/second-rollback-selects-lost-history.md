@@ -41,6 +41,17 @@ Two other fixes were rejected:
 Three voters started without their devices also trusted the forked disk, because it had the highest marker. In the test, the store then served nothing for two
 minutes, and no message named the fork. Two disks that contradict each other now wait for a new read of the devices, unless the third supports one of them.
 
+## Two disks of the lost history
+
+An independent tester of this fix (a model) found two more cases on a real station. In both, B gets back its disk from before the rollback.
+
+If the lost history ends below the devices' record, `accept-loss` kept it, and erased the only disk with the recorded revision. Preferring that disk would lose
+acknowledged writes after a late record, which leaves the same markers and highest record. The command therefore refuses, names the disk, and lets the operator choose
+(`DivergedLogTest.AcceptLossDoesNotDiscardTheOnlyDiskWithTheRecordedRevision`).
+
+Still open: with the devices off, the two disks start after 20 s and replace the third (`KnownIssueTwoDisksOfALostHistoryDecideAForkWithoutDevices`).
+No fix has been tried yet. A start without devices could wait while any two markers contradict each other.
+
 The first fix also caused a [false report of a fork](late-low-record-erases-intact-voter.md), which is fixed.
 
 ## Cost

@@ -282,6 +282,28 @@ TEST_F(DivergedLogTest, AcceptLossBesideTwoDisksOfTheLostHistoryKeepsTheAcknowle
   ExpectAcknowledgedHistory();
 }
 
+TEST_F(DivergedLogTest, AcceptLossDoesNotDiscardTheOnlyDiskWithTheRecordedRevision) {
+  ForkHistory({.revision_count = 1});
+  CommitTransaction(GetStore(1), {.puts = {{"new", "new"}}});
+  SaveKey(1, "new");
+  StopAll();
+  WipeDisk(1);
+  std::filesystem::rename(GetForkedDisk(), GetDisk(1));
+  for (const uint32_t id : {0, 1}) StartCoordinator(id);
+  ASSERT_TRUE(WaitForReason(0, "waiting for a coordinator that has revision"));
+  StartCoordinator(2);
+  Status status;
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    status = GetStore(0).AcceptLoss().GetStatus();
+    return status.IsOk() || status.GetMessage().starts_with("only coordinator 2 has");
+  }));
+  ASSERT_FALSE(status.IsOk());
+  StopAll();
+  for (const uint32_t id : {0, 1}) WipeDisk(id);
+  StartAll();
+  ExpectAcknowledgedHistory();
+}
+
 TEST_F(DivergedLogTest, ForkedSoleSurvivorWaitsForAcceptLoss) {
   ForkHistory({.election_count = 4});
   StopAll();

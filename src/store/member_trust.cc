@@ -341,6 +341,14 @@ Result<std::string> MemberTrust::AcceptLoss() {
   std::optional<proto::StoreLoss> loss = FindLoss(voters);
   if (!loss) loss = FindPossibleLoss(voters);
   if (!loss) return MakeError(StatusCode::kConflict, "the store has lost no revision");
+  if (const std::optional<uint32_t> holder_id = FindOutvotedRecordHolder(voters)) {
+    return MakeError(
+        StatusCode::kConflict,
+        "only coordinator {} has the devices' revision, and both other voters have another "
+        "history. Stop the voters, move store/ away on all but one that served last, start them, "
+        "and run 'codedlm store accept-loss' if 'codedlm status' still asks for it",
+        *holder_id);
+  }
   const std::string description = DescribeLoss(*loss);
   spdlog::warn("the administrator has accepted a loss: {}", description);
   // A repeated command keeps the result of the first one, which could still use the records.

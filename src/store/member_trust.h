@@ -38,7 +38,8 @@ class MemberTrust {
   // Reports that the store runs on a history that forked at `kept_marker`. All members then stop.
   void ReportFork(Marker kept_marker, Marker lost_marker);
   // Starts the next epoch, and returns a description of the loss. Fails with kConflict if nothing
-  // is lost, and with kUnavailable while a voter is out of contact or NeedsDevicesForFork holds.
+  // is lost or the operator must choose a disk, and with kUnavailable while a voter is out of
+  // contact or NeedsDevicesForFork holds.
   Result<std::string> AcceptLoss();
 
  private:

@@ -567,6 +567,20 @@ bool IsRefutedByDevices(const VoterStates& voters, uint32_t id) {
           ContradictsCurrentPeer(voters, id));
 }
 
+std::optional<uint32_t> FindOutvotedRecordHolder(const VoterStates& voters) {
+  const Marker marker = FindWitnessedMarker(voters);
+  for (uint32_t id = 0; id < voters.size(); ++id) {
+    const auto is_lagging_fork = [&](const auto* state) {
+      return FindEffectiveMarker(voters, *state) < marker && AreMarkersForked(*state, *voters[id]);
+    };
+    if (FindEffectiveMarker(voters, *voters[id]) >= marker && !IsRefutedByDevices(voters, id) &&
+        std::ranges::count_if(voters, is_lagging_fork) == 2) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
 bool HasUnreportedFork(const VoterStates& voters) {
   for (uint32_t id = 0; id < voters.size(); ++id) {
     if (voters[id] != nullptr && HasIntactData(*voters[id]) && IsRefutedByDevices(voters, id))

@@ -151,6 +151,9 @@ bool ContradictsCurrentPeer(const VoterStates& voters, uint32_t own_id);
 bool HasUndecidedFork(const VoterStates& voters);
 // Whether the devices' record shows that the disk of voter `id` is from a lost history.
 bool IsRefutedByDevices(const VoterStates& voters, uint32_t id);
+// Returns the only voter with the devices' record, if both others have another history. Either can
+// be the acknowledged one, because a record can arrive late. All voters must be in contact.
+std::optional<uint32_t> FindOutvotedRecordHolder(const VoterStates& voters);
 // Whether the devices' record refutes a disk whose voter does not yet report it as failing.
 bool HasUnreportedFork(const VoterStates& voters);
 
