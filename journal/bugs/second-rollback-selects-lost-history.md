@@ -49,8 +49,8 @@ If the lost history ends below the devices' record, `accept-loss` kept it, and e
 acknowledged writes after a late record, which leaves the same markers and highest record. The command therefore refuses, names the disk, and lets the operator choose
 (`DivergedLogTest.AcceptLossDoesNotDiscardTheOnlyDiskWithTheRecordedRevision`).
 
-Still open: with the devices off, the two disks start after 20 s and replace the third (`KnownIssueTwoDisksOfALostHistoryDecideAForkWithoutDevices`).
-No fix has been tried yet. A start without devices could wait while any two markers contradict each other.
+With the devices off, the two disks started after 20 s and replaced the third. A start without devices now waits while any two markers contradict each other
+(`TwoDisksOfTheLostHistoryDoNotStartWithoutDevices`). It also waits if the two that agree have the acknowledged history.
 
 The first fix also caused a [false report of a fork](late-low-record-erases-intact-voter.md), which is fixed.
 

@@ -304,6 +304,22 @@ TEST_F(DivergedLogTest, AcceptLossDoesNotDiscardTheOnlyDiskWithTheRecordedRevisi
   ExpectAcknowledgedHistory();
 }
 
+TEST_F(DivergedLogTest, TwoDisksOfTheLostHistoryDoNotStartWithoutDevices) {
+  ForkHistory();
+  StopAll();
+  WipeDisk(1);
+  std::filesystem::rename(GetForkedDisk(), GetDisk(1));
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StartAll();
+  // The first call outlasts witness_timeout.
+  for (const uint32_t id : {1, 0}) ExpectNoAccess(id);
+  ASSERT_FALSE(HasFailure());
+  ASSERT_NO_FATAL_FAILURE(ExpectAcceptLossToNeedDevices(0));
+  online_device_count_ = device_count;
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  ExpectAcknowledgedHistory();
+}
+
 TEST_F(DivergedLogTest, ForkedSoleSurvivorWaitsForAcceptLoss) {
   ForkHistory({.election_count = 4});
   StopAll();

@@ -107,7 +107,8 @@ void MemberTrust::UpdateDeviceRecords(const VoterStates& voters) {
   // The other voters may have confirmed writes without this one since it read the devices.
   const bool had_only_data =
       std::exchange(has_only_data_, HasOnlyData(voters, options_.coordinator_id));
-  const bool had_undecided_fork = std::exchange(has_undecided_fork_, HasUndecidedFork(voters));
+  const bool had_undecided_fork = std::exchange(
+      has_undecided_fork_, HasUndecidedFork(voters) || HasForkWithoutTrustedVoter(voters));
   if ((has_only_data_ && !had_only_data) || (has_undecided_fork_ && !had_undecided_fork)) {
     witnesses_.RestartRead();
     start_time_ = loop_.GetTime();

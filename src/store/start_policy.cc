@@ -561,6 +561,18 @@ bool HasUndecidedFork(const VoterStates& voters) {
   return pair_count == 1 || (HasForkWithoutMajority(voters) && CountIntactVoters(voters) == 2);
 }
 
+bool HasForkWithoutTrustedVoter(const VoterStates& voters) {
+  if (CountVotersInContact(voters) < voters.size() ||
+      std::ranges::any_of(voters, &proto::MemberState::is_trusted)) {
+    return false;
+  }
+  return std::ranges::any_of(voters, [&](const auto* state) {
+    return std::ranges::any_of(voters, [&](const auto* other) {
+      return other != state && AreMarkersForked(*state, *other);
+    });
+  });
+}
+
 bool IsRefutedByDevices(const VoterStates& voters, uint32_t id) {
   return voters[id]->marker() > 0 &&
          (ContradictsDeviceRecord(voters, id) || IsForkRefutedByDevices(voters, id) ||

@@ -149,6 +149,9 @@ bool ContradictsCurrentPeer(const VoterStates& voters, uint32_t own_id);
 // Whether two intact disks contradict each other, and the third voter is in contact but supports
 // neither. Only the devices can then tell which history was acknowledged.
 bool HasUndecidedFork(const VoterStates& voters);
+// Whether all voters are in contact, none is trusted, and two markers contradict each other. Two
+// disks that agree can then both be from the lost history.
+bool HasForkWithoutTrustedVoter(const VoterStates& voters);
 // Whether the devices' record shows that the disk of voter `id` is from a lost history.
 bool IsRefutedByDevices(const VoterStates& voters, uint32_t id);
 // Returns the only voter with the devices' record, if both others have another history. Either can

@@ -341,14 +341,6 @@ TEST_F(StartPolicyTest, ForkIsUndecidedUntilTheThirdDiskOrTheDevicesRefuteOneHis
   EXPECT_FALSE(HasUndecidedFork(voters_) || HasUnreportedFork(voters_));
 }
 
-// Voter 2 can have the acknowledged history, but is replaced before any device has answered.
-TEST_F(StartPolicyTest, KnownIssueTwoDisksOfALostHistoryDecideAForkWithoutDevices) {
-  SetMarkers({9, 9, 7});
-  for (const size_t id : {0, 1}) SetTerms(id, {{1, {1}}, {4, {2}}}, 45);
-  SetTerms(2, {{1, {1}}, {4, {2}}, {40, {4}}}, 60);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(HasUndecidedFork(voters_)), "HasUndecidedFork");
-}
-
 TEST_F(StartPolicyTest, LaggingForkYieldsToTheRecordedHistoryUnlessTwoVotersHaveIt) {
   SetDeviceRecord();
   SetMarkers({6, 7, 5});
