@@ -60,7 +60,8 @@ Such a record has 64 bytes instead of 48, which devices of all releases accept. 
 voters have run 0.4.0, and while none in contact runs an earlier version. The short form replaces it within about 30 s after the third voter has the revision.
 A downgrade before that has no protection against a simultaneous rollback, until the coordinators have written their records again.
 
-A voter that missed an election, and whose last revision was never recorded for all three, needs `accept-loss` if both other disks are lost. That keeps all its writes.
+A voter that missed an election can need `accept-loss` if both other disks are lost. That keeps all its writes. Beside a rolled-back voter, it waits for the third.
+An independent tester (a model) showed both on a real station, even 10 s after a write that all three had, because a restart replaces the record without a term.
 
 ## Tests
 
