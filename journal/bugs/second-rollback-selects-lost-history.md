@@ -47,7 +47,8 @@ An independent tester of this fix (a model) found two more cases on a real stati
 
 If the lost history ends below the devices' record, `accept-loss` kept it, and erased the only disk with the recorded revision. Preferring that disk would lose
 acknowledged writes after a late record, which leaves the same markers and highest record. The command therefore refuses, names the disk, and lets the operator choose
-(`DivergedLogTest.AcceptLossDoesNotDiscardTheOnlyDiskWithTheRecordedRevision`).
+(`DivergedLogTest.AcceptLossDoesNotDiscardTheOnlyDiskWithTheRecordedRevision`). The first version missed the case in which only one of the two disks is below the record
+(`StartPolicyTest.RecordHolderIsOutvotedUnlessTheRecordRefutesBothOthers`).
 
 With the devices off, the two disks started after 20 s and replaced the third. A start without devices now waits while any two markers contradict each other
 (`TwoDisksOfTheLostHistoryDoNotStartWithoutDevices`). It also waits if the two that agree have the acknowledged history.

@@ -582,11 +582,13 @@ bool IsRefutedByDevices(const VoterStates& voters, uint32_t id) {
 std::optional<uint32_t> FindOutvotedRecordHolder(const VoterStates& voters) {
   const Marker marker = FindWitnessedMarker(voters);
   for (uint32_t id = 0; id < voters.size(); ++id) {
-    const auto is_lagging_fork = [&](const auto* state) {
-      return FindEffectiveMarker(voters, *state) < marker && AreMarkersForked(*state, *voters[id]);
+    const auto is_fork = [&](const auto* state) { return AreMarkersForked(*state, *voters[id]); };
+    const auto is_lagging = [&](const auto* state) {
+      return FindEffectiveMarker(voters, *state) < marker;
     };
-    if (FindEffectiveMarker(voters, *voters[id]) >= marker && !IsRefutedByDevices(voters, id) &&
-        std::ranges::count_if(voters, is_lagging_fork) == 2) {
+    // The record refutes a fork that has reached it, but not a lagging one.
+    if (!is_lagging(voters[id]) && !IsRefutedByDevices(voters, id) &&
+        std::ranges::count_if(voters, is_fork) == 2 && std::ranges::any_of(voters, is_lagging)) {
       return id;
     }
   }

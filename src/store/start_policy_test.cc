@@ -341,6 +341,16 @@ TEST_F(StartPolicyTest, ForkIsUndecidedUntilTheThirdDiskOrTheDevicesRefuteOneHis
   EXPECT_FALSE(HasUndecidedFork(voters_) || HasUnreportedFork(voters_));
 }
 
+TEST_F(StartPolicyTest, RecordHolderIsOutvotedUnlessTheRecordRefutesBothOthers) {
+  SetDeviceRecord();
+  for (const size_t id : {0, 1}) SetTerms(id, {{1, {1}}, {4, {2}}}, 45);
+  SetTerms(2, {{1, {1}}, {4, {2}}, {40, {4}}}, 60);
+  SetMarkers({9, 6, 7});
+  EXPECT_EQ(FindOutvotedRecordHolder(voters_), std::optional<uint32_t>(2));
+  SetMarkers({9, 9, 7});
+  EXPECT_FALSE(FindOutvotedRecordHolder(voters_));
+}
+
 TEST_F(StartPolicyTest, LaggingForkYieldsToTheRecordedHistoryUnlessTwoVotersHaveIt) {
   SetDeviceRecord();
   SetMarkers({6, 7, 5});
