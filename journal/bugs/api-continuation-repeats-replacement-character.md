@@ -10,3 +10,5 @@
 - **Cost.** A client that appends the continuation to its own copy still shows the one U+FFFD. A U+FFFD that the model did generate
   last is omitted too.
 - **Test.** `prompt_fidelity_test.cc`, `ContinuedMessageOmitsItsTruncatedCharacter`.
+- **The same mistake elsewhere.** An independent tester of the fix (a model) noted that the reasoning of a message without `content` kept
+  its U+FFFD. It is now omitted too, as `ContinuedReasoningIsWhatTheModelWrote` shows.

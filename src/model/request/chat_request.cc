@@ -269,9 +269,11 @@ Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, Ending en
   // A character that max_tokens truncated was delivered as U+FFFD. Without that, the model
   // generates the character again.
   constexpr std::string_view kTruncatedCharacter = "\ufffd";
-  if (std::string& content = messages.back().content;
-      ending == Ending::kContinuation && content.ends_with(kTruncatedCharacter)) {
-    content.resize(content.size() - kTruncatedCharacter.size());
+  ChatMessage& last_message = messages.back();
+  if (std::string& text =
+          last_message.content.empty() ? last_message.reasoning : last_message.content;
+      ending == Ending::kContinuation && text.ends_with(kTruncatedCharacter)) {
+    text.resize(text.size() - kTruncatedCharacter.size());
   }
   for (size_t index = messages.size(); index-- > 0 && messages[index].role != "user";)
     messages[index].needs_reasoning = true;
