@@ -51,6 +51,20 @@ with three cores of a loaded server, took 39 s before and 121 s after, or 295 s 
 **Tests.** `SecondBareCallIsNotDropped`, `SecondArrayOfCallsIsNotDropped`, `CallAfterAMissingEndTagIsKeptOrInvalid`, `MistralCallsMayHaveIds`, `CallAfterProseIsNotDropped` and
 `BareCallInAnotherSpellingDoesNotBecomeContent` in the same file, and `LongLookaheadComputesEachPositionOnce` in `src/coordinator/engine/engine_lookahead_test.cc`.
 
+## Regressions and gaps of that fix
+
+An independent tester of the fix (a model) showed these on stations with scripted models. The first two were regressions.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A Mistral call after a missing brace was dropped. | Its comma and quote were accepted as the start of an `id`. | A brace there is invalid, and the search includes the accepted quote. | `MistralCallAfterAMissingBraceDoesNotBecomeAnId` |
+| A restatement of `"5"`, which the mask had made `5`, got a 422. | The comparison was by bytes. | It ignores quotes. Other spellings still get a 422. | `RestatementOfARespelledCallEndsTheAnswer` |
+| With `parallel_tool_calls: false`, the only call was dropped after the JSON. | The search was skipped even without a call. | It is skipped only after a call. | `OnlyCallAfterTheJsonIsNotDropped` |
+| A call that differed only after 128 tokens was dropped. | Its start counted as a restatement. | An unfinished call that fills most of the lookahead is a further call. | `CallThatDiffersAfterTheLookaheadIsNotARestatement` |
+| A Llama 3 call in an array or a code fence became content. | Only a brace could start a call. | Both are skipped first. | `BareCallInAnotherSpellingDoesNotBecomeContent` |
+
+None of 248 requests to SmolLM2-135M changed. Counting every unfinished call made two of them invalid, and was rejected.
+
 ## Still open
 
 **A call after long prose is dropped.** The search ends after 128 tokens, and the answer then ends after the calls so far. In the requests above, 36 searches reached that limit, so failing there would reject

@@ -12,3 +12,6 @@ with `<tool_call>[]</tool_call>`, and the client got a call of `open_valve`.
 **Cost.** Such an answer gets a 422, where a function without `strict` gives the text as content.
 
 **Test.** `StartTagWithoutACallAddsNoOptionalCall` in `src/model/request/delivered_answer_test.cc`. The model of `RefusedTokenThatEndsTheStartTagKeepsTheCall` had ended after `<tool_call>{`, and now names its function.
+
+**Second fix.** An independent tester of the fix (a model) showed that `<tool_call>No need to apply anything.` still became a call of `apply`, and that `{"arguments": {"name": "Ana"}, "name": "greet"}` now got a 422.
+A name in a sentence no longer counts, and arguments before the first `"name"` do. The same test and `ArgumentCalledNameIsNotTheFunctionName` show it.

@@ -148,7 +148,9 @@ class NetworkMatcher final : public TokenMatcher {
       return KeepClosingBrackets(model_token, *rule, sample_token, read_lookahead);
     CODEDLM_ASSIGN_OR_RETURN(const TokenId token,
                              DrawReplacement(model_token, *rule, sample_token));
-    return TokenSelection{token};
+    if (!vocabulary_->GetTokenBytes(token).starts_with(rule->prefix + ','))
+      return TokenSelection{token};
+    return SelectCommaOrBracket(model_token, token, rule->prefix, sample_token, read_lookahead);
   }
 
   ReplacementContext DescribeReplacement(TokenId model_token, TokenId replacement) override {
@@ -369,7 +371,9 @@ class NetworkMatcher final : public TokenMatcher {
     const char last_byte = prefix.empty() ? position_.last_punctuation : prefix.back();
     const bool follows_separator = prefix.empty() && last_byte == ',' &&
                                    PrecedesToolCall(position_.state) && ReadText("{") != kDeadState;
-    if ((!follows_separator && last_byte != '}') || !MayPrecedeToolCall(prefix)) return true;
+    // The grammar accepts a comma after a Mistral call's arguments as the start of its id.
+    const bool follows_object = last_byte == '}' || IsInCallId(ReadText(prefix));
+    if ((!follows_separator && !follows_object) || !MayPrecedeToolCall(prefix)) return true;
     const size_t offset = text.bytes.find_first_not_of(" \t\r\n,;", prefix.size());
     if (offset == std::string::npos && text.end == ModelText::End::kOpen) return false;
     const bool has_call = offset != std::string::npos && text.bytes[offset] == '{';
@@ -439,6 +443,29 @@ class NetworkMatcher final : public TokenMatcher {
     return MakeError(StatusCode::kInvalidArgument,
                      "the answer is not valid for its schema: no allowed token keeps the end of "
                      "the model's array or object");
+  }
+
+  // Selects `comma_token`, unless the model closes its array or object after `prefix` and refused
+  // white space or a unit. The replacement is then that bracket, if the grammar allows it.
+  Result<TokenSelection> SelectCommaOrBracket(TokenId model_token, TokenId comma_token,
+                                              const std::string& prefix,
+                                              const TokenDraw& sample_token,
+                                              const LookaheadReader& read_lookahead) {
+    const char bracket = ReadText(prefix + ']') != kDeadState ? ']' : '}';
+    if (ReadText(prefix + bracket) == kDeadState) return TokenSelection{comma_token};
+    const ModelText text = read_lookahead(model_token);
+    if (!text.bytes.starts_with(prefix)) return TokenSelection{comma_token};
+    const size_t bracket_offset = text.bytes.find(bracket, prefix.size());
+    std::string refused_text = text.bytes.substr(0, bracket_offset).substr(prefix.size());
+    refused_text.resize(refused_text.find_last_not_of(kWhitespaceBytes) + 1);
+    if (!ListQuantityTerms(refused_text).empty()) return TokenSelection{comma_token};
+    if (bracket_offset == std::string::npos) {
+      return text.end == ModelText::End::kOpen ? TokenSelection{model_token, true}
+                                               : TokenSelection{comma_token};
+    }
+    CODEDLM_ASSIGN_OR_RETURN(const TokenId token,
+                             DrawReplacement(model_token, {prefix + bracket}, sample_token));
+    return TokenSelection{token};
   }
 
   void ChargeAnswerSteps() {

@@ -244,11 +244,6 @@ TEST(DeliveredAnswerTest, OtherTagIsNotCompletedAsACall) {
   ExpectInvalidAnswer(DeliverAnswer(codec, tools_and_format, "<tool_response>5"), "starts neither");
 }
 
-TEST(DeliveredAnswerTest, RefusedTokenThatEndsTheStartTagKeepsTheCall) {
-  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {">{"}, MakeCallTemplate(kCallInTags));
-  EXPECT_EQ(SampleTokenForText(codec, kDoseTools, "<tool_call", R"(>{"name": "apply")"), '>');
-}
-
 // The model writes the first of `model_texts` that continues the answer so far, and otherwise
 // prefers a newline to the end token. Returns the last token, and the text before it.
 std::pair<SampledToken, std::string> GenerateFromTokenLists(
@@ -417,6 +412,13 @@ TEST(DeliveredAnswerTest, MistralCallsMayHaveIds) {
   }
 }
 
+TEST(DeliveredAnswerTest, RefusedTokenThatEndsTheStartTagKeepsTheCall) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {">{"}, MakeCallTemplate(kCallInTags));
+  EXPECT_EQ(SampleTokenForText(codec, kDoseTools, "<tool_call", R"(>{"name": "apply")"), '>');
+  EXPECT_THAT(GenerateFromTokenLists(codec, {{"<tool_call", ">{"}}, kDoseTools).first.error,
+              HasSubstr("without a tool call"));
+}
+
 TEST(DeliveredAnswerTest, StartTagWithoutACallAddsNoOptionalCall) {
   const std::string tools_and_format = kDoseTools + "," + kDoseFormat;
   for (const auto& [codec, tag] :
@@ -427,7 +429,8 @@ TEST(DeliveredAnswerTest, StartTagWithoutACallAddsNoOptionalCall) {
          "[TOOL_CALLS]"}}) {
     for (const std::string& members : {kDoseTools, tools_and_format}) {
       for (const std::string text :
-           {"[]</tool_call>", "[] I do not apply it.", "[{}]", "\n</tool_call>", "None", ""}) {
+           {"[]</tool_call>", "[] I do not apply it.", "[{}]", "\n</tool_call>", "None", "",
+            "\nNo need to apply it.", "apply is not needed"}) {
         EXPECT_THAT(GenerateFromTokenLists(codec, {{tag + text}}, members).first.error,
                     HasSubstr("without a tool call"))
             << tag << text;
@@ -441,6 +444,58 @@ TEST(DeliveredAnswerTest, StartTagWithoutACallAddsNoOptionalCall) {
   EXPECT_EQ(GenerateFromTokenLists(codec, {{"<tool_call></tool_call>"}, {call}}).second, call);
   EXPECT_EQ(GenerateFromTokenLists(codec, {{"<tool_call>apply(5)"}, {call}}, kDoseTools).second,
             call);
+}
+
+TEST(DeliveredAnswerTest, ArgumentCalledNameIsNotTheFunctionName) {
+  const std::string call = FormatTaggedCall(R"({"name": "Ana", "dose": 5})");
+  const std::string arguments = R"(arguments": {"name": "Ana", "dose": 5})";
+  const TextCodec codec =
+      CreateTestCodec({"<s>", "</s>"}, {R"(": {"name")"}, MakeCallTemplate(kCallInTags));
+  const auto [last_token, text] = GenerateFromTokenLists(
+      codec, {{"<tool_call>\n{\"", arguments, R"(, "name": "apply"})"}, {call}}, kDoseTools);
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_EQ(text, call);
+}
+
+TEST(DeliveredAnswerTest, MistralCallAfterAMissingBraceDoesNotBecomeAnId) {
+  const TextCodec codec = CreateCallCodec(kCallAfterMistralTag);
+  const std::string open_call = R"([TOOL_CALLS][{"name": "apply", "arguments": {"dose": 5}, )";
+  const std::string members = R"("name": "apply", "arguments": {"dose": 6}}])";
+  for (const std::string& second_call : {'{' + members, members}) {
+    const auto [last_token, text] = GenerateFromTokenLists(
+        codec, {{open_call, second_call}, {open_call, members}, {open_call, R"("id": "a"}])"}});
+    EXPECT_THAT(last_token.error, HasSubstr("drop")) << text;
+  }
+}
+
+TEST(DeliveredAnswerTest, RestatementOfARespelledCallEndsTheAnswer) {
+  const std::string head = R"({"name": "apply", "arguments": {"dose": )";
+  const std::string block = "<tool_call>[" + head + "5}}]</tool_call>";
+  const auto [last_token, text] =
+      GenerateFromTokenLists(CreateCallArrayCodec(), {{block, "\nI called ", head, R"("5"}})"}});
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_EQ(text, block);
+}
+
+TEST(DeliveredAnswerTest, CallThatDiffersAfterTheLookaheadIsNotARestatement) {
+  const std::string head = R"(<tool_call>[{"name": "apply", "arguments": {"text": ")" +
+                           std::string(100, 'a') + R"(", "dose": )";
+  EXPECT_THAT(GenerateFromTokenLists(CreateCallArrayCodec(),
+                                     {{head, "5}}]</tool_call>\n", head, "6}}]</tool_call>"}})
+                  .first.error,
+              HasSubstr("would drop the call"));
+}
+
+TEST(DeliveredAnswerTest, OnlyCallAfterTheJsonIsNotDropped) {
+  const std::string members = kDoseTools + "," + kDoseFormat + R"(, "parallel_tool_calls": false)";
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  EXPECT_THAT(GenerateFromTokenLists(CreateCallCodec(), {{R"({"dose": 1})", "\n", call}}, members)
+                  .first.error,
+              HasSubstr("would drop the call"));
+  const auto [last_token, text] =
+      GenerateFromTokenLists(CreateCallCodec(), {{call, "\n", call}}, members);
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_EQ(text, call + "\n");
 }
 
 TEST(DeliveredAnswerTest, CallAfterProseIsNotDropped) {
@@ -475,6 +530,8 @@ TEST(DeliveredAnswerTest, BareCallInAnotherSpellingDoesNotBecomeContent) {
     for (const char* call :
          {"{\n  \"name\": \"apply\",\n  \"parameters\": {\"dose\": 5}\n}",
           R"( {"name": "apply", "parameters": {"dose": 5}})",
+          R"([{"name": "apply", "parameters": {"dose": 5}}])",
+          "```json\n{\"name\": \"apply\", \"parameters\": {\"dose\": 5}}\n```",
           R"({"type": "function", "name": "apply", "parameters": {"dose": 5}})"}) {
       const auto [last_token, text] =
           GenerateFromTokenLists(codec, {{call}, {R"({"dose": 5})"}}, members);
@@ -484,6 +541,11 @@ TEST(DeliveredAnswerTest, BareCallInAnotherSpellingDoesNotBecomeContent) {
     ExpectOneCall(DeliverAnswer(codec, members, R"({"name": "apply", "parameters": {"dose": 5}})"),
                   R"({"dose": 5})");
   }
+  // Without a response_format, the mask does not change an indented call.
+  EXPECT_EQ(SampleNextToken(codec, kDoseTools, "{\n  \"", "nd"), 'n');
+  ExpectOneCall(DeliverAnswer(codec, kDoseTools,
+                              "{\n  \"name\": \"apply\",\n  \"parameters\": {\"dose\": 5}\n}"),
+                R"({"dose": 5})");
   // The mask still replaces a member "name" of the content.
   EXPECT_EQ(
       SampleTokenForText(codec, kDoseTools + "," + closed_format, "{\n  \"", R"(name": "Ana"})"),

@@ -64,8 +64,14 @@ bool CanExtendText(const ModelText& text) {
           !grammar::RemoveWhitespace(text.bytes).empty());
 }
 
+std::string RemoveAllQuotes(std::string text) {
+  std::erase(text, '"');
+  return text;
+}
+
 // Returns nullopt if the result needs a longer lookahead. If `earlier_text` is set, a call that
-// repeats one of it does not count.
+// repeats one of it does not count. Quotes are ignored there, because the mask adds and removes
+// those of a number.
 std::optional<bool> ContainsCall(const ResponseOptions& response, const ModelText& model_text,
                                  const std::optional<std::string>& earlier_text) {
   std::string text = grammar::RemoveWhitespace(earlier_text.value_or(""));
@@ -74,18 +80,32 @@ std::optional<bool> ContainsCall(const ResponseOptions& response, const ModelTex
   for (size_t offset = text.find(kNameMemberStart, start_offset); offset != std::string::npos;
        offset = text.find(kNameMemberStart, offset + 1)) {
     if (IsCallName(response, text, offset) != true) continue;
-    const std::string members =
-        text.substr(offset, grammar::FindValueSize('{' + text.substr(offset)) - 1);
-    if (!earlier_text || text.find(members) == offset) return true;
+    const size_t call_size = grammar::FindValueSize('{' + text.substr(offset));
+    const std::string members = RemoveAllQuotes(text.substr(offset, call_size - 1));
+    if (!earlier_text || RemoveAllQuotes(text.substr(0, offset)).find(members) == std::string::npos)
+      return true;
+    // A call that fills most of the lookahead can still differ after its end.
+    if (call_size == std::string::npos && model_text.end == ModelText::End::kTooLong &&
+        text.size() - offset > offset - start_offset)
+      return true;
   }
   return CanExtendText(model_text) ? std::nullopt : std::optional(false);
+}
+
+// Returns `text`, which has no white space, without a leading code fence and opening bracket, or
+// an incomplete code fence.
+std::string RemoveCallWrapper(std::string text) {
+  for (const std::string_view prefix : {"```json", "```", "["}) {
+    if (text.starts_with(prefix) || prefix.starts_with(text)) text.erase(0, prefix.size());
+  }
+  return text;
 }
 
 // Returns whether `content` and then `model_text` start with the object of a call, or nullopt if
 // that needs a longer lookahead.
 std::optional<bool> StartsWithCall(const ResponseOptions& response, const std::string& content,
                                    const ModelText& model_text) {
-  const std::string text = grammar::RemoveWhitespace(content + model_text.bytes);
+  const std::string text = RemoveCallWrapper(grammar::RemoveWhitespace(content + model_text.bytes));
   if (!text.empty() && !text.starts_with('{')) return false;
   std::optional<bool> is_call;
   if (text.find(':') != std::string::npos) {
@@ -103,23 +123,39 @@ std::optional<bool> StartsWithCall(const ResponseOptions& response, const std::s
   return is_call || CanExtendText(model_text) ? is_call : false;
 }
 
+// Returns whether a space follows a letter in `text`, and more text follows that space.
+bool ContainsSeveralWords(std::string_view text) {
+  text = text.substr(0, text.find_last_not_of(grammar::kWhitespaceBytes) + 1);
+  return std::ranges::adjacent_find(text, [](char byte, char next_byte) {
+           return grammar::IsLetterByte(byte) && next_byte == ' ';
+         }) != text.end();
+}
+
 // Returns whether `text`, which follows a start tag and ends with `model_text`, has a function's
 // name or arguments before any closing bracket or end tag, or nullopt if that needs a longer
-// lookahead.
+// lookahead. A name in a sentence does not count.
 std::optional<bool> HasCallAfterTag(const ResponseOptions& response, std::string_view text,
                                     const ModelText& model_text) {
+  if (response.function_names.empty()) return true;
   const size_t end_offset = std::min(text.find_first_of("]}"), text.find("</"));
-  const auto is_before_end = [&](std::string_view word) { return text.find(word) < end_offset; };
-  const std::string quote = is_before_end(R"("name")") ? "\"" : "";
-  const auto is_named = [&](const std::string& name) {
-    return is_before_end(quote + name + quote);
+  const bool is_open = end_offset == std::string_view::npos && CanExtendText(model_text);
+  text = text.substr(0, end_offset);
+  const size_t bracket_offset = text.find_first_of("{(");
+  if (bracket_offset == std::string_view::npos && is_open) return std::nullopt;
+  if (ContainsSeveralWords(text.substr(0, bracket_offset)))
+    text.remove_prefix(std::min(text.find('{'), text.size()));
+  const std::string_view before_name_key = text.substr(0, text.find(R"("name")"));
+  const auto precedes_name_key = [&](std::string_view word) {
+    return before_name_key.find(word) != std::string_view::npos;
   };
-  if (response.function_names.empty() || std::ranges::any_of(response.function_names, is_named) ||
-      (quote.empty() && std::ranges::any_of(kArgumentKeys, is_before_end))) {
+  const auto is_named = [&](const std::string& name) {
+    return precedes_name_key(name) || text.find('"' + name + '"') != std::string_view::npos;
+  };
+  if (std::ranges::any_of(response.function_names, is_named) ||
+      std::ranges::any_of(kArgumentKeys, precedes_name_key)) {
     return true;
   }
-  return end_offset == std::string_view::npos && CanExtendText(model_text) ? std::nullopt
-                                                                           : std::optional(false);
+  return is_open ? std::nullopt : std::optional(false);
 }
 
 // Returns the bytes of `answer` after any reasoning.
@@ -168,18 +204,24 @@ Result<TokenSelection> CheckDiscardedCall(const TextCodec& codec, TokenMatcher& 
   }
 
   if (context.follows_value) {
-    if (response.keeps_one_tool_call) return TokenSelection{replacement};
+    const std::string content = ReadContentBytes(codec, response, answer);
+    const ModelText kept_text{content + std::string(codec.GetTokenBytes(replacement))};
+    if (response.keeps_one_tool_call && ContainsCall(response, kept_text, std::nullopt) == true)
+      return TokenSelection{replacement};
     // Without a format in the template, the prompt asks for all calls in one array. Small models
     // then often restate a call after it.
     std::optional<std::string> earlier_text;
-    if (codec.GetChatFormat().GetToolCallFormat() == ToolCallFormat::kNone)
-      earlier_text = ReadContentBytes(codec, response, answer);
-    const std::optional<bool> has_call =
-        ContainsCall(response, read_lookahead(model_token), earlier_text);
+    if (codec.GetChatFormat().GetToolCallFormat() == ToolCallFormat::kNone) earlier_text = content;
+    const auto leads_to_call = [&](TokenId token) {
+      ModelText text = read_lookahead(token);
+      // The grammar accepts the opening quote of "name" as that of a Mistral call's "id".
+      if (content.ends_with('"')) text.bytes.insert(0, 1, '"');
+      return ContainsCall(response, text, earlier_text);
+    };
+    const std::optional<bool> has_call = leads_to_call(model_token);
     if (!has_call) return TokenSelection{model_token, true};
     if (!*has_call) return TokenSelection{replacement};
-    const std::optional<bool> keeps_call =
-        ContainsCall(response, read_lookahead(replacement), earlier_text);
+    const std::optional<bool> keeps_call = leads_to_call(replacement);
     if (keeps_call != false) return TokenSelection{replacement, !keeps_call};
     return MakeError(
         StatusCode::kInvalidArgument,
