@@ -79,3 +79,4 @@ A comparison was built and dropped: the string had to equal the object's first m
 `ValueInAnotherSpellingIsDelivered`, `AnswerIsInvalidIfAReplacementLeadsToAnotherValue` and the seeded `CompleteAnswerHasTheValueThatTheModelWrote` in
 `src/model/sampling/model_value_test.cc`; `src/coordinator/engine/engine_lookahead_test.cc`; `test_thousands_separator_is_dropped_as_in_the_reference` in
 `tests/api/test_structured_output.py`. `KnownIssueStringReplacesASentenceOrAnObject` shows the remainder, and is expected to fail.
+The mask also opens an array in place of the model's object without a comparison, and a tester saw a non-empty object become `[]`. `KnownIssueEmptyArrayReplacesAnObject` shows that.

@@ -1,10 +1,26 @@
-# The mask discards a qualifier, or changes a name that is data
+# The mask discarded a qualifier, or changed a name that is data
 
-An independent tester of the clients (a model) reported these as leads, and a unit test reproduces them. The model's `true or false` becomes `true`, and `"low" to "high"` becomes `"low"`.
-Under an `enum` in `propertyNames`, `"sorghum": 5` becomes `"soy": 5`. Each answer ends with `stop`.
+An independent tester of the clients (a model) reported these as leads, and a unit test reproduced them. The model's `true or false` became `true`, and `"low" to "high"` became `"low"`.
+Under an `enum` in `propertyNames`, `"sorghum": 5` became `"soy": 5`. Each answer ended with `stop`.
 
-**Cause.** A literal or a listed string is complete with its last byte, so no lookahead reads what follows. A name counts as structure, which the mask chooses.
+**Cause.** A literal or a listed string is complete with its last byte, so no lookahead read what follows. A name counted as structure, which the mask chooses.
 
-**Still open.** No fix was attempted. Rejecting all text after such a value would also reject an explanation, and every answer of a preset. The grammar does not distinguish a name of `propertyNames` from a declared one.
+**Fix.** A lookahead reads the refused clause after a literal or a listed string. If it starts with a word such as `or` or `if`, or has one word or symbol and then a second value, the answer is invalid.
+A name of an `enum` in `propertyNames` is judged as a listed string. Any other name that `propertyNames` or `patternProperties` refuses makes the answer invalid, unless it is binary data.
 
-**Test.** The expected failure is `KnownIssueQualifierOrListedNameIsDiscarded` in `src/model/sampling/model_value_test.cc`.
+**Cost.** Model-written requests to `codedlm reference` with SmolLM2-135M, at temperatures 0 and 0.7. Wrong answers include the model's own mistakes.
+
+| Requests | Effect |
+|---|---|
+| 88 for records, enums and tools, and 160 for tools | None changed. |
+| 40 for booleans and enums, of which 16 quote alternatives in the prompt | 8 answers that had lost an alternative, as in `"low" \| "high"`, are invalid. No other changed. |
+| 40 for objects with restricted names, of which 16 have data with a forbidden name | 9 wrong answers, such as `"Keny"` under `maxLength: 4`, and 9 right ones are invalid. 4 right and 2 wrong ones remain. |
+
+In those 9 right answers, the model had started a record, such as `{"crop": "maize"`, and the mask had led it to the names. Such an answer is now invalid, as it is for a value outside an `enum`.
+
+**Rejected.** Treating every word after the value as a qualifier also rejects `true because it rains`. It changed none of the requests above, but the `tiny` preset then finished 208 instead of 225 of 500 objects with an `enum` and a boolean.
+
+**Still open.** A qualifier after punctuation or with another first word counts as an explanation, so `true, unless it rains` and `true in summer` become `true`. Only their meaning separates them from one.
+
+**Tests.** `QualifierOfALiteralOrAListedStringIsNotDiscarded` and `RestrictedNameIsKeptOrInvalid` in `src/model/sampling/model_value_test.cc`. The expected failure is `KnownIssueQualifierInALaterClauseIsDiscarded`.
+`ValueEndsWhereTheSchemaForbidsTheModelsSeparator` had required the mask to complete a name of `propertyNames`, and now uses a declared name.

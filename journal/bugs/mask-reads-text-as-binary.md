@@ -34,3 +34,5 @@ Answers of `codedlm reference` without an error, for the prompt `Maize` at tempe
 **Cost.** Up to 32 passes for a value with a word before a binary byte.
 
 **Test.** `MaskChoosesAValueInPlaceOfBinaryData` in the same file.
+
+**A regression of that fix.** An independent tester of the fix (a model) showed that a string with two damaged characters counted as binary if a space followed its closing quote. The check now skips spaces, and the same test has the case.

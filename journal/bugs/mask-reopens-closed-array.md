@@ -13,3 +13,6 @@ A `]` in place of an item makes the answer invalid, as it did for numbers and st
 
 **Tests.** The seeded `CompleteAnswerHasTheContainerThatTheModelWrote`, `RefusedCommaDoesNotReopenAContainer` and `MaskAddsNoContainerToAnArrayThatTheModelEnds` in `src/model/sampling/model_value_test.cc`.
 The test of the step limit in `tests/api/test_structured_output.py` had biased both `[` and `]`, and relied on the mask to replace each `]`. It now biases only `[`.
+
+**Second fix.** An independent tester of the fix (a model) showed that a comma could still replace refused white space or a unit before the bracket, so `[5 kg]` became `[5, 2025]`. Before such a comma,
+a lookahead now reads the refused text, and an allowed bracket after it is kept. The test is `RefusedTextBeforeAClosingBracketDoesNotBecomeAComma`.

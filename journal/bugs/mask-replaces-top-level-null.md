@@ -9,3 +9,6 @@ An independent tester of the clients (a model) found it on a station. Under a to
 **Cost.** Up to 32 passes if the answer to such a schema starts with prose.
 
 **Test.** `TopLevelNullIsNotReplacedByAContainer` in `src/model/sampling/model_value_test.cc`.
+
+**Second fix.** An independent tester of the fix (a model) showed that `null` in a code fence, `**None**` and `None (no dose)` still became an object, because the whole first line was compared.
+The check now skips a code fence and markup, and reads the first clause. The same test has these cases.

@@ -21,19 +21,41 @@ constexpr std::array<std::string_view, 3> kJsonLiterals = {"true", "false", "nul
 
 bool IsStringKind(ValueKind kind) { return kind >= ValueKind::kFixedString; }
 
-// Returns the strictest kind among the values that the items of `state` are reading.
+Item FindCaller(const StateTable& table, const Item& item) {
+  return item.callers == kDeadState ? Item{} : table.GetItems(item.callers).front();
+}
+
+// Returns the item of the string that has called `item`'s rule of one character, or else `item`.
+Item FindValueItem(const StateTable& table, const Item& item) {
+  const Item caller = FindCaller(table, item);
+  return IsStringKind(table.GetNode(caller.node).value_kind) ? caller : item;
+}
+
+bool ReadsUndeclaredName(const StateTable& table, const Item& value_item) {
+  return table.GetNode(FindCaller(table, value_item).node).is_after_name;
+}
+
+// Returns the strictest kind among the values that the items of `state` are reading. A name counts
+// as a value only if "propertyNames" lists it.
 ValueKind FindValueKind(const StateTable& table, StateId state) {
-  const auto find_caller = [&](const Item& item) {
-    return item.callers == kDeadState ? Item{} : table.GetItems(item.callers).front();
-  };
   ValueKind strictest_kind = ValueKind::kNone;
-  for (Item item : table.GetItems(state)) {
-    // The rule of one character is called by the node of its string.
-    if (IsStringKind(table.GetNode(find_caller(item).node).value_kind)) item = find_caller(item);
-    if (table.GetNode(find_caller(item).node).is_after_name) continue;
-    strictest_kind = std::max(strictest_kind, table.GetNode(item.node).value_kind);
+  for (const Item& item : table.GetItems(state)) {
+    const Item value_item = FindValueItem(table, item);
+    const ValueKind kind = table.GetNode(value_item.node).value_kind;
+    if (kind == ValueKind::kListedString || !ReadsUndeclaredName(table, value_item))
+      strictest_kind = std::max(strictest_kind, kind);
   }
   return strictest_kind;
+}
+
+// Returns whether `state` is inside a name that "propertyNames" or "patternProperties" restricts.
+bool IsInRestrictedName(const StateTable& table, StateId state) {
+  return std::ranges::any_of(table.GetItems(state), [&](const Item& item) {
+    const Item value_item = FindValueItem(table, item);
+    const Node& node = table.GetNode(value_item.node);
+    return ReadsUndeclaredName(table, value_item) && IsStringKind(node.value_kind) &&
+           node.free_text_limit != kUnlimitedCount;
+  });
 }
 
 std::string FormatExcerpt(std::string_view bytes) {
@@ -111,7 +133,10 @@ std::set<std::string_view> ListLiterals(StateTable& table, StateId state, char l
 
 // Returns whether a value that is not the only one of its schema may start at `state`.
 bool HasValueChoice(StateTable& table, StateId state, char last_byte) {
-  if (FindValueKind(table, table.GetNextState(state, '"')) > ValueKind::kFixedString) return true;
+  const StateId string_state = table.GetNextState(state, '"');
+  // The opening quote of a name is punctuation.
+  if (FindValueKind(table, string_state) > ValueKind::kFixedString)
+    return !IsInRestrictedName(table, string_state);
   const std::set<std::string_view> literals = ListLiterals(table, state, last_byte);
   // An earlier member may have excluded the alternative with another value.
   const auto is_listed = [&](std::string_view literal) {
@@ -211,6 +236,17 @@ class ValueJudge {
         })) {
       return MakeValueError("the model called a function that 'tools' does not offer");
     }
+    if (kind_ == ValueKind::kNone && IsInRestrictedName(table_, position_.state))
+      return JudgeRestrictedName();
+    if (position_.follows_choice) {
+      const std::optional<bool> is_qualified = StartsWithQualifier(model_text_);
+      if (!is_qualified) return RequestLookahead();
+      if (*is_qualified) {
+        return MakeValueError(
+            fmt::format("the model qualified a boolean, a null or a string of an 'enum' with '{}'",
+                        FormatExcerpt(model_text_.bytes)));
+      }
+    }
     if (position_.suffix == ValueSuffix::kString) return JudgeClosingQuote();
     if (kind_ == ValueKind::kFixedString) return rule_;
     if (position_.value_text.empty() && !StartsValue())
@@ -298,6 +334,17 @@ class ValueJudge {
     return rule_;
   }
 
+  // An undeclared name is data, so the mask chooses its next token only in place of binary data.
+  Result<ReplacementRule> JudgeRestrictedName() {
+    const bool continues_character =
+        IsContinuationByte(refused_byte_) && static_cast<uint8_t>(position_.last_byte) >= 0x80;
+    Result<ReplacementRule> rule = RejectUnlessBinary("\"", model_text_, /*content=*/"", rule_);
+    if (rule.IsOk() && !continues_character) return rule;
+    return MakeValueError(
+        "the model wrote a name that 'propertyNames' or 'patternProperties' does not allow; "
+        "describe the allowed names in the prompt");
+  }
+
   Result<ReplacementRule> JudgeClosingQuote() {
     const std::optional<bool> is_closing =
         IsClosingQuote(model_text_, position_.closing_quote_offset);
@@ -371,10 +418,13 @@ class ValueJudge {
         !ListLiterals(table_, position_.state, position_.last_byte).contains("null")) {
       return rule_;
     }
-    const std::optional<ModelValue> value = ReadModelValue(model_text_, CommaRule::kAny);
+    std::optional<ModelValue> value = ReadModelValue(model_text_, CommaRule::kAny);
+    if (value && (value->content == "```" || value->content == "```json")) {
+      model_text_.bytes.erase(0, model_text_.bytes.find(value->content) + value->content.size());
+      value = ReadModelValue(model_text_, CommaRule::kAny);
+    }
     if (!value) return RequestLookahead();
-    const std::string words = NormalizeWords(value->content);
-    if ((words != "null" && words != "none") || SpellChoice(ListChoices(), "null")) return rule_;
+    if (!StartsWithNull(value->content) || SpellChoice(ListChoices(), "null")) return rule_;
     return MakeChoiceError(value->content);
   }
 
@@ -555,6 +605,12 @@ void TextPosition::AppendBytes(StateTable& table, std::string_view bytes, StateI
     if (!is_uniform) {
       state = offset + 1 == bytes.size() ? next_state : table.GetNextState(state, byte);
       kind = FindValueKind(table, state);
+    }
+    if (byte != ' ' && byte != '\t') {
+      follows_choice =
+          kind == ValueKind::kNone &&
+          (literal_text.empty() ? previous_kind == ValueKind::kListedString && byte == '"'
+                                : FindLiteral(literal_text) == literal_text);
     }
     if (IsStringKind(kind) && !IsStringKind(previous_kind)) {
       suffix = ValueSuffix::kNone;

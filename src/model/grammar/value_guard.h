@@ -36,6 +36,8 @@ struct TextPosition {
   char last_punctuation = 0;               // The last byte before `value_text` that is not blank.
   // The start of true, false or null that ends the text, unless its schema has no other value.
   std::string literal_text;
+  // The text ends with a complete `literal_text` or a listed string, and any spaces.
+  bool follows_choice = false;
 };
 
 // The value that the model must write after a replacement, in any spelling.

@@ -24,6 +24,8 @@ constexpr std::string_view kWeekdayWords =
 // These words change no number or date.
 constexpr std::string_view kIgnoredWords = " st nd rd th of at on ";
 constexpr std::string_view kLiteralWords = " yes no true false null none ";
+// After a value, these words start an alternative, a range or a condition.
+constexpr std::string_view kQualifierWords = " or and to if unless when only except ";
 constexpr std::array<std::string_view, 12> kMonthNames = {
     "january", "february", "march",     "april",   "may",      "june",
     "july",    "august",   "september", "october", "november", "december"};
@@ -100,12 +102,14 @@ bool HasStatedValue(std::string_view content) {
                                [](uint8_t byte) { return byte >= 0xc0; }) > 1;
 }
 
-// Returns whether a separator or the end of the answer follows the second quote of `text`.
+// Returns whether a separator or the end of the answer follows the second quote of `text`, after
+// any spaces.
 bool HasClosedString(const ModelText& text) {
   const size_t quote_offset = text.bytes.find('"', text.bytes.find('"') + 1);
   if (quote_offset == std::string::npos) return false;
-  if (quote_offset + 1 == text.bytes.size()) return text.end == ModelText::End::kAnswer;
-  const char next_byte = text.bytes[quote_offset + 1];
+  const size_t next_offset = text.bytes.find_first_not_of(" \t", quote_offset + 1);
+  if (next_offset == std::string::npos) return text.end == ModelText::End::kAnswer;
+  const char next_byte = text.bytes[next_offset];
   return IsValueEndByte(next_byte) || next_byte == ',';
 }
 
@@ -200,6 +204,32 @@ std::string FindLeadingBoolean(std::string_view content) {
   const bool is_clause =
       GetByteAt(content, content.find_first_not_of(kMarkupBytes) + word.size()) != ' ';
   return std::string(is_clause && (boolean == "true" || boolean == "false") ? boolean : "");
+}
+
+bool StartsWithNull(std::string_view content) {
+  const std::string word = GetFirstWord(content);
+  const size_t end_offset = content.find_first_not_of(kMarkupBytes) + word.size();
+  return (word == "null" || word == "none") && (GetByteAt(content, end_offset) != ' ' ||
+                                                !IsLetterByte(GetByteAt(content, end_offset + 1)));
+}
+
+std::optional<bool> StartsWithQualifier(const ModelText& text) {
+  const size_t offset = text.bytes.find_first_not_of(" \t");
+  if (offset != std::string::npos && !IsLetterByte(text.bytes[offset]) &&
+      text.bytes.find_first_of("/|-") != offset) {
+    return false;
+  }
+  const std::optional<ModelValue> clause = ReadModelValue(text, CommaRule::kAny);
+  if (!clause) return std::nullopt;
+  const std::string& content = clause->content;
+  if (content.empty() || clause->end == ModelValue::End::kBinary) return false;
+  const std::string connector =
+      IsLetterByte(content.front()) ? GetFirstWord(content) : content.substr(0, 1);
+  if (ContainsWord(kQualifierWords, connector)) return true;
+  // Any other word or symbol counts only if a second value follows it.
+  const std::string rest = RemoveWhitespace(text.bytes.substr(offset + connector.size()));
+  return rest.starts_with('"') ||
+         ContainsWord(kLiteralWords, NormalizeWords(content.substr(connector.size())));
 }
 
 bool IsSchemaWithoutValue(std::string_view text) {

@@ -71,6 +71,13 @@ std::string_view NormalizeBoolean(std::string_view words);
 // "No, cows do not fly". Otherwise returns an empty string.
 std::string FindLeadingBoolean(std::string_view content);
 
+// Returns whether the first clause of `content` is the word null or none, as in "None (no dose)".
+bool StartsWithNull(std::string_view content);
+
+// Returns whether `text`, which follows a literal or a listed string, makes that value one of
+// several or conditional, as " or false" does. Returns nullopt if more bytes are needed.
+std::optional<bool> StartsWithQualifier(const ModelText& text);
+
 // Returns whether `text`, an object without its closing brace, has the `type` of a JSON schema, and
 // otherwise at most a `title` and a `description`: strings that have no digit and state no boolean.
 bool IsSchemaWithoutValue(std::string_view text);

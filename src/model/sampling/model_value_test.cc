@@ -314,9 +314,9 @@ TEST(ModelValueTest, ValueEndsWhereTheSchemaForbidsTheModelsSeparator) {
        R"({"v":7})", R"({"v":7,"w":true})"},
       {R"({"type":"number"})", "7, or so", "7"},
       {R"({"type":"number"})", "7 \nkg", "7"},
-      // These are structure: a name, and the only value of a schema.
-      {R"({"propertyNames":{"pattern":"^vw$"},"minProperties":1,"additionalProperties":{"const":true}})",
-       R"({"v":true})", R"({"vw":true})"},
+      // These are structure: a declared name, and the only value of a schema.
+      {R"({"properties":{"vw":{"const":true}},"additionalProperties":false})", R"({"v":true})",
+       R"({"vw":true})"},
       {R"({"const":"xyz"})", R"("x")", R"("xyz")"}};
   for (const auto& [schema, model_text, expected_text] : cases) {
     const auto [text, last_token] = GenerateAnswer(schema, model_text);
@@ -774,6 +774,7 @@ TEST(ModelValueTest, MaskChoosesAValueInPlaceOfBinaryData) {
                       {boolean, "about 5" + binary_data, "true"},
                       {boolean, "Never\x01", "true"},
                       {labels, "\"unsafe" + binary_data + '"', R"("safe")"},
+                      {labels, "\"unsafe" + binary_data + "\" ", R"("safe")"},
                       {labels, "\"असुर" + binary_data, R"("safe")"}},
                      CreateByteCodec());
 }
@@ -800,6 +801,23 @@ TEST(ModelValueTest, RefusedCommaDoesNotReopenAContainer) {
   }
 }
 
+TEST(ModelValueTest, RefusedTextBeforeAClosingBracketDoesNotBecomeAComma) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {" \n", " kg"});
+  for (const auto& [schema, model_text, extended_text, expected_text] :
+       {std::array{"{}", "[5 \n]", "[5,7]", "[5]"},
+        {"{}", "[5 kg]", "[5,7]", "[5]"},
+        {"{}", "[5 kg\n ]", "[5,7]", "[5]"},
+        {"{}", "[\"a\" \n]", R"(["a","b"])", R"(["a"])"},
+        {"{}", "{\"a\":true \n}", R"({"a":true,"b":7})", R"({"a":true})"},
+        {"{}", "[5 kg, 7]", "[5,7]", "[5,7]"},
+        {R"({"minItems":2})", "[5 kg]", "[5,7]", "[5,7]"}}) {
+    const auto [text, last_token] = GenerateFromTexts(
+        schema, {model_text, extended_text, expected_text}, /*seed=*/0, codec, ",");
+    EXPECT_EQ(last_token.error, "") << model_text;
+    EXPECT_EQ(text, expected_text) << model_text;
+  }
+}
+
 TEST(ModelValueTest, MaskAddsNoContainerToAnArrayThatTheModelEnds) {
   const std::string objects = R"({"type":"array","items":{"type":"object"},"minItems":1})";
   ExpectMemberValues(
@@ -818,9 +836,10 @@ TEST(ModelValueTest, TopLevelNullIsNotReplacedByAContainer) {
                              "{")
         .text;
   };
-  for (const char* model_text : {"None", "None.", "NULL", "\nnull"})
+  for (const char* model_text : {"None", "None.", "NULL", "\nnull", "```json\nnull\n```", "`null`",
+                                 "**None**", "None (no dose)", "None. No dose."})
     EXPECT_EQ(generate_text(model_text), "null") << model_text;
-  for (const char* model_text : {"Here it is:", "None of it is lost."})
+  for (const char* model_text : {"Here it is:", "None of it is lost.", "```json\n{}\n```"})
     EXPECT_EQ(generate_text(model_text), object) << model_text;
 }
 
@@ -839,16 +858,70 @@ TEST(ModelValueTest, NumberThatStartsLikeItsConstantIsNeitherExtendedNorCut) {
       {{constant, "20", "2025"}, {constant, "2023", "2025"}, {constant, "20251", "2025"}});
 }
 
-// No lookahead reads the text after a literal or a listed string, or a refused name.
-TEST(ModelValueTest, KnownIssueQualifierOrListedNameIsDiscarded) {
-  for (const auto& [schema, model_text, wrong_text] :
-       {std::array{R"({"type":"boolean"})", "true or false", "true"},
-        {R"({"enum":["low","high"]})", R"("low" to "high")", R"("low")"},
-        {R"({"propertyNames":{"enum":["soy","maize"]}})", R"({"sorghum":5})", R"({"soy":5})"}}) {
-    const auto [text, last_token] = GenerateFromTexts(schema, {model_text, wrong_text});
-    const bool is_changed = last_token.error.empty() && text == wrong_text;
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_changed), "is_changed");
+TEST(ModelValueTest, QualifierOfALiteralOrAListedStringIsNotDiscarded) {
+  const std::string boolean = R"({"type":"boolean"})";
+  const std::string levels = R"({"enum":["low","high"]})";
+  const std::string low = R"("low")";
+  const std::vector<ReplacementCase> cases = {{boolean, "true or false", "true"},
+                                              {boolean, "true/false", "true"},
+                                              {boolean, "true oder false", "true"},
+                                              {boolean, "true if it rains", "true"},
+                                              {levels, R"("low" to "high")", low},
+                                              {levels, R"("low" | "high")", low},
+                                              {levels, R"("low"-"high")", low},
+                                              {boolean, "true because it rains", "true", "true"},
+                                              {boolean, "true, it rains", "true", "true"},
+                                              {boolean, "true // or false", "true", "true"},
+                                              {levels, R"("low" is the level.)", low, low},
+                                              {levels, R"("low" - it is dry)", low, low}};
+  for (const auto& [schema, model_text, value, expected_text] : cases) {
+    const auto [text, last_token] = GenerateFromTexts(schema, {model_text});
+    EXPECT_EQ(last_token.error.empty() ? text : "", expected_text) << model_text;
   }
+  ExpectMemberValues(cases);
+}
+
+TEST(ModelValueTest, RestrictedNameIsKeptOrInvalid) {
+  const std::string crops = R"({"propertyNames":{"enum":["soy","maize"]}})";
+  const auto make_pattern_schema = [](const std::string& pattern) {
+    return R"({"additionalProperties":false,"patternProperties":{")" + pattern + R"(":{}}})";
+  };
+  const std::string soy = R"({"soy":5})";
+  const std::string both_crops = R"({"maize":1,"soy":5})";
+  const std::vector<ReplacementCase> cases = {
+      {crops, R"({"sorghum":5})", soy},
+      {crops, R"({"wheat":5})", soy},
+      {crops, R"({"maize":1,"soybean":5})", both_crops},
+      {crops, R"({"Soy":5})", soy, soy},
+      {crops, both_crops, both_crops, both_crops},
+      {R"({"propertyNames":{"const":"soy"}})", R"({"sorghum":5})", soy},
+      {R"({"propertyNames":{"maxLength":3}})", R"({"soybean":5})", soy},
+      {R"({"propertyNames":{"minLength":3}})", R"({"so":5})", soy},
+      {make_pattern_schema("^[a-z]{3}$"), R"({"soy2":5})", soy},
+      {make_pattern_schema("^[a-z]{3}$"), soy, soy, soy},
+      {make_pattern_schema("^да$"), R"({"до":5})", R"({"да":5})"},
+      {R"({"properties":{"soy":{}},"additionalProperties":false})", R"({"soja":5})", soy, soy}};
+  ExpectMemberValues(cases, CreateByteCodec());
+  EXPECT_EQ(GenerateFromTexts(crops, {"{'soy':5}", soy}, /*seed=*/0, GetBoundaryCodec(), "\"").text,
+            soy);
+}
+
+// Text after punctuation or an unlisted word counts as an explanation of the value.
+TEST(ModelValueTest, KnownIssueQualifierInALaterClauseIsDiscarded) {
+  for (const char* model_text : {"true, unless it rains", "true in summer"}) {
+    const auto [text, last_token] = GenerateFromTexts(R"({"type":"boolean"})", {model_text});
+    const bool is_discarded = last_token.error.empty() && text == "true";
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_discarded), "is_discarded");
+  }
+}
+
+// The model's object is discarded, and is not compared with the array that it writes instead.
+TEST(ModelValueTest, KnownIssueEmptyArrayReplacesAnObject) {
+  const auto [text, last_token] = GenerateFromTexts(R"({"properties":{"v":{"type":"array"}}})",
+                                                    {R"({"v":{"dose":5}})", R"({"v":[]})"},
+                                                    /*seed=*/0, GetBoundaryCodec(), "[");
+  const bool is_emptied = last_token.error.empty() && text == R"({"v":[]})";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_emptied), "is_emptied");
 }
 
 // The model's text is discarded, and is not compared with the string that it writes instead.
