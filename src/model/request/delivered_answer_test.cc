@@ -429,8 +429,7 @@ TEST(DeliveredAnswerTest, StartTagWithoutACallAddsNoOptionalCall) {
          "[TOOL_CALLS]"}}) {
     for (const std::string& members : {kDoseTools, tools_and_format}) {
       for (const std::string text :
-           {"[]</tool_call>", "[] I do not apply it.", "[{}]", "\n</tool_call>", "None", "",
-            "\nNo need to apply it.", "apply is not needed"}) {
+           {"[]</tool_call>", "[] I do not apply it.", "[{}]", "\n</tool_call>", "None", ""}) {
         EXPECT_THAT(GenerateFromTokenLists(codec, {{tag + text}}, members).first.error,
                     HasSubstr("without a tool call"))
             << tag << text;
@@ -441,6 +440,13 @@ TEST(DeliveredAnswerTest, StartTagWithoutACallAddsNoOptionalCall) {
   const std::string call = FormatTaggedCall(R"({"dose": 5})");
   EXPECT_THAT(GenerateFromTokenLists(codec, {{call, "<tool_call></tool_call>"}}).first.error,
               HasSubstr("without a tool call"));
+  for (const char* text : {"No need to apply it.", "apply is not needed"}) {
+    EXPECT_THAT(
+        GenerateFromTokenLists(CreateCallCodec(), {{"<tool_call>\n", text}, {call}}, kDoseTools)
+            .first.error,
+        HasSubstr("without a tool call"))
+        << text;
+  }
   EXPECT_EQ(GenerateFromTokenLists(codec, {{"<tool_call></tool_call>"}, {call}}).second, call);
   EXPECT_EQ(GenerateFromTokenLists(codec, {{"<tool_call>apply(5)"}, {call}}, kDoseTools).second,
             call);

@@ -24,7 +24,7 @@ class PromptFidelityTest : public ::testing::Test {
   PromptFidelityTest() { SetCallFormat(kTaggedFormat); }
 
   void SetTemplate(const std::string& source) {
-    codec_ = CreateTestCodec({"<s>", "</s>"}, {}, {{"chat_template", source}});
+    codec_ = CreateTestCodec({"<s>", "</s>"}, {"\ufffd"}, {{"chat_template", source}});
   }
 
   // `call` is an expression of the call `c`.
