@@ -252,7 +252,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-chooses-union-tag](bugs/mask-chooses-union-tag.md): The tag `"unsafe"` of a union of objects became `"safe"`
 - [mask-completes-other-tag-as-call](bugs/mask-completes-other-tag-as-call.md): The mask completed `<tool_response>` as a further tool call
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
-- [mask-discards-qualifier](bugs/mask-discards-qualifier.md): The mask discards a qualifier, or changes a name that is data
+- [mask-discards-qualifier](bugs/mask-discards-qualifier.md): The mask discarded a qualifier, or changed a name that is data
 - [mask-drops-call-after-stray-end-tag](bugs/mask-drops-call-after-stray-end-tag.md): A required call was lost after a stray end tag
 - [mask-drops-call-after-whitespace](bugs/mask-drops-call-after-whitespace.md): The mask dropped the model's own tool call after white space
 - [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
