@@ -68,6 +68,11 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | c2105bc | 4 downgrades, and 4 upgrades with shared boards | Nothing beyond the listed bugs |
 | ae117b5 | 251 faults of the store | All 2,732 acknowledged writes kept |
 | b152242 | 96 ordinary requests with tools; 68 across 5 kills of the leader | Nothing beyond the listed bugs |
+| e3fc4c0 | 835 requests with 77,486 tokens under 277 faults and liars; 129 rounds of disk faults and address changes with 4,206 revocations | No wrong token, loss or false exclusion. A non-voter's streams stalled |
+| e3fc4c0 | 459 requests through `openai`, the proxy and two peers under 48 faults; 401 resumes; 23,000 prompts and chats | All equal the reference, `tokenizers` and Jinja2 |
+| e3fc4c0 | 19 random sequences of operator actions with 154 interruptions; nine ended early, six of them probably by the harness | Nothing beyond the listed bugs |
+| 6d9777a to bd12bdf | 710 rounds of store faults by two testers, with 13 restores and 14 cycles of upgrade and downgrade | No loss. One outage, which is listed |
+| b4ce05a | 61 long lookaheads, 26 of them under 23 coordinator kills | 50 equal the reference; 11 reached the proxy's retry limit |
 
 ## Not run
 
@@ -76,9 +81,9 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 - The store with etcd 3.5.
 - A board of 0.3.0 erases its coordinator at once when a server says that it is not configured (by reading).
 - In one of five runs with a peer, four devices ended while they were paused. No log was kept, and four repetitions showed nothing. Nor did 18 pauses of four or seven devices, of up to 35 s, under load and without a peer.
-- Non-voting coordinators once stalled for 6 s during a one-way cut at a voter. The cause is unknown.
+- One restart of a coordinator with about 10,000 stored requests took 28 s, and one answer on the chat page had no outcome after 90 s. The machine was overloaded both times.
 - Streams through the proxy stalled for 8 s while one coordinator's etcd was paused, packet loss at one coordinator gave gaps of 5 to 12 s, and one broken link
   gave 503 for 14 s. None was repeated. Once in about 95 restarts of all voters, a station was still unhealthy after 40 s; no log was kept. It recurred once in 237 restarts
   with "address already in use", probably because the harness took a process whose threads still ran for ended.
-- By reading: a fork is missed if the other history's first term starts beyond the forked log's commit index and has another number. With about 117 ms of
+- By reading: with about 117 ms of
   round trip to the devices, late answers could pause a prompt until it is refused.
