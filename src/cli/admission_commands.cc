@@ -181,7 +181,9 @@ Status WaitForRecovery(api::StationClient& client, station::StationInstaller& in
     CODEDLM_RETURN_IF_ERROR(installer.CheckInstalledBoards());
     CODEDLM_ASSIGN_OR_RETURN(const Json status, api::FetchBestStatus(client));
     if (!node.IsInContact(status)) return fmt::format("waiting for {} to start", node.GetName());
-    if (node.GetState(status) != "recovering") {
+    // Version 0.2.0 reports a missing model in place of a missing store. The route needs the store.
+    if (node.GetState(status) != "recovering" &&
+        client.FetchJsonOnce({.path = "/v1/boards"}).IsOk()) {
       fmt::print("The store runs again. New coordinators now copy the model.\n");
       return std::string();
     }
@@ -216,6 +218,11 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
   CODEDLM_RETURN_IF_ERROR(station.CheckNodeExists(spec, name));
   CODEDLM_RETURN_IF_ERROR(
       station::CheckAddressesAreCurrent(station, spec, spec).AddContext("no board was approved"));
+  if (const Status check = api::CheckDefaultKeyFile(spec);
+      arguments.replaces_api_key && !check.IsOk()) {
+    return MakeError(check.GetCode(), "no board was approved: {}, and run `codedlm enroll`",
+                     check.GetMessage());
+  }
   std::vector<station::ReportingBoard> boards = installer.DiscoverBoards();
   const api::StatusNode node{true, name.id};
   if (status.IsOk() && node.IsInContact(*status)) {

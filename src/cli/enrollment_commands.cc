@@ -146,6 +146,7 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
     CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, node));
     CODEDLM_RETURN_IF_ERROR(directory.CheckCooperativeMembership());
+    CODEDLM_RETURN_IF_ERROR(api::CheckDefaultKeyFile(spec));
     CODEDLM_RETURN_IF_ERROR(CheckStoreIsDown(directory, spec));
     CODEDLM_RETURN_IF_ERROR(api::ReplaceDirectoryKey(directory).GetStatus());
   } else if (node.role == net::NodeRole::kCoordinator) {

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
-from test_outdated_directory import check_key_is_refused, read_api_key, set_up_station
+from test_outdated_directory import APPROVAL, check_key_is_refused, read_api_key, set_up_station
 from test_update import COORDINATOR_OPTIONS, DEVICE_OPTIONS, interrupt_update
 from test_update_members import KEY_CHANGE
 
@@ -59,3 +59,24 @@ def test_key_change_is_refused_with_another_api_key_file(network):
     network.edit_spec(COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}api_key_file = 'other-key'\n")
     with pytest.raises(LoadToolError, match=r"no board was changed.*would ignore the key"):
         network.run_on_station(*KEY_CHANGE)
+
+
+def test_recovery_refuses_a_new_key_with_another_api_key_file(network):
+    network.create_station("--devices", 1, "-k", 1, "-f", 0, coordinator_count=1)
+    former_key = read_api_key(network, STATION)
+    key_file = network.directory / "other-key"
+    key_file.write_text(former_key)
+    option = f"api_key_file = '{key_file}'\n"
+    network.edit_spec(COORDINATOR_OPTIONS, COORDINATOR_OPTIONS + option)
+    network.run_on_station("enroll")
+    network.add_board("spare").switch_on().wait_for_log("is blank")
+    replacement = ("replace", "--coordinator")
+    for command in (replacement, APPROVAL):
+        with pytest.raises(LoadToolError, match="would ignore the key"):
+            network.run_on_station(*command, 0, "--new-api-key")
+    assert read_api_key(network, STATION) == former_key
+
+    network.edit_spec(option, "")
+    network.run_on_station("enroll")
+    network.run_on_station(*replacement, 0, "--new-api-key")
+    assert read_api_key(network, STATION) != former_key
