@@ -83,3 +83,13 @@ def test_rename_needs_no_spec_from_the_coordinators(network):
     (coordinator.directory / "coordinator/station.toml").unlink()
     network.run_codedlm(*UPDATE, "--directory", enroll_renamed_station(network))
     assert (coordinator.directory / "coordinator/station-name").read_text() == "east\n"
+
+
+def test_update_undoes_the_enrolled_host_of_the_only_coordinator(network):
+    set_up_station(network, 1)
+    network.edit_spec(COORDINATOR_HOSTS[0], NEW_HOST)
+    network.run_on_station("enroll")
+    network.edit_spec(NEW_HOST, COORDINATOR_HOSTS[0])
+    assert "Boards updated: 0." in network.run_on_station(*UPDATE)
+    network.run_on_station("status")
+    network.check_answer()

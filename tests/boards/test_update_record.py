@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from board_network import STATION, requires_root
 from test_removed_coordinator import BOARD_REPORT_FILTER
+from test_update import COORDINATOR_OPTIONS, interrupt_update
 
 from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
@@ -133,3 +134,39 @@ def test_rollback_that_reaches_no_board_is_repeated_and_keeps_the_new_key(networ
     # No step writes the file, so no interruption can lose the edit.
     assert (station / "station.toml").stat().st_mtime_ns == edit_time
     assert not (station / "unfinished-update").exists()
+
+
+def test_record_from_before_a_later_update_is_not_rolled_back(network):
+    coordinator, device = set_up_two_boards(network)
+    update = (*UPDATE, "--all-at-once")
+    record = network.directory / STATION / "unfinished-update"
+    network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}thread_count = 1\n")
+    interrupt_update(network, ["--all-at-once"], coordinator)
+    record_copy = shutil.copytree(record, network.directory / "record-copy")
+    network.wait_for_states()
+    network.edit_spec(COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}notice = 'Later'\n")
+    network.run_on_station(*update)
+    record_copy.rename(record)
+
+    device.switch_off()  # The recorded update then appears to be unfinished.
+    network.edit_spec(COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}listen_address = '192.0.2.1'\n")
+    with pytest.raises(LoadToolError) as error:
+        network.run_on_station(*update)
+    assert "Later" in (coordinator.directory / "coordinator/station.toml").read_text()
+    error.match(r"no board was changed.*that record is outdated")
+
+
+def test_repetition_after_an_unconfirmed_rollback_keeps_all_at_once(network):
+    _, device = set_up_two_boards(network)
+    record = network.directory / STATION / "unfinished-update"
+    network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}memory_bytes = 900000000000000\n")
+    interrupt_update(network, ["--all-at-once"], device)
+    record_copy = shutil.copytree(record, network.directory / "record-copy")
+    with pytest.raises(LoadToolError, match=r"was rolled back.*device exited"):
+        network.run_on_station(*UPDATE)
+    record_copy.rename(record)  # As if the rollback had lacked only a board's confirmation.
+    network.wait_for_states()
+
+    # A rolling update would not restart the only device.
+    with pytest.raises(LoadToolError, match=r"was rolled back.*device exited"):
+        network.run_on_station(*UPDATE, "--timeout-seconds", 60)

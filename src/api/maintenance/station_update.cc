@@ -148,6 +148,18 @@ class StationUpdate {
     return client;
   }
 
+  // Returns the API's URLs in station.toml, or none if it has the enrolled addresses.
+  Result<std::vector<std::string>> ListEditedUrls(bool is_https) const {
+    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec enrolled_spec,
+                             directory_.ReadEnrolledSpec());
+    std::vector<std::string> urls;
+    if (!ChangesAddresses({enrolled_spec, change_.spec})) return urls;
+    for (const station::CoordinatorAddress& address : change_.spec.coordinators) {
+      urls.push_back(net::FormatServerUrl({is_https, {address.host, address.api_port}}));
+    }
+    return urls;
+  }
+
   // Sets `change_.status`, `key_refusal_` and `record_.has_operator_drain`. Returns a client with
   // the addresses that answer.
   Result<StationClient> ContactStation() {
@@ -169,7 +181,17 @@ class StationUpdate {
         record_.has_operator_drain = GetMember(*state, "is_station_drained") == true;
     };
     fetch_status();
-    if (!change_.status.is_null() || !is_resumed) return client;
+    if (!change_.status.is_null()) return client;
+    if (!is_resumed) {
+      // After `codedlm enroll` of an edit that is now undone, only station.toml has the addresses.
+      CODEDLM_ASSIGN_OR_RETURN(const std::vector<std::string> urls,
+                               ListEditedUrls(client.GetCurrentUrl().is_https));
+      if (urls.empty()) return client;
+      const StationClient enrolled_client = client;
+      CODEDLM_ASSIGN_OR_RETURN(client, CreateClient(directory_, urls));
+      fetch_status();
+      return change_.status.is_null() ? enrolled_client : client;
+    }
     // Every coordinator may have its new address.
     if (Result<StationClient> new_client = CreateClient(directory_); new_client.IsOk()) {
       client = *std::move(new_client);
@@ -253,6 +275,10 @@ class StationUpdate {
   Status EndSettledUpdate(StationClient& client) {
     CODEDLM_ASSIGN_OR_RETURN(const std::string spec_text, ReadSpecText(directory_));
     CODEDLM_ASSIGN_OR_RETURN(const std::string enrolled_text, ReadSpecText(template_directory_));
+    CODEDLM_ASSIGN_OR_RETURN(const std::string former_text,
+                             ReadSpecText(record_.GetFormerDirectory()));
+    // The repetition of an attempt whose rollback has not ended is the same update.
+    if (enrolled_text == former_text && record_.HasSentSpec(spec_text)) return {};
     const auto is_settled = [&](const station::ReportingBoard& board) {
       return HasEnrolledFiles(board) &&
              (!IsChanged(board.nodes[0].name) || ListPendingNodes(change_.status, {board}).empty());

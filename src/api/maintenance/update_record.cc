@@ -74,12 +74,23 @@ void UpdateRecord::AddApiKey(const std::string& key) {
   api_keys.push_back(key);
 }
 
+bool UpdateRecord::HasSentSpec(std::string_view spec_text) const {
+  return std::ranges::any_of(ListReadableEntries(GetSentDirectory()), [&](const fs::path& source) {
+    const Result<Bytes> content = ReadFile(source / station::kSpecFileName);
+    return content.IsOk() && ViewText(*content) == spec_text;
+  });
+}
+
 bool UpdateRecord::HasRecordedFiles(const station::ReportedNode& node) const {
   if (found_digests.contains(node.files_digest)) return true;
   std::vector<fs::path> sources = ListReadableEntries(GetSentDirectory());
-  // A record of version 0.3.0 has only these two.
   sources.push_back(former_directory_.GetTemplateDirectory());
-  sources.push_back(directory_.GetTemplateDirectory());
+  // Version 0.3.0 records neither digests nor sent files, and a recovery can install a sent
+  // station.toml with a new key. Any other template directory may be that of a later update.
+  const Result<Bytes> spec = ReadFile(directory_.GetTemplateDirectory() / station::kSpecFileName);
+  if (found_digests.empty() || (spec.IsOk() && HasSentSpec(ViewText(*spec)))) {
+    sources.push_back(directory_.GetTemplateDirectory());
+  }
   return std::ranges::any_of(
       sources, [&](const fs::path& source) { return HasTemplateFiles(node, source); });
 }

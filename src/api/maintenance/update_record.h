@@ -30,6 +30,8 @@ class UpdateRecord {
   // Makes `key` the last of `api_keys`.
   void AddApiKey(const std::string& key);
 
+  // Whether an attempt or a rollback of the update in progress had `spec_text` as station.toml.
+  bool HasSentSpec(std::string_view spec_text) const;
   // Whether `node` has files that the update in progress has found or may have sent.
   bool HasRecordedFiles(const station::ReportedNode& node) const;
 
