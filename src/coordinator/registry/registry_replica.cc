@@ -180,20 +180,46 @@ bool RegistryReplica::IsMemberStation(uint32_t peer_index) const {
   return station != nullptr && !station->is_revoked;
 }
 
+// A peer disconnects from this station once it has that record, so it can request nothing later.
+bool RegistryReplica::HasOwnRemoval() const {
+  const auto* record = registry_.FindRecord(cooperative::kStationRecordPrefix, station_name_);
+  return record != nullptr && record->is_revoked;
+}
+
+// A removed station sends the removals last, because each can end a connection of the peer.
+void RegistryReplica::SendDifferingBuckets(uint32_t peer_index, Peer& peer) {
+  const cooperative::RegistrySummary& summary = registry_.GetSummary();
+  // The peer's summary lags behind a slow link, but the buckets that were sent will arrive.
+  auto expected_summary = peer.received_summary.value_or(cooperative::RegistrySummary());
+  for (size_t index = 0; index < summary.size(); ++index) {
+    if (std::exchange(peer.sent_bucket_hashes[index], summary[index]) == summary[index])
+      expected_summary[index] = summary[index];
+  }
+  std::set<std::string> removals;
+  if (HasOwnRemoval()) {
+    for (const auto& station : registry_.ListRecords(cooperative::kStationRecordPrefix)) {
+      if (station.is_revoked) removals.insert(station.signed_bytes);
+    }
+  }
+  const auto send_records = [&](std::vector<std::string> records) {
+    if (records.empty()) return;
+    transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate({{}, std::move(records)})});
+  };
+  const auto is_removal = [&](const std::string& record) { return removals.contains(record); };
+  std::vector<std::string> deferred_records;
+  for (auto& bucket : registry_.ListDifferingBuckets(expected_summary)) {
+    std::ranges::copy_if(bucket, std::back_inserter(deferred_records), is_removal);
+    std::erase_if(bucket, is_removal);
+    send_records(std::move(bucket));
+  }
+  send_records(std::move(deferred_records));
+}
+
 void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
   if (!IsMemberStation(peer_index)) return;
   const cooperative::RegistrySummary& summary = registry_.GetSummary();
-  if (peer.received_summary && !peer.uses_bucket_requests) {
-    // The peer's summary lags behind a slow link, but the buckets that were sent will arrive.
-    cooperative::RegistrySummary expected_summary = *peer.received_summary;
-    for (size_t index = 0; index < summary.size(); ++index) {
-      if (std::exchange(peer.sent_bucket_hashes[index], summary[index]) == summary[index])
-        expected_summary[index] = summary[index];
-    }
-    for (auto& bucket : registry_.ListDifferingBuckets(expected_summary)) {
-      transport_.SendFrame(peer_index,
-                           {cooperative::EncodeRegistryUpdate({{}, std::move(bucket)})});
-    }
+  if (peer.received_summary && (!peer.uses_bucket_requests || HasOwnRemoval())) {
+    SendDifferingBuckets(peer_index, peer);
   }
   const bool is_deferred = peer.sent_summary && !bucket_request_times_.empty() &&
                            loop_.GetTime() < peer.summary_send_time + kCatchUpSummaryInterval;
@@ -253,6 +279,9 @@ void RegistryReplica::RequestMissingBuckets() {
 }
 
 void RegistryReplica::SendRequestedBuckets(uint32_t peer_index, Peer& peer, uint64_t bucket_mask) {
+  if (bucket_mask != 0 && IsMemberStation(peer_index) && HasOwnRemoval()) {
+    SendDifferingBuckets(peer_index, peer);
+  }
   const cooperative::RegistrySummary& summary = registry_.GetSummary();
   for (; bucket_mask != 0; bucket_mask &= bucket_mask - 1) {
     const size_t index = std::countr_zero(bucket_mask);

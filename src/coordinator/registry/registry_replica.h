@@ -62,6 +62,8 @@ class RegistryReplica final : private TransportHandler {
   void FinishCommit(const Status& status);
   void ProtectRecords(RequestLog::StatusCallback on_done);
   bool IsMemberStation(uint32_t peer_index) const;
+  bool HasOwnRemoval() const;
+  void SendDifferingBuckets(uint32_t peer_index, Peer& peer);
   void UpdatePeer(uint32_t peer_index, Peer& peer);
   void RequestMissingBuckets();
   void SendRequestedBuckets(uint32_t peer_index, Peer& peer, uint64_t bucket_mask);

@@ -278,6 +278,31 @@ TEST_F(RegistryCatchUpTest, OutdatedPeersGetTheRevocationFromTheOnlyCurrentOne) 
   ExpectConvergence();
 }
 
+TEST_F(RegistryCatchUpTest, RemovedPeerSendsItsRemovalAfterAllOtherRecords) {
+  const std::string record_name = "station/" + station_names_[0];
+  SignRecord({.name = record_name, .is_revoked = true});
+  const std::string& removal = current_registry_.GetRecords().at(record_name).signed_bytes;
+  RegistryMessageRecorder& source = peer_transports_[0];
+  peers_[0] = CreateReplica(current_registry_, station_names_[0], source, north_name_);
+  // A summary of version 0.3.0, one of this version, and a request that precedes its summary.
+  const std::vector<cooperative::RegistryUpdate> first_messages = {
+      {.summary = cooperative::RegistrySummary()},
+      {.summary = cooperative::RegistrySummary(), .requested_buckets = 0},
+      {.requested_buckets = ~uint64_t{0}}};
+  for (const cooperative::RegistryUpdate& message : first_messages) {
+    source.handler->OnConnected({.index = 0});
+    source.handler->OnFrame(0, {cooperative::EncodeRegistryUpdate(message)});
+    RunFor(2);
+    std::vector<std::string> records;
+    for (const auto& [index, frame] : std::exchange(source.messages, {})) {
+      const auto update = cooperative::DecodeRegistryUpdate(frame.header);
+      records.insert(records.end(), update->signed_records.begin(), update->signed_records.end());
+    }
+    ASSERT_EQ(records.size(), current_registry_.GetRecords().size());
+    EXPECT_TRUE(records.back() == removal);
+  }
+}
+
 TEST_F(RegistryCatchUpTest, PeersOfAFormerVersionExchangeRecordsWithoutRequests) {
   former_version_count_ = kPeerCount;
   ConnectPeers(/*outdated_count=*/kPeerCount - 1);
