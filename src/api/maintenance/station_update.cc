@@ -305,11 +305,16 @@ class StationUpdate {
         std::ranges::any_of(change_.missing_nodes, [this](const station::NodeName& node) {
           return node.role == net::NodeRole::kCoordinator && MayHaveBoard(node);
         });
+    const auto has_enrolled_spec = [this](const station::ReportingBoard& board) {
+      return HasEnrolledFiles(board) || LacksOnlyNameFile(board);
+    };
     if ((coordinators.empty() && !has_undiscovered_coordinator) ||
-        std::ranges::any_of(coordinators, [this](const station::ReportingBoard& board) {
-          return HasEnrolledFiles(board) || LacksOnlyNameFile(board);
-        })) {
-      return ReadSpecText(template_directory_);
+        std::ranges::any_of(coordinators, has_enrolled_spec)) {
+      // A non-voter may have missed the move of the store, as this directory has.
+      ReportingBoards voters = coordinators;
+      std::erase_if(voters, [this](const auto& board) { return IsNonVoter(board.nodes[0].name); });
+      return std::ranges::any_of(voters, has_enrolled_spec) ? ReadSpecText(template_directory_)
+                                                            : InferInstalledSpec(voters);
     }
     if (change_.status.is_null()) {
       is_key_verified_ = false;

@@ -1,6 +1,7 @@
 #include "api/maintenance/update_check.h"
 
 #include <future>
+#include <map>
 
 #include "api/maintenance/restart_check.h"
 #include "station/config_parser.h"
@@ -111,7 +112,7 @@ bool ChangesStoreDirectory(const station::StationSpec& former_spec,
 
 Status CheckReportedStoreDirectories(const StationChange& change, bool is_former_spec_verified) {
   bool has_voter = false;
-  bool has_reported_directory = false;
+  std::map<uint32_t, std::string> reported_directories;  // By the voter's id.
   for (const station::ReportingBoard& board : change.boards) {
     const station::NodeName& node = board.nodes[0].name;
     if (node.role != net::NodeRole::kCoordinator ||
@@ -120,18 +121,32 @@ Status CheckReportedStoreDirectories(const StationChange& change, bool is_former
     }
     has_voter = true;
     if (board.coordinator_data_directory.empty()) continue;
-    has_reported_directory = true;
-    if (NormalizeDirectoryPath(board.coordinator_data_directory) !=
-        GetOptionPath(change.spec, node.role, "data_directory")) {
+    reported_directories[node.id] = board.coordinator_data_directory;
+  }
+  for (const auto& [id, directory] : reported_directories) {
+    const auto& [first_id, first_directory] = *reported_directories.begin();
+    if (NormalizeDirectoryPath(directory) == NormalizeDirectoryPath(first_directory)) continue;
+    return MakeError(
+        StatusCode::kConflict,
+        "the voters have different values of data_directory ({} on coordinator {}, {} on "
+        "coordinator {}), so --all-at-once would start one with an outdated or empty store; change "
+        "that in an update without that option. If a coordinator refuses the key, switch off the "
+        "voter that differs from the other two, repeat the command with their value, and approve "
+        "a blank board in its place",
+        FormatJson(first_directory), first_id, FormatJson(directory), id);
+  }
+  for (const auto& [id, directory] : reported_directories) {
+    if (NormalizeDirectoryPath(directory) !=
+        GetOptionPath(change.spec, net::NodeRole::kCoordinator, "data_directory")) {
       return MakeError(
           StatusCode::kConflict,
           "coordinator {} has data_directory = {}, and station.toml has another, so --all-at-once "
           "would start it with an outdated or empty store. Write that value into station.toml, and "
           "change it only in an update without that option",
-          node.id, FormatJson(board.coordinator_data_directory));
+          id, FormatJson(directory));
     }
   }
-  if (is_former_spec_verified || !has_voter || has_reported_directory) return {};
+  if (is_former_spec_verified || !has_voter || !reported_directories.empty()) return {};
   return MakeError(StatusCode::kConflict,
                    "the coordinators have other files than this directory and do not report their "
                    "data_directory, so --all-at-once could start them with empty or outdated "

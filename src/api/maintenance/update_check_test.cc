@@ -64,6 +64,8 @@ TEST_F(UpdateCheckTest, UnverifiedSpecNeedsTheDataDirectoryThatAVoterReports) {
   EXPECT_EQ(describe_refusal(false), "");
   change_.boards.back().coordinator_data_directory = "/d";
   EXPECT_THAT(describe_refusal(true), HasSubstr(R"(coordinator 0 has data_directory = "/d")"));
+  change_.boards[2].coordinator_data_directory = "/a";
+  EXPECT_THAT(describe_refusal(true), HasSubstr("the voters have different values"));
 }
 
 TEST_F(UpdateCheckTest, BoardOfAnEarlierVersionGetsNoFilesWithARelativeDirectory) {
