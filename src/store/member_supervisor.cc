@@ -380,6 +380,7 @@ void MemberSupervisor::DiscardDataAndStart(const EtcdLaunch& launch) {
     if (!status->IsOk()) return HandleExit(status->GetMessage());
     // A new member has promised nothing, so it has nothing to forget.
     state_.set_is_trusted(true);
+    state_.set_is_starting_learner(!launch.creates_cluster);
     state_.set_is_failing(false);
     state_.set_is_obsolete(false);
     owner_check_.ResetOwner();
@@ -495,6 +496,7 @@ void MemberSupervisor::ProbeMember() {
         next_probe_time_ = time + kUnsettledProbeInterval;
         state_.set_is_leader(status.IsOk() && status->is_leader && !is_forced_);
         state_.set_is_learner(status.IsOk() && status->is_learner);
+        if (status.IsOk()) state_.set_is_starting_learner(false);
         const bool is_voting = status.IsOk() && status->has_leader && !status->is_learner;
         state_.set_voting_member_id(is_voting ? status->member_id : 0);
         if (status.IsOk()) member_id_ = status->member_id;

@@ -309,5 +309,32 @@ TEST_F(MemberSupervisorTest, UnresponsiveMemberRestartsOnlyOnceItsFilesStopGrowi
   EXPECT_EQ(ReadMemberId(id), member_id) << "its log had grown, so it must keep its data";
 }
 
+TEST_F(MemberSupervisorTest, LaggingVoterRestartsWhileALearnerIsStarting) {
+  StartCluster(3);
+  SaveKeyWithLaggingMarker(1, "a");
+  WaitForDeviceRecords();
+  StopCoordinator(2);
+  WipeDisk(2);
+  // The learner's etcd starts only after `lock_file` has been deleted.
+  const std::filesystem::path executable = directory_.GetPath() / "delayed-etcd";
+  const std::filesystem::path lock_file = executable.string() + ".lock";
+  std::ofstream(executable) << R"(#!/bin/sh
+mkdir "$0.started" && touch "$0.lock"
+while [ -e "$0.lock" ]; do sleep 0.05; done
+exec etcd "$@"
+)";
+  std::filesystem::permissions(executable, std::filesystem::perms::owner_all);
+  coordinators_[2].options.executable = executable;
+  StartCoordinator(2);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return std::filesystem::exists(lock_file); }));
+  StopCoordinator(1);
+  UnblockMarker(1);
+  StartCoordinator(1);
+  std::filesystem::remove(lock_file);
+  ASSERT_TRUE(WaitForAccess(1));
+  ExpectContents(ElementsAre(Key("a")));
+  ExpectVotingMember(2);
+}
+
 }  // namespace
 }  // namespace codedlm::store

@@ -171,6 +171,20 @@ TEST_F(StartPolicyTest, ExactlyOneOfTwoLaggingMembersCatchesUpBesideACurrentOne)
   EXPECT_TRUE(MayCatchUp(voters_, 2, 9));
 }
 
+TEST_F(StartPolicyTest, NewMemberBlocksALaggingOneOnlyIfItMayHaveBeenPromoted) {
+  SetMarkers({9, 5, 0});
+  for (const size_t id : {0, 2}) {
+    states_[id].set_has_data(true);
+    states_[id].set_is_running(true);
+    states_[id].set_is_trusted(true);
+  }
+  EXPECT_FALSE(MayCatchUp(voters_, 1, 9));
+  states_[2].set_is_starting_learner(true);
+  EXPECT_TRUE(MayCatchUp(voters_, 1, 9));
+  states_[0].set_is_running(false);
+  EXPECT_FALSE(MayCatchUp(voters_, 1, 9));
+}
+
 TEST_F(StartPolicyTest, MembersWithDifferentRequiredMarkersCatchUpInTurn) {
   SetMarkers({10, 2, 6});
   for (proto::MemberState& state : states_) state.set_is_running(true);
