@@ -45,6 +45,7 @@ class EtcdClient {
 
   // Directs later calls to a server for whose index `is_usable` is true. Returns false if none is.
   bool SelectServer(const std::function<bool(size_t)>& is_usable);
+  size_t GetServerIndex() const { return server_index_; }
 
   void CommitTransaction(const Transaction& transaction, Callback<StorePosition> on_done);
   void ReadPosition(Callback<StorePosition> on_done);

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -26,6 +27,8 @@ class EtcdClusterTest : public ::testing::Test {
   struct Coordinator {
     EtcdOptions options;
     net::Endpoint control_endpoint;
+    // If set, each start replaces the control transport by its result.
+    std::function<std::unique_ptr<Transport>(std::unique_ptr<Transport>)> wrap_transport;
     std::unique_ptr<Transport> transport;
     std::unique_ptr<EtcdStore> store;
     std::optional<CallbackGuard> guard;
@@ -73,6 +76,8 @@ class EtcdClusterTest : public ::testing::Test {
     }
     coordinator.guard.emplace();
     coordinator.transport = *net::CreateTlsTransport(loop_, options);
+    if (coordinator.wrap_transport)
+      coordinator.transport = coordinator.wrap_transport(std::move(coordinator.transport));
     auto send_request = [this, id](uint64_t request_id, std::string record) {
       loop_.PostTask(coordinators_[id].guard->WrapCallback(
           [=, this] { AnswerWitnessRequest(id, request_id, record); }));

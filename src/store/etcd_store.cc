@@ -19,6 +19,8 @@ namespace codedlm::store {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+// On a saturated link each voter's contact can lapse in turn, and a move drops a partial revision.
+constexpr Duration kMinWatchMoveInterval = std::chrono::seconds(5);
 
 bool IsVoter(const EtcdOptions& options) {
   return options.coordinator_id < GetVoterCount(options.coordinators.size());
@@ -67,6 +69,7 @@ class SupervisedEtcdStore final : public EtcdStore {
         timer_(loop, kTickInterval, [this] {
           UpdateRequestedMarker();
           UpdateAccess();
+          MoveWatchFromSilentVoter();
           if (admitter_) admitter_->AdmitMembers();
         }) {
     if (!IsVoter(options_)) return;
@@ -88,14 +91,17 @@ class SupervisedEtcdStore final : public EtcdStore {
   void WatchChanges(Revision first_revision, Callback<std::vector<KeyChange>> on_changes) override {
     watch_guard_.emplace();
     on_changes_ = std::move(on_changes);
+    next_watch_revision_ = first_revision;
     const Callback<std::vector<KeyChange>> forward =
         watch_guard_->WrapCallback([this](Result<std::vector<KeyChange>> changes) {
+          if (changes.IsOk()) next_watch_revision_ = changes->back().revision + 1;
           // The callback may replace the watch.
           const auto callback = changes.IsOk() ? on_changes_ : std::exchange(on_changes_, nullptr);
           if (callback) callback(std::move(changes));
         });
     if (!watch_error_.IsOk()) return EndWatch(std::exchange(watch_error_, {}));
     if (CheckAccess(forward)) client_->WatchChanges(first_revision, forward);
+    watch_voter_id_ = GetVoterId(client_->GetServerIndex());
   }
   void ProtectRevision(Revision revision, std::function<void(Status)> on_done) override {
     protector_.ProtectRevision(revision, std::move(on_done));
@@ -164,15 +170,37 @@ class SupervisedEtcdStore final : public EtcdStore {
   template <typename T>
   bool CheckAccess(const Callback<T>& on_done) {
     UpdateAccess();
-    const bool has_server = client_->SelectServer([this](size_t index) {
-      return serving_voters_[(options_.coordinator_id + index) %
-                             GetVoterCount(options_.coordinators.size())];
-    });
-    if (has_server) return true;
+    const auto is_serving = [this](size_t index) {
+      return serving_voters_.test(GetVoterId(index));
+    };
+    if (SelectVoterInContact() || client_->SelectServer(is_serving)) return true;
     loop_.PostTask(guard_.WrapCallback([on_done] {
       on_done(Status(StatusCode::kUnavailable, "no etcd member with verified data is available"));
     }));
     return false;
+  }
+
+  uint32_t GetVoterId(size_t server_index) const {
+    return (options_.coordinator_id + server_index) % GetVoterCount(options_.coordinators.size());
+  }
+
+  // Directs later calls to a serving voter in contact. Returns false if there is none.
+  bool SelectVoterInContact() {
+    const VoterStates voters = exchange_.GetVoterStates();
+    return client_->SelectServer([&](size_t index) {
+      const proto::MemberState* state = voters[GetVoterId(index)];
+      return state != nullptr && IsServing(*state);
+    });
+  }
+
+  // A non-voter's watch on a paused or isolated voter delivers nothing, not even an error.
+  void MoveWatchFromSilentVoter() {
+    if (!on_changes_ || !watch_error_.IsOk() || loop_.GetTime() < next_watch_move_time_ ||
+        exchange_.GetVoterStates()[watch_voter_id_] != nullptr || !SelectVoterInContact()) {
+      return;
+    }
+    next_watch_move_time_ = loop_.GetTime() + kMinWatchMoveInterval;
+    WatchChanges(next_watch_revision_, on_changes_);
   }
 
   void UpdateAccess() {
@@ -251,6 +279,9 @@ class SupervisedEtcdStore final : public EtcdStore {
   bool is_damaged_ = false;
   Callback<std::vector<KeyChange>> on_changes_;  // Empty once the watch has ended.
   Status watch_error_;                           // Not yet delivered.
+  Revision next_watch_revision_ = 0;
+  uint32_t watch_voter_id_ = 0;
+  TimePoint next_watch_move_time_;
   std::optional<CallbackGuard> watch_guard_;
   CallbackGuard guard_;
   PeriodicTimer timer_;

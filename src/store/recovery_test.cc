@@ -268,5 +268,72 @@ TEST_F(RecoveryTest, AllMembersWipedStartEmptyOnceTheLossIsAccepted) {
   ExpectContents(ElementsAre(Key("a")));
 }
 
+// Drops the frames from one peer, whose connection stays open.
+class FilteringTransport final : public Transport, private TransportHandler {
+ public:
+  explicit FilteringTransport(std::unique_ptr<Transport> transport)
+      : transport_(std::move(transport)) {}
+  void SetBlockedPeer(uint32_t peer_index) { blocked_index_ = peer_index; }
+
+  void SetHandler(TransportHandler& handler) override {
+    handler_ = &handler;
+    transport_->SetHandler(*this);
+  }
+  void SendFrame(uint32_t peer_index, Frame frame) override {
+    transport_->SendFrame(peer_index, std::move(frame));
+  }
+  size_t GetQueuedBytes(uint32_t peer_index) const override {
+    return transport_->GetQueuedBytes(peer_index);
+  }
+  void CloseConnection(uint32_t peer_index) override { transport_->CloseConnection(peer_index); }
+
+ private:
+  void OnConnected(const PeerIdentity& peer) override { handler_->OnConnected(peer); }
+  void OnFrame(uint32_t peer_index, Frame frame) override {
+    if (peer_index != blocked_index_) handler_->OnFrame(peer_index, std::move(frame));
+  }
+  void OnDisconnected(uint32_t peer_index) override { handler_->OnDisconnected(peer_index); }
+
+  std::unique_ptr<Transport> transport_;
+  TransportHandler* handler_ = nullptr;
+  std::optional<uint32_t> blocked_index_;
+};
+
+TEST_F(RecoveryTest, NonVoterContinuesItsWatchWhileAnyVoterIsSilent) {
+  ConfigureCluster(4);
+  FilteringTransport* filter = nullptr;
+  coordinators_[3].wrap_transport = [&](std::unique_ptr<Transport> transport) {
+    auto wrapper = std::make_unique<FilteringTransport>(std::move(transport));
+    filter = wrapper.get();
+    return wrapper;
+  };
+  StartAll();
+  WaitForAllMarkers();
+  StartCoordinator(3);
+  const Revision first_revision = CommitTransaction(GetStore(3), {}) + 1;
+  Revision next_revision = first_revision;
+  KeyValueStore::Callback<std::vector<KeyChange>> on_changes;
+  on_changes = [&](const Result<std::vector<KeyChange>>& changes) {
+    // A watch on a paused member reports no error, unless it is still being opened.
+    if (changes.GetStatus().GetCode() == StatusCode::kUnavailable)
+      return GetStore(3).WatchChanges(next_revision, on_changes);
+    ASSERT_TRUE(changes.IsOk()) << changes.GetStatus().GetMessage();
+    for (const KeyChange& change : *changes) EXPECT_EQ(change.revision, next_revision++);
+  };
+  GetStore(3).WatchChanges(first_revision, on_changes);
+  const auto write_and_await_change = [&] {
+    const Revision revision = CommitTransaction(GetStore(3), {.puts = {{"a", "a"}}});
+    return testing::RunLoopUntil(loop_, [&] { return next_revision > revision; });
+  };
+  EXPECT_TRUE(write_and_await_change());
+  for (uint32_t id = 0; id < 3; ++id) {
+    filter->SetBlockedPeer(id);
+    SignalMember(id, SIGSTOP);
+    EXPECT_TRUE(write_and_await_change()) << "voter " << id;
+    SignalMember(id, SIGCONT);
+  }
+  StopCoordinator(3);
+}
+
 }  // namespace
 }  // namespace codedlm::store
