@@ -173,7 +173,9 @@ TEST_F(MemberSupervisorTest, OnlyDatabaseWithOtherContentIsALoss) {
   StartCoordinator(0);
   ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
   ExpectNoAccess(0);
-  ASSERT_TRUE(GetStore(0).AcceptLoss().IsOk());
+  const Result<std::string> description = GetStore(0).AcceptLoss();
+  ASSERT_TRUE(description.IsOk());
+  EXPECT_THAT(*description, ::testing::StartsWith("no disk is known to be intact"));
   EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("revived")));
 }
 

@@ -350,7 +350,13 @@ Result<std::string> MemberTrust::AcceptLoss() {
         "and run 'codedlm store accept-loss' if 'codedlm status' still asks for it",
         *holder_id);
   }
-  const std::string description = DescribeLoss(*loss);
+  std::string description = DescribeLoss(*loss);
+  // kept_marker counts only intact disks, but another disk can be the survivor too.
+  if (loss->kept_marker() == 0 && !FindLoss(voters)) {
+    description =
+        "no disk is known to be intact. Any requests, new API keys, key revocations, exclusions "
+        "and board replacements that the surviving disk lacks are lost";
+  }
   spdlog::warn("the administrator has accepted a loss: {}", description);
   // A repeated command keeps the result of the first one, which could still use the records.
   if (!IsLossAccepted(voters)) trust_.clear_refuted_mask();
