@@ -115,7 +115,7 @@ def test_low_descriptor_limit_lowers_the_number_of_open_requests(cleanups):
 @pytest.fixture
 def unsanitized_binary():
     if re.search(rb"__[at]san_init", Path(get_binary_path()).read_bytes()):
-        pytest.skip("a sanitizer ends the process at a limit of address space")
+        pytest.skip("a sanitizer's shadow memory exceeds the limits of address space and RSS")
 
 
 @contextmanager
@@ -194,6 +194,7 @@ def test_threads_leave_address_space_for_requests(cleanups):
     assert {call.result() for call in calls} == {200, 429}
 
 
+@pytest.mark.usefixtures("unsanitized_binary")
 def test_nested_arrays_take_no_more_memory_than_their_text(cleanups):
     proxy, url = start_proxy_process(cleanups, start_coordinator(cleanups, lambda _: 401))
     body = b'{"metadata":[%s0]}' % ((b"[" * 20 + b"0" + b"]" * 20 + b",") * 49_000)
