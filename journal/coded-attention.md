@@ -50,3 +50,21 @@ hole in one session would make a device useless for all of them.
   failure came in the run's last second and showed nothing. A third run moved it earlier, into the
   rebuild: all 25 streams continued within 2.4 s, nothing was recomputed, and no process passed 3.33 GB.
   The second run's 6,025 tokens equal the reference, and the third run's 2,525 equal the second's.
+
+## Rebuilds beside 25 long sessions on `small`
+
+At e3fc4c0, 25 answers with distinct prompts of 4,000 tokens decoded while devices were killed and restarted. The 17 nodes shared three
+cores of a busy machine, and `resident_cache_bytes` was 170 MB, about half of each coordinator's blocks. One run:
+
+| Phase | Duration, s | Tokens/s | Median gap, s | Largest gap, s |
+|---|---|---|---|---|
+| Before each of the four faults | 25 to 45 | 13.0 to 14.8 | 1.7 to 1.9 | 2.3 to 3.2 |
+| One device reboots | 49 | 11.6 | 2.1 | 2.8 |
+| One is wiped | 51 | 10.3 | 2.4 | 3.4 |
+| Two reboot | 65 | 9.9 | 2.4 | 4.0 |
+| Two are wiped | 88 | 7.8 | 2.6 | 7.7 |
+| After the last rebuild | 25 | 6.6 | 3.5 | 4.4 |
+
+Every answer got at least 19 tokens during each rebuild. 9,525 shares were rebuilt, and no token was recomputed. The answers then continued on
+ten devices, six of them rebuilt, and all 25 equal the reference. The slowdown in the last two rows outlasted the rebuild. Other work on the
+machine is the likely cause, but that was not measured.

@@ -88,7 +88,7 @@ standard library, and the tool must run on bare machines. An asyncio version was
 
 ## What the sanitizer and soak runs found
 
-ThreadSanitizer reported no race, but only part of the stage has run: 168 test cases, of which about 25
+The first ThreadSanitizer run reported no race, but covered only 168 test cases, of which about 25
 start a station. At -Og on saturated cores, one long-context test took over 8 minutes, and the run was
 stopped.
 
@@ -101,6 +101,29 @@ been renamed.
 In the one-hour soak, coordinator 0's disk use rose by 64 MB in each third, which the growth check allows.
 The directory showed that etcd had deleted its first log file, so the use is bounded. One hour is too
 short for that check to tell this pattern from a leak of the same rate.
+
+### ThreadSanitizer on 0.4.0
+
+With g++ 12 at -Og, eight workers on eight cores finished 239 of 756 tests in 23 minutes, and five of those timed out.
+The cores were saturated, with 70% of the time in the sanitizer's runtime. CPU seconds on `tiny`, one run each:
+
+| Build | `reference`, 350 tokens | A station, three answers of 50 tokens |
+|---|---|---|
+| Release | 0.02 | 4 |
+| g++ 12, -Og | 1.20 | 47 |
+| g++ 12, -O2 | 0.51 | 36 |
+| Clang 14, -O2 (kept) | 0.09 | 17 |
+
+Clang does not instrument accesses of more than 16 bytes, so it misses a race in which one side is an AVX load or store.
+With g++ at -O2 on three cores, `test_threads.py` still timed out.
+
+At e3fc4c0, the Clang build ran all 756 tests in 37 minutes, with six workers on eight cores. No process reported a race.
+749 tests passed, and five failed as expected. In the other two, a coordinator became `impaired` for lack of CPU time, and its requests moved:
+`test_shares_that_are_sent_in_parts_carry_the_sessions` and `test_damaged_coordinator_repairs_its_cache_and_hands_its_requests_over`.
+With the release build and as many workers, each passed 10 of 10 runs.
+
+The stage had two further defects. It did not build `kernels_benchmark`, which one test runs. It also searched only the logs of
+`start_checked_station` for reports, and not those of boards, proxies or other stations. Every process now writes its reports to a file.
 
 ## Measurements of version 0.1.0
 
