@@ -7,8 +7,6 @@
 namespace codedlm::coordinator {
 namespace {
 
-// A delay of this length is reported as a pause.
-constexpr uint64_t kPauseTicks = ConvertToTicks(std::chrono::seconds(3));
 constexpr uint32_t kMaxCacheFailureCount = 3;
 constexpr size_t kMaxAnswerPassCount = 3;
 

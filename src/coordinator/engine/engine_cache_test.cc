@@ -246,6 +246,46 @@ TEST_F(EngineCacheTest, RecomputesWhileOneDeviceKeepsRestarting) {
   ExpectReferenceAnswers();
 }
 
+// The parameter is the mode of a second liar.
+class WithheldCacheShareTest : public EngineCacheTest,
+                               public ::testing::WithParamInterface<testing::LieMode> {};
+
+// A paused owner loses its jobs, which cancels their rounds before they can time out.
+TEST_P(WithheldCacheShareTest, RecomputesWithoutReportingAPause) {
+  StartStation();
+  StartJob(0, "first", MakePrompt(1, 200), 1);
+  ExpectReferenceAnswers();
+  const uint32_t restart_count = GetParam() == testing::LieMode::kNone ? 4 : 3;
+  for (uint32_t slot = 2; slot < 2 + restart_count; ++slot) StartDevice(slot);
+  WaitUntilReady(kDeviceCount);
+  SetLie(1, GetParam(), testing::LieScope::kAttention);
+  engines_[0]->filter.should_drop = [](uint32_t slot, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    return slot == 0 && message.ParseFromString(frame.header) && message.has_round();
+  };
+  StartJob(0, "second", MakePrompt(1, 200), 20);
+  const std::string& pause_reason = engines_[0]->status.pause_reason;
+  WaitUntil([&] { return answers_["second"].size() == 20 || !pause_reason.empty(); });
+  EXPECT_THAT(pause_reason, IsEmpty());
+  ExpectReferenceAnswers();
+}
+
+INSTANTIATE_TEST_SUITE_P(LieModes, WithheldCacheShareTest,
+                         ::testing::Values(testing::LieMode::kNone, testing::LieMode::kOffByOne,
+                                           testing::LieMode::kWithholdShare));
+
+TEST_F(EngineCacheTest, BriefPartitionOfARequiredDeviceCausesNoRecomputation) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 200), 40);
+  WaitForTokens("job", 20);
+  for (uint32_t slot = 1; slot < 5; ++slot) StartDevice(slot);
+  network_.BlockLink(0, kEngineCount);
+  scheduler_.RunFor(std::chrono::milliseconds(2500));
+  network_.HealPartitions();
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+}
+
 TEST_F(EngineCacheTest, StandbyTakesOverWithoutRecomputing) {
   StartStation();
   StartJob(0, "job", MakePrompt(1, 600), 40);

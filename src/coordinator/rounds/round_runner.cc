@@ -267,14 +267,33 @@ void RoundRunner::AskAllDevices(Round& round) {
   dispatcher_.RequestAllShares(round, ~coding::SlotMask{0});
 }
 
+// Returns whether a foreground cache round waits only for devices that answer pings, and would have
+// a quorum without them if the other ready devices stored its blocks.
+bool RoundRunner::CanReplacePendingDevices(const Round& round) const {
+  if (round.spec.request.has_weights() || round.spec.request.is_background()) return false;
+  const RoundAttempt& attempt = round.attempt;
+  const coding::SlotMask open_slots = dispatcher_.GetEligibleSlots(round) & ~attempt.failed_slots;
+  const coding::SlotMask pending_slots = open_slots & attempt.replies.GetPendingSlots();
+  const coding::SlotMask ready_slots = devices_.GetReadySlots();
+  return pending_slots != 0 && (ready_slots & ~open_slots) != 0 &&
+         devices_.HasQuorum(ready_slots & ~pending_slots) &&
+         (open_slots & ~devices_.GetSynchronizedSlots(attempt.start_tick + 1)) == 0;
+}
+
 // Repeats a weight round, or fails a cache round, if no further reply can get it accepted.
 void RoundRunner::EndExhaustedAttempt(const RoundPointer& round) {
   RoundAttempt& attempt = round->attempt;
   const uint64_t age = devices_.GetTick() - attempt.start_tick;
-  const bool is_timed_out = age >= kAttemptTimeoutTicks;
+  // A pause moves the jobs to another owner, which cancels their rounds. Only a round that times
+  // out earlier records its failed devices, and so causes a repair or a recomputation.
+  const uint64_t timeout_ticks =
+      CanReplacePendingDevices(*round) ? kPauseTicks : kAttemptTimeoutTicks;
+  // A device that is asked only in this call must have time to reply.
+  const bool is_timed_out =
+      age >= (round->state == RoundState::kAskingAll ? timeout_ticks : kAttemptTimeoutTicks);
   const coding::SlotMask eligible_slots = dispatcher_.GetEligibleSlots(*round);
   if (round->state != RoundState::kAskingAll) {
-    if (age < kAttemptTimeoutTicks / 2 &&
+    if (age < timeout_ticks / 2 &&
         (attempt.replies.GetPendingSlots() & eligible_slots & ~attempt.failed_slots) != 0) {
       return;
     }

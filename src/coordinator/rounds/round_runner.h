@@ -72,6 +72,7 @@ class RoundRunner final : private DeviceObserver {
   void ReviewAllRounds();
   void CoverTiles(Round& round);
   void AskAllDevices(Round& round);
+  bool CanReplacePendingDevices(const Round& round) const;
   void EndExhaustedAttempt(const RoundPointer& round);
   void FailRound(const RoundPointer& round, coding::SlotMask failed_slots);
 

@@ -13,4 +13,7 @@ constexpr uint64_t ConvertToTicks(std::chrono::milliseconds duration) {
   return duration / kTickPeriod;
 }
 
+// A delay of this length is reported as a pause.
+inline constexpr uint64_t kPauseTicks = ConvertToTicks(std::chrono::seconds(3));
+
 }  // namespace codedlm::coordinator
