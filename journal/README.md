@@ -115,6 +115,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [absent-former-voter-refuses-request](bugs/absent-former-voter-refuses-request.md): A voter of 0.2.0 that was down counted as upgraded, and later refused a request
 - [absent-old-coordinator-loses-call](bugs/absent-old-coordinator-loses-call.md): A coordinator of 0.3.0 that was down at the acknowledgment still lost or repeated a held call
 - [accept-loss-leaves-stale-mirrors](bugs/accept-loss-leaves-stale-mirrors.md): After `accept-loss`, two coordinators kept serving the former history
+- [accept-loss-reports-revision-zero](bugs/accept-loss-reports-revision-zero.md): `accept-loss` reported that every revision was lost, although it kept a disk
 - [accept-loss-waits-for-impaired-coordinator](bugs/accept-loss-waits-for-impaired-coordinator.md): `store accept-loss` waited for five minutes and failed if a coordinator was impaired or lacked the model
 - [accept-loss-waits-for-model](bugs/accept-loss-waits-for-model.md): After a restore whose model had been deleted, `store accept-loss` failed and the status promised a copy that could not come
 - [activation-bit-flip-changes-tokens](bugs/activation-bit-flip-changes-tokens.md): One flipped bit in a waiting pass changed the answer, and the wrong block stayed in the cache
@@ -172,6 +173,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [enroll-disables-update-rollback](bugs/enroll-disables-update-rollback.md): After `codedlm enroll`, a failed `station update` rolled back to the same faulty configuration
 - [enroll-from-backup-reverts-addresses](bugs/enroll-from-backup-reverts-addresses.md): `enroll` from a backup put a station's former addresses into the registry
 - [enroll-hides-move-on-former-version](bugs/enroll-hides-move-on-former-version.md): On boards of 0.3.0, `codedlm enroll` hid a new `data_directory` from `station update --all-at-once`
+- [enrolled-host-blocks-update](bugs/enrolled-host-blocks-update.md): `enroll` of the only coordinator's new host blocked each update
 - [environment-overrides-directory](bugs/environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
 - [equal-serial-revocation-is-not-stored](bugs/equal-serial-revocation-is-not-stored.md): A revocation with the serial of an active record was never stored
 - [every-peer-resends-registry](bugs/every-peer-resends-registry.md): Every peer sent its own copy of the registry, which delayed a revocation
@@ -289,9 +291,11 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [moved-data-directories-empty-store](bugs/moved-data-directories-empty-store.md): `station update --all-at-once` with another `data_directory` started the station with an empty store
 - [moved-data-fork-report-stays](bugs/moved-data-fork-report-stays.md): An empty store that ran for minutes left three intact disks stopped with a loss
 - [moved-data-restores-old-certificate](bugs/moved-data-restores-old-certificate.md): Moving the coordinators' `data_directory` brought their expired HTTPS certificates back
+- [moves-cancel-cache-round-timeout](bugs/moves-cancel-cache-round-timeout.md): A request whose cache needed a withholding device moved between owners, and could be refused within the fault budget.
 - [name-revocation-misses-reissued-key](bugs/name-revocation-misses-reissued-key.md): A revocation by name missed a replacement key from a computer whose clock was ahead
 - [no-acknowledgement-with-peer](bugs/no-acknowledgement-with-peer.md): With one voter and most devices down, no request is acknowledged, although a peer station could run it
 - [node-id-reinterpreted](bugs/node-id-reinterpreted.md): `--device 010` named device 8, and an empty id named device 0
+- [non-voter-waits-for-silent-voter](bugs/non-voter-waits-for-silent-voter.md): A silent voter stopped the streams of a non-voter for 7 s
 - [object-arguments-altered-in-prompt](bugs/object-arguments-altered-in-prompt.md): Arguments that a client sent as an object were sorted and rounded in the prompt
 - [old-etcd-cannot-start-epoch](bugs/old-etcd-cannot-start-epoch.md): The package accepted releases of etcd on which a recovery never starts
 - [one-board-gets-two-slots](bugs/one-board-gets-two-slots.md): Two simultaneous approvals gave one board two device slots
@@ -301,8 +305,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [other-model-directory-stops-station](bugs/other-model-directory-stops-station.md): After a return to the first model, another model in `model_directory` stopped the station
 - [outcome-and-tokens-vanish](bugs/outcome-and-tokens-vanish.md): A refused request ran again after a rollback, and a resume got a final 400
 - [outdated-coordinator-suspends-added-one](bugs/outdated-coordinator-suspends-added-one.md): A coordinator that missed an update stopped the coordinator that the update added
+- [outdated-record-rolls-back-later-update](bugs/outdated-record-rolls-back-later-update.md): The record of an earlier update made a rollback undo later updates
 - [partial-address-change-stops-store](bugs/partial-address-change-stops-store.md): After two voters moved while the third was empty, the store never started
 - [partial-enroll-blocks-undo](bugs/partial-enroll-blocks-undo.md): `enroll` refused to undo an edit that only one coordinator had
+- [partial-move-blocks-recovery](bugs/partial-move-blocks-recovery.md): After a partial move of the store, the refusals of an update from a backup were circular
 - [partitioned-owner-pins-devices](bugs/partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
 - [paused-coordinator-fills-devices](bugs/paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
 - [paused-coordinator-holds-device-cache](bugs/paused-coordinator-holds-device-cache.md): The blocks of a paused coordinator filled the devices, and the others refused admitted requests
@@ -331,11 +337,13 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [ready-peer-hides-paused-owner](bugs/ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
 - [recovery-drops-completed-answer](bugs/recovery-drops-completed-answer.md): The recovery from two broken coordinators dropped the end of a delivered answer
 - [recovery-from-backup-reverts-code](bugs/recovery-from-backup-reverts-code.md): The recovery of two coordinators from a backup gave the spares a former n, k and f
+- [recovery-reports-stopped-store-as-running](bugs/recovery-reports-stopped-store-as-running.md): A recovery with spares of version 0.2.0 reported a stopped store as running
 - [refused-replacement-changes-key](bugs/refused-replacement-changes-key.md): `replace --new-api-key` changed the key before it refused another n, k or f
 - [registry-resends-clog-link](bugs/registry-resends-clog-link.md): Repeated registry records delayed a revocation on a slow link
 - [reinstall-deleted-model](bugs/reinstall-deleted-model.md): The first model could not be installed again after `model_directory` was deleted
 - [relative-data-directory-erased](bugs/relative-data-directory-erased.md): `station update` deleted the data of every node whose `data_directory` was a relative path
 - [removal-rollback-fails](bugs/removal-rollback-fails.md): The rollback of a coordinator's removal from a shared board failed with "there is no coordinator 3"
+- [removal-truncates-registry-exchange](bugs/removal-truncates-registry-exchange.md): A removed station's revocations reached a reconnected station only in part
 - [removal-without-quorum](bugs/removal-without-quorum.md): With one voter down, two exits of another's etcd stopped the store for good
 - [removed-coordinator-hides-shared-device](bugs/removed-coordinator-hides-shared-device.md): After the removal of a shared board's coordinator, `station update` silently skipped that board's device
 - [removed-coordinator-keeps-old-key](bugs/removed-coordinator-keeps-old-key.md): A coordinator that `station update` had removed kept serving the store to a replaced key
@@ -354,6 +362,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [repeated-drain-is-not-renewed](bugs/repeated-drain-is-not-renewed.md): A repeated `drain` did not renew its 30 minutes
 - [repeated-key-creation-conflicts](bugs/repeated-key-creation-conflicts.md): A repeated key creation got 409 while the first was in flight
 - [repeated-nonce-restores-revoked-key](bugs/repeated-nonce-restores-revoked-key.md): A repeated key creation made a revoked key valid again
+- [repeated-update-loses-all-at-once](bugs/repeated-update-loses-all-at-once.md): A repeated update lost `--all-at-once` after an incomplete rollback
 - [repeated-update-skips-rollback](bugs/repeated-update-skips-rollback.md): A repeated `station update --all-at-once` exited 0 while every device kept exiting
 - [replace-installs-unapplied-code](bugs/replace-installs-unapplied-code.md): `replace --coordinator` gave the new coordinator an n, k or f that no update had applied
 - [replace-issues-refused-coordinator](bugs/replace-issues-refused-coordinator.md): `codedlm replace --coordinator` issued a generation that the voters refuse
@@ -402,10 +411,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [stale-import-reissues-revoked-member](bugs/stale-import-reissues-revoked-member.md): An import from a restored backup gave a revoked member a new key
 - [stale-marker-hides-second-removal](bugs/stale-marker-hides-second-removal.md): The confirmation of a station's first removal hid its second removal
 - [stale-model-directory-overwrites-shards](bugs/stale-model-directory-overwrites-shards.md): A coordinator with a former model made every device overwrite its shards
+- [stale-non-voter-blocks-recovery](bugs/stale-non-voter-blocks-recovery.md): A non-voter that had missed a move of the store blocked the update from a backup
 - [stale-replacement-erases-store](bugs/stale-replacement-erases-store.md): An approval that was not in the store made current coordinators erase their stores
 - [stale-survivor-evicts-current-voters](bugs/stale-survivor-evicts-current-voters.md): The survivor of an interrupted recovery later evicted the two voters that had served without it
 - [stale-tab-overwrites-answer](bugs/stale-tab-overwrites-answer.md): A frozen tab overwrote a finished answer with its first characters
 - [stale-update-record-skips-checks](bugs/stale-update-record-skips-checks.md): `station update` from a backup with an interrupted update skipped the comparison with the station
+- [starting-learner-blocks-lagging-voter](bugs/starting-learner-blocks-lagging-voter.md): A starting learner kept a lagging voter from running
 - [station-page-resets-slot](bugs/station-page-resets-slot.md): The station page reset a chosen slot to the default whenever any device changed its state
 - [stop-during-outage-sends-no-cancel](bugs/stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
 - [stop-string-missed-in-leading-whitespace](bugs/stop-string-missed-in-leading-whitespace.md): A stop string that began in an answer's leading whitespace was missed

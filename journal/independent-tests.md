@@ -73,6 +73,8 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | e3fc4c0 | 19 random sequences of operator actions with 154 interruptions; nine ended early, six of them probably by the harness | Nothing beyond the listed bugs |
 | 6d9777a to bd12bdf | 710 rounds of store faults by two testers, with 13 restores and 14 cycles of upgrade and downgrade | No loss. One outage, which is listed |
 | b4ce05a | 61 long lookaheads, 26 of them under 23 coordinator kills | 50 equal the reference; 11 reached the proxy's retry limit |
+| c2b7337 and later | 97 rounds of revocations on four stations with faults, 41 of them with a peer of 0.3.0; 32 interrupted or failing updates | Each revocation arrived within 2.1 s of the fault's end. No drain or replaced key remained |
+| cbe2c52 | 121 constrained answers of a station; 4,000 random requests | All equal the reference; no crash or hang. Of 70 requests with strict tools, 27 were invalid on SmolLM2-135M (none with 0.3.0), and 5 on SmolLM2-360M |
 
 ## Not run
 
@@ -87,3 +89,5 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
   with "address already in use", probably because the harness took a process whose threads still ran for ended.
 - By reading: with about 117 ms of
   round trip to the devices, late answers could pause a prompt until it is refused.
+- By reading: a marker can get the checksum of a term's uncommitted second entry, which could give a false report of a fork. A learner whose etcd restarts after its first
+  status reply could still block a lagging voter that restarts too.
