@@ -1,6 +1,7 @@
 """`station update` ends the coordinators' drains that it has started, and no others."""
 
 import fcntl
+import shutil
 import subprocess
 
 from board_network import STATION, requires_root
@@ -50,3 +51,16 @@ def test_update_ends_the_drain_of_its_interrupted_run_but_not_the_operators(netw
     assert "Boards updated: 0." in network.run_on_station("station", "update", "--all-at-once")
     assert list_drained_ids(network) == [other_id]
     network.check_answer(network.connect_client((other_id + 1) % 3))
+
+
+def test_resumed_update_keeps_the_operators_drain_of_a_restarted_coordinator(network):
+    set_up_station(network, 3)
+    record = network.directory / STATION / "unfinished-update"
+    network.edit_spec(COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}notice = 'Changed'\n")
+    drained_id = interrupt_update_after_first_drain(network)
+    record_copy = shutil.copytree(record, network.directory / "record-copy")
+    network.run_on_station("station", "update", "--all-at-once")
+    record_copy.rename(record)  # As if the interruption had preceded the board's confirmation.
+    network.connect_client(drained_id).fetch_json("/v1/maintenance/drains/coordinator", "POST")
+    assert "Boards updated: 0." in network.run_on_station("station", "update")
+    assert list_drained_ids(network) == [drained_id]

@@ -76,6 +76,7 @@ class StationUpdate {
     FetchCoordinatorGenerations(former_client);
     change_.boards =
         installer_.FindMemberBoards(change_.spec, coordinator_generations_, change_.missing_nodes);
+    RemoveEndedDrains();
     if (record_.IsInProgress() && is_key_order_known_) {
       CODEDLM_RETURN_IF_ERROR(EndSettledUpdate(former_client));
     }
@@ -651,6 +652,18 @@ class StationUpdate {
       CODEDLM_RETURN_IF_ERROR(RecordDrain(client, change_.status, node));
     }
     return {};
+  }
+
+  // A coordinator that got the enrolled files during the interrupted run has restarted, so its
+  // present drain is the operator's. A record of version 0.3.0 has no digests that show this.
+  void RemoveEndedDrains() {
+    if (record_.found_digests.empty()) return;
+    for (const station::ReportingBoard& board : SelectCoordinatorBoards(change_.boards)) {
+      const station::ReportedNode& node = board.nodes[0];
+      if (!record_.found_digests.contains(node.files_digest) && HasEnrolledFiles(board)) {
+        record_.drained_nodes.erase(station::FormatNodeName(node.name));
+      }
+    }
   }
 
   bool HasOwnDrain(size_t coordinator_id) const {
