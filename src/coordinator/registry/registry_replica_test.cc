@@ -1,5 +1,6 @@
 #include "coordinator/registry/registry_replica.h"
 
+#include <gtest/gtest-spi.h>
 #include <openssl/evp.h>
 
 #include <deque>
@@ -301,6 +302,33 @@ TEST_F(RegistryCatchUpTest, RemovedPeerSendsItsRemovalAfterAllOtherRecords) {
     ASSERT_EQ(records.size(), current_registry_.GetRecords().size());
     EXPECT_TRUE(records.back() == removal);
   }
+}
+
+TEST_F(RegistryCatchUpTest, KnownIssueSlowSourceSendsItsRecordsToEveryPeer) {
+  cooperative::Registry initial_registry{signing_key_};
+  for (const auto& record : current_registry_.ListRecords(cooperative::kStationRecordPrefix)) {
+    ASSERT_TRUE(initial_registry.MergeRecord(record.signed_bytes).IsOk());
+  }
+  // All stations are connected to each other, and only station 0 has the members.
+  for (uint32_t index = 0; index < kPeerCount; ++index) {
+    peers_[index] = CreateReplica(index == 0 ? current_registry_ : initial_registry,
+                                  station_names_[index], peer_transports_[index], station_names_);
+    for (uint32_t peer_index = 0; peer_index < kPeerCount; ++peer_index) {
+      if (peer_index != index) peer_transports_[index].handler->OnConnected({.index = peer_index});
+    }
+  }
+  size_t sent_record_count = 0;
+  for (int step = 0; step < 50; ++step) {
+    RunFor(0.1);
+    for (uint32_t index = 0; index < kPeerCount; ++index) {
+      for (const auto& [peer_index, frame] : std::exchange(peer_transports_[index].messages, {})) {
+        const auto update = cooperative::DecodeRegistryUpdate(frame.header);
+        if (index == 0) sent_record_count += update->signed_records.size();
+        peer_transports_[peer_index].handler->OnFrame(index, frame);
+      }
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent_record_count, 2 * kMemberCount), "sent_record_count");
 }
 
 TEST_F(RegistryCatchUpTest, PeersOfAFormerVersionExchangeRecordsWithoutRequests) {
