@@ -13,11 +13,14 @@ watch 3 s after that.
 A non-voter prefers a serving voter that is in contact. When the voter of its watch is out of contact, it continues the watch at the next revision on
 another one. The mirror sees no error, which would abort a load in progress. With no serving voter in contact, it behaves as before.
 
+The first version also selected a voter whose member had no leader or answered no call. An independent tester of the store (a model) showed that a pause of
+0.7 s of the healthy voter then stopped streams for up to 8 s, instead of 0.8 s. The selected voter must now report a `voting_member_id`.
+
 ## Cost
 
 The watch moves at most once in 5 s, so that lapses of contact on a saturated link cannot keep interrupting it. A write that was already sent to the silent
-voter is still repeated only after 2 s.
+voter is still repeated only after 2 s. If the voter in use is cut off from the other voters only, the gap is still 7 to 8 s.
 
-## Test
+## Tests
 
-`RecoveryTest.NonVoterContinuesItsWatchWhileAnyVoterIsSilent`.
+`RecoveryTest.NonVoterContinuesItsWatchWhileAnyVoterIsSilent` and `RecoveryTest.NonVoterSkipsAVoterWhoseMemberIsUnresponsive`.

@@ -184,12 +184,13 @@ class SupervisedEtcdStore final : public EtcdStore {
     return (options_.coordinator_id + server_index) % GetVoterCount(options_.coordinators.size());
   }
 
-  // Directs later calls to a serving voter in contact. Returns false if there is none.
+  // Directs later calls to a serving voter in contact whose member has a leader. Returns false if
+  // there is none.
   bool SelectVoterInContact() {
     const VoterStates voters = exchange_.GetVoterStates();
     return client_->SelectServer([&](size_t index) {
       const proto::MemberState* state = voters[GetVoterId(index)];
-      return state != nullptr && IsServing(*state);
+      return state != nullptr && IsServing(*state) && state->voting_member_id() != 0;
     });
   }
 
