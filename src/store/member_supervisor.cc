@@ -162,7 +162,7 @@ void MemberSupervisor::RunTick() {
 void MemberSupervisor::ExcludeOwnPause() {
   const TimePoint time = loop_.GetTime();
   if (time - std::exchange(tick_time_, time) < kMaxTickGap) return;
-  healthy_time_ = attached_time_ = forced_write_time_ = time;
+  healthy_time_ = attached_time_ = nonblocking_time_ = forced_write_time_ = time;
   epoch_change_.DeferProposal({});
 }
 
@@ -273,6 +273,13 @@ void MemberSupervisor::SuperviseRunningMember(const VoterStates& voters) {
   if (!HasLeader(voters) && time - start_time_ > kStableUptime) state_.set_is_failing(false);
   if (state_.is_forked()) return StopMember("its log contradicts its peers' committed entries");
   if (!trust_.MayRun(voters)) return StopMember("it is behind, and no current member supports it");
+  // A restarted learner answers no status call without a quorum, which needs the lagging voter.
+  if (HasLeader(voters) || !IsNewMemberBlockingCatchUp(voters, options_.coordinator_id))
+    nonblocking_time_ = time;
+  if (time - nonblocking_time_ > kStrandedLearnerDelay) {
+    catch_up_deadline_ = time + options_.stuck_timeout;
+    return StopMember("there is no leader, and it keeps a lagging voter from running");
+  }
   if (time - healthy_time_ > options_.stuck_timeout) {
     replacement_deadline_ = time + kReplacementTimeout;
     return StopMember("it does not follow the leader");
@@ -341,6 +348,8 @@ std::string MemberSupervisor::SuperviseStoppedMember(const VoterStates& voters) 
     return "this disk's log contradicts another voter's or the devices' record; waiting for both "
            "other voters";
   if (!trust_.MayRun(voters)) return trust_.DescribeWait();
+  if (time < catch_up_deadline_ && IsNewMemberBlockingCatchUp(voters, own_id))
+    return "waiting for a lagging voter to catch up";
   if (has_leader && !owner_check_.IsOwnerKnown())
     return "asking the leader whether this disk holds this coordinator's member";
   if (!state_.needs_new_cluster()) {
@@ -410,7 +419,7 @@ void MemberSupervisor::StartMember(const EtcdLaunch& launch) {
   process_guard_.emplace();
   is_probing_ = false;
   log_.reset();
-  start_time_ = healthy_time_ = loop_.GetTime();
+  start_time_ = healthy_time_ = nonblocking_time_ = loop_.GetTime();
   replacement_deadline_ = {};
   // The only member of a forced cluster needs time to replay its log and elect itself.
   const bool is_only_member = is_forced_ || launch.forces_new_cluster;

@@ -105,6 +105,10 @@ class MemberSupervisor {
   bool needs_operator_ = false;  // The running member's wait_reason_ outlasts a successful probe.
   // Until this time, the member stays stopped unless it can be replaced.
   TimePoint replacement_deadline_;
+  // When the member started, or last ran with a leader or without blocking a lagging voter.
+  TimePoint nonblocking_time_;
+  // Until this time, the member stays stopped if it would block a lagging voter.
+  TimePoint catch_up_deadline_;
   TimePoint earliest_start_time_;
   TimePoint start_time_;
   // When the member last knew its leader, had none to follow, or made progress.

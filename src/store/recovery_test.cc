@@ -9,6 +9,7 @@
 #include "store/etcd_process.h"
 #include "store/member_directory.h"
 #include "store/recovery_fixture.h"
+#include "store/start_policy.h"
 
 namespace codedlm::store {
 namespace {
@@ -268,11 +269,14 @@ TEST_F(RecoveryTest, AllMembersWipedStartEmptyOnceTheLossIsAccepted) {
   ExpectContents(ElementsAre(Key("a")));
 }
 
-// Drops the frames from one peer, whose connection stays open.
+// Drops the frames from one peer, and those for which `accept_state` returns false. The connections
+// stay open.
 class FilteringTransport final : public Transport, private TransportHandler {
  public:
-  explicit FilteringTransport(std::unique_ptr<Transport> transport)
-      : transport_(std::move(transport)) {}
+  using StateFilter = std::function<bool(uint32_t peer_index, const proto::MemberState&)>;
+
+  explicit FilteringTransport(std::unique_ptr<Transport> transport, StateFilter accept_state = {})
+      : transport_(std::move(transport)), accept_state_(std::move(accept_state)) {}
   void SetBlockedPeer(uint32_t peer_index) { blocked_index_ = peer_index; }
 
   void SetHandler(TransportHandler& handler) override {
@@ -290,11 +294,15 @@ class FilteringTransport final : public Transport, private TransportHandler {
  private:
   void OnConnected(const PeerIdentity& peer) override { handler_->OnConnected(peer); }
   void OnFrame(uint32_t peer_index, Frame frame) override {
+    proto::MemberState state;
+    if (accept_state_ && state.ParseFromString(frame.header) && !accept_state_(peer_index, state))
+      return;
     if (peer_index != blocked_index_) handler_->OnFrame(peer_index, std::move(frame));
   }
   void OnDisconnected(uint32_t peer_index) override { handler_->OnDisconnected(peer_index); }
 
   std::unique_ptr<Transport> transport_;
+  StateFilter accept_state_;
   TransportHandler* handler_ = nullptr;
   std::optional<uint32_t> blocked_index_;
 };
@@ -333,6 +341,73 @@ TEST_F(RecoveryTest, NonVoterContinuesItsWatchWhileAnyVoterIsSilent) {
     SignalMember(id, SIGCONT);
   }
   StopCoordinator(3);
+}
+
+TEST_F(RecoveryTest, NonVoterSkipsAVoterWhoseMemberIsUnresponsive) {
+  ConfigureCluster(4);
+  StartAll();
+  WaitForAllMarkers();
+  std::map<uint32_t, proto::MemberState> states;
+  coordinators_[3].wrap_transport = [&](std::unique_ptr<Transport> transport) {
+    return std::make_unique<FilteringTransport>(std::move(transport),
+                                                [&](uint32_t id, const proto::MemberState& state) {
+                                                  states[id] = state;
+                                                  return id != 0;
+                                                });
+  };
+  SignalMember(1, SIGSTOP);
+  // An election can fail a read. A failure selects another voter, so each attempt needs a restart.
+  bool has_read = false;
+  for (int attempt = 0; attempt < 5 && !has_read; ++attempt) {
+    ASSERT_TRUE(WaitForAccess(2));
+    states.clear();
+    StartCoordinator(3);
+    EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] {
+      return states.contains(1) && states[1].voting_member_id() == 0 && IsServing(states[2]) &&
+             states[2].voting_member_id() != 0;
+    }));
+    has_read = ReadPosition(GetStore(3)).IsOk();
+    StopCoordinator(3);
+  }
+  EXPECT_TRUE(has_read);
+}
+
+TEST_F(RecoveryTest, LaggingVoterRestartsAfterALearnerHasRestarted) {
+  ConfigureCluster(3);
+  // No leader receives is_learner, so none promotes the learner. The filters outlive this scope.
+  const auto blocks_promotion = std::make_shared<bool>(false);
+  const auto has_learner = std::make_shared<bool>(false);
+  for (const uint32_t id : {0, 1}) {
+    coordinators_[id].wrap_transport = [=](std::unique_ptr<Transport> transport) {
+      return std::make_unique<FilteringTransport>(
+          std::move(transport), [=](uint32_t, const proto::MemberState& state) {
+            const bool is_dropped = *blocks_promotion && state.is_learner();
+            *has_learner |= is_dropped;
+            return !is_dropped;
+          });
+    };
+  }
+  StartAll();
+  SaveKeyWithLaggingMarker(1, "a");
+  WaitForDeviceRecords();
+  StopCoordinator(2);
+  WipeDisk(2);
+  *blocks_promotion = true;
+  StartCoordinator(2);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return *has_learner; }));
+  StopCoordinator(1);
+  const pid_t killed_pid = FindMemberProcess(2);
+  SignalMember(2, SIGKILL);
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    const pid_t pid = FindMemberProcess(2);
+    return pid != 0 && pid != killed_pid;
+  }));
+  *blocks_promotion = false;
+  UnblockMarker(1);
+  StartCoordinator(1);
+  ASSERT_TRUE(WaitForAccess(1));
+  ExpectContents(ElementsAre(Key("a")));
+  ExpectVotingMember(2);
 }
 
 }  // namespace

@@ -280,6 +280,19 @@ bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id) {
          !FindLoss(voters) && !FindMaximum(voters, &proto::MemberState::is_failing);
 }
 
+bool IsNewMemberBlockingCatchUp(const VoterStates& voters, uint32_t own_id) {
+  if (CountVotersInContact(voters) < voters.size()) return false;
+  const proto::MemberState& own = *voters[own_id];
+  if (own.marker() > 0 || !own.is_trusted() || own.is_learner() || own.is_starting_learner())
+    return false;
+  const auto is_current = [](const auto* state) { return state->marker() > 0 && IsVoting(*state); };
+  const auto is_lagging = [](const auto* state) {
+    return state->marker() > 0 && !state->is_trusted() && !state->is_failing() &&
+           !state->is_forked();
+  };
+  return std::ranges::any_of(voters, is_current) && std::ranges::any_of(voters, is_lagging);
+}
+
 bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id) {
   const Marker highest_marker = FindHighestMarker(voters);
   const uint32_t epoch = FindEpoch(voters);

@@ -69,6 +69,10 @@ bool IsSoleSurvivor(const VoterStates& voters, uint32_t own_id);
 // quorum and has only one voter with a marker. That voter must become the sole survivor.
 bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id);
 
+// Whether this member has no marker and may have been promoted, so that MayCatchUp is false for a
+// lagging voter while it runs, although the third voter is trusted and runs.
+bool IsNewMemberBlockingCatchUp(const VoterStates& voters, uint32_t own_id);
+
 // Whether this voter must carry its data into the epoch that has just been started. Of the intact
 // disks it has the most up-to-date log, which includes every committed entry that any of them has.
 // If the devices have refuted neither of two forked logs, it has the lower marker.

@@ -185,6 +185,28 @@ TEST_F(StartPolicyTest, NewMemberBlocksALaggingOneOnlyIfItMayHaveBeenPromoted) {
   EXPECT_FALSE(MayCatchUp(voters_, 1, 9));
 }
 
+TEST_F(StartPolicyTest, NewMemberStopsOnlyForALaggingVoterThatCanThenRun) {
+  SetMarkers({9, 5, 0});
+  for (const size_t id : {0, 2}) {
+    states_[id].set_is_running(true);
+    states_[id].set_is_trusted(true);
+  }
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(IsNewMemberBlockingCatchUp(voters_, id), id == 2);
+  const auto is_blocking_with = [&](size_t id, auto set_field, bool value) {
+    (states_[id].*set_field)(value);
+    const bool is_blocking = IsNewMemberBlockingCatchUp(voters_, 2);
+    (states_[id].*set_field)(!value);
+    return is_blocking;
+  };
+  EXPECT_FALSE(is_blocking_with(0, &proto::MemberState::set_is_running, false));
+  EXPECT_FALSE(is_blocking_with(1, &proto::MemberState::set_is_trusted, true));
+  EXPECT_FALSE(is_blocking_with(1, &proto::MemberState::set_is_failing, true));
+  EXPECT_FALSE(is_blocking_with(1, &proto::MemberState::set_is_forked, true));
+  EXPECT_FALSE(is_blocking_with(2, &proto::MemberState::set_is_learner, true));
+  EXPECT_FALSE(is_blocking_with(2, &proto::MemberState::set_is_starting_learner, true));
+  EXPECT_TRUE(is_blocking_with(2, &proto::MemberState::set_is_running, false));
+}
+
 TEST_F(StartPolicyTest, MembersWithDifferentRequiredMarkersCatchUpInTurn) {
   SetMarkers({10, 2, 6});
   for (proto::MemberState& state : states_) state.set_is_running(true);
