@@ -65,7 +65,13 @@ An independent tester of the fix (a model) showed these on stations with scripte
 
 None of 248 requests to SmolLM2-135M changed. Counting every unfinished call made two of them invalid, and was rejected.
 
+A second independent tester of the fix (a model) showed that ignoring all quotes dropped a call with `["a","b"]` after one with `["a,b"]`. Only those of a number are now ignored.
+The test is `CallThatDiffersInTheQuotesOfStringsIsNotARestatement`.
+
 ## Still open
+
+**A restated call is invalid under a small `max_tokens`.** The same tester showed it with SmolLM2-360M, at 50 to 90 tokens. The search ends at `max_tokens`, inside the restatement, which could still differ.
+Accepting it would silently drop calls again. A search beyond `max_tokens` was not tried. The expected failure is `KnownIssueRestatementBeyondMaxTokensIsInvalid`.
 
 **A call after long prose is dropped.** The search ends after 128 tokens, and the answer then ends after the calls so far. In the requests above, 36 searches reached that limit, so failing there would reject
 many right calls. A search to the end of the answer has no bound but `max_tokens`, sends the client nothing, and starts again after each failover. The expected failure is `KnownIssueCallAfterLongProseIsDropped`.

@@ -458,7 +458,11 @@ class NetworkMatcher final : public TokenMatcher {
     const size_t bracket_offset = text.bytes.find(bracket, prefix.size());
     std::string refused_text = text.bytes.substr(0, bracket_offset).substr(prefix.size());
     refused_text.resize(refused_text.find_last_not_of(kWhitespaceBytes) + 1);
-    if (!ListQuantityTerms(refused_text).empty()) return TokenSelection{comma_token};
+    const bool follows_number = prefix.empty() ? IsDigitByte(position_.last_byte) ||
+                                                     position_.suffix == ValueSuffix::kNumber
+                                               : IsDigitByte(prefix.back());
+    if (follows_number ? !ListQuantityTerms(refused_text).empty() : !refused_text.empty())
+      return TokenSelection{comma_token};
     if (bracket_offset == std::string::npos) {
       return text.end == ModelText::End::kOpen ? TokenSelection{model_token, true}
                                                : TokenSelection{comma_token};

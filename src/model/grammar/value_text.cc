@@ -225,7 +225,10 @@ std::optional<bool> StartsWithQualifier(const ModelText& text) {
   if (content.empty() || clause->end == ModelValue::End::kBinary) return false;
   const std::string connector =
       IsLetterByte(content.front()) ? GetFirstWord(content) : content.substr(0, 1);
-  if (ContainsWord(kQualifierWords, connector)) return true;
+  const bool is_comment = content.starts_with("//") || content.starts_with("/*");
+  if (ContainsWord(kQualifierWords, connector) || connector == "|" ||
+      (connector == "/" && !is_comment))
+    return true;
   // Any other word or symbol counts only if a second value follows it.
   const std::string rest = RemoveWhitespace(text.bytes.substr(offset + connector.size()));
   return rest.starts_with('"') ||

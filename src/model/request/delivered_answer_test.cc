@@ -483,6 +483,23 @@ TEST(DeliveredAnswerTest, RestatementOfARespelledCallEndsTheAnswer) {
   EXPECT_EQ(text, block);
 }
 
+TEST(DeliveredAnswerTest, CallThatDiffersInTheQuotesOfStringsIsNotARestatement) {
+  const std::string head = R"(<tool_call>[{"name": "apply", "arguments": {"dose": 5, "v": )";
+  const auto [last_token, text] = GenerateFromTokenLists(
+      CreateCallArrayCodec(), {{head, R"(["a,b"]}}]</tool_call>)", "\n", head, R"(["a","b"]}}])"}});
+  EXPECT_THAT(last_token.error, HasSubstr("would drop the call")) << text;
+}
+
+// max_tokens ends the lookahead inside the restatement, which could still differ after that.
+TEST(DeliveredAnswerTest, KnownIssueRestatementBeyondMaxTokensIsInvalid) {
+  const std::string call = R"({"name": "apply", "arguments": {"dose": 5}})";
+  const auto [last_token, text] = GenerateFromTokenLists(
+      CreateCallArrayCodec(), {{"<tool_call>[", call, "]</tool_call>\n", call}},
+      kRequiredDoseTools + R"(, "max_tokens": 105)");
+  const bool is_invalid = !last_token.error.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_invalid), "is_invalid");
+}
+
 TEST(DeliveredAnswerTest, CallThatDiffersAfterTheLookaheadIsNotARestatement) {
   const std::string head = R"(<tool_call>[{"name": "apply", "arguments": {"text": ")" +
                            std::string(100, 'a') + R"(", "dose": )";

@@ -810,6 +810,7 @@ TEST(ModelValueTest, RefusedTextBeforeAClosingBracketDoesNotBecomeAComma) {
         {"{}", "[\"a\" \n]", R"(["a","b"])", R"(["a"])"},
         {"{}", "{\"a\":true \n}", R"({"a":true,"b":7})", R"({"a":true})"},
         {"{}", "[5 kg, 7]", "[5,7]", "[5,7]"},
+        {R"({"items":{"enum":["g","kg"]}})", R"(["g" kg])", R"(["g","kg"])", R"(["g","kg"])"},
         {R"({"minItems":2})", "[5 kg]", "[5,7]", "[5,7]"}}) {
     const auto [text, last_token] = GenerateFromTexts(
         schema, {model_text, extended_text, expected_text}, /*seed=*/0, codec, ",");
@@ -841,6 +842,8 @@ TEST(ModelValueTest, TopLevelNullIsNotReplacedByAContainer) {
     EXPECT_EQ(generate_text(model_text), "null") << model_text;
   for (const char* model_text : {"Here it is:", "None of it is lost.", "```json\n{}\n```"})
     EXPECT_EQ(generate_text(model_text), object) << model_text;
+  EXPECT_THAT(GenerateFromTexts(schema, {"None: 5\nLow: 3", "null"}).last_token.error,
+              ::testing::HasSubstr("None: 5"));
 }
 
 TEST(ModelValueTest, OrdinalOfAWeekOrAWeekdayIsNotADayOfTheMonth) {
@@ -864,6 +867,8 @@ TEST(ModelValueTest, QualifierOfALiteralOrAListedStringIsNotDiscarded) {
   const std::string low = R"("low")";
   const std::vector<ReplacementCase> cases = {{boolean, "true or false", "true"},
                                               {boolean, "true/false", "true"},
+                                              {boolean, "true/false/null", "true"},
+                                              {boolean, "true || false", "true"},
                                               {boolean, "true oder false", "true"},
                                               {boolean, "true if it rains", "true"},
                                               {levels, R"("low" to "high")", low},
@@ -894,6 +899,10 @@ TEST(ModelValueTest, RestrictedNameIsKeptOrInvalid) {
       {crops, R"({"maize":1,"soybean":5})", both_crops},
       {crops, R"({"Soy":5})", soy, soy},
       {crops, both_crops, both_crops, both_crops},
+      {R"({"propertyNames":{"enum":["soy","maize"]},"required":["soy","maize"]})", R"({"crop":1})",
+       R"({"soy":5,"maize":1})", R"({"soy":5,"maize":1})"},
+      {R"({"propertyNames":{"enum":["soy","maize"]},"required":["maize"]})",
+       R"({"maize":1,"sorghum":5})", both_crops},
       {R"({"propertyNames":{"const":"soy"}})", R"({"sorghum":5})", soy},
       {R"({"propertyNames":{"maxLength":3}})", R"({"soybean":5})", soy},
       {R"({"propertyNames":{"minLength":3}})", R"({"so":5})", soy},
@@ -904,6 +913,15 @@ TEST(ModelValueTest, RestrictedNameIsKeptOrInvalid) {
   ExpectMemberValues(cases, CreateByteCodec());
   EXPECT_EQ(GenerateFromTexts(crops, {"{'soy':5}", soy}, /*seed=*/0, GetBoundaryCodec(), "\"").text,
             soy);
+}
+
+// The mask writes the opening quote, and the name after it is not compared with the discarded one.
+TEST(ModelValueTest, KnownIssueUnquotedRestrictedNameIsReplaced) {
+  const auto [text, last_token] =
+      GenerateFromTexts(R"({"propertyNames":{"enum":["soy","maize"]}})",
+                        {"{sorghum:5}", R"({"soy":5})"}, /*seed=*/0, GetBoundaryCodec(), "\"");
+  const bool is_replaced = last_token.error.empty() && text == R"({"soy":5})";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_replaced), "is_replaced");
 }
 
 // Text after punctuation or an unlisted word counts as an explanation of the value.
