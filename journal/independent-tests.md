@@ -75,6 +75,7 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | b4ce05a | 61 long lookaheads, 26 of them under 23 coordinator kills | 50 equal the reference; 11 reached the proxy's retry limit |
 | c2b7337 and later | 97 rounds of revocations on four stations with faults, 41 of them with a peer of 0.3.0; 32 interrupted or failing updates | Each revocation arrived within 2.1 s of the fault's end. No drain or replaced key remained |
 | cbe2c52 | 121 constrained answers of a station; 4,000 random requests | All equal the reference; no crash or hang. Of 70 requests with strict tools, 27 were invalid on SmolLM2-135M (none with 0.3.0), and 5 on SmolLM2-360M |
+| 4b5d9bd | About 60 follow-ups without a resident cache, with slow links, withholding devices and reboots | No wrong token, and no refusal that e3fc4c0 lacks |
 
 ## Not run
 
@@ -91,3 +92,4 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
   round trip to the devices, late answers could pause a prompt until it is refused.
 - By reading: a marker can get the checksum of a term's uncommitted second entry, which could give a false report of a fork. A learner whose etcd restarts after its first
   status reply could still block a lagging voter that restarts too.
+- With a scripted model and `codedlm reference` only: `["low" risk]` became `["low","high"]`, and after `<tool_call>`, Chinese prose that names a function became a call of it.
