@@ -24,3 +24,10 @@ voter is still repeated only after 2 s. If the voter in use is cut off from the 
 ## Tests
 
 `RecoveryTest.NonVoterContinuesItsWatchWhileAnyVoterIsSilent` and `RecoveryTest.NonVoterSkipsAVoterWhoseMemberIsUnresponsive`.
+
+## Still open
+
+The watch moves only when its voter is out of contact. It stays on a voter in contact whose member is paused or has no quorum, although that voter
+reports no `voting_member_id`, so the non-voter's streams stop until the mirror restarts the watch.
+`RecoveryTest.KnownIssueNonVoterKeepsItsWatchOnAPausedMemberOfAVoterInContact` shows the paused member as an expected failure. A member without a quorum
+has no test of its own.

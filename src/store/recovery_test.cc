@@ -1,6 +1,7 @@
 // Members that return on an empty, damaged or rolled-back disk, with real etcd processes.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -278,6 +279,9 @@ class FilteringTransport final : public Transport, private TransportHandler {
   explicit FilteringTransport(std::unique_ptr<Transport> transport, StateFilter accept_state = {})
       : transport_(std::move(transport)), accept_state_(std::move(accept_state)) {}
   void SetBlockedPeer(uint32_t peer_index) { blocked_index_ = peer_index; }
+  // Repeats the last frame of `peer_index` after every frame, and hides its disconnections, so it
+  // is in contact whenever any peer is.
+  void KeepPeerInContact(uint32_t peer_index) { repeated_index_ = peer_index; }
 
   void SetHandler(TransportHandler& handler) override {
     handler_ = &handler;
@@ -297,14 +301,20 @@ class FilteringTransport final : public Transport, private TransportHandler {
     proto::MemberState state;
     if (accept_state_ && state.ParseFromString(frame.header) && !accept_state_(peer_index, state))
       return;
+    if (peer_index == repeated_index_) repeated_frame_ = frame;
     if (peer_index != blocked_index_) handler_->OnFrame(peer_index, std::move(frame));
+    if (repeated_index_ && repeated_frame_) handler_->OnFrame(*repeated_index_, *repeated_frame_);
   }
-  void OnDisconnected(uint32_t peer_index) override { handler_->OnDisconnected(peer_index); }
+  void OnDisconnected(uint32_t peer_index) override {
+    if (peer_index != repeated_index_) handler_->OnDisconnected(peer_index);
+  }
 
   std::unique_ptr<Transport> transport_;
   StateFilter accept_state_;
   TransportHandler* handler_ = nullptr;
   std::optional<uint32_t> blocked_index_;
+  std::optional<uint32_t> repeated_index_;
+  std::optional<Frame> repeated_frame_;
 };
 
 TEST_F(RecoveryTest, NonVoterContinuesItsWatchWhileAnyVoterIsSilent) {
@@ -370,6 +380,53 @@ TEST_F(RecoveryTest, NonVoterSkipsAVoterWhoseMemberIsUnresponsive) {
     StopCoordinator(3);
   }
   EXPECT_TRUE(has_read);
+}
+
+TEST_F(RecoveryTest, KnownIssueNonVoterKeepsItsWatchOnAPausedMemberOfAVoterInContact) {
+  ConfigureCluster(4);
+  StartAll();
+  WaitForAllMarkers();
+  bool is_paused = false;
+  std::map<uint32_t, proto::MemberState> states;
+  // States of voter 0 that arrived while only the members of voters 1 and 2 had a leader.
+  int leaderless_state_count = 0;
+  const auto accept_state = [&](uint32_t id, const proto::MemberState& state) {
+    states[id] = state;
+    if (id == 0 && state.voting_member_id() == 0 && states[1].voting_member_id() != 0 &&
+        states[2].voting_member_id() != 0) {
+      ++leaderless_state_count;
+    }
+    return id == 0 || is_paused;  // The watch can start only on voter 0.
+  };
+  coordinators_[3].wrap_transport = [&](std::unique_ptr<Transport> transport) {
+    auto filter = std::make_unique<FilteringTransport>(std::move(transport), accept_state);
+    filter->KeepPeerInContact(0);  // Otherwise a stall of the loop could move the watch.
+    return filter;
+  };
+  StartCoordinator(3);
+  Revision revision = CommitTransaction(GetStore(3), {.puts = {{"a", "a"}}});
+  Revision next_revision = revision;
+  KeyValueStore::Callback<std::vector<KeyChange>> on_changes;
+  on_changes = [&](const Result<std::vector<KeyChange>>& changes) {
+    if (changes.IsOk()) {
+      next_revision = changes->back().revision + 1;
+    } else if (!is_paused) {
+      GetStore(3).WatchChanges(next_revision, on_changes);
+    }
+  };
+  GetStore(3).WatchChanges(next_revision, on_changes);
+  EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] { return next_revision > revision; }));
+
+  SignalMember(0, SIGSTOP);
+  is_paused = true;
+  leaderless_state_count = 0;
+  EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] { return leaderless_state_count > 0; }));
+  revision = CommitTransaction(GetStore(2), {.puts = {{"b", "b"}}});
+  leaderless_state_count = 0;
+  EXPECT_TRUE(testing::RunLoopUntil(
+      loop_, [&] { return next_revision > revision || leaderless_state_count >= 20; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(next_revision, revision), "next_revision");
+  StopCoordinator(3);
 }
 
 TEST_F(RecoveryTest, LaggingVoterRestartsAfterALearnerHasRestarted) {
