@@ -18,5 +18,15 @@ it would discard an intact cache when the whole network is slow.
 waits 3 s for each fetch round that needs the withholding device, because a timeout marks only that round's blocks. The follow-up no longer moved, and was
 refused in none of 4 runs with the timeout of 6 s.
 
+On very slow links the fix recomputes more of an intact cache. An independent tester of the engine (a model) limited the devices to 0.3 or
+0.6 Mbit/s and rebooted three. In three runs each, a follow-up took 178 to 187 s with 0 to 512 cached tokens, against 110 to 157 s with 1,600
+to 1,728 before the fix. Without reboots both took 16 s. The inferred cause is that the timeout marks honest devices whose replies are still queued.
+
 **Tests.** `WithheldCacheShareTest.RecomputesWithoutReportingAPause`. `EngineCacheTest.BriefPartitionOfARequiredDeviceCausesNoRecomputation`
 passes with and without the fix, and guards against a timeout that is too short.
+
+**Still open.** A prefix of several fetch rounds can still cause a pause and a move. A timeout marks only its round's blocks, so the session's
+blocks can be left without a common quorum. The repair's fetch then waits another 3 s, in which `unreadable_tick_count` reaches the pause limit.
+The tester of the engine showed it with 2,500 tokens, no resident cache, two withholding devices and two reboots. With
+`refusal_timeout_seconds = 6` the follow-up got 503 in 4 of 4 runs, and in 2 of 2 before the fix. With the default timeout it moved once and
+was exact in 3 of 3. `EngineCacheTest.KnownIssueWithheldSharesOfSeveralFetchRoundsCauseAPause` shows the pause as an expected failure.

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "coordinator/cache/cache_round.h"
 #include "coordinator/engine/engine_fixture.h"
 
 namespace codedlm::coordinator {
@@ -273,6 +275,27 @@ TEST_P(WithheldCacheShareTest, RecomputesWithoutReportingAPause) {
 INSTANTIATE_TEST_SUITE_P(LieModes, WithheldCacheShareTest,
                          ::testing::Values(testing::LieMode::kNone, testing::LieMode::kOffByOne,
                                            testing::LieMode::kWithholdShare));
+
+// A timeout records the withholding devices only for the blocks of its own fetch round.
+TEST_F(EngineCacheTest, KnownIssueWithheldSharesOfSeveralFetchRoundsCauseAPause) {
+  tuning_.spreads_prompts = false;
+  StartStation();
+  const size_t block_count = 2 * GetFetchBlockCount(model::KvLayout(model_.GetConfig())) + 2;
+  const size_t prefix_length = block_count * model::kBlockPositions;
+  StartJob(0, "first", MakePrompt(1, prefix_length + 1), 1);
+  ExpectReferenceAnswers();
+  for (const uint32_t slot : {11, 12, 13}) StartDevice(slot);
+  WaitUntilReady(kDeviceCount);
+  engines_[0]->filter.should_drop = [](uint32_t slot, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    return slot < 2 && message.ParseFromString(frame.header) && message.has_round();
+  };
+  StartJob(0, "second", MakePrompt(1, prefix_length + 40), 4);
+  const std::string& pause_reason = engines_[0]->status.pause_reason;
+  WaitUntil([&] { return answers_["second"].size() == 4 || !pause_reason.empty(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(pause_reason, IsEmpty()), "storing the attention cache");
+  ExpectReferenceAnswers();
+}
 
 TEST_F(EngineCacheTest, BriefPartitionOfARequiredDeviceCausesNoRecomputation) {
   StartStation();
