@@ -267,6 +267,10 @@ class StationUpdate {
     return station::ComputeFilesDigest(*files) == node.files_digest;
   }
 
+  bool HasEnrolledSpec(const station::ReportingBoard& board) const {
+    return HasEnrolledFiles(board) || LacksOnlyNameFile(board);
+  }
+
   bool IsChanged(const station::NodeName& node) const {
     return record_.changed_nodes.contains(station::FormatNodeName(node));
   }
@@ -306,9 +310,7 @@ class StationUpdate {
         std::ranges::any_of(change_.missing_nodes, [this](const station::NodeName& node) {
           return node.role == net::NodeRole::kCoordinator && MayHaveBoard(node);
         });
-    const auto has_enrolled_spec = [this](const station::ReportingBoard& board) {
-      return HasEnrolledFiles(board) || LacksOnlyNameFile(board);
-    };
+    const auto has_enrolled_spec = std::bind_front(&StationUpdate::HasEnrolledSpec, this);
     if ((coordinators.empty() && !has_undiscovered_coordinator) ||
         std::ranges::any_of(coordinators, has_enrolled_spec)) {
       // A non-voter may have missed the move of the store, as this directory has.
@@ -429,11 +431,14 @@ class StationUpdate {
                      "change in an update without that option");
   }
 
-  // False if FindInstalledSpec has only assumed that the boards have the enrolled station.toml.
-  bool IsFormerSpecVerified() const {
-    return is_resumed_ || is_key_verified_ ||
-           std::ranges::any_of(SelectCoordinatorBoards(change_.boards),
-                               std::bind_front(&StationUpdate::HasEnrolledFiles, this));
+  // False if FindInstalledSpec has only assumed that `board` has the enrolled station.toml.
+  bool IsFormerSpecVerified(const station::ReportingBoard& board) const {
+    if (is_resumed_ || HasEnrolledSpec(board)) return true;
+    // If no coordinator has the enrolled station.toml, FindInstalledSpec has fetched theirs.
+    return is_key_verified_ &&
+           (record_.missed_nodes.contains(station::FormatNodeName(board.nodes[0].name)) ||
+            std::ranges::none_of(SelectCoordinatorBoards(change_.boards),
+                                 std::bind_front(&StationUpdate::HasEnrolledSpec, this)));
   }
 
   // Checks the change, and records it.
@@ -473,7 +478,8 @@ class StationUpdate {
           "--all-at-once");
     }
     if (record_.is_all_at_once) {
-      CODEDLM_RETURN_IF_ERROR(CheckReportedStoreDirectories(change_, IsFormerSpecVerified()));
+      CODEDLM_RETURN_IF_ERROR(CheckReportedStoreDirectories(
+          change_, std::bind_front(&StationUpdate::IsFormerSpecVerified, this)));
     }
     CODEDLM_RETURN_IF_ERROR(
         CheckStationChange(directory_, change_, record_.is_all_at_once, client));

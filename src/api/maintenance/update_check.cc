@@ -110,8 +110,11 @@ bool ChangesStoreDirectory(const station::StationSpec& former_spec,
          GetOptionPath(spec, net::NodeRole::kCoordinator, "data_directory");
 }
 
-Status CheckReportedStoreDirectories(const StationChange& change, bool is_former_spec_verified) {
-  bool has_voter = false;
+Status CheckReportedStoreDirectories(
+    const StationChange& change,
+    const std::function<bool(const station::ReportingBoard&)>& is_former_spec_verified) {
+  bool has_unreported_directory = false;
+  bool are_all_voters_verified = true;
   std::map<uint32_t, std::string> reported_directories;  // By the voter's id.
   for (const station::ReportingBoard& board : change.boards) {
     const station::NodeName& node = board.nodes[0].name;
@@ -119,9 +122,18 @@ Status CheckReportedStoreDirectories(const StationChange& change, bool is_former
         node.id >= store::GetVoterCount(change.spec.coordinators.size())) {
       continue;
     }
-    has_voter = true;
+    has_unreported_directory |= board.coordinator_data_directory.empty();
+    are_all_voters_verified &= is_former_spec_verified(board);
     if (board.coordinator_data_directory.empty()) continue;
     reported_directories[node.id] = board.coordinator_data_directory;
+  }
+  // An interrupted or missed move leaves the voters with different values.
+  if (!are_all_voters_verified && has_unreported_directory) {
+    return MakeError(StatusCode::kConflict,
+                     "a voter has other files than this directory, and some voters do not report "
+                     "their data_directory, so --all-at-once could start them with empty or "
+                     "outdated stores; if they have version 0.3.0 or earlier, first install this "
+                     "version's package on each voter's board, one at a time");
   }
   for (const auto& [id, directory] : reported_directories) {
     const auto& [first_id, first_directory] = *reported_directories.begin();
@@ -146,12 +158,7 @@ Status CheckReportedStoreDirectories(const StationChange& change, bool is_former
           id, FormatJson(directory));
     }
   }
-  if (is_former_spec_verified || !has_voter || !reported_directories.empty()) return {};
-  return MakeError(StatusCode::kConflict,
-                   "the coordinators have other files than this directory and do not report their "
-                   "data_directory, so --all-at-once could start them with empty or outdated "
-                   "stores; if they have version 0.3.0 or earlier, first install this version's "
-                   "package on the board of coordinator 0");
+  return {};
 }
 
 Status CheckVoterCount(const station::StationSpec& former_spec, const station::StationSpec& spec) {

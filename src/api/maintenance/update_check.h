@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "api/client/station_client.h"
@@ -24,8 +25,10 @@ bool ChangesStoreDirectory(const station::StationSpec& former_spec,
                            const station::StationSpec& spec);
 
 // For --all-at-once. Fails if a voter's board reports another data_directory than `change.spec`.
-// Without `is_former_spec_verified`, also fails if the voters' boards run, and none reports one.
-Status CheckReportedStoreDirectories(const StationChange& change, bool is_former_spec_verified);
+// Unless `is_former_spec_verified` holds for every voter's board, also fails if one reports none.
+Status CheckReportedStoreDirectories(
+    const StationChange& change,
+    const std::function<bool(const station::ReportingBoard&)>& is_former_spec_verified);
 
 // Fails if the two specs differ in the store's number of voters, which etcd's members keep.
 Status CheckVoterCount(const station::StationSpec& former_spec, const station::StationSpec& spec);

@@ -49,7 +49,9 @@ TEST_F(UpdateCheckTest, CoordinatorsDoNotChangeTheirDataDirectoryTogether) {
 
 TEST_F(UpdateCheckTest, UnverifiedSpecNeedsTheDataDirectoryThatAVoterReports) {
   const auto describe_refusal = [this](bool is_former_spec_verified) -> std::string {
-    return CheckReportedStoreDirectories(change_, is_former_spec_verified).GetMessage();
+    return CheckReportedStoreDirectories(change_,
+                                         [&](const auto&) { return is_former_spec_verified; })
+        .GetMessage();
   };
   change_.spec.coordinators.push_back({.host = "10.0.0.4"});
   change_.boards = {
@@ -61,11 +63,26 @@ TEST_F(UpdateCheckTest, UnverifiedSpecNeedsTheDataDirectoryThatAVoterReports) {
   EXPECT_THAT(describe_refusal(false), HasSubstr("do not report their data_directory"));
   change_.boards.push_back(
       {.nodes = {{.name = {net::NodeRole::kCoordinator, 0}}}, .coordinator_data_directory = "/a/"});
-  EXPECT_EQ(describe_refusal(false), "");
+  EXPECT_EQ(describe_refusal(true), "");
+  EXPECT_THAT(describe_refusal(false), HasSubstr("do not report their data_directory"));
   change_.boards.back().coordinator_data_directory = "/d";
   EXPECT_THAT(describe_refusal(true), HasSubstr(R"(coordinator 0 has data_directory = "/d")"));
   change_.boards[2].coordinator_data_directory = "/a";
   EXPECT_THAT(describe_refusal(true), HasSubstr("the voters have different values"));
+  change_.boards.back().coordinator_data_directory = "/a/";
+  EXPECT_EQ(describe_refusal(false), "");
+}
+
+TEST_F(UpdateCheckTest, CoordinatorWithTheEnrolledFilesDoesNotVerifyOtherVoters) {
+  change_.spec.coordinators.push_back({.host = "10.0.0.4"});
+  for (uint32_t id = 0; id < 4; ++id) {
+    change_.boards.push_back({.nodes = {{.name = {net::NodeRole::kCoordinator, id}}}});
+  }
+  for (uint32_t id = 0; id < 4; ++id) {
+    const auto has_id = [id](const auto& board) { return board.nodes[0].name.id == id; };
+    EXPECT_FALSE(CheckReportedStoreDirectories(change_, has_id).IsOk()) << id;
+    EXPECT_EQ(CheckReportedStoreDirectories(change_, std::not_fn(has_id)).IsOk(), id == 3) << id;
+  }
 }
 
 TEST_F(UpdateCheckTest, BoardOfAnEarlierVersionGetsNoFilesWithARelativeDirectory) {
