@@ -76,6 +76,8 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | c2b7337 and later | 97 rounds of revocations on four stations with faults, 41 of them with a peer of 0.3.0; 32 interrupted or failing updates | Each revocation arrived within 2.1 s of the fault's end. No drain or replaced key remained |
 | cbe2c52 | 121 constrained answers of a station; 4,000 random requests | All equal the reference; no crash or hang. Of 70 requests with strict tools, 27 were invalid on SmolLM2-135M (none with 0.3.0), and 5 on SmolLM2-360M |
 | 4b5d9bd | About 60 follow-ups without a resident cache, with slow links, withholding devices and reboots | No wrong token, and no refusal that e3fc4c0 lacks |
+| c590c5d, 4dcba20 | 261 rounds with learners, damaged, old and foreign disks, address changes and restores; 141 faults under load with 43 exclusions | Nothing lost. One outage, which is listed, and one recovery of 48 s with an unknown cause |
+| e512312 | 6 upgrades of two peers from 0.2.0 and 0.3.0, with model changes and 1,318 requests | All equal the reference for their replay bodies |
 
 ## Not run
 
@@ -93,3 +95,4 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 - By reading: a marker can get the checksum of a term's uncommitted second entry, which could give a false report of a fork. A learner whose etcd restarts after its first
   status reply could still block a lagging voter that restarts too.
 - With a scripted model and `codedlm reference` only: `["low" risk]` became `["low","high"]`, and after `<tool_call>`, Chinese prose that names a function became a call of it.
+- Seen in an upgrade from 0.2.0, and not examined: that version's `reference` rejects the `mask_version` of a replay body, and two calls that were truncated in their end tag read as text before the upgrade and as calls after it.

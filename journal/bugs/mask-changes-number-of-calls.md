@@ -65,8 +65,8 @@ An independent tester of the fix (a model) showed these on stations with scripte
 
 None of 248 requests to SmolLM2-135M changed. Counting every unfinished call made two of them invalid, and was rejected.
 
-A second independent tester of the fix (a model) showed that ignoring all quotes dropped a call with `["a","b"]` after one with `["a,b"]`. Only those of a number are now ignored.
-The test is `CallThatDiffersInTheQuotesOfStringsIsNotARestatement`.
+A second independent tester of the fix (a model) showed that ignoring all quotes dropped a call with `["a","b"]` after one with `["a,b"]`. Ignoring only those of a number rejected a restated `"true"`, so those of any single word are ignored.
+The tests are `CallThatDiffersInTheQuotesOfStringsIsNotARestatement` and `RestatementWithAQuotedBooleanOrATimeEndsTheAnswer`.
 
 ## Still open
 

@@ -25,7 +25,8 @@ In those 9 right answers, the model had started a record, such as `{"crop": "mai
 **Tests.** `QualifierOfALiteralOrAListedStringIsNotDiscarded` and `RestrictedNameIsKeptOrInvalid` in `src/model/sampling/model_value_test.cc`. The expected failure is `KnownIssueQualifierInALaterClauseIsDiscarded`.
 `ValueEndsWhereTheSchemaForbidsTheModelsSeparator` had required the mask to complete a name of `propertyNames`, and now uses a declared name.
 
-**A regression and a gap.** A second independent tester of the fix (a model) showed with SmolLM2-360M that 7 of 25 right answers for Zod's `z.record(z.enum(…))`, which lists its names in `required`, had become invalid.
-The mask now chooses while the name can still become a declared or required one, as it does without `propertyNames`. `true/false/null` still became `true`, so a slash or a bar now always starts a qualifier. The same two tests have these cases.
+**A further cost, and a gap.** A second independent tester of the fix (a model) showed with SmolLM2-360M that 7 of 25 right answers for Zod's `z.record(z.enum(…))`, which lists its names in `required`, had become invalid.
+9743776 let the mask choose while the name could still become a declared or required one, and was undone. A third tester (a model) showed with SmolLM2-135M that it turned `{"Wheat": 8, "Maize": 5}` into maize 8 and wheat 5.
+Of 255 requests, 16 invalid ones became right, but 4 invalid and 2 right ones became silently wrong. `true/false/null` still became `true`, so a slash or a bar now always starts a qualifier. The same two tests have these cases.
 
 **Also open.** A name without its opening quote, as in `{sorghum: 5}`, is discarded when the mask writes that quote, and the model can then write another name. No fix was tried. The expected failure is `KnownIssueUnquotedRestrictedNameIsReplaced`.

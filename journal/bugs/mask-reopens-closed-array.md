@@ -17,4 +17,4 @@ The test of the step limit in `tests/api/test_structured_output.py` had biased b
 **Second fix.** An independent tester of the fix (a model) showed that a comma could still replace refused white space or a unit before the bracket, so `[5 kg]` became `[5, 2025]`. Before such a comma,
 a lookahead now reads the refused text, and an allowed bracket after it is kept. The test is `RefusedTextBeforeAClosingBracketDoesNotBecomeAComma`.
 
-**A regression of that fix.** A second independent tester of the fix (a model) showed that `["Monday" Tuesday]` became `["Monday"]`, because a weekday is among the ignored words. Words are now ignored only after a number, and the same test has the case.
+**A regression of that fix.** A second independent tester of the fix (a model) showed that `["Monday" Tuesday]` became `["Monday"]`, because a weekday is among the ignored words. Ignoring words only after a number then added a member after `[5, 7] kg`. They are now ignored except after a string or a literal, and the same test has both cases.

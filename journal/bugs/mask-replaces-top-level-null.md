@@ -13,4 +13,4 @@ An independent tester of the clients (a model) found it on a station. Under a to
 **Second fix.** An independent tester of the fix (a model) showed that `null` in a code fence, `**None**` and `None (no dose)` still became an object, because the whole first line was compared.
 The check now skips a code fence and markup, and reads the first clause. The same test has these cases.
 
-**A regression.** A second independent tester of the fix (a model) showed that the lines `None: 5` and `Low: 3` became `null`. A colon or a digit after that word now makes the answer invalid, and the same test has the case.
+**A regression.** A second independent tester of the fix (a model) showed that the lines `None: 5` and `Low: 3` became `null`. A colon after that word now makes the answer invalid. Counting a digit too rejected `None (0 matches)`. The same test has both cases.

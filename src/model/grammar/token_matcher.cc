@@ -458,10 +458,12 @@ class NetworkMatcher final : public TokenMatcher {
     const size_t bracket_offset = text.bytes.find(bracket, prefix.size());
     std::string refused_text = text.bytes.substr(0, bracket_offset).substr(prefix.size());
     refused_text.resize(refused_text.find_last_not_of(kWhitespaceBytes) + 1);
-    const bool follows_number = prefix.empty() ? IsDigitByte(position_.last_byte) ||
-                                                     position_.suffix == ValueSuffix::kNumber
-                                               : IsDigitByte(prefix.back());
-    if (follows_number ? !ListQuantityTerms(refused_text).empty() : !refused_text.empty())
+    // After a string or a literal, a word is a further item and not a unit.
+    const bool follows_word =
+        RemoveWhitespace(prefix).empty()
+            ? position_.follows_choice || position_.suffix == ValueSuffix::kString
+            : RemoveWhitespace(prefix).ends_with('"');
+    if (follows_word ? !refused_text.empty() : !ListQuantityTerms(refused_text).empty())
       return TokenSelection{comma_token};
     if (bracket_offset == std::string::npos) {
       return text.end == ModelText::End::kOpen ? TokenSelection{model_token, true}

@@ -58,13 +58,6 @@ bool IsInRestrictedName(const StateTable& table, StateId state) {
   });
 }
 
-// Returns whether the name that `state` is inside of can still become a declared or required one.
-bool MayReadDeclaredName(const StateTable& table, StateId state) {
-  return std::ranges::any_of(table.GetItems(state), [&](const Item& item) {
-    return !ReadsUndeclaredName(table, FindValueItem(table, item));
-  });
-}
-
 std::string FormatExcerpt(std::string_view bytes) {
   return std::string(TruncateUtf8(Utf8Decoder().DecodeBytes(bytes), kMaxExcerptSize));
 }
@@ -243,10 +236,8 @@ class ValueJudge {
         })) {
       return MakeValueError("the model called a function that 'tools' does not offer");
     }
-    if (IsInRestrictedName(table_, position_.state)) {
-      if (MayReadDeclaredName(table_, position_.state)) return rule_;
-      if (kind_ == ValueKind::kNone) return JudgeRestrictedName();
-    }
+    if (kind_ == ValueKind::kNone && IsInRestrictedName(table_, position_.state))
+      return JudgeRestrictedName();
     if (position_.follows_choice) {
       const std::optional<bool> is_qualified = StartsWithQualifier(model_text_);
       if (!is_qualified) return RequestLookahead();
@@ -435,9 +426,8 @@ class ValueJudge {
     if (!value) return RequestLookahead();
     if (!StartsWithNull(value->content)) return rule_;
     // In "None: 5", the word can be the name of a member.
-    const bool has_data =
-        value->content.find(':') != std::string::npos || ContainsDigit(value->content);
-    if (!has_data && SpellChoice(ListChoices(), "null")) return rule_;
+    const bool has_colon = value->content.find(':') != std::string::npos;
+    if (!has_colon && SpellChoice(ListChoices(), "null")) return rule_;
     return MakeChoiceError(value->content);
   }
 

@@ -483,6 +483,18 @@ TEST(DeliveredAnswerTest, RestatementOfARespelledCallEndsTheAnswer) {
   EXPECT_EQ(text, block);
 }
 
+TEST(DeliveredAnswerTest, RestatementWithAQuotedBooleanOrATimeEndsTheAnswer) {
+  const std::string head = R"({"name": "apply", "arguments": {"dose": 5, "v": )";
+  for (const auto& [value, restated_value] :
+       {std::pair{"true", R"("true")"}, {R"("10:00")", R"("10:00")"}}) {
+    const std::string block = fmt::format("<tool_call>[{}{}}}}}]</tool_call>", head, value);
+    const auto [last_token, text] = GenerateFromTokenLists(
+        CreateCallArrayCodec(), {{block, "\nI called ", head, restated_value, "}}"}});
+    EXPECT_EQ(last_token.error, "") << value;
+    EXPECT_EQ(text, block);
+  }
+}
+
 TEST(DeliveredAnswerTest, CallThatDiffersInTheQuotesOfStringsIsNotARestatement) {
   const std::string head = R"(<tool_call>[{"name": "apply", "arguments": {"dose": 5, "v": )";
   const auto [last_token, text] = GenerateFromTokenLists(

@@ -64,12 +64,17 @@ bool CanExtendText(const ModelText& text) {
           !grammar::RemoveWhitespace(text.bytes).empty());
 }
 
-std::string RemoveNumberQuotes(std::string text) {
+std::string RemoveWordQuotes(std::string text) {
   for (size_t offset = text.find('"'); offset != std::string::npos;
        offset = text.find('"', offset + 1)) {
-    const size_t end_offset = text.find_first_not_of("-.0123456789", offset + 1);
+    const auto is_word_byte = [](char byte) {
+      return grammar::IsLetterByte(byte) || grammar::IsDigitByte(byte) || byte == '-' ||
+             byte == '.';
+    };
+    size_t end_offset = offset + 1;
+    while (end_offset < text.size() && is_word_byte(text[end_offset])) ++end_offset;
     // An open lookahead can end before the closing quote.
-    if (end_offset == std::string::npos) return text.erase(offset, 1);
+    if (end_offset == text.size()) return text.substr(0, offset);
     if (end_offset > offset + 1 && text[end_offset] == '"')
       text.erase(end_offset, 1).erase(offset, 1);
   }
@@ -77,8 +82,8 @@ std::string RemoveNumberQuotes(std::string text) {
 }
 
 // Returns nullopt if the result needs a longer lookahead. If `earlier_text` is set, a call that
-// repeats one of it does not count. The quotes of a number are ignored there, because the mask
-// adds and removes them.
+// repeats one of it does not count. The quotes of a single word are ignored there, because the mask
+// adds and removes those of a number or a literal.
 std::optional<bool> ContainsCall(const ResponseOptions& response, const ModelText& model_text,
                                  const std::optional<std::string>& earlier_text) {
   std::string text = grammar::RemoveWhitespace(earlier_text.value_or(""));
@@ -88,9 +93,9 @@ std::optional<bool> ContainsCall(const ResponseOptions& response, const ModelTex
        offset = text.find(kNameMemberStart, offset + 1)) {
     if (IsCallName(response, text, offset) != true) continue;
     const size_t call_size = grammar::FindValueSize('{' + text.substr(offset));
-    const std::string members = RemoveNumberQuotes(text.substr(offset, call_size - 1));
+    const std::string members = RemoveWordQuotes(text.substr(offset, call_size - 1));
     if (!earlier_text ||
-        RemoveNumberQuotes(text.substr(0, offset)).find(members) == std::string::npos)
+        RemoveWordQuotes(text.substr(0, offset)).find(members) == std::string::npos)
       return true;
     // A call that fills most of the lookahead can still differ after its end.
     if (call_size == std::string::npos && model_text.end == ModelText::End::kTooLong &&

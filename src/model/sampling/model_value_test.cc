@@ -809,6 +809,7 @@ TEST(ModelValueTest, RefusedTextBeforeAClosingBracketDoesNotBecomeAComma) {
         {"{}", "[5 kg\n ]", "[5,7]", "[5]"},
         {"{}", "[\"a\" \n]", R"(["a","b"])", R"(["a"])"},
         {"{}", "{\"a\":true \n}", R"({"a":true,"b":7})", R"({"a":true})"},
+        {"{}", "[[5] kg]", "[[5],7]", "[[5]]"},
         {"{}", "[5 kg, 7]", "[5,7]", "[5,7]"},
         {R"({"items":{"enum":["g","kg"]}})", R"(["g" kg])", R"(["g","kg"])", R"(["g","kg"])"},
         {R"({"minItems":2})", "[5 kg]", "[5,7]", "[5,7]"}}) {
@@ -837,8 +838,9 @@ TEST(ModelValueTest, TopLevelNullIsNotReplacedByAContainer) {
                              "{")
         .text;
   };
-  for (const char* model_text : {"None", "None.", "NULL", "\nnull", "```json\nnull\n```", "`null`",
-                                 "**None**", "None (no dose)", "None. No dose."})
+  for (const char* model_text :
+       {"None", "None.", "NULL", "\nnull", "```json\nnull\n```", "`null`", "**None**",
+        "None (no dose)", "None (0 matches)", "None. No dose."})
     EXPECT_EQ(generate_text(model_text), "null") << model_text;
   for (const char* model_text : {"Here it is:", "None of it is lost.", "```json\n{}\n```"})
     EXPECT_EQ(generate_text(model_text), object) << model_text;
@@ -899,8 +901,7 @@ TEST(ModelValueTest, RestrictedNameIsKeptOrInvalid) {
       {crops, R"({"maize":1,"soybean":5})", both_crops},
       {crops, R"({"Soy":5})", soy, soy},
       {crops, both_crops, both_crops, both_crops},
-      {R"({"propertyNames":{"enum":["soy","maize"]},"required":["soy","maize"]})", R"({"crop":1})",
-       R"({"soy":5,"maize":1})", R"({"soy":5,"maize":1})"},
+      {R"({"propertyNames":{"enum":["soy","maize"]},"required":["soy"]})", R"({"sorghum":5})", soy},
       {R"({"propertyNames":{"enum":["soy","maize"]},"required":["maize"]})",
        R"({"maize":1,"sorghum":5})", both_crops},
       {R"({"propertyNames":{"const":"soy"}})", R"({"sorghum":5})", soy},
