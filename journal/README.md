@@ -255,6 +255,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-completes-other-tag-as-call](bugs/mask-completes-other-tag-as-call.md): The mask completed `<tool_response>` as a further tool call
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
 - [mask-discards-qualifier](bugs/mask-discards-qualifier.md): The mask discarded a qualifier, or changed a name that is data
+- [mask-discards-unquoted-data](bugs/mask-discards-unquoted-data.md): The mask discards unquoted data after a value
 - [mask-drops-call-after-stray-end-tag](bugs/mask-drops-call-after-stray-end-tag.md): A required call was lost after a stray end tag
 - [mask-drops-call-after-whitespace](bugs/mask-drops-call-after-whitespace.md): The mask dropped the model's own tool call after white space
 - [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
@@ -405,6 +406,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [slow-learner-never-rejoins](bugs/slow-learner-never-rejoins.md): A voter whose copy of the store took over 60 s never rejoined
 - [slow-link-shard-download-collapses](bugs/slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
 - [slow-name-lookup-stops-store](bugs/slow-name-lookup-stops-store.md): Slow lookups of a dead coordinator's name stopped the other two
+- [slow-source-sends-registry-to-every-peer](bugs/slow-source-sends-registry-to-every-peer.md): A station on a slow link sends its new records to every peer
 - [spare-gets-replaced-key](bugs/spare-gets-replaced-key.md): A spare got the replaced administrator's key from an outdated coordinator
 - [stale-directory-restores-api-key](bugs/stale-directory-restores-api-key.md): `station update` from a restored backup made a replaced administrator's key valid again
 - [stale-enroll-undoes-removal](bugs/stale-enroll-undoes-removal.md): A stale copy of the directory undid a station's removal

@@ -67,6 +67,7 @@ None of 248 requests to SmolLM2-135M changed. Counting every unfinished call mad
 
 A second independent tester of the fix (a model) showed that ignoring all quotes dropped a call with `["a","b"]` after one with `["a,b"]`. Ignoring only those of a number rejected a restated `"true"`, so those of any single word are ignored.
 The tests are `CallThatDiffersInTheQuotesOfStringsIsNotARestatement` and `RestatementWithAQuotedBooleanOrATimeEndsTheAnswer`.
+A fourth tester (a model) showed that this ignored an unfinished last word, so a call that ended at `"Lyon` restated one with `"Paris"`. That word is now compared, as `CallThatEndsInADifferentWordIsNotARestatement` shows.
 
 ## Still open
 

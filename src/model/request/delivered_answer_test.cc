@@ -495,6 +495,13 @@ TEST(DeliveredAnswerTest, RestatementWithAQuotedBooleanOrATimeEndsTheAnswer) {
   }
 }
 
+TEST(DeliveredAnswerTest, CallThatEndsInADifferentWordIsNotARestatement) {
+  const std::string head = R"(<tool_call>[{"name": "apply", "arguments": {"dose": 5, "v": ")";
+  const auto [last_token, text] = GenerateFromTokenLists(
+      CreateCallArrayCodec(), {{head, R"(Paris"}}]</tool_call>)", "\n", head, "Lyon"}});
+  EXPECT_THAT(last_token.error, HasSubstr("would drop the call")) << text;
+}
+
 TEST(DeliveredAnswerTest, CallThatDiffersInTheQuotesOfStringsIsNotARestatement) {
   const std::string head = R"(<tool_call>[{"name": "apply", "arguments": {"dose": 5, "v": )";
   const auto [last_token, text] = GenerateFromTokenLists(

@@ -73,12 +73,20 @@ std::string RemoveWordQuotes(std::string text) {
     };
     size_t end_offset = offset + 1;
     while (end_offset < text.size() && is_word_byte(text[end_offset])) ++end_offset;
-    // An open lookahead can end before the closing quote.
-    if (end_offset == text.size()) return text.substr(0, offset);
+    if (end_offset == text.size()) break;
     if (end_offset > offset + 1 && text[end_offset] == '"')
       text.erase(end_offset, 1).erase(offset, 1);
   }
   return text;
+}
+
+// `members` can end inside a quoted word, whose opening quote RemoveWordQuotes keeps.
+bool ContainsMembers(const std::string& earlier_text, std::string members) {
+  const std::string text = RemoveWordQuotes(earlier_text);
+  members = RemoveWordQuotes(std::move(members));
+  if (text.find(members) != std::string::npos) return true;
+  return std::ranges::count(members, '"') % 2 == 1 &&
+         text.find(members.erase(members.rfind('"'), 1)) != std::string::npos;
 }
 
 // Returns nullopt if the result needs a longer lookahead. If `earlier_text` is set, a call that
@@ -93,9 +101,8 @@ std::optional<bool> ContainsCall(const ResponseOptions& response, const ModelTex
        offset = text.find(kNameMemberStart, offset + 1)) {
     if (IsCallName(response, text, offset) != true) continue;
     const size_t call_size = grammar::FindValueSize('{' + text.substr(offset));
-    const std::string members = RemoveWordQuotes(text.substr(offset, call_size - 1));
     if (!earlier_text ||
-        RemoveWordQuotes(text.substr(0, offset)).find(members) == std::string::npos)
+        !ContainsMembers(text.substr(0, offset), text.substr(offset, call_size - 1)))
       return true;
     // A call that fills most of the lookahead can still differ after its end.
     if (call_size == std::string::npos && model_text.end == ModelText::End::kTooLong &&

@@ -820,6 +820,21 @@ TEST(ModelValueTest, RefusedTextBeforeAClosingBracketDoesNotBecomeAComma) {
   }
 }
 
+// An unquoted word counts as a unit or as an explanation, although it is data.
+TEST(ModelValueTest, KnownIssueUnquotedDataIsDiscarded) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {" Tuesday", " risk"});
+  for (const auto& [schema, model_text, wrong_text] :
+       {std::array{R"({"prefixItems":[{"const":"Monday"}]})", R"(["Monday" Tuesday])",
+                   R"(["Monday"])"},
+        {R"({"items":{"enum":["low","high"]}})", R"(["low" risk])", R"(["low","high"])"},
+        {R"({"type":["object","null"]})", "None = 5\nLow = 3", "null"}}) {
+    const auto [text, last_token] =
+        GenerateFromTexts(schema, {model_text, wrong_text}, /*seed=*/0, codec, ",");
+    const bool is_discarded = last_token.error.empty() && text == wrong_text;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_discarded), "is_discarded");
+  }
+}
+
 TEST(ModelValueTest, MaskAddsNoContainerToAnArrayThatTheModelEnds) {
   const std::string objects = R"({"type":"array","items":{"type":"object"},"minItems":1})";
   ExpectMemberValues(
