@@ -245,6 +245,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [manual-replacement-leaks-new-key](bugs/manual-replacement-leaks-new-key.md): `station update` gave the new key to a board that a manually installed coordinator had replaced
 - [manual-station-cannot-replace-key](bugs/manual-station-cannot-replace-key.md): `station update --new-api-key` refused a station that has only manually installed hosts
 - [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
+- [marker-after-election-hides-fork](bugs/marker-after-election-hides-fork.md): A marker that was written just after an election hid a fork
 - [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
 - [mask-changes-case-of-listed-value](bugs/mask-changes-case-of-listed-value.md): Under an `enum` of `Mg` and `mg`, the model's unquoted `mg` became `"Mg"`
 - [mask-changes-non-ascii-number](bugs/mask-changes-non-ascii-number.md): The model's `½` became 1

@@ -59,6 +59,10 @@ class DivergedLogTest : public RecoveryTest {
              MemberDirectory(GetDisk(1)).ReadMarker() >= revision;
     }));
     StopAll();
+    for (const uint32_t id : {0, 1}) {
+      const proto::StoredMarker marker = MemberDirectory(GetDisk(id)).ReadStoredMarker();
+      EXPECT_EQ(marker.committed_entry().index(), marker.log_index()) << "voter " << id;
+    }
     std::filesystem::rename(GetDisk(1), GetForkedDisk());
     RestoreDisk(1);
     SaveDisk(1);

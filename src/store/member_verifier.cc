@@ -97,10 +97,11 @@ void MemberVerifier::UpdateMarker() {
   if (requested <= attempted_marker_ && loop_.GetTime() < marker_retry_time_) return;
   is_updating_marker_ = true;
   attempted_marker_ = requested;
+  const uint64_t term = std::exchange(retry_term_, std::nullopt).value_or(state_.raft_term());
   // A write that changes nothing, not a read: etcd syncs its commit index only together with a log
   // entry. Once this entry is applied here, the synced index covers `requested`, which was
   // committed before it.
-  auto on_applied = [=, this, term = state_.raft_term()](const Result<StorePosition>& position) {
+  auto on_applied = [=, this](const Result<StorePosition>& position) {
     marker_retry_time_ = loop_.GetTime() + kMarkerRetryDelay;
     is_updating_marker_ = false;
     if (!position.IsOk()) return;
@@ -138,12 +139,16 @@ void MemberVerifier::WriteMarker(Marker marker, uint64_t term) {
                     on_written](const Result<EtcdMemberStatus>& status) mutable {
     is_updating_marker_ = status.IsOk();
     if (!is_updating_marker_) return;
-    stored.set_log_index(status->applied_index);
-    proto::CommittedEntry& entry = *stored.mutable_committed_entry() = state_.committed_entry();
-    if (status->term == term) {
-      entry.set_term(term);
-      entry.set_index(status->applied_index);
+    // A new revision with the committed entry of an earlier term could hide a fork.
+    if (status->term != term) {
+      is_updating_marker_ = false;
+      retry_term_ = status->term;
+      marker_retry_time_ = {};
+      return UpdateMarker();
     }
+    stored.set_log_index(status->applied_index);
+    stored.mutable_committed_entry()->set_term(term);
+    stored.mutable_committed_entry()->set_index(status->applied_index);
     ScanLogTail([this, stored, on_written]() mutable {
       // Damage may have been saved meanwhile, and this write would erase it.
       is_updating_marker_ = !state_.is_damaged();

@@ -65,6 +65,7 @@ class MemberVerifier {
   bool is_updating_marker_ = false;
   Marker attempted_marker_ = 0;  // The request that the last update served.
   TimePoint marker_retry_time_;
+  std::optional<uint64_t> retry_term_;  // The member's term, if the last attempt assumed another.
   CallbackGuard guard_;
 };
 
