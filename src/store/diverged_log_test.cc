@@ -113,10 +113,26 @@ class DivergedLogTest : public RecoveryTest {
     const uint64_t forked_index = MemberDirectory(GetDisk(0)).ReadStoredMarker().log_index();
     ExtendLog(static_cast<int>(forked_index));
     StopAll();
-    for (const uint32_t id : {1, 2}) StartCoordinator(id);
+    StartPairWithTermAfter(forked_index);
     ASSERT_TRUE(RetryUntilSuccess(
         [&] { return std::min(GetRecordedTermIndex(1), GetRecordedTermIndex(2)) > forked_index; }));
     StopAll();
+  }
+
+  // Starts coordinators 1 and 2 with markers whose last term starts after `log_index`. That takes
+  // two starts, because each records its revision once, possibly before its marker has the new
+  // term.
+  void StartPairWithTermAfter(uint64_t log_index) {
+    for (const uint32_t id : {1, 2}) StartCoordinator(id);
+    for (const uint32_t id : {1, 2}) {
+      ASSERT_TRUE(RetryUntilSuccess([&] {
+        const proto::StoredMarker marker = MemberDirectory(GetDisk(id)).ReadStoredMarker();
+        return !marker.term_starts().empty() &&
+               marker.term_starts().rbegin()->first_index() > log_index;
+      }));
+    }
+    StopAll();
+    for (const uint32_t id : {1, 2}) StartCoordinator(id);
   }
 
   // Returns the first index of the term in the devices' record of coordinator `id`; 0 without one.
@@ -420,7 +436,7 @@ TEST_F(DivergedLogTest, VoterThatMissedOnlyAnElectionServesWithOnePeer) {
   const uint64_t member_id = ReadMemberId(0);
   const uint64_t log_index = MemberDirectory(GetDisk(0)).ReadStoredMarker().log_index();
   online_device_count_ = device_count;
-  for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  StartPairWithTermAfter(log_index);
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetRecordedTermIndex(1) > log_index; }));
   StopCoordinator(2);
   StartCoordinator(0);
