@@ -16,6 +16,9 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | One large body takes 250 MB; uploads without bodies cause a 429; a 429 comes 96 requests late | All reproduced |
 | A slow copy of the store never ends; shards barely download at 400 kbit/s; isolation takes the only working coordinator; `model install` waits for a drain | All reproduced |
 | `replace --coordinator` from a backup reuses a generation | It does, and the node joins (1 run) |
+| A marker gets the checksum of a term's uncommitted second entry | [Reproduced](bugs/uncommitted-entry-reports-false-fork.md) in a unit test only |
+| A learner whose etcd restarts after its first status reply blocks a lagging voter | [Reproduced](bugs/starting-learner-blocks-lagging-voter.md). Since the fix, the store recovered in 10 of 10 runs with real etcd members |
+| An emptied voter still copies the store after 42 s beside a forked voter | Reproduced with real etcd members (1 run), and no hang: the epoch started after the documented 30 s, the forked voter was admitted at 35 s and the empty one at 42 s, and all served at 44 s |
 | Bulk tasks starve | Not in 2 runs |
 | A lower MTU slows a running station | By 3 to 5 times, and every request completed (1 run) |
 | Rounds stay unaccepted far beyond the budget with more than 18 devices | No wrong token or false exclusion in the runs under load |
@@ -92,7 +95,5 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
   with "address already in use", probably because the harness took a process whose threads still ran for ended.
 - By reading: with about 117 ms of
   round trip to the devices, late answers could pause a prompt until it is refused.
-- By reading: a marker can get the checksum of a term's uncommitted second entry, which could give a false report of a fork. A learner whose etcd restarts after its first
-  status reply could still block a lagging voter that restarts too.
 - With a scripted model and `codedlm reference` only: `["low" risk]` became `["low","high"]`, and after `<tool_call>`, Chinese prose that names a function became a call of it.
 - Seen in an upgrade from 0.2.0, and not examined: that version's `reference` rejects the `mask_version` of a replay body, and two calls that were truncated in their end tag read as text before the upgrade and as calls after it.

@@ -24,7 +24,7 @@ depends on the compaction, so a saved one cannot be compared later.
 ## Cost
 
 A start reads the store twice, once for this check and once for the mirror. An idle voter writes its marker once more, within 20 s, so that
-the saved revision is not compacted. The check does not cover writes after the last marker. The first start after an upgrade has [its own](damage-before-first-checksum.md).
+the saved revision is not compacted. The check [does not cover](damage-before-first-checksum.md#still-open) writes after the last marker. The first start after an upgrade has [its own](damage-before-first-checksum.md).
 
 ## Tests
 

@@ -15,10 +15,22 @@ run. One equal peer verifies it, and two that agree against it make it damaged. 
 ## Cost
 
 The first start reads one peer's store over the network. If only two voters run and their databases differ, an upgraded one waits for the
-third even if it is the intact one. A single voter, and a survivor whose addresses change in the same start, have no peer to compare with.
+third even if it is the intact one.
+
+## Still open
+
+A start does not notice damage that no saved checksum covers, unless a value fails its own checksum. With real etcd members, an altered key was served in three cases:
+
+- A single voter starts for the first time after an upgrade.
+- All addresses change in that same start. The survivor has no running peer, and both others then copy its damage.
+- The key was written after the saved checksum, so in about the last 20 s before the stop. The comparison of all three mirrors is the only check of such a key.
+
+No fix was built. A single voter has nothing to compare with. After a change of addresses, the peers' databases cannot be read, because etcd opens its client port only with a quorum.
+In the third case, comparing the databases at every start would cover the time until the mirrors are compared. With one voter down it cannot tell which of two is damaged,
+and would stop the intact one too.
 
 ## Tests
 
 `MemberSupervisorTest.DatabaseThatWasDamagedBeforeAnUpgradeServesNothingAndIsReplaced` and `MemberTrustTest.TwoLegacyDisksServeWithoutTheThird`.
 A station of 0.3.0 with a flipped bit in a page's entry count was also upgraded in three ways: all voters at once, one voter, and two
-without the third. None served wrong content.
+without the third. None served wrong content. `MemberSupervisorTest.KnownIssueOnlyDatabaseServesDamageThatNoChecksumCovers` shows the first open case.

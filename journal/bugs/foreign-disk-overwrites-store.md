@@ -14,7 +14,7 @@ of addresses.
 
 ## Cost
 
-See that page.
+See that page, which also has the [case that is still open](foreign-disk-replaces-store.md#still-open).
 
 ## Tests
 

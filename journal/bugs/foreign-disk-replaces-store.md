@@ -23,10 +23,17 @@ etcd's cluster and member ids derive from the first peer URLs, so two stations w
 ## Cost
 
 Earlier versions read the new marker as 0, so a downgrade goes one voter at a time. The station secret can never change. A first boot waits
-until foreign data is deleted. Until a station has run three voters of this version, only the installer notices a foreign marker of format
-1.
+until foreign data is deleted.
+
+## Still open
+
+Until a station has run three voters of this version, only the installer notices a foreign marker of format 1. Such a card with a later epoch still replaces the store.
+
+No fix was built. No file of that store names its station, so it can equal the survivor of a loss that 0.3.0 has just accepted, whose epoch must replace the other two.
+Different etcd cluster ids would expose some foreign cards, but not those of a station with the same addresses, and voters of 0.3.0 publish none.
 
 ## Tests
 
 `MemberTrustTest.DiskOfAnotherStationIsReplaced`, `DiskOfAnotherStationWithALegacyMarkerOfALaterEpochIsReplaced`,
 `FirstBootKeepsTheDiskOfAnotherStationAndNamesIt` and `LegacyMarkersAreRewrittenAndTheirMembersStay`.
+`KnownIssueForeignDiskReplacesTheStoreAtTheFirstStartAfterAnUpgrade` shows the open case.

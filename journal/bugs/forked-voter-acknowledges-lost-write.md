@@ -31,10 +31,10 @@ markers have the new term. One more field in the state message.
 A non-voter's waiting write gets 503 if most voters restart meanwhile, or the only one does, because it cannot tell that from a rollback. That took 10 s at
 first, and is now immediate (`FailsAtOnceWhenNoVoterCanProveTheHistory`).
 
-## Limits
+## Later fixes
 
-A voter counts as in contact for 450 ms after its last message, so the fix assumes that a restart on another disk takes longer. A coordinator
-that starts to wait only after the fork, because it was paused or its mirror is stale, relies on its own member to notice the fork. A non-voter has none.
+This fix left two gaps, which are now closed: [a state that arrives late](delayed-state-confirms-lost-write.md), and
+[a wait that begins after the fork](late-waiter-confirms-lost-write.md).
 
 ## Tests
 

@@ -17,8 +17,16 @@ Ending the repetition when A finds its log forked was too late: the tester's scr
 
 ## Cost
 
-None. A record that some devices got before the cut still stays until A's next write, and can cause the report until then.
+None.
+
+## Still open
+
+A record that a device got before the cut stays until A's next write reaches that device. If A's member has been replaced, and the voters restart before the
+store has reached the recorded revision, they report a loss. `accept-loss` then keeps every acknowledged write.
+
+No fix was built, because none is safe. A read of k + f devices can include just one honest device of the n - k + 1 that confirmed a write. One record must therefore
+count, and it looks the same whether or not the others got it. Writing a second record after the quorum would only move the same doubt to that record.
 
 ## Tests
 
-`RevisionProtectorTest.RepeatsARecordOnlyWhileTwoVotersHaveItsRevision`.
+`RevisionProtectorTest.RepeatsARecordOnlyWhileTwoVotersHaveItsRevision`. `DivergedLogTest.KnownIssueUnconfirmedRecordOfALostHistoryReportsALoss` shows the open case.

@@ -34,15 +34,17 @@ the count after a stall of 200 ms, and asserts the record. It then waits for the
 
 The fix's own commit replaced the 2 s sleep of `test_store_loss.py` by a wait without that limit. An independent tester (a model) noticed it, and the limit is back.
 
-Two fixes were rejected:
+A fix for the open case was built: each transaction with a put after the last named marker counted as one revision. That ended the false report. But a transaction whose
+condition fails adds no revision, and the log does not show that. A survivor that really lacked a write then started an epoch. It reported the loss only afterwards,
+when a newer disk could no longer repair it (`EpochChangeTest.SoleSurvivorWhoseLastTransactionFailedWaitsForANewerDisk`).
 
-- Counting all entries of the log. A device's record has no term, so an uncommitted entry of a former leader could pass for the confirmed one.
-- Replaying the log without a quorum. An unverified database would decide whether there is a loss.
+Replaying the log without a quorum was rejected without being built. An unverified database would decide whether there is a loss.
 
 ## Still open
 
 The survivor's log can end after the write and before the entry that names it. It then holds nothing that gives the write's revision, so the
 report stays. It also stays if the survivor first starts without its devices, or has [missed the recorded election](second-rollback-selects-lost-history.md).
+In the last case, its disk and the devices hold the same bytes as after a short fork with a real loss.
 `codedlm store accept-loss` commits the whole log, and keeps the write.
 
 ## Cost

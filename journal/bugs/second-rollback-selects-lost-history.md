@@ -68,9 +68,10 @@ An independent tester (a model) showed both on a real station, even 10 s after a
 
 `DivergedLogTest.SecondRollbackWaitsForTheVoterWithTheAcknowledgedHistory`, `SecondRollbackAndAForkInTheSameTermKeepTheAcknowledgedHistory`,
 `TwoDisksOfTheLostHistoryDoNotReplaceTheAcknowledgedOne`, `ForkedSoleSurvivorWaitsForAcceptLoss` and `StartPolicyTest.MarkerMustBeOfTheHistoryThatTheDevicesName`.
-The later cases are in `DivergedLogTest.ShortForkAtTheRecordedRevisionWaitsForTheAcknowledgedHistory`, `SoleSurvivorWithAShortForkAtTheRecordedRevisionWaitsForAcceptLoss`,
+The later cases are in `MissedElectionTest.ShortForkAtTheRecordedRevisionWaitsForTheAcknowledgedHistory`, `SoleSurvivorWithAShortForkAtTheRecordedRevisionWaitsForAcceptLoss`,
 `SecondRollbackWithoutDevicesWaitsForThem` and `StartPolicyTest.ShortForkAtExactlyTheRecordedRevisionCountsAsLagging`.
 `VoterThatMissedOnlyAnElectionServesWithOnePeer` guards the ordinary case.
 
 The set-up of the short fork timed out in about one of 20 runs. It waited for a record of the new term, but a restarted coordinator may record the previous one,
 which is of the same history. It now waits until both markers have the new term, and restarts the coordinators again. The assertions are unchanged.
+That made the voter miss two elections, so each of the three tests also runs with one. The test then writes the record of the first new term itself.

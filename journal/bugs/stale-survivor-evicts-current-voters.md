@@ -22,9 +22,19 @@ Continuing without devices, and comparing the histories when they meet, can only
 
 The recovery from two broken coordinators needs those devices, or `accept-loss`. It used to continue without them after 20 s, although only
 they can show that the survivor is current. `RecoveryTest.TwoWipedMembersAreNotAFirstBootAndCopyTheSurvivor` expected that, and now expects
-the wait. After `accept-loss` without devices, the old pair is not fenced until they return.
+the wait.
+
+## Still open
+
+After `accept-loss` without devices, only the three current disks know the new epoch. If they stop before the devices return, and both replaced disks then run
+with the devices, those two acknowledge writes. The survivor's return discards them.
+
+No fix was built, because none is possible. The old pair and the devices hold the same bytes as if the survivor had merely failed, and then they
+[must serve](../../docs/reference/guarantees.md#p3-acknowledged-requests-survive). Both histories can have acknowledged writes when they meet, and only one can continue.
+Refusing the command without devices would leave a station that has also lost its devices without a store, which it needs to approve blank boards.
 
 ## Tests
 
 `EpochChangeTest.SoleSurvivorWithoutDevicesWaitsAndKeepsWhatTheOldDisksConfirm`,
 `RecoveryTest.OldDisksFormNoQuorumAfterAnUnfinishedReplacement` and `RevisionProtectorTest.DeviceWithARecordOfALaterEpochConfirmsNoWrite`.
+`EpochChangeTest.KnownIssueReplacedDisksConfirmAWriteAfterAcceptLossWithoutDevices` shows the open case.

@@ -18,9 +18,17 @@ etcd cannot be asked, because its client port opens only after it has had a quor
 
 ## Cost
 
-A status call for each marker, and a scan of the log for each start. A marker of format 1 has no index, so the first start after an upgrade
-is not covered.
+A status call for each marker, and a scan of the log for each start.
+
+## Still open
+
+A marker of format 1 has no index, so a log that loses its tail just before the first start after an upgrade still votes. With real etcd members, it elected a leader with a
+lagging voter while the intact one was down. No voter served in the 90 s after that one's return. With the other two disks emptied, the store continued from it with every write.
+
+No fix was built. A log that ends at a record's boundary is valid, and nothing on that disk says where it ended before. Its entries have no revisions, and
+[counting them failed](lagging-marker-reports-false-loss.md#failed-attempts). Waiting for both other voters would stop an upgrade during which one of them fails.
 
 ## Tests
 
 `MemberSupervisorTest.LogThatEndsBeforeItsMarkerDoesNotVote` and `EtcdLogTest.ScanEndsAtAFlippedBit`.
+`MemberSupervisorTest.KnownIssueTruncatedLogVotesAtTheFirstStartAfterAnUpgrade` shows the open case.

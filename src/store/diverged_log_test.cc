@@ -17,6 +17,8 @@ struct ForkOptions {
   int empty_write_count = 0;
   int election_count = 0;
   int revision_count = 5;
+  // Whether device 0 gets the record of its last revision, and is then off.
+  bool has_unconfirmed_record = false;
 };
 
 class DivergedLogTest : public RecoveryTest {
@@ -24,10 +26,10 @@ class DivergedLogTest : public RecoveryTest {
   // Leaves coordinator 0 stopped, with the highest marker and a history that the others have lost.
   // They run, and have acknowledged "new" instead. The disk that 1 was rolled back to is saved.
   void ForkHistory(const ForkOptions& fork = {}) {
-    StartCluster(3);
+    ASSERT_NO_FATAL_FAILURE(StartCluster(3));
     for (Coordinator& node : coordinators_) node.options.stuck_timeout = std::chrono::seconds(15);
-    SaveKey(0, "old");
-    WaitForAllMarkers();
+    ASSERT_NO_FATAL_FAILURE(SaveKey(0, "old"));
+    ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
     StopCoordinator(1);
     SaveDisk(1);
     StartCoordinator(1);
@@ -36,7 +38,7 @@ class DivergedLogTest : public RecoveryTest {
       GetStore(FindLeaderId()).TransferLeadership(fork.leader_id);
       return GetStore(fork.leader_id).IsLeader() && ReadPosition(GetStore(2)).IsOk();
     }));
-    WaitForAllMarkers();
+    ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
     const uint32_t device_count = std::exchange(online_device_count_, 0);
     StopCoordinator(2);
     ExtendLog(fork.empty_write_count);
@@ -53,12 +55,15 @@ class DivergedLogTest : public RecoveryTest {
       const std::string key = fmt::format("unprotected {}", index);
       revision = CommitTransaction(GetStore(0), {.conditions = {{key, 0}}, .puts = {{key, ""}}});
     }
+    if (fork.has_unconfirmed_record) online_device_count_ = 1;
     ASSERT_TRUE(RetryUntilSuccess([&] {
       GetStore(0).ProtectRevision(revision, [](const Status&) {});
       return MemberDirectory(GetDisk(0)).ReadMarker() >= revision &&
-             MemberDirectory(GetDisk(1)).ReadMarker() >= revision;
+             MemberDirectory(GetDisk(1)).ReadMarker() >= revision &&
+             (!fork.has_unconfirmed_record || HasDeviceRecord(revision));
     }));
     StopAll();
+    if (fork.has_unconfirmed_record) offline_records_ = std::exchange(device_records_[0], {});
     for (const uint32_t id : {0, 1}) {
       const proto::StoredMarker marker = MemberDirectory(GetDisk(id)).ReadStoredMarker();
       EXPECT_EQ(marker.committed_entry().index(), marker.log_index()) << "voter " << id;
@@ -68,7 +73,7 @@ class DivergedLogTest : public RecoveryTest {
     SaveDisk(1);
     online_device_count_ = device_count;
     for (const uint32_t id : {1, 2}) StartCoordinator(id);
-    SaveKey(1, "new");
+    ASSERT_NO_FATAL_FAILURE(SaveKey(1, "new"));
   }
 
   // The disk that coordinator 1 had before its rollback.
@@ -93,7 +98,7 @@ class DivergedLogTest : public RecoveryTest {
   // Leaves all coordinators stopped. Both histories have the devices' revision, the acknowledged
   // one has the higher marker, and the disk of coordinator 2 is saved and empty.
   void ForkBelowTheAcknowledgedMarker() {
-    ForkHistory({.election_count = 4, .revision_count = 1});
+    ASSERT_NO_FATAL_FAILURE(ForkHistory({.election_count = 4, .revision_count = 1}));
     const uint32_t device_count = std::exchange(online_device_count_, 0);
     const Revision revision = CommitTransaction(GetStore(1), {.puts = {{"new", "new"}}});
     ASSERT_TRUE(RetryUntilSuccess([&] {
@@ -107,22 +112,26 @@ class DivergedLogTest : public RecoveryTest {
   }
 
   // Leaves all coordinators stopped. The marker of coordinator 0 has exactly the devices' revision,
-  // and its log ends before the term that they name.
-  void ForkAtTheRecordedRevision() {
-    ForkHistory({.revision_count = 1});
+  // and its log ends `election_count` elections before the term that they name.
+  void ForkAtTheRecordedRevision(int election_count) {
+    ASSERT_NO_FATAL_FAILURE(ForkHistory({.revision_count = 1}));
     const uint64_t forked_index = MemberDirectory(GetDisk(0)).ReadStoredMarker().log_index();
     ExtendLog(static_cast<int>(forked_index));
     StopAll();
-    StartPairWithTermAfter(forked_index);
+    ASSERT_NO_FATAL_FAILURE(StartPairWithTermAfter(forked_index, election_count));
+    if (election_count == 1) {
+      StopAll();
+      ASSERT_NO_FATAL_FAILURE(RecordFirstTermAfter(forked_index));
+    }
     ASSERT_TRUE(RetryUntilSuccess(
         [&] { return std::min(GetRecordedTermIndex(1), GetRecordedTermIndex(2)) > forked_index; }));
     StopAll();
   }
 
-  // Starts coordinators 1 and 2 with markers whose last term starts after `log_index`. That takes
-  // two starts, because each records its revision once, possibly before its marker has the new
-  // term.
-  void StartPairWithTermAfter(uint64_t log_index) {
+  // Starts coordinators 1 and 2 until their markers' last term starts after `log_index`, and again
+  // if `election_count` is 2. Each start records the revision once, and the first one may do so
+  // before the markers have the new term.
+  void StartPairWithTermAfter(uint64_t log_index, int election_count) {
     for (const uint32_t id : {1, 2}) StartCoordinator(id);
     for (const uint32_t id : {1, 2}) {
       ASSERT_TRUE(RetryUntilSuccess([&] {
@@ -131,8 +140,23 @@ class DivergedLogTest : public RecoveryTest {
                marker.term_starts().rbegin()->first_index() > log_index;
       }));
     }
+    if (election_count == 1) return;
     StopAll();
     for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  }
+
+  // Gives the devices the records that coordinators 1 and 2 write if their markers already have the
+  // first term that starts after `log_index`.
+  void RecordFirstTermAfter(uint64_t log_index) {
+    const proto::StoredMarker marker = MemberDirectory(GetDisk(1)).ReadStoredMarker();
+    const auto start = std::ranges::upper_bound(marker.term_starts(), log_index, {},
+                                                &proto::TermStart::first_index);
+    ASSERT_NE(start, marker.term_starts().end());
+    const auto store_record = [this](uint64_t, const std::string& record) {
+      for (auto& [slot, records] : device_records_) records[1] = records[2] = record;
+    };
+    WitnessClient witnesses(coordinators_[1].options, loop_, store_record, [] {});
+    witnesses.WriteMarker(marker.marker(), *start);
   }
 
   // Returns the first index of the term in the devices' record of coordinator `id`; 0 without one.
@@ -178,47 +202,51 @@ class DivergedLogTest : public RecoveryTest {
       ASSERT_TRUE(WaitForAccess(id)) << id << GetStore(id).GetWaitReason();
     ExpectContents(ElementsAre(Key("new"), Key("old")));
   }
+
+  std::map<uint32_t, std::string> offline_records_;  // Of device 0, with has_unconfirmed_record.
 };
 
 TEST_F(DivergedLogTest, RestartOfAllVotersWithAShorterLogKeepsTheAcknowledgedHistory) {
-  ForkHistory();
+  ASSERT_NO_FATAL_FAILURE(ForkHistory());
   ExtendLog(30);
   RestartAfterDivergedVoter();
   ExpectAcknowledgedHistory();
 }
 
 TEST_F(DivergedLogTest, ReturningVoterWithALaterTermIsReplaced) {
-  ForkHistory({.election_count = 4});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.election_count = 4}));
   StartCoordinator(0);
   ExpectAcknowledgedHistory();
 }
 
 TEST_F(DivergedLogTest, ForkedVoterReloadsItsMirror) {
-  ForkHistory();
+  ASSERT_NO_FATAL_FAILURE(ForkHistory());
   ExpectReloadAfterFork(0);
 }
 
 TEST_F(DivergedLogTest, NonVoterReloadsItsMirrorAfterARestartThatCouldFork) {
-  StartCluster(4);
-  WaitForAllMarkers();
+  ASSERT_NO_FATAL_FAILURE(StartCluster(4));
+  ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
   ExpectReloadAfterFork(3);
 }
 
 TEST_F(DivergedLogTest, RestartOfAllVotersWithALaterTermKeepsTheAcknowledgedHistory) {
-  ForkHistory({.election_count = 4});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.election_count = 4}));
   RestartAfterDivergedVoter();
   ExpectAcknowledgedHistory();
 }
 
 TEST_F(DivergedLogTest, ReturningVoterWithTheSameTermAndRevisionIsReplaced) {
-  ForkHistory({.leader_id = 2, .empty_write_count = 15, .revision_count = 1});
+  ASSERT_NO_FATAL_FAILURE(
+      ForkHistory({.leader_id = 2, .empty_write_count = 15, .revision_count = 1}));
   ExtendLog(30);
   StartCoordinator(0);
   ExpectAcknowledgedHistory();
 }
 
 TEST_F(DivergedLogTest, TwoVotersWithAForkInTheSameTermWaitForTheThird) {
-  ForkHistory({.leader_id = 2, .empty_write_count = 30, .revision_count = 1});
+  ASSERT_NO_FATAL_FAILURE(
+      ForkHistory({.leader_id = 2, .empty_write_count = 30, .revision_count = 1}));
   StopAll();
   for (const uint32_t id : {0, 1}) StartCoordinator(id);
   ASSERT_TRUE(WaitForReason(0, "contradicts"));
@@ -228,15 +256,15 @@ TEST_F(DivergedLogTest, TwoVotersWithAForkInTheSameTermWaitForTheThird) {
 }
 
 TEST_F(DivergedLogTest, VoterWithElectionsAfterThePeersLastIndexIsReplaced) {
-  ForkHistory({.empty_write_count = 60, .election_count = 4});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.empty_write_count = 60, .election_count = 4}));
   RestartAfterDivergedVoter();
   ExpectAcknowledgedHistory();
 }
 
 TEST_F(DivergedLogTest, ForkBelowTheDeviceRecordsAndAnEmptyDiskAreReplaced) {
-  ForkHistory({.election_count = 4, .revision_count = 1});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.election_count = 4, .revision_count = 1}));
   CommitTransaction(GetStore(1), {.puts = {{"new", "new"}}});
-  SaveKey(1, "new");
+  ASSERT_NO_FATAL_FAILURE(SaveKey(1, "new"));
   StopCoordinator(2);
   WipeDisk(2);
   for (const uint32_t id : {0, 2}) StartCoordinator(id);
@@ -244,7 +272,7 @@ TEST_F(DivergedLogTest, ForkBelowTheDeviceRecordsAndAnEmptyDiskAreReplaced) {
 }
 
 TEST_F(DivergedLogTest, ForkAboveTheDeviceRecordsAndAnEmptyDiskPermitAcceptLoss) {
-  ForkHistory({.election_count = 4});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.election_count = 4}));
   StopAll();
   WipeDisk(2);
   StartAll();
@@ -255,7 +283,7 @@ TEST_F(DivergedLogTest, ForkAboveTheDeviceRecordsAndAnEmptyDiskPermitAcceptLoss)
 }
 
 TEST_F(DivergedLogTest, SecondRollbackWaitsForTheVoterWithTheAcknowledgedHistory) {
-  ForkHistory();
+  ASSERT_NO_FATAL_FAILURE(ForkHistory());
   StopAll();
   RestoreDisk(1);
   for (const uint32_t id : {0, 1}) StartCoordinator(id);
@@ -266,7 +294,7 @@ TEST_F(DivergedLogTest, SecondRollbackWaitsForTheVoterWithTheAcknowledgedHistory
 }
 
 TEST_F(DivergedLogTest, SecondRollbackAndAForkInTheSameTermKeepTheAcknowledgedHistory) {
-  ForkHistory({.leader_id = 2, .revision_count = 1});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.leader_id = 2, .revision_count = 1}));
   StopAll();
   RestoreDisk(1);
   StartAll();
@@ -274,7 +302,7 @@ TEST_F(DivergedLogTest, SecondRollbackAndAForkInTheSameTermKeepTheAcknowledgedHi
 }
 
 TEST_F(DivergedLogTest, TwoDisksOfTheLostHistoryDoNotReplaceTheAcknowledgedOne) {
-  ForkHistory();
+  ASSERT_NO_FATAL_FAILURE(ForkHistory());
   StopAll();
   WipeDisk(1);
   std::filesystem::rename(GetForkedDisk(), GetDisk(1));
@@ -290,7 +318,7 @@ TEST_F(DivergedLogTest, TwoDisksOfTheLostHistoryDoNotReplaceTheAcknowledgedOne) 
 }
 
 TEST_F(DivergedLogTest, AcceptLossBesideTwoDisksOfTheLostHistoryKeepsTheAcknowledgedOne) {
-  ForkHistory({.election_count = 4});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.election_count = 4}));
   StopAll();
   WipeDisk(1);
   std::filesystem::rename(GetForkedDisk(), GetDisk(1));
@@ -303,9 +331,9 @@ TEST_F(DivergedLogTest, AcceptLossBesideTwoDisksOfTheLostHistoryKeepsTheAcknowle
 }
 
 TEST_F(DivergedLogTest, AcceptLossDoesNotDiscardTheOnlyDiskWithTheRecordedRevision) {
-  ForkHistory({.revision_count = 1});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.revision_count = 1}));
   CommitTransaction(GetStore(1), {.puts = {{"new", "new"}}});
-  SaveKey(1, "new");
+  ASSERT_NO_FATAL_FAILURE(SaveKey(1, "new"));
   StopAll();
   WipeDisk(1);
   std::filesystem::rename(GetForkedDisk(), GetDisk(1));
@@ -325,7 +353,7 @@ TEST_F(DivergedLogTest, AcceptLossDoesNotDiscardTheOnlyDiskWithTheRecordedRevisi
 }
 
 TEST_F(DivergedLogTest, TwoDisksOfTheLostHistoryDoNotStartWithoutDevices) {
-  ForkHistory();
+  ASSERT_NO_FATAL_FAILURE(ForkHistory());
   StopAll();
   WipeDisk(1);
   std::filesystem::rename(GetForkedDisk(), GetDisk(1));
@@ -341,7 +369,7 @@ TEST_F(DivergedLogTest, TwoDisksOfTheLostHistoryDoNotStartWithoutDevices) {
 }
 
 TEST_F(DivergedLogTest, ForkedSoleSurvivorWaitsForAcceptLoss) {
-  ForkHistory({.election_count = 4});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.election_count = 4}));
   StopAll();
   for (const uint32_t id : {1, 2}) WipeDisk(id);
   StartAll();
@@ -352,7 +380,7 @@ TEST_F(DivergedLogTest, ForkedSoleSurvivorWaitsForAcceptLoss) {
 }
 
 TEST_F(DivergedLogTest, AcceptLossBesideAnEmptyDiskKeepsTheHistoryThatTheDevicesName) {
-  ForkBelowTheAcknowledgedMarker();
+  ASSERT_NO_FATAL_FAILURE(ForkBelowTheAcknowledgedMarker());
   for (const uint32_t id : {0, 2}) StartCoordinator(id);
   ASSERT_TRUE(WaitForReason(0, "contradicts"));
   StartCoordinator(1);
@@ -361,7 +389,7 @@ TEST_F(DivergedLogTest, AcceptLossBesideAnEmptyDiskKeepsTheHistoryThatTheDevices
 }
 
 TEST_F(DivergedLogTest, AcceptLossBetweenTwoForkedDisksNeedsANewReadOfTheDevices) {
-  ForkBelowTheAcknowledgedMarker();
+  ASSERT_NO_FATAL_FAILURE(ForkBelowTheAcknowledgedMarker());
   // Coordinator 0 reads the devices as they were before the fork, like a voter in a partition.
   auto records = std::exchange(device_records_, {});
   StartCoordinator(0);
@@ -379,7 +407,7 @@ TEST_F(DivergedLogTest, AcceptLossBetweenTwoForkedDisksNeedsANewReadOfTheDevices
 }
 
 TEST_F(DivergedLogTest, AcceptLossWithoutDevicesKeepsTheDiskThatTheOperatorLeaves) {
-  ForkBelowTheAcknowledgedMarker();
+  ASSERT_NO_FATAL_FAILURE(ForkBelowTheAcknowledgedMarker());
   online_device_count_ = 0;
   StartAll();
   ASSERT_NO_FATAL_FAILURE(ExpectAcceptLossToNeedDevices(0));
@@ -391,7 +419,7 @@ TEST_F(DivergedLogTest, AcceptLossWithoutDevicesKeepsTheDiskThatTheOperatorLeave
 }
 
 TEST_F(DivergedLogTest, SecondRollbackWithoutDevicesWaitsForThem) {
-  ForkHistory({.leader_id = 2, .empty_write_count = 30});
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.leader_id = 2, .empty_write_count = 30}));
   StopAll();
   RestoreDisk(1);
   const uint32_t device_count = std::exchange(online_device_count_, 0);
@@ -406,8 +434,29 @@ TEST_F(DivergedLogTest, SecondRollbackWithoutDevicesWaitsForThem) {
   ExpectAcknowledgedHistory();
 }
 
-TEST_F(DivergedLogTest, ShortForkAtTheRecordedRevisionWaitsForTheAcknowledgedHistory) {
-  ForkAtTheRecordedRevision();
+// A read cannot tell whether n - k + 1 devices had that record, and so whether it confirmed a
+// write.
+TEST_F(DivergedLogTest, KnownIssueUnconfirmedRecordOfALostHistoryReportsALoss) {
+  ASSERT_NO_FATAL_FAILURE(ForkHistory({.has_unconfirmed_record = true}));
+  StopAll();
+  WipeDisk(0);  // As the replacement of its forked member does.
+  device_records_[0] = offline_records_;
+  StartAll();
+  const bool is_loss_reported = WaitForAccessOrLoss(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_reported), "is_loss_reported");
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(1).AcceptLoss().IsOk(); }));
+  ExpectAcknowledgedHistory();
+}
+
+// The parameter is the number of elections between the end of the log of coordinator 0 and the
+// devices' record.
+class MissedElectionTest : public DivergedLogTest, public ::testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(ElectionCounts, MissedElectionTest, ::testing::Values(1, 2),
+                         ::testing::PrintToStringParamName());
+
+TEST_P(MissedElectionTest, ShortForkAtTheRecordedRevisionWaitsForTheAcknowledgedHistory) {
+  ASSERT_NO_FATAL_FAILURE(ForkAtTheRecordedRevision(GetParam()));
   RestoreDisk(1);
   for (const uint32_t id : {0, 1}) StartCoordinator(id);
   ASSERT_TRUE(WaitForReason(1, "waiting for a coordinator that has revision"));
@@ -416,8 +465,8 @@ TEST_F(DivergedLogTest, ShortForkAtTheRecordedRevisionWaitsForTheAcknowledgedHis
   ExpectAcknowledgedHistory();
 }
 
-TEST_F(DivergedLogTest, SoleSurvivorWithAShortForkAtTheRecordedRevisionWaitsForAcceptLoss) {
-  ForkAtTheRecordedRevision();
+TEST_P(MissedElectionTest, SoleSurvivorWithAShortForkAtTheRecordedRevisionWaitsForAcceptLoss) {
+  ASSERT_NO_FATAL_FAILURE(ForkAtTheRecordedRevision(GetParam()));
   for (const uint32_t id : {1, 2}) WipeDisk(id);
   StartAll();
   ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
@@ -427,25 +476,32 @@ TEST_F(DivergedLogTest, SoleSurvivorWithAShortForkAtTheRecordedRevisionWaitsForA
 }
 
 // Its disk looks like that of a short fork.
-TEST_F(DivergedLogTest, VoterThatMissedOnlyAnElectionServesWithOnePeer) {
-  StartCluster(3);
-  WaitForAllMarkers();
+TEST_P(MissedElectionTest, VoterThatMissedOnlyAnElectionServesWithOnePeer) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
   const uint32_t device_count = std::exchange(online_device_count_, 0);
-  SaveKey(0, "old");
+  ASSERT_NO_FATAL_FAILURE(SaveKey(0, "old"));
   StopAll();
   const uint64_t member_id = ReadMemberId(0);
   const uint64_t log_index = MemberDirectory(GetDisk(0)).ReadStoredMarker().log_index();
   online_device_count_ = device_count;
-  StartPairWithTermAfter(log_index);
+  if (GetParam() == 1) device_records_.clear();  // They have only revisions before "old".
+  ASSERT_NO_FATAL_FAILURE(StartPairWithTermAfter(log_index, GetParam()));
+  if (GetParam() == 1) {
+    // Their own records must not follow the replaced ones.
+    ASSERT_TRUE(RetryUntilSuccess(
+        [&] { return std::min(GetRecordedTermIndex(1), GetRecordedTermIndex(2)) > 0; }));
+    ASSERT_NO_FATAL_FAILURE(RecordFirstTermAfter(log_index));
+  }
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetRecordedTermIndex(1) > log_index; }));
   StopCoordinator(2);
   StartCoordinator(0);
-  SaveKey(0, "new");
+  ASSERT_NO_FATAL_FAILURE(SaveKey(0, "new"));
   EXPECT_EQ(ReadMemberId(0), member_id);
 }
 
 TEST_F(DivergedLogTest, RestoredThirdDiskDecidesAForkThatTheDevicesCannot) {
-  ForkBelowTheAcknowledgedMarker();
+  ASSERT_NO_FATAL_FAILURE(ForkBelowTheAcknowledgedMarker());
   StartAll();
   ASSERT_TRUE(WaitForReason(0, "contradicts"));
   StopCoordinator(2);

@@ -130,14 +130,33 @@ TEST_F(EpochChangeTest, KnownIssueSoleSurvivorThatStoppedBeforeTheProtectionRepo
   StopAll();
   for (const uint32_t id : {1, 2}) WipeDisk(id);
   StartAll();
-  bool is_loss_reported = false;
-  ASSERT_TRUE(RetryUntilSuccess([&] {
-    is_loss_reported = GetStore(0).GetWaitReason().find("was confirmed") != std::string::npos;
-    return is_loss_reported || ReadPosition(GetStore(0)).IsOk();
-  }));
+  const bool is_loss_reported = WaitForAccessOrLoss(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_reported), "is_loss_reported");
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
   ExpectContents(ElementsAre(Key("last")));
+}
+
+// The survivor's log ends as in the test above, but its last transaction has added no revision.
+TEST_F(EpochChangeTest, SoleSurvivorWhoseLastTransactionFailedWaitsForANewerDisk) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  ASSERT_NO_FATAL_FAILURE(SaveKey(0, "kept"));
+  ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
+  const uint32_t id = (FindLeaderId() + 1) % 3;  // Its stop causes no election.
+  CommitTransaction(GetStore(id), {.conditions = {{"kept", 0}}, .puts = {{"kept", ""}}});
+  CommitTransaction(GetStore(id), {.deleted_prefixes = {"absent"}});
+  StopCoordinator(id);
+  const uint32_t current_id = (id + 1) % 3;
+  ASSERT_NO_FATAL_FAILURE(SaveKey(current_id, "last"));
+  StopAll();
+  SaveDisk(current_id);
+  for (const uint32_t offset : {1, 2}) WipeDisk((id + offset) % 3);
+  StartAll();
+  ASSERT_TRUE(WaitForAccessOrLoss(id));
+  ASSERT_THAT(GetStore(id).GetWaitReason(), HasSubstr("Restore a newer disk"));
+  StopCoordinator(current_id);
+  RestoreDisk(current_id);
+  StartCoordinator(current_id);
+  EXPECT_THAT(ReadContents(GetStore(id)), ElementsAre(Key("kept"), Key("last")));
 }
 
 TEST_F(EpochChangeTest, TwoVotersMoveWhileTheThirdKeepsItsAddressWithAnEmptyDisk) {
@@ -188,6 +207,32 @@ TEST_F(EpochChangeTest, SoleSurvivorWithoutDevicesWaitsAndKeepsWhatTheOldDisksCo
   SaveKey(1, "b");
   StartCoordinator(0);
   ExpectContents(ElementsAre(Key("a"), Key("b")));
+}
+
+// Neither the two replaced disks nor any device has learned of the new epoch.
+TEST_F(EpochChangeTest, KnownIssueReplacedDisksConfirmAWriteAfterAcceptLossWithoutDevices) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  for (const uint32_t id : {1, 2}) {
+    StopCoordinator(id);
+    SaveDisk(id);
+    WipeDisk(id);
+  }
+  for (const uint32_t id : {1, 2}) StartCoordinator(id);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  ASSERT_TRUE(RetryUntilSuccess(
+      [&] { return GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadMarker()) > 0; }));
+  StopAll();
+  online_device_count_ = device_count;
+  for (const uint32_t id : {1, 2}) {
+    RestoreDisk(id);
+    StartCoordinator(id);
+  }
+  ASSERT_NO_FATAL_FAILURE(SaveKey(1, "confirmed"));
+  StartCoordinator(0);
+  const Contents contents = ReadContents(GetStore(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("confirmed")), "confirmed");
 }
 
 TEST_F(EpochChangeTest, IntactDiskReplacesTwoDamagedLogs) {

@@ -220,10 +220,12 @@ class EtcdClusterTest : public ::testing::Test {
   net::AsioEventLoop loop_;
   std::deque<Coordinator> coordinators_;
   uint32_t online_device_count_ = testing::TestNetwork::kDeviceCount;
+  std::optional<uint32_t> isolated_coordinator_id_;  // No device receives its requests.
   std::map<uint32_t, std::map<uint32_t, std::string>> device_records_;  // By slot and coordinator.
 
  private:
   void AnswerWitnessRequest(uint32_t id, uint64_t request_id, const std::string& record) {
+    if (id == isolated_coordinator_id_) return;
     for (uint32_t slot = 0; slot < online_device_count_; ++slot) {
       if (!record.empty()) device_records_[slot][id] = record;
       std::vector<std::string> records;

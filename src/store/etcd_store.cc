@@ -104,6 +104,11 @@ class SupervisedEtcdStore final : public EtcdStore {
     watch_voter_id_ = GetVoterId(client_->GetServerIndex());
   }
   void ProtectRevision(Revision revision, std::function<void(Status)> on_done) override {
+    // The caller has not learned yet that `revision` may be of a history that has been replaced.
+    if (!watch_error_.IsOk()) {
+      const Status error(StatusCode::kUnavailable, watch_error_.GetMessage());
+      return loop_.PostTask(guard_.WrapCallback([on_done, error] { on_done(error); }));
+    }
     protector_.ProtectRevision(revision, std::move(on_done));
   }
   void ReportDivergence() override {
@@ -246,6 +251,7 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
 
   void OnStateReceived() {
+    if (supervisor_) supervisor_->DetectFork();
     UpdateAccess();
     if (supervisor_) supervisor_->UpdateMarker();
     protector_.ReleaseWaiters();

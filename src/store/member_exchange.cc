@@ -70,6 +70,24 @@ int64_t MemberExchange::GetRequestedMarker() const {
   return marker;
 }
 
+void MemberExchange::UpdateConfirmedMarkers(int64_t own_marker) {
+  std::vector<int64_t> markers(states_.size());
+  for (int id = 0; id < std::ssize(markers); ++id) {
+    const proto::MemberState* state = FindState(id);
+    if (state != nullptr && id < state->confirmed_markers_size())
+      markers[id] = state->confirmed_markers(id);
+  }
+  markers[coordinator_id_] = own_marker;
+  if (std::ranges::equal(markers, own_state_.confirmed_markers())) return;
+  own_state_.mutable_confirmed_markers()->Assign(markers.begin(), markers.end());
+  PublishState();
+}
+
+bool MemberExchange::FollowsConfirmation(const proto::MemberState& state, int64_t marker) const {
+  const int index = static_cast<int>(coordinator_id_);
+  return index >= state.confirmed_markers_size() || state.confirmed_markers(index) >= marker;
+}
+
 void MemberExchange::SetGenerations(std::vector<uint32_t> generations) {
   generations_ = std::move(generations);
   for (const auto& [id, peer] : connected_peers_) {

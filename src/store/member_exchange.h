@@ -30,6 +30,11 @@ class MemberExchange final : private TransportHandler {
   std::vector<uint64_t> GetIncarnationIds() const;
   // The highest among all coordinators in contact, including this one.
   int64_t GetRequestedMarker() const;
+  // Sets confirmed_markers from `own_marker` and the peers' states, and publishes any change.
+  void UpdateConfirmedMarkers(int64_t own_marker);
+  // Whether `state` was sent after the devices had confirmed `marker` to this coordinator. True for
+  // a version up to 0.3.0, which sends no confirmed_markers.
+  bool FollowsConfirmation(const proto::MemberState& state, int64_t marker) const;
 
   // By coordinator id. A peer whose certificate has a lower generation is refused.
   void SetGenerations(std::vector<uint32_t> generations);

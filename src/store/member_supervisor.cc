@@ -80,6 +80,11 @@ void MemberSupervisor::LoadData() {
   epoch_change_.LoadSavedEpoch();
 }
 
+void MemberSupervisor::DetectFork() {
+  if (CountContradictedPeers(exchange_.GetVoterStates(), options_.coordinator_id, latest_log_) == 2)
+    state_.set_is_forked(true);
+}
+
 void MemberSupervisor::UpdateMarker() {
   if (verifier_) verifier_->UpdateMarker();
 }

@@ -34,6 +34,9 @@ class MemberSupervisor {
                    MemberExchange& exchange, WitnessClient& witnesses,
                    EventLoop::Task on_marker_changed);
 
+  // Sets is_forked before the next tick if the log contradicts both peers, whose markers would
+  // otherwise confirm a revision of the lost history. Call it for each received state.
+  void DetectFork();
   // Raises the marker if any coordinator requests a higher one.
   void UpdateMarker();
   Marker GetRequestedMarker() const { return trust_.GetRequestedMarker(); }

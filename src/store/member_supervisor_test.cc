@@ -1,5 +1,7 @@
 // One voter's damage or failure must not stop the others. These use real etcd processes.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/file.h"
 #include "store/content_hash.h"
 #include "store/etcd_log.h"
@@ -79,6 +81,18 @@ class MemberSupervisorTest : public RecoveryTest {
     StartCluster(3);
     for (const std::string key : {"a", "b"}) SaveKey(0, key);
     WaitForAllMarkers();
+  }
+
+  // Leaves all coordinators stopped. The markers of 1 and 2 have "c", but only the log of 2 has it.
+  void TruncateLogBeforeLastWrite() {
+    StartClusterWithKeys();
+    StopCoordinator(0);
+    const LogSummary log = ScanLog(MemberDirectory(GetDisk(1)).GetWriteAheadLogDirectory());
+    SaveKey(1, "c");
+    StopAll();
+    const uint64_t file_bytes = std::filesystem::file_size(log.end_file);
+    std::filesystem::resize_file(log.end_file, log.end_offset);
+    std::filesystem::resize_file(log.end_file, file_bytes);
   }
 };
 
@@ -197,6 +211,17 @@ TEST_F(MemberSupervisorTest, DatabaseThatWasDamagedBeforeAnUpgradeServesNothingA
   EXPECT_EQ(ReadMemberId(1), member_ids[1]);
 }
 
+// A marker of format 1 has no checksum, and a single voter has no peer to compare with.
+TEST_F(MemberSupervisorTest, KnownIssueOnlyDatabaseServesDamageThatNoChecksumCovers) {
+  ASSERT_NO_FATAL_FAILURE(StartClusterWithChecksums(1));
+  StopCoordinator(0);
+  ASSERT_NO_FATAL_FAILURE(WriteLegacyMarker(0, /*epoch=*/0));
+  ASSERT_NO_FATAL_FAILURE(OverwriteDatabase(0, "revoked", "revived"));
+  StartCoordinator(0);
+  const Contents contents = ReadContents(GetStore(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(contents.contains("revived")), "revived");
+}
+
 TEST_F(MemberSupervisorTest, ReportedDivergenceOutlastsARestart) {
   StartClusterWithKeys();
   const uint64_t member_id = ReadMemberId(0);
@@ -259,19 +284,28 @@ TEST_F(MemberSupervisorTest, LeaderRereadsItsDataAfterADamagedCopyAndIsReplacedT
 }
 
 TEST_F(MemberSupervisorTest, LogThatEndsBeforeItsMarkerDoesNotVote) {
-  StartClusterWithKeys();
-  StopCoordinator(0);
-  const LogSummary log = ScanLog(MemberDirectory(GetDisk(1)).GetWriteAheadLogDirectory());
-  SaveKey(1, "c");
-  StopAll();
-  const uint64_t file_bytes = std::filesystem::file_size(log.end_file);
-  std::filesystem::resize_file(log.end_file, log.end_offset);
-  std::filesystem::resize_file(log.end_file, file_bytes);
+  ASSERT_NO_FATAL_FAILURE(TruncateLogBeforeLastWrite());
   for (const uint32_t id : {0, 1}) StartCoordinator(id);
   ASSERT_TRUE(WaitForReason(1, "but had reached index"));
   EXPECT_EQ(FindMemberProcess(1), 0);
   StartCoordinator(2);
   ExpectContents(ElementsAre(Key("a"), Key("b"), Key("c")));
+}
+
+// A marker of format 1 has no log index.
+TEST_F(MemberSupervisorTest, KnownIssueTruncatedLogVotesAtTheFirstStartAfterAnUpgrade) {
+  ASSERT_NO_FATAL_FAILURE(TruncateLogBeforeLastWrite());
+  for (const uint32_t id : {0, 1}) {
+    ASSERT_NO_FATAL_FAILURE(WriteLegacyMarker(id, /*epoch=*/0));
+    StartCoordinator(id);
+  }
+  bool is_member_started = false;
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] {
+    is_member_started = FindMemberProcess(1) != 0;
+    return is_member_started ||
+           GetStore(1).GetWaitReason().find("write-ahead log") != std::string::npos;
+  }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_member_started), "is_member_started");
 }
 
 TEST_F(MemberSupervisorTest, UnwritableMarkerBlocksNoOtherVoter) {

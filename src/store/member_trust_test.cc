@@ -73,6 +73,16 @@ TEST_F(MemberTrustTest, DiskOfAnotherStationWithALegacyMarkerOfALaterEpochIsRepl
   EXPECT_EQ(GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadMarker()), 0);
 }
 
+// No marker names a station yet, so the foreign disk's epoch makes the other two obsolete.
+TEST_F(MemberTrustTest, KnownIssueForeignDiskReplacesTheStoreAtTheFirstStartAfterAnUpgrade) {
+  ASSERT_NO_FATAL_FAILURE(InstallForeignDisk());
+  for (uint32_t id = 0; id < 3; ++id)
+    ASSERT_NO_FATAL_FAILURE(WriteLegacyMarker(id, /*epoch=*/id == 1 ? 1 : 0));
+  StartAll();
+  const Contents contents = ReadContents(GetStore(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("own")), "own");
+}
+
 TEST_F(MemberTrustTest, FirstBootKeepsTheDiskOfAnotherStationAndNamesIt) {
   StartCluster(1);
   SaveKey(0, "a");

@@ -108,6 +108,21 @@ class RecoveryTest : public EtcdClusterTest {
     ExpectNoAccess(0);
   }
 
+  // Waits until coordinator `id` serves or reports a loss, and returns whether it reports one.
+  bool WaitForAccessOrLoss(uint32_t id) {
+    const auto has_report = [&] {
+      return GetStore(id).GetWaitReason().find("was confirmed") != std::string::npos;
+    };
+    bool is_loss_reported = false;
+    EXPECT_TRUE(RetryUntilSuccess([&] {
+      // The report ends again if a voter can raise its marker from its log.
+      if (has_report()) testing::RunLoopFor(loop_, std::chrono::seconds(3));
+      is_loss_reported = has_report();
+      return is_loss_reported || ReadPosition(GetStore(id)).IsOk();
+    }));
+    return is_loss_reported;
+  }
+
   template <typename Matcher>
   void ExpectContents(const Matcher& matcher) {
     for (uint32_t id = 0; id < 3; ++id) EXPECT_THAT(ReadContents(GetStore(id)), matcher) << id;

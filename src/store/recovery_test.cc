@@ -282,6 +282,10 @@ class FilteringTransport final : public Transport, private TransportHandler {
   // Repeats the last frame of `peer_index` after every frame, and hides its disconnections, so it
   // is in contact whenever any peer is.
   void KeepPeerInContact(uint32_t peer_index) { repeated_index_ = peer_index; }
+  // Passes `state` to the handler at once, whatever the filter.
+  void DeliverState(uint32_t peer_index, const proto::MemberState& state) {
+    handler_->OnFrame(peer_index, {.header = state.SerializeAsString()});
+  }
 
   void SetHandler(TransportHandler& handler) override {
     handler_ = &handler;
@@ -466,6 +470,66 @@ TEST_F(RecoveryTest, LaggingVoterRestartsAfterALearnerHasRestarted) {
   ExpectContents(ElementsAre(Key("a")));
   ExpectVotingMember(2);
 }
+
+class LateWaiterTest : public RecoveryTest {
+ protected:
+  // Coordinator `id` commits a write, and is isolated while voters 1 and 2 continue without
+  // it. It protects the write again directly after their states, as for a repeated submission.
+  void ExpectLostWriteToStayUnconfirmed(uint32_t id) {
+    ConfigureCluster(4);
+    for (uint32_t receiver_id = 0; receiver_id < 4; ++receiver_id) {
+      coordinators_[receiver_id].wrap_transport = [=, this](std::unique_ptr<Transport> transport) {
+        auto filter = std::make_unique<FilteringTransport>(
+            std::move(transport), [=, this](uint32_t sender_id, const proto::MemberState& state) {
+              if (receiver_id == id) states_[sender_id] = state;
+              return isolated_coordinator_id_ != sender_id &&
+                     isolated_coordinator_id_ != receiver_id;
+            });
+        if (receiver_id == id) filter_ = filter.get();
+        return filter;
+      };
+      StartCoordinator(receiver_id);
+    }
+    ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
+    for (const uint32_t voter_id : {1, 2}) StopCoordinator(voter_id);
+    SaveDisk(1);
+    StartCoordinator(1);
+    ASSERT_NO_FATAL_FAILURE(SaveKey(id, "lost"));
+    const Revision revision = CommitTransaction(GetStore(id), {});
+    ASSERT_NO_FATAL_FAILURE(SignalMember(0, SIGSTOP));
+    isolated_coordinator_id_ = id;
+    StopCoordinator(id == 0 ? 3 : 0);
+    StopCoordinator(1);
+    RestoreDisk(1);
+    // Voters 1 and 2 read the devices as they were before the record of the write arrived.
+    device_records_.clear();
+    for (const uint32_t voter_id : {1, 2}) StartCoordinator(voter_id);
+    ASSERT_NO_FATAL_FAILURE(SaveKey(1, "new"));
+    ASSERT_TRUE(testing::RunLoopUntil(
+        loop_, [&] { return std::min(states_[1].marker(), states_[2].marker()) >= revision; }));
+
+    GetStore(id).WatchChanges(revision + 1, [](const auto&) {});
+    for (const uint32_t voter_id : {1, 2}) {
+      // The echo that follows as soon as the links work in both directions.
+      states_[voter_id].set_confirmed_markers(static_cast<int>(id), revision);
+      filter_->DeliverState(voter_id, states_[voter_id]);
+    }
+    const auto status = AwaitResult<Status>([&](auto on_done) {
+      GetStore(id).ProtectRevision(revision, on_done);
+      filter_->DeliverState(1, states_[1]);
+    });
+    EXPECT_EQ(status.GetCode(), StatusCode::kUnavailable);
+    StopCoordinator(id);
+  }
+
+ private:
+  FilteringTransport* filter_ = nullptr;
+  std::map<uint32_t, proto::MemberState> states_;  // The latest, by coordinator id.
+};
+
+TEST_F(LateWaiterTest, ForkedVoterConfirmsNoLostWrite) { ExpectLostWriteToStayUnconfirmed(0); }
+
+TEST_F(LateWaiterTest, NonVoterConfirmsNoLostWrite) { ExpectLostWriteToStayUnconfirmed(3); }
 
 }  // namespace
 }  // namespace codedlm::store

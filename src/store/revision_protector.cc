@@ -142,6 +142,7 @@ bool RevisionProtector::IsHistoryProvable(const VoterStates& voters, const Waite
 }
 
 void RevisionProtector::ReleaseWaiters() {
+  exchange_.UpdateConfirmedMarkers(witnesses_.GetConfirmedMarker());
   const VoterStates voters = exchange_.GetVoterStates();
   if (const uint32_t epoch = FindEpoch(voters); epoch > epoch_) {
     epoch_ = epoch;
@@ -172,8 +173,11 @@ void RevisionProtector::ReleaseWaiters() {
     const bool has_majority = !holders.empty();
     if (holders.size() == voters.size() && marker >= witnesses_.GetWrittenMarker())
       witnesses_.ClearTermStart();
-    // A voter that restarted before the devices had the record may not have read it.
-    if ((has_majority && witnesses_.GetConfirmedMarker() >= marker) ||
+    // A voter that restarted before the devices had the record may not have read it. Only a state
+    // that was sent after their confirmation rules that out, because states can arrive late.
+    const size_t current_count = std::ranges::count_if(
+        holders, [&](const auto* state) { return exchange_.FollowsConfirmation(*state, marker); });
+    if ((current_count > voters.size() / 2 && witnesses_.GetConfirmedMarker() >= marker) ||
         (holders.size() == voters.size() && !waiter->needs_witnesses)) {
       released_marker_ = std::max(released_marker_, marker);
       finished.emplace_back(std::move(*waiter), Status());

@@ -191,6 +191,23 @@ TEST_F(RevisionProtectorTest, LateRecordConfirmsNoWriteUntilASecondVoterHasItAga
   EXPECT_TRUE(status_->IsOk());
 }
 
+// Voter 1 may have been rolled back since it sent the state that keeps it in contact.
+TEST_F(RevisionProtectorTest, StateThatPrecedesTheDevicesReplyConfirmsNoWrite) {
+  const PeriodicTimer echo_timer(peer_loops_[0], std::chrono::milliseconds(10),
+                                 [this] { exchanges_[1].UpdateConfirmedMarkers(0); });
+  ProtectRevision(5);
+  for (const uint32_t id : {0, 1}) SetMarker(id, 5);
+  network_.PartitionNodes(0, 1);
+  AnswerRequest(0, 14);
+  ASSERT_NE(exchanges_[0].GetVoterStates()[1], nullptr);
+  scheduler_.RunFor(seconds(1));
+  EXPECT_FALSE(status_);
+  network_.HealPartitions();
+  scheduler_.RunFor(seconds(3));
+  ASSERT_TRUE(status_);
+  EXPECT_TRUE(status_->IsOk());
+}
+
 TEST_F(RevisionProtectorTest, RepeatsARecordOnlyWhileTwoVotersHaveItsRevision) {
   RollBackSecondVoter();
   EXPECT_EQ(record_, "");

@@ -473,9 +473,16 @@ std::optional<proto::TermStart> FindRecordedTermStart(const VoterStates& voters,
   if (has_earlier_version || holders.size() == voters.size()) return std::nullopt;
   for (const proto::MemberState* state : holders) {
     const auto& starts = state->term_starts();
-    if (state->rejects_legacy_markers() && !starts.empty() &&
-        starts.rbegin()->term() == GetMarkerTerm(*state))
-      return *starts.rbegin();
+    if (!state->rejects_legacy_markers() || starts.empty() ||
+        starts.rbegin()->term() != GetMarkerTerm(*state))
+      continue;
+    proto::TermStart start = *starts.rbegin();
+    // A record with a checksum claims that the term's second entry is committed. A marker that was
+    // raised from the log can have committed only the first.
+    const proto::CommittedEntry& entry = state->committed_entry();
+    if (entry.term() == start.term() && entry.index() == start.first_index())
+      start.clear_checksum();
+    return start;
   }
   return std::nullopt;
 }

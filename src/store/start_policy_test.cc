@@ -421,6 +421,22 @@ TEST_F(StartPolicyTest, RecordNamesATermOnlyIfAVoterLacksItAndNoneHasAnEarlierVe
   EXPECT_FALSE(FindRecordedTermStart(voters_, holders));
 }
 
+TEST_F(StartPolicyTest, ElectionThatDropsAnUncommittedSecondEntryContradictsNoRecord) {
+  SetDeviceRecord();
+  SetMarkers({7, 7, 5});
+  for (const uint64_t commit_index : {40, 41}) {
+    for (size_t id = 0; id < 3; ++id) {
+      SetTerms(id, {{1, {2}}, {40, {4, 7}}}, commit_index);
+      states_[id].set_supports_epoch_votes(true);
+      states_[id].set_rejects_legacy_markers(true);
+    }
+    *states_[1].mutable_witness_record()->mutable_term_start() =
+        FindRecordedTermStart(voters_, {voters_[0], voters_[1]}).value_or(proto::TermStart());
+    SetTerms(1, {{1, {2}}, {40, {4}}, {41, {5, 8}}}, 60);
+    EXPECT_EQ(ContradictsDeviceRecord(voters_, 1), commit_index == 41) << commit_index;
+  }
+}
+
 TEST_F(StartPolicyTest, RunningMemberThatLagsBlocksARestartedOne) {
   SetMarkers({9, 7, 5});
   for (const size_t id : {0, 2}) {
