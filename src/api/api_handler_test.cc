@@ -35,7 +35,7 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(void, PutRegistryEntry, (coordinator::RegistryEntry, StatusCallback), (override));
   MOCK_METHOD(const coordinator::RegistryEntries&, GetRegistryEntries, (), (const, override));
   MOCK_METHOD(void, AddApiKey, (const coordinator::ApiKeyRecord&, StatusCallback), (override));
-  MOCK_METHOD(void, RevokeApiKey, (std::string, StatusCallback), (override));
+  MOCK_METHOD(void, RevokeApiKey, (std::string, std::function<bool()>, StatusCallback), (override));
   MOCK_METHOD(std::optional<coordinator::ApiKeyRecord>, FindApiKey, (const Digest&),
               (const, override));
   MOCK_METHOD(std::vector<coordinator::ApiKeyRecord>, ListApiKeys, (), (const, override));
@@ -85,6 +85,7 @@ struct RecordingResponder : net::HttpResponder {
   void WriteStream(std::string_view bytes) override { response.body += bytes; }
   void FinishStream() override { ending = Ending::kFinished; }
   void AbortStream() override { ending = Ending::kAborted; }
+  bool IsClientWaiting() const override { return true; }
   bool IsWritable() const override {
     return ending == Ending::kNone && response.body.size() < capacity;
   }

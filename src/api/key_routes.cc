@@ -84,7 +84,9 @@ void RevokeKey(coordinator::RequestLog& log, const RouteCall& call) {
   const auto key = log.FindApiKey(ComputeKeyDigest(call.path_argument));
   const Result<std::string> user = ParseUserName(key ? key->user : call.path_argument);
   if (!user.IsOk()) return call.responder->SendResponse(MakeErrorResponse(user.GetStatus()));
-  log.RevokeApiKey(*user, [responder = call.responder, user = *user](const Status& status) {
+  const auto& responder = call.responder;
+  const auto is_abandoned = [responder] { return !responder->IsClientWaiting(); };
+  log.RevokeApiKey(*user, is_abandoned, [responder, user = *user](const Status& status) {
     responder->SendResponse(status.IsOk() ? MakeJsonResponse({{"user", user}, {"is_revoked", true}})
                                           : MakeErrorResponse(status));
   });

@@ -45,6 +45,10 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
     };
   }
   void SetTimeout(Duration timeout) { deadline_ = context_.loop.GetTime() + timeout; }
+  bool HasClientClosed() {
+    pollfd descriptor{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    return poll(&descriptor, 1, 0) > 0;
+  }
   void SetResetOnClose(bool should_reset) {
     ErrorCode ignored_error;  // The next write reports a broken socket.
     socket_.set_option(Socket::linger(should_reset, 0), ignored_error);
@@ -143,6 +147,10 @@ class Connection::Responder final : public HttpResponder {
     return connection &&
            connection->queued_output_.size() < connection->context_.limits.max_queued_stream_bytes;
   }
+  bool IsClientWaiting() const override {
+    const auto connection = LockConnection();
+    return connection && !connection->HasClientClosed();
+  }
   void SetWritableCallback(std::function<void()> callback) override {
     if (const auto connection = LockConnection()) connection->on_writable_ = std::move(callback);
   }
@@ -196,8 +204,7 @@ void Connection::Close() {
 }
 
 void Connection::CheckLiveness() {
-  pollfd descriptor{.fd = socket_.native_handle(), .events = POLLRDHUP};
-  const bool is_disconnected = state_ == State::kResponding && poll(&descriptor, 1, 0) > 0;
+  const bool is_disconnected = state_ == State::kResponding && HasClientClosed();
   if (is_disconnected || (deadline_ && context_.loop.GetTime() >= *deadline_)) Close();
 }
 

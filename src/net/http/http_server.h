@@ -48,6 +48,8 @@ class HttpResponder {
   virtual void AbortStream() = 0;
   // False while the client reads too slowly, and once the response has ended.
   virtual bool IsWritable() const = 0;
+  // False once the response has ended, and as soon as the client has closed its connection.
+  virtual bool IsClientWaiting() const = 0;
   // `callback` runs each time that queued bytes have been sent. It is destroyed when the response
   // has been sent or the client is gone, so it can own the state that produces the response.
   virtual void SetWritableCallback(std::function<void()> callback) = 0;

@@ -16,8 +16,9 @@ TEST_F(RequestLogTest, SubmissionFailsIfItsKeyIsReplacedBeforeTheCommit) {
   RunFor(1);
   GetStore(2).holds_commits = true;
   const PendingReply reply = StartSubmission(2, MakeSpec(1000));
-  ASSERT_TRUE(
-      AwaitResult<Status>([&](auto on_done) { GetLog(0).RevokeApiKey("user", on_done); }).IsOk());
+  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(0).RevokeApiKey("user", {}, on_done);
+              }).IsOk());
   ASSERT_TRUE(add_key(2).IsOk());
   GetStore(2).holds_commits = false;
   GetStore(2).RunHeldCalls();

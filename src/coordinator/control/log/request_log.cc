@@ -168,8 +168,9 @@ class ReplicatedRequestLog final : public RequestLog {
     CommitUserMutation(MakeApiKeyAddition(api_key), std::move(on_done));
   }
 
-  void RevokeApiKey(std::string user, StatusCallback on_done) override {
-    CommitUserMutation(MakeApiKeyRevocation(user), [this, user, on_done](const Status& status) {
+  void RevokeApiKey(std::string user, std::function<bool()> is_abandoned,
+                    StatusCallback on_done) override {
+    CommitUserMutation(MakeApiKeyRevocation(user, is_abandoned), [=, this](const Status& status) {
       status.IsOk() ? CancelUserRequests(user, on_done) : on_done(status);
     });
   }

@@ -95,8 +95,11 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
 
   // Fails with kConflict if the user has another key that is not revoked.
   virtual void AddApiKey(const ApiKeyRecord& api_key, StatusCallback on_done) = 0;
-  // Also cancels the requests of `user`. Fails with kNotFound if `user` has no key.
-  virtual void RevokeApiKey(std::string user, StatusCallback on_done) = 0;
+  // Also cancels the requests of `user`. Fails with kNotFound if `user` has no key. Starts no
+  // write once the optional `is_abandoned` returns true: the caller may have repeated the call on
+  // another replica, and `user` may have a new key since.
+  virtual void RevokeApiKey(std::string user, std::function<bool()> is_abandoned,
+                            StatusCallback on_done) = 0;
   // These two read the mirror, which may lag; revoked keys are included.
   virtual std::optional<ApiKeyRecord> FindApiKey(const Digest& key_digest) const = 0;
   virtual std::vector<ApiKeyRecord> ListApiKeys() const = 0;

@@ -420,7 +420,7 @@ TEST_F(RequestLogTest, ApiKeysAreReplicatedAndRevocable) {
     });
   };
   const auto revoke_key = [&](const std::string& user) {
-    return AwaitResult<Status>([&](auto on_done) { GetLog(1).RevokeApiKey(user, on_done); });
+    return AwaitResult<Status>([&](auto on_done) { GetLog(1).RevokeApiKey(user, {}, on_done); });
   };
   EXPECT_TRUE(add_key(1).IsOk());
   EXPECT_EQ(add_key(2).GetCode(), StatusCode::kConflict);

@@ -193,8 +193,9 @@ TEST_F(QueueingTest, RevocationCancelsTheRequestsOfThatUserOnly) {
               }).IsOk());
   const std::string other_id = SubmitRequest(0, MakeSpec(8000, "other"));
   const std::vector<std::string> ids = SubmitBatch(80, MakeSpec(8000));
-  ASSERT_TRUE(
-      AwaitResult<Status>([&](auto on_done) { GetLog(1).RevokeApiKey("user", on_done); }).IsOk());
+  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(1).RevokeApiKey("user", {}, on_done);
+              }).IsOk());
   for (const std::string& id : ids) EXPECT_EQ(GetState(id), RequestState::kCancelled);
   // A submission that had passed the check of its key.
   EXPECT_EQ(AwaitReply(StartSubmission(2, MakeSpec(8000))).GetStatus().GetCode(),

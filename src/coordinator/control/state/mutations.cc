@@ -193,13 +193,17 @@ Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key) {
   return {.subject = put.key, .plan = std::move(plan)};
 }
 
-Mutation MakeApiKeyRevocation(const std::string& user) {
-  auto plan = [user](const StationState& state, store::Transaction& transaction) -> PlanResult {
+Mutation MakeApiKeyRevocation(const std::string& user, const std::function<bool()>& is_abandoned) {
+  auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
     const auto existing = state.GetApiKeys().find(user);
     if (existing == state.GetApiKeys().end()) {
       return MakeError(StatusCode::kNotFound, "user '{}' has no key", user);
     }
     if (existing->second.is_revoked) return Status();
+    if (is_abandoned && is_abandoned()) {
+      return MakeError(StatusCode::kUnavailable, "the revocation for user '{}' was abandoned",
+                       user);
+    }
     ApiKeyRecord revoked = existing->second;
     revoked.is_revoked = true;
     return PlanPut(state, EncodeApiKey(revoked), transaction);

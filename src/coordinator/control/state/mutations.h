@@ -33,7 +33,7 @@ Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions,
                         const std::vector<AdmissionRecord>& checked_admissions);
 Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update);
 Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key);
-Mutation MakeApiKeyRevocation(const std::string& user);
+Mutation MakeApiKeyRevocation(const std::string& user, const std::function<bool()>& is_abandoned);
 // Succeeds once the entry of this name has at least this serial.
 Mutation MakeRegistryUpdate(const RegistryEntry& entry);
 

@@ -1,0 +1,35 @@
+"""A revocation that its client has repeated on another coordinator."""
+
+import signal
+
+import pytest
+
+from load_tool.processes import wait_until
+
+
+def test_abandoned_revocation_keeps_the_next_key(launch_station):
+    station = launch_station("--devices", 4, "-k", 2, "-f", 1)
+    leader_index = station.coordinators.index(station.find_leader())
+    paused_index = (leader_index + 1) % 3
+    paused_node = station.coordinators[paused_index]
+    replica, paused_replica = station.replicas[leader_index], station.replicas[paused_index]
+    for user in ("ana", "ben"):
+        replica.fetch_json("/v1/keys", "POST", {"user": user})
+
+    def revoke_on_paused_replica(user, timeout_s):
+        path = f"/v1/keys/{user}"
+        with paused_replica.send_request("DELETE", path, timeout_s=timeout_s) as response:
+            return response.status
+
+    station.signal_nodes([paused_node], signal.SIGSTOP, with_store_members=False)
+    wait_until(paused_node.process.is_paused, "the coordinator is paused")
+    with pytest.raises(TimeoutError):
+        revoke_on_paused_replica("ana", timeout_s=0.5)
+    replica.fetch_json("/v1/keys/ana", "DELETE")
+    replica.fetch_json("/v1/keys", "POST", {"user": "ana"})
+    station.signal_nodes([paused_node], signal.SIGCONT, with_store_members=False)
+
+    # This call is queued behind the abandoned one.
+    wait_until(lambda: revoke_on_paused_replica("ben", timeout_s=60) == 200, "a later call ends")
+    keys = replica.fetch_json("/v1/keys")["data"]
+    assert {key["user"]: key["is_revoked"] for key in keys} == {"ana": False, "ben": True}
