@@ -6,6 +6,6 @@ The validator accepted both, and the scanner, which has another parser and a lim
 numbers that the validator does. The sampler [checks what the scanner delivers](strict-call-skips-schema-with-response-format.md), so a required call
 that is not delivered as one makes the answer invalid.
 
-The cost: a call of more than 32 levels gets a 422. The limit stayed, because it bounds how often the scanner reads each byte.
+A call of more than 32 levels then got a 422, until [a later fix](deep-call-refused.md).
 
 The test is `DeliveredAnswerTest.RequiredCallIsACallOrAnError` in `src/model/request/delivered_answer_test.cc`.

@@ -8,7 +8,6 @@ namespace codedlm::model::grammar {
 namespace {
 
 constexpr size_t kMaxCheckStepCount = 20'000'000;
-constexpr size_t kMaxAnswerDepth = 256;
 
 Status MakeCheckLimitError() {
   return MakeError(StatusCode::kResourceExhausted,

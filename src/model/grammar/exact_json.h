@@ -12,6 +12,9 @@ namespace codedlm::model::grammar {
 // A JSON value in which each number is a binary value that holds its text, so no digit is lost.
 using ExactJson = nlohmann::json;
 
+// Of a JSON answer, and of the arguments of a validated tool call.
+inline constexpr int kMaxAnswerDepth = 256;
+
 // Returns the size of the JSON value that starts `text`, or npos if it might continue after `text`.
 size_t FindValueSize(std::string_view text);
 

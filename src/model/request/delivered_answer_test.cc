@@ -162,6 +162,15 @@ TEST(DeliveredAnswerTest, OptionalCallOfAnUnofferedFunctionIsNotRenamed) {
   }
 }
 
+TEST(DeliveredAnswerTest, KnownIssueUnofferedCallBesideAStrictFunctionIsNotContent) {
+  const TextCodec codec = CreateCallCodec();
+  const std::string call = "<tool_call>\n{\"name\": \"remove\", \"arguments\": {}}\n</tool_call>";
+  const std::string plain_tools = boost::erase_first_copy(kDoseTools, R"("strict": true,)");
+  ASSERT_EQ(DeliverAnswer(codec, plain_tools, call).delta.content, call);
+  const bool is_content = DeliverAnswer(codec, kDoseTools, call).delta.content == call;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_content), "is_content");
+}
+
 // Returns the token after `answer_text`. The model prefers the tokens in the order of their
 // `bytes`.
 TokenId SampleNextToken(const TextCodec& codec, const std::string& members,
@@ -658,7 +667,9 @@ TEST(DeliveredAnswerTest, RequiredCallIsACallOrAnError) {
   ExpectOneCall(deliver_call("1e999"), R"({"dose": 5, "x": 1e999})");
   ExpectOneCall(deliver_call("1", R"(, "stop": "</tool_call>")"), R"({"dose": 5, "x": 1})");
   ExpectInvalidAnswer(deliver_call("1", R"(, "stop": "x")"), "incomplete");
-  ExpectInvalidAnswer(deliver_call(std::string(31, '[') + std::string(31, ']')), "32 levels");
+  const std::string arrays = std::string(255, '[') + std::string(255, ']');
+  ExpectOneCall(deliver_call(arrays), R"({"dose": 5, "x": )" + arrays + "}");
+  ExpectInvalidAnswer(deliver_call('[' + arrays + ']'), "256 levels");
 }
 
 TEST(DeliveredAnswerTest, StopInsideTheJsonValueIsAnError) {

@@ -25,9 +25,17 @@ AnswerParser::AnswerParser(const TextCodec& codec, const InferenceParameters& pa
                            const ResponseOptions& response)
     : response_(response),
       stop_token_ids_(parameters.stop_token_ids),
-      decoder_(codec, MakeDecodingOptions(parameters, response)) {}
+      decoder_(codec, MakeDecodingOptions(parameters, response)) {
+  if (NeedsFormerAnswerParser(parameters, response))
+    former_parser_.emplace(codec, parameters, response);
+}
 
 void AnswerParser::ParseToken(TokenId token, bool is_last, AnswerDelta& delta) {
+  if (former_parser_) {
+    former_parser_->ParseToken(token, is_last, delta);
+    tool_call_count_ = former_parser_->GetToolCallCount();
+    return;
+  }
   decoder_.DecodeToken(token, is_last);
   ParseReasoning(token, is_last, delta);
   const std::string_view content = decoder_.GetContent();

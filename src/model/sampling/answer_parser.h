@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "model/sampling/former_answer_parser.h"
 #include "model/sampling/inference_parameters.h"
 #include "model/sampling/response_options.h"
 #include "model/sampling/tool_call_scanner.h"
@@ -41,6 +43,7 @@ class AnswerParser {
   // Returns whether `part` is a call that the request permits, which it then holds.
   bool TryAddToolCall(TextPart& part);
 
+  std::optional<FormerAnswerParser> former_parser_;  // If set, it parses every token.
   ResponseOptions response_;
   std::vector<TokenId> stop_token_ids_;
   AnswerDecoder decoder_;

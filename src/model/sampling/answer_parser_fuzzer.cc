@@ -10,16 +10,16 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   codedlm::model::AnswerParser parser(
       kCodec, {.stop_token_ids = {0}},
       {.reasoning_start = static_cast<codedlm::model::ReasoningStart>((data[0] >> 2) % 3),
+       .holds_tool_calls = (data[0] & 0x40) != 0,
        .tool_call_format = static_cast<codedlm::model::ToolCallFormat>(data[0] & 3),
-       .function_names = {"f"}});
+       .function_names = std::vector<std::string>(data[0] < 0x80 ? 1 : 0, "f")});
   for (size_t index = 1; index < size; ++index) {
     codedlm::model::AnswerDelta delta;
     parser.ParseToken(data[index], index + 1 == size, delta);
     CODEDLM_CHECK(codedlm::IsValidUtf8(delta.content) && codedlm::IsValidUtf8(delta.reasoning));
     for (const codedlm::model::ToolCall& call : delta.tool_calls)
-      CODEDLM_CHECK(
-          codedlm::ParseOrderedJson(call.arguments).IsOk() ||
-          codedlm::model::grammar::ParseExactJson(call.arguments, codedlm::kMaxJsonDepth));
+      CODEDLM_CHECK(codedlm::ParseOrderedJson(call.arguments).IsOk() ||
+                    codedlm::model::grammar::ParseExactJson(call.arguments, size));
   }
   return 0;
 }

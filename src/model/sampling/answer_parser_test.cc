@@ -1,6 +1,7 @@
 #include "model/sampling/answer_parser.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "model/sampling/stop_rule.h"
 #include "model/text/test_codec.h"
@@ -42,7 +43,9 @@ std::string SplitAnswer(const TextCodec& codec, const std::string& text,
   std::string listed_text;
   for (const size_t index : delta.content_token_indexes)
     listed_text += codec.GetTokenSpelling(tokens[index]);
-  EXPECT_EQ(listed_text, delta.content);
+  if (!NeedsFormerAnswerParser(parameters, response)) {
+    EXPECT_EQ(listed_text, delta.content);
+  }
   std::string result = delta.reasoning + "|" + delta.content + "|";
   for (const ToolCall& call : delta.tool_calls) result += call.name + call.arguments;
   return result;
@@ -148,9 +151,66 @@ TEST(AnswerParserTest, CallThatTheRequestDoesNotPermitIsKeptAsContent) {
 }
 
 TEST(AnswerParserTest, RecordWithoutFunctionNamesKeepsItsCalls) {
-  ExpectSplit(kCallInTags, DecodeResponseOptions("cT"), R"(||f{"x":1})");
-  ExpectSplit(kCall, DecodeResponseOptions("cL"), R"(||f{"x":1})");
+  ExpectSplit(kCallInTags, DecodeResponseOptions("cT"), R"(||f{"x": 1})");
+  ExpectSplit(kCall, DecodeResponseOptions("cL"), R"(||f{"x": 1})");
   ExpectSplit("Use " + kCall, DecodeResponseOptions("cL"), "|Use " + kCall + "|");
+}
+
+TEST(AnswerParserTest, RecordOfVersion020KeepsItsContentAndCalls) {
+  const ResponseOptions tagged = DecodeResponseOptions("crT");
+  for (const std::string& text :
+       {"<tool_call>" + kCall + "</tool_", "<tool_call>{}</tool_call>" + kCallInTags}) {
+    ExpectSplit(text, tagged, "|" + text + "|");
+  }
+  ExpectSplit("a\n" + kCallInTags + "\n\n b", tagged, R"(|ab|f{"x": 1})");
+  ExpectSplit(R"(<tool_call>{"name": "f", "arguments": {}, "x": 1}</tool_call>)", tagged, "||f{}");
+  ExpectSplit("<think>" + kCallInTags, tagged, kCallInTags + "||");
+  ExpectSplit("\n<think>\na\n</think>\n\n" + kCallInTags, tagged, R"(a||f{"x": 1})");
+  ExpectSplit(kCallInTags + kCallInTags, DecodeResponseOptions("coT"), R"(||f{"x": 1})");
+  ExpectSplit(kCall + " Done.", DecodeResponseOptions("cL"), "|" + kCall + " Done.|");
+}
+
+// Returns the delta of each byte of `text`, which is a whole answer.
+std::vector<AnswerDelta> ParseAnswerBytes(std::string_view text, const ResponseOptions& response,
+                                          const InferenceParameters& parameters = {}) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"});
+  AnswerParser parser(codec, parameters, response);
+  std::vector<AnswerDelta> deltas(text.size());
+  for (size_t index = 0; index < text.size(); ++index)
+    parser.ParseToken(static_cast<uint8_t>(text[index]), index + 1 == text.size(), deltas[index]);
+  return deltas;
+}
+
+TEST(AnswerParserTest, RecordOfVersion020OmitsAStopStringFromItsReasoning) {
+  std::string reasoning;
+  for (const AnswerDelta& delta :
+       ParseAnswerBytes("<think>a END", DecodeResponseOptions("cr"), {.stop_strings = {"END"}})) {
+    reasoning += delta.reasoning;
+  }
+  EXPECT_EQ(reasoning, "a ");
+}
+
+TEST(AnswerParserTest, KnownIssueChatOfVersion020LosesTheLogprobsOfItsReasoning) {
+  const std::string_view text = "<think>a</think>b";
+  size_t listed_count = 0;
+  for (const AnswerDelta& delta : ParseAnswerBytes(text, DecodeResponseOptions("cr")))
+    listed_count += delta.content_token_indexes.size();
+  ASSERT_GT(listed_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed_count, text.size()), "listed_count");
+}
+
+TEST(AnswerParserTest, OnlyAValidatedCallMayExceedTheJsonLimitsOfVersion030) {
+  ResponseOptions validated = kLlama;
+  validated.holds_tool_calls = true;
+  for (const std::string& value :
+       {std::string("1e999"), std::string(255, '[') + std::string(255, ']')}) {
+    const std::string arguments = R"({"x": )" + value + "}";
+    const std::string text = R"([{"name": "f", "arguments": )" + arguments + "}]";
+    ExpectSplit(text, kLlama, "|" + text + "|");
+    ExpectSplit(text, validated, "||f" + arguments);
+  }
+  const std::string brackets(2000, '[');
+  ExpectSplit(brackets + "x" + kCall, validated, "|" + brackets + R"(x|f{"x":1})");
 }
 
 TEST(AnswerParserTest, TagsMayBeSpecialTokens) {

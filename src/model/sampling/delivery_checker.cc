@@ -1,5 +1,6 @@
 #include "model/sampling/delivery_checker.h"
 
+#include "model/grammar/exact_json.h"
 #include "model/sampling/answer_parser.h"
 #include "model/text/text_search.h"
 
@@ -34,7 +35,7 @@ Status CheckDelivery(const TextCodec& codec, const InferenceParameters& paramete
     return MakeError(StatusCode::kInvalidArgument,
                      "the answer has a tool call that is incomplete, or that nests more than {} "
                      "levels",
-                     kMaxJsonDepth);
+                     grammar::kMaxAnswerDepth);
   }
   return matcher.CheckNamedValues(values);
 }

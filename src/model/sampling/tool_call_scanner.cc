@@ -11,9 +11,17 @@
 namespace codedlm::model {
 namespace {
 
-// The second parser accepts what the validator does, such as a number beyond a double.
-bool IsValidJson(std::string_view text) {
-  return ParseOrderedJson(text).IsOk() || grammar::ParseExactJson(text, kMaxJsonDepth).has_value();
+// A call's arguments are inside its object, and that may be inside an array.
+constexpr int kMaxValidatedCallDepth = grammar::kMaxAnswerDepth + 2;
+// The search continues inside a rejected candidate, so the depth limit bounds how often a byte is
+// read. After this number of rejected candidates beyond kMaxJsonDepth, that limit applies again.
+constexpr size_t kMaxDeepRejectionCount = 8;
+
+// A validated call may be whatever the validator accepts, such as a number beyond a double. Other
+// records keep the limits of version 0.3.0, which may have served them.
+bool IsValidJson(const ResponseOptions& response, std::string_view text) {
+  return ParseOrderedJson(text).IsOk() ||
+         (response.holds_tool_calls && grammar::ParseExactJson(text, kMaxValidatedCallDepth));
 }
 
 // Returns the text that the JSON string `literal` holds, or else `literal` itself.
@@ -41,9 +49,8 @@ std::optional<ToolCall> ConvertToToolCall(const ResponseOptions& response, std::
   ToolCall call{.name = UnquoteJsonString(members["name"]),
                 .arguments = arguments == "null" && !is_bare ? "{}" : UnquoteJsonString(arguments)};
   const std::string_view object = SkipByteOrderMark(call.arguments);
-  const std::vector<std::string>& names = response.function_names;
-  if (!IsValidJson(object) || object[SkipWhitespace(object, 0)] != '{' ||
-      (!names.empty() && std::ranges::count(names, call.name) == 0)) {
+  if (!IsValidJson(response, object) || object[SkipWhitespace(object, 0)] != '{' ||
+      std::ranges::count(response.function_names, call.name) == 0) {
     return std::nullopt;
   }
   if (is_bare && response.has_strict_functions && !response.holds_tool_calls) {
@@ -98,9 +105,7 @@ std::vector<TextPart> ToolCallScanner::ScanText(const ResponseOptions& response,
 
 bool ToolCallScanner::FindCandidate(const ResponseOptions& response, std::string_view text,
                                     bool is_last) {
-  // A record of version 0.2.0 lacks the function names, and had bare calls only at its start.
-  const bool is_bare = response.tool_call_format == ToolCallFormat::kLlama &&
-                       (!response.function_names.empty() || !has_text_);
+  const bool is_bare = response.tool_call_format == ToolCallFormat::kLlama;
   const std::string_view tag = GetToolCallTag(response.tool_call_format);
   if (tag.empty() && !is_bare) {
     ReleaseText(text, text.size());
@@ -122,16 +127,21 @@ bool ToolCallScanner::ReadCandidateJson(const ResponseOptions& response, std::st
   const bool is_bare = response.tool_call_format == ToolCallFormat::kLlama;
   JsonNesting& nesting = candidate.nesting;
   if (nesting.depth == 0) candidate.json_begin = scan_offset_ = SkipWhitespace(text, scan_offset_);
+  const int max_depth = response.holds_tool_calls && deep_rejection_count_ < kMaxDeepRejectionCount
+                            ? kMaxValidatedCallDepth
+                            : kMaxJsonDepth;
   bool is_open = true;
   while (is_open && scan_offset_ < text.size()) {
-    is_open = nesting.AcceptByte(text[scan_offset_++]) && nesting.depth > 0 &&
-              nesting.depth <= kMaxJsonDepth;
+    is_open =
+        nesting.AcceptByte(text[scan_offset_++]) && nesting.depth > 0 && nesting.depth <= max_depth;
+    candidate.is_deep |= nesting.depth > kMaxJsonDepth;
   }
   if (is_open && !is_last) return false;
   const std::string_view json = text.substr(0, scan_offset_).substr(candidate.json_begin);
-  const bool is_valid = nesting.depth == 0 && json.size() > 1 && IsValidJson(json);
+  const bool is_valid = nesting.depth == 0 && json.size() > 1 && IsValidJson(response, json);
   if (is_valid) candidate.calls = ConvertToCallParts(response, text, json);
   if (!candidate.calls.empty()) return true;
+  if (!is_valid && candidate.is_deep) ++deep_rejection_count_;
   // An object inside a JSON answer is not a call.
   RejectCandidate(text, is_valid ? scan_offset_ : candidate.tag_end + (is_bare ? 1 : 0));
   return true;

@@ -31,6 +31,7 @@ class ToolCallScanner {
     size_t tag_end = 0;
     size_t json_begin = 0;
     JsonNesting nesting;
+    bool is_deep = false;         // It has exceeded kMaxJsonDepth.
     std::vector<TextPart> calls;  // Set once the JSON is complete.
   };
 
@@ -48,6 +49,7 @@ class ToolCallScanner {
   size_t released_size_ = 0;
   size_t scan_offset_ = 0;
   std::optional<Candidate> candidate_;
+  size_t deep_rejection_count_ = 0;
   bool has_text_ = false;
   bool follows_call_ = false;
 };

@@ -1,0 +1,35 @@
+# After an upgrade, a stored answer had other content and calls
+
+- **Found by.** An independent tester of upgrades (a model) saw it twice in an upgrade from 0.2.0. A developer (a model) reproduced it.
+- **How it showed.** A call that `max_tokens` had cut in its end tag was content before the upgrade, and a call after it. To reproduce it,
+  the released programs stored answers that a `token_grammar` dictated: calls, malformed calls, reasoning and stop strings. Their streams were then read again.
+
+  | Stored by | Answers | Other events | Another number of calls | With the fix |
+  |---|---|---|---|---|
+  | 0.2.0, in all three formats of calls | 140 | 82 | 25 | All events equal |
+  | 0.3.0, with tags | 60 | 9 | 8 | All events equal |
+
+- **Cause.** The store has only tokens, and each read parses them. Version 0.3.0 replaced the parser, and applied the new one to all records.
+  The [fix for required calls](required-call-returned-as-content.md) repeated that mistake: it accepted numbers such as `1e999` in every record.
+- **Fix.** `FormerAnswerParser` has the rules of 0.2.0. It reads the records that only that version wrote: those with tools but no function
+  names, and those whose stop strings also end the reasoning. The wider JSON limits apply only to records that hold their calls, which no release wrote.
+- **Rejected.** A condition for the cut end tag alone. The spacing of arguments, calls after malformed ones, further members and the event that carries a call differed too.
+- **Cost.** A request of 0.2.0 keeps that version's faults, such as a dropped second call, also if it finishes after the upgrade. If 0.3.0 has served it meanwhile,
+  it returns to its first form. Without a mask, a call with a number beyond a double is content, as in 0.3.0.
+- **Tests.** In `answer_parser_test.cc`: `RecordOfVersion020KeepsItsContentAndCalls`, `RecordOfVersion020OmitsAStopStringFromItsReasoning` and
+  `OnlyAValidatedCallMayExceedTheJsonLimitsOfVersion030`. `RecordWithoutFunctionNamesKeepsItsCalls` expected the spacing of 0.3.0, and now expects that of 0.2.0.
+
+## Still open
+
+These are known from reading the code.
+
+- For any other chat of 0.2.0, `logprobs` no longer lists the tokens outside `content`. No fix is possible: 0.3.0 stored the same options, and did not list them.
+  The test is `KnownIssueChatOfVersion020LosesTheLogprobsOfItsReasoning`.
+- Two corrections also reach stored answers. An integer beyond 64 bits in a call of 0.2.0 has its digits instead of their rounded value, and
+  [an end token adds no text](end-token-text-in-answer.md). Restoring the wrong forms was not tried.
+
+## The replay body
+
+The same tester saw that the `reference` of 0.2.0 rejects the `mask_version` that a later version adds to a replay body. Without that member,
+it printed the same tokens as for its own body in all three formats. The member must stay, or a later `reference` would apply its own mask and silently print other
+tokens. The changelog of 0.3.0 gave that step, and [the manual](../../docs/reference/parameters.md#replaying-a-request) now does too.
