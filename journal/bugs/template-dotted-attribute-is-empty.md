@@ -5,7 +5,7 @@
   `loop.depth`, the truth of an empty `selectattr` result, `set` inside a block `set`, and `upper` of `ß` differed too.
 - **Cause.** The interpreter took a dotted path for one name, and simplified each of the others.
 - **Fix.** Each now follows Jinja2, as do `lower` of `İ` and of a final sigma.
-- **What remains.** The result of `select` or `map` is still a list that can be read twice. Other sigmas and the title case
-  have [a later fix](template-case-differs-from-python.md).
+- **Later fixes** cover [a result of `select` or `map` that is read twice](template-generator-read-twice.md), and
+  [other sigmas and the title case](template-case-differs-from-python.md).
 - **Cost.** Templates with these constructs give other prompts than before.
 - **Test.** `tests/text/test_template_semantics.py`.

@@ -7,9 +7,19 @@ from tokenizer_support import tokenize_requests
 VARIABLES = {
     "crops": [{"plant": {"names": ["maize"], "kg": 2.0}}, {"plant": {"names": ["rye"], "kg": 0}}],
     "words": ["straße \ufb01n ŉ ᾳ", "İÇİN ΟΔΟΣ ΣΑΣ. Σ", "ßẞ"],
-    "sigma_words": ["ΩΣ", "ΑΓΡΟ\u0301Σ", "ΠΩΣ'Φ", "Δ.Σ.", "Π.Σ.Δ", "'Σ'"],
-    "title_words": ["ǆep", "ǄEP", "ǅep", "ხორბალი", "ᾠδή"],
+    "sigma_words": ["ΩΣ", "ΑΓΡΟ\u0301Σ", "ΠΩΣ'Φ", "Δ.Σ.", "Π.Σ.Δ", "'Σ'", "\u2163Σ", "ΩΣª", "ⒶΣ"],
+    "title_words": ["ǆep", "ǄEP", "ǅep", "ხორბალი", "ᾠδή", "ŉ", "\u1fb7", "\u1ff4"],
 }
+GENERATOR = "{% set g = [0, 1, 2, 3, 4]|select %}"
+
+
+def render_construct(directory, source):
+    """Returns the output of `model tokenize`, and a function that renders with `transformers`."""
+    template = "{{ messages[-1].content }}{% if crops %}" + source + "{% endif %}"
+    tokenizer = save_tokenizer(directory, "smollm2", template)
+    chat = [{"role": "user", "content": "Q"}]
+    [output] = tokenize_requests(directory, [{"messages": chat, "chat_template_kwargs": VARIABLES}])
+    return output, lambda: tokenizer.apply_chat_template(chat, tokenize=False, **VARIABLES)
 
 
 @pytest.mark.parametrize(
@@ -25,11 +35,36 @@ VARIABLES = {
         "{% for w in words %}{{ w|upper }} {{ w|lower }} {{ w|capitalize }}{% endfor %}",
         "{% for w in sigma_words %}{{ w|lower }} {{ w|capitalize }} {% endfor %}",
         "{% for w in title_words %}{{ w|capitalize }} {% endfor %}",
+        GENERATOR + "{{ g|join }}{{ g|list }}{{ 1 if g }}",
+        GENERATOR + "{{ g|first }}{{ 2 in g }}{{ g|list }}{{ g|first is defined }}",
+        GENERATOR + "{% for x in g if x > 1 %}{{ x }}{{ loop.last }}{% endfor %}{{ g|list }}",
+        GENERATOR + "{% set h = g|reject('eq', 2) %}{{ g|first }}{{ h|first }}{{ g|list }}",
+        GENERATOR + "{{ g[0] is defined }}{{ g is sequence }}{{ g is iterable }}{{ g == g|list }}",
+        "{% set g = crops|map(attribute='plant.kg') %}{{ g|list }}{{ g|list }}",
+        "{% set g = crops|rejectattr('x') %}{{ g|list|length }}{{ g|list }}",
+        "{% set g = crops[0]|items %}{% for k, v in g %}{{ k }}{% endfor %}{{ g|list }}",
     ],
 )
 def test_construct_matches_jinja2(tmp_path, source):
-    template = "{{ messages[-1].content }}{% if crops %}" + source + "{% endif %}"
-    tokenizer = save_tokenizer(tmp_path, "smollm2", template)
-    chat = [{"role": "user", "content": "Q"}]
-    [output] = tokenize_requests(tmp_path, [{"messages": chat, "chat_template_kwargs": VARIABLES}])
-    assert output["text"] == tokenizer.apply_chat_template(chat, tokenize=False, **VARIABLES)
+    output, render_reference = render_construct(tmp_path, source)
+    assert output["text"] == render_reference()
+
+
+@pytest.mark.parametrize("expression", ["g|length", "g|last", "g[1:]", "[1] + g", "g|tojson"])
+def test_generator_that_is_used_as_a_list_raises_as_in_jinja2(tmp_path, expression):
+    output, render_reference = render_construct(tmp_path, GENERATOR + "{{ " + expression + " }}")
+    with pytest.raises(TypeError, match="generator"):
+        render_reference()
+    assert "generator" in str(output["error"])
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "{% for x in g %}{{ g|first }}{% endfor %}",
+        "{% for x in g|select %}{% break %}{% endfor %}{{ g|list }}",
+    ],
+)
+def test_read_of_a_generator_with_an_unfinished_loop_is_refused(tmp_path, source):
+    output, _ = render_construct(tmp_path, GENERATOR + source)
+    assert "unsupported read of a generator" in str(output["error"])

@@ -54,13 +54,14 @@ TEST(UnicodeStabilityTest, NfcIsThatOfUnicode15) {
             "8935dca8ab168bdd");
 }
 
+// Python's upper, lower and strip give this digest too.
 TEST(UnicodeStabilityTest, CaseAndWhitespaceAreThoseOfUnicode15) {
   EXPECT_EQ(DigestAllCharacters([](const std::string& character) {
               const MarkedText text = MarkedText::FromContent(character + "\u03a3");
               return text.ConvertCase(true).GetText() + text.ConvertCase(false).GetText() +
                      text.StripCharacters(true, true).GetText();
             }),
-            "304870f0c4c6e99c");
+            "e9b63cf127ff71ac");
 }
 
 TEST(UnicodeStabilityTest, SchemaPatternsHaveTheCategoriesOfUnicode15) {

@@ -103,30 +103,18 @@ Value GetAttribute(Value value, const Value& attribute) {
   return value;
 }
 
-// The arguments are the sequence, the attribute, and optionally a test's name and arguments.
-Value SelectByAttribute(const List& arguments, bool expected_result) {
-  List selected;
-  for (const Value& element : arguments[0].ListElements()) {
-    List test_arguments = {GetAttribute(element, arguments[1])};
-    if (arguments.size() > 3) test_arguments.push_back(arguments[3]);
-    const bool result = arguments.size() == 2 ? test_arguments[0].IsTruthy()
-                                              : ApplyTest(arguments[2].GetText(), test_arguments);
-    if (result == expected_result) selected.push_back(element);
-  }
-  return Value::MakeGenerator(std::move(selected));
-}
-
-// The arguments are the sequence, and optionally a test's name and argument.
-Value SelectElements(const List& arguments, bool expected_result) {
-  List selected;
-  for (const Value& element : arguments[0].ListElements()) {
-    List test_arguments = {element};
-    if (arguments.size() > 2) test_arguments.push_back(arguments[2]);
-    const bool result = arguments.size() == 1 ? element.IsTruthy()
-                                              : ApplyTest(arguments[1].GetText(), test_arguments);
-    if (result == expected_result) selected.push_back(element);
-  }
-  return Value::MakeGenerator(std::move(selected));
+// The arguments are the sequence, with `has_attribute` an attribute, and optionally a test's name
+// and argument.
+Value SelectElements(const List& arguments, bool has_attribute, bool expected_result) {
+  return Value::MakeGenerator(arguments, [=](const Value& element, const List& operands) {
+    const size_t name_index = has_attribute ? 2 : 1;
+    List test_arguments = {has_attribute ? GetAttribute(element, operands[1]) : element};
+    if (operands.size() > name_index + 1) test_arguments.push_back(operands.back());
+    const bool result = operands.size() == name_index
+                            ? test_arguments[0].IsTruthy()
+                            : ApplyTest(operands[name_index].GetText(), test_arguments);
+    return result == expected_result ? std::optional(element) : std::nullopt;
+  });
 }
 
 template <typename Convert>
@@ -247,13 +235,17 @@ Value ApplyFilter(std::string_view name, const List& arguments, const Mapping& k
   if (call.IsCallOf("tojson")) return ConvertToJson(operand, keywords);
   const Value* attribute = keywords.FindMember("attribute");
   if (call.IsCallOf("map") && attribute != nullptr && keywords.size() == 1) {
-    const auto get_attribute = [&](const Value& item) { return GetAttribute(item, *attribute); };
-    return Value::MakeGenerator(ConvertElements(operand, get_attribute).GetList());
+    return Value::MakeGenerator({operand, *attribute}, [](const Value& item, const List& operands) {
+      return GetAttribute(item, operands[1]);
+    });
   }
   if (!keywords.empty()) throw TemplateError("unsupported keyword argument of '{}'", name);
-  if (call.IsCallOf("items")) return Value::MakeGenerator(ListItems(operand).GetList());
-  if (call.IsCallOf("select", 1, 3)) return SelectElements(arguments, true);
-  if (call.IsCallOf("reject", 1, 3)) return SelectElements(arguments, false);
+  if (call.IsCallOf("items")) {
+    return Value::MakeGenerator({ListItems(operand)},
+                                [](const Value& item, const List& /*operands*/) { return item; });
+  }
+  if (call.IsCallOf("select", 1, 3) || call.IsCallOf("reject", 1, 3))
+    return SelectElements(arguments, /*has_attribute=*/false, name == "select");
   if (call.IsCallOf("trim", 1, 2)) return StripText(operand.ConvertToText(), true, true, arguments);
   if (call.IsCallOf("string")) return Value::MakeString(operand.ConvertToText());
   if (call.IsCallOf("length") || call.IsCallOf("count")) {
@@ -261,6 +253,10 @@ Value ApplyFilter(std::string_view name, const List& arguments, const Mapping& k
   }
   if (call.IsCallOf("list")) return Value::MakeList(operand.ListElements());
   if (call.IsCallOf("first") || call.IsCallOf("last")) {
+    if (operand.GetType() == Type::kGenerator) {
+      if (name == "last") throw TemplateError("the filter 'last' cannot read a generator");
+      return operand.ReadNextElement().value_or(Value());
+    }
     const Value sequence =
         operand.GetType() == Type::kString ? operand : Value::MakeList(operand.ListElements());
     return GetItem(sequence, Value::MakeInteger(name == "first" ? 0 : -1));
@@ -269,8 +265,8 @@ Value ApplyFilter(std::string_view name, const List& arguments, const Mapping& k
     return JoinElements(operand.ListElements(),
                         arguments.size() > 1 ? arguments[1].GetString() : MarkedText());
   }
-  if (call.IsCallOf("selectattr", 2, 4)) return SelectByAttribute(arguments, true);
-  if (call.IsCallOf("rejectattr", 2, 4)) return SelectByAttribute(arguments, false);
+  if (call.IsCallOf("selectattr", 2, 4) || call.IsCallOf("rejectattr", 2, 4))
+    return SelectElements(arguments, /*has_attribute=*/true, name == "selectattr");
   if (call.IsCallOf("default", 2, 3)) {
     const bool replaces_false = arguments.size() > 2 && arguments[2].IsTruthy();
     const bool is_kept =
@@ -296,7 +292,7 @@ bool ApplyTest(std::string_view name, const List& arguments) {
     return type == Type::kBoolean || type == Type::kInteger || type == Type::kFloat;
   if (call.IsCallOf("iterable") || call.IsCallOf("sequence")) {
     return type == Type::kUndefined || type == Type::kString || type == Type::kList ||
-           type == Type::kMapping;
+           type == Type::kMapping || (type == Type::kGenerator && name == "iterable");
   }
   if (call.IsCallOf("equalto", 2) || call.IsCallOf("eq", 2)) return operand == arguments[1];
   if (call.IsCallOf("in", 2)) return ApplyOperator(name, operand, arguments[1]).IsTruthy();

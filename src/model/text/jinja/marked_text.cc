@@ -2,6 +2,7 @@
 
 #include <utf8proc.h>
 
+#include <algorithm>
 #include <array>
 #include <span>
 
@@ -35,11 +36,23 @@ bool IsWhitespace(int32_t code_point) {
          property.bidi_class == UTF8PROC_BIDI_CLASS_S;
 }
 
+// Unicode's property Cased, for a character that is not case-ignorable.
 bool IsCased(int32_t code_point) {
+  // Ordinal indicators, Roman numerals and enclosed letters.
+  constexpr std::array<std::pair<int32_t, int32_t>, 7> kCasedSymbolRanges = {{{0xaa, 0xaa},
+                                                                              {0xba, 0xba},
+                                                                              {0x2160, 0x217f},
+                                                                              {0x24b6, 0x24e9},
+                                                                              {0x1f130, 0x1f149},
+                                                                              {0x1f150, 0x1f169},
+                                                                              {0x1f170, 0x1f189}}};
   const utf8proc_category_t category =
       utf8proc_category(static_cast<int32_t>(FindStableCharacter(code_point, UnicodeVersion::k15)));
   return category == UTF8PROC_CATEGORY_LU || category == UTF8PROC_CATEGORY_LL ||
-         category == UTF8PROC_CATEGORY_LT;
+         category == UTF8PROC_CATEGORY_LT ||
+         std::ranges::any_of(kCasedSymbolRanges, [&](const auto& range) {
+           return code_point >= range.first && code_point <= range.second;
+         });
 }
 
 // Unicode's property Case_Ignorable.
@@ -153,8 +166,14 @@ MarkedText MarkedText::ConvertToTitleCase() const {
     return {EncodeCodePoint(title).value(), marks_[0]};
   }
   // The upper case of one character can have several, of which only the first stays upper case.
-  const MarkedText upper = ConvertCase(true);
-  const size_t first_size = upper.GetCharacterOffsets()[1];
+  MarkedText upper = ConvertCase(true);
+  const std::vector<size_t> offsets = upper.GetCharacterOffsets();
+  const size_t first_size = offsets[1];
+  // The upper case of U+0149 starts with an apostrophe.
+  if (!IsCased(ReadCharacter(upper.text_, 0).code_point)) return upper;
+  // An iota subscript becomes a letter only in upper case.
+  if (offsets.size() > 2 && upper.text_.ends_with("\u0399"))
+    return {upper.text_.substr(0, offsets[offsets.size() - 2]) + "\u0345", marks_[0]};
   MarkedText result = upper.GetSubstring(0, first_size);
   result.AppendText(upper.GetSubstring(first_size).ConvertCase(false));
   return result;

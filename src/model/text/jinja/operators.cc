@@ -32,6 +32,12 @@ bool ContainsElement(const Value& container, const Value& element) {
     return element.GetType() == Type::kString &&
            container.GetMapping().FindMember(element.GetText()) != nullptr;
   }
+  if (container.GetType() == Type::kGenerator) {
+    while (const std::optional<Value> candidate = container.ReadNextElement()) {
+      if (*candidate == element) return true;
+    }
+    return false;
+  }
   const List elements = container.ListElements();
   return std::find(elements.begin(), elements.end(), element) != elements.end();
 }

@@ -187,8 +187,12 @@ class Renderer {
 
   // Each iteration has its own scope, so its assignments end with it.
   void RunLoop(const SyntaxNode& loop) {
+    const Value sequence = ChargeResult(EvaluateNode(loop.children[1]));
+    const List candidates = sequence.ListElements();
+    // Jinja2 advances a generator step by step, so both agree on its state only at the loop's end.
+    sequence.SetGeneratorLock(true);
     List elements;
-    for (const Value& element : ChargeResult(EvaluateNode(loop.children[1])).ListElements()) {
+    for (const Value& element : candidates) {
       scopes_.push_back(BindTargets(loop.children[0], element));
       if (EvaluateNode(loop.children[2]).IsTruthy()) elements.push_back(element);
       scopes_.pop_back();
@@ -202,6 +206,7 @@ class Renderer {
       const SyntaxNode* jump = std::exchange(jump_, nullptr);
       if (jump != nullptr && jump->name == "break") return;
     }
+    sequence.SetGeneratorLock(false);
   }
 
   static Mapping BindTargets(const SyntaxNode& targets, const Value& element) {

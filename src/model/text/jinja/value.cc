@@ -10,10 +10,18 @@
 namespace codedlm::model::jinja {
 namespace {
 
-constexpr std::array<std::string_view, 9> kTypeNames = {
-    "undefined", "none", "boolean", "integer", "string", "list", "mapping", "namespace", "float"};
+constexpr std::array<std::string_view, 10> kTypeNames = {
+    "undefined", "none",    "boolean",   "integer", "string",
+    "list",      "mapping", "namespace", "float",   "generator"};
 
 }  // namespace
+
+struct Value::Generator {
+  List arguments;  // The first one is the source, a list or a generator.
+  ElementConverter convert;
+  size_t next_index = 0;  // In a source that is a list.
+  bool is_locked = false;
+};
 
 Value Value::MakeFloat(double value) {
   const std::string text = fmt::to_string(value);
@@ -70,9 +78,15 @@ Value Value::MakeList(List elements) {
   return value;
 }
 
-Value Value::MakeGenerator(List elements) {
-  Value value = MakeList(std::move(elements));
-  value.is_generator_ = true;
+Value Value::MakeGenerator(List arguments, ElementConverter convert) {
+  Value& source = arguments.front();
+  const bool is_chained = source.GetType() == Type::kGenerator;
+  if (!is_chained) source = MakeList(source.ListElements());
+  Value value;
+  for (const Value& argument : arguments) value.CountElement(argument);
+  // Only the selected elements are traversed, and their sizes count in the reader's result.
+  value.size_ = is_chained ? source.size_ : kScalarSize * (source.GetList().size() + 1);
+  value.data_ = std::make_shared<Generator>(Generator{std::move(arguments), std::move(convert)});
   return value;
 }
 
@@ -105,13 +119,13 @@ bool Value::IsTruthy() const {
     case Type::kString:
       return !GetText().empty();
     case Type::kList:
-      return is_generator_ || !GetList().empty();
+      return !GetList().empty();
     case Type::kMapping:
       return !GetMapping().empty();
     case Type::kFloat:
       return GetAlternative<Type::kFloat>()->find_first_not_of("-0.") != std::string::npos;
     default:
-      return GetType() == Type::kNamespace;
+      return GetType() == Type::kNamespace || GetType() == Type::kGenerator;
   }
 }
 
@@ -183,10 +197,36 @@ List Value::ListElements() const {
     for (const auto& [name, member] : GetMapping()) {
       elements.push_back(MakeString(MarkedText::FromContent(name)));
     }
+  } else if (GetType() == Type::kGenerator) {
+    while (std::optional<Value> element = ReadNextElement())
+      elements.push_back(*std::move(element));
   } else if (GetType() != Type::kUndefined) {
     elements = GetList();
   }
   return elements;
+}
+
+std::optional<Value> Value::ReadNextElement() const {
+  Generator& generator = *GetAlternative<Type::kGenerator>();
+  if (generator.is_locked)
+    throw TemplateError("unsupported read of a generator inside its loop or after its 'break'");
+  const Value& source = generator.arguments.front();
+  const auto read_source = [&]() -> std::optional<Value> {
+    if (source.GetType() == Type::kGenerator) return source.ReadNextElement();
+    if (generator.next_index == source.GetList().size()) return std::nullopt;
+    return source.GetList()[generator.next_index++];
+  };
+  while (const std::optional<Value> element = read_source()) {
+    if (auto result = generator.convert(*element, generator.arguments)) return result;
+  }
+  return std::nullopt;
+}
+
+void Value::SetGeneratorLock(bool is_locked) const {
+  if (GetType() != Type::kGenerator) return;
+  Generator& generator = *GetAlternative<Type::kGenerator>();
+  generator.is_locked = is_locked;
+  generator.arguments.front().SetGeneratorLock(is_locked);
 }
 
 }  // namespace codedlm::model::jinja

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <variant>
@@ -25,8 +27,8 @@ class Value;
 using List = std::vector<Value>;
 class Mapping;
 
-// A value of the template language, with Python's semantics. Copies are cheap. Only a namespace is
-// mutable, and no container may hold one, so values never form a cycle.
+// A value of the template language, with Python's semantics. Copies are cheap. Only a namespace can
+// get new members, and no container or generator may hold one, so values never form a cycle.
 class Value {
  public:
   // Also the order of the alternatives in `data_`.
@@ -39,8 +41,11 @@ class Value {
     kList,
     kMapping,
     kNamespace,
-    kFloat
+    kFloat,
+    kGenerator
   };
+  // Gets an element and the `arguments` of MakeGenerator. Returns nullopt to skip the element.
+  using ElementConverter = std::function<std::optional<Value>(const Value&, const List&)>;
 
   Value() = default;
   static Value MakeNone() { return Value(nullptr); }
@@ -55,8 +60,8 @@ class Value {
   static Value MakeString(MarkedText text);
   static Value MakeMarkup(std::string text);
   static Value MakeList(List elements);
-  // A list that is true even if it is empty, as the result of the filter "select" is.
-  static Value MakeGenerator(List elements);
+  // Converts the elements of `arguments[0]` on demand. All copies share one read position.
+  static Value MakeGenerator(List arguments, ElementConverter convert);
   static Value MakeMapping(Mapping members);
   static Value MakeNamespace();
 
@@ -77,16 +82,22 @@ class Value {
 
   // Returns what {{ value }} prints.
   MarkedText ConvertToText() const;
-  // Returns what a for loop visits.
+  // Returns what a for loop visits. This exhausts a generator.
   List ListElements() const;
+  // Advances a generator. Returns nullopt if it is exhausted.
+  std::optional<Value> ReadNextElement() const;
+  // Reading a locked generator, or one of its sources, throws. Has no effect on other types.
+  void SetGeneratorLock(bool is_locked) const;
 
  private:
+  struct Generator;
+
   static constexpr int kMaxDepth = 48;
   static constexpr size_t kScalarSize = 16;
-  using Data =
-      std::variant<std::monostate, std::nullptr_t, bool, int64_t, std::shared_ptr<const MarkedText>,
-                   std::shared_ptr<const List>, std::shared_ptr<const Mapping>,
-                   std::shared_ptr<Mapping>, std::shared_ptr<const std::string>>;
+  using Data = std::variant<std::monostate, std::nullptr_t, bool, int64_t,
+                            std::shared_ptr<const MarkedText>, std::shared_ptr<const List>,
+                            std::shared_ptr<const Mapping>, std::shared_ptr<Mapping>,
+                            std::shared_ptr<const std::string>, std::shared_ptr<Generator>>;
 
   explicit Value(Data data) : data_(std::move(data)) {}
   void CountElement(const Value& element);
@@ -94,7 +105,6 @@ class Value {
   const auto& GetAlternative() const;
 
   Data data_;
-  bool is_generator_ = false;
   int depth_ = 0;
   size_t size_ = kScalarSize;
 };
