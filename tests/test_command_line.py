@@ -1,6 +1,7 @@
 """A command gets its arguments as the user typed them, and fails if its output is lost."""
 
 import json
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -109,3 +110,20 @@ def test_command_fails_if_it_cannot_write_its_output(run_client, arguments):
         result = run_client(*arguments, stdout=full_device)
     assert result.returncode == 1
     assert "a write to standard output failed" in result.stderr
+
+
+@pytest.mark.parametrize("is_ask", [True, False], ids=["ask", "tokenize"])
+def test_command_fails_if_it_cannot_read_its_whole_input(shared_station, tiny_model, is_ask):
+    arguments = (
+        ["ask", "--max-tokens=1", "--directory", shared_station.directory]
+        if is_ask
+        else ["model", "tokenize", "--model", tiny_model]
+    )
+    read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    with open(read_descriptor) as reader, open(write_descriptor, "w") as writer:
+        print('{"prompt": "Apply 2"}', file=writer, flush=True)
+        result = subprocess.run(
+            [get_binary_path(), *arguments], stdin=reader, capture_output=True, text=True
+        )
+    assert result.returncode == 1
+    assert "a read of standard input failed" in result.stderr

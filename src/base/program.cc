@@ -19,6 +19,13 @@ Status FlushStandardOutput() {
 
 }  // namespace
 
+Status CheckStandardInput() {
+  if (std::ferror(stdin) == 0) return {};
+  return MakeError(StatusCode::kIoError,
+                   "the input is incomplete, because a read of standard input failed or would have "
+                   "blocked; use a file or a pipe without O_NONBLOCK");
+}
+
 int RunProgram(const std::function<Result<int>()>& run) {
   try {
     std::signal(SIGPIPE, SIG_IGN);

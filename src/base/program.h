@@ -11,4 +11,7 @@ namespace codedlm {
 // printed and gives exit code 1.
 int RunProgram(const std::function<Result<int>()>& run);
 
+// Fails if a read of standard input has failed, which std::cin reports as the end of the input.
+Status CheckStandardInput();
+
 }  // namespace codedlm

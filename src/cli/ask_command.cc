@@ -11,6 +11,7 @@
 #include "api/client/answer_printer.h"
 #include "api/client/answer_reader.h"
 #include "api/client/terminal_text.h"
+#include "base/program.h"
 #include "base/utf8.h"
 #include "cli/client_command.h"
 
@@ -49,6 +50,7 @@ Result<std::string> ReadPrompt(const std::vector<std::string>& words) {
   std::string prompt = boost::algorithm::join(words, " ");
   if (words.empty()) {
     prompt.assign(std::istreambuf_iterator<char>(std::cin), {});
+    CODEDLM_RETURN_IF_ERROR(CheckStandardInput());
     prompt = std::string(SkipByteOrderMark(prompt));
     boost::algorithm::replace_all(prompt, "\r\n", "\n");
     if (prompt.ends_with('\n')) prompt.pop_back();

@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "base/json.h"
+#include "base/program.h"
 #include "cli/command.h"
 #include "model/model.h"
 #include "model/request/completion_request.h"
@@ -51,6 +52,7 @@ Status TokenizeRequests(const TokenizeOptions& options) {
     std::cout << FormatJson(output) << std::endl;
     if (first_error.IsOk()) first_error = status.AddContext(fmt::format("line {}", line_number));
   }
+  CODEDLM_RETURN_IF_ERROR(CheckStandardInput());
   return first_error;
 }
 
