@@ -8,8 +8,8 @@
   SentencePiece converter.
 - **Fix.** The import appends the listed tokens that are missing, and fails if one has another token's id. A special token that is
   only named gets its id in the vocabulary, or else the next unused one.
-- **What remains.** For a token that both files have, `tokenizer.json` decides its id and its options. A `pad_token` that is an
-  ordinary token of the vocabulary stays one, because a special token has no text in an answer. Both match `tokenizers`, and are
+- **Not a bug.** For a token that both files have, `tokenizer.json` decides its id and its options. A `pad_token` that is an
+  ordinary token of the vocabulary stays one, because a special token has no text in an answer. Both match `tokenizers`, as promised, and are
   [listed differences](../../docs/reference/text.md#differences-from-hugging-face). `transformers` is no consistent reference here:
   `PreTrainedTokenizerFast` took a conflicting `rstrip` of the `eos_token` from `added_tokens_decoder`, and `Qwen2Tokenizer` did not.
 - **Cost.** A model that was imported from such a source keeps its tokens until it is imported again.

@@ -8,7 +8,7 @@
   template's start of a reply. If that start already opens the reasoning, the tag is written once.
 - **Rejected or wrong.** The chat page cannot avoid it by sending `reasoning_content`: the template then closes the block, and the
   model answers from half of its reasoning.
-- **What remains.** The template still writes a message that has a `name`, that is the chat's only one, or whose request switches
-  reasoning off. Reasoning that arrives without its tags gets Qwen3's and DeepSeek-R1's newlines around them.
+- **Not a bug.** The template still writes a message that has a `name`, that is the chat's only one, or whose request switches
+  reasoning off, as it does in `transformers`. Reasoning that arrives without its tags gets Qwen3's and DeepSeek-R1's newlines around them.
 - **Cost.** These prompts differ from those of `transformers`.
 - **Test.** `prompt_fidelity_test.cc`, `ContinuedReasoningIsWhatTheModelWrote`.

@@ -20,3 +20,14 @@ acknowledged while the station has a coordinator of an earlier version is still 
 
 **Tests.** `test_idempotency_key_distinguishes_numbers_that_round_to_one_double` fails without the fix.
 `UpgradeTest.RequestThatAFormerCoordinatorCanFindHasTheFormerBodyDigest` checks the former format.
+
+## Still open
+
+A request that 0.3.0 or earlier acknowledged, or that was acknowledged while such a coordinator remained, still gives its answer to a body that differs only in those digits.
+That ends when the request expires.
+
+No fix is possible for the first kind. Its record has only the digest of the doubles, and need not have the number anywhere else. Comparing the prompt or the grammar instead
+would give a true repeat a 409, because both change between versions. For the second kind, an upgraded coordinator could hide an exact digest in the response options,
+but the earlier one would still accept the other body. That was not tried.
+
+The test is `UpgradeTest.KnownIssueKeyFromBeforeAnUpgradeMatchesABodyWithARoundedNumber`.

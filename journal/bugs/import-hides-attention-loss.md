@@ -10,7 +10,9 @@
   against it, and includes that in the warning. It measures 0.60 nats for that checkpoint and 0.004 for SmolLM2-135M-Instruct.
 - **Rejected or wrong.** A threshold on the biases would need a calibration for each head size, and would miss every other cause.
   The key bias cannot be subtracted, because RoPE rotates it by the position.
-- **What remains.** The loss itself. Removing it needs wider queries or keys, which changes the arithmetic and the cache's format.
+- **The loss itself is a limit, and no bug.** The promises are a warning above 0.1 nats, and tokens that equal the reference of the imported model. Both hold. The import
+  cannot remove the loss: scaling a channel down in the keys scales it up in the queries, where it is large too. Wider queries or keys would change the arithmetic,
+  and so the tokens of every released model. Neither was tried. The README lists it under its limits.
 - **Cost.** An 8-bit import of SmolLM2-135M-Instruct takes 4.4 s and 316 MB on 3 cores, instead of 1.1 s and 89 MB. Its digests at
   5 and 8 bits are unchanged. Larger models were not measured.
 - **Test.** `tests/model_import/test_loss_report.py`.

@@ -8,7 +8,7 @@
   camel-case calls are refused always. `json_object` enforces a schema in either place; a schema with the type `text`, or in both
   places, is refused.
 - **Rejected or wrong.** Refusing every unknown member would break clients that send a response's message back with its metadata.
-- **What remains.** An unknown member beside a text, a call or reasoning is still taken for metadata, as
-  [parameters.md](../../docs/reference/parameters.md#prompt-and-length) specifies.
+- **Not a bug.** An unknown member beside a text, a call or reasoning is taken for metadata, as
+  [parameters.md](../../docs/reference/parameters.md#prompt-and-length) specifies. Everything that OpenAI's format defines as the message reaches the model.
 - **Cost.** None for valid requests.
 - **Test.** `prompt_fidelity_test.cc`, `TextOutsideTheContentIsRefused` and `NoSchemaIsIgnored`.

@@ -8,6 +8,7 @@
   chat that contains one gets a 400 that quotes it.
 - **Rejected or wrong.** Splitting the marker into other tokens would change the ids, but the model would read the same text.
   Refusing every marker would also refuse those that a token already protects, such as `</s><s>[INST]`.
-- **What remains.** A text that only resembles a separator is accepted. Presets, whose weights are random, are not checked.
+- **Not a bug.** A text that only resembles a separator is accepted, because it gives other token ids than a real turn.
+  Presets, whose weights are random, are not checked.
 - **Cost.** With such a model, a client's text cannot quote the separator. [The operator's can](shared-prefix-stops-upgraded-station.md).
 - **Test.** `prompt_fidelity_test.cc`, `SeparatorWithoutATokenCannotBeImitated`.

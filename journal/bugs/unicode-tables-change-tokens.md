@@ -11,7 +11,8 @@
 - **Rejected or wrong.** Refusing newer libraries would end source builds on Debian 13. Moving to the newest version would change
   the tokens of released models. Substituting in every pattern would break those that list literal ranges, so only patterns with
   character classes get substitutes.
-- **What remains.** `tokenizers` has newer tables, and splits 9,405 of those texts elsewhere, as it did before. If a later Unicode
+- **Not a bug.** `tokenizers` has newer tables, and splits 9,405 of those texts elsewhere, as it did before. The Unicode version
+  was a listed difference in 0.3.0, and following `tokenizers` would change the tokens of released models. If a later Unicode
   version changes another old character, the test fails with that library, and the character needs a substitute.
 - **Cost.** Tokens are unchanged with the libraries of Debian 12. An earlier source build with newer libraries loses the newer
   characters' classes. Each split pattern reads its text once more.

@@ -97,19 +97,29 @@ def test_trace_request_with_a_body_gets_the_stations_response(cleanups):
     assert send_call(url, "TRACE", "/") == 405
 
 
-def test_low_descriptor_limit_lowers_the_number_of_open_requests(cleanups):
+def check_open_request_limit(cleanups, descriptor_count, expected_count):
+    call_count = expected_count + 64
+    launcher = ["prlimit", f"--nofile={descriptor_count}"]
     may_respond = Event()
     coordinator = start_coordinator(cleanups, lambda _: may_respond.wait(TIMEOUT_S) and 200)
-    proxy, url = start_proxy_process(cleanups, coordinator, launcher=["prlimit", "--nofile=256"])
-    with ThreadPoolExecutor(80) as pool:
-        calls = [pool.submit(send_call, url) for _ in range(80)]
+    proxy, url = start_proxy_process(cleanups, coordinator, launcher=launcher)
+    with ThreadPoolExecutor(call_count) as pool:
+        calls = [pool.submit(send_call, url) for _ in range(call_count)]
         try:
             for _ in zip(range(64), as_completed(calls), strict=False):
                 pass
         finally:
             may_respond.set()
-    assert Counter(call.result() for call in calls) == {200: 16, 429: 64}
+    assert Counter(call.result() for call in calls) == {200: expected_count, 429: 64}
     assert proxy.poll() is None
+
+
+def test_low_descriptor_limit_lowers_the_number_of_open_requests(cleanups):
+    check_open_request_limit(cleanups, descriptor_count=256, expected_count=16)
+
+
+def test_default_descriptor_limit_of_linux_allows_256_open_requests(cleanups):
+    check_open_request_limit(cleanups, descriptor_count=4096, expected_count=256)
 
 
 @pytest.fixture

@@ -145,6 +145,20 @@ TEST_P(UpgradeTest, RequestThatAFormerCoordinatorCanFindHasTheFormerBodyDigest) 
             StatusCode::kConflict);
 }
 
+TEST_P(UpgradeTest, KnownIssueKeyFromBeforeAnUpgradeMatchesABodyWithARoundedNumber) {
+  StartFormerCoordinator(2);
+  RequestSpec spec = MakeSpec(5);
+  spec.body_digest = {1};
+  spec.former_body_digest = Digest{2};
+  SubmitRequest(0, spec, "key");
+  UpgradeFormerCoordinator();
+  RunFor(3);
+  spec.body_digest = {3};
+  const StatusCode code = AwaitReply(StartSubmission(0, spec, "key")).GetStatus().GetCode();
+  ASSERT_THAT(code, ::testing::AnyOf(StatusCode::kOk, StatusCode::kConflict));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kConflict), "kConflict");
+}
+
 TEST_P(UpgradeTest, RequestWithAFormerMaskStaysOnTheDrainedFormerCoordinator) {
   StartFormerCoordinator(2);
   former_->heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);
