@@ -96,4 +96,3 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 - By reading: with about 117 ms of
   round trip to the devices, late answers could pause a prompt until it is refused.
 - With a scripted model and `codedlm reference` only: `["low" risk]` became `["low","high"]`, and after `<tool_call>`, Chinese prose that names a function became a call of it.
-- Seen in an upgrade from 0.2.0, and not examined: that version's `reference` rejects the `mask_version` of a replay body, and two calls that were truncated in their end tag read as text before the upgrade and as calls after it.
