@@ -14,9 +14,8 @@ pause after 3 s, and loses the request 1 s later, which cancels the round. It is
 its blocks, and the ready devices have a quorum without the pending ones. A shorter timeout for all cache rounds was not tried, because
 it would discard an intact cache when the whole network is slow.
 
-**Cost.** If a block needs an honest device that answers pings but takes over 3 s for a round, the block is now recomputed. A prompt still
-waits 3 s for each fetch round that needs the withholding device, because a timeout marks only that round's blocks. The follow-up no longer moved, and was
-refused in none of 4 runs with the timeout of 6 s.
+**Cost.** If a block needs an honest device that answers pings but takes over 3 s for a round, the block is now recomputed.
+The follow-up no longer moved, and was refused in none of 4 runs with the timeout of 6 s.
 
 On very slow links the fix recomputes more of an intact cache. An independent tester of the engine (a model) limited the devices to 0.3 or
 0.6 Mbit/s and rebooted three. In three runs each, a follow-up took 178 to 187 s with 0 to 512 cached tokens, against 110 to 157 s with 1,600
@@ -25,8 +24,20 @@ to 1,728 before the fix. Without reboots both took 16 s. The inferred cause is t
 **Tests.** `WithheldCacheShareTest.RecomputesWithoutReportingAPause`. `EngineCacheTest.BriefPartitionOfARequiredDeviceCausesNoRecomputation`
 passes with and without the fix, and guards against a timeout that is too short.
 
-**Still open.** A prefix of several fetch rounds can still cause a pause and a move. A timeout marks only its round's blocks, so the session's
-blocks can be left without a common quorum. The repair's fetch then waits another 3 s, in which `unreadable_tick_count` reaches the pause limit.
-The tester of the engine showed it with 2,500 tokens, no resident cache, two withholding devices and two reboots. With
-`refusal_timeout_seconds = 6` the follow-up got 503 in 4 of 4 runs, and in 2 of 2 before the fix. With the default timeout it moved once and
-was exact in 3 of 3. `EngineCacheTest.KnownIssueWithheldSharesOfSeveralFetchRoundsCauseAPause` shows the pause as an expected failure.
+## A prefix of several fetch rounds
+
+The tester of the engine still got a 503 in 4 of 4 runs, with 2,500 tokens, no resident cache, two withholding devices, two reboots and
+`refusal_timeout_seconds = 6`.
+
+**Cause.** A failed round marked only its own blocks. Each further fetch round of the prompt, or of the repair, waited another 3 s for the same devices.
+
+**Fix.** The devices that fail a round count as lacking all non-resident blocks of the session, as they already did after a round of coded attention,
+which covers all of them. A failed fetch of the repair does the same for each session that has its blocks.
+
+With 14 boards and 2,500 tokens of `small`, the follow-up was refused in 2 of 2 runs before this fix. With it, 2 of 2 gave the same text as without the
+withholding, in 25 and 21 s. The first computation of the prompt had taken 22 and 17 s.
+
+**Cost.** A failed fetch can now cause the recomputation of the whole non-resident prefix, where only a part was unreadable. The answer still waits for
+that recomputation, as P6 allows, and for one timeout of 3 s each time that a further device starts to withhold. Slow links were not measured again.
+
+**Test.** `EngineCacheTest.WithheldSharesOfSeveralFetchRoundsCauseNoPause`.

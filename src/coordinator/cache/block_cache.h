@@ -19,6 +19,12 @@ namespace codedlm::coordinator {
 
 // A full block. Its content is a function of its name.
 struct CacheBlock {
+  // The devices in `slots` count as lacking the block until its shares are written again.
+  void RecordFailedSlots(coding::SlotMask slots) {
+    stored_slots &= ~slots;
+    failed_slots |= slots;
+  }
+
   Digest name{};
   Digest storage_name{};  // On the devices.
   uint32_t index = 0;     // Its first position divided by kBlockPositions.

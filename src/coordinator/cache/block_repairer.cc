@@ -106,7 +106,17 @@ void BlockRepairer::FetchNextLayer() {
   StartCacheRound(runner_, cache_, std::move(round),
                   {.consume = [this](RoundResult result) { RestoreLayer(result); },
                    .on_accepted = [this] { EndLayer(); },
-                   .on_failed = [this] { load_.reset(); }});
+                   .on_failed = [this](coding::SlotMask slots) { FailLoad(slots); }});
+}
+
+void BlockRepairer::FailLoad(coding::SlotMask failed_slots) {
+  const CacheBlock* block = load_->blocks.back();
+  for (const CachedSequence* sequence : get_sequences_()) {
+    const std::vector<BlockPin>& blocks = sequence->GetBlocks();
+    if (block->index < blocks.size() && &*blocks[block->index] == block)
+      sequence->RecordFailedSlots(failed_slots);
+  }
+  load_.reset();
 }
 
 // Runs on any thread, while the active round keeps the load unchanged.

@@ -52,6 +52,7 @@ class BlockRepairer {
   void RestoreLayer(RoundResult result);
   void EndLayer();
   void FinishLoad();
+  void FailLoad(coding::SlotMask failed_slots);
   void RepairBlock(CacheBlock& block, const Bytes& values);
   void ChargeBytes(uint64_t byte_count);
 

@@ -97,11 +97,8 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
     for (CacheBlock* block : blocks) {
       if (!cache.VerifyMetadata(*block)) failed_slots = 0;
     }
-    for (CacheBlock* block : blocks) {
-      block->stored_slots &= ~failed_slots;
-      block->failed_slots |= failed_slots;
-    }
-    on_failed();
+    for (CacheBlock* block : blocks) block->RecordFailedSlots(failed_slots);
+    on_failed(failed_slots);
   };
   const ByteView input = round.input ? ByteView(*round.input) : ByteView();
   runner.AddInput(runner.StartRound(std::move(spec)), 1, input, input);

@@ -27,7 +27,7 @@ struct CacheRoundCallbacks {
   // loop.
   std::function<void(RoundResult)> consume;
   std::function<void()> on_accepted;
-  std::function<void()> on_failed;
+  std::function<void(coding::SlotMask failed_slots)> on_failed;
 };
 
 // Starts `round` on the devices that store all its blocks. Before `on_failed` runs, the keys and

@@ -82,6 +82,12 @@ std::optional<coding::SlotMask> CachedSequence::FindCommonSlots() const {
   return slots;
 }
 
+void CachedSequence::RecordFailedSlots(coding::SlotMask slots) const {
+  for (const BlockPin& block : blocks_) {
+    if (block->values == nullptr) block->RecordFailedSlots(slots);
+  }
+}
+
 void CachedSequence::PrepareChunk(uint32_t row_count) {
   VerifyTokens();
   seals_.clear();

@@ -50,6 +50,9 @@ class CachedSequence {
 
   // Returns the devices that store all non-resident blocks, or nullopt if all are resident.
   std::optional<coding::SlotMask> FindCommonSlots() const;
+  // Records the devices that failed a round over some non-resident blocks as lacking all of them.
+  // Otherwise each further fetch round would wait for the same devices.
+  void RecordFailedSlots(coding::SlotMask slots) const;
 
   // Allocates the open blocks for the next `row_count` positions.
   void PrepareChunk(uint32_t row_count);

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/cache/cache_round.h"
 #include "coordinator/engine/engine_fixture.h"
@@ -276,8 +275,7 @@ INSTANTIATE_TEST_SUITE_P(LieModes, WithheldCacheShareTest,
                          ::testing::Values(testing::LieMode::kNone, testing::LieMode::kOffByOne,
                                            testing::LieMode::kWithholdShare));
 
-// A timeout records the withholding devices only for the blocks of its own fetch round.
-TEST_F(EngineCacheTest, KnownIssueWithheldSharesOfSeveralFetchRoundsCauseAPause) {
+TEST_F(EngineCacheTest, WithheldSharesOfSeveralFetchRoundsCauseNoPause) {
   tuning_.spreads_prompts = false;
   StartStation();
   const size_t block_count = 2 * GetFetchBlockCount(model::KvLayout(model_.GetConfig())) + 2;
@@ -293,7 +291,7 @@ TEST_F(EngineCacheTest, KnownIssueWithheldSharesOfSeveralFetchRoundsCauseAPause)
   StartJob(0, "second", MakePrompt(1, prefix_length + 40), 4);
   const std::string& pause_reason = engines_[0]->status.pause_reason;
   WaitUntil([&] { return answers_["second"].size() == 4 || !pause_reason.empty(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(pause_reason, IsEmpty()), "storing the attention cache");
+  EXPECT_THAT(pause_reason, IsEmpty());
   ExpectReferenceAnswers();
 }
 

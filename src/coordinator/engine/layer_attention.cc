@@ -88,7 +88,10 @@ void LayerAttention::StartRound(coding::CacheOperation operation,
                    .tokens = chunk_.session->sequence->GetTokenReader()},
                   {.consume = std::move(consume),
                    .on_accepted = std::move(on_accepted),
-                   .on_failed = [this] { callbacks_.on_failed(*chunk_.session); }});
+                   .on_failed = [this](coding::SlotMask failed_slots) {
+                     chunk_.session->sequence->RecordFailedSlots(failed_slots);
+                     callbacks_.on_failed(*chunk_.session);
+                   }});
 }
 
 void LayerAttention::StartScoresRound() {
