@@ -18,16 +18,24 @@ The first version also selected a voter whose member had no leader or answered n
 
 ## Cost
 
-The watch moves at most once in 5 s, so that lapses of contact on a saturated link cannot keep interrupting it. A write that was already sent to the silent
-voter is still repeated only after 2 s. If the voter in use is cut off from the other voters only, the gap is still 7 to 8 s.
+A lost contact moves the watch at most once in 5 s, so that lapses of contact on a saturated link cannot keep interrupting it. A write that was already sent to the silent
+voter is still repeated only after 2 s.
 
 ## Tests
 
 `RecoveryTest.NonVoterContinuesItsWatchWhileAnyVoterIsSilent` and `RecoveryTest.NonVoterSkipsAVoterWhoseMemberIsUnresponsive`.
 
-## Still open
+## A voter that is cut off from the other voters only
 
-The watch moves only when its voter is out of contact. It stays on a voter in contact whose member is paused or has no quorum, although that voter
-reports no `voting_member_id`, so the non-voter's streams stop until the mirror restarts the watch.
-`RecoveryTest.KnownIssueNonVoterKeepsItsWatchOnAPausedMemberOfAVoterInContact` shows the paused member as an expected failure. A member without a quorum
-has no test of its own.
+That fix moved the watch only when its voter was out of contact. The watch stayed on a voter in contact whose member had no leader, until the mirror
+restarted it. It now also moves when its voter reports no `voting_member_id`, which is the rule that calls already followed. This move is exempt from the
+interval of 5 s: in an election it can select a former leader whose report is stale, and must be able to leave it again.
+
+On a station with four coordinators, each voter in turn was cut off from the other two for 10 s, 12 times for each build. The longest gap of the non-voter's
+stream was 4.1 to 6.8 s in 11 cuts before. With the fix it was 1.0 to 1.5 s in eight, and 2.1, 3.5 and 3.6 s in three. One cut of each build caused no gap.
+The longer gaps were not analyzed; they can include an election, a failover of the request's owner and a repeated write.
+
+An election can now move a watch needlessly, which loses no revision. A voter whose etcd process alone is paused reports that only after the call timeout
+of 4 s, so the watch leaves it no earlier.
+
+`RecoveryTest.NonVoterMovesItsWatchFromAPausedMemberOfAVoterInContact` shows the move. A member without a quorum sends the same report, and has no test of its own.

@@ -199,13 +199,15 @@ class SupervisedEtcdStore final : public EtcdStore {
     });
   }
 
-  // A non-voter's watch on a paused or isolated voter delivers nothing, not even an error.
+  // A non-voter's watch on a member that is paused or has no leader delivers nothing, not even an
+  // error.
   void MoveWatchFromSilentVoter() {
-    if (!on_changes_ || !watch_error_.IsOk() || loop_.GetTime() < next_watch_move_time_ ||
-        exchange_.GetVoterStates()[watch_voter_id_] != nullptr || !SelectVoterInContact()) {
-      return;
-    }
-    next_watch_move_time_ = loop_.GetTime() + kMinWatchMoveInterval;
+    if (!on_changes_ || !watch_error_.IsOk()) return;
+    const proto::MemberState* voter = exchange_.GetVoterStates()[watch_voter_id_];
+    const bool should_move = voter == nullptr ? loop_.GetTime() >= next_watch_move_time_
+                                              : voter->voting_member_id() == 0;
+    if (!should_move || !SelectVoterInContact()) return;
+    if (voter == nullptr) next_watch_move_time_ = loop_.GetTime() + kMinWatchMoveInterval;
     WatchChanges(next_watch_revision_, on_changes_);
   }
 

@@ -1,7 +1,6 @@
 // Members that return on an empty, damaged or rolled-back disk, with real etcd processes.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -386,7 +385,7 @@ TEST_F(RecoveryTest, NonVoterSkipsAVoterWhoseMemberIsUnresponsive) {
   EXPECT_TRUE(has_read);
 }
 
-TEST_F(RecoveryTest, KnownIssueNonVoterKeepsItsWatchOnAPausedMemberOfAVoterInContact) {
+TEST_F(RecoveryTest, NonVoterMovesItsWatchFromAPausedMemberOfAVoterInContact) {
   ConfigureCluster(4);
   StartAll();
   WaitForAllMarkers();
@@ -426,10 +425,7 @@ TEST_F(RecoveryTest, KnownIssueNonVoterKeepsItsWatchOnAPausedMemberOfAVoterInCon
   leaderless_state_count = 0;
   EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] { return leaderless_state_count > 0; }));
   revision = CommitTransaction(GetStore(2), {.puts = {{"b", "b"}}});
-  leaderless_state_count = 0;
-  EXPECT_TRUE(testing::RunLoopUntil(
-      loop_, [&] { return next_revision > revision || leaderless_state_count >= 20; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(next_revision, revision), "next_revision");
+  EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] { return next_revision > revision; }));
   StopCoordinator(3);
 }
 
