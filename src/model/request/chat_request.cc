@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <cctype>
 #include <map>
+#include <utility>
 
 #include "base/digest.h"
 #include "base/utf8.h"
@@ -245,7 +246,8 @@ void ReadAlternativeCallIds(const Json& values, std::vector<ChatMessage>& messag
   }
 }
 
-Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, Ending ending) {
+Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, Ending ending,
+                                              bool has_reasoning) {
   const Json& value = reader.ReadValue("messages");
   if (value.is_null()) return MakeParameterError("messages", "is required");
   if (!value.is_array() || value.empty())
@@ -274,6 +276,9 @@ Result<std::vector<ChatMessage>> ReadMessages(ParameterReader& reader, Ending en
           last_message.content.empty() ? last_message.reasoning : last_message.content;
       ending == Ending::kContinuation && text.ends_with(kTruncatedCharacter)) {
     text.resize(text.size() - kTruncatedCharacter.size());
+    // A template would close `reasoning`. In `content`, it stays open.
+    if (&text == &last_message.reasoning && has_reasoning)
+      last_message.content = fmt::format("{}\n{}", kReasoningStartTag, std::exchange(text, {}));
   }
   for (size_t index = messages.size(); index-- > 0 && messages[index].role != "user";)
     messages[index].needs_reasoning = true;
@@ -403,7 +408,8 @@ Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const TextCodec& 
   ChatOptions options{.time = parser_options.time};
   CODEDLM_ASSIGN_OR_RETURN(options.ending, ReadEnding(reader));
   CODEDLM_ASSIGN_OR_RETURN(options.variables, ReadTemplateVariables(reader));
-  CODEDLM_ASSIGN_OR_RETURN(auto messages, ReadMessages(reader, options.ending));
+  CODEDLM_ASSIGN_OR_RETURN(auto messages,
+                           ReadMessages(reader, options.ending, format.HasReasoning()));
   CODEDLM_ASSIGN_OR_RETURN(
       messages, OrderToolResults(std::move(messages), call_format == ToolCallFormat::kLlama));
   if (call_format == ToolCallFormat::kMistral) ConvertToMistralIds(messages);

@@ -245,6 +245,8 @@ TEST_F(PromptFidelityTest, ContinuedReasoningIsWhatTheModelWrote) {
       EXPECT_EQ(render_reply({{"content", "40 "}, {"reasoning_content", "Half"}}), start + answer);
       // Only a reasoning without content can end with a truncated character.
       EXPECT_EQ(render_reply({{"content", ""}, {"reasoning_content", "Half\ufffd"}}),
+                start + "<think>\nHalf");
+      EXPECT_EQ(render_reply({{"content", ""}, {"reasoning_content", "Half"}}),
                 start + "<think>\nHalf\n</think>\n\n");
     }
   }
