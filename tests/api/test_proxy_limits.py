@@ -4,6 +4,7 @@ import json
 import os
 import re
 import resource
+import signal
 import ssl
 import subprocess
 import sys
@@ -29,12 +30,15 @@ class CoordinatorHandler(BaseHTTPRequestHandler):
 
     request_id = None
     is_final = False
+    is_stream = False
     response_body = b"{}"
 
     def send_status(self, status):
         self.send_response(status)
         if self.request_id:
             self.send_header("X-Request-Id", self.request_id)
+        if self.is_stream:
+            self.send_header("Content-Type", "text/event-stream")
         if self.is_final:
             self.send_header("X-Should-Retry", "false")
         self.send_header("Content-Length", str(len(self.response_body)))
@@ -260,6 +264,28 @@ def test_ask_waits_for_the_only_coordinator_that_it_was_given(cleanups):
     coordinator = start_coordinator(cleanups, lambda _: 400, status_refusal_count=2)
     with pytest.raises(LoadToolError, match="HTTP 400"):
         run_command(get_binary_path(), "ask", "--url", coordinator, "--api-key=k", "Hi")
+
+
+def test_ask_cancels_a_request_that_is_acknowledged_after_the_interruption(cleanups):
+    has_call, may_respond = Event(), Event()
+
+    def acknowledge_late(call):
+        has_call.set()
+        call.request_id, call.is_stream = "late", True
+        return may_respond.wait(TIMEOUT_S) and 200
+
+    url = start_coordinator(cleanups, acknowledge_late)
+    command = [get_binary_path(), "ask", "--url", url, "--api-key=k", "Hi"]
+    ask = cleanups.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+    cleanups.callback(ask.kill)
+    cleanups.callback(may_respond.set)
+    assert has_call.wait(TIMEOUT_S)
+    ask.send_signal(signal.SIGINT)
+    assert "waiting for the request's id" in ask.stderr.readline()
+    may_respond.set()
+    # This message follows a successful DELETE.
+    assert "interrupted; the answer is incomplete" in ask.stderr.read()
+    assert ask.wait() == 1
 
 
 def test_key_is_printed_although_its_first_response_is_lost(cleanups, launch_station):

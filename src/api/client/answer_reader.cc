@@ -1,11 +1,31 @@
 #include "api/client/answer_reader.h"
 
+#include <optional>
+
 #include "api/client/failover_call.h"
 
 namespace codedlm::api {
+namespace {
+
+// After an interruption, a submission continues for this time, because DELETE needs its id.
+constexpr auto kInterruptedSubmissionTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 Result<std::string> ReadAnswer(StationClient& client, const std::string& path, const Json& body,
                                const AnswerListener& listener, Duration retry_timeout) {
+  bool is_acknowledged = false;
+  std::optional<std::chrono::steady_clock::time_point> submission_deadline;
+  const auto should_end_call = [&] {
+    if (!listener.is_interrupted()) return false;
+    if (is_acknowledged) return true;
+    const auto now = std::chrono::steady_clock::now();
+    if (!submission_deadline) {
+      submission_deadline = now + kInterruptedSubmissionTimeout;
+      listener.on_notice("waiting for the request's id to cancel it; a second Ctrl-C exits");
+    }
+    return now >= *submission_deadline;
+  };
   FailoverCall call(
       client,
       client.AuthorizeRequest(
@@ -13,9 +33,15 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
       {.retry_timeout = retry_timeout,
        .retries_overload = true,
        .on_notice = listener.on_notice,
-       .is_interrupted = listener.is_interrupted});
-  CODEDLM_ASSIGN_OR_RETURN(const net::HttpResponse response, call.FetchResponse());
-  if (!call.HasStream()) return ConvertErrorResponse(response, client.GetCurrentUrl());
+       .is_interrupted = should_end_call});
+  Result<net::HttpResponse> submission = call.FetchResponse();
+  is_acknowledged = call.HasStream();
+  if (!is_acknowledged && listener.is_interrupted()) {
+    return MakeError(StatusCode::kConflict,
+                     "interrupted without an acknowledgement; the request may still run");
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const net::HttpResponse response, std::move(submission));
+  if (!is_acknowledged) return ConvertErrorResponse(response, client.GetCurrentUrl());
   const std::string request_id(net::GetHeader(response.headers, "x-request-id"));
   Status outcome;
   const Status status = call.ReadStream([&](const StreamEvent& event) {
