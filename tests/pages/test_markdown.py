@@ -44,6 +44,8 @@ EXPECTED_HTML = {
 LITERAL_TEXTS = [
     "2*3*4 and 2 * 3 * 4 and 2**3**4",
     "(1+2)*3*(4+5) and 5%*2*.5",
+    "5 kg *2 + 3 kg* 4",
+    "area *.5 + rate* n",
     "> 5 mm\n>= 7 mm",
     "~5 to ~7 L, field_a_b, \\(x\\)",
     "2024. A dry year",
