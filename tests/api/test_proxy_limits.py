@@ -266,6 +266,13 @@ def test_ask_waits_for_the_only_coordinator_that_it_was_given(cleanups):
         run_command(get_binary_path(), "ask", "--url", coordinator, "--api-key=k", "Hi")
 
 
+def start_ask(cleanups, url):
+    command = [get_binary_path(), "ask", "--url", url, "--api-key=k", "Hi"]
+    ask = cleanups.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+    cleanups.callback(ask.kill)
+    return ask
+
+
 def test_ask_cancels_a_request_that_is_acknowledged_after_the_interruption(cleanups):
     has_call, may_respond = Event(), Event()
 
@@ -274,10 +281,7 @@ def test_ask_cancels_a_request_that_is_acknowledged_after_the_interruption(clean
         call.request_id, call.is_stream = "late", True
         return may_respond.wait(TIMEOUT_S) and 200
 
-    url = start_coordinator(cleanups, acknowledge_late)
-    command = [get_binary_path(), "ask", "--url", url, "--api-key=k", "Hi"]
-    ask = cleanups.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
-    cleanups.callback(ask.kill)
+    ask = start_ask(cleanups, start_coordinator(cleanups, acknowledge_late))
     cleanups.callback(may_respond.set)
     assert has_call.wait(TIMEOUT_S)
     ask.send_signal(signal.SIGINT)
@@ -286,6 +290,25 @@ def test_ask_cancels_a_request_that_is_acknowledged_after_the_interruption(clean
     # This message follows a successful DELETE.
     assert "interrupted; the answer is incomplete" in ask.stderr.read()
     assert ask.wait() == 1
+
+
+def test_interrupted_ask_does_not_repeat_a_submission_that_got_only_429(cleanups):
+    has_call, may_respond = Event(), Event()
+    calls = []
+
+    def refuse_late(call):
+        calls.append(call)
+        has_call.set()
+        return may_respond.wait(TIMEOUT_S) and 429
+
+    ask = start_ask(cleanups, start_coordinator(cleanups, refuse_late))
+    cleanups.callback(may_respond.set)
+    assert has_call.wait(TIMEOUT_S)
+    ask.send_signal(signal.SIGINT)
+    assert "waiting for the request's id" in ask.stderr.readline()
+    may_respond.set()
+    assert "interrupted before the request was accepted" in ask.stderr.read()
+    assert len(calls) == 1
 
 
 def test_key_is_printed_although_its_first_response_is_lost(cleanups, launch_station):

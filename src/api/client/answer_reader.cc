@@ -16,9 +16,9 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
                                const AnswerListener& listener, Duration retry_timeout) {
   bool is_acknowledged = false;
   std::optional<std::chrono::steady_clock::time_point> submission_deadline;
-  const auto should_end_call = [&] {
+  const auto should_end_call = [&](const FailoverCall& call) {
     if (!listener.is_interrupted()) return false;
-    if (is_acknowledged) return true;
+    if (is_acknowledged || !call.MayBeCommitted()) return true;
     const auto now = std::chrono::steady_clock::now();
     if (!submission_deadline) {
       submission_deadline = now + kInterruptedSubmissionTimeout;
@@ -33,10 +33,12 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
       {.retry_timeout = retry_timeout,
        .retries_overload = true,
        .on_notice = listener.on_notice,
-       .is_interrupted = should_end_call});
+       .is_interrupted = [&] { return should_end_call(call); }});
   Result<net::HttpResponse> submission = call.FetchResponse();
   is_acknowledged = call.HasStream();
   if (!is_acknowledged && listener.is_interrupted()) {
+    if (!call.MayBeCommitted())
+      return MakeError(StatusCode::kConflict, "interrupted before the request was accepted");
     return MakeError(StatusCode::kConflict,
                      "interrupted without an acknowledgement; the request may still run");
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "base/digest.h"
 #include "base/random.h"
@@ -35,7 +36,9 @@ FailoverCall::FailoverCall(StationClient& client, net::HttpRequest request, Fail
 
 Result<net::HttpResponse> FailoverCall::FetchResponse() {
   while (!options_.is_interrupted()) {
+    const bool has_unknown_outcome = std::exchange(may_be_committed_, true);
     Result<net::HttpResponse> response = FetchResponseOnce();
+    if (response.IsOk() && response->status == 429) may_be_committed_ = has_unknown_outcome;
     gone_count_ = response.IsOk() && response->status == 410 ? gone_count_ + 1 : 0;
     const bool is_transient = response.IsOk()
                                   ? IsWorthRetrying(*response)

@@ -32,6 +32,8 @@ class FailoverCall {
   // unless the response starts a stream. Fails if there is no response.
   Result<net::HttpResponse> FetchResponse();
   bool HasStream() const { return stream_ != nullptr; }
+  // False before the first attempt, and between attempts that have all got a 429.
+  bool MayBeCommitted() const { return may_be_committed_; }
   // Gives `on_event` the stream's comments, and each event exactly once, through [DONE] or an
   // error event. Fails if the stream cannot be resumed.
   Status ReadStream(const std::function<void(const StreamEvent&)>& on_event);
@@ -49,6 +51,7 @@ class FailoverCall {
   FailoverOptions options_;
   std::unique_ptr<net::HttpCall> stream_;
   bool is_acknowledged_ = false;
+  bool may_be_committed_ = false;
   size_t failure_count_ = 0;  // Since a coordinator last served the call.
   size_t gone_count_ = 0;     // Of consecutive responses with status 410.
   std::chrono::steady_clock::time_point first_failure_time_;
