@@ -46,6 +46,7 @@ LITERAL_TEXTS = [
     "(1+2)*3*(4+5) and 5%*2*.5",
     "5 kg *2 + 3 kg* 4",
     "area *.5 + rate* n",
+    *(f"5 kg *{factor} + 3 kg* 4" for factor in ["-2", "(2+1)", "$2", "n"]),
     "> 5 mm\n>= 7 mm",
     "~5 to ~7 L, field_a_b, \\(x\\)",
     "2024. A dry year",
