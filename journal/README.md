@@ -112,6 +112,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 
 One file for each bug: who found it, its cause, the fix with its cost, and its test. The [README](../README.md#known-issues) lists the open ones.
 
+- [abandoned-revocation-revokes-new-key](bugs/abandoned-revocation-revokes-new-key.md): An abandoned `key revoke` later revoked the user's new key
 - [absent-former-voter-refuses-request](bugs/absent-former-voter-refuses-request.md): A voter of 0.2.0 that was down counted as upgraded, and later refused a request
 - [absent-old-coordinator-loses-call](bugs/absent-old-coordinator-loses-call.md): A coordinator of 0.3.0 that was down at the acknowledgment still lost or repeated a held call
 - [accept-loss-leaves-stale-mirrors](bugs/accept-loss-leaves-stale-mirrors.md): After `accept-loss`, two coordinators kept serving the former history
@@ -132,6 +133,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [approval-shares-generation-with-replace](bugs/approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
 - [ask-alters-question](bugs/ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
 - [ask-ignores-write-error](bugs/ask-ignores-write-error.md): `ask` reported a cut output as complete
+- [ask-interrupt-leaves-request-running](bugs/ask-interrupt-leaves-request-running.md): Ctrl-C before the acknowledgement left the request of `ask` running
+- [ask-submits-after-interrupt](bugs/ask-submits-after-interrupt.md): After Ctrl-C, `ask` submitted again a question that had only got 429
+- [ask-truncates-question-at-read-error](bugs/ask-truncates-question-at-read-error.md): `ask` sent half of a question after a read error
 - [ask-url-does-not-retry](bugs/ask-url-does-not-retry.md): `ask` with one URL gave up at once while that coordinator restarted
 - [backup-undoes-removal-of-renamed-station](bugs/backup-undoes-removal-of-renamed-station.md): Files from a backup made a renamed and removed station accept member keys again
 - [batch-evicts-unread-answer](bugs/batch-evicts-unread-answer.md): One user's batch deleted another user's unread answer, and its id then named a different answer.
@@ -152,6 +156,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [continue-breaks-character](bugs/continue-breaks-character.md): Continue corrupted a character that the token limit had cut
 - [continue-splits-number](bugs/continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
 - [continued-reasoning-follows-empty-block](bugs/continued-reasoning-follows-empty-block.md): Continue put an empty, closed block of reasoning before the reasoning that was cut off
+- [continued-reasoning-is-closed](bugs/continued-reasoning-is-closed.md): A reasoning that ended in a truncated character was closed instead of continued
 - [coordinator-kills-refuse-request](bugs/coordinator-kills-refuse-request.md): Nine kills of one coordinator at a time refused a request that had caused none of them.
 - [cut-row-shifts-table-columns](bugs/cut-row-shifts-table-columns.md): A short table row was shifted if only some rows had a leading pipe
 - [damage-before-first-checksum](bugs/damage-before-first-checksum.md): A database that was damaged before an upgrade served, and its damage became its checksum
@@ -159,6 +164,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [damaged-evidence-is-downloaded](bugs/damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
 - [damaged-leader-blocks-rejoin](bugs/damaged-leader-blocks-rejoin.md): An empty voter copied the leader's damaged database again and again
 - [dead-link-counts-as-delivery](bugs/dead-link-counts-as-delivery.md): An answer of which the client had received no token counted as delivered, and a batch deleted it.
+- [deep-call-refused](bugs/deep-call-refused.md): A valid required call of more than 32 levels got a 422
+- [delayed-state-confirms-lost-write](bugs/delayed-state-confirms-lost-write.md): A voter's outdated state could confirm a write that it had lost
 - [diverged-voter-is-never-detected](bugs/diverged-voter-is-never-detected.md): A voter whose revision had jumped ahead served its own history unnoticed
 - [downgrade-keeps-pending-check](bugs/downgrade-keeps-pending-check.md): An upgrade after a downgrade reported a loss that had not happened
 - [drain-allows-two-coordinators](bugs/drain-allows-two-coordinators.md): `drain` called two paused coordinators safe to restart at once
@@ -235,6 +242,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [late-check-ends-at-half-the-devices](bugs/late-check-ends-at-half-the-devices.md): Seven silent witnesses of fourteen hid a restored backup
 - [late-elections-hide-forked-log](bugs/late-elections-hide-forked-log.md): A forked log whose elections came late stopped the store
 - [late-low-record-erases-intact-voter](bugs/late-low-record-erases-intact-voter.md): A late record of a lower revision made an intact voter count as forked
+- [late-waiter-confirms-lost-write](bugs/late-waiter-confirms-lost-write.md): A write of a lost history was confirmed if its wait began after the fork
 - [leftover-update-restores-old-key](bugs/leftover-update-restores-old-key.md): The rollback of an unrelated update restored a key that an interrupted update had replaced long before
 - [link-reset-cancels-connected-client](bugs/link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
 - [long-integer-refused](bugs/long-integer-refused.md): A valid integer of 309 digits was refused
@@ -244,6 +252,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [lost-first-board-blocks-updates](bugs/lost-first-board-blocks-updates.md): After the loss of the store, every update of a station with a manually installed device failed
 - [manual-replacement-leaks-new-key](bugs/manual-replacement-leaks-new-key.md): `station update` gave the new key to a board that a manually installed coordinator had replaced
 - [manual-station-cannot-replace-key](bugs/manual-station-cannot-replace-key.md): `station update --new-api-key` refused a station that has only manually installed hosts
+- [markdown-drops-operator-after-unit](bugs/markdown-drops-operator-after-unit.md): The chat page removed a multiplication sign after a unit
 - [markdown-drops-signs](bugs/markdown-drops-signs.md): The chat page removed signs and operators
 - [marker-after-election-hides-fork](bugs/marker-after-election-hides-fork.md): A marker that was written just after an election hid a fork
 - [mask-appends-digits-to-number](bugs/mask-appends-digits-to-number.md): The mask turned 5 tonnes into 500000, and the answer finished with `stop`
@@ -441,6 +450,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [synonym-of-data-member-dropped](bugs/synonym-of-data-member-dropped.md): Text, arguments or an image under a synonym of a refused name were dropped
 - [template-case-differs-from-python](bugs/template-case-differs-from-python.md): A template's `lower` and `capitalize` differed from Python for some Greek, Georgian and Croatian text
 - [template-dotted-attribute-is-empty](bugs/template-dotted-attribute-is-empty.md): Some template constructs silently gave other text than Jinja2
+- [template-generator-read-twice](bugs/template-generator-read-twice.md): A template could read the result of `select` or `map` twice
 - [term-starts-miss-fork](bugs/term-starts-miss-fork.md): Two gaps in the list of term starts could hide a forked log
 - [text-before-start-tag-dropped](bugs/text-before-start-tag-dropped.md): Text before `<think>` in a message did not reach the model
 - [text-before-think-tag-dropped](bugs/text-before-think-tag-dropped.md): Text before `</think>` in a message, and a boolean result, did not reach the model
@@ -449,6 +459,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [truncated-log-stops-station](bugs/truncated-log-stops-station.md): A log that had lost its tail elected a leader without confirmed writes
 - [two-damaged-voters](bugs/two-damaged-voters.md): With the logs of two voters damaged, the intact third waited for ever
 - [two-replaced-coordinators-drop-streamed-tokens](bugs/two-replaced-coordinators-drop-streamed-tokens.md): A running survivor lost streamed tokens when the other two voters came back empty
+- [uncommitted-entry-reports-false-fork](bugs/uncommitted-entry-reports-false-fork.md): A record with the checksum of an uncommitted entry made an intact voter count as forked
 - [undelivered-answers-refuse-everyone](bugs/undelivered-answers-refuse-everyone.md): Abandoned streams of six users got every user, and the administrator, refused for a day.
 - [undiscovered-coordinator-hides-enrolled-change](bugs/undiscovered-coordinator-hides-enrolled-change.md): After `enroll`, an update that discovered no coordinator's board said that the change did not concern them
 - [undone-removal-cannot-finish](bugs/undone-removal-cannot-finish.md): An update that undid the interrupted removal of a coordinator could not finish
@@ -463,6 +474,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [update-waits-for-drain-without-store](bugs/update-waits-for-drain-without-store.md): `station update --all-at-once` waited for a drain that a station without its store cannot start
 - [update-without-boards-claims-success](bugs/update-without-boards-claims-success.md): An update that discovered no board said that all other boards were updated
 - [upgrade-after-downgrade-discards-disks](bugs/upgrade-after-downgrade-discards-disks.md): An upgrade after a downgrade declared current disks obsolete
+- [upgrade-changes-stored-answer](bugs/upgrade-changes-stored-answer.md): After an upgrade, a stored answer had other content and calls
 - [upgrade-ends-constrained-requests](bugs/upgrade-ends-constrained-requests.md): An upgrade ended constrained requests of the former version with `invalid_answer`
 - [upgrade-ends-operator-drain](bugs/upgrade-ends-operator-drain.md): `upgrade` and `station update --all-at-once` silently ended the operator's drain of the station
 - [upgrade-former-assigner-refuses-request](bugs/upgrade-former-assigner-refuses-request.md): A coordinator of 0.2.0 refused a constrained request that waited for the upgrade

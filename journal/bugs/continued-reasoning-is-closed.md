@@ -6,5 +6,5 @@
 - **Cause.** Templates write `reasoning_content` as a finished block.
 - **Fix.** Such a reasoning is certainly unfinished, so it moves into `content` after `<think>`, as the chat page sends it.
 - **Rejected.** Leaving every reasoning without content open. A client that supplies a finished reasoning sends the same message, and `transformers` closes it too.
-- **Cost.** None.
+- **Cost.** If the message has a `name`, or thinking is off, some templates write an empty block before the open one. An independent tester of this fix (a model) saw that with those of GLM and SmolLM3.
 - **Test.** `PromptFidelityTest.ContinuedReasoningIsWhatTheModelWrote` expected the closed block. It now expects the open one, and the closed one without U+FFFD.

@@ -21,12 +21,17 @@
 
 ## Still open
 
-These are known from reading the code.
+The first two are known from reading the code.
 
 - For any other chat of 0.2.0, `logprobs` no longer lists the tokens outside `content`. No fix is possible: 0.3.0 stored the same options, and did not list them.
   The test is `KnownIssueChatOfVersion020LosesTheLogprobsOfItsReasoning`.
 - Two corrections also reach stored answers. An integer beyond 64 bits in a call of 0.2.0 has its digits instead of their rounded value, and
   [an end token adds no text](end-token-text-in-answer.md). Restoring the wrong forms was not tried.
+- An independent tester of this fix (a model) compared 2,775 answers of 0.2.0 and 2,100 of 0.3.0, and found four more differences. The stored tokens are unchanged, and no fix was tried.
+  - In a chat of 0.2.0 without tools or stop strings, reasoning after a special token becomes `content`. Version 0.3.0 stored the same options, and read them that way.
+  - A call whose quoted `arguments` have a NUL after the object becomes `content`.
+  - With the stop string U+FFFD, an answer of 0.2.0 loses a final truncated character.
+  - After invalid UTF-8, entries of `logprobs` of 0.3.0 move to other events.
 
 ## The replay body
 

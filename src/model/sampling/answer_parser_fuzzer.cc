@@ -19,7 +19,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     CODEDLM_CHECK(codedlm::IsValidUtf8(delta.content) && codedlm::IsValidUtf8(delta.reasoning));
     for (const codedlm::model::ToolCall& call : delta.tool_calls)
       CODEDLM_CHECK(codedlm::ParseOrderedJson(call.arguments).IsOk() ||
-                    codedlm::model::grammar::ParseExactJson(call.arguments, size));
+                    codedlm::model::grammar::ParseExactJson(
+                        call.arguments, codedlm::model::grammar::kMaxAnswerDepth + 2));
   }
   return 0;
 }
