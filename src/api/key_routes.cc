@@ -80,16 +80,25 @@ void CreateKey(coordinator::RequestLog& log, const RouteCall& call) {
   });
 }
 
-void RevokeKey(coordinator::RequestLog& log, const RouteCall& call) {
-  const auto key = log.FindApiKey(ComputeKeyDigest(call.path_argument));
-  const Result<std::string> user = ParseUserName(key ? key->user : call.path_argument);
-  if (!user.IsOk()) return call.responder->SendResponse(MakeErrorResponse(user.GetStatus()));
-  const auto& responder = call.responder;
+void RevokeUserKey(coordinator::RequestLog& log, const std::string& user_or_key,
+                   const std::shared_ptr<net::HttpResponder>& responder) {
+  const auto key = log.FindApiKey(ComputeKeyDigest(user_or_key));
+  const Result<std::string> user = ParseUserName(key ? key->user : user_or_key);
+  if (!user.IsOk()) return responder->SendResponse(MakeErrorResponse(user.GetStatus()));
   const auto is_abandoned = [responder] { return !responder->IsClientWaiting(); };
   log.RevokeApiKey(*user, is_abandoned, [responder, user = *user](const Status& status) {
     responder->SendResponse(status.IsOk() ? MakeJsonResponse({{"user", user}, {"is_revoked", true}})
                                           : MakeErrorResponse(status));
   });
+}
+
+// Only a current mirror tells whose key the path's argument is.
+void RevokeKey(coordinator::RequestLog& log, const RouteCall& call) {
+  log.SynchronizeMirror(
+      [&log, responder = call.responder, user_or_key = call.path_argument](const Status& status) {
+        if (!status.IsOk()) return responder->SendResponse(MakeErrorResponse(status));
+        RevokeUserKey(log, user_or_key, responder);
+      });
 }
 
 void ListKeys(coordinator::RequestLog& log, const RouteCall& call) {

@@ -1,14 +1,17 @@
-"""A revocation that its client has repeated on another coordinator."""
+"""Revocations that a stalled coordinator handles late."""
 
 import signal
+import threading
 
 import pytest
 
-from load_tool.processes import wait_until
+from load_tool.processes import find_children, wait_until
+
+SMALL_STATION = ("--devices", 4, "-k", 2, "-f", 1)
 
 
 def test_abandoned_revocation_keeps_the_next_key(launch_station):
-    station = launch_station("--devices", 4, "-k", 2, "-f", 1)
+    station = launch_station(*SMALL_STATION)
     leader_index = station.coordinators.index(station.find_leader())
     paused_index = (leader_index + 1) % 3
     paused_node = station.coordinators[paused_index]
@@ -33,3 +36,25 @@ def test_abandoned_revocation_keeps_the_next_key(launch_station):
     wait_until(lambda: revoke_on_paused_replica("ben", timeout_s=60) == 200, "a later call ends")
     keys = replica.fetch_json("/v1/keys")["data"]
     assert {key["user"]: key["is_revoked"] for key in keys} == {"ana": False, "ben": True}
+
+
+def test_revocation_finds_a_key_that_the_mirror_lacks(launch_station):
+    station = launch_station(*SMALL_STATION)
+    leader_index = station.coordinators.index(station.find_leader())
+    stalled_index = (leader_index + 1) % 3
+    replica, stalled_replica = station.replicas[leader_index], station.replicas[stalled_index]
+    (member,) = find_children([station.coordinators[stalled_index].process])
+    member.send_signal(signal.SIGSTOP)
+    wait_until(member.is_paused, "the member is paused")
+    key = replica.fetch_json("/v1/keys", "POST", {"user": "ana"})["key"]
+
+    def revoke_key():
+        with stalled_replica.send_request("DELETE", f"/v1/keys/{key}") as response:
+            return None if response.status == 503 else response.status
+
+    timer = threading.Timer(1, member.send_signal, [signal.SIGCONT])
+    timer.start()
+    status = wait_until(revoke_key, "the revocation has a final status")
+    timer.join()
+    assert status == 200
+    assert [record["is_revoked"] for record in replica.fetch_json("/v1/keys")["data"]] == [True]
