@@ -158,6 +158,20 @@ TEST_F(MemberTrustTest, DowngradedDiskOfAnotherStationIsNamedAsSuch) {
   EXPECT_TRUE(WaitForReason(0, "belongs to another station"));
 }
 
+// Without its marker, nothing gives the revision of the only disk or verifies its content.
+TEST_F(MemberTrustTest, KnownIssueOnlyVoterWithADamagedMarkerReportsALoss) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  ASSERT_NO_FATAL_FAILURE(SaveKey(0, "a"));
+  ASSERT_NO_FATAL_FAILURE(WaitForDeviceRecords());
+  StopCoordinator(0);
+  std::ofstream(GetDisk(0) / "etcd/marker", std::ios::app) << 'x';
+  StartCoordinator(0);
+  const bool is_loss_reported = WaitForAccessOrLoss(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_reported), "is_loss_reported");
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
+  EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("a")));
+}
+
 TEST_F(MemberTrustTest, ReportedLossOutlastsARestartWithoutDevices) {
   RestoreBackup();
   StartAll();

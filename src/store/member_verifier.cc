@@ -81,9 +81,13 @@ void MemberVerifier::HandleLoss(Marker kept_marker) {
 }
 
 void MemberVerifier::UpdateMarker() {
+  const VoterStates voters = exchange_.GetVoterStates();
+  // A new member takes its epoch from the voters in contact, so it waits for one with a marker.
+  const Marker highest_marker = FindHighestMarker(voters);
+  has_seen_later_epoch_ |= GetMarkerEpoch(highest_marker) > 0;
+  if (highest_marker == 0 && has_seen_later_epoch_) return;
   if (!IsVerified() || state_.is_damaged() || is_updating_marker_) return;
   // The first marker ends the first boot.
-  const VoterStates voters = exchange_.GetVoterStates();
   const uint32_t epoch = FindMemberEpoch(voters, own_id_);
   const Marker requested = std::max({exchange_.GetRequestedMarker(), trust_.GetRequestedMarker(),
                                      state_.marker(), MakeMarker(epoch, 1)});

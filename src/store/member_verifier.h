@@ -62,6 +62,7 @@ class MemberVerifier {
   std::optional<ContentCheck> content_check_;
   bool is_content_verified_ = false;
 
+  bool has_seen_later_epoch_ = false;  // Some voter's marker has had an epoch above 0.
   bool is_updating_marker_ = false;
   Marker attempted_marker_ = 0;  // The request that the last update served.
   TimePoint marker_retry_time_;

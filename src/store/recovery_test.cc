@@ -467,6 +467,41 @@ TEST_F(RecoveryTest, LaggingVoterRestartsAfterALearnerHasRestarted) {
   ExpectVotingMember(2);
 }
 
+TEST_F(RecoveryTest, NewVoterWritesNoMarkerOfAnEarlierEpochWhileTheSurvivorIsSilent) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
+  StopAll();
+  // The first learner receives no state of the survivor. The filters outlive this scope.
+  struct LearnerStatus {
+    uint32_t id = 0;  // 0 until there is a learner.
+    int state_count = 0;
+    bool is_serving = false;
+    bool is_survivor_blocked = true;
+  };
+  const auto learner = std::make_shared<LearnerStatus>();
+  for (uint32_t id = 0; id < 3; ++id) {
+    if (id != 0) WipeDisk(id);
+    coordinators_[id].wrap_transport = [=](std::unique_ptr<Transport> transport) {
+      return std::make_unique<FilteringTransport>(
+          std::move(transport), [=](uint32_t sender_id, const proto::MemberState& state) {
+            if (learner->id == 0 && state.is_learner()) learner->id = sender_id;
+            if (sender_id != 0 && sender_id == learner->id) learner->is_serving |= IsServing(state);
+            // The promotion waits until the learner's contact has timed out.
+            if (id == 0 && state.is_learner() && ++learner->state_count < 10) return false;
+            return sender_id != 0 || id != learner->id || !learner->is_survivor_blocked;
+          });
+    };
+  }
+  StartAll();
+  ASSERT_TRUE(RetryUntilSuccess([&] { return learner->is_serving; }));
+  testing::RunLoopFor(loop_, std::chrono::seconds(2));  // Longer than a marker's update.
+  learner->is_survivor_blocked = false;
+  Marker marker = 0;
+  ASSERT_TRUE(RetryUntilSuccess(
+      [&] { return (marker = MemberDirectory(GetDisk(learner->id)).ReadMarker()) > 0; }));
+  EXPECT_GT(GetMarkerEpoch(marker), 0);
+}
+
 class LateWaiterTest : public RecoveryTest {
  protected:
   // Coordinator `id` commits a write, and is isolated while voters 1 and 2 continue without
