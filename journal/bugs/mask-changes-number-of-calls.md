@@ -69,10 +69,14 @@ A second independent tester of the fix (a model) showed that ignoring all quotes
 The tests are `CallThatDiffersInTheQuotesOfStringsIsNotARestatement` and `RestatementWithAQuotedBooleanOrATimeEndsTheAnswer`.
 A fourth tester (a model) showed that this ignored an unfinished last word, so a call that ended at `"Lyon` restated one with `"Paris"`. That word is now compared, as `CallThatEndsInADifferentWordIsNotARestatement` shows.
 
-## Still open
+**A restated call was invalid under a small `max_tokens`.** That tester showed it with SmolLM2-360M, at 50 to 90 tokens. The search ended at `max_tokens`, inside the restatement, which could still differ.
+Before it fails, it now continues to its limit of 128 tokens, which costs up to 96 more passes. `RestatementIsComparedBeyondMaxTokens` and a scripted model on a station show it.
+None of 72 requests with such limits changed on SmolLM2-135M or 360M, so they did not have the case.
 
-**A restated call is invalid under a small `max_tokens`.** The same tester showed it with SmolLM2-360M, at 50 to 90 tokens. The search ends at `max_tokens`, inside the restatement, which could still differ.
-Accepting it would silently drop calls again. A search beyond `max_tokens` was not tried. The expected failure is `KnownIssueRestatementBeyondMaxTokensIsInvalid`.
+## Still open
 
 **A call after long prose is dropped.** The search ends after 128 tokens, and the answer then ends after the calls so far. In the requests above, 36 searches reached that limit, so failing there would reject
 many right calls. A search to the end of the answer has no bound but `max_tokens`, sends the client nothing, and starts again after each failover. The expected failure is `KnownIssueCallAfterLongProseIsDropped`.
+
+Both were then built, and run with `codedlm reference` on 80 required calls to SmolLM2-135M with `max_tokens` 1,000. Failing at the limit rejected 22 of the 53 answers that finish.
+A search of 1,000 tokens rejected no more answers, so it found no dropped call, and took 35 s instead of 22 s. Neither was kept.

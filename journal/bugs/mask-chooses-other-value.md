@@ -79,4 +79,21 @@ A comparison was built and dropped: the string had to equal the object's first m
 `ValueInAnotherSpellingIsDelivered`, `AnswerIsInvalidIfAReplacementLeadsToAnotherValue` and the seeded `CompleteAnswerHasTheValueThatTheModelWrote` in
 `src/model/sampling/model_value_test.cc`; `src/coordinator/engine/engine_lookahead_test.cc`; `test_thousands_separator_is_dropped_as_in_the_reference` in
 `tests/api/test_structured_output.py`. `KnownIssueStringReplacesASentenceOrAnObject` shows the remainder, and is expected to fail.
-The mask also opens an array in place of the model's object without a comparison, and a tester saw a non-empty object become `[]`. `KnownIssueEmptyArrayReplacesAnObject` shows that.
+
+## Third fix: empty values and cut sentences
+
+A tester (a model) saw a non-empty object become `[]`. The fixer of the masks (a model) saw both SmolLM2 models answer "Who wrote Hamlet?" with `"Hamlet"`: after the mask's quote, they wrote `"Hamlet" is a play by…`.
+
+A lookahead now reads the value that the mask has opened. The answer is invalid if it is empty or `null` in place of data, or if the sentence goes on after the string. `{}`, `""` and `"no allergies"` may still become `[]`.
+The tests are `EmptyValueDoesNotReplaceData` and `StringDoesNotKeepOnlyTheStartOfASentence`.
+
+**Cost.** One more lookahead at such a position. The table has 256 model-written requests to `codedlm reference`, 208 with a schema and 48 with tools, of which 68 are greedy and the others have temperature 0.7. The changed answers are model-labelled.
+It includes the fixes for [qualifiers and names](mask-discards-qualifier.md), [unquoted data](mask-discards-unquoted-data.md), [top-level scalars](mask-changes-top-level-scalar.md), [repeated names](mask-drops-repeated-argument.md) and calls.
+
+| Model | Invalid before | Invalid after | Wrong, now invalid | Right, now invalid | Other finished answers that changed |
+|---|---|---|---|---|---|
+| SmolLM2-135M | 104 | 108 | 3 cut sentences, 1 cut array | 0 | 0 |
+| SmolLM2-360M at 8 bits | 65 | 69 | 3 cut sentences | 1 unquoted name | 0 |
+
+**Still open.** A non-empty value is not compared. Both lookaheads were logged for 128 of these requests on each model, to see whether the new value could be required to occur in the discarded text.
+That would reject right answers such as `["maize", "beans", "rice"]` after `{"name": "corn"`, `["tea", "milk"]` after `{"item": "milk"}` and `"4°C, Rain"` after `{"temperature": 4`, and accept `"safe"` after `The plant is not safe`. It was not built.

@@ -18,9 +18,12 @@ A name of an `enum` in `propertyNames` is judged as a listed string. Any other n
 
 In those 9 right answers, the model had started a record, such as `{"crop": "maize"`, and the mask had led it to the names. Such an answer is now invalid, as it is for a value outside an `enum`.
 
-**Rejected.** Treating every word after the value as a qualifier also rejects `true because it rains`. It changed none of the requests above, but the `tiny` preset then finished 208 instead of 225 of 500 objects with an `enum` and a boolean.
+**Second fix.** `true, unless it rains` and `true in summer` still became `true`, and so did `Yes, unless it rains`. A word directly after the value is now a qualifier, unless it is one of six that start an explanation.
+After punctuation, 14 phrases that state a condition count. None of 80 requests for a top-level boolean or `enum` changed on SmolLM2-135M or 360M, although only 10 and 23 of them finish.
+The `tiny` preset finishes 236 instead of 252 of 500 objects with an `enum` and a boolean. `ConditionAfterYesIsNotDiscarded` is a further test.
 
-**Still open.** A qualifier after punctuation or with another first word counts as an explanation, so `true, unless it rains` and `true in summer` become `true`. Only their meaning separates them from one.
+**Still open.** Any other qualifier after punctuation counts as an explanation, so `true, in summer` and `true. In winter it is false.` become `true`. Only their meaning separates them from `No, only birds fly`.
+Text after a comma that the object accepts is not read as a qualifier either.
 
 **Tests.** `QualifierOfALiteralOrAListedStringIsNotDiscarded` and `RestrictedNameIsKeptOrInvalid` in `src/model/sampling/model_value_test.cc`. The expected failure is `KnownIssueQualifierInALaterClauseIsDiscarded`.
 `ValueEndsWhereTheSchemaForbidsTheModelsSeparator` had required the mask to complete a name of `propertyNames`, and now uses a declared name.
@@ -29,4 +32,8 @@ In those 9 right answers, the model had started a record, such as `{"crop": "mai
 9743776 let the mask choose while the name could still become a declared or required one, and was undone. A third tester (a model) showed with SmolLM2-135M that it turned `{"Wheat": 8, "Maize": 5}` into maize 8 and wheat 5.
 Of 255 requests, 16 invalid ones became right, but 4 invalid and 2 right ones became silently wrong. `true/false/null` still became `true`, so a slash or a bar now always starts a qualifier. The same two tests have these cases.
 
-**Also open.** A name without its opening quote, as in `{sorghum: 5}`, is discarded when the mask writes that quote, and the model can then write another name. No fix was tried. The expected failure is `KnownIssueUnquotedRestrictedNameIsReplaced`.
+That refusal stays, and `KnownIssueRecordWithRequiredNamesIsInvalid` is its expected failure.
+
+**An unquoted name.** In `{sorghum: 5}`, the mask wrote the opening quote, and the model could then write `"soy"`. A second lookahead must now show the same name, or the answer is invalid.
+Of [512 answers](mask-chooses-other-value.md#third-fix-empty-values-and-cut-sentences), that rejected a right one, in which the model changed the order of its members. Drawing up to three replacements until one keeps the name was tried first:
+it made that answer and two invalid ones silently wrong. The test is `UnquotedRestrictedNameIsKeptOrInvalid`.

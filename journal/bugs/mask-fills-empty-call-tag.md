@@ -15,3 +15,6 @@ with `<tool_call>[]</tool_call>`, and the client got a call of `open_valve`.
 
 **Second fix.** An independent tester of the fix (a model) showed that `<tool_call>No need to apply anything.` still became a call of `apply`, and that `{"arguments": {"name": "Ana"}, "name": "greet"}` now got a 422.
 A name in a sentence no longer counts, and arguments before the first `"name"` do. The same test and `ArgumentCalledNameIsNotTheFunctionName` show it.
+
+**Third fix.** A further tester (a model) showed with a scripted model that Chinese prose with the function's name, and `{"reason": "no need to apply", "name": null}`, became calls. A sentence needed ASCII letters and a space, and was recognized only before the first bracket.
+A byte outside ASCII now marks a sentence too, a sentence in quotes or parentheses counts, and a null `name` is no call. The first test has these cases. None of 96 answers of SmolLM2-135M and 360M with tools changed.

@@ -5,7 +5,7 @@ An independent tester of the clients (a model) found it on a station with SmolLM
 **Cause.** Where a schema allowed only an array, an object or `null`, the value guard saw no choice of values, and compared nothing.
 
 **Fix.** For a member or an item, the model's number must become the first item of an array, and its `null` must stay `null` or become an empty container. A boolean, or a number in place of an
-object, makes the answer invalid. A string or another word is still [replaced without a comparison](mask-chooses-other-value.md#second-fix-invalid-by-default), and so is anything at the start of an answer.
+object, makes the answer invalid. A string or another word is still [replaced without a comparison](mask-chooses-other-value.md#second-fix-invalid-by-default). The start of an answer has [its own rule](mask-changes-top-level-scalar.md).
 
 **Cost.** One or two lookaheads at such a position.
 

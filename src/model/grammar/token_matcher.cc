@@ -148,6 +148,11 @@ class NetworkMatcher final : public TokenMatcher {
       return KeepClosingBrackets(model_token, *rule, sample_token, read_lookahead);
     CODEDLM_ASSIGN_OR_RETURN(const TokenId token,
                              DrawReplacement(model_token, *rule, sample_token));
+    if (const std::optional<DiscardedValue>& discarded = rule->discarded_value) {
+      CODEDLM_ASSIGN_OR_RETURN(const bool is_verified,
+                               VerifyOpenedValue(*discarded, read_lookahead(token)));
+      return TokenSelection{token, !is_verified};
+    }
     if (!vocabulary_->GetTokenBytes(token).starts_with(rule->prefix + ','))
       return TokenSelection{token};
     return SelectCommaOrBracket(model_token, token, rule->prefix, sample_token, read_lookahead);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/utf8.h"
+#include "model/grammar/exact_json.h"
 
 namespace codedlm::model::grammar {
 namespace {
@@ -95,6 +96,35 @@ Status MakeNumberError(std::string_view content) {
   return MakeValueError(
       fmt::format("the model wrote '{}', whose numbers JSON or the schema does not allow",
                   FormatExcerpt(content)));
+}
+
+Status MakeRespellingError(std::string_view content, std::string_view replaced_content) {
+  return MakeValueError(fmt::format(
+      "the model meant '{}', but in the form that the schema allows it would write '{}'",
+      FormatExcerpt(content), FormatExcerpt(replaced_content)));
+}
+
+// Fails if the container in `replaced_text` lacks a number of `scalar_text`, or has only the
+// opposite of its boolean. Returns false if that depends on more of the text.
+Result<bool> VerifyScalarAnswer(const std::string& scalar_text, const ModelText& replaced_text) {
+  const size_t offset = replaced_text.bytes.find_first_of("[{");
+  const size_t size =
+      offset == std::string::npos ? offset : FindValueSize(replaced_text.bytes.substr(offset));
+  if (size == std::string::npos) return replaced_text.end != ModelText::End::kOpen;
+  const std::string container = replaced_text.bytes.substr(offset, size);
+  // A comma separates either thousands or items.
+  std::string items = container;
+  std::ranges::replace(items, ',', ' ');
+  const std::vector<std::string> terms = ListQuantityTerms(container + items);
+  const auto has_term = [&](std::string_view term) { return std::ranges::count(terms, term) > 0; };
+  const bool is_kept =
+      ContainsDigit(scalar_text)
+          ? std::ranges::all_of(
+                ListQuantityTerms(scalar_text),
+                [&](const std::string& term) { return !ContainsDigit(term) || has_term(term); })
+          : has_term(scalar_text) || !has_term(scalar_text == "true" ? "false" : "true");
+  if (is_kept) return true;
+  return MakeRespellingError(scalar_text, container);
 }
 
 bool AcceptsText(StateTable& table, StateId state, std::string_view text) {
@@ -247,8 +277,20 @@ class ValueJudge {
                         FormatExcerpt(model_text_.bytes)));
       }
     }
+    if (FollowsItem()) {
+      const std::optional<bool> has_data =
+          StartsWithData({model_text_.bytes.substr(position_.value_text.size()), model_text_.end},
+                         /*follows_container=*/IsValueEndByte(position_.last_punctuation));
+      if (!has_data) return RequestLookahead();
+      if (*has_data) {
+        return MakeValueError(
+            "the model continued an array without a comma, or a string after an unescaped quote");
+      }
+    }
     if (position_.suffix == ValueSuffix::kString) return JudgeClosingQuote();
     if (kind_ == ValueKind::kFixedString) return rule_;
+    if (position_.value_text.empty() && IsInRestrictedName(table_, GetStateInString()))
+      return JudgeNameStart();
     if (position_.value_text.empty() && !StartsValue())
       return StartsNestedContainer() ? JudgeContainerStart() : JudgeTopLevelNull();
     const bool is_in_string = IsStringKind(kind_) && position_.value_text.size() > 1;
@@ -273,6 +315,12 @@ class ValueJudge {
         "'format', or JSON, does not allow");
   }
 
+  static Status MakeNameError() {
+    return MakeValueError(
+        "the model wrote a name that 'propertyNames' or 'patternProperties' does not allow; "
+        "describe the allowed names in the prompt");
+  }
+
   StateId GetStateInString() { return table_.GetNextState(position_.state, '"'); }
 
   // Returns whether the refused byte starts a value where the schema has a choice.
@@ -288,13 +336,29 @@ class ValueJudge {
     return position_.last_punctuation == '[' || position_.last_punctuation == ',';
   }
 
+  // Returns whether the refused byte follows an array's item that is not a tool call. JudgeNumber
+  // reads the rest of a number's line.
+  bool FollowsItem() {
+    return (position_.value_text.empty() || position_.suffix == ValueSuffix::kString) &&
+           std::ranges::none_of(
+               table_.GetItems(position_.state),
+               [&](const Item& item) { return table_.GetNode(item.node).follows_tool_call; }) &&
+           AcceptsText(table_, position_.state, "]") && GetStateInString() == kDeadState &&
+           !StartsValue() && !StartsNestedContainer() &&
+           ListLiterals(table_, position_.state, position_.last_byte).empty();
+  }
+
   // Returns whether the model writes ']' in place of an item that is not a tool call.
   bool EndsArrayBeforeItem() const {
     const size_t offset = model_text_.bytes.find_first_not_of(kWhitespaceBytes);
     return IsItem() && offset != std::string::npos && model_text_.bytes[offset] == ']' &&
-           std::ranges::none_of(table_.GetItems(position_.state), [&](const Item& item) {
-             return table_.GetNode(item.node).precedes_tool_call;
-           });
+           !MayStartToolCall();
+  }
+
+  bool MayStartToolCall() const {
+    return std::ranges::any_of(table_.GetItems(position_.state), [&](const Item& item) {
+      return table_.GetNode(item.node).precedes_tool_call;
+    });
   }
 
   // Returns whether the model starts its answer with a sentence or a code fence, and not a value.
@@ -334,15 +398,37 @@ class ValueJudge {
     return rule_;
   }
 
+  // Lets the mask open a value of another type, which VerifyOpenedValue checks if the model's own
+  // value has data.
+  ReplacementRule DiscardValue(bool is_sentence = false) {
+    if (MayStartToolCall()) return rule_;
+    const std::optional<ModelValue> value = ReadFirstScalar(model_text_);
+    if (!value) return RequestLookahead();
+    if (value->end != ModelValue::End::kBinary && (is_sentence || !StatesAbsence(value->content)))
+      rule_.discarded_value = DiscardedValue{RemoveWhitespace(head_), is_sentence};
+    return rule_;
+  }
+
   // An undeclared name is data, so the mask chooses its next token only in place of binary data.
   Result<ReplacementRule> JudgeRestrictedName() {
     const bool continues_character =
         IsContinuationByte(refused_byte_) && static_cast<uint8_t>(position_.last_byte) >= 0x80;
     Result<ReplacementRule> rule = RejectUnlessBinary("\"", model_text_, /*content=*/"", rule_);
     if (rule.IsOk() && !continues_character) return rule;
-    return MakeValueError(
-        "the model wrote a name that 'propertyNames' or 'patternProperties' does not allow; "
-        "describe the allowed names in the prompt");
+    return MakeNameError();
+  }
+
+  // The refused byte is in place of the opening quote of a restricted name. After that quote, the
+  // model must write the same name.
+  ReplacementRule JudgeNameStart() {
+    const std::optional<ModelValue> name = ReadModelName(model_text_);
+    if (!name) return RequestLookahead();
+    if (name->end != ModelValue::End::kBinary && !name->content.empty() &&
+        !name->content.starts_with("//")) {
+      rule_.discarded_value = DiscardedValue{.preceding_bytes = RemoveWhitespace(head_),
+                                             .name = RemoveWhitespace(name->content)};
+    }
+    return rule_;
   }
 
   Result<ReplacementRule> JudgeClosingQuote() {
@@ -398,7 +484,7 @@ class ValueJudge {
                                ? ContainsDigit(content) && ListQuantityTerms(content).size() == 1
                                : ContainsDigit(content.substr(0, 2)) && content.front() != '[';
     if (!is_null && !is_number) {
-      if (value->is_quoted || FindLeadingBoolean(content).empty()) return rule_;
+      if (value->is_quoted || FindLeadingBoolean(content).empty()) return DiscardValue();
       return MakeChoiceError(content);
     }
     if (is_null && SpellChoice(ListChoices(), "null")) return rule_;
@@ -411,23 +497,34 @@ class ValueJudge {
     return rule_;
   }
 
+  // The mask opens the container that is the whole answer. Only the model's prose is not checked.
+  ReplacementRule JudgeAnswerStart() {
+    if (position_.last_punctuation != 0 || MayStartToolCall()) return rule_;
+    if (refused_byte_ == '{' || refused_byte_ == '[' || refused_byte_ == '"') return DiscardValue();
+    const std::optional<std::string> scalar_text = ReadScalarAnswer(model_text_);
+    if (!scalar_text) return RequestLookahead();
+    if (!scalar_text->empty()) rule_.discarded_value = DiscardedValue{.scalar_text = *scalar_text};
+    return rule_;
+  }
+
   // If the whole answer may be a container or null, the model's null must stay null.
   Result<ReplacementRule> JudgeTopLevelNull() {
-    if ((!AcceptsText(table_, position_.state, "[") &&
-         !AcceptsText(table_, position_.state, "{")) ||
-        !ListLiterals(table_, position_.state, position_.last_byte).contains("null")) {
+    if (!AcceptsText(table_, position_.state, "[") && !AcceptsText(table_, position_.state, "{"))
       return rule_;
-    }
+    if (!ListLiterals(table_, position_.state, position_.last_byte).contains("null"))
+      return JudgeAnswerStart();
     std::optional<ModelValue> value = ReadModelValue(model_text_, CommaRule::kAny);
     if (value && (value->content == "```" || value->content == "```json")) {
       model_text_.bytes.erase(0, model_text_.bytes.find(value->content) + value->content.size());
       value = ReadModelValue(model_text_, CommaRule::kAny);
     }
     if (!value) return RequestLookahead();
-    if (!StartsWithNull(value->content)) return rule_;
-    // In "None: 5", the word can be the name of a member.
-    const bool has_colon = value->content.find(':') != std::string::npos;
-    if (!has_colon && SpellChoice(ListChoices(), "null")) return rule_;
+    if (!StartsWithNull(value->content)) return JudgeAnswerStart();
+    // In "None: 5" and "None = 5", the word can be the name of a member.
+    const std::string clause = value->content.substr(0, value->content.find_first_of("(."));
+    const bool is_name = value->content.find(':') != std::string::npos ||
+                         clause.find('=') != std::string::npos || ContainsDigit(clause);
+    if (!is_name && SpellChoice(ListChoices(), "null")) return rule_;
     return MakeChoiceError(value->content);
   }
 
@@ -530,7 +627,8 @@ class ValueJudge {
         SpellChoice(choices, position_.value_text.substr(1)))
       return rule_;
     const std::string boolean = FindLeadingBoolean(content);
-    if (!boolean.empty() && SpellChoice(choices, boolean)) return rule_;
+    if (!boolean.empty() && !HasConditionAfterFirstWord(content) && SpellChoice(choices, boolean))
+      return rule_;
     if (!value.is_quoted && (content == "null" || content == "None")) {
       if (SpellChoice(choices, "null")) return rule_;
       return MakeChoiceError(content);
@@ -540,9 +638,10 @@ class ValueJudge {
     // Only the white space before the bracket was refused.
     if (is_container && SpellValue(content.substr(0, 1))) return rule_;
     // A quote replaces the brace of an object, and the model then writes the whole string itself.
-    if (is_container && content.starts_with('{')) return SpellValue("\"") ? rule_ : JudgeObject();
+    if (is_container && content.starts_with('{'))
+      return SpellValue("\"") ? DiscardValue() : JudgeObject();
     if (AcceptsUnlistedString()) {
-      if (IsPreamble(value)) return rule_;
+      if (IsPreamble(value)) return DiscardValue(/*is_sentence=*/true);
       if (has_value && !is_container && value.end == ModelValue::End::kComplete &&
           SpellValue('"' + content + '"')) {
         rule_.expected_value.emplace(MakeExpectedValue(content)).is_exact = true;
@@ -740,9 +839,39 @@ Result<bool> VerifyReplacedValue(const ExpectedValue& expected, ModelText replac
     is_equal = ListQuantityTerms(value->content) == ListQuantityTerms(expected.content);
   }
   if (is_equal && value->end == ModelValue::End::kComplete) return true;
-  return MakeValueError(fmt::format(
-      "the model meant '{}', but in the form that the schema allows it would write '{}'",
-      FormatExcerpt(expected.content), FormatExcerpt(value->content)));
+  return MakeRespellingError(expected.content, value->content);
+}
+
+Result<bool> VerifyOpenedValue(const DiscardedValue& discarded, const ModelText& replaced_text) {
+  if (!discarded.scalar_text.empty())
+    return VerifyScalarAnswer(discarded.scalar_text, replaced_text);
+  std::string bytes = RemoveWhitespace(replaced_text.bytes);
+  bytes.erase(bytes.begin(), std::ranges::mismatch(bytes, discarded.preceding_bytes).in1);
+  if (!discarded.name.empty()) {
+    const std::optional<ModelValue> name = ReadModelName({bytes, replaced_text.end});
+    if (!name || name->content == discarded.name) return name.has_value();
+    return MakeRespellingError(discarded.name, name->content);
+  }
+  const std::optional<ModelValue> value = ReadFirstScalar({bytes, replaced_text.end});
+  if (!value) return false;
+  if (value->end != ModelValue::End::kComplete || bytes.empty()) return true;
+  if (value->content.empty() || (!value->is_quoted && value->content == "null")) {
+    return MakeValueError(
+        "the model wrote a value of another 'type', and would replace it by an empty one; describe "
+        "the fields and their types in the prompt");
+  }
+  if (!discarded.is_sentence) return true;
+  // The model can take the mask's quote for that of a quotation, as in '"Hamlet" is a play'.
+  const std::string_view text = replaced_text.bytes;
+  const size_t start_offset = text.find_first_not_of(kWhitespaceBytes);
+  const size_t string_size = FindValueSize(text.substr(start_offset));
+  if (!value->is_quoted || string_size == std::string_view::npos) return true;
+  const size_t next_offset = text.find_first_not_of(" ,", start_offset + string_size);
+  if (next_offset == std::string_view::npos) return replaced_text.end != ModelText::End::kOpen;
+  if (!IsLetterByte(text[next_offset])) return true;
+  return MakeValueError(
+      "the model wrote a sentence, and the string would have only its start; ask for the value "
+      "alone");
 }
 
 Status MakeValueEndError() {

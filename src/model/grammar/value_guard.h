@@ -53,6 +53,15 @@ struct ExpectedValue {
   size_t decisive_size = std::string::npos;
 };
 
+// A value or a sentence in place of which the mask opens a value of another type, or a name whose
+// opening quote the mask supplies.
+struct DiscardedValue {
+  std::string preceding_bytes;  // Those of the model's token, without white space.
+  bool is_sentence = false;
+  std::string name = {};         // Without white space. Empty for a value.
+  std::string scalar_text = {};  // The boolean or the numbers that are the model's whole answer.
+};
+
 // The condition for a token that replaces the model's own.
 struct ReplacementRule {
   // An end token has no bytes.
@@ -66,6 +75,7 @@ struct ReplacementRule {
   std::optional<ExpectedValue> expected_value;
   // The model's bytes through its last accepted closing bracket, if that follows `prefix`.
   std::string bracket_prefix;
+  std::optional<DiscardedValue> discarded_value;
   bool needs_lookahead = false;  // There is no rule yet: it depends on more of the model's text.
 };
 
@@ -83,6 +93,11 @@ Result<ReplacementRule> FindReplacementRule(const Network& network, StateTable& 
 // Fails if the model writes another value than `expected` in `replaced_text`, which starts with the
 // replacement. Returns false if that depends on more of the text.
 Result<bool> VerifyReplacedValue(const ExpectedValue& expected, ModelText replaced_text);
+
+// Fails if `replaced_text`, which starts with the replacement, has an empty value in place of
+// `discarded`, only the start of a sentence, or another name. Returns false if that depends on more
+// of the text.
+Result<bool> VerifyOpenedValue(const DiscardedValue& discarded, const ModelText& replaced_text);
 
 // The error for a rule that no token of the mask meets.
 Status MakeValueEndError();

@@ -24,8 +24,13 @@ constexpr std::string_view kWeekdayWords =
 // These words change no number or date.
 constexpr std::string_view kIgnoredWords = " st nd rd th of at on ";
 constexpr std::string_view kLiteralWords = " yes no true false null none ";
-// After a value, these words start an alternative, a range or a condition.
-constexpr std::string_view kQualifierWords = " or and to if unless when only except ";
+constexpr std::string_view kAbsenceWords = " no none null nothing n/a ";
+// Directly after a value, only these words start an explanation.
+constexpr std::string_view kExplanationWords = " because since as is was means ";
+// These start an alternative or a condition even after punctuation.
+constexpr std::array<std::string_view, 14> kConditionPhrases = {
+    "or",    "if",       "unless",  "except",  "provided",  "assuming", "depending",
+    "until", "but only", "but not", "only if", "only when", "only in",  "as long as"};
 constexpr std::array<std::string_view, 12> kMonthNames = {
     "january", "february", "march",     "april",   "may",      "june",
     "july",    "august",   "september", "october", "november", "december"};
@@ -89,6 +94,15 @@ size_t FindMonthNumber(std::string_view word) {
 std::string GetFirstWord(std::string_view content) {
   content.remove_prefix(std::min(content.find_first_not_of(kMarkupBytes), content.size()));
   return LowerAsciiLetters(content.substr(0, content.find_first_of(" ,.!;:*'`)")));
+}
+
+// Returns whether the first words of `text`, after any punctuation, are in kConditionPhrases.
+bool StartsWithCondition(std::string_view text) {
+  const std::string clause =
+      LowerAsciiLetters({std::ranges::find_if(text, IsLetterByte), text.end()}) + ' ';
+  return std::ranges::any_of(kConditionPhrases, [&](std::string_view phrase) {
+    return clause.starts_with(phrase) && clause[phrase.size()] == ' ';
+  });
 }
 
 // `content` precedes a binary byte. Random bytes seldom form two multi-byte characters, and a digit
@@ -172,6 +186,39 @@ std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_
                                         : ModelValue::End::kUnterminated);
 }
 
+std::optional<ModelValue> ReadFirstScalar(ModelText text) {
+  text.bytes.erase(0, text.bytes.find_first_not_of(" \t\r\n[{"));
+  return ReadModelValue(text, CommaRule::kAny);
+}
+
+std::optional<ModelValue> ReadModelName(const ModelText& text) {
+  std::optional<ModelValue> value = ReadFirstScalar(text);
+  if (!value || value->is_quoted) return value;
+  std::string& name = value->content;
+  if (const size_t size = name.find_first_of(":="); size != std::string::npos) {
+    name.resize(size);
+    value->end = ModelValue::End::kComplete;
+  }
+  name.erase(name.find_last_not_of("'` ") + 1);
+  name.erase(0, name.find_first_not_of("'`"));
+  return value;
+}
+
+std::optional<std::string> ReadScalarAnswer(const ModelText& text) {
+  const std::string& bytes = text.bytes;
+  const bool has_only_numbers = bytes.find_first_of("-0123456789") == 0 &&
+                                bytes.find_first_not_of("-0123456789., \n") == std::string::npos;
+  if (text.end == ModelText::End::kOpen &&
+      (has_only_numbers || std::ranges::all_of(bytes, IsLetterByte)))
+    return std::nullopt;
+  if (has_only_numbers && ContainsDigit(bytes) && text.end == ModelText::End::kAnswer) return bytes;
+  return FindLeadingBoolean(bytes.substr(0, bytes.find('\n')));
+}
+
+bool StatesAbsence(std::string_view content) {
+  return content.empty() || ContainsWord(kAbsenceWords, GetFirstWord(content));
+}
+
 bool IsBinaryCharacter(std::string_view character) {
   return character == "\xef\xbf\xbd" ||
          (static_cast<uint8_t>(character.front()) < ' ' &&
@@ -206,6 +253,12 @@ std::string FindLeadingBoolean(std::string_view content) {
   return std::string(is_clause && (boolean == "true" || boolean == "false") ? boolean : "");
 }
 
+bool HasConditionAfterFirstWord(std::string_view content) {
+  const auto word_start = std::ranges::find_if(content, IsLetterByte);
+  return StartsWithCondition(
+      {std::find_if_not(word_start, content.end(), IsLetterByte), content.end()});
+}
+
 bool StartsWithNull(std::string_view content) {
   const std::string word = GetFirstWord(content);
   const size_t end_offset = content.find_first_not_of(kMarkupBytes) + word.size();
@@ -214,25 +267,41 @@ bool StartsWithNull(std::string_view content) {
 }
 
 std::optional<bool> StartsWithQualifier(const ModelText& text) {
+  const size_t clause_offset = text.bytes.find_first_not_of(" \t,;.(-");
+  if (clause_offset == std::string::npos)
+    return text.end == ModelText::End::kOpen ? std::nullopt : std::optional(false);
   const size_t offset = text.bytes.find_first_not_of(" \t");
-  if (offset != std::string::npos && !IsLetterByte(text.bytes[offset]) &&
-      text.bytes.find_first_of("/|-") != offset) {
-    return false;
+  if (clause_offset > offset && IsLetterByte(text.bytes[clause_offset])) {
+    const std::optional<ModelValue> clause =
+        ReadModelValue({text.bytes.substr(clause_offset), text.end}, CommaRule::kAny);
+    if (!clause) return std::nullopt;
+    if (StartsWithCondition(clause->content)) return true;
   }
+  if (!IsLetterByte(text.bytes[offset]) && text.bytes.find_first_of("/|-") != offset) return false;
   const std::optional<ModelValue> clause = ReadModelValue(text, CommaRule::kAny);
   if (!clause) return std::nullopt;
   const std::string& content = clause->content;
   if (content.empty() || clause->end == ModelValue::End::kBinary) return false;
-  const std::string connector =
-      IsLetterByte(content.front()) ? GetFirstWord(content) : content.substr(0, 1);
-  const bool is_comment = content.starts_with("//") || content.starts_with("/*");
-  if (ContainsWord(kQualifierWords, connector) || connector == "|" ||
-      (connector == "/" && !is_comment))
+  const bool is_word = IsLetterByte(content.front());
+  const std::string connector = is_word ? GetFirstWord(content) : content.substr(0, 1);
+  if (is_word && (!ContainsWord(kExplanationWords, connector) || StartsWithCondition(content)))
     return true;
+  const bool is_comment = content.starts_with("//") || content.starts_with("/*");
+  if (connector == "|" || (connector == "/" && !is_comment)) return true;
   // Any other word or symbol counts only if a second value follows it.
   const std::string rest = RemoveWhitespace(text.bytes.substr(offset + connector.size()));
   return rest.starts_with('"') ||
          ContainsWord(kLiteralWords, NormalizeWords(content.substr(connector.size())));
+}
+
+std::optional<bool> StartsWithData(const ModelText& text, bool follows_container) {
+  const char byte = GetByteAt(text.bytes, text.bytes.find_first_not_of(kWhitespaceBytes));
+  const bool is_symbol = byte > ' ' && byte <= '~' && !IsLetterByte(byte) && !IsDigitByte(byte);
+  if (byte == '{' || byte == '[') return true;
+  if (follows_container ? byte != 0 : is_symbol && byte != '"') return false;
+  const std::optional<ModelValue> value = ReadModelValue(text, CommaRule::kAny);
+  if (!value) return std::nullopt;
+  return value->end != ModelValue::End::kBinary && !value->content.empty();
 }
 
 bool IsSchemaWithoutValue(std::string_view text) {

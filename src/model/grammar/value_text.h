@@ -55,6 +55,21 @@ std::string RemoveWhitespace(std::string text);
 enum class CommaRule { kAny, kAfterNumber };  // kAfterNumber: only if no digit follows.
 std::optional<ModelValue> ReadModelValue(const ModelText& text, CommaRule comma_rule);
 
+// Returns the first name, item or other value of `text` after any opening brackets, or nullopt if
+// more bytes are needed.
+std::optional<ModelValue> ReadFirstScalar(ModelText text);
+
+// Returns the name of the member that starts `text`, with any quotes or none, or nullopt if more
+// bytes are needed.
+std::optional<ModelValue> ReadModelName(const ModelText& text);
+
+// Returns "true" or "false" if `text` starts with such a clause, `text` if it is a whole answer of
+// numbers, and otherwise an empty string. Returns nullopt if more bytes are needed.
+std::optional<std::string> ReadScalarAnswer(const ModelText& text);
+
+// Returns whether `content` is empty, or starts like "none" or "no allergies".
+bool StatesAbsence(std::string_view content);
+
 // Returns whether `character`, a result of Utf8Decoder, is U+FFFD or a control character other than
 // white space.
 bool IsBinaryCharacter(std::string_view character);
@@ -71,12 +86,19 @@ std::string_view NormalizeBoolean(std::string_view words);
 // "No, cows do not fly". Otherwise returns an empty string.
 std::string FindLeadingBoolean(std::string_view content);
 
+// Returns whether `content` continues like "Yes, unless it rains".
+bool HasConditionAfterFirstWord(std::string_view content);
+
 // Returns whether the first clause of `content` is the word null or none, as in "None (no dose)".
 bool StartsWithNull(std::string_view content);
 
-// Returns whether `text`, which follows a literal or a listed string, makes that value one of
+// Returns whether `text`, which follows a literal or a listed string, can make that value one of
 // several or conditional, as " or false" does. Returns nullopt if more bytes are needed.
 std::optional<bool> StartsWithQualifier(const ModelText& text);
+
+// Returns whether `text` starts with a further item after any white space, or nullopt if more bytes
+// are needed. With `follows_container`, only a container counts, because a word can be a unit.
+std::optional<bool> StartsWithData(const ModelText& text, bool follows_container);
 
 // Returns whether `text`, an object without its closing brace, has the `type` of a JSON schema, and
 // otherwise at most a `title` and a `description`: strings that have no digit and state no boolean.

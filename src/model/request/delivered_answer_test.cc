@@ -449,14 +449,29 @@ TEST(DeliveredAnswerTest, StartTagWithoutACallAddsNoOptionalCall) {
   const std::string call = FormatTaggedCall(R"({"dose": 5})");
   EXPECT_THAT(GenerateFromTokenLists(codec, {{call, "<tool_call></tool_call>"}}).first.error,
               HasSubstr("without a tool call"));
-  for (const char* text : {"No need to apply it.", "apply is not needed"}) {
-    EXPECT_THAT(
-        GenerateFromTokenLists(CreateCallCodec(), {{"<tool_call>\n", text}, {call}}, kDoseTools)
-            .first.error,
-        HasSubstr("without a tool call"))
+  for (const char* text :
+       {"No need to apply it.", "apply is not needed", "不需要调用apply", "(no need to apply)",
+        R"({"reason": "no need to apply", "name": null})", R"({"reason": "no need to apply"})",
+        R"({"skipped": "apply", "name": null})", R"({"name": null, "skipped": "apply"})",
+        R"({"arguments": null, "name": null})"}) {
+    EXPECT_THAT(GenerateFromTokenLists(
+                    CreateTestCodec({"<s>", "</s>"}, {"不需要调用"}, MakeCallTemplate(kCallInTags)),
+                    {{"<tool_call>\n", text}, {call}}, kDoseTools)
+                    .first.error,
+                HasSubstr("without a tool call"))
         << text;
   }
   EXPECT_EQ(GenerateFromTokenLists(codec, {{"<tool_call></tool_call>"}, {call}}).second, call);
+  for (const char* text :
+       {"apply(北京)", R"x(apply({"name": null}))x", R"({"function": "apply", "city": "北京"})",
+        "{'name': 'apply', 'note': 'a b'}"}) {
+    EXPECT_EQ(GenerateFromTokenLists(
+                  CreateTestCodec({"<s>", "</s>"}, {"北京"}, MakeCallTemplate(kCallInTags)),
+                  {{"<tool_call>\n", text}, {call}}, kDoseTools)
+                  .second,
+              call)
+        << text;
+  }
   EXPECT_EQ(GenerateFromTokenLists(codec, {{"<tool_call>apply(5)"}, {call}}, kDoseTools).second,
             call);
 }
@@ -511,6 +526,40 @@ TEST(DeliveredAnswerTest, CallThatEndsInADifferentWordIsNotARestatement) {
   EXPECT_THAT(last_token.error, HasSubstr("would drop the call")) << text;
 }
 
+TEST(DeliveredAnswerTest, RestatementHasTheSameArgumentsInAnySpelling) {
+  const std::string head = R"({"name": "apply", "arguments": {"dose": 5, "v": )";
+  const std::string python_head = "{'name': 'apply', 'arguments': {'dose': 5, 'v': ";
+  const std::string inches = R"("6\" pipe", "city": "Paris")";
+  const std::vector<std::tuple<std::string, std::string, bool>> cases = {
+      {R"("1 1/2")", head + R"("11/2"}})", false},
+      {R"("1 1/2")", head + R"("1 1/2"}})", true},
+      {"50", head + "5", false},
+      {"50", head + "50", true},
+      {"50", python_head + "7}}", false},
+      {"50", python_head + "50}}", true},
+      {inches, head + inches + "}}", true}};
+  for (const auto& [value, second_call, is_restatement] : cases) {
+    const auto [last_token, text] = GenerateFromTokenLists(
+        CreateCallArrayCodec(), {{"<tool_call>[", head, value, "}}]</tool_call>\n", second_call}});
+    EXPECT_EQ(last_token.error.empty(), is_restatement) << second_call << last_token.error;
+  }
+}
+
+TEST(DeliveredAnswerTest, FurtherValueOfARepeatedArgumentIsNotDropped) {
+  const std::string members = R"("tool_choice": "required", "tools": [{"function": {"name": "apply",
+      "parameters": {"properties": {"dose": {}}, "additionalProperties": false}}}])";
+  const std::string call = FormatTaggedCall(R"({"dose": 3})");
+  for (const auto& [arguments, is_valid] : {std::pair{R"({"dose": 3, "dose": 5})", false},
+                                            {R"({"dose": 3, "dose": 30})", false},
+                                            {R"({"dose": 3, "dose": "3"})", true},
+                                            {R"({"dose": 3, "doses": 5})", true}}) {
+    const auto [last_token, text] = GenerateFromTokenLists(
+        CreateCallCodec(),
+        {{FormatTaggedCall(arguments)}, {call}, {FormatTaggedCall("{\"dose\": 3\n}")}}, members);
+    EXPECT_EQ(last_token.error.empty(), is_valid) << arguments << last_token.error;
+  }
+}
+
 TEST(DeliveredAnswerTest, CallThatDiffersInTheQuotesOfStringsIsNotARestatement) {
   const std::string head = R"(<tool_call>[{"name": "apply", "arguments": {"dose": 5, "v": )";
   const auto [last_token, text] = GenerateFromTokenLists(
@@ -518,14 +567,17 @@ TEST(DeliveredAnswerTest, CallThatDiffersInTheQuotesOfStringsIsNotARestatement) 
   EXPECT_THAT(last_token.error, HasSubstr("would drop the call")) << text;
 }
 
-// max_tokens ends the lookahead inside the restatement, which could still differ after that.
-TEST(DeliveredAnswerTest, KnownIssueRestatementBeyondMaxTokensIsInvalid) {
-  const std::string call = R"({"name": "apply", "arguments": {"dose": 5}})";
-  const auto [last_token, text] = GenerateFromTokenLists(
-      CreateCallArrayCodec(), {{"<tool_call>[", call, "]</tool_call>\n", call}},
-      kRequiredDoseTools + R"(, "max_tokens": 105)");
-  const bool is_invalid = !last_token.error.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_invalid), "is_invalid");
+TEST(DeliveredAnswerTest, RestatementIsComparedBeyondMaxTokens) {
+  const std::string head = R"({"name": "apply", "arguments": {"dose": )";
+  const std::string block = "<tool_call>[" + head + "5}}]</tool_call>";
+  const auto generate_answer = [&](const char* second_dose) {
+    return GenerateFromTokenLists(CreateCallArrayCodec(), {{block, "\n", head, second_dose, "}}"}},
+                                  kRequiredDoseTools + R"(, "max_tokens": 105)");
+  };
+  const auto [last_token, text] = generate_answer("5");
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_EQ(text, block);
+  EXPECT_THAT(generate_answer("6").first.error, HasSubstr("would drop the call"));
 }
 
 TEST(DeliveredAnswerTest, CallThatDiffersAfterTheLookaheadIsNotARestatement) {

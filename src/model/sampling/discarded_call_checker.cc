@@ -64,15 +64,36 @@ bool CanExtendText(const ModelText& text) {
           !grammar::RemoveWhitespace(text.bytes).empty());
 }
 
+bool IsWordByte(char byte) {
+  return grammar::IsLetterByte(byte) || grammar::IsDigitByte(byte) || byte == '-' || byte == '.';
+}
+
+// Removes white space, but keeps "1 1/2" distinct from "11/2". A call in single quotes gets those
+// of JSON.
+std::string NormalizeCallText(std::string text) {
+  for (size_t offset = 1; offset + 1 < text.size(); ++offset) {
+    if (text[offset] == ' ' && grammar::IsDigitByte(text[offset - 1]) &&
+        grammar::IsDigitByte(text[offset + 1]))
+      text[offset] = '_';
+  }
+  text = grammar::RemoveWhitespace(std::move(text));
+  if (text.find("'name':'") < text.find(kNameMemberStart)) std::ranges::replace(text, '\'', '"');
+  return text;
+}
+
+bool EndsInString(std::string_view text) {
+  bool is_in_string = false;
+  for (size_t offset = 0; offset < text.size(); offset += text[offset] == '\\' ? 2 : 1)
+    is_in_string ^= text[offset] == '"';
+  return is_in_string;
+}
+
 std::string RemoveWordQuotes(std::string text) {
   for (size_t offset = text.find('"'); offset != std::string::npos;
        offset = text.find('"', offset + 1)) {
-    const auto is_word_byte = [](char byte) {
-      return grammar::IsLetterByte(byte) || grammar::IsDigitByte(byte) || byte == '-' ||
-             byte == '.';
-    };
+    if (offset > 0 && text[offset - 1] == '\\') continue;
     size_t end_offset = offset + 1;
-    while (end_offset < text.size() && is_word_byte(text[end_offset])) ++end_offset;
+    while (end_offset < text.size() && IsWordByte(text[end_offset])) ++end_offset;
     if (end_offset == text.size()) break;
     if (end_offset > offset + 1 && text[end_offset] == '"')
       text.erase(end_offset, 1).erase(offset, 1);
@@ -85,7 +106,7 @@ bool ContainsMembers(const std::string& earlier_text, std::string members) {
   const std::string text = RemoveWordQuotes(earlier_text);
   members = RemoveWordQuotes(std::move(members));
   if (text.find(members) != std::string::npos) return true;
-  return std::ranges::count(members, '"') % 2 == 1 &&
+  return EndsInString(members) &&
          text.find(members.erase(members.rfind('"'), 1)) != std::string::npos;
 }
 
@@ -94,9 +115,9 @@ bool ContainsMembers(const std::string& earlier_text, std::string members) {
 // adds and removes those of a number or a literal.
 std::optional<bool> ContainsCall(const ResponseOptions& response, const ModelText& model_text,
                                  const std::optional<std::string>& earlier_text) {
-  std::string text = grammar::RemoveWhitespace(earlier_text.value_or(""));
+  std::string text = NormalizeCallText(earlier_text.value_or(""));
   const size_t start_offset = text.size();
-  text += grammar::RemoveWhitespace(model_text.bytes);
+  text += NormalizeCallText(model_text.bytes);
   for (size_t offset = text.find(kNameMemberStart, start_offset); offset != std::string::npos;
        offset = text.find(kNameMemberStart, offset + 1)) {
     if (IsCallName(response, text, offset) != true) continue;
@@ -104,6 +125,13 @@ std::optional<bool> ContainsCall(const ResponseOptions& response, const ModelTex
     if (!earlier_text ||
         !ContainsMembers(text.substr(0, offset), text.substr(offset, call_size - 1)))
       return true;
+    // The end of the answer also ends the last word, so 5 does not restate 50.
+    if (call_size == std::string::npos && model_text.end == ModelText::End::kAnswer &&
+        IsWordByte(text.back()) && std::ranges::none_of(std::string_view(",:]}"), [&](char byte) {
+          return ContainsMembers(text.substr(0, offset), text.substr(offset) + byte);
+        })) {
+      return true;
+    }
     // A call that fills most of the lookahead can still differ after its end.
     if (call_size == std::string::npos && model_text.end == ModelText::End::kTooLong &&
         text.size() - offset > offset - start_offset)
@@ -143,12 +171,24 @@ std::optional<bool> StartsWithCall(const ResponseOptions& response, const std::s
   return is_call || CanExtendText(model_text) ? is_call : false;
 }
 
-// Returns whether a space follows a letter in `text`, and more text follows that space.
+// Returns whether a space follows a letter in `text`, and more text follows that space. Other
+// scripts need no spaces, so any byte outside ASCII counts too.
 bool ContainsSeveralWords(std::string_view text) {
   text = text.substr(0, text.find_last_not_of(grammar::kWhitespaceBytes) + 1);
-  return std::ranges::adjacent_find(text, [](char byte, char next_byte) {
+  return std::ranges::any_of(text, [](uint8_t byte) { return byte >= 0x80; }) ||
+         std::ranges::adjacent_find(text, [](char byte, char next_byte) {
            return grammar::IsLetterByte(byte) && next_byte == ' ';
          }) != text.end();
+}
+
+// Returns whether `text` has `name` outside a sentence in quotes or brackets.
+bool ContainsNameOutsideSentence(std::string_view text, std::string_view name) {
+  for (size_t offset = text.find(name); offset != std::string_view::npos;
+       offset = text.find(name, offset + 1)) {
+    const std::string_view head = text.substr(0, text.find_first_of("\"{(,\n", offset));
+    if (!ContainsSeveralWords(head.substr(head.find_last_of("\"{(") + 1))) return true;
+  }
+  return false;
 }
 
 // Returns whether `text`, which follows a start tag and ends with `model_text`, has a function's
@@ -165,17 +205,56 @@ std::optional<bool> HasCallAfterTag(const ResponseOptions& response, std::string
   if (ContainsSeveralWords(text.substr(0, bracket_offset)))
     text.remove_prefix(std::min(text.find('{'), text.size()));
   const std::string_view before_name_key = text.substr(0, text.find(R"("name")"));
+  const std::string name_member =
+      grammar::RemoveWhitespace(std::string(text.substr(before_name_key.size())));
+  const auto precedes_object = [&](const std::string& name) {
+    return text.find(name) < text.find('{');
+  };
+  // In a nested object, or one after the function's name, "name" is an argument.
+  if ((name_member.starts_with(R"("name":null)") || name_member.starts_with(R"("name":None)")) &&
+      std::ranges::count(before_name_key, '{') == 1 &&
+      std::ranges::none_of(response.function_names, precedes_object)) {
+    return false;
+  }
   const auto precedes_name_key = [&](std::string_view word) {
     return before_name_key.find(word) != std::string_view::npos;
   };
   const auto is_named = [&](const std::string& name) {
-    return precedes_name_key(name) || text.find('"' + name + '"') != std::string_view::npos;
+    return ContainsNameOutsideSentence(before_name_key, name) ||
+           text.find('"' + name + '"') != std::string_view::npos;
   };
+  // A null name can still follow.
+  if (is_open && !name_member.starts_with(kNameMemberStart)) return std::nullopt;
   if (std::ranges::any_of(response.function_names, is_named) ||
       std::ranges::any_of(kArgumentKeys, precedes_name_key)) {
     return true;
   }
   return is_open ? std::nullopt : std::optional(false);
+}
+
+// Returns whether the member after the first comma of `model_text` has the last name of `content`
+// and another value, or nullopt if that needs a longer lookahead.
+std::optional<bool> RepeatsNameWithOtherValue(const std::string& content,
+                                              const ModelText& model_text) {
+  const size_t comma_offset = model_text.bytes.find(',');
+  const std::string earlier_text =
+      grammar::RemoveWhitespace(content + model_text.bytes.substr(0, comma_offset));
+  const size_t name_end = earlier_text.rfind("\":");
+  const size_t name_offset = earlier_text.substr(0, name_end).rfind('"');
+  if (name_end == std::string::npos || name_offset == std::string::npos) return false;
+  const std::string last_member = earlier_text.substr(name_offset);
+  // The last name belongs to a nested object that is closed.
+  if (grammar::FindValueSize('{' + last_member) != std::string::npos) return false;
+  const std::string head = last_member.substr(0, name_end + 2 - name_offset);
+  const std::string member = grammar::RemoveWhitespace(model_text.bytes.substr(comma_offset + 1));
+  if (!head.starts_with(member)) {
+    if (!member.starts_with(head)) return false;
+    if (const size_t size = grammar::FindValueSize(member.substr(head.size()));
+        size != std::string::npos)
+      return RemoveWordQuotes(member.substr(0, head.size() + size)) !=
+             RemoveWordQuotes(last_member);
+  }
+  return CanExtendText(model_text) ? std::nullopt : std::optional(false);
 }
 
 // Returns the bytes of `answer` after any reasoning.
@@ -191,10 +270,10 @@ std::string ReadContentBytes(const TextCodec& codec, const ResponseOptions& resp
 
 }  // namespace
 
-Result<TokenSelection> CheckDiscardedCall(const TextCodec& codec, TokenMatcher& matcher,
-                                          std::span<const TokenId> answer, TokenId model_token,
-                                          TokenId replacement,
-                                          const TokenMatcher::LookaheadReader& read_lookahead) {
+Result<TokenSelection> CheckDiscardedCall(
+    const TextCodec& codec, TokenMatcher& matcher, std::span<const TokenId> answer,
+    TokenId model_token, TokenId replacement, const TokenMatcher::LookaheadReader& read_lookahead,
+    const TokenMatcher::LookaheadReader& read_full_lookahead) {
   const std::optional<DeliveryFormat>& format = matcher.GetDeliveryFormat();
   const auto is_end_token = [&](TokenId token) {
     return std::ranges::count(codec.GetEndTokens(), token) > 0;
@@ -203,6 +282,19 @@ Result<TokenSelection> CheckDiscardedCall(const TextCodec& codec, TokenMatcher& 
   if (!format || replacement == model_token || (!answer.empty() && is_end_token(answer.back())))
     return TokenSelection{replacement};
   const ResponseOptions response = DecodeResponseOptions(format->options);
+  if (codec.GetTokenBytes(model_token).find(',') != std::string_view::npos &&
+      codec.GetTokenBytes(replacement).find(',') == std::string_view::npos &&
+      !is_end_token(replacement)) {
+    const std::optional<bool> has_other_value = RepeatsNameWithOtherValue(
+        ReadContentBytes(codec, response, answer), read_lookahead(model_token));
+    if (!has_other_value) return TokenSelection{model_token, true};
+    if (*has_other_value) {
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "the answer is not valid for its schema: the model repeated a name with another value, "
+          "and closing the object would drop that value");
+    }
+  }
   if (response.tool_call_format == ToolCallFormat::kNone) return TokenSelection{replacement};
   const ReplacementContext context = matcher.DescribeReplacement(model_token, replacement);
   if (context.requires_call) {
@@ -232,11 +324,16 @@ Result<TokenSelection> CheckDiscardedCall(const TextCodec& codec, TokenMatcher& 
     // then often restate a call after it.
     std::optional<std::string> earlier_text;
     if (codec.GetChatFormat().GetToolCallFormat() == ToolCallFormat::kNone) earlier_text = content;
-    const auto leads_to_call = [&](TokenId token) {
-      ModelText text = read_lookahead(token);
+    const auto contains_call = [&](ModelText text) {
       // The grammar accepts the opening quote of "name" as that of a Mistral call's "id".
       if (content.ends_with('"')) text.bytes.insert(0, 1, '"');
       return ContainsCall(response, text, earlier_text);
+    };
+    const auto leads_to_call = [&](TokenId token) {
+      const std::optional<bool> has_call = contains_call(read_lookahead(token));
+      // Only its end shows that a call is a restatement.
+      return has_call == true && earlier_text ? contains_call(read_full_lookahead(token))
+                                              : has_call;
     };
     const std::optional<bool> has_call = leads_to_call(model_token);
     if (!has_call) return TokenSelection{model_token, true};

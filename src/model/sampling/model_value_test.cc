@@ -811,7 +811,6 @@ TEST(ModelValueTest, RefusedTextBeforeAClosingBracketDoesNotBecomeAComma) {
         {"{}", "{\"a\":true \n}", R"({"a":true,"b":7})", R"({"a":true})"},
         {"{}", "[[5] kg]", "[[5],7]", "[[5]]"},
         {"{}", "[5 kg, 7]", "[5,7]", "[5,7]"},
-        {R"({"items":{"enum":["g","kg"]}})", R"(["g" kg])", R"(["g","kg"])", R"(["g","kg"])"},
         {R"({"minItems":2})", "[5 kg]", "[5,7]", "[5,7]"}}) {
     const auto [text, last_token] = GenerateFromTexts(
         schema, {model_text, extended_text, expected_text}, /*seed=*/0, codec, ",");
@@ -820,18 +819,23 @@ TEST(ModelValueTest, RefusedTextBeforeAClosingBracketDoesNotBecomeAComma) {
   }
 }
 
-// An unquoted word counts as a unit or as an explanation, although it is data.
-TEST(ModelValueTest, KnownIssueUnquotedDataIsDiscarded) {
-  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {" Tuesday", " risk"});
-  for (const auto& [schema, model_text, wrong_text] :
+TEST(ModelValueTest, UnquotedDataAfterAValueIsInvalid) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"}, {" Tuesday", " risk", " kg"});
+  for (const auto& [schema, model_text, replaced_text] :
        {std::array{R"({"prefixItems":[{"const":"Monday"}]})", R"(["Monday" Tuesday])",
                    R"(["Monday"])"},
         {R"({"items":{"enum":["low","high"]}})", R"(["low" risk])", R"(["low","high"])"},
-        {R"({"type":["object","null"]})", "None = 5\nLow = 3", "null"}}) {
+        {R"({"items":{"enum":["low","high"]}})", R"(["low" is it])", R"(["low","high"])"},
+        {R"({"items":{"enum":["g","kg"]}})", R"(["g" kg])", R"(["g","kg"])"},
+        {"{}", R"(["Monday" Tuesday])", R"(["Monday"])"},
+        {"{}", "[\"Monday\"\n\"Friday\"]", "[\"Monday\"\n]"},
+        {"{}", R"([{"b":1} {"b":2}])", R"([{"b":1} ])"},
+        {"{}", "[5\n7]", "[5\n]"},
+        {R"({"type":["object","null"]})", "None = 5\nLow = 3", "null"},
+        {R"({"type":["object","null"]})", "None - 5\nLow - 3", "null"}}) {
     const auto [text, last_token] =
-        GenerateFromTexts(schema, {model_text, wrong_text}, /*seed=*/0, codec, ",");
-    const bool is_discarded = last_token.error.empty() && text == wrong_text;
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_discarded), "is_discarded");
+        GenerateFromTexts(schema, {model_text, replaced_text}, /*seed=*/0, codec, ",");
+    EXPECT_EQ(last_token.finish_reason, FinishReason::kError) << model_text << " became " << text;
   }
 }
 
@@ -888,6 +892,10 @@ TEST(ModelValueTest, QualifierOfALiteralOrAListedStringIsNotDiscarded) {
                                               {boolean, "true || false", "true"},
                                               {boolean, "true oder false", "true"},
                                               {boolean, "true if it rains", "true"},
+                                              {boolean, "true, unless it rains", "true"},
+                                              {boolean, "true (if it rains)", "true"},
+                                              {boolean, "true as long as it rains", "true"},
+                                              {boolean, "true in summer", "true"},
                                               {levels, R"("low" to "high")", low},
                                               {levels, R"("low" | "high")", low},
                                               {levels, R"("low"-"high")", low},
@@ -931,31 +939,105 @@ TEST(ModelValueTest, RestrictedNameIsKeptOrInvalid) {
             soy);
 }
 
-// The mask writes the opening quote, and the name after it is not compared with the discarded one.
-TEST(ModelValueTest, KnownIssueUnquotedRestrictedNameIsReplaced) {
-  const auto [text, last_token] =
-      GenerateFromTexts(R"({"propertyNames":{"enum":["soy","maize"]}})",
-                        {"{sorghum:5}", R"({"soy":5})"}, /*seed=*/0, GetBoundaryCodec(), "\"");
-  const bool is_replaced = last_token.error.empty() && text == R"({"soy":5})";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_replaced), "is_replaced");
+TEST(ModelValueTest, UnquotedRestrictedNameIsKeptOrInvalid) {
+  const std::string soy = R"({"soy":5})";
+  for (const char* schema : {R"({"propertyNames":{"enum":["soy","maize"]}})",
+                             R"({"propertyNames":{"enum":["soy","maize"]},"required":["soy"]})",
+                             R"({"propertyNames":{"maxLength":5}})"}) {
+    for (const std::string name : {"sorghum", "'sorghum'", "maize", "soy", "'soy'", " soy "}) {
+      const auto [text, last_token] = GenerateFromTexts(
+          schema, {"{" + name + ":5}", soy, R"({ "soy":5})"}, /*seed=*/0, GetBoundaryCodec(), "\"");
+      EXPECT_EQ(last_token.error.empty() ? grammar::RemoveWhitespace(text) : "",
+                name.find("soy") == std::string::npos ? "" : soy)
+          << schema << name << last_token.error;
+    }
+  }
 }
 
-// Text after punctuation or an unlisted word counts as an explanation of the value.
+// The schema is that of Zod's z.record(z.enum(...)). After an allowed name in place of "crop", the
+// model would write the right answer.
+TEST(ModelValueTest, KnownIssueRecordWithRequiredNamesIsInvalid) {
+  const auto [text, last_token] =
+      GenerateFromTexts(R"({"propertyNames":{"enum":["soy","maize"]},"required":["soy","maize"]})",
+                        {R"({"crop":"soy","tonnes":5})", R"({"soy":5,"maize":8})"}, /*seed=*/0,
+                        GetBoundaryCodec(), "s");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_token.error, ""), "wrote 'crop'");
+}
+
+TEST(ModelValueTest, ConditionAfterYesIsNotDiscarded) {
+  const std::string boolean = R"({"type":"boolean"})";
+  ExpectMemberValues({{boolean, "Yes, unless it rains", "true"},
+                      {boolean, R"("Yes, but only in May")", "true"},
+                      {boolean, "Yes, oranges are fruit", "true", "true"},
+                      {boolean, "No, only birds fly", "false", "false"}});
+}
+
+// After punctuation, text counts as an explanation unless it starts with a listed condition.
 TEST(ModelValueTest, KnownIssueQualifierInALaterClauseIsDiscarded) {
-  for (const char* model_text : {"true, unless it rains", "true in summer"}) {
+  for (const char* model_text : {"true, in summer", "true. In winter it is false."}) {
     const auto [text, last_token] = GenerateFromTexts(R"({"type":"boolean"})", {model_text});
     const bool is_discarded = last_token.error.empty() && text == "true";
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_discarded), "is_discarded");
   }
 }
 
-// The model's object is discarded, and is not compared with the array that it writes instead.
-TEST(ModelValueTest, KnownIssueEmptyArrayReplacesAnObject) {
-  const auto [text, last_token] = GenerateFromTexts(R"({"properties":{"v":{"type":"array"}}})",
-                                                    {R"({"v":{"dose":5}})", R"({"v":[]})"},
-                                                    /*seed=*/0, GetBoundaryCodec(), "[");
-  const bool is_emptied = last_token.error.empty() && text == R"({"v":[]})";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_emptied), "is_emptied");
+TEST(ModelValueTest, EmptyValueDoesNotReplaceData) {
+  const std::string array = R"({"type":"array"})";
+  const std::vector<ReplacementCase> cases = {{array, R"({"dose":5})", "[]"},
+                                              {array, R"("tea")", "[ ]"},
+                                              {R"({"type":"object"})", R"(["tea"])", "{}"},
+                                              {R"({"type":"string"})", R"({"dose":5})", R"("")"},
+                                              {array, R"("tea")", R"(["tea"])", R"(["tea"])"},
+                                              {array, "{}", "[]", "[]"},
+                                              {array, R"("")", "[]", "[]"},
+                                              {array, R"("no allergies")", "[]", "[]"}};
+  for (const auto& [schema, model_value, replaced_value, expected_value] : cases) {
+    for (const bool is_member : {false, true}) {
+      const auto wrap_value = [&](const std::string& value) {
+        return is_member ? R"({"v":)" + value + "}" : value;
+      };
+      const auto [text, last_token] =
+          GenerateFromTexts(is_member ? R"({"properties":)" + wrap_value(schema) + "}" : schema,
+                            {wrap_value(model_value), wrap_value(replaced_value)}, /*seed=*/0,
+                            GetBoundaryCodec(), "[{");
+      if (expected_value.empty()) {
+        EXPECT_THAT(last_token.error, HasSubstr("an empty one")) << model_value << ": " << text;
+      } else {
+        EXPECT_EQ(text + last_token.error, wrap_value(expected_value));
+      }
+    }
+  }
+}
+
+TEST(ModelValueTest, TopLevelContainerKeepsTheModelsScalarAnswer) {
+  const std::vector<std::tuple<std::string, std::string, bool>> cases = {
+      {"-18", "[18]", false},
+      {"-18", "[-18]", true},
+      {"10\n20", "[10]", false},
+      {"100, 200", "[100,200]", true},
+      {"1,200.", R"({"v":1200})", true},
+      {"No", R"({"v":true})", false},
+      {"False. It is cold.", R"({"v":true})", false},
+      {"No", R"({"v":false})", true},
+      {"No", R"({"v":"no"})", true},
+      {"1. Tea", R"(["Tea"])", true}};
+  for (const auto& [model_text, replaced_text, is_valid] : cases) {
+    const auto [text, last_token] =
+        GenerateFromTexts(R"({"type":["array","object"]})", {model_text, replaced_text}, /*seed=*/0,
+                          GetBoundaryCodec(), replaced_text.substr(0, 1));
+    EXPECT_EQ(last_token.error.empty() ? text : "", is_valid ? replaced_text : "") << model_text;
+  }
+}
+
+TEST(ModelValueTest, StringDoesNotKeepOnlyTheStartOfASentence) {
+  const auto generate_answer = [](const char* replaced_text) {
+    return GenerateFromTexts(R"({"type":"string"})", {"Hamlet is by Shakespeare.", replaced_text});
+  };
+  EXPECT_THAT(generate_answer(R"("Hamlet" is by Shakespeare.)").last_token.error,
+              HasSubstr("only its start"));
+  const auto [text, last_token] = generate_answer("\"Shakespeare\"\nHe wrote it.");
+  EXPECT_EQ(last_token.error, "");
+  EXPECT_EQ(text, R"("Shakespeare")");
 }
 
 // The model's text is discarded, and is not compared with the string that it writes instead.

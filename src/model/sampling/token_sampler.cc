@@ -19,7 +19,7 @@ constexpr size_t kMaxStopStringSize = 1024;
 constexpr size_t kReplacementPositionOffset = size_t{1} << 31;
 // A date-time has up to 30 tokens if each digit is one.
 constexpr size_t kMaxLookaheadTokenCount = 32;
-// For the search for a discarded tool call, as far as `max_token_count` of the answer reaches.
+// For the search for a discarded tool call.
 constexpr size_t kMaxCallLookaheadTokenCount = 128;
 
 bool IsInRange(const SamplingParameters& sampling, uint32_t vocabulary_size) {
@@ -127,10 +127,14 @@ Result<TokenSelection> TokenSampler::SelectToken(TokenMatcher& matcher, TokenId 
   const size_t remaining_count =
       parameters_.max_token_count - std::min<size_t>(parameters_.max_token_count, answer.size());
   return CheckDiscardedCall(
-      codec_, matcher, answer, model_token, selection.token, [&](TokenId token) {
+      codec_, matcher, answer, model_token, selection.token,
+      [&](TokenId token) {
         return ReadBranch(
             branches, token, tokens.size(),
             std::clamp(remaining_count, kMaxLookaheadTokenCount, kMaxCallLookaheadTokenCount));
+      },
+      [&](TokenId token) {
+        return ReadBranch(branches, token, tokens.size(), kMaxCallLookaheadTokenCount);
       });
 }
 
