@@ -10,6 +10,11 @@ read a later request from the fourth board.
 **Fix.** They now [suspend](stale-replacement-erases-store.md) such a coordinator, also if its board returns later. The update waits until it no longer
 answers, and otherwise fails. Erasing it was rejected, because a rollback needs it, and a coordinator with an outdated configuration gives the same reply.
 
-**Cost.** The board keeps its secrets until it gets a new image. Its coordinator runs from each boot until the first reply, and whenever no other coordinator has answered for 15 s.
+That suspension at first ended with a reboot, or after 15 s without a reply. The board now saves a voter's reply in the file `unconfigured`, and
+starts the coordinator only after the reply of a voter that has it in its configuration.
 
-**Test.** `test_removed_coordinator_stops_and_the_drain_of_the_operator_remains`.
+**Cost.** The board keeps its secrets until it gets a new image. A coordinator that is added again starts only when a voter of version 0.4.0 has the store.
+A board that was off during the removal runs its coordinator until the first reply, as part of the
+[known issue of a missed key change](readded-coordinator-accepts-replaced-key.md).
+
+**Tests.** `test_removed_coordinator_stops_and_the_drain_of_the_operator_remains` and `test_removed_coordinator_stays_suspended_after_a_reboot_without_voters`.

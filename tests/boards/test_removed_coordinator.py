@@ -4,8 +4,10 @@ import subprocess
 
 import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
+from test_outdated_directory import set_up_station
 
 from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 
 pytestmark = requires_root
@@ -78,3 +80,26 @@ def test_removal_of_a_coordinator_is_rolled_back(network):
     network.wait_for_states()
     assert len(network.connect_client().fetch_json("/v1/status")["coordinators"]) == 4
     network.check_answer()
+
+
+def test_removed_coordinator_stays_suspended_after_a_reboot_without_voters(network):
+    voter, removed = set_up_station(network, 2)
+    spec_file = network.directory / STATION / "station.toml"
+    former_text = spec_file.read_text()
+    spec_file.write_text(former_text.rpartition("[[coordinators]]")[0])
+    network.run_on_station("station", "update", "--new-api-key", "--all-at-once")
+    voter.switch_off()
+    removed.switch_off()
+    # The agent releases this address only if it suspends the coordinator.
+    removed.run_program("ip", "address", "replace", f"{COORDINATOR_HOSTS[1]}/32", "dev", "eth0")
+    removed.switch_on()
+    wait_until(
+        lambda: COORDINATOR_HOSTS[1] not in removed.list_addresses(), "coordinator 1 is suspended"
+    )
+
+    voter.switch_on()
+    network.wait_for_states()
+    spec_file.write_text(former_text)
+    network.run_on_station("station", "update", "--all-at-once")
+    network.wait_for_states()
+    network.check_answer(network.connect_client(1))

@@ -128,7 +128,7 @@ class BoardAgent {
   // the voters would take it for the coordinator that runs there.
   Status UpdateSupervisor(TimePoint now) {
     const bool is_suspended =
-        now < suspension_end_time_ ||
+        now < suspension_end_time_ || is_unconfigured_ ||
         (now < unconfigured_end_time_ && configuring_voter_ids_.size() < kConfiguringVoterQuorum);
     if (!is_suspended && !coordinator_host_.empty() && now >= address_check_time_) {
       address_check_time_ = now + kAddressCheckPeriod;
@@ -211,6 +211,13 @@ class BoardAgent {
     return {};
   }
 
+  // A failed write is repeated at the next reply, so that a full disk stops no device.
+  void SetUnconfigured(bool is_unconfigured) {
+    is_unconfigured_ = is_unconfigured;
+    LogChange("coordinator", directory_.SetUnconfiguredMarker(is_unconfigured).GetMessage(),
+              marker_error_);
+  }
+
   // A coordinator's data may be the only copy until the station serves without it.
   Status ApplyReply(const proto::EnrollmentReply& reply, TimePoint now) {
     if (reply.is_coordinator_replaced()) suspension_end_time_ = now + kSuspensionTimeout;
@@ -219,6 +226,10 @@ class BoardAgent {
       if (reply.has_voter_id()) configuring_voter_ids_.erase(reply.voter_id());
     } else if (reply.has_voter_id() && !coordinator_host_.empty()) {
       configuring_voter_ids_.insert(reply.voter_id());
+    }
+    if (reply.has_voter_id()) {
+      SetUnconfigured(reply.is_coordinator_unconfigured() &&
+                      configuring_voter_ids_.size() < kConfiguringVoterQuorum);
     }
     const bool removes_coordinator =
         reply.is_coordinator_replaced() && reply.is_successor_serving() && now >= erasure_time_;
@@ -257,6 +268,10 @@ class BoardAgent {
   // Until then the coordinator is suspended, unless most voters have it in their configurations.
   TimePoint unconfigured_end_time_;
   std::set<uint32_t> configuring_voter_ids_;  // According to each voter's latest reply.
+  // A removed coordinator misses key changes, so only a voter's reply ends this suspension, and
+  // neither a timeout nor a reboot does.
+  bool is_unconfigured_ = directory_.HasUnconfiguredMarker();
+  std::string marker_error_;
   TimePoint erasure_time_;   // The earliest at which the coordinator may be removed.
   uint32_t exit_count_ = 0;  // Of the nodes, since their files last changed.
   std::string exit_error_;

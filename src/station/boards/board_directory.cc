@@ -226,6 +226,16 @@ Status BoardDirectory::RemoveNode(net::NodeRole role) const {
   return ListRoles().empty() ? CreateKey() : Status();
 }
 
+bool BoardDirectory::HasUnconfiguredMarker() const {
+  return fs::exists(GetUnconfiguredMarkerFile());
+}
+
+Status BoardDirectory::SetUnconfiguredMarker(bool is_present) const {
+  if (is_present == HasUnconfiguredMarker()) return {};
+  return is_present ? WriteFileAtomically(GetUnconfiguredMarkerFile(), {}, 0600)
+                    : RemoveTree(GetUnconfiguredMarkerFile());
+}
+
 Status BoardDirectory::EraseRemovedNodes() const {
   CODEDLM_RETURN_IF_ERROR(RemoveTree(GetStagingDirectory()));
   for (const net::NodeRole role : {net::NodeRole::kCoordinator, net::NodeRole::kDevice}) {

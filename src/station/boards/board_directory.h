@@ -15,6 +15,7 @@ namespace codedlm::station {
 //   root-ca.pem                from the join file
 //   coordinator/, device/      the directories of the nodes that a station has given it
 //   removed-ROLE/              the directory of a removed node, until its data is erased
+//   unconfigured               present while the voters' configuration lacks the coordinator
 //   data/                      what a node's configuration has under /var/lib/codedlm
 class BoardDirectory {
  public:
@@ -36,6 +37,9 @@ class BoardDirectory {
   Status InstallNode(const proto::NodeFiles& files) const;
   Status RemoveNode(net::NodeRole role) const;
 
+  bool HasUnconfiguredMarker() const;
+  Status SetUnconfiguredMarker(bool is_present) const;
+
  private:
   BoardDirectory(std::filesystem::path path, std::string serial)
       : path_(std::move(path)), serial_(std::move(serial)) {}
@@ -44,6 +48,7 @@ class BoardDirectory {
     return path_ / net::GetRoleName(role);
   }
   std::filesystem::path GetRootCaFile() const { return path_ / "root-ca.pem"; }
+  std::filesystem::path GetUnconfiguredMarkerFile() const { return path_ / "unconfigured"; }
   std::filesystem::path GetStagingDirectory() const { return path_ / "staging"; }
   std::filesystem::path GetRemovedDirectory(net::NodeRole role) const {
     return path_ / ("removed-" + std::string(net::GetRoleName(role)));
