@@ -10,6 +10,10 @@ the devices, the rollback installed it again, and the station stayed paused. The
 **Fix.** If no coordinator's board has the files of that directory, the command takes the former `station.toml` from a coordinator, as
 for a [restored backup](stale-directory-restores-api-key.md).
 
-**Cost.** If no coordinator answers or reports its file, a rollback still has only the directory's.
+**Still open.** If no coordinator answers, the update needs `--new-api-key --all-at-once`, and its rollback installs the enrolled edit again. The former
+file is then only on the coordinators' boards, whose reports have only its digest, so the command cannot restore it. A copy that `enroll` keeps could be outdated,
+and a refusal would block the repair of coordinators that cannot start. Adding the file to the boards' reports was not tried.
+`test_rollback_undoes_an_enrolled_edit_if_no_coordinator_answers` is expected to fail. Coordinators that answer but do not report the file
+[stop the update](enroll-hides-move-on-former-version.md).
 
 **Test.** `test_update_compares_station_toml_with_the_boards` in `tests/boards/test_update_record.py`.

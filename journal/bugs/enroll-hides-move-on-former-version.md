@@ -10,6 +10,6 @@ its checks saw no change.
 **Fix.** The command refuses if running coordinators have other files than the directory and do not report them.
 
 **Cost.** Such a station must be upgraded before the update. If no coordinator answers, `--new-api-key --all-at-once` still relies on the
-operator's comparison.
+operator's comparison, which has the cause of [an open bug](enroll-disables-update-rollback.md).
 
 **Test.** `test_update_needs_the_station_toml_that_the_coordinators_have`.

@@ -5,9 +5,12 @@ import shutil
 import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
 from test_outdated_directory import APPROVAL, set_up_station
+from test_removed_coordinator import BOARD_REPORT_FILTER
+from test_update_record import DEVICE_OPTIONS
 from test_update_unverified_nodes import UPDATE
 
 from load_tool.errors import LoadToolError
+from load_tool.station import run_command
 
 pytestmark = requires_root
 
@@ -77,6 +80,18 @@ def test_rename_concerns_a_stopped_coordinator(network):
             network.run_codedlm(*update)
 
 
+def test_rename_concerns_an_undiscovered_coordinator(network):
+    set_up_station(network, 1)
+    update = (*UPDATE, "--directory", enroll_renamed_station(network))
+    device = network.boards[-1]
+    run_command("nft", "-f", "-", input_text=BOARD_REPORT_FILTER)
+    run_command("nft", f"insert rule ip operator input ip saddr {device.address} accept")
+    with pytest.raises(LoadToolError, match="no board with the join file runs coordinator 0"):
+        network.run_codedlm(*update)
+    run_command("nft", "delete", "table", "ip", "operator")
+    assert "Boards updated: 1." in network.run_codedlm(*update)
+
+
 def test_rename_needs_no_spec_from_the_coordinators(network):
     [coordinator] = set_up_station(network, 1)
     # GET /v1/boards/spec then fails, as on versions up to 0.3.0.
@@ -93,3 +108,17 @@ def test_update_undoes_the_enrolled_host_of_the_only_coordinator(network):
     assert "Boards updated: 0." in network.run_on_station(*UPDATE)
     network.run_on_station("status")
     network.check_answer()
+
+
+@pytest.mark.xfail(
+    reason="only a coordinator has the former station.toml", raises=AssertionError, strict=True
+)
+def test_rollback_undoes_an_enrolled_edit_if_no_coordinator_answers(network):
+    set_up_station(network, 1)
+    network.edit_spec(COORDINATOR_HOSTS[0], NEW_HOST)
+    network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}memory_bytes = 900000000000000\n")
+    network.run_on_station("enroll")
+    with pytest.raises(LoadToolError, match="device exited"):
+        network.run_on_station(*UPDATE, "--new-api-key")
+    config_file = network.boards[-1].directory / "device/device.toml"
+    assert "900000000000000" not in config_file.read_text()

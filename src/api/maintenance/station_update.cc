@@ -247,6 +247,12 @@ class StationUpdate {
     return !are_admissions_known_ || admitted_board_nodes_.contains(station::FormatNodeName(node));
   }
 
+  bool HasMissingCoordinatorBoard() const {
+    return std::ranges::any_of(change_.missing_nodes, [this](const station::NodeName& node) {
+      return node.role == net::NodeRole::kCoordinator && MayHaveBoard(node);
+    });
+  }
+
   bool HasEnrolledFiles(const station::ReportingBoard& board) const {
     const auto changed_files = installer_.ListChangedFiles(board);
     return changed_files.IsOk() && changed_files->empty();
@@ -306,10 +312,7 @@ class StationUpdate {
   Result<std::string> FindInstalledSpec(StationClient& client) {
     const ReportingBoards coordinators = SelectCoordinatorBoards(change_.boards);
     const bool has_undiscovered_coordinator =
-        !change_.boards.empty() && !change_.status.is_null() &&
-        std::ranges::any_of(change_.missing_nodes, [this](const station::NodeName& node) {
-          return node.role == net::NodeRole::kCoordinator && MayHaveBoard(node);
-        });
+        !change_.boards.empty() && !change_.status.is_null() && HasMissingCoordinatorBoard();
     const auto has_enrolled_spec = std::bind_front(&StationUpdate::HasEnrolledSpec, this);
     if ((coordinators.empty() && !has_undiscovered_coordinator) ||
         std::ranges::any_of(coordinators, has_enrolled_spec)) {
@@ -507,7 +510,8 @@ class StationUpdate {
     if (record_.former_status.is_null()) record_.former_status = change_.status;
     needs_drain_ = !change_.status.is_null() && GetText(change_.status, "health") != "paused";
     return is_resumed_ ? record_.SaveProgress()
-                       : record_.BeginUpdate(former_text, SelectCoordinatorBoards(change_.boards));
+                       : record_.BeginUpdate(former_text, SelectCoordinatorBoards(change_.boards),
+                                             HasMissingCoordinatorBoard());
   }
 
   Status ApplyNewFiles(StationClient& former_client) {

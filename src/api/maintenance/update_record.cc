@@ -113,14 +113,15 @@ Status UpdateRecord::RecordSentFiles() const {
 }
 
 Status UpdateRecord::BeginUpdate(const std::string& former_spec_text,
-                                 const std::vector<station::ReportingBoard>& coordinators) {
+                                 const std::vector<station::ReportingBoard>& coordinators,
+                                 bool has_missing_coordinator_board) {
   const fs::path copy = former_directory_.GetTemplateDirectory();
   CODEDLM_RETURN_IF_ERROR(SaveProgress());
   CODEDLM_RETURN_IF_ERROR(RemoveRecordEntry(GetSentDirectory()));
   CODEDLM_RETURN_IF_ERROR(CopyTemplateDirectory(copy));
   CODEDLM_RETURN_IF_ERROR(WriteRecordFile(copy / station::kSpecFileName, former_spec_text));
   // After `codedlm enroll`, the template directory can have a name that the boards lack.
-  if (!coordinators.empty() &&
+  if ((!coordinators.empty() || has_missing_coordinator_board) &&
       std::ranges::none_of(coordinators, [&](const station::ReportingBoard& board) {
         return HasTemplateFiles(board.nodes[0], copy);
       })) {

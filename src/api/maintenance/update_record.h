@@ -37,7 +37,8 @@ class UpdateRecord {
 
   // Each of these four is durable, and leaves a valid record if it is interrupted.
   Status BeginUpdate(const std::string& former_spec_text,
-                     const std::vector<station::ReportingBoard>& coordinators);
+                     const std::vector<station::ReportingBoard>& coordinators,
+                     bool has_missing_coordinator_board);
   Status SaveProgress() const;
   Status RecordSentFiles() const;  // Call this before a board gets the template directory's files.
   Status EndUpdate();
