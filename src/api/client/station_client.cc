@@ -170,12 +170,16 @@ Result<Json> StationClient::FetchJsonOnce(const net::HttpRequest& request) const
 
 Result<Json> StationClient::FetchJson(const net::HttpRequest& request) {
   std::string reasons;
+  Status refusal;
   for (size_t attempt = 0; attempt < urls_.size(); ++attempt) {
     Result<Json> json = FetchJsonOnce(request);
-    if (json.GetStatus().GetCode() != StatusCode::kUnavailable) return json;
+    const StatusCode code = json.GetStatus().GetCode();
+    if (code != StatusCode::kUnavailable && code != StatusCode::kPermissionDenied) return json;
+    if (code == StatusCode::kPermissionDenied && refusal.IsOk()) refusal = json.GetStatus();
     reasons += "\n  " + json.GetStatus().GetMessage();
     SelectNextCoordinator();
   }
+  CODEDLM_RETURN_IF_ERROR(refusal);
   return MakeError(StatusCode::kUnavailable, "no coordinator is available:{}", reasons);
 }
 

@@ -43,7 +43,8 @@ class StationClient {
   net::HttpRequest AuthorizeRequest(net::HttpRequest request) const;
   Result<Json> FetchJsonOnce(
       const net::HttpRequest& request) const;  // From the current coordinator.
-  // Calls each coordinator in turn until one is available.
+  // Calls each coordinator in turn until one is available and accepts the key, because one with
+  // outdated files refuses the administrator's. If none does, returns the first refusal, if any.
   Result<Json> FetchJson(const net::HttpRequest& request);
 
   const net::ServerUrl& GetCurrentUrl() const { return urls_[url_index_]; }
