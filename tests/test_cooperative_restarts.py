@@ -4,13 +4,15 @@ import re
 import shutil
 import socket
 from contextlib import suppress
+from functools import partial
 
 import pytest
 
-from load_tool.api_client import ApiClient, HttpStatusError
+from load_tool.api_client import CONNECTION_ERRORS, ApiClient, HttpStatusError
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command, start_station
+from test_member_keys import fetch_final_status
 
 ONE_DEVICE = ("--devices", 1, "-k", 1, "-f", 0)
 ONE_COORDINATOR = ("--coordinators", 1, *ONE_DEVICE)
@@ -129,3 +131,43 @@ def test_restarted_coordinator_never_has_a_removed_peer(cooperative, tiny_model)
         north.kill_nodes(north.coordinators, with_store_members=True)
         north.start_node(north.coordinators[0])  # Alone, it cannot read the store.
         assert wait_until(list_station_names, "the coordinator answers") == ["north"]
+
+
+def check_member_key_is_refused(replica, key):
+    with pytest.raises(HttpStatusError, match="HTTP 401"):
+        ApiClient(replica.url, key).fetch_json("/v1/models")
+
+
+@pytest.mark.parametrize("command", [("sync",), ("remove", "north", "--yes")])
+def test_confirmed_removal_is_resent_after_a_loss_of_the_store(cooperative, tiny_model, command):
+    with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as north:
+        key = run_cooperative_command(cooperative, "key", "create", "Ana")
+        run_cooperative_command(cooperative, "cooperative", "remove", "north", "--yes")
+        north.kill_nodes([*north.coordinators, *north.devices])
+        # Without the device's witness, the station reports no loss.
+        for name in ("store", "witness"):
+            [path] = north.directory.rglob(name)
+            run_command("rm", "--recursive", path)
+        north.start_node(north.devices[0])
+        start_coordinator(north)
+        assert wait_until(lambda: fetch_final_status(north, key), "the store is read") == 200
+        run_cooperative_command(cooperative, "cooperative", *command)
+        check_member_key_is_refused(north.replicas[0], key)
+
+
+def test_revocation_skips_a_coordinator_with_another_administrator_key(cooperative, tiny_model):
+    with start_station(tiny_model, cooperative / "stations/north", ONE_DEVICE) as north:
+        key = run_cooperative_command(cooperative, "key", "create", "Ana")
+        north.kill_nodes(north.coordinators[:1])
+        former_key = "sk-" + "0" * 64
+        (north.directory / "coordinator-0/api-key").write_text(former_key)
+        north.start_node(north.coordinators[0])
+
+        def has_store(client):
+            with suppress(*CONNECTION_ERRORS):
+                return client.fetch_json("/v1/boards")
+
+        for client in (ApiClient(north.replicas[0].url, former_key), *north.replicas[1:]):
+            wait_until(partial(has_store, client), f"{client.url} has the store")
+        run_cooperative_command(cooperative, "key", "revoke", "Ana")
+        check_member_key_is_refused(north.replicas[1], key)

@@ -28,7 +28,8 @@ Result<std::map<std::string, bool>> MapNamesToActivity(station::CooperativeRegis
 }
 
 Result<SyncReport> SynchronizeAndReport(station::CooperativeRegistry& cooperative) {
-  CODEDLM_ASSIGN_OR_RETURN(SyncReport report, SynchronizeStations(cooperative));
+  CODEDLM_ASSIGN_OR_RETURN(SyncReport report,
+                           SynchronizeStations(cooperative, /*resends_removals=*/true));
   fmt::print(stderr, "{}", FormatSyncReport(report));
   return report;
 }

@@ -23,24 +23,9 @@ Result<Json> PostRegistryUpdate(StationClient& client, const cooperative::Regist
   return client.FetchJson({"POST", "/v1/registry", {}, body});
 }
 
-// Sends the removals of all names that `station` has had, because it obeys only that of the name
-// in its configuration. `former_records` has one record for each of those names.
-Status DeliverRemoval(const station::StationDirectory& station,
-                      const std::set<std::string>& signed_records,
-                      const std::vector<cooperative::RegistryRecord>& former_records) {
-  // The marker lists what was confirmed, so it does not apply to a later removal of this station.
-  // After a single removal it is only the signed record, as in version 0.3.0.
-  std::set<std::string> marker_entries = signed_records;
-  if (former_records.size() > 1) {
-    for (const auto& record : former_records) marker_entries.insert(record.name);
-  }
-  const std::filesystem::path marker_file = station.GetPath() / kRemovalMarkerFileName;
-  const Result<Bytes> marker = ReadFile(marker_file);
-  if (marker.IsOk() && std::ranges::all_of(marker_entries, [&](const std::string& entry) {
-        return ViewText(*marker).find(entry) != std::string_view::npos;
-      })) {
-    return {};
-  }
+Status PostRemovalRecords(const station::StationDirectory& station,
+                          const std::set<std::string>& signed_records,
+                          const std::vector<cooperative::RegistryRecord>& former_records) {
   constexpr std::string_view kMissingRecordMessage =
       "its directory has no record of the removal to send, so switch the station off";
   if (signed_records.empty()) return MakeError(StatusCode::kNotFound, "{}", kMissingRecordMessage);
@@ -55,6 +40,32 @@ Status DeliverRemoval(const station::StationDirectory& station,
   if (is_removed != true) {
     return MakeError(StatusCode::kConflict, "its version ignores a removal; upgrade it");
   }
+  return {};
+}
+
+// Sends the removals of all names that `station` has had, because it obeys only that of the name
+// in its configuration. `former_records` has one record for each of those names.
+Status DeliverRemoval(const station::StationDirectory& station,
+                      const std::set<std::string>& signed_records,
+                      const std::vector<cooperative::RegistryRecord>& former_records,
+                      bool resends_removals) {
+  // The marker lists what was confirmed, so it does not apply to a later removal of this station.
+  // After a single removal it is only the signed record, as in version 0.3.0.
+  std::set<std::string> marker_entries = signed_records;
+  if (former_records.size() > 1) {
+    for (const auto& record : former_records) marker_entries.insert(record.name);
+  }
+  const std::filesystem::path marker_file = station.GetPath() / kRemovalMarkerFileName;
+  const Result<Bytes> marker = ReadFile(marker_file);
+  const bool is_confirmed =
+      marker.IsOk() && std::ranges::all_of(marker_entries, [&](const std::string& entry) {
+        return ViewText(*marker).find(entry) != std::string_view::npos;
+      });
+  if (is_confirmed && !resends_removals) return {};
+  const Status status = PostRemovalRecords(station, signed_records, former_records);
+  // A station that has confirmed its removal may have been switched off or set up again since.
+  if (is_confirmed) return {};
+  CODEDLM_RETURN_IF_ERROR(status);
   return WriteFileAtomically(marker_file,
                              {ViewBytes(fmt::to_string(fmt::join(marker_entries, "\n")))});
 }
@@ -154,7 +165,8 @@ void ReportUnlistedStations(station::CooperativeRegistry& cooperative, SyncRepor
 }
 
 // Adds the removed stations that have not confirmed their removal, by the name of the directory.
-void DeliverRemovals(station::CooperativeRegistry& cooperative, SyncReport& report) {
+void DeliverRemovals(station::CooperativeRegistry& cooperative, bool resends_removals,
+                     SyncReport& report) {
   const cooperative::Registry& registry = cooperative.GetRegistry();
   std::map<std::string, std::future<Status>> removals;
   auto stations = cooperative.GetDirectory().ListStations();
@@ -172,7 +184,8 @@ void DeliverRemovals(station::CooperativeRegistry& cooperative, SyncReport& repo
         station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false);
     if (!active_records.empty() && !station::WasStationRemoved(station, registry)) continue;
     removals[name] = std::async(std::launch::async, DeliverRemoval, station,
-                                station::SaveRemovalRecords(station, registry), former_records);
+                                station::SaveRemovalRecords(station, registry), former_records,
+                                resends_removals);
   }
   for (auto& [name, removal] : removals) {
     const Status status = removal.get();
@@ -182,7 +195,8 @@ void DeliverRemovals(station::CooperativeRegistry& cooperative, SyncReport& repo
 
 }  // namespace
 
-Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative) {
+Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative,
+                                       bool resends_removals) {
   CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
   // A reply can replace the record of a removal with that of the station's successor.
   cooperative.SaveAllRemovalRecords();
@@ -197,7 +211,7 @@ Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative
   }
   ReportUnlistedStations(cooperative, report);
   // These come second, because the replies may contain removals that a restored backup lacks.
-  DeliverRemovals(cooperative, report);
+  DeliverRemovals(cooperative, resends_removals, report);
   return report;
 }
 

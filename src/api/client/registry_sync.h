@@ -17,8 +17,10 @@ struct SyncReport {
 };
 
 // Saves the registry, and exchanges records with all stations of the cooperative at once. A removed
-// station gets only its removal, until it has confirmed that or its directory is gone.
-Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative);
+// station gets only its removal, until it has confirmed that or its directory is gone. With
+// `resends_removals`, it also gets a confirmed one, which a restored store may lack.
+Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative,
+                                       bool resends_removals = false);
 
 std::string FormatSyncReport(const SyncReport& report);
 
