@@ -39,3 +39,11 @@ def test_maintenance_state_lists_held_requests_by_their_api_ids(launch_station):
     with replica.send_request("POST", "/v1/completions", LONG_REQUEST):
         [request] = replica.fetch_json("/v1/requests")["data"]
         assert replica.fetch_json("/v1/maintenance")["held_request_ids"] == [request["id"]]
+
+
+def test_coordinator_drain_ignores_a_client_that_the_station_drain_holds(launch_station):
+    station = launch_station()
+    run_codedlm(station, "drain", "--station")
+    with station.replicas[1].send_request("POST", "/v1/completions", LONG_REQUEST) as response:
+        assert response.status == 200
+        run_codedlm(station, "drain", "--coordinator=1", "--timeout-seconds=60")

@@ -155,6 +155,9 @@ Result<std::string> AdvanceCoordinatorDrain(const StationClient& client, size_t 
     if (!text.empty() && !HasOtherFormerCoordinator(status, id)) return text;
     // These requests may be waiting for the upgrade of this coordinator.
     held_ids = station.value("held_request_ids", RequestIds());
+  } else if (state.value("is_station_drained", false)) {
+    // These requests wait for the end of the station's drain, which permits any restart.
+    held_ids = state.value("held_request_ids", RequestIds());
   }
   if (state.at("owned_requests") == 0 && state.at("open_answers") <= held_ids.size()) {
     if (state.at("open_answers") == 0) return std::string();

@@ -1,0 +1,8 @@
+# A rolling `station update` failed on a drained station if a client waited
+
+- **Found by.** An independent tester of the operator's tools (a model).
+- **How it showed.** After `drain --station`, one user's question made the update wait for its whole timeout and roll back.
+- **Cause.** The coordinator's drain waited for the client, whose request waited for `resume`. Held requests were exempt only [in a partly upgraded station](held-request-ends-coordinator-drain.md).
+- **Fix.** They are also exempt while the station is drained.
+- **Cost.** The restart breaks that client's connection, as with `--all-at-once`, so it must reconnect.
+- **Test.** `test_coordinator_drain_ignores_a_client_that_the_station_drain_holds` in `tests/api/test_drains.py`.
