@@ -38,4 +38,5 @@ def test_command_ends_once_no_coordinator_is_recovering(final_state):
         finally:
             server.shutdown()
     assert "The store runs again" in result.stdout, result.stderr
+    assert "codedlm cooperative sync" in result.stdout
     assert pending_states == []

@@ -33,7 +33,9 @@ Status AcceptStoreLoss(api::StationClient& client) {
   CODEDLM_RETURN_IF_ERROR(WaitForStore(client));
   fmt::print(
       "The store runs again. Check 'codedlm key list' and 'codedlm evidence list': revoke each "
-      "key again whose revocation was lost, and replace each board whose exclusion was lost.\n");
+      "key again whose revocation was lost, and replace each board whose exclusion was lost.\n"
+      "In a cooperative, run 'codedlm cooperative sync', which restores the revocations of member "
+      "keys.\n");
   return {};
 }
 
