@@ -5,7 +5,9 @@
   but took it for a manually installed host, and kept no record of it.
 - **Cause.** The board's index in `first-boards.toml` came from the edited `station.toml`, in which another coordinator shifts the devices.
 - **Fix.** The index comes from the `station.toml` before the edit.
-- **Limit.** The file names no nodes, so a later update has the shifted index. That matters only for a board that has still reached neither a
-  coordinator nor the operator's computer on TCP port 7400, which the guide requires.
+- **Still open.** The file names no nodes, so a later update has the shifted index. That matters only for a board that has still reached neither a
+  coordinator nor the operator's computer on TCP port 7400, which the guide requires. A rule without the index [blocked updates for good](lost-first-board-blocks-updates.md).
+  Adding the nodes' names to the file was not tried, and would help no existing station.
+  `test_update_after_an_added_coordinator_remembers_an_unrecorded_board` is expected to fail.
 - **Cost.** None.
 - **Test.** `test_update_that_adds_a_coordinator_remembers_an_unrecorded_board` in `tests/boards/test_update_unverified_nodes.py`.

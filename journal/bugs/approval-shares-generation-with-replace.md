@@ -17,8 +17,10 @@ its generation. A coordinator therefore accepts the generation of an approval on
 **Cost.** Generations can have gaps. Versions up to 0.3.0 ignore the key, so their approvals do not use it, and they accept both certificates. After
 the upgrade, a host that shares an approved board's generation is refused until `replace` is repeated.
 
-**Limit.** If `replace` ran twice without the station, its second certificate has a higher generation than the next approval. It counts as a later
-replacement, and revokes the approved board when it connects. The slot still has only one valid certificate.
+**Still open.** If `replace` ran twice without the station, its second certificate has a higher generation than the next approval without `--directory`. It counts as a later
+replacement, and revokes the approved board when it connects. The slot still has only one valid certificate. No fix is possible while `replace` works
+offline: the station sees the same certificate if the second `replace` followed the approval, and must then accept it. The boards have no reliable clock to order the two.
+`test_page_approval_revokes_the_certificate_of_a_second_offline_replace` is expected to fail.
 
 **Tests.** `test_approval_revokes_the_certificate_of_an_earlier_replace`, `test_no_generation_of_a_coordinator_is_issued_twice`, and
 `RequestLogTest.ApprovalRevokesOtherKeysOfItsGenerationAlsoAfterAReinstatement`.

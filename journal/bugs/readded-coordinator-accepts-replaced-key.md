@@ -19,7 +19,7 @@ board would block that id for good.
 **Cost.** `unfinished-update/` remains after a removal. Adding the table again without the former board exits 1 until a board is approved.
 
 **Still open.** A former board that returns after that failure accepts its former key until the next update or approval, as does any coordinator
-that [missed a key change](returned-coordinator-keeps-old-key.md). Four designs were checked against the code. None was
+that [missed a key change](returned-coordinator-keeps-old-key.md) or whose [card is restored](one-stale-key-blocks-revocation.md) from before one. Four designs were checked against the code. None was
 implemented, because none is both small and safe:
 
 - *An existing record.* Heartbeats have no digest of the key. An admission has one only for an approved coordinator, and a key change does not renew it.

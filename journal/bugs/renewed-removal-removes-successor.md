@@ -6,6 +6,8 @@
   high serial as soon as one station had replied. That station need not know the successor.
 - **Fix.** An old removal is signed again only when an active record with the same name and CA has replaced it. A removal is
   delivered only to the directory with its CA.
-- **Cost.** A stale copy can undo an old removal for one round of its own sync, or, if it still runs 0.3.0, until the next sync of
-  an upgraded copy.
-- **Test.** `RegistryTest.ARemovalThatLosesIsRememberedOnlyForItsCa`. The tester's script, which needs version 0.3.0, passes.
+- **Still open.** A stale copy can undo a removal of version 0.3.0 or earlier at the other stations until the next sync of an upgraded copy. If
+  it is upgraded itself, that lasts at most one round of its own sync. The first fix was the failed attempt: the store and earlier versions keep
+  only the highest serial of a name, and raising that of an old removal is what removed the successor.
+- **Tests.** `RegistryTest.ARemovalThatLosesIsRememberedOnlyForItsCa`. The tester's script, which needs version 0.3.0, passes.
+  `RegistryTest.KnownIssueStaleCopyOutranksARemovalOfAnEarlierVersion` is expected to fail.

@@ -20,7 +20,9 @@ afterwards. One old board beside a broken third coordinator still blocked the st
 ## Cost
 
 A coordinator that was installed by hand with too low a generation is now refused, and must be replaced again. A voter that was down during
-the approval knows nothing of it.
+the approval knows nothing of it, which blocks nothing: the successor gets no store until that voter has returned or is replaced too. In one trial,
+that voter and the old board served while the successor waited for its address, and no acknowledged request was lost. That is an
+[abandoned approval](stale-replacement-erases-store.md).
 
 ## Tests
 

@@ -26,7 +26,8 @@ the hosts have the new key.
 
 **Still open.** `enroll` from a backup writes the backup's key if no coordinator answers, or if the backup lacks a finished setup or the files of
 `coordinator-0`. So does an offline `replace` outside a cooperative. Without an answer no fix is possible: a backup has the same bytes as the directory
-had while it was current, and both commands must work without a station.
+had while it was current, and both commands must work without a station. Without the files of `coordinator-0`, a probe with `authority/api-key` is possible, but
+a refusal would lock out an operator who has only that backup: `station update --new-api-key` needs those files, and `enroll` is what restores them. It was not implemented.
 
 **Test.** `tests/boards/test_outdated_directory.py`, and `test_enroll_writes_no_replaced_key` in `tests/boards/test_update_keys.py`, whose cases
 without a coordinator and without the key of `coordinator-0` are expected to fail.

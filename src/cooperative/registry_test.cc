@@ -6,6 +6,7 @@
 
 #include "base/temporary_directory.h"
 #include "cooperative/member_key.h"
+#include "cooperative/registry.pb.h"
 #include "cooperative/signature.h"
 
 namespace codedlm::cooperative {
@@ -91,6 +92,23 @@ TEST_F(RegistryTest, ARemovalThatLosesIsRememberedOnlyForItsCa) {
   SendRecords(remover, registry_);
   EXPECT_TRUE(registry_.HasSeenRemoval(registry_.GetRecords().at(station.name)));
   EXPECT_FALSE(registry_.HasSeenRemoval({.name = station.name, .coordinator_ca = "new"}));
+}
+
+TEST_F(RegistryTest, KnownIssueStaleCopyOutranksARemovalOfAnEarlierVersion) {
+  proto::RegistryRecordValue removal;
+  removal.set_name("station/south");
+  removal.set_serial(1000);  // Up to version 0.3.0, this is the time.
+  removal.set_is_revoked(true);
+  removal.set_coordinator_ca("ca");
+  const std::string signed_removal =
+      SignMessage(*key_, "registry record 1", removal.SerializeAsString());
+  ASSERT_TRUE(registry_.MergeRecord(signed_removal).IsOk());
+  Registry stale_copy(key_);
+  ASSERT_TRUE(
+      stale_copy.SignRecord(*key_, {.name = removal.name(), .coordinator_ca = "ca"}, 2000).IsOk());
+  SendRecords(stale_copy, registry_);
+  const bool is_revoked = registry_.GetRecords().at(removal.name()).is_revoked;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_revoked), "is_revoked");
 }
 
 TEST_F(RegistryTest, OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced) {

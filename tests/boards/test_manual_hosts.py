@@ -24,6 +24,16 @@ def install_node(network, host, role, node_id):
     host.start_program(get_binary_path(), role, "--config", host.directory / f"{role}.toml")
 
 
+def check_manual_device_is_refused(network):
+    host = network.add_board("manual")
+    install_node(network, host, "device", 0)
+    wait_until(
+        lambda: any(text in host.read_log() for text in ("revoked", "serving slot")),
+        "the coordinator accepts or refuses the host",
+    )
+    assert "serving slot" not in host.read_log()
+
+
 def test_replacement_of_a_coordinator_outranks_an_approved_board(network):
     network.create_station(*ONE_DEVICE, *RELATIVE_DATA, coordinator_count=2)
     first_board = [network.add_board(serial).switch_on() for serial in "abc"][1]
@@ -184,11 +194,24 @@ def test_approval_revokes_the_certificate_of_an_earlier_replace(
     network.wait_for_states()
     spare.switch_off()
     network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})
+    check_manual_device_is_refused(network)
 
-    host = network.add_board("manual")
-    install_node(network, host, "device", 0)
-    wait_until(
-        lambda: any(text in host.read_log() for text in ("revoked", "serving slot")),
-        "the coordinator accepts or refuses the host",
-    )
-    assert "serving slot" not in host.read_log()
+
+@pytest.mark.xfail(
+    reason="the station does not know the issued generations", raises=AssertionError, strict=True
+)
+def test_page_approval_revokes_the_certificate_of_a_second_offline_replace(network):
+    network.create_station(*ONE_DEVICE, *RELATIVE_DEVICE_DATA, coordinator_count=1)
+    coordinator, device = (network.add_board(serial).switch_on() for serial in "ab")
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
+    device.switch_off()
+    coordinator.switch_off()
+    for _ in range(2):
+        network.run_on_station("replace", "--device", 0)
+    coordinator.switch_on()
+    network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})
+    network.add_board("spare").switch_on()
+    network.wait_for_pending("spare")
+    network.connect_client().fetch_json("/v1/boards/spare/approve", "POST", {"device": 0})
+    network.wait_for_states()
+    check_manual_device_is_refused(network)

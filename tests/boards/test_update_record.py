@@ -170,3 +170,30 @@ def test_repetition_after_an_unconfirmed_rollback_keeps_all_at_once(network):
     # A rolling update would not restart the only device.
     with pytest.raises(LoadToolError, match=r"was rolled back.*device exited"):
         network.run_on_station(*UPDATE, "--timeout-seconds", 60)
+
+
+@pytest.mark.xfail(
+    reason="a record of version 0.3.0 has no digests", raises=AssertionError, strict=True
+)
+def test_former_version_record_from_before_a_later_update_is_not_rolled_back(network):
+    coordinator, device = set_up_two_boards(network)
+    station, record = network.directory / STATION, network.directory / "record"
+    shutil.copytree(station / "coordinator-0", record / "coordinator-0")
+    shutil.copy(station / "station.toml", record)
+    network.edit_spec(COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}notice = 'Later'\n")
+    network.run_on_station(*UPDATE, "--all-at-once")
+    record.rename(station / "unfinished-update")
+
+    device.switch_off()  # The recorded update then appears to be unfinished.
+    network.edit_spec(COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}listen_address = '192.0.2.1'\n")
+    installed_file = coordinator.directory / "coordinator/station.toml"
+    command = [get_binary_path(), *UPDATE, "--all-at-once", "--directory", station]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(
+                lambda: process.poll() is not None or "Later" not in installed_file.read_text(),
+                "the update ends or rolls back",
+            )
+        finally:
+            process.kill()
+    assert "Later" in installed_file.read_text()

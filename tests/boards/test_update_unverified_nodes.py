@@ -1,5 +1,6 @@
 """`station update` with an outdated record, or with nodes that it cannot discover."""
 
+import contextlib
 import fcntl
 import shutil
 import subprocess
@@ -196,7 +197,7 @@ def test_unrecorded_first_board_makes_no_manual_host_a_board(network):
     assert not (network.directory / STATION / "unfinished-update").exists()
 
 
-def test_update_that_adds_a_coordinator_remembers_an_unrecorded_board(network):
+def add_coordinator_without_device_reports(network):
     network.create_station(*ONE_DEVICE, coordinator_count=1)
     coordinator, device = [network.add_board(serial).switch_on() for serial in "ab"]
     # The store then records no serial.
@@ -207,6 +208,18 @@ def test_update_that_adds_a_coordinator_remembers_an_unrecorded_board(network):
         spec_file.write(f"\n[[coordinators]]\nhost = '{COORDINATOR_HOSTS[1]}'\n")
     block_reports(device)
     with pytest.raises(LoadToolError, match="no board with the join file runs device 0"):
+        network.run_on_station(*UPDATE)
+
+
+def test_update_that_adds_a_coordinator_remembers_an_unrecorded_board(network):
+    add_coordinator_without_device_reports(network)
+    assert (network.directory / STATION / "unfinished-update").exists()
+
+
+@pytest.mark.xfail(reason="first-boards.toml names no nodes", raises=AssertionError, strict=True)
+def test_update_after_an_added_coordinator_remembers_an_unrecorded_board(network):
+    add_coordinator_without_device_reports(network)
+    with contextlib.suppress(LoadToolError):
         network.run_on_station(*UPDATE)
     assert (network.directory / STATION / "unfinished-update").exists()
 
