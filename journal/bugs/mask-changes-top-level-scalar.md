@@ -1,6 +1,6 @@
 # `-18` became `[18]`, and `No` became `{"result": true}`
 
-An independent tester (a model) found it on a station with SmolLM2-135M, in plain use.
+An independent tester (a model) found it on a station with SmolLM2-135M, in plain use. **It is fixed only in part: that tester's `-18` gets a 422, but its `No` still becomes `true`.**
 
 **Cause.** Where the whole answer had to be an array or an object, the mask opened it without reading the model's own text.
 
@@ -10,7 +10,14 @@ An independent tester (a model) found it on a station with SmolLM2-135M, in plai
 **Cost.** A few passes for the first word of prose, and up to 32 for the container. A member of the opposite meaning, as in `No` and `{"is_cold": true}`, gets a 422.
 Of 80 model-written requests for such answers to SmolLM2-135M and 360M, 6 wrong answers became invalid, and no right one (model-labelled).
 
-**Limits.** A container that exceeds the lookahead's 32 tokens is not compared. Nor is a value that the model writes after a further replacement inside it, such as that of a name.
-Both belong to [the open remainder](mask-chooses-other-value.md#third-fix-empty-values-and-cut-sentences).
+**Still open.** A container that exceeds the lookahead's 32 tokens is not compared. Nor is a value that the model writes after a further replacement inside it, where the tokens no longer show the discarded text.
+After `No`, SmolLM2-135M's lookahead is `{smol}`, and `true` follows only once the mask has written the name.
 
-**Test.** `TopLevelContainerKeepsTheModelsScalarAnswer` in `src/model/sampling/model_value_test.cc`.
+**Failed attempts.** Two stricter rules were built, and run on the 41 of those 80 requests that finish.
+
+| The lookahead's container must | Newly invalid | Of those, with a changed value |
+|---|---|---|
+| state the same boolean | 16 | 2 |
+| need no further replacement | 27 | 4 |
+
+**Test.** `TopLevelContainerKeepsTheModelsScalarAnswer` in `src/model/sampling/model_value_test.cc`. The expected failure is `KnownIssueScalarAnswerChangesAfterAFurtherReplacement`.

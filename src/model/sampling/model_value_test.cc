@@ -1029,6 +1029,15 @@ TEST(ModelValueTest, TopLevelContainerKeepsTheModelsScalarAnswer) {
   }
 }
 
+// The lookahead has no boolean, and the model writes one only after a further replacement.
+TEST(ModelValueTest, KnownIssueScalarAnswerChangesAfterAFurtherReplacement) {
+  const auto [text, last_token] =
+      GenerateFromTexts(R"({"type":"object"})", {"No", "{smol}", R"({"v":true})"}, /*seed=*/0,
+                        GetBoundaryCodec(), "{\"");
+  const bool is_inverted = last_token.error.empty() && text == R"({"v":true})";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_inverted), "is_inverted");
+}
+
 TEST(ModelValueTest, StringDoesNotKeepOnlyTheStartOfASentence) {
   const auto generate_answer = [](const char* replaced_text) {
     return GenerateFromTexts(R"({"type":"string"})", {"Hamlet is by Shakespeare.", replaced_text});
