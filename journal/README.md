@@ -115,6 +115,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [abandoned-revocation-revokes-new-key](bugs/abandoned-revocation-revokes-new-key.md): An abandoned `key revoke` later revoked the user's new key
 - [absent-former-voter-refuses-request](bugs/absent-former-voter-refuses-request.md): A voter of 0.2.0 that was down counted as upgraded, and later refused a request
 - [absent-old-coordinator-loses-call](bugs/absent-old-coordinator-loses-call.md): A coordinator of 0.3.0 that was down at the acknowledgment still lost or repeated a held call
+- [accept-loss-hides-member-revocation](bugs/accept-loss-hides-member-revocation.md): The advice of `store accept-loss` missed the revocations of member keys
 - [accept-loss-leaves-stale-mirrors](bugs/accept-loss-leaves-stale-mirrors.md): After `accept-loss`, two coordinators kept serving the former history
 - [accept-loss-reports-revision-zero](bugs/accept-loss-reports-revision-zero.md): `accept-loss` reported that every revision was lost, although it kept a disk
 - [accept-loss-waits-for-impaired-coordinator](bugs/accept-loss-waits-for-impaired-coordinator.md): `store accept-loss` waited for five minutes and failed if a coordinator was impaired or lacked the model
@@ -163,6 +164,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [damaged-database-stops-station](bugs/damaged-database-stops-station.md): One flipped bit in one voter's database stopped all three
 - [damaged-evidence-is-downloaded](bugs/damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
 - [damaged-leader-blocks-rejoin](bugs/damaged-leader-blocks-rejoin.md): An empty voter copied the leader's damaged database again and again
+- [damaged-marker-reports-total-loss](bugs/damaged-marker-reports-total-loss.md): A damaged marker makes a single voter report its intact store as lost
 - [dead-link-counts-as-delivery](bugs/dead-link-counts-as-delivery.md): An answer of which the client had received no token counted as delivered, and a batch deleted it.
 - [deep-call-refused](bugs/deep-call-refused.md): A valid required call of more than 32 levels got a 422
 - [delayed-state-confirms-lost-write](bugs/delayed-state-confirms-lost-write.md): A voter's outdated state could confirm a write that it had lost
@@ -171,6 +173,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [drain-allows-two-coordinators](bugs/drain-allows-two-coordinators.md): `drain` called two paused coordinators safe to restart at once
 - [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
 - [drained-coordinator-counts-as-successor](bugs/drained-coordinator-counts-as-successor.md): A drain counted a drained coordinator of the former version as a successor
+- [drained-station-blocks-update](bugs/drained-station-blocks-update.md): A rolling `station update` failed on a drained station if a client waited
 - [drained-station-starts-request](bugs/drained-station-starts-request.md): An answer started after `drain --station` had succeeded
 - [empty-continuation-exposes-reasoning](bugs/empty-continuation-exposes-reasoning.md): The continuation of an empty message returned its reasoning as content
 - [empty-option-takes-question-word](bugs/empty-option-takes-question-word.md): `ask --system=` took the question's first word as its value
@@ -260,19 +263,22 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-changes-non-ascii-number](bugs/mask-changes-non-ascii-number.md): The model's `½` became 1
 - [mask-changes-number-of-calls](bugs/mask-changes-number-of-calls.md): Text after a tool call made the mask add or drop a call
 - [mask-changes-time-zone](bugs/mask-changes-time-zone.md): "10:00 EST" was verified as equal to 10:00Z
+- [mask-changes-top-level-scalar](bugs/mask-changes-top-level-scalar.md): `-18` became `[18]`, and `No` became `{"result": true}`
 - [mask-chooses-other-value](bugs/mask-chooses-other-value.md): Where the model started a value that the schema forbids, the mask gave one with another meaning
 - [mask-chooses-union-tag](bugs/mask-chooses-union-tag.md): The tag `"unsafe"` of a union of objects became `"safe"`
 - [mask-completes-other-tag-as-call](bugs/mask-completes-other-tag-as-call.md): The mask completed `<tool_response>` as a further tool call
 - [mask-cuts-number-at-separator](bugs/mask-cuts-number-at-separator.md): The mask turned 1,200 kg into 1, and the answer finished with `stop`
 - [mask-discards-qualifier](bugs/mask-discards-qualifier.md): The mask discarded a qualifier, or changed a name that is data
-- [mask-discards-unquoted-data](bugs/mask-discards-unquoted-data.md): The mask discards unquoted data after a value
+- [mask-discards-unquoted-data](bugs/mask-discards-unquoted-data.md): The mask discarded unquoted data after a value
 - [mask-drops-call-after-stray-end-tag](bugs/mask-drops-call-after-stray-end-tag.md): A required call was lost after a stray end tag
 - [mask-drops-call-after-whitespace](bugs/mask-drops-call-after-whitespace.md): The mask dropped the model's own tool call after white space
+- [mask-drops-repeated-argument](bugs/mask-drops-repeated-argument.md): The mask dropped the further values of a repeated argument
 - [mask-drops-sign-of-quoted-number](bugs/mask-drops-sign-of-quoted-number.md): A quoted number lost its sign, fraction or magnitude
 - [mask-drops-symbols-of-string](bugs/mask-drops-symbols-of-string.md): For a string, the model's unquoted `+254700` became `"254700"`
 - [mask-extends-number-in-listed-string](bugs/mask-extends-number-in-listed-string.md): The mask turned "5 mg" into "500 mg" under an `enum`, and the answer finished with `stop`
 - [mask-fills-empty-call-tag](bugs/mask-fills-empty-call-tag.md): The mask turned an empty list of calls into a call
 - [mask-ignores-value-in-schema-object](bugs/mask-ignores-value-in-schema-object.md): A number in an object that started like a schema was replaced without a comparison
+- [mask-misjudges-restated-call](bugs/mask-misjudges-restated-call.md): A different call counted as a restatement, and a restatement as a different call
 - [mask-misses-short-listed-word](bugs/mask-misses-short-listed-word.md): The model's `"not ok at all"` became the listed `"ok"`
 - [mask-reads-text-as-binary](bugs/mask-reads-text-as-binary.md): A Hindi word for "unsafe" became the listed word for "safe"
 - [mask-refuses-capitalized-yes](bugs/mask-refuses-capitalized-yes.md): "Yes, plants need water" was invalid under an `enum` of "Yes" and "No"
@@ -304,6 +310,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [moved-data-restores-old-certificate](bugs/moved-data-restores-old-certificate.md): Moving the coordinators' `data_directory` brought their expired HTTPS certificates back
 - [moves-cancel-cache-round-timeout](bugs/moves-cancel-cache-round-timeout.md): A request whose cache needed a withholding device moved between owners, and could be refused within the fault budget.
 - [name-revocation-misses-reissued-key](bugs/name-revocation-misses-reissued-key.md): A revocation by name missed a replacement key from a computer whose clock was ahead
+- [new-voter-writes-epoch-zero](bugs/new-voter-writes-epoch-zero.md): A new voter discarded its fresh copy, and a recovery started again
 - [no-acknowledgement-with-peer](bugs/no-acknowledgement-with-peer.md): With one voter and most devices down, no request is acknowledged, although a peer station could run it
 - [node-id-reinterpreted](bugs/node-id-reinterpreted.md): `--device 010` named device 8, and an empty id named device 0
 - [non-voter-waits-for-silent-voter](bugs/non-voter-waits-for-silent-voter.md): A silent voter stopped the streams of a non-voter for 7 s
@@ -311,6 +318,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [old-etcd-cannot-start-epoch](bugs/old-etcd-cannot-start-epoch.md): The package accepted releases of etcd on which a recovery never starts
 - [one-board-gets-two-slots](bugs/one-board-gets-two-slots.md): Two simultaneous approvals gave one board two device slots
 - [one-link-outage-pins-jobs](bugs/one-link-outage-pins-jobs.md): One outage of a station's uplink counted as three crashes, and got a started answer refused
+- [one-stale-key-blocks-revocation](bugs/one-stale-key-blocks-revocation.md): One coordinator with a replaced administrator's key blocked every revocation
 - [one-user-fills-store-quota](bugs/one-user-fills-store-quota.md): One user's large requests filled the store's database, and every other user got 429.
 - [open-object-never-closes](bugs/open-object-never-closes.md): A small model adds undeclared properties to an open object until `max_tokens`
 - [other-model-directory-stops-station](bugs/other-model-directory-stops-station.md): After a return to the first model, another model in `model_directory` stopped the station
@@ -353,6 +361,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [registry-resends-clog-link](bugs/registry-resends-clog-link.md): Repeated registry records delayed a revocation on a slow link
 - [reinstall-deleted-model](bugs/reinstall-deleted-model.md): The first model could not be installed again after `model_directory` was deleted
 - [relative-data-directory-erased](bugs/relative-data-directory-erased.md): `station update` deleted the data of every node whose `data_directory` was a relative path
+- [removal-marker-outlives-restored-store](bugs/removal-marker-outlives-restored-store.md): `cooperative remove` confirmed a removal that the station had lost
 - [removal-rollback-fails](bugs/removal-rollback-fails.md): The rollback of a coordinator's removal from a shared board failed with "there is no coordinator 3"
 - [removal-truncates-registry-exchange](bugs/removal-truncates-registry-exchange.md): A removed station's revocations reached a reconnected station only in part
 - [removal-without-quorum](bugs/removal-without-quorum.md): With one voter down, two exits of another's etcd stopped the store for good
@@ -396,6 +405,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [returned-coordinator-keeps-old-key](bugs/returned-coordinator-keeps-old-key.md): A coordinator that was off during a key change kept the former key, and no repeat of the command ended that
 - [reused-name-undoes-removal](bugs/reused-name-undoes-removal.md): A backup undid a removal after a new station had taken the name
 - [reverted-move-restores-stale-stores](bugs/reverted-move-restores-stale-stores.md): `station update --all-at-once` after an interrupted move of `data_directory` started three outdated stores
+- [revocation-by-key-reads-stale-mirror](bugs/revocation-by-key-reads-stale-mirror.md): `key revoke KEY` said that a working key did not exist
 - [revocation-undone-by-older-record](bugs/revocation-undone-by-older-record.md): A copy of the registry with a clock ahead undid a revocation
 - [revoke-misses-turkish-case](bugs/revoke-misses-turkish-case.md): `key revoke` missed a name in Turkish capitals
 - [revoked-key-runs-after-store-outage](bugs/revoked-key-runs-after-store-outage.md): A revoked key started and cancelled requests at a coordinator whose store had stalled
@@ -416,7 +426,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [slow-learner-never-rejoins](bugs/slow-learner-never-rejoins.md): A voter whose copy of the store took over 60 s never rejoined
 - [slow-link-shard-download-collapses](bugs/slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
 - [slow-name-lookup-stops-store](bugs/slow-name-lookup-stops-store.md): Slow lookups of a dead coordinator's name stopped the other two
-- [slow-source-sends-registry-to-every-peer](bugs/slow-source-sends-registry-to-every-peer.md): A station on a slow link sends its new records to every peer
+- [slow-source-sends-registry-to-every-peer](bugs/slow-source-sends-registry-to-every-peer.md): A station on a slow link sent its new records to every peer
 - [spare-gets-replaced-key](bugs/spare-gets-replaced-key.md): A spare got the replaced administrator's key from an outdated coordinator
 - [stale-directory-restores-api-key](bugs/stale-directory-restores-api-key.md): `station update` from a restored backup made a replaced administrator's key valid again
 - [stale-enroll-undoes-removal](bugs/stale-enroll-undoes-removal.md): A stale copy of the directory undid a station's removal
@@ -458,6 +468,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [tool-result-assigned-to-other-call](bugs/tool-result-assigned-to-other-call.md): A tool result stood in the prompt where another call's result belonged
 - [truncated-log-stops-station](bugs/truncated-log-stops-station.md): A log that had lost its tail elected a leader without confirmed writes
 - [two-damaged-voters](bugs/two-damaged-voters.md): With the logs of two voters damaged, the intact third waited for ever
+- [two-lagging-voters-elect-each-other](bugs/two-lagging-voters-elect-each-other.md): Two lagging voters elected each other, and the store stayed down
 - [two-replaced-coordinators-drop-streamed-tokens](bugs/two-replaced-coordinators-drop-streamed-tokens.md): A running survivor lost streamed tokens when the other two voters came back empty
 - [uncommitted-entry-reports-false-fork](bugs/uncommitted-entry-reports-false-fork.md): A record with the checksum of an uncommitted entry made an intact voter count as forked
 - [undelivered-answers-refuse-everyone](bugs/undelivered-answers-refuse-everyone.md): Abandoned streams of six users got every user, and the administrator, refused for a day.

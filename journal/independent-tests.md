@@ -95,4 +95,3 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
   with "address already in use", probably because the harness took a process whose threads still ran for ended.
 - By reading: with about 117 ms of
   round trip to the devices, late answers could pause a prompt until it is refused.
-- With a scripted model and `codedlm reference` only: `["low" risk]` became `["low","high"]`, and after `<tool_call>`, Chinese prose that names a function became a call of it.
