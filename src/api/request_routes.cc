@@ -128,6 +128,18 @@ Result<size_t> ParseLastEventId(const net::HttpRequest& request,
                             text);
 }
 
+// The events that the client has received belong to another answer than that of a new request.
+Status CheckNewStreamOffset(const net::HttpRequest& request, const coordinator::RequestSpec& spec) {
+  const std::string_view text = net::GetHeader(request.headers, "last-event-id");
+  if (text.find_first_not_of('0') == std::string_view::npos ||
+      !model::DecodeResponseOptions(spec.api_options).is_streamed) {
+    return {};
+  }
+  return MakeParameterError(
+      "Last-Event-ID", "0 unless the call repeats the Idempotency-Key and body of a stored request",
+      text);
+}
+
 bool IsVisible(const coordinator::RequestRecord& request, const std::string& user) {
   return user == request.spec.user || user == kAdministratorUser;
 }
@@ -288,7 +300,8 @@ class RequestRoutes {
   // `call` has its body only during a model change.
   void SubmitRequest(RouteCall call, model::RequestKind kind, const coordinator::ServedModel& model,
                      Result<ParsedRequest> parsed, const std::optional<BodyDigests>& digests) {
-    const Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
+    Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
+    if (status.IsOk()) status = CheckNewStreamOffset(call.request, parsed->spec);
     if (!status.IsOk()) return RejectUnlessRepeated(call, digests, status);
     if (RejectRevokedKey(call)) return;
     if (digests) {

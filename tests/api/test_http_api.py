@@ -92,6 +92,34 @@ def test_idempotency_key_resolves_to_one_request_on_any_replica(replicas):
     assert first.headers["X-Request-Id"] == first.body["id"]
 
 
+@pytest.mark.parametrize("event_id", ["1", "41", "x"])
+@pytest.mark.parametrize("has_key", [False, True])
+def test_last_event_id_never_starts_a_new_stream(replicas, event_id, has_key):
+    def fetch_request_ids():
+        return {request["id"] for request in replicas[0].fetch_json("/v1/requests")["data"]}
+
+    request_ids = fetch_request_ids()
+    headers = {"Last-Event-ID": event_id}
+    if has_key:
+        headers["Idempotency-Key"] = f"unused {event_id}"
+    reply = post_completion(replicas[0], make_request(stream=True), headers)
+    assert (reply.status, reply.body["error"]["param"]) == (400, "Last-Event-ID")
+    assert fetch_request_ids() <= request_ids
+    assert post_completion(replicas[0], make_request(), headers).status == 200
+
+
+def test_last_event_id_resumes_a_submission_with_a_repeated_idempotency_key(replicas):
+    def read_events(replica, event_id):
+        headers = {"Idempotency-Key": "resumed", "Last-Event-ID": event_id}
+        body = make_request(stream=True, seed=None)
+        with replica.send_request("POST", "/v1/completions", body, headers) as response:
+            return collect_stream(response).events
+
+    events = read_events(replicas[0], "0")
+    assert len(events) == 41
+    assert read_events(replicas[1], "17") == events[17:]
+
+
 @pytest.mark.parametrize(
     "number", ["10000000000000000000000{}", "0.10000000000000000000{}", "{}e-400"]
 )
