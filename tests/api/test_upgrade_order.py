@@ -23,6 +23,7 @@ class MockStation:
     def __init__(self, version):
         self.version = version
         self.urls = []
+        self.coordinator_count = 3
         self.events = []
         self.upgraded_names = set()
         self.drained_ids = set()
@@ -69,7 +70,9 @@ class MockStation:
             "coordinator_id": coordinator_id,
             "code": {"n": DEVICE_COUNT, "k": 8, "f": 2},
             "model": {"digest": "00"},
-            "coordinators": [self.format_coordinator(index) for index in range(3)],
+            "coordinators": [
+                self.format_coordinator(index) for index in range(self.coordinator_count)
+            ],
             "devices": devices,
         }
 
@@ -304,3 +307,12 @@ def test_upgrade_keeps_the_operators_drain_of_a_coordinator(station, tmp_path):
     run_upgrade(station, tmp_path)
     assert station.events == ["drain", list_device_names(0), "resume"]
     assert station.drained_ids == {1}
+
+
+@pytest.mark.parametrize("coordinator_ids", [[0], [1, 0]])
+def test_only_voter_is_upgraded_before_the_devices(station, tmp_path, coordinator_ids):
+    station.has_one_protocol = False
+    station.coordinator_count = len(coordinator_ids)
+    run_upgrade(station, tmp_path)
+    coordinator_events = [[f"coordinator {index}"] for index in coordinator_ids]
+    assert station.events == [*coordinator_events, "drain", list_device_names(0), "resume"]

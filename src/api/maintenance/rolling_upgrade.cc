@@ -146,6 +146,9 @@ class RollingUpgrade {
       if (node.is_coordinator && !FindStoreObstacle(status_, node.id).empty())
         return FindRestartObstacle(status_, {node});
     }
+    // Devices wait for coordinator 0 even if it is never safe to restart, as the only voter.
+    if (!nodes.empty() && nodes.front() == kFirstCoordinator)
+      std::erase_if(nodes, [](StatusNode node) { return !node.is_coordinator; });
     for (const StatusNode node : nodes) {
       obstacle = FindUpgradeObstacle(ListBoardNodes(status_, node));
       if (!obstacle.empty()) continue;
