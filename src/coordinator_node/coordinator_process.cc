@@ -128,7 +128,11 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
   WorkerPool disk_worker(control_loop, 1);  // Ends first, because its tasks use `models`.
   models.emplace(MakeChangerOptions(config, damage, engine, own_record, fleet_generator),
                  control_loop, disk_worker, channels.GetChannel(kModelChannel), *log);
-  CODEDLM_RETURN_IF_ERROR(models->StartCurrentModel());
+  Status exit_status;
+  CODEDLM_RETURN_IF_ERROR(models->StartCurrentModel([&](const Status& error) {
+    exit_status = error;
+    control_loop.StopLoop();
+  }));
 
   coordinator::HealthExchange health(
       control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(), [&] {
@@ -164,7 +168,7 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
   control_loop.StopOnTerminationSignals();
   control_loop.RunLoop();
   control_loop.JoinBackgroundThread();
-  return {};
+  return exit_status;
 }
 
 }  // namespace codedlm::coordinator_node

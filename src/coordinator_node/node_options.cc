@@ -115,7 +115,7 @@ Result<coordinator::EngineOptions> LoadEngineOptions(const station::CoordinatorC
   CODEDLM_ASSIGN_OR_RETURN(const coding::Code code, CreateStationCode(config));
   CODEDLM_ASSIGN_OR_RETURN(const coordinator::MemoryPlan plan,
                            PlanStationMemory(config, model.GetConfig()));
-  const std::filesystem::path key_path = location.cache_directory / "weight-keys";
+  const std::filesystem::path key_path = location.GetWeightKeyPath();
   CODEDLM_ASSIGN_OR_RETURN(
       auto shared_prefixes,
       model::EncodeSharedPrefixes(codec, config.system_prompt, config.shared_prefixes,

@@ -1,10 +1,18 @@
 """Coordinators with a former, missing or damaged model, and installations on a drained station."""
 
+from pathlib import Path
+
+import pytest
 from api_support import collect_stream, compute_reference_tokens, make_request
 from test_maintenance import check_answer, run_codedlm, start_installation
 from test_model_storage import SMALL_CODE, copy_model
 
+from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
+
+# Enough for `tiny_model`, but not for `small_model`, on one device.
+LOW_MEMORY_OPTION = "device_memory_bytes=250000000"
+ONE_DEVICE_CODE = ("--devices", 1, "-k", 1, "-f", 0)
 
 
 def wait_for_nodes(station):
@@ -60,6 +68,27 @@ def test_new_coordinator_copies_the_current_model_during_an_installation(
     check_answer(station.replicas[2], tiny_model)
     run_codedlm(station, "model", "install", other_model)
     check_answer(station.replicas[2], other_model)
+
+
+def test_new_coordinator_ignores_a_former_model_that_its_options_reject(
+    launch_station, small_model, tiny_model
+):
+    station = launch_station(*ONE_DEVICE_CODE, model=small_model)
+    run_codedlm(station, "model", "install", tiny_model)
+    config_path = Path(station.coordinators[2].entry["command"][-1])
+    config_path.write_text(f"{LOW_MEMORY_OPTION}\n{config_path.read_text()}")
+    replace_disks(station, station.coordinators[2:])
+    wait_for_nodes(station)
+    check_answer(station.replicas[2], tiny_model)
+
+
+def test_options_that_reject_the_only_model_stop_the_coordinator(launch_station, small_model):
+    with pytest.raises(
+        LoadToolError, match=r"(?s)exited with code 1.*\nerror: device_memory_bytes"
+    ):
+        launch_station(
+            *ONE_DEVICE_CODE, "--coordinator-option", LOW_MEMORY_OPTION, model=small_model
+        )
 
 
 def test_installation_repairs_the_damaged_file_of_the_running_model(launch_station, other_model):

@@ -63,14 +63,20 @@ ModelChanger::ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, T
       timer_(loop, kChangerTickInterval, [this] { RunTick(); }),
       deletion_timer_(loop, kDeletionInterval, [this] { DeleteUnusedModels(); }) {}
 
-Status ModelChanger::StartCurrentModel() {
+Status ModelChanger::StartCurrentModel(RequestLog::StatusCallback on_deferred_error) {
   if (const std::optional<ModelLocation> location = options_.library.FindCurrentModel()) {
     spdlog::info("loading the model in {}", location->model_directory.string());
     if (Status status = StartEngine(options_.load_model(*location)); !status.IsOk()) {
-      if (status.GetCode() != StatusCode::kCorruption || !options_.library.DeleteModel(*location)) {
+      std::error_code error;
+      if (status.GetCode() == StatusCode::kCorruption && options_.library.DeleteModel(*location)) {
+        spdlog::error("deleted an installed model: {}", status.GetMessage());
+      } else if (std::filesystem::exists(location->GetWeightKeyPath(), error) || error) {
         return status;
+      } else {
+        spdlog::error("cannot use that model; exiting unless the store names an installed one: {}",
+                      status.GetMessage());
+        report_deferred_error_ = std::bind_front(std::move(on_deferred_error), status);
       }
-      spdlog::error("deleted an installed model: {}", status.GetMessage());
     }
   }
   if (!engine_model_) {
@@ -154,6 +160,11 @@ void ModelChanger::RunTick() {
                         [this] { return ListUsedDigests(); });
   const std::optional<MaintenanceRecord> record = log_.GetMaintenanceRecord();
   if (!record || is_replacing_engine_) return;
+  if (report_deferred_error_ && record->model_digest == kNoModel) {
+    if (log_.CheckStoreAccess().IsOk()) report_deferred_error_();
+    return;
+  }
+  report_deferred_error_ = nullptr;
   const Digest station_digest = FindStationDigest(*record);
   const SharedModel prepared = preparer_.GetPreparedModel();
   UpdateModelConfirmation(station_digest);

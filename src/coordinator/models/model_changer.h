@@ -32,7 +32,9 @@ class ModelChanger final : public ModelCatalog {
   ~ModelChanger() override { options_.stop_engine(); }
 
   // Starts the engine, if the disk has a model. Blocks; call it before the loop runs.
-  Status StartCurrentModel();
+  // An unusable model that this disk has never loaded may precede an installation. Its error goes
+  // to `on_deferred_error`, and only once the store shows that no model has been installed.
+  Status StartCurrentModel(RequestLog::StatusCallback on_deferred_error);
 
   SharedModel GetCurrentModel() const override;
   SharedModel FindModel(const Digest& digest) const override;
@@ -74,6 +76,7 @@ class ModelChanger final : public ModelCatalog {
   bool has_engine_file_ = true;  // False while the preparer checks or repairs the engine's model.
   bool is_updating_record_ = false;
   bool is_replacing_engine_ = false;
+  std::function<void()> report_deferred_error_;  // See StartCurrentModel.
   CallbackGuard guard_;
   PeriodicTimer timer_;
   PeriodicTimer deletion_timer_;

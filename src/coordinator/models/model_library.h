@@ -13,6 +13,9 @@ namespace codedlm::coordinator {
 struct ModelLocation {
   std::filesystem::path model_directory;
   std::filesystem::path cache_directory;  // For files that are derived from the model.
+
+  // The first successful load of the model writes this file.
+  std::filesystem::path GetWeightKeyPath() const { return cache_directory / "weight-keys"; }
 };
 
 struct FileFragment {
