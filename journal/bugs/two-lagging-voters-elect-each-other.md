@@ -5,8 +5,8 @@ Both then ran, and won an election while the current voter's etcd stalled. The o
 
 **Cause.** Lagging members take turns by priority, and a failing one has none in its peer's view. In its own view it kept its priority, so each let itself run.
 
-**Fix.** A failing member that lags does not run beside another lagging member. No condition under which a member may run was relaxed.
+**Fix.** A failing member that lags does not run beside another lagging member, and none starts beside it. No condition under which a member may run was relaxed.
 
-**Cost.** It waits until the other has caught up. Two failing ones that start together can both stop, and then try again.
+**Cost.** The second one waits until the first has caught up or exited. Two failing ones that start together can both stop, and then try again.
 
 **Test.** `StartPolicyTest.FailingMemberDoesNotRunBesideAnotherLaggingOne`.

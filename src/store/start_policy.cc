@@ -640,11 +640,12 @@ bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_mark
     }
     // Two lagging members could elect each other, so they catch up one at a time, the
     // higher marker first and then the lower id. IsVoting would miss a promoted learner that has
-    // neither a marker nor a leader. An untrusted peer stops for this member unless that is
-    // failing.
-    const bool is_running = state->is_running() &&
-                            (state->is_trusted() || voters[own_id]->is_failing()) &&
-                            !state->is_learner() && !state->is_starting_learner();
+    // neither a marker nor a leader. A failing member has no priority, so it yields to any running
+    // peer. No member starts beside it either, because it could get that vote before it stops.
+    const bool must_yield = state->is_trusted() || voters[own_id]->is_failing() ||
+                            (state->is_failing() && !voters[own_id]->is_running());
+    const bool is_running =
+        state->is_running() && must_yield && !state->is_learner() && !state->is_starting_learner();
     const bool has_priority =
         std::pair(state->marker(), own_id) > std::pair(voters[own_id]->marker(), id) &&
         state->has_data() && !state->is_failing();

@@ -443,7 +443,10 @@ TEST_F(StartPolicyTest, FailingMemberDoesNotRunBesideAnotherLaggingOne) {
   states_[0].set_is_trusted(true);
   states_[1].set_is_failing(true);
   EXPECT_TRUE(MayCatchUp(voters_, 1, 9));
-  for (const size_t id : {1, 2}) states_[id].set_is_running(true);
+  EXPECT_TRUE(MayCatchUp(voters_, 2, 9));
+  states_[1].set_is_running(true);
+  EXPECT_FALSE(MayCatchUp(voters_, 2, 9));
+  states_[2].set_is_running(true);  // Both have started at once.
   EXPECT_TRUE(MayCatchUp(voters_, 2, 9));
   EXPECT_FALSE(MayCatchUp(voters_, 1, 9));
   states_[2].set_marker(9);
