@@ -13,9 +13,10 @@ Each time that a revocation plans its write, it checks that its client has not c
 
 ## Cost
 
-A client that disconnects before its response revokes nothing. It never had a confirmation. A coordinator cannot see a close that the network has not delivered yet.
+A client that disconnects before its response revokes nothing. It never had a confirmation. Closing only the sending side, as `nc -N` does, counts as a disconnection.
+A coordinator cannot see a close that the network has not delivered yet.
 By reading, an abandoned `drain --station` or reinstatement can also take effect up to 10 s late. Neither was reproduced or changed.
 
 ## Test
 
-`test_abandoned_revocation_keeps_the_next_key` in `tests/api/test_abandoned_revocation.py`.
+`test_abandoned_call_undoes_no_later_key_change` in `tests/api/test_abandoned_revocation.py`.

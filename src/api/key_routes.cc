@@ -56,6 +56,8 @@ int64_t ChooseCreationTime(const coordinator::RequestLog& log, const std::string
 void AddUserKey(coordinator::RequestLog& log, const std::string& user,
                 const net::HttpHeaders& headers,
                 const std::shared_ptr<net::HttpResponder>& responder) {
+  // The client may have repeated the call on another replica, and have revoked that key since.
+  if (!responder->IsClientWaiting()) return;
   coordinator::ApiKeyRecord record{.user = user,
                                    .created_unix_seconds = ChooseCreationTime(log, user)};
   const std::string key = DeriveUserKey(headers, record);

@@ -10,7 +10,7 @@ from load_tool.processes import find_children, wait_until
 SMALL_STATION = ("--devices", 4, "-k", 2, "-f", 1)
 
 
-def test_abandoned_revocation_keeps_the_next_key(launch_station):
+def test_abandoned_call_undoes_no_later_key_change(launch_station):
     station = launch_station(*SMALL_STATION)
     leader_index = station.coordinators.index(station.find_leader())
     paused_index = (leader_index + 1) % 3
@@ -30,12 +30,20 @@ def test_abandoned_revocation_keeps_the_next_key(launch_station):
         revoke_on_paused_replica("ana", timeout_s=0.5)
     replica.fetch_json("/v1/keys/ana", "DELETE")
     replica.fetch_json("/v1/keys", "POST", {"user": "ana"})
+    with (
+        pytest.raises(TimeoutError),
+        paused_replica.send_request("POST", "/v1/keys", {"user": "cleo"}, timeout_s=0.5),
+    ):
+        pass
+    replica.fetch_json("/v1/keys", "POST", {"user": "cleo"})
+    replica.fetch_json("/v1/keys/cleo", "DELETE")
     station.signal_nodes([paused_node], signal.SIGCONT, with_store_members=False)
 
-    # This call is queued behind the abandoned one.
+    # This call is queued behind the abandoned ones.
     wait_until(lambda: revoke_on_paused_replica("ben", timeout_s=60) == 200, "a later call ends")
     keys = replica.fetch_json("/v1/keys")["data"]
-    assert {key["user"]: key["is_revoked"] for key in keys} == {"ana": False, "ben": True}
+    is_revoked_by_user = {key["user"]: key["is_revoked"] for key in keys}
+    assert is_revoked_by_user == {"ana": False, "ben": True, "cleo": True}
 
 
 def test_revocation_finds_a_key_that_the_mirror_lacks(launch_station):
