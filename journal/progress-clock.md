@@ -55,4 +55,4 @@ first in a pass or its owner was paused. They would have been refused one at a t
 |---|---|
 | Run every clock while no request advances | No. With slow passes, the waits of a started prompt would add up although the station works |
 | Refuse all requests when none has advanced for one timeout | No. One request that cannot be computed would take the others with it |
-| **The same after two timeouts, counted only while some clock runs** | Chosen. Allowed recomputation counts as an advance |
+| The same after two timeouts, counted only while some clock runs | Chosen, and [later removed](bugs/stalled-requests-refuse-queue.md), because two such requests took the others with them |

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include <vector>
 
 #include "coordinator/control/scheduling/pause_reasons.h"
 
@@ -14,9 +13,6 @@ namespace {
 constexpr uint32_t kMaxRecomputationCount = 3;
 // The lookaheads of one position: four branches of 32 tokens, or one search for a tool call.
 constexpr uint32_t kMaxLookaheadPassCount = 128;
-// A request may be blocked for this many refusal timeouts. After one, the request ahead of it is
-// refused, which may have been the only cause.
-constexpr int kMaxBlockedTimeoutCount = 2;
 
 bool IsDelegated(const RequestRecord& request, const GeneratorStatus* owner) {
   return owner != nullptr && owner->delegated_request_ids.contains(request.id);
@@ -63,9 +59,6 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
                                 Duration elapsed) {
   const bool has_other_request_advanced = std::exchange(has_any_request_advanced_, false);
   std::map<std::string, Clock> clocks;
-  std::vector<Clock*> local_clocks;  // Of the requests that are neither held nor delegated.
-  bool has_any_clock_run = false;
-  bool has_any_request_recomputed = false;
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const RequestRecord& request = *entry->record;
     Clock& clock = clocks[request.id] = clocks_[request.id];
@@ -77,7 +70,6 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
     if (!is_held && HasTurn(request, views)) {
       // A store that takes no checkpoint takes no token either, so the clock stops.
       const Duration max_time = stored.stalled_time + 2 * GetCheckpointInterval();
-      has_any_clock_run |= clock.stalled_time < max_time;
       clock.stalled_time = std::min(clock.stalled_time + elapsed, max_time);
     } else if (clock.furthest_position == 0 && has_other_request_advanced) {
       // Separate outages do not add up for a request that has not started.
@@ -90,43 +82,31 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
     if (const JobProgress* job = owner ? owner->FindPrefillingJob(request.id) : nullptr) {
       position = std::max(position, job->computed_token_count);
       if (job->has_turn) clock.unsaved_prefill_time += elapsed;
-      has_any_request_recomputed |= DeductRecomputation(*job, clock);
+      DeductRecomputation(*job, clock);
     }
     if (owner != nullptr && owner->lookahead_token_counts.contains(request.id)) {
       has_any_request_advanced_ |=
           clock.RecordLookahead(owner->lookahead_token_counts.at(request.id));
     }
     has_any_request_advanced_ |= clock.RecordPosition(position);
-    if (is_held || IsDelegated(request, owner)) {
-      clock.blocked_time = {};
-    } else {
-      local_clocks.push_back(&clock);
-    }
-  }
-  for (Clock* clock : local_clocks) {
-    if (has_any_clock_run) clock->blocked_time += elapsed;
-    if (has_any_request_advanced_ || has_any_request_recomputed) clock->blocked_time = {};
   }
   clocks_ = std::move(clocks);
 }
 
 // After a power cut, a long request may need more than the refusal timeout to reach its furthest
 // position again.
-bool ProgressClock::DeductRecomputation(const JobProgress& job, Clock& clock) const {
+void ProgressClock::DeductRecomputation(const JobProgress& job, Clock& clock) const {
   const uint32_t previous_count = std::exchange(clock.reported_row_count, job.pass_row_count);
-  if (job.pass_row_count <= previous_count) return false;
+  if (job.pass_row_count <= previous_count) return;
   const uint32_t row_count = job.pass_row_count - previous_count;
   clock.recomputed_row_count += row_count;
-  if (clock.recomputed_row_count > kMaxRecomputationCount * clock.furthest_position) return false;
+  if (clock.recomputed_row_count > kMaxRecomputationCount * clock.furthest_position) return;
   clock.stalled_time -= std::min(clock.stalled_time, row_count * options_.max_prefill_token_time);
-  return true;
 }
 
 bool ProgressClock::HasTimedOut(const std::string& id) const {
   const auto position = clocks_.find(id);
-  return position != clocks_.end() &&
-         (position->second.stalled_time >= options_.refusal_timeout ||
-          position->second.blocked_time >= kMaxBlockedTimeoutCount * options_.refusal_timeout);
+  return position != clocks_.end() && position->second.stalled_time >= options_.refusal_timeout;
 }
 
 Duration ProgressClock::GetMaintenanceTime(const std::string& id) const {

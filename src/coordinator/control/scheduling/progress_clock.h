@@ -22,7 +22,7 @@ class ProgressClock {
   void AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
                    Duration elapsed);
 
-  // Whether the stalled time or the blocked time requires the request's refusal.
+  // Whether the stalled time requires the request's refusal.
   bool HasTimedOut(const std::string& id) const;
   // The time for which FindMaintenanceReason has applied.
   Duration GetMaintenanceTime(const std::string& id) const;
@@ -44,16 +44,13 @@ class ProgressClock {
     uint32_t recomputed_row_count = 0;
     uint32_t lookahead_token_count = 0;        // The last reported one.
     uint32_t reported_row_count = UINT32_MAX;  // The last JobProgress::pass_row_count.
-    // The time for which some request has stalled and none has advanced. It is not stored.
-    Duration blocked_time{};
     Duration maintenance_time{};
     ProgressCheckpoint checkpoint;    // The last stored one.
     Duration unsaved_prefill_time{};  // With its turn, since `checkpoint` changed.
   };
 
   Duration GetCheckpointInterval() const { return options_.refusal_timeout / 4; }
-  // Returns whether any row was deducted.
-  bool DeductRecomputation(const JobProgress& job, Clock& clock) const;
+  void DeductRecomputation(const JobProgress& job, Clock& clock) const;
 
   const RequestLogOptions& options_;
   std::map<std::string, Clock> clocks_;    // By request id.

@@ -75,23 +75,27 @@ TEST_F(ProgressClockTest, StallsAddUpHoweverLongTheRequestWaitsBetweenThem) {
   EXPECT_TRUE(IsRefused());
 }
 
-TEST_F(ProgressClockTest, QueueBehindStalledRequestsIsRefusedAfterTwoTimeouts) {
+TEST_F(ProgressClockTest, RequestBehindStalledRequestsIsNotRefused) {
   options_.refusal_timeout = std::chrono::seconds(20);
   options_.max_jobs_per_owner = 1;
   StartStation(1);
   GetGenerator(0).is_prefilling = true;
-  std::vector<std::string> ids(5);
+  std::vector<std::string> ids(4);
   for (std::string& id : ids) {
     id = SubmitRequest(0, spec_);
+    OpenStream(0, id);  // An unread request would yield to the last one.
     GetGenerator(0).status.prefilling_jobs.push_back({.request_id = id, .has_turn = true});
   }
-  for (const auto& [duration_s, expected_count] : {std::pair(38, 1), {4, 5}}) {
+  const Stream& queued = OpenStream(0, SubmitRequest(0, spec_));
+  for (const auto& [duration_s, expected_count] : {std::pair(38, 1), {4, 2}, {20, 3}}) {
     RunFor(duration_s);
     const auto is_refused = [&](const std::string& id) {
       return (*GetRequest(0, id))->state == RequestState::kRefused;
     };
     EXPECT_EQ(std::ranges::count_if(ids, is_refused), expected_count);
   }
+  GetGenerator(0).is_prefilling = false;
+  ExpectFullAnswer(queued, spec_);
 }
 
 TEST_F(ProgressClockTest, LookaheadIsRefusedOnlyWhenItStopsAdvancing) {
