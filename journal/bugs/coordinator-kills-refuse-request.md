@@ -19,5 +19,6 @@ its owners' memory. Every rule for SIGKILL would therefore remain, beside a new 
 
 **Cost.** A fatal request is refused about 10 s later. Kills that follow a request over all coordinators and end with the ninth still refuse it,
 because no observation differs from that of a fatal request; `OwnerCrashTest.KnownIssueKillsThatFollowARequestAndThenStopRefuseIt` shows it.
+A higher limit only needs more kills. Any rule that refuses a fatal request after finitely many crashes also refuses an ordinary one whose owners are killed at the same moments.
 
 **Tests.** `OwnerCrashTest.KillsThatFollowARequestAndContinueWithoutItRefuseNoRequest` and `TwoFailingCoordinatorsRefuseNoRequestAndKeepNoneQueued`.

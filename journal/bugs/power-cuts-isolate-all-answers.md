@@ -14,8 +14,13 @@ A single coordinator has no other one that could fail, so its crashes count as b
 isolated, and neither is one whose owner has only a restarting peer; they advance to their ends.
 
 **Still open.** A request that crashes all coordinators before any token is isolated but never refused: 755 crashes in 30 minutes of virtual time, with and without this fix.
-It runs too briefly for its progress clock. Counting these crashes would let a series of power cuts refuse an ordinary prompt, so that was not built. No real request is known
+It runs too briefly for its progress clock. No real request is known
 that crashes a coordinator which does not run it. `OwnerCrashTest.KnownIssueRequestThatCrashesAllCoordinatorsIsNotRefused` shows it.
+
+**A failed attempt.** `ListUnrelatedFailures` subtracted nothing when all coordinators had failed together before a new token. The fatal request was then refused,
+and the existing tests of power cuts passed. A temporary test gave one ordinary prompt 1 to 14 power cuts before its first token. With cuts 15 s apart, each
+series of six or more refused it; with cuts 6 s apart, the series of 6, 10 and 14 did. Without the change none did. Both cases give the assigner the same
+observations, and only the power cuts are known to occur, so the change was dropped.
 
 **Tests.** `PowerCutTest.AnswersThatGetTokensAreNotIsolated` and `AnswersThatGetTokensAreNotIsolatedWhileOneCoordinatorIsDown`;
 `OwnerCrashTest.RequestThatGetsTokensAndCrashesAllCoordinatorsFinishes`.
