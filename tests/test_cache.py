@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from health_support import was_any_coordinator_starved
 from load_tool.api_client import HttpStatusError
 from load_tool.generators import generate_long_workload
 from load_tool.processes import wait_until
@@ -45,11 +46,15 @@ def test_prefix_is_reused_across_owners_and_turns(launch_station, arguments):
     history = run_checked_workload(station, document)
 
     cached_counts = {client.id: client.cached_token_count for client in history.clients}
-    assert cached_counts.pop("r0") == 0
+    first_cached_count = cached_counts.pop("r0")
     assert cached_counts.pop("follow-up") >= 12 * BLOCK_POSITIONS
-    assert set(cached_counts.values()) == {10 * BLOCK_POSITIONS}
-    for replica in station.replicas:  # Every coordinator owned some of the requests.
-        assert replica.fetch_metrics()["codedlm_cached_tokens_total"] > 0
+    assert min(cached_counts.values()) >= 10 * BLOCK_POSITIONS
+    # A moved prompt reuses its own positions, and an impaired coordinator gets no request.
+    if not was_any_coordinator_starved(station):
+        assert first_cached_count == 0
+        assert set(cached_counts.values()) == {10 * BLOCK_POSITIONS}
+        for replica in station.replicas:  # Every coordinator owned some of the requests.
+            assert replica.fetch_metrics()["codedlm_cached_tokens_total"] > 0
 
 
 @pytest.mark.parametrize("action", ["reboot", "wipe"])
@@ -133,9 +138,16 @@ def test_admission_queues_what_does_not_fit_and_refuses_what_never_fits(launch_s
     assert max(start for start, _ in spans) > min(end for _, end in spans)
 
 
-def test_shares_that_are_sent_in_parts_carry_the_sessions(launch_station, small_model):
-    station = launch_station("--resident-cache-bytes", 0, model=small_model)
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_shares_that_are_sent_in_parts_carry_the_sessions(
+    launch_station, small_model, coordinator_count
+):
+    station = launch_station(
+        "--resident-cache-bytes", 0, "--coordinators", coordinator_count, model=small_model
+    )
     document = {"requests": make_requests(1, prompt_tokens=130, max_tokens=40)}
     counters = run_checked_workload(station, document).counters
     assert counters["codedlm_cache_rounds_total"] > 0
-    assert counters["codedlm_recomputed_tokens_total"] == 0
+    # The new owner of a moved request recomputes the positions that it lacked as the standby.
+    if coordinator_count == 1 or not was_any_coordinator_starved(station):
+        assert counters["codedlm_recomputed_tokens_total"] == 0

@@ -8,16 +8,27 @@ def fetch_coordinator(station, coordinator_id):
     return station.replicas[2].fetch_json("/v1/status")["coordinators"][coordinator_id]
 
 
+def reports_memory_damage(station):
+    return "memory was damaged" in (fetch_coordinator(station, 0)["reason"] or "")
+
+
 def test_damaged_coordinator_repairs_its_cache_and_hands_its_requests_over(launch_station):
     station = launch_station()
     with run_checked_traffic(station, prompt_tokens=700, max_tokens=7000) as traffic:
-        assert fetch_coordinator(station, 0)["owned_requests"] > 0
         for seed in range(20):
+            # A lack of CPU time also impairs a coordinator, which then reads no block for a while.
+            wait_until(
+                lambda: (
+                    fetch_coordinator(station, 0)["owned_requests"] > 0
+                    or reports_memory_damage(station)
+                ),
+                "coordinator 0 owns a request or reports memory damage",
+            )
             traffic.apply_fault("flip_bits", "coordinator:0", count=3, seed=seed)
             if seed == 0:  # The shares of these devices are rebuilt from the damaged blocks.
                 traffic.apply_fault("wipe_restart", "device:0,9")
             traffic.wait_for_tokens()
-            if fetch_coordinator(station, 0)["state"] == "impaired":
+            if reports_memory_damage(station):
                 break
         coordinator = fetch_coordinator(station, 0)
         assert coordinator["state"] == "impaired"

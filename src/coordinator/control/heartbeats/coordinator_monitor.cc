@@ -173,7 +173,9 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   if (options_.read_board)
     *heartbeat.mutable_board() = protocol::EncodeBoardReadings(options_.read_board());
   *heartbeat.mutable_generator() = EncodeGeneratorStatus(generator_status_);
-  if (std::string reason = stalls_.DescribeImpairment(); !reason.empty()) {
+  // Damaged memory needs a new board, so a temporary lack of CPU time must not hide it.
+  if (std::string reason = stalls_.DescribeImpairment();
+      generator_status_.impairment_reason.empty()) {
     heartbeat.mutable_generator()->set_impairment_reason(std::move(reason));
   }
   if (is_drained_) heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);

@@ -196,6 +196,16 @@ TEST_P(ThrottleTest, CoordinatorThatRarelyRunsLosesItsRequestsUntilItRecovers) {
   ExpectAnswers(seconds(2));
 }
 
+TEST_F(OwnerBalancerTest, StallsDoNotHideTheImpairmentReasonOfTheEngine) {
+  StartStation();
+  ThrottleReplica(0, milliseconds(100), seconds(3));
+  const auto get_reason = [&] { return GetLog(1).GetStationStatus().coordinators[0].reason; };
+  EXPECT_THAT(get_reason(), HasSubstr("25% of the time"));
+  GetGenerator(0).status.impairment_reason = "its memory was damaged";
+  ThrottleReplica(0, milliseconds(100), seconds(2));
+  EXPECT_EQ(get_reason(), "its memory was damaged");
+}
+
 TEST_F(OwnerBalancerTest, LeaderWithRepeatedStallsLosesItsRoleAndRequestsWithin800Milliseconds) {
   StartStation();
   StartAnswers(24, 2000);
