@@ -15,8 +15,9 @@ itself as paused, and `upgrade` could take that for its return and restart the n
 
 **Cost.** A new coordinator whose options reject the only model exits once it has read the store, and not at once.
 
-**What remains,** by the code and not run: a coordinator that was down during the installation, keeps its data directory and gets such options before its
-next start still exits. Start it with the former options until it has the new model.
+**What remains.** A coordinator that was down during the installation, keeps its data directory and gets such options before its
+next start still exits. Start it with the former options until it has the new model. No fix was tried, for the reason above.
 
 **Tests.** `test_new_coordinator_ignores_a_former_model_that_its_options_reject` fails without the fix.
 `test_options_that_reject_the_only_model_stop_the_coordinator` checks the deferred exit.
+`test_coordinator_that_missed_an_installation_accepts_options_for_the_new_model` is expected to fail.

@@ -1,5 +1,6 @@
 """Coordinators with a former, missing or damaged model, and installations on a drained station."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -80,6 +81,34 @@ def test_new_coordinator_ignores_a_former_model_that_its_options_reject(
     replace_disks(station, station.coordinators[2:])
     wait_for_nodes(station)
     check_answer(station.replicas[2], tiny_model)
+
+
+@pytest.mark.xfail(
+    reason="the model is loaded before the store is read", raises=AssertionError, strict=True
+)
+def test_coordinator_that_missed_an_installation_accepts_options_for_the_new_model(
+    launch_station, small_model, tiny_model, tmp_path
+):
+    station = launch_station(*ONE_DEVICE_CODE, model=small_model)
+    node = station.coordinators[2]
+    station.kill_nodes([node])
+    run_codedlm(station, "model", "install", tiny_model)
+    *command, config_name = node.entry["command"]
+    config_path = Path(config_name).with_name("low-memory.toml")
+    config_path.write_text(f"{LOW_MEMORY_OPTION}\n{Path(config_name).read_text()}")
+    log_path = tmp_path / "coordinator.log"
+    with (
+        log_path.open("w") as log,
+        subprocess.Popen([*command, config_path], stdout=log, stderr=log) as process,
+    ):
+        try:
+            wait_until(lambda: process.poll() or station.has_joined(node), "it exits or serves")
+            exit_code = process.poll()
+        finally:
+            process.terminate()
+    if exit_code and "error: device_memory_bytes" not in log_path.read_text():
+        pytest.fail(log_path.read_text())
+    assert exit_code is None
 
 
 def test_options_that_reject_the_only_model_stop_the_coordinator(launch_station, small_model):
