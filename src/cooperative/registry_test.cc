@@ -130,6 +130,19 @@ TEST_F(RegistryTest, OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced) {
   }
 }
 
+TEST_F(RegistryTest, KnownIssueStationWithTheSameCreationTimeIsDisplacedWithoutARecord) {
+  RegistryRecord station{.name = "station/south", .coordinator_ca = "first"};
+  ASSERT_TRUE(registry_.SignRecord(*key_, station, 100).IsOk());
+  Registry copy(key_);
+  station.coordinator_ca = "second";
+  for (const int64_t unix_seconds : {100, 200})
+    ASSERT_TRUE(copy.SignRecord(*key_, station, unix_seconds).IsOk());
+  SendRecords(registry_, copy);
+  ASSERT_TRUE(copy.SignFormerStations(*key_, 300).IsOk());
+  const size_t record_count = copy.ListRecords(kFormerStationRecordPrefix).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_count, 1), "record_count");
+}
+
 TEST_F(RegistryTest, ConcurrentSuccessorOfARemovedStationIsDisplaced) {
   RegistryRecord station{.name = "station/south", .is_revoked = true, .coordinator_ca = "first"};
   ASSERT_TRUE(registry_.SignRecord(*key_, station, 100).IsOk());

@@ -1,8 +1,13 @@
 """Drains of a paused station, and drains that are repeated or fail."""
 
+import signal
+from contextlib import suppress
+
+import pytest
 from api_support import LONG_REQUEST
 from test_maintenance import kill_devices, run_codedlm
 
+from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 
 
@@ -47,3 +52,38 @@ def test_coordinator_drain_ignores_a_client_that_the_station_drain_holds(launch_
     with station.replicas[1].send_request("POST", "/v1/completions", LONG_REQUEST) as response:
         assert response.status == 200
         run_codedlm(station, "drain", "--coordinator=1", "--timeout-seconds=60")
+
+
+@pytest.mark.xfail(
+    reason="the route ignores a closed connection", raises=pytest.fail.Exception, strict=True
+)
+def test_abandoned_resume_keeps_a_later_drain(launch_station):
+    station = launch_station("--devices", 4, "-k", 2, "-f", 1)
+    # A pause of over 1.5 s can end the abandoned call with status 503, which hides the bug.
+    for _ in range(5):
+        if not check_drain_after_abandoned_resume(station):
+            pytest.fail("is_station_drained is false after an acknowledged drain")
+
+
+def check_drain_after_abandoned_resume(station):
+    """Returns whether the drain outlasts an earlier DELETE that a paused coordinator has queued."""
+    path = "/v1/maintenance/drains/station"
+    leader_index = station.coordinators.index(station.find_leader())
+    paused_index = (leader_index + 1) % 3
+    paused_node, replica = station.coordinators[paused_index], station.replicas[leader_index]
+
+    def is_station_drained():
+        return replica.fetch_json("/v1/maintenance")["is_station_drained"]
+
+    station.signal_nodes([paused_node], signal.SIGSTOP, with_store_members=False)
+    wait_until(paused_node.process.is_paused, "the coordinator is paused")
+    with (
+        suppress(TimeoutError),
+        station.replicas[paused_index].send_request("DELETE", path, timeout_s=0.2),
+    ):
+        raise AssertionError("the paused coordinator sent a response")
+    assert replica.fetch_json(path, "POST")["is_station_drained"]
+    station.signal_nodes([paused_node], signal.SIGCONT, with_store_members=False)
+    with suppress(LoadToolError):
+        wait_until(lambda: not is_station_drained(), "the drain ends", timeout_s=5)
+    return is_station_drained()

@@ -624,6 +624,20 @@ TEST(DeliveredAnswerTest, KnownIssueCallAfterLongProseIsDropped) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
 }
 
+TEST(DeliveredAnswerTest, KnownIssueCallAfterWhitespaceOrABinaryByteIsDropped) {
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  for (const std::string& separator : {std::string(40, '\n'), '\x01' + std::string(40, 'a')}) {
+    const std::string model_text = call + separator + FormatTaggedCall(R"({"dose": 7})");
+    const auto [last_token, text] = GenerateFromTokenLists(CreateCallCodec(), {{model_text}});
+    const auto count_calls = [](const std::string& answer) {
+      return DeliverAnswer(CreateCallCodec(), kDoseTools, answer).delta.tool_calls.size();
+    };
+    ASSERT_EQ(count_calls(model_text), 2);
+    const bool is_dropped = last_token.error.empty() && count_calls(text) == 1;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
+  }
+}
+
 TEST(DeliveredAnswerTest, BareCallInAnotherSpellingDoesNotBecomeContent) {
   const TextCodec codec = CreateCallCodec(kBareCall);
   const std::string closed_format = R"("response_format": {"type": "json_object",

@@ -199,6 +199,39 @@ TEST(AnswerParserTest, KnownIssueChatOfVersion020LosesTheLogprobsOfItsReasoning)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed_count, text.size()), "listed_count");
 }
 
+TEST(AnswerParserTest, KnownIssueChatOfVersion020HasReasoningAfterASpecialTokenAsContent) {
+  const std::string parts = SplitAnswer(CreateTestCodec({"<s>", "</s>", "<pad>"}),
+                                        "<pad><think>9</think>5", DecodeResponseOptions("cr"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(parts, "9|5|"), "|<think>9</think>5|");
+}
+
+TEST(AnswerParserTest, KnownIssueStoredCallWithANulAfterItsArgumentsBecomesContent) {
+  const std::string parts =
+      SplitAnswer(CreateTestCodec({"<s>", "</s>"}),
+                  R"(<tool_call>{"name": "f", "arguments": "{}\u0000"}</tool_call>)",
+                  DecodeResponseOptions("cT"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(parts, "||f{}"), "|<tool_call>");
+}
+
+TEST(AnswerParserTest, KnownIssueAnswerOfVersion020LosesATruncatedCharacterToAStopString) {
+  std::string content;
+  for (const AnswerDelta& delta :
+       ParseAnswerBytes("a\xe4", DecodeResponseOptions("c"), {.stop_strings = {"\uFFFD"}})) {
+    content += delta.content;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "a\uFFFD"), R"(Which is: "a")");
+}
+
+TEST(AnswerParserTest, KnownIssueUnvalidatedCallBeyondTheJsonLimitsIsContent) {
+  for (const std::string& value :
+       {std::string("1e999"), std::string(32, '[') + std::string(32, ']')}) {
+    const std::string arguments = R"({"x": )" + value + "}";
+    const std::string text = R"({"name": "f", "arguments": )" + arguments + "}";
+    const std::string parts = SplitAnswer(CreateTestCodec({"<s>", "</s>"}), text, kLlama);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(parts, "||f" + arguments), "|{");
+  }
+}
+
 TEST(AnswerParserTest, OnlyAValidatedCallMayExceedTheJsonLimitsOfVersion030) {
   ResponseOptions validated = kLlama;
   validated.holds_tool_calls = true;

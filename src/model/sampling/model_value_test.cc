@@ -1038,6 +1038,15 @@ TEST(ModelValueTest, KnownIssueScalarAnswerChangesAfterAFurtherReplacement) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_inverted), "is_inverted");
 }
 
+// The lookahead ends inside the container, so the sign is not compared.
+TEST(ModelValueTest, KnownIssueScalarAnswerChangesInALongContainer) {
+  const std::string replaced_text = R"([18,")" + std::string(80, 'a') + R"("])";
+  const auto [text, last_token] = GenerateFromTexts(R"({"type":"array"})", {"-18", replaced_text},
+                                                    /*seed=*/0, GetBoundaryCodec(), "[");
+  const bool is_changed = last_token.error.empty() && text == replaced_text;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_changed), "is_changed");
+}
+
 TEST(ModelValueTest, StringDoesNotKeepOnlyTheStartOfASentence) {
   const auto generate_answer = [](const char* replaced_text) {
     return GenerateFromTexts(R"({"type":"string"})", {"Hamlet is by Shakespeare.", replaced_text});

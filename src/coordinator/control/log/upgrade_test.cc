@@ -108,17 +108,34 @@ class UpgradeTest : public RequestLogTest, public ::testing::WithParamInterface<
   std::optional<FormerCoordinator> former_;
 };
 
+// Up to version 0.3.0, a coordinator looks up the idempotency key "key" of "user" only by this id.
+std::string DeriveFormerRequestId() {
+  const Digest digest =
+      Hasher().AddText("keyed").AddInteger(size_t{4}).AddText("user").AddText("key").FinishDigest();
+  return FormatHex(ByteView(digest).first(16));
+}
+
 TEST_P(UpgradeTest, IdempotencyKeyResolvesToOneRequestAcrossAnUpgrade) {
   const std::string indexed_id = SubmitRequest(0, MakeSpec(5), "before");
   StartFormerCoordinator(2);
   const std::string id = SubmitRequest(0, MakeSpec(5), "key");
-  const Digest digest =
-      Hasher().AddText("keyed").AddInteger(size_t{4}).AddText("user").AddText("key").FinishDigest();
-  EXPECT_EQ(id, FormatHex(ByteView(digest).first(16))) << "the former coordinator derives this id";
+  EXPECT_EQ(id, DeriveFormerRequestId()) << "the former coordinator derives this id";
   EXPECT_EQ(SubmitRequest(1, MakeSpec(5), "before"), indexed_id);
   UpgradeFormerCoordinator();
   RunFor(3);
   EXPECT_EQ(SubmitRequest(2, MakeSpec(5), "key"), id);
+}
+
+TEST_P(UpgradeTest, KnownIssueAbsentFormerCoordinatorCannotFindAKeyedRequest) {
+  StartFormerCoordinator(2);
+  former_->is_stalled = true;
+  for (const uint32_t upgraded_id : {0, 1}) {
+    KillReplica(upgraded_id);
+    StartReplica(upgraded_id);
+    RunFor(3);
+  }
+  const std::string id = SubmitRequest(0, MakeSpec(5), "key");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(id, DeriveFormerRequestId()), "DeriveFormerRequestId");
 }
 
 TEST_P(UpgradeTest, RequestThatAFormerCoordinatorCanFindHasTheFormerBodyDigest) {

@@ -477,6 +477,20 @@ TEST_F(OwnerCrashTest, KnownIssueFatalRequestThatGetsTokensIsNotRefusedAcrossSto
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, RequestState::kRefused), "state");
 }
 
+// For each request, the crashes that the others cause look like failures of the boards.
+TEST_F(OwnerCrashTest, KnownIssueThreeFatalRequestsThatGetTokensAreNotRefused) {
+  crash_delay_ = std::chrono::seconds(4);
+  restart_delay_ = std::chrono::seconds(3);
+  StartStation();
+  SubmitRequests(3, 100000, fatal_requests_);
+  RunWithCrashes(std::chrono::minutes(3));
+  RunFor(15);
+  const RequestState state = (*GetRequest(0, fatal_requests_[0].id))->state;
+  ASSERT_TRUE(state == RequestState::kRefused ||
+              request_crash_counts_[fatal_requests_[0].id] > 2 * kRefusalCrashCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, RequestState::kRefused), "state");
+}
+
 // No observation differs from that of PowerCutsRefuseNoRequestEvenBeforeItsFirstToken.
 TEST_F(OwnerCrashTest, KnownIssueRequestThatCrashesAllCoordinatorsIsNotRefused) {
   crashes_all_coordinators_ = true;
