@@ -10,3 +10,14 @@ Both then ran, and won an election while the current voter's etcd stalled. The o
 **Cost.** The second one waits until the first has caught up or exited. Two failing ones that start together can both stop, and then try again.
 
 **Test.** `StartPolicyTest.FailingMemberDoesNotRunBesideAnotherLaggingOne`.
+
+A first version only stopped the failing member. The other one could start and vote for it before that, which forked 5 of the tester's 20 runs. With the complete fix, none of 20 did.
+
+## Still open
+
+If the coordinator of the running lagging member is paused, its etcd still votes, but it counts as absent. The second lagging member then starts, and the two elect each other
+if the current one stalls too. The tester's case stopped the store in 6 of 6 runs, and in neither of 2 with 0.3.0. Every acknowledged write was kept after `accept-loss` (2 runs),
+and after `store/` was removed on both lagging voters (2 runs).
+
+No fix was tried. One could use the last state of a silent peer whose connection is still open, but a board that has lost its power looks the same for a while.
+`StartPolicyTest.KnownIssueLaggingMemberStartsBesideThatOfAPausedCoordinator` shows the start.

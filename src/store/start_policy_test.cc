@@ -453,6 +453,16 @@ TEST_F(StartPolicyTest, FailingMemberDoesNotRunBesideAnotherLaggingOne) {
   EXPECT_TRUE(MayCatchUp(voters_, 1, 9));
 }
 
+// The etcd of a paused coordinator still votes, but that voter looks like one that is down.
+TEST_F(StartPolicyTest, KnownIssueLaggingMemberStartsBesideThatOfAPausedCoordinator) {
+  SetMarkers({9, 7, 5});
+  for (const size_t id : {0, 1}) states_[id].set_is_running(true);
+  states_[0].set_is_trusted(true);
+  ASSERT_FALSE(MayCatchUp(voters_, 2, 9));
+  voters_[1] = nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(MayCatchUp(voters_, 2, 9)), "MayCatchUp");
+}
+
 TEST_F(StartPolicyTest, RunningMemberThatLagsBlocksARestartedOne) {
   SetMarkers({9, 7, 5});
   for (const size_t id : {0, 2}) {
