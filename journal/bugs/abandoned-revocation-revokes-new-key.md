@@ -15,7 +15,12 @@ Each time that a revocation plans its write, it checks that its client has not c
 
 A client that disconnects before its response revokes nothing. It never had a confirmation. Closing only the sending side, as `nc -N` does, counts as a disconnection.
 A coordinator cannot see a close that the network has not delivered yet.
-By reading, an abandoned `drain --station` or reinstatement can also take effect up to 10 s late. Neither was reproduced or changed.
+
+## Still open
+
+The route of the station's drain has no such check. A reviewer of the known issues (a model) showed on a station that an abandoned `resume` ends a later,
+acknowledged drain when its paused coordinator continues. By reading, an abandoned `drain --station` or reinstatement also takes effect late. No fix was tried.
+`test_abandoned_resume_keeps_a_later_drain` in `tests/api/test_drains.py` is expected to fail.
 
 ## Test
 

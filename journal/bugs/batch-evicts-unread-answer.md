@@ -33,5 +33,8 @@ would let one batch lock the station; `RetentionTest.KnownIssueBatchEvictsAnUnre
 has one more store key. Earlier versions ignore that key, so ids are still derived from idempotency keys until the last coordinator is upgraded.
 A former coordinator that was down during the whole upgrade does not find the newer requests by their keys.
 
+**Still open.** A repeat at that former coordinator can therefore start a second request. It takes an upgraded coordinator that has not heard the former one
+since its own start. No fix was tried. `UpgradeTest.KnownIssueAbsentFormerCoordinatorCannotFindAKeyedRequest` is expected to fail.
+
 **Tests.** `RetentionTest.BatchEvictsOnlyItsOwnRequestsByCount`, `UsersKeepEqualQuotasOfTheBytes` and
 `ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry`; `UpgradeTest.IdempotencyKeyResolvesToOneRequestAcrossAnUpgrade`.

@@ -6,6 +6,8 @@
 - **Fix.** In a request with a mask, it accepts the validator's 256 levels of arguments. After eight rejected candidates of more than 32 levels, the lower limit applies again,
   so a byte is read about 40 times instead of 32 at most. A required call has no such text before it.
 - **Rejected.** The same limit for all requests would [change stored answers](upgrade-changes-stored-answer.md). Without a mask, a deeper call is content, as in every release.
+- **Still open.** That also holds for a call with a number beyond a double. A stored option could select the wider limits for new requests only, and was not tried.
+  `AnswerParserTest.KnownIssueUnvalidatedCallBeyondTheJsonLimitsIsContent` is expected to fail.
 - **Cost.** None.
 - **Tests.** `DeliveredAnswerTest.RequiredCallIsACallOrAnError` expected the 422, and now expects a call at 256 levels and the 422 at 257.
   `AnswerParserTest.OnlyAValidatedCallMayExceedTheJsonLimitsOfVersion030` fails without the fix.

@@ -20,5 +20,9 @@ crash then counted as a crash in isolation; a repeated silence now keeps its fir
 **Cost.** The assignment has two new fields, which earlier versions ignore. Crashes on the failing board are no evidence, so they come in addition to the six to nine.
 The tester's script now counts 8. Two requests that both get tokens and crash their owners can still subtract each other's crashes before either is isolated.
 
+**Still open.** A reviewer of the known issues (a model) measured that in virtual time, for 16 combinations of crash and restart times on three coordinators.
+Two such requests were always refused, after 9 to 12 crashes each. With three, 13 combinations left at least two unrefused after 5 minutes, with up to 93 crashes each.
+No fix was tried. `OwnerCrashTest.KnownIssueThreeFatalRequestsThatGetTokensAreNotRefused` is expected to fail.
+
 **Tests.** `RestartLoopTest.FatalRequestIsRefusedOnAnIdleStation` and `FatalRequestsAreRefusedAndTheOthersFinish` allow nine crashes per request.
 `FatalRequestThatGetsTokensIsRefused` allows nine on the healthy boards.

@@ -80,3 +80,6 @@ many right calls. A search to the end of the answer has no bound but `max_tokens
 
 Both were then built, and run with `codedlm reference` on 80 required calls to SmolLM2-135M with `max_tokens` 1,000. Failing at the limit rejected 22 of the 53 answers that finish.
 A search of 1,000 tokens rejected no more answers, so it found no dropped call, and took 35 s instead of 22 s. Neither was kept.
+
+**So is a call after white space or a binary byte.** The search ends at eight tokens of only white space, or at a binary byte. With a scripted model, a call after 12 newlines
+was not dropped, but one after 40 was. No fix was tried. The expected failure is `KnownIssueCallAfterWhitespaceOrABinaryByteIsDropped`.

@@ -21,3 +21,4 @@ After `No`, SmolLM2-135M's lookahead is `{smol}`, and `true` follows only once t
 | need no further replacement | 27 | 4 |
 
 **Test.** `TopLevelContainerKeepsTheModelsScalarAnswer` in `src/model/sampling/model_value_test.cc`. The expected failure is `KnownIssueScalarAnswerChangesAfterAFurtherReplacement`.
+`KnownIssueScalarAnswerChangesInALongContainer` shows the long container.

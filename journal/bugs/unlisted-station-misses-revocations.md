@@ -11,4 +11,6 @@
   could bring back a station whose removal an earlier version has overwritten.
 - **Cost.** The loser accepts revoked keys until the operator acts on the report. Two stations that were created in the same second of their
   clocks are told apart only while their serials are equal, or by a copy that has the loser's directory.
+- **Still open.** In that case of equal creation times, no command reports the loser. No fix was tried.
+  `RegistryTest.KnownIssueStationWithTheSameCreationTimeIsDisplacedWithoutARecord` is expected to fail.
 - **Test.** `RegistryTest.OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced`, and `tests/test_station_names.py`.

@@ -33,6 +33,8 @@ The first two are known from reading the code.
   - With the stop string U+FFFD, an answer of 0.2.0 loses a final truncated character.
   - After invalid UTF-8, entries of `logprobs` of 0.3.0 move to other events.
 
+Each of the first three of those four has a `KnownIssue...` test in `answer_parser_test.cc`.
+
 ## The replay body
 
 The same tester saw that the `reference` of 0.2.0 rejects the `mask_version` that a later version adds to a replay body. Without that member,
