@@ -13,6 +13,6 @@ timeouts all five were refused, although three had only waited. No release has t
 
 **Cost.** As in 0.3.0, an outage in which the owners report no lasting pause can refuse a queue one request at a time. The simulator's check of P4 is unchanged, and
 is stricter than the promise there: it allows a request behind stalled ones only the timeout plus 30 s. Seed 91016243, for which the timer was added, passes without it
-on today's code, and so do 5,000 new seeds of long outages. Before the timer, one seed in 200,000 had failed that check, so such a seed may exist again.
+on today's code, and so do 13,000 new seeds of long outages. Before the timer, one seed in 200,000 had failed that check, so such a seed may exist again.
 
 **Test.** `ProgressClockTest.RequestBehindStalledRequestsIsNotRefused`. It replaces `QueueBehindStalledRequestsIsRefusedAfterTwoTimeouts`, which required the refusals.
