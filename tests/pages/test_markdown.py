@@ -16,6 +16,7 @@ EXPECTED_HTML = {
     "# A\ntext\n---": "<h2>A</h2><p>text</p><hr>",
     "**2 L** *a* _b_ `*c*`": "<p><strong>2 L</strong> <em>a</em> <em>b</em> <code>*c*</code></p>",
     "***a*** **b *c* d**": "<p><em><strong>a</strong></em> <strong>b <em>c</em> d</strong></p>",
+    "Step 2 is *not* step 3": "<p>Step 2 is <em>not</em> step 3</p>",
     r"\*a\*": "<p>*a*</p>",
     "- a\n  - b\n\n- c": f"<ul>{ITEM}<p>a</p><ul>{ITEM}<p>b</p></li></ul></li>"
     f"{ITEM}<p>c</p></li></ul>",

@@ -22,7 +22,8 @@ const EMPHASIS_PATTERN = new RegExp([
   /(?<=^|[\s([\p{Pi}—，。：；、（]|(?:^|\s)["'])/u,
   /(?!(?<=[\p{N})\]}%] {1,8})\*[^*])/u,
   /(?!(?<=\S {1,8})\*\.?\p{N})/u, // The factor after a unit, as in "5 kg *2".
-  /(?!(?<=\p{N} ?[\p{L}/°²³]{1,12} {1,8})\*[^*])/u, // Any factor after a quantity: "5 kg *n".
+  // Two quantities with any factors, as in "5 kg *n + 3 kg* m".
+  /(?!(?<=\p{N} ?[\p{L}/°²³]{1,12} {1,8})\*[^*]{0,100}\p{N})/u,
   /(?<marker>\*{1,3}|_{1,3})(?![\s*_)\]])(?<emphasized>.{1,1000}?)(?<![\s*_\\^([])\k<marker>/u,
   /(?=$|[\s)\]\p{Pf}"':;!?—，。：；、）]|[-.,](?!\p{N}))/u,
 ].map(({source}) => source).join(""), "u");
