@@ -87,3 +87,14 @@ def check_drain_after_abandoned_resume(station):
     with suppress(LoadToolError):
         wait_until(lambda: not is_station_drained(), "the drain ends", timeout_s=5)
     return is_station_drained()
+
+
+def test_coordinator_drain_ignores_two_clients_of_one_held_request(launch_station):
+    station = launch_station()
+    replica = station.replicas[1]
+    run_codedlm(station, "drain", "--station")
+    with replica.send_request("POST", "/v1/completions", LONG_REQUEST) as submission:
+        path = f"/v1/requests/{submission.headers['X-Request-Id']}/stream"
+        with replica.send_request("GET", path) as resumption:
+            assert resumption.status == 200
+            run_codedlm(station, "drain", "--coordinator=1", "--timeout-seconds=60")

@@ -159,8 +159,8 @@ Result<std::string> AdvanceCoordinatorDrain(const StationClient& client, size_t 
     // These requests wait for the end of the station's drain, which permits any restart.
     held_ids = state.value("held_request_ids", RequestIds());
   }
-  if (state.at("owned_requests") == 0 && state.at("open_answers") <= held_ids.size()) {
-    if (state.at("open_answers") == 0) return std::string();
+  if (state.at("owned_requests") == 0 && state.at("open_answers") == 0) return std::string();
+  if (state.at("owned_requests") == 0 && !held_ids.empty()) {
     CODEDLM_ASSIGN_OR_RETURN(const bool is_drained,
                              HasOnlyHeldRequests(station_client, held_ids, awaited_ids));
     if (is_drained) return std::string();
