@@ -1,6 +1,9 @@
 """`enroll` changes the station's directory and the registry before the boards have the change."""
 
+import fcntl
+import json
 import shutil
+import subprocess
 
 import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
@@ -10,7 +13,8 @@ from test_update_record import DEVICE_OPTIONS
 from test_update_unverified_nodes import UPDATE
 
 from load_tool.errors import LoadToolError
-from load_tool.station import run_command
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command
 
 pytestmark = requires_root
 
@@ -90,6 +94,36 @@ def test_rename_concerns_an_undiscovered_coordinator(network):
         network.run_codedlm(*update)
     run_command("nft", "delete", "table", "ip", "operator")
     assert "Boards updated: 1." in network.run_codedlm(*update)
+
+
+def test_update_of_a_renamed_station_continues_once_its_coordinator_is_discovered(network):
+    set_up_station(network, 1)
+    station = enroll_renamed_station(network)
+    update = (*UPDATE, "--directory", station)
+    network.run_codedlm(*update)
+    spec_file = station / "station.toml"
+    edited_options = f"{DEVICE_OPTIONS}thread_count = 1\n"
+    spec_file.write_text(spec_file.read_text().replace(DEVICE_OPTIONS, edited_options))
+    device = network.boards[-1]
+    run_command("nft", "-f", "-", input_text=BOARD_REPORT_FILTER)
+    run_command("nft", f"insert rule ip operator input ip saddr {device.address} accept")
+    with (network.directory / "cooperative/authority/signing-key.pem").open() as signing_key_file:
+        fcntl.flock(signing_key_file, fcntl.LOCK_EX)  # Blocks the update once it has its record.
+        with subprocess.Popen([get_binary_path(), *update]) as process:
+            try:
+                wait_until((station / "unfinished-update/station.toml").exists, "the check ends")
+                run_command("nft", "insert rule ip operator input tcp dport 7400 drop")
+                fcntl.flock(signing_key_file, fcntl.LOCK_UN)
+                progress_file = station / "unfinished-update/progress.json"
+                wait_until(
+                    lambda: json.loads(progress_file.read_text())["changed_nodes"],
+                    "the update waits for the device's board",
+                )
+            finally:
+                process.kill()
+    run_command("nft", "delete", "table", "ip", "operator")
+    network.run_codedlm(*update)
+    assert "thread_count = 1" in (device.directory / "device/device.toml").read_text()
 
 
 def test_rename_needs_no_spec_from_the_coordinators(network):

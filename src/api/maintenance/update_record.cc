@@ -85,6 +85,7 @@ bool UpdateRecord::HasRecordedFiles(const station::ReportedNode& node) const {
   if (found_digests.contains(node.files_digest)) return true;
   std::vector<fs::path> sources = ListReadableEntries(GetSentDirectory());
   sources.push_back(former_directory_.GetTemplateDirectory());
+  sources.push_back(GetNamedTemplateDirectory());
   // Version 0.3.0 records neither digests nor sent files, and a recovery can install a sent
   // station.toml with a new key. Any other template directory may be that of a later update.
   const Result<Bytes> spec = ReadFile(directory_.GetTemplateDirectory() / station::kSpecFileName);
@@ -118,8 +119,14 @@ Status UpdateRecord::BeginUpdate(const std::string& former_spec_text,
   const fs::path copy = former_directory_.GetTemplateDirectory();
   CODEDLM_RETURN_IF_ERROR(SaveProgress());
   CODEDLM_RETURN_IF_ERROR(RemoveRecordEntry(GetSentDirectory()));
-  CODEDLM_RETURN_IF_ERROR(CopyTemplateDirectory(copy));
-  CODEDLM_RETURN_IF_ERROR(WriteRecordFile(copy / station::kSpecFileName, former_spec_text));
+  CODEDLM_RETURN_IF_ERROR(RemoveRecordEntry(GetNamedTemplateDirectory()));
+  const auto copy_former_template = [&](const fs::path& target) -> Status {
+    CODEDLM_RETURN_IF_ERROR(CopyTemplateDirectory(target));
+    return WriteRecordFile(target / station::kSpecFileName, former_spec_text);
+  };
+  CODEDLM_RETURN_IF_ERROR(copy_former_template(copy));
+  if (coordinators.empty() && has_missing_coordinator_board)
+    CODEDLM_RETURN_IF_ERROR(copy_former_template(GetNamedTemplateDirectory()));
   // After `codedlm enroll`, the template directory can have a name that the boards lack.
   if ((!coordinators.empty() || has_missing_coordinator_board) &&
       std::ranges::none_of(coordinators, [&](const station::ReportingBoard& board) {

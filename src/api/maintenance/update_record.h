@@ -14,6 +14,7 @@ namespace codedlm::api {
 //
 //   station.toml     the spec that a rollback restores; present only while an update is in progress
 //   coordinator-0/   the template directory from before that update
+//   named-template/  the same with its name file, if no board showed whether it was installed
 //   sent/N/          the template directory of each attempt and each rollback of that update
 //   api-keys         `api_keys`, one a line
 //   progress.json    the other members
@@ -65,6 +66,9 @@ class UpdateRecord {
     return former_directory_.GetPath() / "progress.json";
   }
   std::filesystem::path GetSentDirectory() const { return former_directory_.GetPath() / "sent"; }
+  std::filesystem::path GetNamedTemplateDirectory() const {
+    return former_directory_.GetPath() / "named-template";
+  }
   Status ReadProgress();
   Status CopyTemplateDirectory(const std::filesystem::path& copy) const;
 
