@@ -291,7 +291,6 @@ std::string EncodeRegistryUpdate(const RegistryUpdate& update) {
   for (const std::string& record : update.signed_records) message.add_signed_records(record);
   if (update.requested_buckets) message.set_requested_buckets(*update.requested_buckets);
   message.set_is_bucket_reply(update.is_bucket_reply);
-  message.set_requested_revocation_buckets(update.requested_revocation_buckets);
   return message.SerializeAsString();
 }
 
@@ -308,8 +307,7 @@ Result<RegistryUpdate> DecodeRegistryUpdate(const std::string& bytes) {
       message.bucket_hashes().empty() ? std::nullopt : std::optional(summary),
       {message.signed_records().begin(), message.signed_records().end()},
       message.has_requested_buckets() ? std::optional(message.requested_buckets()) : std::nullopt,
-      message.is_bucket_reply(),
-      message.requested_revocation_buckets()};
+      message.is_bucket_reply()};
 }
 
 }  // namespace codedlm::cooperative

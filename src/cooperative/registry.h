@@ -116,9 +116,8 @@ class Registry {
 struct RegistryUpdate {
   std::optional<RegistrySummary> summary;  // Of the sender.
   std::vector<std::string> signed_records;
-  std::optional<uint64_t> requested_buckets;  // These three are as in RegistryMessage.
+  std::optional<uint64_t> requested_buckets;  // These two are as in RegistryMessage.
   bool is_bucket_reply = false;
-  uint64_t requested_revocation_buckets = 0;
 };
 
 std::string EncodeRegistryUpdate(const RegistryUpdate& update);

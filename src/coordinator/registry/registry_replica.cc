@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
-#include <random>
 #include <set>
 #include <utility>
 
@@ -15,20 +13,11 @@ namespace {
 constexpr Duration kRegistryTickInterval = std::chrono::milliseconds(500);
 // Bounds the writes that a submission can wait behind.
 constexpr size_t kMaxPendingCommitCount = 128;
-// For each peer. A request cannot be cancelled when another peer gets the bucket.
-constexpr size_t kMaxPendingBucketCount = 4;
+constexpr size_t kMaxPendingBucketCount = 16;  // For each peer.
 // The number of peers that may be asked for one bucket doubles after each such interval.
 constexpr Duration kBucketRetryInterval = std::chrono::seconds(1);
 // While buckets arrive, a summary for every peer in every tick would fill a slow link.
 constexpr Duration kCatchUpSummaryInterval = std::chrono::seconds(4);
-
-// Returns a permutation of the bucket indices that depends on `station_name`.
-std::vector<size_t> MakeBucketOrder(std::string_view station_name) {
-  std::vector<size_t> indices(std::tuple_size_v<cooperative::RegistrySummary>);
-  std::iota(indices.begin(), indices.end(), 0);
-  std::ranges::shuffle(indices, std::mt19937_64(std::hash<std::string_view>()(station_name)));
-  return indices;
-}
 
 }  // namespace
 
@@ -38,7 +27,6 @@ RegistryReplica::RegistryReplica(cooperative::Registry initial, std::string stat
                                  ChangeListener on_changed)
     : registry_(std::move(initial)),
       station_name_(std::move(station_name)),
-      bucket_order_(MakeBucketOrder(station_name_)),
       loop_(loop),
       transport_(peers),
       peer_names_(peer_names),
@@ -242,25 +230,6 @@ void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
       {cooperative::EncodeRegistryUpdate({.summary = summary, .requested_buckets = 0})});
 }
 
-// Requests the revocations of each unknown bucket from one peer, so that they precede an import.
-void RegistryReplica::RequestRevocations(uint32_t peer_index, Peer& peer) {
-  uint64_t bucket_mask = 0;
-  for (size_t index = 0; index < peer.revocation_request_hashes.size(); ++index) {
-    const uint64_t hash = (*peer.received_summary)[index];
-    if (known_bucket_hashes_.contains(hash) || std::ranges::any_of(peers_, [&](const auto& entry) {
-          return entry.second.revocation_request_hashes[index] == hash;
-        })) {
-      continue;
-    }
-    peer.revocation_request_hashes[index] = hash;
-    bucket_mask |= uint64_t{1} << index;
-  }
-  if (bucket_mask == 0) return;
-  transport_.SendFrame(
-      peer_index,
-      {cooperative::EncodeRegistryUpdate({.requested_revocation_buckets = bucket_mask})});
-}
-
 // Requests each unknown hash from one peer that has it, so an outdated bucket never delays a
 // current one. An overdue bucket is also requested from peers without a pending request, which
 // limits the duplicates if the slow link is this station's.
@@ -288,8 +257,8 @@ void RegistryReplica::RequestMissingBuckets() {
   };
   for (const uint32_t peer_index : source_indices) {
     Peer& peer = peers_.at(peer_index);
-    RequestRevocations(peer_index, peer);
-    for (const size_t index : bucket_order_) {
+    uint64_t bucket_mask = 0;
+    for (size_t index = 0; index < peer.requested_hashes.size(); ++index) {
       const uint64_t hash = (*peer.received_summary)[index];
       if (peer.requested_hashes[index] == hash || known_bucket_hashes_.contains(hash) ||
           !is_request_due(peer, hash)) {
@@ -299,26 +268,14 @@ void RegistryReplica::RequestMissingBuckets() {
       peer.pending_hashes.push_back(hash);
       ++request_counts[hash];
       bucket_request_times_.try_emplace(hash, now);
-      // The replies to one message are in index order, which `pending_hashes` is not.
-      transport_.SendFrame(
-          peer_index,
-          {cooperative::EncodeRegistryUpdate({.requested_buckets = uint64_t{1} << index})});
+      bucket_mask |= uint64_t{1} << index;
     }
+    if (bucket_mask == 0) continue;
+    transport_.SendFrame(peer_index,
+                         {cooperative::EncodeRegistryUpdate({.requested_buckets = bucket_mask})});
   }
   std::erase_if(bucket_request_times_,
                 [&](const auto& entry) { return !request_counts.contains(entry.first); });
-}
-
-// A removed station leaves these records to SendDifferingBuckets, which sends the removals last.
-void RegistryReplica::SendRequestedRevocations(uint32_t peer_index, uint64_t bucket_mask) {
-  if (bucket_mask == 0 || !IsMemberStation(peer_index) || HasOwnRemoval()) return;
-  cooperative::RegistryUpdate reply;
-  for (const auto& [name, record] : registry_.GetRecords()) {
-    if (record.is_revoked && ((bucket_mask >> record.bucket_index) & 1) != 0)
-      reply.signed_records.push_back(record.signed_bytes);
-  }
-  if (reply.signed_records.empty()) return;
-  transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate(reply)});
 }
 
 void RegistryReplica::SendRequestedBuckets(uint32_t peer_index, Peer& peer, uint64_t bucket_mask) {
@@ -350,7 +307,6 @@ void RegistryReplica::OnFrame(uint32_t peer_index, Frame frame) {
     peer.received_summary = update->summary;
     peer.uses_bucket_requests = update->requested_buckets.has_value();
   }
-  SendRequestedRevocations(peer_index, update->requested_revocation_buckets);
   SendRequestedBuckets(peer_index, peer, update->requested_buckets.value_or(0));
   if (is_expected_reply) RequestMissingBuckets();
 }

@@ -51,8 +51,6 @@ class RegistryReplica final : private TransportHandler {
     bool uses_bucket_requests = false;                // False up to version 0.3.0.
     cooperative::RegistrySummary requested_hashes{};  // Of the buckets as they were last requested.
     std::deque<uint64_t> pending_hashes;  // Of the requested buckets without a reply, oldest first.
-    // Of the buckets as their revocations were last requested.
-    cooperative::RegistrySummary revocation_request_hashes{};
   };
 
   void RunTick();
@@ -67,9 +65,7 @@ class RegistryReplica final : private TransportHandler {
   bool HasOwnRemoval() const;
   void SendDifferingBuckets(uint32_t peer_index, Peer& peer);
   void UpdatePeer(uint32_t peer_index, Peer& peer);
-  void RequestRevocations(uint32_t peer_index, Peer& peer);
   void RequestMissingBuckets();
-  void SendRequestedRevocations(uint32_t peer_index, uint64_t bucket_mask);
   void SendRequestedBuckets(uint32_t peer_index, Peer& peer, uint64_t bucket_mask);
 
   void OnConnected(const PeerIdentity& peer) override { peers_[peer.index] = {}; }
@@ -78,9 +74,6 @@ class RegistryReplica final : private TransportHandler {
 
   cooperative::Registry registry_;
   std::string station_name_;
-  // The order of this station's requests. Stations with a common source thereby get different
-  // buckets from it, and the others from each other.
-  std::vector<size_t> bucket_order_;
   cooperative::RegistryRecord own_record_;  // In the initial registry, so it has this station's CA.
   EventLoop& loop_;
   Transport& transport_;
