@@ -112,6 +112,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 
 One file for each bug: who found it, its cause, the fix with its cost, and its test. The [README](../README.md#known-issues) lists the open ones.
 
+- [abandoned-creation-follows-revocation](bugs/abandoned-creation-follows-revocation.md): An abandoned `key create` gave a revoked user an active key
 - [abandoned-revocation-revokes-new-key](bugs/abandoned-revocation-revokes-new-key.md): An abandoned `key revoke` later revoked the user's new key
 - [absent-former-voter-refuses-request](bugs/absent-former-voter-refuses-request.md): A voter of 0.2.0 that was down counted as upgraded, and later refused a request
 - [absent-old-coordinator-loses-call](bugs/absent-old-coordinator-loses-call.md): A coordinator of 0.3.0 that was down at the acknowledgment still lost or repeated a held call
@@ -208,6 +209,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [former-coordinator-keeps-secrets](bugs/former-coordinator-keeps-secrets.md): A replaced coordinator's board kept the secret weight keys and users' requests, also when it became a device
 - [former-coordinator-leaves-answers-undelivered](bugs/former-coordinator-leaves-answers-undelivered.md): A batch that read every answer during an upgrade got every user refused for a day afterwards.
 - [former-coordinators-block-each-other](bugs/former-coordinators-block-each-other.md): In a manual upgrade from 0.2.0 with four or more coordinators, no remaining one could be drained
+- [former-model-stops-coordinator](bugs/former-model-stops-coordinator.md): A former model in `model_directory` stopped a replacement coordinator
 - [freezing-request-refused-late](bugs/freezing-request-refused-late.md): A request that froze its owners without ending their processes was refused only by its progress clock.
 - [full-cache-pauses-healthy-station](bugs/full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
 - [full-disk-blocks-other-voter](bugs/full-disk-blocks-other-voter.md): One voter's full disk kept another from rejoining after a reboot
@@ -373,6 +375,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [rename-skips-stopped-coordinator](bugs/rename-skips-stopped-coordinator.md): A rename succeeded although a stopped coordinator kept the removed name
 - [renamed-board-station-stays-removed](bugs/renamed-board-station-stays-removed.md): `station update` did not deliver a station's new name
 - [renamed-station-misses-removal](bugs/renamed-station-misses-removal.md): The removal of a renamed station was confirmed but never sent
+- [renamed-station-refuses-repeated-update](bugs/renamed-station-refuses-repeated-update.md): An interrupted update of a renamed station could not be repeated
 - [renew-skips-station-after-restore](bugs/renew-skips-station-after-restore.md): `cooperative renew` omitted a station that a restored directory lacked
 - [renewed-removal-removes-successor](bugs/renewed-removal-removes-successor.md): Signing an old removal again removed the station that had taken its name
 - [renewed-removal-skips-removed-station](bugs/renewed-removal-skips-removed-station.md): A re-signed removal never reached the removed station
@@ -422,11 +425,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [share-bit-flip-excludes-honest-device](bugs/share-bit-flip-excludes-honest-device.md): One flipped bit in a received share got an honest device excluded
 - [shared-board-gets-two-installations](bugs/shared-board-gets-two-installations.md): `codedlm upgrade` ran two installations at once on a board with a coordinator and a device
 - [shared-prefix-stops-upgraded-station](bugs/shared-prefix-stops-upgraded-station.md): A separator of turns in the operator's own text kept every coordinator from starting
+- [single-coordinator-upgrade-starts-with-device](bugs/single-coordinator-upgrade-starts-with-device.md): `upgrade` started with a device if the store had one voter
 - [skipped-term-misjudges-fork](bugs/skipped-term-misjudges-fork.md): A gap in a marker's list of terms hid a fork, or showed a false one
 - [slow-learner-never-rejoins](bugs/slow-learner-never-rejoins.md): A voter whose copy of the store took over 60 s never rejoined
 - [slow-link-shard-download-collapses](bugs/slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
 - [slow-name-lookup-stops-store](bugs/slow-name-lookup-stops-store.md): Slow lookups of a dead coordinator's name stopped the other two
-- [slow-source-sends-registry-to-every-peer](bugs/slow-source-sends-registry-to-every-peer.md): A station on a slow link sent its new records to every peer
+- [slow-source-sends-registry-to-every-peer](bugs/slow-source-sends-registry-to-every-peer.md): A station on a slow link sends its new records to every peer
 - [spare-gets-replaced-key](bugs/spare-gets-replaced-key.md): A spare got the replaced administrator's key from an outdated coordinator
 - [stale-directory-restores-api-key](bugs/stale-directory-restores-api-key.md): `station update` from a restored backup made a replaced administrator's key valid again
 - [stale-enroll-undoes-removal](bugs/stale-enroll-undoes-removal.md): A stale copy of the directory undid a station's removal
@@ -438,6 +442,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [stale-survivor-evicts-current-voters](bugs/stale-survivor-evicts-current-voters.md): The survivor of an interrupted recovery later evicted the two voters that had served without it
 - [stale-tab-overwrites-answer](bugs/stale-tab-overwrites-answer.md): A frozen tab overwrote a finished answer with its first characters
 - [stale-update-record-skips-checks](bugs/stale-update-record-skips-checks.md): `station update` from a backup with an interrupted update skipped the comparison with the station
+- [stalled-requests-refuse-queue](bugs/stalled-requests-refuse-queue.md): Two stalled requests got the whole queue refused
+- [stalls-hide-memory-damage](bugs/stalls-hide-memory-damage.md): A lack of CPU time hid a coordinator's memory damage, and failed three tests
 - [starting-learner-blocks-lagging-voter](bugs/starting-learner-blocks-lagging-voter.md): A starting learner kept a lagging voter from running
 - [station-page-resets-slot](bugs/station-page-resets-slot.md): The station page reset a chosen slot to the default whenever any device changed its state
 - [stop-during-outage-sends-no-cancel](bugs/stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
@@ -450,6 +456,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [strict-call-skips-schema-with-response-format](bugs/strict-call-skips-schema-with-response-format.md): A strict call was delivered unchecked if the request also had a `response_format`
 - [strict-tool-renames-unoffered-call](bugs/strict-tool-renames-unoffered-call.md): With a strict tool, a call of the unoffered `close_valve` was delivered as `open_valve`
 - [strict-tool-turns-calls-into-content](bugs/strict-tool-turns-calls-into-content.md): One strict tool turned valid bare calls into content
+- [submission-applies-last-event-id](bugs/submission-applies-last-event-id.md): A new submission applied `Last-Event-ID` to its new answer
 - [successor-elsewhere-stops-removal](bugs/successor-elsewhere-stops-removal.md): A successor from another copy of the directory stopped the delivery of a removal
 - [successor-erases-pending-removal](bugs/successor-erases-pending-removal.md): `init` of a successor erased a pending removal from version 0.3.0
 - [surrogate-rounds-schema-numbers](bugs/surrogate-rounds-schema-numbers.md): A cut emoji in a prompt rounded the numbers of the schema
