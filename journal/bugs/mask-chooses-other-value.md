@@ -95,5 +95,7 @@ It includes the fixes for [qualifiers and names](mask-discards-qualifier.md), [u
 | SmolLM2-135M | 104 | 108 | 3 cut sentences, 1 cut array | 0 | 0 |
 | SmolLM2-360M at 8 bits | 65 | 69 | 3 cut sentences | 1 unquoted name | 0 |
 
+Further requests showed [right answers that these checks rejected](mask-rejects-correct-replacements.md). The check for empty values was narrowed.
+
 **Still open.** A non-empty value is not compared. Both lookaheads were logged for 128 of these requests on each model, to see whether the new value could be required to occur in the discarded text.
 That would reject right answers such as `["maize", "beans", "rice"]` after `{"name": "corn"`, `["tea", "milk"]` after `{"item": "milk"}` and `"4°C, Rain"` after `{"temperature": 4`, and accept `"safe"` after `The plant is not safe`. It was not built.

@@ -9,3 +9,6 @@ An independent tester of the clients (a model) found it on a station with SmolLM
 **Cost.** A few passes for each refused comma. None of [512 answers](mask-chooses-other-value.md#third-fix-empty-values-and-cut-sentences) changed.
 
 **Test.** `FurtherValueOfARepeatedArgumentIsNotDropped` in `src/model/request/delivered_answer_test.cc`.
+
+**Still open.** A further tester (a model) suspected, and a scripted model confirms, that `{"dose": 3, "dose": 5, "hour": 10}` becomes `{"dose": 3, "hour": 10}`. The grammar accepts the comma, and the mask replaces the name.
+The check also reads only the last name, and not an earlier one. No fix was tried. The expected failure is `KnownIssueRepeatedArgumentBeforeAnotherOneIsDropped`.

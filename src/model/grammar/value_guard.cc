@@ -112,6 +112,9 @@ Result<bool> VerifyScalarAnswer(const std::string& scalar_text, const ModelText&
       offset == std::string::npos ? offset : FindValueSize(replaced_text.bytes.substr(offset));
   if (size == std::string::npos) return replaced_text.end != ModelText::End::kOpen;
   const std::string container = replaced_text.bytes.substr(offset, size);
+  // The mask still replaces a token of a placeholder such as {year}, and the number follows that.
+  if (ContainsDigit(scalar_text) && !ContainsDigit(container) && !ExactJson::accept(container))
+    return true;
   // A comma separates either thousands or items.
   std::string items = container;
   std::ranges::replace(items, ',', ' ');
@@ -399,12 +402,23 @@ class ValueJudge {
   }
 
   // Lets the mask open a value of another type, which VerifyOpenedValue checks if the model's own
-  // value has data.
+  // value has only data.
   ReplacementRule DiscardValue(bool is_sentence = false) {
     if (MayStartToolCall()) return rule_;
     const std::optional<ModelValue> value = ReadFirstScalar(model_text_);
     if (!value) return RequestLookahead();
-    if (value->end != ModelValue::End::kBinary && (is_sentence || !StatesAbsence(value->content)))
+    if (value->end == ModelValue::End::kBinary) return rule_;
+    std::string_view text = model_text_.bytes;
+    text.remove_prefix(std::min(text.find_first_not_of(kWhitespaceBytes), text.size()));
+    if (text.starts_with('{') || text.starts_with('[')) {
+      const size_t size = FindValueSize(text);
+      if (size == std::string_view::npos && model_text_.end == ModelText::End::kOpen)
+        return RequestLookahead();
+      text = text.substr(0, size);
+    } else {
+      text = value->content;
+    }
+    if (is_sentence || !StatesAbsence(text))
       rule_.discarded_value = DiscardedValue{RemoveWhitespace(head_), is_sentence};
     return rule_;
   }

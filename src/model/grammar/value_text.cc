@@ -24,7 +24,7 @@ constexpr std::string_view kWeekdayWords =
 // These words change no number or date.
 constexpr std::string_view kIgnoredWords = " st nd rd th of at on ";
 constexpr std::string_view kLiteralWords = " yes no true false null none ";
-constexpr std::string_view kAbsenceWords = " no none null nothing n/a ";
+constexpr std::string_view kAbsenceWords = " no none null nothing n/a empty false 0 ";
 // Directly after a value, only these words start an explanation.
 constexpr std::string_view kExplanationWords = " because since as is was means ";
 // These start an alternative or a condition even after punctuation.
@@ -215,8 +215,20 @@ std::optional<std::string> ReadScalarAnswer(const ModelText& text) {
   return FindLeadingBoolean(bytes.substr(0, bytes.find('\n')));
 }
 
-bool StatesAbsence(std::string_view content) {
-  return content.empty() || ContainsWord(kAbsenceWords, GetFirstWord(content));
+bool StatesAbsence(std::string_view text) {
+  while (true) {
+    const std::optional<ModelValue> value =
+        ReadFirstScalar({std::string(text), ModelText::End::kAnswer});
+    if (!value || value->content.empty()) return true;
+    if (ContainsWord(kAbsenceWords, GetFirstWord(value->content)) &&
+        !value->content.starts_with("0."))
+      return true;
+    const size_t separator_offset = text.find_first_of(",:");
+    // The lookahead can end after a separator.
+    if (text.find_first_not_of(",: \t\r\n[{\"", separator_offset) == std::string_view::npos)
+      return false;
+    text.remove_prefix(separator_offset + 1);
+  }
 }
 
 bool IsBinaryCharacter(std::string_view character) {

@@ -67,8 +67,8 @@ std::optional<ModelValue> ReadModelName(const ModelText& text);
 // numbers, and otherwise an empty string. Returns nullopt if more bytes are needed.
 std::optional<std::string> ReadScalarAnswer(const ModelText& text);
 
-// Returns whether `content` is empty, or starts like "none" or "no allergies".
-bool StatesAbsence(std::string_view content);
+// Returns whether a name or a value in `text` is empty, or starts like "none", "no allergies" or 0.
+bool StatesAbsence(std::string_view text);
 
 // Returns whether `character`, a result of Utf8Decoder, is U+FFFD or a control character other than
 // white space.

@@ -560,6 +560,18 @@ TEST(DeliveredAnswerTest, FurtherValueOfARepeatedArgumentIsNotDropped) {
   }
 }
 
+// The grammar accepts the comma, and the mask replaces the repeated name by a declared one.
+TEST(DeliveredAnswerTest, KnownIssueRepeatedArgumentBeforeAnotherOneIsDropped) {
+  const std::string members = R"("tool_choice": "required", "tools": [{"function": {"name": "apply",
+      "parameters": {"properties": {"dose": {}, "hour": {}}, "additionalProperties": false}}}])";
+  const std::string call = FormatTaggedCall(R"({"dose": 3, "hour": 10})");
+  const auto [last_token, text] = GenerateFromTokenLists(
+      CreateCallCodec(), {{FormatTaggedCall(R"({"dose": 3, "dose": 5, "hour": 10})")}, {call}},
+      members);
+  const bool is_dropped = last_token.error.empty() && text == call;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
+}
+
 TEST(DeliveredAnswerTest, CallThatDiffersInTheQuotesOfStringsIsNotARestatement) {
   const std::string head = R"(<tool_call>[{"name": "apply", "arguments": {"dose": 5, "v": )";
   const auto [last_token, text] = GenerateFromTokenLists(
@@ -837,6 +849,19 @@ TEST(DeliveredAnswerTest, UpgradedGrammarHasTheContentKindAndTheNamesOfANewOne) 
       }
     }
   }
+}
+
+// Without a call format in the template, release 0.3.0 stored only the alternative with an array.
+TEST(DeliveredAnswerTest, KnownIssueUpgradedGrammarLacksTheSingleCall) {
+  const CompletionRequest request = ParseGreedyChat(CreateCallArrayCodec(), kRequiredDoseTools);
+  const Json expression = Json::parse(MakeFormerRequest(request).parameters.grammar);
+  const auto is_current_after_upgrade = [&](const Json& grammar) {
+    return Json::parse(UpgradeGrammar(grammar.dump(), request.response)) ==
+           Json::parse(request.parameters.grammar);
+  };
+  ASSERT_TRUE(is_current_after_upgrade(expression));
+  const bool is_current = is_current_after_upgrade(expression.at("choice").at(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_current), "is_current");
 }
 
 TEST(DeliveredAnswerTest, UpgradeNamesTheCallsOfTheFirstMaskVersion) {

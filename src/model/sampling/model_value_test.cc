@@ -985,6 +985,10 @@ TEST(ModelValueTest, EmptyValueDoesNotReplaceData) {
   const std::string array = R"({"type":"array"})";
   const std::vector<ReplacementCase> cases = {{array, R"({"dose":5})", "[]"},
                                               {array, R"("tea")", "[ ]"},
+                                              {array, R"({"doses":[0.5,2]})", "[]"},
+                                              {array, R"({"items":[],"total":0})", "[]", "[]"},
+                                              {array, R"({"id":1,"count":0})", "[]", "[]"},
+                                              {array, R"("empty")", "[]", "[]"},
                                               {R"({"type":"object"})", R"(["tea"])", "{}"},
                                               {R"({"type":"string"})", R"({"dose":5})", R"("")"},
                                               {array, R"("tea")", R"(["tea"])", R"(["tea"])"},
@@ -1013,6 +1017,7 @@ TEST(ModelValueTest, TopLevelContainerKeepsTheModelsScalarAnswer) {
   const std::vector<std::tuple<std::string, std::string, bool>> cases = {
       {"-18", "[18]", false},
       {"-18", "[-18]", true},
+      {"-18", "[]", false},
       {"10\n20", "[10]", false},
       {"100, 200", "[100,200]", true},
       {"1,200.", R"({"v":1200})", true},
@@ -1027,6 +1032,13 @@ TEST(ModelValueTest, TopLevelContainerKeepsTheModelsScalarAnswer) {
                           GetBoundaryCodec(), replaced_text.substr(0, 1));
     EXPECT_EQ(last_token.error.empty() ? text : "", is_valid ? replaced_text : "") << model_text;
   }
+}
+
+TEST(ModelValueTest, PlaceholderIsNotComparedWithTheModelsNumber) {
+  const auto [text, last_token] =
+      GenerateFromTexts(R"({"type":"object"})", {"1969", "{year}", R"({"year":1969})"}, /*seed=*/0,
+                        GetBoundaryCodec(), "{\"");
+  EXPECT_EQ(text + last_token.error, R"({"year":1969})");
 }
 
 // The lookahead has no boolean, and the model writes one only after a further replacement.
@@ -1056,6 +1068,13 @@ TEST(ModelValueTest, StringDoesNotKeepOnlyTheStartOfASentence) {
   const auto [text, last_token] = generate_answer("\"Shakespeare\"\nHe wrote it.");
   EXPECT_EQ(last_token.error, "");
   EXPECT_EQ(text, R"("Shakespeare")");
+}
+
+// Only its meaning separates this string from "Hamlet" in the previous test.
+TEST(ModelValueTest, KnownIssueAnswerThatStartsASentenceIsInvalid) {
+  const auto [text, last_token] = GenerateFromTexts(
+      R"({"type":"string"})", {"Ahab is in Moby Dick.", R"("Moby Dick" is a novel.)"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_token.error, ""), "only its start");
 }
 
 // The model's text is discarded, and is not compared with the string that it writes instead.
