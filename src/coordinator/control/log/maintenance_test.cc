@@ -133,6 +133,30 @@ TEST_F(MaintenanceTest, DrainHoldsAnAnswerWhoseDevicesAreGone) {
   ExpectFullAnswer(stream, spec);
 }
 
+TEST_F(MaintenanceTest, DrainOfAPausedStationHoldsOnlyTheRequestsThatNoPeerRuns) {
+  SetPauseReason("the devices have another protocol");
+  for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).status.max_delegation_token_count = 4000;
+  RunFor(2);
+  const RequestSpec spec = MakeSpec(10);
+  const std::string held_id = SubmitRequest(1, spec);
+  const std::string delegated_id = SubmitRequest(1, spec);
+  const Stream& stream = OpenStream(1, held_id);
+  OpenStream(1, delegated_id);
+  RunFor(1);
+  ASSERT_EQ(GetLog(0).GetStationStatus().running_request_count, 2);
+  const std::optional<uint32_t> owner_id = (*GetRequest(1, delegated_id))->owner_id;
+  GetGenerator(*owner_id).status.delegated_request_ids = {delegated_id};
+  RunFor(1);
+  SetRecord({.is_drained = true});
+  RunFor(20);
+  ASSERT_EQ(GetLog(0).GetStationStatus().held_request_ids, std::vector{held_id});
+  EXPECT_EQ(GetLog(0).GetStationStatus().running_request_count, 1);
+  EXPECT_EQ((*GetRequest(1, delegated_id))->owner_id, owner_id);
+  SetPauseReason("");
+  SetRecord({});
+  ExpectFullAnswer(stream, spec);
+}
+
 TEST_F(MaintenanceTest, RepeatedDrainRestartsItsTimeout) {
   for (const uint32_t drain_count : {1, 2}) {
     SetRecord({.is_drained = true, .drain_count = drain_count});

@@ -60,14 +60,18 @@ std::string FindPauseReason(const RequestRecord& request, std::span<const Coordi
 bool AwaitsMaintenance(const RequestRecord& request, const MaintenanceRecord& record,
                        std::span<const CoordinatorView> views) {
   const bool awaits_upgrade = AwaitsUpgrade(request, views);
+  const bool may_await_drain = record.is_drained && !request.HasFormerMaskTokens();
   // During a switch, the devices may be fetching the shards of a model that is already replaced.
-  if (!awaits_upgrade && !(record.is_drained && !request.HasFormerMaskTokens()) &&
+  if (!awaits_upgrade && !may_await_drain &&
       !(record.is_switching_model && request.answer.empty())) {
     return false;
   }
   return std::ranges::none_of(views, [&](const CoordinatorView& view) {
-    return view.CanRun(request) &&
-           (view.is_usable || view.IsImpaired() || (view.IsDelegating() && !awaits_upgrade));
+    if (!view.CanRun(request)) return false;
+    if (view.is_usable || view.IsImpaired()) return true;
+    // A ready peer with another mask version never takes `request`, so a drain must not await that.
+    return view.IsDelegating() && !awaits_upgrade &&
+           (!may_await_drain || view.report.generator.delegated_request_ids.contains(request.id));
   });
 }
 
