@@ -13,11 +13,21 @@ Both then ran, and won an election while the current voter's etcd stalled. The o
 
 A first version only stopped the failing member. The other one could start and vote for it before that, which forked 5 of the tester's 20 runs. With the complete fix, none of 20 did.
 
-## Still open
+## A paused coordinator
 
-If the coordinator of the running lagging member is paused, its etcd still votes, but it counts as absent. The second lagging member then starts, and the two elect each other
-if the current one stalls too. The tester's case stopped the store in 6 of 6 runs, and in neither of 2 with 0.3.0. Every acknowledged write was kept after `accept-loss` (2 runs),
+If the coordinator of the running lagging member was paused, its etcd still voted, but it counted as absent. The second lagging member then started, and the two elected each other
+if the current one stalled too. The tester's case stopped the store in 6 of 6 runs, and in neither of 2 with 0.3.0. Every acknowledged write was kept after `accept-loss` (2 runs),
 and after `store/` was removed on both lagging voters (2 runs).
 
-No fix was tried. One could use the last state of a silent peer whose connection is still open, but a board that has lost its power looks the same for a while.
-`StartPolicyTest.KnownIssueLaggingMemberStartsBesideThatOfAPausedCoordinator` shows the start.
+**Fix.** As the tester suggested, a lagging member yields to a silent peer whose connection is open and whose latest state had untrusted data.
+The tester's case forked in 3 of 3 runs without that, and in none of 10 with it.
+
+**Cost.** The lagging voter waits until that peer continues or disconnects. After a power loss, that takes the connection's timeout of 10 s.
+
+**Test.** `RecoveryTest.LaggingMemberWaitsUntilASilentLaggingPeerDisconnects`.
+
+## Still open
+
+The paused coordinator still counts as absent if it has no connection, as when the other one starts during the pause, or if it was trusted and its member has lagged since.
+Yielding in those cases was rejected by analysis. The first looks like a voter that is down. The second looks like a paused coordinator whose member still follows the leader,
+so any restart of another voter would stop the store. `StartPolicyTest.KnownIssueLaggingMemberStartsBesideThatOfAPausedCoordinator` shows the start.

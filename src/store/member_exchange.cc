@@ -55,6 +55,15 @@ VoterStates MemberExchange::GetVoterStates() const {
   return states;
 }
 
+std::vector<const proto::MemberState*> MemberExchange::GetSilentVoterStates() const {
+  std::vector<const proto::MemberState*> states;
+  for (uint32_t id = 0; id < GetVoterCount(states_.size()); ++id) {
+    if (connected_peers_.contains(id) && !liveness_.IsAlive(id, loop_.GetTime()))
+      states.push_back(&states_[id]);
+  }
+  return states;
+}
+
 std::vector<uint64_t> MemberExchange::GetIncarnationIds() const {
   std::vector<uint64_t> ids(GetVoterCount(states_.size()));
   for (uint32_t id = 0; id < ids.size(); ++id)

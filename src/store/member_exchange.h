@@ -26,6 +26,8 @@ class MemberExchange final : private TransportHandler {
   // Includes the own state if this coordinator votes. Valid until the next loop task. Contact can
   // time out between two calls, so never index one result with what another has shown.
   VoterStates GetVoterStates() const;
+  // The latest states of the voters that are connected but out of contact, as paused ones are.
+  std::vector<const proto::MemberState*> GetSilentVoterStates() const;
   // By voter id, from the latest state, even if that voter is out of contact.
   std::vector<uint64_t> GetIncarnationIds() const;
   // The highest among all coordinators in contact, including this one.

@@ -273,6 +273,14 @@ void MemberTrust::PublishTrust() {
       }));
 }
 
+bool MemberTrust::MustYieldToSilentPeer() const {
+  // A trusted peer is ignored, because its latest marker becomes outdated while its member follows.
+  // An untrusted one may have started its member after its latest state, unless this member ran.
+  return std::ranges::any_of(exchange_.GetSilentVoterStates(), [&](const auto* peer) {
+    return peer->has_data() && !peer->is_trusted() && (peer->is_running() || !state_.is_running());
+  });
+}
+
 bool MemberTrust::MayRun(const VoterStates& voters) const {
   // The survivor of an accepted loss first writes its marker.
   if (state_.accepted_epoch() != 0 && FindHighestMarker(voters) > 0 && !state_.is_running())
@@ -281,8 +289,8 @@ bool MemberTrust::MayRun(const VoterStates& voters) const {
   if (!state_.is_trusted() && FindUncheckedRecord(voters)) return false;
   // Only a peer can tell that a log has forked, or that a marker of version 1 is another station's.
   if (!state_.is_running() && CountVotersInContact(voters) <= voters.size() / 2) return false;
-  return state_.is_trusted() ||
-         (required_marker_ && MayCatchUp(voters, options_.coordinator_id, *required_marker_));
+  return state_.is_trusted() || (required_marker_ && !MustYieldToSilentPeer() &&
+                                 MayCatchUp(voters, options_.coordinator_id, *required_marker_));
 }
 
 std::string MemberTrust::DescribeWait() const {
@@ -298,6 +306,8 @@ std::string MemberTrust::DescribeWait() const {
         GetMarkerRevision(trust_.check_marker()), GetMarkerRevision(trust_.unchecked_record()));
   }
   if (state_.is_trusted()) return "waiting for a second voting coordinator";
+  if (MustYieldToSilentPeer())
+    return "another lagging voter is connected but silent; resume or stop its coordinator";
   if (!required_marker_) {
     return fmt::format(
         "waiting for all three voting coordinators, or for {} devices, to confirm "

@@ -47,6 +47,8 @@ class MemberTrust {
   void UpdateDeviceRecords(const VoterStates& voters);
   // Whether there is an undecided fork, and too few devices have answered since it became known.
   bool NeedsDevicesForFork() const { return has_undecided_fork_ && !witnesses_.HasReadQuorum(); }
+  // Whether a paused coordinator may have a lagging member, which it could not stop for this one.
+  bool MustYieldToSilentPeer() const;
   void AdoptPeerReports(const VoterStates& voters);
   void CheckLateWitnesses(const VoterStates& voters);
   void UpdateRequiredMarker(const VoterStates& voters);

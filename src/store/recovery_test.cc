@@ -320,6 +320,32 @@ class FilteringTransport final : public Transport, private TransportHandler {
   std::optional<Frame> repeated_frame_;
 };
 
+TEST_F(RecoveryTest, LaggingMemberWaitsUntilASilentLaggingPeerDisconnects) {
+  SaveKeyWithoutCoordinator2();
+  RestoreDisk(1);
+  // Each lagging voter receives only the first state of the other, as if that one were then paused.
+  std::array<uint32_t, 3> state_counts{};
+  for (const uint32_t id : {1, 2}) {
+    coordinators_[id].wrap_transport = [&](std::unique_ptr<Transport> transport) {
+      return std::make_unique<FilteringTransport>(
+          std::move(transport), [&](uint32_t peer_id, const proto::MemberState&) {
+            return peer_id == 0 || state_counts[peer_id]++ == 0;
+          });
+    };
+    StartCoordinator(id);
+  }
+  ASSERT_TRUE(
+      testing::RunLoopUntil(loop_, [&] { return state_counts[1] > 0 && state_counts[2] > 0; }));
+  testing::RunLoopFor(loop_, std::chrono::seconds(1));  // Longer than the contact timeout.
+  StartCoordinator(0);
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return FindMemberProcess(0) != 0; }));
+  ExpectNoAccess(2);
+  for (const uint32_t id : {1, 2}) ASSERT_EQ(FindMemberProcess(id), 0);
+  ASSERT_TRUE(WaitForReason(2, "connected but silent"));
+  StopCoordinator(1);
+  EXPECT_THAT(ReadContents(GetStore(2)), ElementsAre(Key("new"), Key("old")));
+}
+
 TEST_F(RecoveryTest, NonVoterContinuesItsWatchWhileAnyVoterIsSilent) {
   ConfigureCluster(4);
   FilteringTransport* filter = nullptr;

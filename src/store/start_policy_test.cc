@@ -453,7 +453,8 @@ TEST_F(StartPolicyTest, FailingMemberDoesNotRunBesideAnotherLaggingOne) {
   EXPECT_TRUE(MayCatchUp(voters_, 1, 9));
 }
 
-// The etcd of a paused coordinator still votes, but that voter looks like one that is down.
+// The etcd of a paused coordinator still votes. That voter looks like one that is down, unless it
+// has reported an untrusted disk on a connection that is still open.
 TEST_F(StartPolicyTest, KnownIssueLaggingMemberStartsBesideThatOfAPausedCoordinator) {
   SetMarkers({9, 7, 5});
   for (const size_t id : {0, 1}) states_[id].set_is_running(true);
