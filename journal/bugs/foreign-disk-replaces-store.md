@@ -16,6 +16,9 @@ Cards of earlier versions have format 1, which must stay valid for an upgrade. S
 format 2. From then on a marker of format 1 is old or foreign, and the peers ignore its voter until it says so itself.
 `codedlm-install-node` refuses such a card when the secret changes, which covers a station that is made of reused cards only.
 
+Before that, a voter that a later epoch has made obsolete publishes its etcd cluster id, which no epoch changes. A disk of format 1 stops if both peers publish
+another id than its own, and the operator chooses which data to move away. Nothing is deleted, because the two could be from before a new first boot.
+
 ## Rejected approaches
 
 etcd's cluster and member ids derive from the first peer URLs, so two stations with the same addresses share them.
@@ -27,13 +30,14 @@ until foreign data is deleted.
 
 ## Still open
 
-Until a station has run three voters of this version, only the installer notices a foreign marker of format 1. Such a card with a later epoch still replaces the store.
+Until a station has run three voters of this version, a foreign marker of format 1 with a later epoch still replaces the store if both stations had the same addresses
+at their first boot, or if a voter still runs 0.3.0, which publishes no cluster id. It also does if only one other voter has data, or if two cards are foreign.
 
-No fix was built. No file of that store names its station, so it can equal the survivor of a loss that 0.3.0 has just accepted, whose epoch must replace the other two.
-Different etcd cluster ids would expose some foreign cards, but not those of a station with the same addresses, and voters of 0.3.0 publish none.
+With equal cluster ids, that card can equal the survivor of a loss that 0.3.0 has just accepted, whose epoch must replace the other two.
+Stopping for one differing peer was rejected by analysis: a foreign card of an earlier epoch would then stop both intact voters.
 
 ## Tests
 
 `MemberTrustTest.DiskOfAnotherStationIsReplaced`, `DiskOfAnotherStationWithALegacyMarkerOfALaterEpochIsReplaced`,
-`FirstBootKeepsTheDiskOfAnotherStationAndNamesIt` and `LegacyMarkersAreRewrittenAndTheirMembersStay`.
+`LegacyDiskOfAnotherEtcdClusterDoesNotReplaceTwoLegacyDisks`, `FirstBootKeepsTheDiskOfAnotherStationAndNamesIt` and `LegacyMarkersAreRewrittenAndTheirMembersStay`.
 `KnownIssueForeignDiskReplacesTheStoreAtTheFirstStartAfterAnUpgrade` shows the open case.

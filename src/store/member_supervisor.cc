@@ -43,6 +43,11 @@ uint64_t DrawJoinToken() {
   return token | 1;
 }
 
+// Returns 0 if the log is unreadable.
+uint64_t ReadClusterId(const MemberDirectory& directory) {
+  return directory.ReadIdentity().value_or(proto::EtcdIdentity()).cluster_id();
+}
+
 }  // namespace
 
 MemberSupervisor::MemberSupervisor(const EtcdOptions& options, EventLoop& loop,
@@ -75,6 +80,7 @@ void MemberSupervisor::LoadData() {
   if (!marker_file_.LoadMarker()) return MarkDataObsolete("it belongs to another station");
   superseding_epoch_ = 0;
   state_.set_is_superseded(false);
+  state_.clear_obsolete_cluster_id();
   state_.set_is_obsolete(false);
   state_.set_has_data(directory_.HasData());
   epoch_change_.LoadSavedEpoch();
@@ -127,6 +133,13 @@ void MemberSupervisor::RunTick() {
   state_.set_member_id(state_.has_data() && owner_check_.IsOwnerKnown() ? member_id_ : 0);
   trust_.UpdateTrust(voters);
   if (state_.has_data() && !process_.IsStarted() && !log_) return ScanMemberLog();
+  if (SupersedesOtherCluster(voters)) {
+    if (process_.IsStarted()) StopMember("its data may be another station's");
+    return SetWaitReason(
+        "this disk has a later epoch than both other voters', but is from another etcd cluster. If "
+        "it is another station's, stop this coordinator and move its store/ away; otherwise do "
+        "that on both others");
+  }
   const bool contradicts_devices = ContradictsDeviceRecord(voters, options_.coordinator_id) ||
                                    ContradictsCurrentPeer(voters, options_.coordinator_id);
   // The choice of an epoch's survivor depends on is_forked, so a lost contact must not clear it.
@@ -191,6 +204,7 @@ std::string_view MemberSupervisor::FindObsoleteReason(const VoterStates& voters)
   if (state_.marker() > 0 && epoch < GetMarkerEpoch(FindHighestMarker(voters))) {
     superseding_epoch_ = GetMarkerEpoch(FindHighestMarker(voters));
     state_.set_is_superseded(state_.saved_epoch() == superseding_epoch_);
+    state_.set_obsolete_cluster_id(ReadClusterId(directory_));
     return "it is from an earlier epoch";
   }
   // The other disks then start another epoch.
@@ -201,6 +215,16 @@ std::string_view MemberSupervisor::FindObsoleteReason(const VoterStates& voters)
   if (time - attached_time_ > kStrandedLearnerDelay)
     return "the cluster lost its quorum before this member could vote";
   return {};
+}
+
+// A new epoch keeps etcd's cluster id, which derives from the peer URLs of the first boot.
+bool MemberSupervisor::SupersedesOtherCluster(const VoterStates& voters) const {
+  const auto has_other_cluster = [&](const auto* peer) {
+    return peer != nullptr && peer->obsolete_cluster_id() != 0 &&
+           peer->obsolete_cluster_id() != ReadClusterId(directory_);
+  };
+  return state_.has_legacy_marker() && std::ranges::count_if(voters, has_other_cluster) == 2 &&
+         ReadClusterId(directory_) != 0;
 }
 
 void MemberSupervisor::MarkDataObsolete(std::string_view reason) {
@@ -388,6 +412,7 @@ void MemberSupervisor::DiscardDataAndStart(const EtcdLaunch& launch) {
     state_.set_incarnation_id(DrawJoinToken());
     superseding_epoch_ = 0;
     state_.set_is_superseded(false);
+    state_.clear_obsolete_cluster_id();
     member_id_ = scanned_index_ = 0;
     latest_log_ = {};
     log_.reset();

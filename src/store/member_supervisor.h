@@ -55,6 +55,8 @@ class MemberSupervisor {
   void HandleExit(const std::string& description);
   // Returns why this disk's data must never run again; empty if it may.
   std::string_view FindObsoleteReason(const VoterStates& voters);
+  // Whether this disk names no station, and has made two disks of another etcd cluster obsolete.
+  bool SupersedesOtherCluster(const VoterStates& voters) const;
   void MarkDataObsolete(std::string_view reason);
   void ScanMemberLog();
   bool IsLogComplete() const { return log_ && log_->last_index >= marker_file_.GetLogIndex(); }

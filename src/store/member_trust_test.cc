@@ -15,8 +15,8 @@ using ::testing::Key;
 class MemberTrustTest : public RecoveryTest {
  protected:
   // Leaves the coordinators stopped with the key "own", but coordinator 1 with the disk of another
-  // station that has the same addresses, and so the same member ids, and a higher revision.
-  void InstallForeignDisk() {
+  // station that has a higher revision. With the same addresses, it has the same etcd ids.
+  void InstallForeignDisk(bool has_same_addresses = true) {
     StartCluster(3);
     for (const std::string key : {"x", "y", "z"}) SaveKey(1, key);
     WaitForAllMarkers();
@@ -27,7 +27,7 @@ class MemberTrustTest : public RecoveryTest {
       WipeDisk(id);
       coordinators_[id].options.station_secret = {1};
     }
-    StartAll();
+    RestartWithNewPorts(has_same_addresses ? 0 : 3);
     SaveKey(0, "own");
     WaitForAllMarkers();
     StopAll();
@@ -71,6 +71,22 @@ TEST_F(MemberTrustTest, DiskOfAnotherStationWithALegacyMarkerOfALaterEpochIsRepl
   StartAll();
   ExpectContents(ElementsAre(Key("own")));
   EXPECT_EQ(GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadMarker()), 0);
+}
+
+TEST_F(MemberTrustTest, LegacyDiskOfAnotherEtcdClusterDoesNotReplaceTwoLegacyDisks) {
+  InstallForeignDisk(/*has_same_addresses=*/false);
+  for (uint32_t id = 0; id < 3; ++id) WriteLegacyMarker(id, /*epoch=*/id == 1 ? 1 : 0);
+  StartAll();
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    return GetStore(1).GetWaitReason().find("another etcd cluster") != std::string::npos ||
+           ReadPosition(GetStore(1)).IsOk();
+  }));
+  ExpectNoAccess(1);
+  ASSERT_EQ(FindMemberProcess(1), 0);
+  StopCoordinator(1);
+  WipeDisk(1);
+  StartCoordinator(1);
+  ExpectContents(ElementsAre(Key("own")));
 }
 
 // No marker names a station yet, so the foreign disk's epoch makes the other two obsolete.
