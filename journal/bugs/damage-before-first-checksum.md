@@ -17,20 +17,30 @@ run. One equal peer verifies it, and two that agree against it make it damaged. 
 The first start reads one peer's store over the network. If only two voters run and their databases differ, an upgraded one waits for the
 third even if it is the intact one.
 
+## Keys after the saved checksum
+
+Only the comparison of all three mirrors checked the keys of about the last 20 s before a stop, so an altered one was served while a voter was down.
+A member that starts while a voter is out of contact now also compares its database with the other one's, and waits for the third if they differ.
+
+Such a start reads the store three times instead of once. With 40,000 keys it took 5.4 to 5.8 s, and 2.3 s with all voters in contact (3 runs each, on a shared machine).
+The intact member waits too if it has restarted. If both have and the third returns empty, they wait until `store/` is moved away on the damaged one.
+
+A first version kept waiting after the peer had failed its own checksum, which `test_damaged_database_serves_nothing_beside_one_intact_voter` showed.
+
 ## Still open
 
-A start does not notice damage that no saved checksum covers, unless a value fails its own checksum. With real etcd members, an altered key was served in three cases:
+A start does not notice damage that no saved checksum covers, unless a value fails its own checksum, in three cases:
 
-- A single voter starts for the first time after an upgrade.
-- All addresses change in that same start. The survivor has no running peer, and both others then copy its damage.
-- The key was written after the saved checksum, so in about the last 20 s before the stop. The comparison of all three mirrors is the only check of such a key.
+- A single voter starts for the first time after an upgrade, or the key is newer than its checksum. It has nothing to compare with.
+- All addresses change in the first start after an upgrade. The survivor has no running peer, and both others then copy its damage.
+- The key is newer than the checksum, and all three voters are in contact at the start, or the only peer is damaged. The key is served until all three mirrors are compared.
 
-No fix was built. A single voter has nothing to compare with. After a change of addresses, the peers' databases cannot be read, because etcd opens its client port only with a quorum.
-In the third case, comparing the databases at every start would cover the time until the mirrors are compared. With one voter down it cannot tell which of two is damaged,
-and would stop the intact one too.
+After a change of addresses, the peers' databases cannot be read, because etcd opens its client port only with a quorum. An attempt refused that change while any marker has format 1.
+The intact station that 3606959 stored, given new peer ports, then did not open within 80 s, and opened in 17 s without it. It was dropped, because stores of earlier
+versions must open, and their former addresses may be gone.
 
 ## Tests
 
-`MemberSupervisorTest.DatabaseThatWasDamagedBeforeAnUpgradeServesNothingAndIsReplaced` and `MemberTrustTest.TwoLegacyDisksServeWithoutTheThird`.
+`MemberSupervisorTest.DatabaseThatWasDamagedBeforeAnUpgradeServesNothingAndIsReplaced`, `DamageAfterTheSavedChecksumIsNotServedWhileAVoterIsDown` and `MemberTrustTest.TwoLegacyDisksServeWithoutTheThird`.
 A station of 0.3.0 with a flipped bit in a page's entry count was also upgraded in three ways: all voters at once, one voter, and two
 without the third. None served wrong content. `MemberSupervisorTest.KnownIssueOnlyDatabaseServesDamageThatNoChecksumCovers` shows the first open case.

@@ -47,20 +47,27 @@ void ContentCheck::CompareNextReference() {
   // Only once, because the member would never serve if each read outlasted etcd's history.
   if (references_.empty() && status_.IsOk() && !std::exchange(has_retried_, true))
     AddPeerReferences();
-  if (references_.empty()) return on_done_(status_);
+  if (references_.empty()) return status_.IsOk() ? CheckLaterEntries() : on_done_(status_);
   const Reference reference = references_.front();
   references_.pop_front();
   proto::ContentDigest empty_digest = reference.digest;
   empty_digest.clear_checksum();
   ReadDigest(own_id_, empty_digest, "", [this, reference](const Result<proto::ContentDigest>& own) {
     if (!own.IsOk()) return CompareNextReference();
-    if (own->checksum() == reference.digest.checksum()) return on_done_({});
+    if (own->checksum() == reference.digest.checksum()) return CheckLaterEntries();
     status_ =
         MakeError(StatusCode::kCorruption, "its content at revision {} differs from {} checksum",
                   reference.digest.revision(), reference.is_own ? "its own" : "a peer's");
     if (reference.is_own) references_.clear();
     CompareNextReference();
   });
+}
+
+void ContentCheck::CheckLaterEntries() {
+  const VoterStates voters = read_states_();
+  const bool is_voter_absent = CountVotersInContact(voters) < voter_clients_.size();
+  if (is_voter_absent && CountIntactVoters(voters) == 2) return StartDatabaseComparison();
+  on_done_({});
 }
 
 void ContentCheck::StartDatabaseComparison() {
@@ -98,6 +105,13 @@ void ContentCheck::CompareNextDatabase(DatabaseComparison comparison) {
     dispute_.clear();
     return on_done_(MakeError(StatusCode::kCorruption,
                               "its content at revision {} differs from both peers'", revision));
+  }
+  // Damage that was found after CheckLaterEntries explains the difference.
+  const bool has_damaged_voter = std::ranges::any_of(
+      voters, [](const auto* state) { return state != nullptr && state->is_damaged(); });
+  if (has_damaged_voter && CountIntactVoters(voters) < 2 && !voters[own_id_]->has_legacy_marker()) {
+    dispute_.clear();
+    return on_done_({});
   }
   // As in CompareNextReference, a second compaction ends the check.
   if (comparison.is_compacted && dispute_.empty() && std::exchange(has_retried_, true))

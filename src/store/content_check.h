@@ -47,6 +47,9 @@ class ContentCheck {
 
   void AddPeerReferences();
   void CompareNextReference();
+  // Entries after the checksum's revision are left to the comparison of the mirrors, which needs
+  // three voters. With only two in contact, their databases are compared.
+  void CheckLaterEntries();
   void StartDatabaseComparison();
   void CompareNextDatabase(DatabaseComparison comparison);
   // Adds the entries of voter `id` from `first_key` upwards to `digest`, whose revision 0 means the

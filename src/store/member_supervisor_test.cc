@@ -211,6 +211,25 @@ TEST_F(MemberSupervisorTest, DatabaseThatWasDamagedBeforeAnUpgradeServesNothingA
   EXPECT_EQ(ReadMemberId(1), member_ids[1]);
 }
 
+TEST_F(MemberSupervisorTest, DamageAfterTheSavedChecksumIsNotServedWhileAVoterIsDown) {
+  StartClusterWithChecksums(3);
+  StopCoordinator(2);
+  SaveKey(0, "uncovered");
+  FlushDatabase(0);
+  const uint64_t member_id = ReadMemberId(0);
+  for (const uint32_t id : {0, 1}) StopCoordinator(id);
+  OverwriteDatabase(0, "uncovered", "corrupted");
+  for (const uint32_t id : {0, 1}) StartCoordinator(id);
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    return GetStore(0).GetWaitReason().find("content differs") != std::string::npos ||
+           ReadPosition(GetStore(0)).IsOk();
+  }));
+  ASSERT_FALSE(ReadPosition(GetStore(0)).IsOk());
+  StartCoordinator(2);
+  WaitForReplacement(0, member_id);
+  ExpectContents(ElementsAre(Key("revoked"), Key("uncovered")));
+}
+
 // A marker of format 1 has no checksum, and a single voter has no peer to compare with.
 TEST_F(MemberSupervisorTest, KnownIssueOnlyDatabaseServesDamageThatNoChecksumCovers) {
   ASSERT_NO_FATAL_FAILURE(StartClusterWithChecksums(1));

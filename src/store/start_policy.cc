@@ -87,11 +87,6 @@ bool HasIntactCopyOfAll(const VoterStates& voters) {
   return markers.kept_marker() >= markers.lost_marker() && !FindLoss(voters);
 }
 
-size_t CountIntactVoters(const VoterStates& voters) {
-  return std::ranges::count_if(
-      voters, [](const auto* state) { return state != nullptr && HasIntactData(*state); });
-}
-
 // Whether `log` is known to have no entry of `term` at `index`.
 bool LacksEntry(const LogSummary& log, uint64_t term, uint64_t index) {
   const auto next = log.terms.upper_bound(index);
@@ -217,6 +212,11 @@ bool IsLossAccepted(const VoterStates& voters) {
 
 bool HasIntactData(const proto::MemberState& state) {
   return state.marker() > 0 && !state.is_failing() && !state.is_damaged();
+}
+
+size_t CountIntactVoters(const VoterStates& voters) {
+  return std::ranges::count_if(
+      voters, [](const auto* state) { return state != nullptr && HasIntactData(*state); });
 }
 
 bool IsVoting(const proto::MemberState& state) {

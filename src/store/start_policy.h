@@ -37,6 +37,7 @@ bool IsLossAccepted(const VoterStates& voters);
 
 // Whether the voter has a marker, and no known damage.
 bool HasIntactData(const proto::MemberState& state);
+size_t CountIntactVoters(const VoterStates& voters);
 
 // Whether the voter's member runs, is trusted and is no learner.
 bool IsVoting(const proto::MemberState& state);
