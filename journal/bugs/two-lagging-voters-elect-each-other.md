@@ -23,6 +23,7 @@ and after `store/` was removed on both lagging voters (2 runs).
 The tester's case forked in 3 of 3 runs without that, and in none of 10 with it.
 
 **Cost.** The lagging voter waits until that peer continues or disconnects. After a power loss, that takes the connection's timeout of 10 s.
+The tester measured 11 s after a lost link, and the whole 45 s of a pause (one run each), instead of 2 s.
 
 **Test.** `RecoveryTest.LaggingMemberWaitsUntilASilentLaggingPeerDisconnects`.
 
