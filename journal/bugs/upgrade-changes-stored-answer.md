@@ -27,13 +27,24 @@ The first two are known from reading the code.
   The test is `KnownIssueChatOfVersion020LosesTheLogprobsOfItsReasoning`.
 - Two corrections also reach stored answers. An integer beyond 64 bits in a call of 0.2.0 has its digits instead of their rounded value, and
   [an end token adds no text](end-token-text-in-answer.md). Restoring the wrong forms was not tried.
-- An independent tester of this fix (a model) compared 2,775 answers of 0.2.0 and 2,100 of 0.3.0, and found four more differences. The stored tokens are unchanged, and no fix was tried.
-  - In a chat of 0.2.0 without tools or stop strings, reasoning after a special token becomes `content`. Version 0.3.0 stored the same options, and read them that way.
-  - A call whose quoted `arguments` have a NUL after the object becomes `content`.
-  - With the stop string U+FFFD, an answer of 0.2.0 loses a final truncated character.
-  - After invalid UTF-8, entries of `logprobs` of 0.3.0 move to other events.
+- In a chat of 0.2.0 without tools or stop strings, reasoning after a special token becomes `content`. No fix is possible: 0.3.0 stored the same options, and read them that way.
+  The test is `KnownIssueChatOfVersion020HasReasoningAfterASpecialTokenAsContent`.
 
-Each of the first three of those four has a `KnownIssue...` test in `answer_parser_test.cc`.
+## NUL bytes and invalid UTF-8
+
+An independent tester of the fix (a model) compared 2,775 answers of 0.2.0 and 2,100 of 0.3.0, and found the last difference above and three more:
+
+- A call whose quoted `arguments` have a NUL after the object became `content`.
+- With the stop string U+FFFD, an answer lost a final truncated character.
+- After invalid UTF-8, entries of `logprobs` of 0.3.0 moved to other events.
+
+**Cause.** The JSON parser's rejection of NUL and [a fix of the decoder](incomplete-character-beside-stop-string.md) applied to all records.
+
+**Fix.** A new record has the option `has_strict_decoding`, which costs one byte. Any other is read by the former rules. On a station that was upgraded from 0.3.0, 21 of 24 such answers
+differed without the fix, and none with it.
+
+**Tests.** `RecordOfVersion020KeepsACallBeforeANul`, `CallWithANulAfterItsArgumentsIsContentOnlyInANewRecord`, `StopStringMatchesATruncatedCharacterOnlyInANewRecord` and
+`RecordOfVersion030KeepsTheEventOfALogprobAfterInvalidUtf8`. The former expected failure for U+FFFD had failed for a wrong reason: its tokenizer had only ASCII.
 
 ## The replay body
 

@@ -13,7 +13,8 @@ DecodingOptions MakeDecodingOptions(const InferenceParameters& parameters,
                           .reasoning_start = response.reasoning_start,
                           .searches_leading_whitespace = parameters.searches_leading_whitespace,
                           .is_new_text = response.is_chat && !response.continues_message,
-                          .visible_tags = {GetToolCallTag(response.tool_call_format)}};
+                          .visible_tags = {GetToolCallTag(response.tool_call_format)},
+                          .flushes_incomplete_characters = response.has_strict_decoding};
   if (response.tool_call_format == ToolCallFormat::kTagged)
     options.visible_tags.push_back(kToolCallEndTag);
   return options;

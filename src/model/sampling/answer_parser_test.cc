@@ -173,7 +173,7 @@ TEST(AnswerParserTest, RecordOfVersion020KeepsItsContentAndCalls) {
 // Returns the delta of each byte of `text`, which is a whole answer.
 std::vector<AnswerDelta> ParseAnswerBytes(std::string_view text, const ResponseOptions& response,
                                           const InferenceParameters& parameters = {}) {
-  const TextCodec codec = CreateTestCodec({"<s>", "</s>"});
+  const TextCodec codec = *TextCodec::Load({}, 32000, 8192);
   AnswerParser parser(codec, parameters, response);
   std::vector<AnswerDelta> deltas(text.size());
   for (size_t index = 0; index < text.size(); ++index)
@@ -205,21 +205,48 @@ TEST(AnswerParserTest, KnownIssueChatOfVersion020HasReasoningAfterASpecialTokenA
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(parts, "9|5|"), "|<think>9</think>5|");
 }
 
-TEST(AnswerParserTest, KnownIssueStoredCallWithANulAfterItsArgumentsBecomesContent) {
-  const std::string parts =
-      SplitAnswer(CreateTestCodec({"<s>", "</s>"}),
-                  R"(<tool_call>{"name": "f", "arguments": "{}\u0000"}</tool_call>)",
-                  DecodeResponseOptions("cT"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(parts, "||f{}"), "|<tool_call>");
+constexpr std::string_view kCallWithNulArguments =
+    R"(<tool_call>{"name": "f", "arguments": "{}\u0000"}</tool_call>)";
+
+TEST(AnswerParserTest, RecordOfVersion020KeepsACallBeforeANul) {
+  ExpectSplit(std::string(kCallWithNulArguments), DecodeResponseOptions("cT"), "||f{}");
+  ExpectSplit(std::string(R"(<tool_call>{"name": "f"})") + '\0' + "x</tool_call>",
+              DecodeResponseOptions("cT"), "||f{}");
 }
 
-TEST(AnswerParserTest, KnownIssueAnswerOfVersion020LosesATruncatedCharacterToAStopString) {
-  std::string content;
-  for (const AnswerDelta& delta :
-       ParseAnswerBytes("a\xe4", DecodeResponseOptions("c"), {.stop_strings = {"\uFFFD"}})) {
-    content += delta.content;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "a\uFFFD"), R"(Which is: "a")");
+TEST(AnswerParserTest, CallWithANulAfterItsArgumentsIsContentOnlyInANewRecord) {
+  ResponseOptions response = DecodeResponseOptions("cT");
+  response.function_names = {"f"};
+  const std::string text(kCallWithNulArguments);
+  ExpectSplit(text, response, std::string("||f{}") + '\0');
+  response.has_strict_decoding = true;
+  ExpectSplit(text, response, "|" + text + "|");
+}
+
+TEST(AnswerParserTest, StopStringMatchesATruncatedCharacterOnlyInANewRecord) {
+  const auto parse_last_content = [](std::string_view options) {
+    return ParseAnswerBytes("a\xe4", DecodeResponseOptions(options), {.stop_strings = {"\uFFFD"}})
+        .back()
+        .content;
+  };
+  EXPECT_EQ(parse_last_content("c"), "\uFFFD");
+  EXPECT_EQ(parse_last_content("cT"), "\uFFFD");
+  EXPECT_EQ(parse_last_content(EncodeResponseOptions({.is_chat = true})), "");
+}
+
+TEST(AnswerParserTest, RecordOfVersion030KeepsTheEventOfALogprobAfterInvalidUtf8) {
+  const auto list_token_indexes = [](std::string_view options) {
+    std::vector<std::vector<size_t>> indexes;
+    for (const AnswerDelta& delta :
+         ParseAnswerBytes("\xc3xz", DecodeResponseOptions(options), {.stop_strings = {"xy"}})) {
+      indexes.push_back(delta.content_token_indexes);
+    }
+    return indexes;
+  };
+  using Indexes = std::vector<std::vector<size_t>>;
+  EXPECT_EQ(list_token_indexes("c"), (Indexes{{}, {0, 1}, {2}}));
+  EXPECT_EQ(list_token_indexes(EncodeResponseOptions({.is_chat = true})),
+            (Indexes{{}, {0}, {1, 2}}));
 }
 
 TEST(AnswerParserTest, KnownIssueUnvalidatedCallBeyondTheJsonLimitsIsContent) {

@@ -12,6 +12,11 @@ namespace {
 // A string argument may contain the end tag. Each attempt parses the whole call, hence the limit.
 constexpr size_t kMaxRejectedEndTagCount = 8;
 
+// Version 0.2.0 ignored the text from a NUL byte on.
+Result<OrderedJson> ParseJsonUntilNul(std::string_view text) {
+  return ParseOrderedJson(text.substr(0, text.find('\0')));
+}
+
 // Without tags, only the exact shape tells a call from an answer that is JSON.
 std::optional<ToolCall> ConvertToFormerCall(const OrderedJson& value, bool is_tagged) {
   if (!value.is_object() || !value.value("name", OrderedJson()).is_string()) return std::nullopt;
@@ -20,7 +25,7 @@ std::optional<ToolCall> ConvertToFormerCall(const OrderedJson& value, bool is_ta
     return std::nullopt;
   if (arguments.is_null()) arguments = OrderedJson::object();
   if (arguments.is_string()) {
-    Result<OrderedJson> parsed = ParseOrderedJson(arguments.get_ref<const std::string&>());
+    Result<OrderedJson> parsed = ParseJsonUntilNul(arguments.get_ref<const std::string&>());
     if (parsed.IsOk()) arguments = *std::move(parsed);
   }
   if (!arguments.is_object()) return std::nullopt;
@@ -45,7 +50,8 @@ FormerAnswerParser::FormerAnswerParser(const TextCodec& codec,
       call_tag_(GetToolCallTag(response.tool_call_format)),
       decoder_(codec, {.stop_strings = parameters.stop_strings,
                        .spells_special_tokens = parameters.spells_special_tokens,
-                       .is_new_text = response.is_chat && !response.continues_message}),
+                       .is_new_text = response.is_chat && !response.continues_message,
+                       .flushes_incomplete_characters = response.has_strict_decoding}),
       state_(response.reasoning_start == ReasoningStart::kInPrompt ? State::kReasoning
                                                                    : State::kStart),
       has_content_(response.continues_message) {}
@@ -162,7 +168,7 @@ bool FormerAnswerParser::ParseToolCall(AnswerDelta& delta) {
 }
 
 bool FormerAnswerParser::TryAddToolCalls(std::string_view text, AnswerDelta& delta) {
-  const Result<OrderedJson> value = ParseOrderedJson(text);
+  const Result<OrderedJson> value = ParseJsonUntilNul(text);
   if (!value.IsOk()) return false;
   std::vector<ToolCall> calls;
   for (const OrderedJson& element : value->is_array() ? *value : OrderedJson::array({*value})) {

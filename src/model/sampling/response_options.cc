@@ -6,7 +6,7 @@ namespace codedlm::model {
 namespace {
 
 // Each option is one letter, so that other versions ignore the ones that they do not know.
-constexpr std::array<std::pair<char, bool ResponseOptions::*>, 8> kFlagLetters = {{
+constexpr std::array<std::pair<char, bool ResponseOptions::*>, 9> kFlagLetters = {{
     {'c', &ResponseOptions::is_chat},
     {'s', &ResponseOptions::is_streamed},
     {'t', &ResponseOptions::includes_token_ids},
@@ -15,6 +15,7 @@ constexpr std::array<std::pair<char, bool ResponseOptions::*>, 8> kFlagLetters =
     {'x', &ResponseOptions::has_strict_functions},
     {'o', &ResponseOptions::keeps_one_tool_call},
     {'h', &ResponseOptions::holds_tool_calls},
+    {'e', &ResponseOptions::has_strict_decoding},
 }};
 constexpr std::array<std::pair<char, ToolCallFormat>, 3> kFormatLetters = {
     {{'T', ToolCallFormat::kTagged},

@@ -22,6 +22,9 @@ struct ResponseOptions {
   // The sampler validates the calls at the end of the answer, so none is released before. False in
   // a record of version 0.3.0 or earlier.
   bool holds_tool_calls = false;
+  // Sets DecodingOptions::flushes_incomplete_characters, and rejects a call with a NUL byte after
+  // its arguments. False in a record of version 0.3.0 or earlier.
+  bool has_strict_decoding = true;
   ToolCallFormat tool_call_format = ToolCallFormat::kNone;  // kNone leaves all text as content.
   // The ASCII names that a call may have. Empty in a record of version 0.2.0, which permits any.
   std::vector<std::string> function_names;

@@ -48,7 +48,8 @@ std::optional<ToolCall> ConvertToToolCall(const ResponseOptions& response, std::
   const std::string_view arguments = has_arguments ? members["arguments"] : "null";
   ToolCall call{.name = UnquoteJsonString(members["name"]),
                 .arguments = arguments == "null" && !is_bare ? "{}" : UnquoteJsonString(arguments)};
-  const std::string_view object = SkipByteOrderMark(call.arguments);
+  std::string_view object = SkipByteOrderMark(call.arguments);
+  if (!response.has_strict_decoding) object = object.substr(0, object.find('\0'));
   if (!IsValidJson(response, object) || object[SkipWhitespace(object, 0)] != '{' ||
       std::ranges::count(response.function_names, call.name) == 0) {
     return std::nullopt;

@@ -23,7 +23,8 @@ void AnswerDecoder::DecodeToken(TokenId token, bool is_last) {
   const std::string_view bytes = codec_.GetTokenBytes(token);
   // The U+FFFD of a character that this token does not continue belongs to the earlier tokens.
   const bool starts_character = !bytes.empty() && !IsContinuationByte(bytes[0]);
-  if (starts_character) text_ += utf8_decoder_.FinishStream();
+  if (starts_character && options_.flushes_incomplete_characters)
+    text_ += utf8_decoder_.FinishStream();
   const size_t token_begin = text_.size();
   text_ += utf8_decoder_.DecodeBytes(bytes);
   if (begin == 0 && text_.starts_with(' ') && options_.is_new_text && codec_.AddsLeadingSpace())
@@ -32,10 +33,14 @@ void AnswerDecoder::DecodeToken(TokenId token, bool is_last) {
   // A token that ends inside a character is part of that character too.
   const bool is_partial = !bytes.empty() && !Utf8Decoder(utf8_decoder_).FinishStream().empty();
   token_ranges_.push_back({token_begin, text_.size() + (is_partial ? 1 : 0)});
-  if (is_last && !has_stop_string_) text_ += utf8_decoder_.FinishStream();
+  if (is_last && !has_stop_string_ && options_.flushes_incomplete_characters)
+    text_ += utf8_decoder_.FinishStream();
   ScanText(is_last);
   if (state_ == State::kContent && !has_stop_string_) ReleaseContent(searched_size, is_last);
-  if (is_last && !has_stop_string_) (IsInReasoning() ? reasoning_ : content_).end = text_.size();
+  if (is_last && !has_stop_string_) {
+    text_ += utf8_decoder_.FinishStream();
+    (IsInReasoning() ? reasoning_ : content_).end = text_.size();
+  }
 }
 
 void AnswerDecoder::AppendSpecialToken(std::string_view name) {

@@ -23,6 +23,9 @@ struct DecodingOptions {
   bool is_new_text = false;
   // The special tokens that add their names to the text. The others add nothing.
   std::vector<std::string_view> visible_tags;
+  // Whether an incomplete character becomes U+FFFD before the next token's text begins, and before
+  // the last search for stop strings. Up to version 0.3.0, it did so after them.
+  bool flushes_incomplete_characters = true;
 };
 
 // Turns an answer's tokens into its reasoning and its content. Both are valid UTF-8, only ever
