@@ -81,5 +81,8 @@ many right calls. A search to the end of the answer has no bound but `max_tokens
 Both were then built, and run with `codedlm reference` on 80 required calls to SmolLM2-135M with `max_tokens` 1,000. Failing at the limit rejected 22 of the 53 answers that finish.
 A search of 1,000 tokens rejected no more answers, so it found no dropped call, and took 35 s instead of 22 s. Neither was kept.
 
-**So is a call after white space or a binary byte.** The search ends at eight tokens of only white space, or at a binary byte. With a scripted model, a call after 12 newlines
-was not dropped, but one after 40 was. No fix was tried. The expected failure is `KnownIssueCallAfterWhitespaceOrABinaryByteIsDropped`.
+**So is a call after white space or a binary byte in place of a call's end.** The search ended at eight tokens of only white space, or at a binary byte. With a scripted model, a call after 12 newlines
+was not dropped, but one after 40 was. Where the mask would end the answer, the search now continues to its limit, as `CallAfterWhitespaceOrABinaryByteIsNotDropped` shows.
+
+Continuing at every replacement was built too. It changed none of 166 requests with tools to each of SmolLM2-135M and 360M, in which no search had ended in that way. But a model of random bytes then searches at each token of a call's end:
+100 required calls to the `tiny` preset took 14.9 s of CPU time in `codedlm reference` instead of 1.6 s, and 2.2 s with the rule that was kept. The expected failure is `KnownIssueCallAfterABinaryByteInPlaceOfAnEndTagIsDropped`.

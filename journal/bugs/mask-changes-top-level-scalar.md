@@ -10,7 +10,7 @@ An independent tester (a model) found it on a station with SmolLM2-135M, in plai
 **Cost.** A few passes for the first word of prose, and up to 32 for the container. A member of the opposite meaning, as in `No` and `{"is_cold": true}`, gets a 422.
 Of 80 model-written requests for such answers to SmolLM2-135M and 360M, 6 wrong answers became invalid, and no right one (model-labelled).
 
-**Still open.** A container that exceeds the lookahead's 32 tokens is not compared. Nor is a value that the model writes after a further replacement inside it, where the tokens no longer show the discarded text.
+**Still open.** A container that exceeds the lookahead's 32 tokens is compared only for the sign of its first value. A value that the model writes after a further replacement inside a container is not compared, because the tokens no longer show the discarded text.
 After `No`, SmolLM2-135M's lookahead is `{smol}`, and `true` follows only once the mask has written the name.
 
 **Failed attempts.** Two stricter rules were built, and run on the 41 of those 80 requests that finish.
@@ -22,3 +22,7 @@ After `No`, SmolLM2-135M's lookahead is `{smol}`, and `true` follows only once t
 
 **Test.** `TopLevelContainerKeepsTheModelsScalarAnswer` in `src/model/sampling/model_value_test.cc`. The expected failure is `KnownIssueScalarAnswerChangesAfterAFurtherReplacement`.
 `KnownIssueScalarAnswerChangesInALongContainer` shows the long container.
+
+**Long containers.** Two rules for the unclosed start were run on 757 model-written requests to each of SmolLM2-135M and 360M. Comparing it like a whole container made 6 answers invalid,
+of which 4 were right (model-labelled), and was rejected. The rule that was kept applies that comparison only if the first value is the number with the opposite sign, as in `-18` and `[18, …`.
+It changed no answer, and `[19, …` still passes. Its test is `FirstValueOfALongContainerKeepsTheSignOfTheScalarAnswer`.

@@ -25,6 +25,9 @@ The `tiny` preset finishes 236 instead of 252 of 500 objects with an `enum` and 
 **Still open.** Any other qualifier after punctuation counts as an explanation, so `true, in summer` and `true. In winter it is false.` become `true`. Only their meaning separates them from `No, only birds fly`.
 Text after a comma that the object accepts is not read as a qualifier either.
 
+**Failed attempt.** Rejecting every clause after punctuation was run on 757 model-written requests of all kinds to each of SmolLM2-135M and 360M. It made 4 answers of the larger model invalid.
+Each rejected clause started an explanation, and none a qualifier. One answer was right (`true. Dogs can eat apples`), two were the model's own mistakes, and one was debatable (model-labelled).
+
 **Tests.** `QualifierOfALiteralOrAListedStringIsNotDiscarded` and `RestrictedNameIsKeptOrInvalid` in `src/model/sampling/model_value_test.cc`. The expected failure is `KnownIssueQualifierInALaterClauseIsDiscarded`.
 `ValueEndsWhereTheSchemaForbidsTheModelsSeparator` had required the mask to complete a name of `propertyNames`, and now uses a declared name.
 

@@ -10,5 +10,10 @@ An independent tester of the clients (a model) found it on a station with SmolLM
 
 **Test.** `FurtherValueOfARepeatedArgumentIsNotDropped` in `src/model/request/delivered_answer_test.cc`.
 
-**Still open.** A further tester (a model) suspected, and a scripted model confirms, that `{"dose": 3, "dose": 5, "hour": 10}` becomes `{"dose": 3, "hour": 10}`. The grammar accepts the comma, and the mask replaces the name.
-The check also reads only the last name, and not an earlier one. No fix was tried. The expected failure is `KnownIssueRepeatedArgumentBeforeAnotherOneIsDropped`.
+**Second fix.** A further tester (a model) suspected, and a scripted model confirmed, that `{"dose": 3, "dose": 5, "hour": 10}` became `{"dose": 3, "hour": 10}`. The grammar accepts the comma, and the mask replaced the name.
+In a request with tools, the check now also runs where the mask replaces a name. None of 757 requests to each of SmolLM2-135M and 360M changed, of which 166 have tools. The test is `RepeatedArgumentBeforeAnotherOneIsNotDropped`.
+
+**Failed attempt.** The same check in requests without tools rejected one acceptable recipe (model-labelled), in which the model had repeated `ingredients`, and changed no other answer.
+
+**Still open.** Without tools, the mask therefore still replaces such a name. The check also reads only the last name, so `{"dose": 3, "hour": 10, "dose": 5}` loses the 5. No fix was tried for that.
+Its expected failure is `KnownIssueRepeatedEarlierArgumentIsDropped`.

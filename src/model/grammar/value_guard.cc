@@ -104,14 +104,29 @@ Status MakeRespellingError(std::string_view content, std::string_view replaced_c
       FormatExcerpt(content), FormatExcerpt(replaced_content)));
 }
 
+// Returns whether the first value of the unclosed `container` is the number `scalar_text` with the
+// opposite sign.
+bool StartsWithNegatedNumber(std::string_view container, std::string_view scalar_text) {
+  const size_t comma_offset = container.find(',');
+  if (comma_offset == std::string_view::npos) return false;
+  const std::string head = RemoveWhitespace(std::string(container.substr(0, comma_offset)));
+  const std::string value = head.substr(head.find_first_of("[:") + 1);
+  const std::vector<std::string> terms = ListQuantityTerms(scalar_text);
+  return terms.size() == 1 && (terms.front() == '-' + value || value == '-' + terms.front());
+}
+
 // Fails if the container in `replaced_text` lacks a number of `scalar_text`, or has only the
 // opposite of its boolean. Returns false if that depends on more of the text.
 Result<bool> VerifyScalarAnswer(const std::string& scalar_text, const ModelText& replaced_text) {
   const size_t offset = replaced_text.bytes.find_first_of("[{");
   const size_t size =
       offset == std::string::npos ? offset : FindValueSize(replaced_text.bytes.substr(offset));
-  if (size == std::string::npos) return replaced_text.end != ModelText::End::kOpen;
-  const std::string container = replaced_text.bytes.substr(offset, size);
+  const std::string container =
+      offset == std::string::npos ? "" : replaced_text.bytes.substr(offset, size);
+  if (size == std::string::npos) {
+    if (replaced_text.end == ModelText::End::kOpen) return false;
+    if (!StartsWithNegatedNumber(container, scalar_text)) return true;
+  }
   // The mask still replaces a token of a placeholder such as {year}, and the number follows that.
   if (ContainsDigit(scalar_text) && !ContainsDigit(container) && !ExactJson::accept(container))
     return true;

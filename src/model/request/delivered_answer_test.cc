@@ -560,15 +560,32 @@ TEST(DeliveredAnswerTest, FurtherValueOfARepeatedArgumentIsNotDropped) {
   }
 }
 
-// The grammar accepts the comma, and the mask replaces the repeated name by a declared one.
-TEST(DeliveredAnswerTest, KnownIssueRepeatedArgumentBeforeAnotherOneIsDropped) {
-  const std::string members = R"("tool_choice": "required", "tools": [{"function": {"name": "apply",
-      "parameters": {"properties": {"dose": {}, "hour": {}}, "additionalProperties": false}}}])";
+const std::string kDoseAndHourTools = R"("tool_choice": "required", "tools": [{"function": {
+    "name": "apply",
+    "parameters": {"properties": {"dose": {}, "hour": {}}, "additionalProperties": false}}}])";
+
+// The grammar accepts the comma, and the mask would replace the repeated name by a declared one.
+TEST(DeliveredAnswerTest, RepeatedArgumentBeforeAnotherOneIsNotDropped) {
   const std::string call = FormatTaggedCall(R"({"dose": 3, "hour": 10})");
-  const auto [last_token, text] = GenerateFromTokenLists(
-      CreateCallCodec(), {{FormatTaggedCall(R"({"dose": 3, "dose": 5, "hour": 10})")}, {call}},
-      members);
-  const bool is_dropped = last_token.error.empty() && text == call;
+  const auto generate_error = [&](const char* arguments) {
+    return GenerateFromTokenLists(CreateCallCodec(), {{FormatTaggedCall(arguments)}, {call}},
+                                  kDoseAndHourTools)
+        .first.error;
+  };
+  EXPECT_THAT(generate_error(R"({"dose": 3, "dose": 5, "hour": 10})"),
+              HasSubstr("repeated a name"));
+  EXPECT_EQ(generate_error(R"({"dose": 3, "dose": 3, "hour": 10})"), "");
+}
+
+TEST(DeliveredAnswerTest, KnownIssueRepeatedEarlierArgumentIsDropped) {
+  const std::string call = FormatTaggedCall(R"({"dose": 3, "hour": 10})");
+  const auto [last_token, text] =
+      GenerateFromTokenLists(CreateCallCodec(),
+                             {{FormatTaggedCall(R"({"dose": 3, "hour": 10, "dose": 5})")},
+                              {call},
+                              {FormatTaggedCall("{\"dose\": 3, \"hour\": 10\n}")}},
+                             kDoseAndHourTools);
+  const bool is_dropped = last_token.error.empty() && text.find('5') == std::string::npos;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
 }
 
@@ -636,7 +653,7 @@ TEST(DeliveredAnswerTest, KnownIssueCallAfterLongProseIsDropped) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
 }
 
-TEST(DeliveredAnswerTest, KnownIssueCallAfterWhitespaceOrABinaryByteIsDropped) {
+TEST(DeliveredAnswerTest, CallAfterWhitespaceOrABinaryByteIsNotDropped) {
   const std::string call = FormatTaggedCall(R"({"dose": 5})");
   for (const std::string& separator : {std::string(40, '\n'), '\x01' + std::string(40, 'a')}) {
     const std::string model_text = call + separator + FormatTaggedCall(R"({"dose": 7})");
@@ -645,9 +662,17 @@ TEST(DeliveredAnswerTest, KnownIssueCallAfterWhitespaceOrABinaryByteIsDropped) {
       return DeliverAnswer(CreateCallCodec(), kDoseTools, answer).delta.tool_calls.size();
     };
     ASSERT_EQ(count_calls(model_text), 2);
-    const bool is_dropped = last_token.error.empty() && count_calls(text) == 1;
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
+    EXPECT_THAT(last_token.error, HasSubstr("drop")) << text;
   }
+}
+
+TEST(DeliveredAnswerTest, KnownIssueCallAfterABinaryByteInPlaceOfAnEndTagIsDropped) {
+  const std::string call = FormatTaggedCall(R"({"dose": 5})");
+  const std::string model_text = call.substr(0, call.find("</")) + '\x01' + std::string(40, 'a') +
+                                 FormatTaggedCall(R"({"dose": 7})");
+  const auto [last_token, text] = GenerateFromTokenLists(CreateCallCodec(), {{model_text}, {call}});
+  const bool is_dropped = last_token.error.empty() && text == call;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
 }
 
 TEST(DeliveredAnswerTest, BareCallInAnotherSpellingDoesNotBecomeContent) {

@@ -257,6 +257,14 @@ std::optional<bool> RepeatsNameWithOtherValue(const std::string& content,
   return CanExtendText(model_text) ? std::nullopt : std::optional(false);
 }
 
+// Returns the offset of the last comma of `content` if only white space and the start of a name
+// follow it, and otherwise npos.
+size_t FindCommaBeforeOpenName(const std::string& content) {
+  const size_t offset = content.rfind(',');
+  const std::string rest = grammar::RemoveWhitespace(content.substr(offset + 1));
+  return rest.empty() || rest.rfind('"') == 0 ? offset : std::string::npos;
+}
+
 // Returns the bytes of `answer` after any reasoning.
 std::string ReadContentBytes(const TextCodec& codec, const ResponseOptions& response,
                              std::span<const TokenId> answer) {
@@ -282,24 +290,30 @@ Result<TokenSelection> CheckDiscardedCall(
   if (!format || replacement == model_token || (!answer.empty() && is_end_token(answer.back())))
     return TokenSelection{replacement};
   const ResponseOptions response = DecodeResponseOptions(format->options);
-  if (codec.GetTokenBytes(model_token).find(',') != std::string_view::npos &&
-      codec.GetTokenBytes(replacement).find(',') == std::string_view::npos &&
-      !is_end_token(replacement)) {
-    const std::optional<bool> has_other_value = RepeatsNameWithOtherValue(
-        ReadContentBytes(codec, response, answer), read_lookahead(model_token));
+  const std::string content = ReadContentBytes(codec, response, answer);
+  const bool replaces_comma =
+      codec.GetTokenBytes(model_token).find(',') != std::string_view::npos &&
+      codec.GetTokenBytes(replacement).find(',') == std::string_view::npos;
+  const size_t member_offset = replaces_comma ? content.size() : FindCommaBeforeOpenName(content);
+  // Without tools, the check of a replaced name rejected a right answer of a small model.
+  if ((replaces_comma || response.tool_call_format != ToolCallFormat::kNone) &&
+      member_offset != std::string::npos && !is_end_token(replacement)) {
+    ModelText text = read_lookahead(model_token);
+    text.bytes.insert(0, content, member_offset);
+    const std::optional<bool> has_other_value =
+        RepeatsNameWithOtherValue(content.substr(0, member_offset), text);
     if (!has_other_value) return TokenSelection{model_token, true};
     if (*has_other_value) {
       return MakeError(
           StatusCode::kInvalidArgument,
           "the answer is not valid for its schema: the model repeated a name with another value, "
-          "and closing the object would drop that value");
+          "and the mask would drop that value");
     }
   }
   if (response.tool_call_format == ToolCallFormat::kNone) return TokenSelection{replacement};
   const ReplacementContext context = matcher.DescribeReplacement(model_token, replacement);
   if (context.requires_call) {
     const std::string_view tag = GetToolCallTag(response.tool_call_format);
-    const std::string content = ReadContentBytes(codec, response, answer);
     const size_t offset = (content + std::string(codec.GetTokenBytes(model_token))).rfind(tag);
     const bool is_required_call =
         format->content_kind == ContentKind::kNone && content.find(tag) >= offset;
@@ -316,7 +330,6 @@ Result<TokenSelection> CheckDiscardedCall(
   }
 
   if (context.follows_value) {
-    const std::string content = ReadContentBytes(codec, response, answer);
     const ModelText kept_text{content + std::string(codec.GetTokenBytes(replacement))};
     if (response.keeps_one_tool_call && ContainsCall(response, kept_text, std::nullopt) == true)
       return TokenSelection{replacement};
@@ -327,7 +340,11 @@ Result<TokenSelection> CheckDiscardedCall(
     const auto contains_call = [&](ModelText text) {
       // The grammar accepts the opening quote of "name" as that of a Mistral call's "id".
       if (content.ends_with('"')) text.bytes.insert(0, 1, '"');
-      return ContainsCall(response, text, earlier_text);
+      const std::optional<bool> has_call = ContainsCall(response, text, earlier_text);
+      // The end token discards all further text, so white space and binary bytes end no search
+      // then.
+      const bool continues_search = is_end_token(replacement) && text.end == ModelText::End::kOpen;
+      return has_call == false && continues_search ? std::nullopt : has_call;
     };
     const auto leads_to_call = [&](TokenId token) {
       const std::optional<bool> has_call = contains_call(read_lookahead(token));
@@ -349,7 +366,6 @@ Result<TokenSelection> CheckDiscardedCall(
       format->content_kind != ContentKind::kJson) {
     return TokenSelection{replacement};
   }
-  const std::string content = ReadContentBytes(codec, response, answer);
   const std::optional<bool> is_call =
       StartsWithCall(response, content, read_lookahead(model_token));
   if (!is_call) return TokenSelection{model_token, true};

@@ -1051,8 +1051,20 @@ TEST(ModelValueTest, KnownIssueScalarAnswerChangesAfterAFurtherReplacement) {
 }
 
 // The lookahead ends inside the container, so the sign is not compared.
+TEST(ModelValueTest, FirstValueOfALongContainerKeepsTheSignOfTheScalarAnswer) {
+  const auto generate_error = [](const std::string& items) {
+    const std::string replaced_text = "[" + items + ",\"" + std::string(80, 'a') + "\"]";
+    const auto [text, last_token] = GenerateFromTexts(R"({"type":"array"})", {"-18", replaced_text},
+                                                      /*seed=*/0, GetBoundaryCodec(), "[");
+    return last_token.error;
+  };
+  EXPECT_THAT(generate_error("18"), HasSubstr("the model meant '-18'"));
+  EXPECT_EQ(generate_error("-18"), "");
+  EXPECT_EQ(generate_error("18,-18"), "");
+}
+
 TEST(ModelValueTest, KnownIssueScalarAnswerChangesInALongContainer) {
-  const std::string replaced_text = R"([18,")" + std::string(80, 'a') + R"("])";
+  const std::string replaced_text = R"([19,")" + std::string(80, 'a') + R"("])";
   const auto [text, last_token] = GenerateFromTexts(R"({"type":"array"})", {"-18", replaced_text},
                                                     /*seed=*/0, GetBoundaryCodec(), "[");
   const bool is_changed = last_token.error.empty() && text == replaced_text;
