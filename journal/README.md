@@ -172,6 +172,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [diverged-voter-is-never-detected](bugs/diverged-voter-is-never-detected.md): A voter whose revision had jumped ahead served its own history unnoticed
 - [downgrade-keeps-pending-check](bugs/downgrade-keeps-pending-check.md): An upgrade after a downgrade reported a loss that had not happened
 - [drain-allows-two-coordinators](bugs/drain-allows-two-coordinators.md): `drain` called two paused coordinators safe to restart at once
+- [drain-awaits-request-that-no-peer-takes](bugs/drain-awaits-request-that-no-peer-takes.md): Beside a peer of 0.2.0, `codedlm upgrade` waited until the structured requests were refused
 - [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
 - [drained-coordinator-counts-as-successor](bugs/drained-coordinator-counts-as-successor.md): A drain counted a drained coordinator of the former version as a successor
 - [drained-station-blocks-update](bugs/drained-station-blocks-update.md): A rolling `station update` failed on a drained station if a client waited
@@ -285,6 +286,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [mask-reads-text-as-binary](bugs/mask-reads-text-as-binary.md): A Hindi word for "unsafe" became the listed word for "safe"
 - [mask-refuses-capitalized-yes](bugs/mask-refuses-capitalized-yes.md): "Yes, plants need water" was invalid under an `enum` of "Yes" and "No"
 - [mask-refuses-top-level-string](bugs/mask-refuses-top-level-string.md): Under `{"type": "string"}`, a model that went on after its string got a 422
+- [mask-rejects-correct-replacements](bugs/mask-rejects-correct-replacements.md): A right empty array, number or title got a 422
 - [mask-rejects-ordinary-requests](bugs/mask-rejects-ordinary-requests.md): Strict tools with a number or a boolean argument ended as invalid answers
 - [mask-reopens-closed-array](bugs/mask-reopens-closed-array.md): The mask added items to an array that the model had closed
 - [mask-replaces-first-byte-of-number](bugs/mask-replaces-first-byte-of-number.md): The mask replaced the start of the model's number, so -120 became "120" and 7 became 100
@@ -501,6 +503,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [upgrade-refuses-schema-with-peer](bugs/upgrade-refuses-schema-with-peer.md): During an upgrade, a peer station of the former version got a waiting constrained request refused
 - [upgrade-stalls-on-constrained-request](bugs/upgrade-stalls-on-constrained-request.md): A short stall of the last former coordinator blocked the upgrade until a request was refused
 - [upgrade-stop-rule-cuts-answer](bugs/upgrade-stop-rule-cuts-answer.md): After an upgrade, a chat of release 0.3.0 ended after one word, with `stop`
+- [upgraded-request-keeps-former-grammar](bugs/upgraded-request-keeps-former-grammar.md): A tool request that waits through an upgrade keeps its former grammar
 - [upgraded-request-skips-delivery-check](bugs/upgraded-request-skips-delivery-check.md): A request that got the new mask version in an upgrade could still deliver an invalid call
 - [upload-restarts-from-zero](bugs/upload-restarts-from-zero.md): A restart of the receiving coordinator repeated the whole upload of a model
 - [vanished-peer-state-crashes-coordinator](bugs/vanished-peer-state-crashes-coordinator.md): A peer's contact that timed out between two lines crashed the coordinator

@@ -81,12 +81,16 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | 4b5d9bd | About 60 follow-ups without a resident cache, with slow links, withholding devices and reboots | No wrong token, and no refusal that e3fc4c0 lacks |
 | c590c5d, 4dcba20 | 261 rounds with learners, damaged, old and foreign disks, address changes and restores; 141 faults under load with 43 exclusions | Nothing lost. One outage, which is listed, and one recovery of 48 s with an unknown cause |
 | e512312 | 6 upgrades of two peers from 0.2.0 and 0.3.0, with model changes and 1,318 requests | All equal the reference for their replay bodies |
+| 35cd286 | About 5,900 requests with 240,000 tokens under 760 faults, also with 2 and 7 coordinators and with 32 devices; one such run and the store's tests with etcd 3.5.16 | No wrong token, loss or false exclusion |
+| 35cd286 | 2,011 requests through `openai` and the proxy under 92 faults; 600 calls across 1,737 cut connections | All equal the reference |
+| 35cd286 | About 160 random operator actions with 84 killed commands and 16 reboots; the remedies of six known issues | Nothing beyond the listed bugs. One remedy was incomplete |
+| 30c41cc | 4,875 stored answers of 0.2.0 and 0.3.0; 220 published templates with 14 chats each; 2,500 random templates | Nothing beyond the listed bugs |
+| cd262f7 | 962 structured answers against 35cd286; 355 under 23 coordinator kills; 8,000 random requests | No delivered answer changed, and the station equals the reference. Three kinds of right answers got a 422 |
 
 ## Not run
 
 - `13b` itself, in 4 GB or with a rebuild; Open WebUI; the ARM kernels on hardware; the store's quota of 1 GiB.
 - The back-forward cache of Safari and Firefox.
-- The store with etcd 3.5.
 - A board of 0.3.0 erases its coordinator at once when a server says that it is not configured (by reading).
 - In one of five runs with a peer, four devices ended while they were paused. No log was kept, and four repetitions showed nothing. Nor did 18 pauses of four or seven devices, of up to 35 s, under load and without a peer.
 - One restart of a coordinator with about 10,000 stored requests took 28 s, and one answer on the chat page had no outcome after 90 s. The machine was overloaded both times.
