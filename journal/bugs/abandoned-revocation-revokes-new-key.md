@@ -16,12 +16,19 @@ Each time that a revocation plans its write, it checks that its client has not c
 A client that disconnects before its response revokes nothing. It never had a confirmation. Closing only the sending side, as `nc -N` does, counts as a disconnection.
 A coordinator cannot see a close that the network has not delivered yet.
 
+## Drains and reinstatements
+
+A reviewer of the known issues (a model) showed that an abandoned `resume` likewise ended a later, acknowledged drain. An abandoned `drain --station` or
+reinstatement had the same cause. The station's drain now makes the check each time that it plans its write. A reinstatement makes it once the mirror is current,
+and its write is conditional on the device's generation. The cost is the same.
+
 ## Still open
 
-The route of the station's drain has no such check. A reviewer of the known issues (a model) showed on a station that an abandoned `resume` ends a later,
-acknowledged drain when its paused coordinator continues. By reading, an abandoned `drain --station` or reinstatement also takes effect late. No fix was tried.
-`test_abandoned_resume_keeps_a_later_drain` in `tests/api/test_drains.py` is expected to fail.
+If the network delivers the call but not its close, the call still runs late. No further fix was built. To the coordinator, such a call equals one that was sent
+after the later change, so the client would have to name the state that it expects, which changes the API. By reading, a drain's write that is already at a stalled
+etcd can also follow a `resume` that found nothing to change.
 
 ## Test
 
-`test_abandoned_call_undoes_no_later_key_change` in `tests/api/test_abandoned_revocation.py`.
+`test_abandoned_call_undoes_no_later_key_change`, `test_abandoned_resume_keeps_a_later_drain` and `test_abandoned_reinstatement_keeps_the_exclusion`.
+`test_revocation_with_an_undelivered_close_keeps_the_next_key` is expected to fail.

@@ -194,6 +194,11 @@ Result<Admissions> PlanRequestedApproval(const BoardService& service, const Rout
 Result<Admissions> PlanRequestedReinstatement(const BoardService& service, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(const Json body, ParseAdmissionBody(call.request.body, {"reason"}));
   CODEDLM_ASSIGN_OR_RETURN(const std::string reason, ReadAdmissionReason(body));
+  // The client may have repeated the call on another replica, and the device be excluded again.
+  if (!call.responder->IsClientWaiting()) {
+    return MakeError(StatusCode::kUnavailable, "the reinstatement of device {} was abandoned",
+                     AbbreviateJson(call.path_argument));
+  }
   const AdmissionPolicy policy = service.GetPolicy();
   for (uint32_t slot = 0; slot < policy.status.slots.size(); ++slot) {
     if (call.path_argument != std::to_string(slot)) continue;

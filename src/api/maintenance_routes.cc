@@ -128,13 +128,21 @@ Status SetDrain(const ApiContext& context, const RouteCall& call) {
   const bool is_drained = call.request.method == "POST";
   if (call.path_argument == "station") {
     const std::optional<coordinator::MaintenanceRecord> known = context.log.GetMaintenanceRecord();
+    // A client that has disconnected may have made a later change on another replica.
     context.log.UpdateMaintenanceRecord(
-        [is_drained,
+        [is_drained, responder = call.responder,
          count = known ? known->drain_count + 1 : 0](coordinator::MaintenanceRecord& record) {
+          if (!responder->IsClientWaiting()) return;
           record.is_drained = is_drained;
           if (is_drained) record.drain_count = std::max(record.drain_count, count);
         },
-        MakeMaintenanceReply(context, call));
+        [responder = call.responder,
+         send_reply = MakeMaintenanceReply(context, call)](const Status& status) {
+          // A half-closed connection must get no confirmation of a skipped change.
+          send_reply(responder->IsClientWaiting() ? status
+                                                  : Status(StatusCode::kUnavailable,
+                                                           "the client has closed its connection"));
+        });
     return {};
   }
   if (call.path_argument != "coordinator") {

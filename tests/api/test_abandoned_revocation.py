@@ -1,7 +1,11 @@
 """Revocations that a stalled coordinator handles late."""
 
+import http.client
+import itertools
 import signal
 import threading
+from contextlib import closing
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -44,6 +48,44 @@ def test_abandoned_call_undoes_no_later_key_change(launch_station):
     keys = replica.fetch_json("/v1/keys")["data"]
     is_revoked_by_user = {key["user"]: key["is_revoked"] for key in keys}
     assert is_revoked_by_user == {"ana": False, "ben": True, "cleo": True}
+
+
+@pytest.mark.xfail(
+    reason="the connection appears to be open", raises=pytest.fail.Exception, strict=True
+)
+def test_revocation_with_an_undelivered_close_keeps_the_next_key(launch_station):
+    station = launch_station(*SMALL_STATION)
+    leader_index = station.coordinators.index(station.find_leader())
+    paused_index = (leader_index + 1) % 3
+    paused_node, replica = station.coordinators[paused_index], station.replicas[leader_index]
+    address = urlsplit(station.replicas[paused_index].url).netloc
+    headers = {"Authorization": f"Bearer {replica.api_key}"}
+    user_indexes = itertools.count()
+
+    def run_delayed_revocation():
+        """Returns the user, or None if the pause has ended the call with status 503."""
+        user = f"user-{next(user_indexes)}"
+        replica.fetch_json("/v1/keys", "POST", {"user": user})
+        station.signal_nodes([paused_node], signal.SIGSTOP, with_store_members=False)
+        wait_until(paused_node.process.is_paused, "the coordinator is paused")
+        with closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+            connection.request("DELETE", f"/v1/keys/{user}", headers=headers)
+            replica.fetch_json(f"/v1/keys/{user}", "DELETE")
+            replica.fetch_json("/v1/keys", "POST", {"user": user})
+            station.signal_nodes([paused_node], signal.SIGCONT, with_store_members=False)
+            if connection.getresponse().status != 503:
+                return user
+        wait_until(has_store, "the continued coordinator has the store")
+        return None
+
+    def has_store():
+        with station.replicas[paused_index].send_request("GET", "/v1/keys") as response:
+            return response.status == 200
+
+    user = wait_until(run_delayed_revocation, "a delayed revocation has a final status")
+    keys = replica.fetch_json("/v1/keys")["data"]
+    if any(key["user"] == user and key["is_revoked"] for key in keys):
+        pytest.fail("a key that was created after the DELETE is revoked")
 
 
 def test_revocation_finds_a_key_that_the_mirror_lacks(launch_station):

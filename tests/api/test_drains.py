@@ -54,9 +54,6 @@ def test_coordinator_drain_ignores_a_client_that_the_station_drain_holds(launch_
         run_codedlm(station, "drain", "--coordinator=1", "--timeout-seconds=60")
 
 
-@pytest.mark.xfail(
-    reason="the route ignores a closed connection", raises=pytest.fail.Exception, strict=True
-)
 def test_abandoned_resume_keeps_a_later_drain(launch_station):
     station = launch_station("--devices", 4, "-k", 2, "-f", 1)
     # A pause of over 1.5 s can end the abandoned call with status 503, which hides the bug.

@@ -1,14 +1,17 @@
 """A client that has lost the response to an approval repeats the request."""
 
+import http.client
+import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
-from board_network import requires_root
+from board_network import COORDINATOR_HOSTS, requires_root
 from test_replaced_coordinator import cut_power
 from test_update_record import set_up_two_boards
 
 from load_tool.api_client import HttpStatusError
-from load_tool.processes import wait_until
+from load_tool.processes import find_children, find_process, wait_until
 
 pytestmark = requires_root
 
@@ -72,6 +75,27 @@ def test_repeated_reinstatement_returns_the_first_one(network):
     with pytest.raises(HttpStatusError, match="device 1 is not excluded"):
         client.fetch_json(path, "POST", {"reason": "another reason"})
     assert network.fetch_boards()["nodes"][2]["generation"] == 1
+
+
+def test_abandoned_reinstatement_keeps_the_exclusion(network):
+    devices = network.set_up_small_station()
+    network.cause_exclusion(devices[1], 1)
+    devices[1].switch_off()
+    client, path = network.connect_client(), "/v1/devices/1/reinstate"
+    [coordinator] = find_children([find_process(network.boards[0]._process.pid)])
+    connection = http.client.HTTPSConnection(COORDINATOR_HOSTS[0], 8443, context=client.tls_context)
+    headers = {"Authorization": f"Bearer {client.api_key}", "Content-Type": "application/json"}
+    with closing(connection):
+        connection.request("GET", "/v1/status", headers=headers)
+        connection.getresponse().read()
+        coordinator.send_signal(signal.SIGSTOP)
+        wait_until(coordinator.is_paused, "the coordinator is paused")
+        connection.request("POST", path, b'{"reason": "abandoned"}', headers)
+    coordinator.send_signal(signal.SIGCONT)
+    network.wait_for_pending()
+    assert network.fetch_boards()["nodes"][2]["state"] == "excluded"
+    network.run_on_station("board", "reinstate", "--device", 1, "--reason", "overheated")
+    assert "abandoned" not in network.run_on_station("board", "history")
 
 
 def test_both_nodes_of_a_shared_board_are_approved_at_once(network):
