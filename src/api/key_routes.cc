@@ -63,9 +63,14 @@ void AddUserKey(coordinator::RequestLog& log, const std::string& user,
   const std::string key = DeriveUserKey(headers, record);
   record.key_digest = ComputeKeyDigest(key);
   log.AddApiKey(record, [&log, headers, responder, record, key](const Status& status) {
-    // The call that this one repeats may have committed meanwhile, with another creation time.
+    // The call that this one repeats may have committed meanwhile, with another creation time, and
+    // only a client that still waits may follow a concurrent revocation.
+    const auto is_user_revoked = [&](const coordinator::ApiKeyRecord& stored_key) {
+      return stored_key.user == record.user && stored_key.is_revoked;
+    };
     if (status.GetCode() == StatusCode::kConflict &&
-        ChooseCreationTime(log, record.user) != record.created_unix_seconds)
+        (ChooseCreationTime(log, record.user) != record.created_unix_seconds ||
+         std::ranges::any_of(log.ListApiKeys(), is_user_revoked)))
       return AddUserKey(log, record.user, headers, responder);
     responder->SendResponse(status.IsOk() ? MakeJsonResponse({{"user", record.user}, {"key", key}})
                                           : MakeErrorResponse(status));

@@ -165,7 +165,7 @@ class ReplicatedRequestLog final : public RequestLog {
   }
 
   void AddApiKey(const ApiKeyRecord& api_key, StatusCallback on_done) override {
-    CommitUserMutation(MakeApiKeyAddition(api_key), std::move(on_done));
+    CommitUserMutation(MakeApiKeyAddition(api_key, mirror_.GetState()), std::move(on_done));
   }
 
   void RevokeApiKey(std::string user, std::function<bool()> is_abandoned,

@@ -175,10 +175,10 @@ Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update) {
   return {.subject = EncodeNode(node, {}).key, .plan = std::move(plan)};
 }
 
-Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key) {
+Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key, const StationState& checked_state) {
   const store::Transaction::Put put = EncodeApiKey(api_key);
-  auto plan = [api_key, put](const StationState& state,
-                             store::Transaction& transaction) -> PlanResult {
+  const store::Revision checked_revision = checked_state.GetKeyRevision(put.key);
+  auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
     const auto existing = state.GetApiKeys().find(api_key.user);
     if (existing == state.GetApiKeys().end()) {
       if (state.GetApiKeys().size() < kMaxApiKeyCount) return PlanPut(state, put, transaction);
@@ -186,7 +186,12 @@ Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key) {
                        kMaxApiKeyCount);
     }
     if (existing->second.key_digest == api_key.key_digest) return Status();
-    if (existing->second.is_revoked) return PlanPut(state, put, transaction);
+    if (existing->second.is_revoked) {
+      if (state.GetKeyRevision(put.key) == checked_revision)
+        return PlanPut(state, put, transaction);
+      return MakeError(StatusCode::kConflict,
+                       "the key of user '{}' was revoked by a concurrent request", api_key.user);
+    }
     return MakeError(StatusCode::kConflict, "user '{}' already has a key; revoke it first",
                      api_key.user);
   };

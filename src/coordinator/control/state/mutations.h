@@ -32,7 +32,8 @@ Mutation MakeReplacement(uint32_t slot, uint32_t certificate_generation);
 Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions,
                         const std::vector<AdmissionRecord>& checked_admissions);
 Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update);
-Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key);
+// Replaces only a key that is already revoked in `checked_state`.
+Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key, const StationState& checked_state);
 Mutation MakeApiKeyRevocation(const std::string& user, const std::function<bool()>& is_abandoned);
 // Succeeds once the entry of this name has at least this serial.
 Mutation MakeRegistryUpdate(const RegistryEntry& entry);
