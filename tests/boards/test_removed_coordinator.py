@@ -5,6 +5,7 @@ import subprocess
 import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
 from test_outdated_directory import set_up_station
+from test_replaced_coordinator import cut_power
 
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
@@ -103,3 +104,24 @@ def test_removed_coordinator_stays_suspended_after_a_reboot_without_voters(netwo
     network.run_on_station("station", "update", "--all-at-once")
     network.wait_for_states()
     network.check_answer(network.connect_client(1))
+
+
+def test_outdated_voter_does_not_end_the_suspension(network):
+    boards = prepare_coordinator_removal(network, 0)
+    outdated_voter, removed = boards[2:4]
+    cut_power(outdated_voter)
+    network.wait_for_states(dict.fromkeys(("coordinator-2", "device-2"), "unavailable"))
+    with pytest.raises(LoadToolError, match="coordinator 2"):
+        network.run_on_station("station", "update", "--all-at-once", "--new-api-key")
+    marker_file = removed.directory / "unconfigured"
+    wait_until(marker_file.exists, "coordinator 3 is suspended")
+    # A reply of a current voter would write a deleted marker again.
+    for host in COORDINATOR_HOSTS[:2]:
+        removed.run_program("ip", "route", "add", "prohibit", host)
+    log_length = len(removed.read_log())
+    outdated_voter.switch_on()
+    reply = f"{COORDINATOR_HOSTS[2]}: this board is in use as coordinator-3"
+    wait_until(lambda: reply in removed.read_log()[log_length:], "the outdated voter replies")
+    with pytest.raises(LoadToolError, match="timeout"):
+        wait_until(lambda: not marker_file.exists(), "the marker is deleted", timeout_s=2)
+    assert "192.168.1.13" not in removed.list_addresses()

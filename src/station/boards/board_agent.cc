@@ -30,6 +30,7 @@ constexpr Duration kSuspensionTimeout = std::chrono::seconds(15);
 constexpr Duration kErasureDelay = 2 * kReportTimeout;
 // A majority of the three voters. With a single voter, no other server can be outdated.
 constexpr size_t kConfiguringVoterQuorum = 2;
+constexpr size_t kFirstNonVoterId = 3;  // Of a station with three voters.
 constexpr size_t kMaxAnnouncedServerCount = 64;
 constexpr size_t kMaxReplyBytes = 8 << 20;
 
@@ -108,6 +109,7 @@ class BoardAgent {
     CODEDLM_ASSIGN_OR_RETURN(report_, directory_.MakeReport());
     fixed_hosts_ = {join_addresses_.begin(), join_addresses_.end()};
     const std::string former_host = std::exchange(coordinator_host_, "");
+    needs_voter_quorum_ = false;
     address_check_time_ = {};
     has_address_conflict_ = false;
     address_error_.clear();
@@ -166,6 +168,7 @@ class BoardAgent {
       fixed_hosts_.insert(host);
       if (role == net::NodeRole::kCoordinator && config["id"].value<size_t>() == id) {
         coordinator_host_ = host;
+        needs_voter_quorum_ = id >= kFirstNonVoterId;
       }
     }
     return {};
@@ -228,8 +231,9 @@ class BoardAgent {
       configuring_voter_ids_.insert(reply.voter_id());
     }
     if (reply.has_voter_id()) {
-      SetUnconfigured(reply.is_coordinator_unconfigured() &&
-                      configuring_voter_ids_.size() < kConfiguringVoterQuorum);
+      SetUnconfigured(
+          (reply.is_coordinator_unconfigured() || (is_unconfigured_ && needs_voter_quorum_)) &&
+          configuring_voter_ids_.size() < kConfiguringVoterQuorum);
     }
     const bool removes_coordinator =
         reply.is_coordinator_replaced() && reply.is_successor_serving() && now >= erasure_time_;
@@ -271,6 +275,8 @@ class BoardAgent {
   // A removed coordinator misses key changes, so only a voter's reply ends this suspension, and
   // neither a timeout nor a reboot does.
   bool is_unconfigured_ = directory_.HasUnconfiguredMarker();
+  // Whether only kConfiguringVoterQuorum voters end it, because one may have missed the removal.
+  bool needs_voter_quorum_ = false;
   std::string marker_error_;
   TimePoint erasure_time_;   // The earliest at which the coordinator may be removed.
   uint32_t exit_count_ = 0;  // Of the nodes, since their files last changed.
