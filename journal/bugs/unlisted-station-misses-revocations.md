@@ -9,8 +9,9 @@
   removed. They also report a directory without a record, and `cooperative renew` calls a station removed only if its own CA was.
 - **Rejected or wrong.** A synchronization in `init` would not help a computer that reaches no station. Enrolling the loser automatically
   could bring back a station whose removal an earlier version has overwritten.
-- **Cost.** The loser accepts revoked keys until the operator acts on the report. Two stations that were created in the same second of their
-  clocks are told apart only while their serials are equal, or by a copy that has the loser's directory.
-- **Still open.** In that case of equal creation times, no command reports the loser. No fix was tried.
-  `RegistryTest.KnownIssueStationWithTheSameCreationTimeIsDisplacedWithoutARecord` is expected to fail.
-- **Test.** `RegistryTest.OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced`, and `tests/test_station_names.py`.
+- **Second fix.** Two stations from the same second were told apart only while their serials were equal. A record now also inherits a hash of
+  the first CA that had the name. Earlier versions ignore that field.
+- **Cost.** The loser accepts revoked keys until the operator acts on the report. A station's record has 9 more bytes. A record that 0.3.0 or
+  earlier has signed lacks the hash, as do its successors, so only their times and serials tell them apart.
+- **Test.** `RegistryTest.OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced`, `RegistryTest.StationWithTheSameCreationTimeIsDisplaced`, and
+  `tests/test_station_names.py`.

@@ -30,6 +30,7 @@ std::string EncodeRecord(const RegistryRecord& record) {
   value.set_is_revoked(record.is_revoked);
   value.set_created_unix_seconds(record.created_unix_seconds);
   value.set_coordinator_ca(record.coordinator_ca);
+  value.set_first_ca_hash(record.first_ca_hash);
   for (const net::Endpoint& endpoint : record.coordinators) {
     proto::RegistryRecordValue::Address& address = *value.add_coordinators();
     address.set_host(endpoint.host);
@@ -51,6 +52,7 @@ Result<RegistryRecord> VerifyRecord(EVP_PKEY& public_key, std::string_view signe
       .is_revoked = value.is_revoked(),
       .created_unix_seconds = value.created_unix_seconds(),
       .coordinator_ca = value.coordinator_ca(),
+      .first_ca_hash = value.first_ca_hash(),
       .signed_bytes = std::string(signed_bytes),
       .bucket_index = HashRegistryBytes(value.name()) % std::tuple_size_v<RegistrySummary>};
   for (const proto::RegistryRecordValue::Address& address : value.coordinators()) {
@@ -68,9 +70,11 @@ std::string MakeFormerStationName(const RegistryRecord& station) {
 // record inherits the creation time of the one that it replaces, and has a higher serial. A removed
 // station's successor has its own time, and that station's record among the former ones is revoked.
 bool IsDisplacedBy(const RegistryRecord& loser, const RegistryRecord& winner) {
+  const bool has_other_first_ca = loser.first_ca_hash != 0 && winner.first_ca_hash != 0 &&
+                                  loser.first_ca_hash != winner.first_ca_hash;
   return !loser.signed_bytes.empty() && loser.coordinator_ca != winner.coordinator_ca &&
          (loser.created_unix_seconds != winner.created_unix_seconds ||
-          loser.serial == winner.serial);
+          loser.serial == winner.serial || has_other_first_ca);
 }
 
 uint32_t ParseRevocationTag(const RegistryRecord& record) {
@@ -169,6 +173,10 @@ Status Registry::SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_
       known == records_.end() ||
       (known->second.is_revoked && known->second.coordinator_ca != record.coordinator_ca);
   record.created_unix_seconds = is_new ? unix_seconds : known->second.created_unix_seconds;
+  if (record.name.starts_with(kStationRecordPrefix)) {
+    record.first_ca_hash =
+        is_new ? HashRegistryBytes(record.coordinator_ca) : known->second.first_ca_hash;
+  }
   return MergeRecord(SignMessage(signing_key, kRecordPurpose, EncodeRecord(record)));
 }
 

@@ -51,6 +51,9 @@ struct RegistryRecord {
   // For a station: its CA as PEM, and where its coordinators accept other stations, by id.
   std::string coordinator_ca;
   std::vector<net::Endpoint> coordinators;
+  // For a station: a hash of the CA of the record whose creation time this one has inherited. It is
+  // 0 if version 0.3.0 or earlier has signed this record or one that it succeeds.
+  uint64_t first_ca_hash = 0;
 
   std::string signed_bytes;  // All of the above, with the cooperative's signature.
   size_t bucket_index = 0;   // Follows from `name`.

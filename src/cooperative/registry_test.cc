@@ -130,7 +130,7 @@ TEST_F(RegistryTest, OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced) {
   }
 }
 
-TEST_F(RegistryTest, KnownIssueStationWithTheSameCreationTimeIsDisplacedWithoutARecord) {
+TEST_F(RegistryTest, StationWithTheSameCreationTimeIsDisplaced) {
   RegistryRecord station{.name = "station/south", .coordinator_ca = "first"};
   ASSERT_TRUE(registry_.SignRecord(*key_, station, 100).IsOk());
   Registry copy(key_);
@@ -139,8 +139,7 @@ TEST_F(RegistryTest, KnownIssueStationWithTheSameCreationTimeIsDisplacedWithoutA
     ASSERT_TRUE(copy.SignRecord(*key_, station, unix_seconds).IsOk());
   SendRecords(registry_, copy);
   ASSERT_TRUE(copy.SignFormerStations(*key_, 300).IsOk());
-  const size_t record_count = copy.ListRecords(kFormerStationRecordPrefix).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_count, 1), "record_count");
+  EXPECT_EQ(copy.ListRecords(kFormerStationRecordPrefix).size(), 1);
 }
 
 TEST_F(RegistryTest, ConcurrentSuccessorOfARemovedStationIsDisplaced) {
