@@ -24,10 +24,12 @@ gets the directory's `station.toml` until the next `station update`.
 without an answer, which costs a timeout of 5 s. Elsewhere the operator changes the key by editing it, so a refusal would also stop a second `enroll` before
 the hosts have the new key.
 
-**Still open.** `enroll` from a backup writes the backup's key if no coordinator answers, or if the backup lacks a finished setup or the files of
-`coordinator-0`. So does an offline `replace` outside a cooperative. Without an answer no fix is possible: a backup has the same bytes as the directory
-had while it was current, and both commands must work without a station. Without the files of `coordinator-0`, a probe with `authority/api-key` is possible, but
-a refusal would lock out an operator who has only that backup: `station update --new-api-key` needs those files, and `enroll` is what restores them. It was not implemented.
+Without the files of `coordinator-0`, it first skipped the check. It now probes the addresses in `station.toml` with `authority/api-key`. An operator who has
+only that backup needs those files for `station update --new-api-key`, so the error says to run `enroll` disconnected from the station first.
 
-**Test.** `tests/boards/test_outdated_directory.py`, and `test_enroll_writes_no_replaced_key` in `tests/boards/test_update_keys.py`, whose cases
-without a coordinator and without the key of `coordinator-0` are expected to fail.
+**Still open.** `enroll` from a backup writes the backup's key if no coordinator answers, or if the backup lacks a finished setup.
+So does an offline `replace` outside a cooperative. Without an answer no fix is possible: a backup has the same bytes as the directory
+had while it was current, and both commands must work without a station.
+
+**Test.** `tests/boards/test_outdated_directory.py`, and in `tests/boards/test_update_keys.py`, `test_backup_without_coordinator_files_can_replace_the_key` and
+`test_enroll_writes_no_replaced_key`, whose case without a coordinator is expected to fail.

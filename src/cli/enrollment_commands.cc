@@ -95,8 +95,16 @@ Status CheckKeyIsNotReplaced(const NodeSelection& selection) {
       !std::filesystem::exists(directory.GetFirstBoardsFile())) {
     return {};
   }
-  const Status status = api::ProbeDirectoryKey(directory).GetStatus();
-  return status.GetCode() == StatusCode::kPermissionDenied ? status : Status();
+  if (Status status = api::ProbeDirectoryKey(directory).GetStatus();
+      status.IsOk() || status.GetCode() == StatusCode::kPermissionDenied) {
+    return status;
+  }
+  const Status status = api::ProbeAuthorityKey(directory).GetStatus();
+  if (status.GetCode() != StatusCode::kPermissionDenied) return {};
+  return MakeError(StatusCode::kPermissionDenied,
+                   "{}. Without such a copy, run this command disconnected from the station's "
+                   "network, and then `codedlm station update --new-api-key --all-at-once`",
+                   status.GetMessage());
 }
 
 CommandRegistration::Action DefineEnroll(CLI::App& command) {

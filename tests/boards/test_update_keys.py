@@ -12,10 +12,15 @@ from test_update_members import KEY_CHANGE
 
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
+from load_tool.station import run_command
 
 pytestmark = requires_root
 
 MISSED_COORDINATOR = "no board with the join file runs coordinator 1"
+API_FILTER = """table ip operator {
+chain output { type filter hook output priority 0; tcp flags == syn reject with tcp reset; }
+}
+"""
 
 
 def test_backup_over_an_update_record_is_refused(network):
@@ -85,13 +90,7 @@ def test_board_that_a_manual_host_has_replaced_gets_no_new_key(network):
     ("is_station_reachable", "coordinator_id"),
     [
         (True, 1),
-        pytest.param(
-            True,
-            0,
-            marks=pytest.mark.xfail(
-                reason="the probe needs coordinator-0's key", raises=AssertionError, strict=True
-            ),
-        ),
+        (True, 0),
         pytest.param(
             False,
             1,
@@ -117,3 +116,21 @@ def test_enroll_writes_no_replaced_key(network, is_station_reachable, coordinato
     with contextlib.suppress(LoadToolError):
         network.run_codedlm("enroll", "--directory", backup)
     assert not key_file.exists() or key_file.read_text().strip() != former_key
+
+
+def test_backup_without_coordinator_files_can_replace_the_key(network):
+    set_up_station(network, 2)
+    station = network.directory / STATION
+    backup = shutil.copytree(station, network.directory / "backup")
+    former_key = read_api_key(network, STATION)
+    network.run_on_station(*KEY_CHANGE)
+    shutil.rmtree(station)
+    shutil.copytree(backup, station)
+    shutil.rmtree(station / "coordinator-0")
+    with pytest.raises(LoadToolError, match="disconnected from the station's network"):
+        network.run_on_station("enroll")
+    run_command("nft", "-f", "-", input_text=API_FILTER)
+    network.run_on_station("enroll")
+    run_command("nft", "delete table ip operator")
+    network.run_on_station("station", "update", "--new-api-key", "--all-at-once")
+    check_key_is_refused(network, former_key, COORDINATOR_HOSTS[0])

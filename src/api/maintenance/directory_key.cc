@@ -7,6 +7,27 @@
 #include "station/enrollment.h"
 
 namespace codedlm::api {
+namespace {
+
+// `client` has the key of `key_file`.
+Result<bool> ProbeKeyFile(const station::StationDirectory& directory,
+                          const std::filesystem::path& key_file, StationClient& client) {
+  CODEDLM_ASSIGN_OR_RETURN(const std::vector<std::string> keys, directory.ReadUpdateKeys());
+  CODEDLM_RETURN_IF_ERROR(CheckKeyIsLatest(directory.GetApiKeyFile(), keys));
+  CODEDLM_RETURN_IF_ERROR(CheckKeyIsLatest(key_file, keys));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string key, station::ReadSecretFile(key_file));
+  // A record without `key` is from another copy of the directory.
+  if (std::ranges::count(keys, key) == 0) client.SetAlternativeKeys({});
+  const std::vector<Status> replies = ProbeCoordinators(client);
+  const auto refusal = std::ranges::find_if(replies, IsKeyRefusal);
+  if (refusal == replies.end()) return std::ranges::any_of(replies, &Status::IsOk);
+  return MakeError(StatusCode::kPermissionDenied,
+                   "a coordinator refuses the key ({}), so {} may be a replaced key. Use the "
+                   "current copy of this directory",
+                   refusal->GetMessage(), directory.GetApiKeyFile().string());
+}
+
+}  // namespace
 
 Status CheckKeyIsLatest(const std::filesystem::path& key_file,
                         const std::vector<std::string>& recorded_keys) {
@@ -21,20 +42,22 @@ Status CheckKeyIsLatest(const std::filesystem::path& key_file,
 
 Result<bool> ProbeDirectoryKey(const station::StationDirectory& directory) {
   CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create({directory.GetPath()}));
-  CODEDLM_ASSIGN_OR_RETURN(const std::vector<std::string> keys, directory.ReadUpdateKeys());
-  const auto enrolled_key_file = directory.GetTemplateDirectory() / station::kApiKeyFileName;
-  CODEDLM_RETURN_IF_ERROR(CheckKeyIsLatest(directory.GetApiKeyFile(), keys));
-  CODEDLM_RETURN_IF_ERROR(CheckKeyIsLatest(enrolled_key_file, keys));
-  CODEDLM_ASSIGN_OR_RETURN(const std::string key, station::ReadSecretFile(enrolled_key_file));
-  // A record without `key` is from another copy of the directory.
-  if (std::ranges::count(keys, key) == 0) client.SetAlternativeKeys({});
-  const std::vector<Status> replies = ProbeCoordinators(client);
-  const auto refusal = std::ranges::find_if(replies, IsKeyRefusal);
-  if (refusal == replies.end()) return std::ranges::any_of(replies, &Status::IsOk);
-  return MakeError(StatusCode::kPermissionDenied,
-                   "a coordinator refuses the key ({}), so {} may be a replaced key. Use the "
-                   "current copy of this directory",
-                   refusal->GetMessage(), directory.GetApiKeyFile().string());
+  return ProbeKeyFile(directory, directory.GetTemplateDirectory() / station::kApiKeyFileName,
+                      client);
+}
+
+Result<bool> ProbeAuthorityKey(const station::StationDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
+  CODEDLM_RETURN_IF_ERROR(CheckDefaultKeyFile(spec));
+  StationLocation location{.api_key_file = directory.GetApiKeyFile(),
+                           .ca_file = directory.GetCaFile(net::NodeRole::kCoordinator)};
+  const bool uses_https = spec.coordinator_options["use_https"].value_or(true);
+  for (const station::CoordinatorAddress& address : spec.coordinators) {
+    location.urls.push_back(fmt::format("{}://{}", uses_https ? "https" : "http",
+                                        net::FormatEndpoint({address.host, address.api_port})));
+  }
+  CODEDLM_ASSIGN_OR_RETURN(StationClient client, StationClient::Create(location));
+  return ProbeKeyFile(directory, location.api_key_file, client);
 }
 
 Status VerifyDirectoryKey(const station::StationDirectory& directory) {

@@ -16,6 +16,8 @@ Status CheckKeyIsLatest(const std::filesystem::path& key_file,
 // coordinator accepts neither the directory's key nor one that precedes it in that record.
 // Otherwise returns whether any coordinator answers, which needs no store.
 Result<bool> ProbeDirectoryKey(const station::StationDirectory& directory);
+// As ProbeDirectoryKey, for a `directory` that lacks files of coordinator 0.
+Result<bool> ProbeAuthorityKey(const station::StationDirectory& directory);
 
 // Call this before a new coordinator gets its files from `directory`. Fails unless the station
 // accepts the directory's key. No command replaces the key of a station outside a cooperative, so
