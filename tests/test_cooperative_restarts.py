@@ -138,21 +138,38 @@ def check_member_key_is_refused(replica, key):
         ApiClient(replica.url, key).fetch_json("/v1/models")
 
 
+def remove_station_and_erase_store(cooperative, north):
+    """Returns a member key that `north` accepts again."""
+    key = run_cooperative_command(cooperative, "key", "create", "Ana")
+    run_cooperative_command(cooperative, "cooperative", "remove", "north", "--yes")
+    north.kill_nodes([*north.coordinators, *north.devices])
+    # Without the device's witness, the station reports no loss.
+    for name in ("store", "witness"):
+        [path] = north.directory.rglob(name)
+        run_command("rm", "--recursive", path)
+    north.start_node(north.devices[0])
+    start_coordinator(north)
+    assert wait_until(lambda: fetch_final_status(north, key), "the store is read") == 200
+    return key
+
+
 @pytest.mark.parametrize("command", [("sync",), ("remove", "north", "--yes")])
 def test_confirmed_removal_is_resent_after_a_loss_of_the_store(cooperative, tiny_model, command):
     with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as north:
-        key = run_cooperative_command(cooperative, "key", "create", "Ana")
-        run_cooperative_command(cooperative, "cooperative", "remove", "north", "--yes")
-        north.kill_nodes([*north.coordinators, *north.devices])
-        # Without the device's witness, the station reports no loss.
-        for name in ("store", "witness"):
-            [path] = north.directory.rglob(name)
-            run_command("rm", "--recursive", path)
-        north.start_node(north.devices[0])
-        start_coordinator(north)
-        assert wait_until(lambda: fetch_final_status(north, key), "the store is read") == 200
+        key = remove_station_and_erase_store(cooperative, north)
         run_cooperative_command(cooperative, "cooperative", *command)
         check_member_key_is_refused(north.replicas[0], key)
+
+
+@pytest.mark.xfail(
+    reason="removal-confirmed suppresses the error", raises=pytest.fail.Exception, strict=True
+)
+def test_sync_reports_an_unreachable_station_that_has_lost_its_removal(cooperative, tiny_model):
+    with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as north:
+        remove_station_and_erase_store(cooperative, north)
+        north.kill_nodes(north.coordinators)
+        with pytest.raises(LoadToolError, match="north"):
+            run_cooperative_command(cooperative, "cooperative", "sync")
 
 
 def test_revocation_skips_a_coordinator_with_another_administrator_key(cooperative, tiny_model):

@@ -1,6 +1,7 @@
 """Hosts that the operator installs from a node's directory, in a station of a cooperative."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 from board_network import COORDINATOR_HOSTS, STATION, requires_root
@@ -8,6 +9,7 @@ from test_certificates import fetch_expiry_time
 from test_replaced_coordinator import cut_power
 
 from load_tool.api_client import HttpStatusError
+from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 
@@ -100,7 +102,8 @@ def test_renewed_certificate_outlasts_the_data_directory_of_the_only_coordinator
     assert fetch_expiry_time(network.connect_client()) == expiry_time
 
 
-def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
+def start_manual_station(network):
+    """Returns the hosts of the three coordinators."""
     network.create_station(*ONE_DEVICE, *RELATIVE_DATA, *RELATIVE_DEVICE_DATA)
     hosts = [network.add_board("manual", address) for address in COORDINATOR_HOSTS]
     for node_id, host in enumerate(hosts):
@@ -109,6 +112,11 @@ def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
     for host in hosts:
         host.wait_for_log("serves the API")
     network.wait_for_states()
+    return hosts
+
+
+def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
+    hosts = start_manual_station(network)
     client = network.connect_client()
 
     def renew_certificates(clock_offset):
@@ -139,6 +147,39 @@ def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
     assert corrected_expiry_time < expiry_time
     restart_coordinator()
     assert fetch_expiry_time(client) == corrected_expiry_time
+
+
+@pytest.mark.xfail(
+    reason="the stored chain expires later", raises=pytest.fail.Exception, strict=True
+)
+def test_renewal_without_the_store_outlasts_a_restart(network):
+    hosts = start_manual_station(network)
+    client = network.connect_client()
+    arguments = ("cooperative", "renew", "--cooperative", network.directory / "cooperative")
+    run_command("faketime", "-f", "-1d", get_binary_path(), *arguments)
+    stored_expiry_time = fetch_expiry_time(client)
+    network.check_answer()  # Coordinator 0 commits this request no earlier than its renewal.
+    for host in hosts[1:]:
+        host.break_down()
+    with suppress(LoadToolError):  # It reaches only coordinator 0.
+        run_command("faketime", "-f", "-100d", get_binary_path(), *arguments)
+    assert fetch_expiry_time(client) < stored_expiry_time
+    hosts[0].break_down()
+    # Their election discards a write that only the log of coordinator 0 has.
+    for node_id in (1, 2):
+        hosts[node_id].set_link("up")
+        install_node(network, hosts[node_id], "coordinator", node_id)
+    network.wait_for_states({"coordinator-0": "unavailable"}, network.connect_client(1))
+    hosts[0].set_link("up")
+    install_node(network, hosts[0], "coordinator", 0)
+    network.wait_for_states()
+    with suppress(LoadToolError):
+        wait_until(
+            lambda: fetch_expiry_time(client) == stored_expiry_time,
+            "the stored chain returns",
+            timeout_s=30,
+        )
+        pytest.fail("coordinator 0 serves the chain from before its last renewal")
 
 
 def test_no_generation_of_a_coordinator_is_issued_twice(network):
