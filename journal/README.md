@@ -329,6 +329,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [outcome-and-tokens-vanish](bugs/outcome-and-tokens-vanish.md): A refused request ran again after a rollback, and a resume got a final 400
 - [outdated-coordinator-suspends-added-one](bugs/outdated-coordinator-suspends-added-one.md): A coordinator that missed an update stopped the coordinator that the update added
 - [outdated-record-rolls-back-later-update](bugs/outdated-record-rolls-back-later-update.md): The record of an earlier update made a rollback undo later updates
+- [outdated-voter-ends-suspension](bugs/outdated-voter-ends-suspension.md): One voter that had missed a removal ended the removed coordinator's saved suspension
 - [partial-address-change-stops-store](bugs/partial-address-change-stops-store.md): After two voters moved while the third was empty, the store never started
 - [partial-enroll-blocks-undo](bugs/partial-enroll-blocks-undo.md): `enroll` refused to undo an edit that only one coordinator had
 - [partial-move-blocks-recovery](bugs/partial-move-blocks-recovery.md): After a partial move of the store, the refusals of an update from a backup were circular
