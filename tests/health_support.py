@@ -6,7 +6,6 @@ from load_tool.processes import wait_until
 from load_tool.station import get_binary_path
 
 SMALL_STATION = ("--devices", 4, "-k", 2, "-f", 1, "--faulty-devices")
-STARVATION_REASON = "has recently run less than"
 
 
 def get_state_ignoring_load(node):
@@ -14,14 +13,8 @@ def get_state_ignoring_load(node):
 
     That impairment reflects the test machine's load, and outlasts it by up to 5 minutes.
     """
-    is_starved = node["state"] == "impaired" and STARVATION_REASON in node["reason"]
+    is_starved = node["state"] == "impaired" and "has recently run less than" in node["reason"]
     return "ready" if is_starved else node["state"]
-
-
-def was_any_coordinator_starved(station):
-    """Returns whether a coordinator was impaired for lack of CPU time, which moves its requests."""
-    logs = station.directory.rglob("*.log")
-    return any(STARVATION_REASON in path.read_text(errors="replace") for path in logs)
 
 
 def run_client(station, *arguments):

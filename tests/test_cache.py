@@ -1,10 +1,10 @@
 """The coded attention cache: budgets, prefix reuse, repair and failover."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from health_support import was_any_coordinator_starved
 from load_tool.api_client import HttpStatusError
 from load_tool.generators import generate_long_workload
 from load_tool.processes import wait_until
@@ -14,12 +14,69 @@ from station_checks import get_counter, make_requests, run_checked_traffic, run_
 BLOCK_POSITIONS = 64
 # A block of `tiny` has 64 positions x 4 layers x 2 KV heads x 32 channels, for K and for V.
 BLOCK_BYTES = BLOCK_POSITIONS * 4 * 2 * 32 * 2
+DRAINS_PATH = "/v1/maintenance/drains"
 LONG_SESSIONS = {"client_count": 3, "prompt_tokens": 1000, "max_tokens": 7000}
 
 
 def start_two_liars(station, traffic):
     traffic.apply_fault("lie", "device:2,9", mode="off_by_one")
     wait_until(lambda: station.fetch_excluded_devices() == [2, 9], "the liars are excluded")
+
+
+def wait_for_reply(replica, path, method="GET", is_expected=bool):
+    """Repeats the call, also after status 503, until its JSON reply satisfies `is_expected`."""
+
+    def has_expected_reply():
+        try:
+            return is_expected(replica.fetch_json(path, method))
+        except HttpStatusError as error:
+            if error.status != 503:
+                raise
+            return False
+
+    wait_until(has_expected_reply, f"{method} {path} has the expected reply")
+
+
+def set_coordinator_drains(station, is_drained):
+    def has_drain_state(status):
+        return all(node["is_drained"] == is_drained for node in status["coordinators"])
+
+    for replica in station.replicas:
+        wait_for_reply(replica, f"{DRAINS_PATH}/coordinator", "POST" if is_drained else "DELETE")
+    for replica in station.replicas:
+        wait_for_reply(replica, "/v1/status", is_expected=has_drain_state)
+
+
+def run_held_requests(station, request_count):
+    """Runs the next `request_count` requests of a drained station on drained coordinators."""
+
+    def are_all_held(state):
+        return len(state["held_request_ids"]) == request_count
+
+    def are_all_finished(requests):
+        return all(request["state"] not in ("queued", "running") for request in requests["data"])
+
+    replica = station.replicas[0]
+    wait_for_reply(replica, "/v1/maintenance", is_expected=are_all_held)
+    set_coordinator_drains(station, True)
+    wait_for_reply(replica, f"{DRAINS_PATH}/station", "DELETE")
+    wait_for_reply(replica, "/v1/requests", is_expected=are_all_finished)
+    wait_for_reply(replica, f"{DRAINS_PATH}/station", "POST")
+    set_coordinator_drains(station, False)
+
+
+def run_workload_with_fixed_owners(station, document, batch_sizes):
+    """As run_checked_workload, but an impairment for lack of CPU time moves no request.
+
+    A drained coordinator is already impaired, and no request moves between impaired coordinators.
+    It accepts no request, so each batch of `batch_sizes` first waits in the station's drain.
+    """
+    wait_for_reply(station.replicas[0], f"{DRAINS_PATH}/station", "POST")
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(run_checked_workload, station, document)
+        for batch_size in batch_sizes:
+            run_held_requests(station, batch_size)
+        return future.result()
 
 
 @pytest.mark.parametrize("budget_bytes", [0, 5 * BLOCK_BYTES, None])
@@ -43,18 +100,14 @@ def test_prefix_is_reused_across_owners_and_turns(launch_station, arguments):
     }
     station = launch_station(*arguments)
 
-    history = run_checked_workload(station, document)
+    history = run_workload_with_fixed_owners(station, document, batch_sizes=[1, 10])
 
     cached_counts = {client.id: client.cached_token_count for client in history.clients}
-    first_cached_count = cached_counts.pop("r0")
+    assert cached_counts.pop("r0") == 0
     assert cached_counts.pop("follow-up") >= 12 * BLOCK_POSITIONS
-    assert min(cached_counts.values()) >= 10 * BLOCK_POSITIONS
-    # A moved prompt reuses its own positions, and an impaired coordinator gets no request.
-    if not was_any_coordinator_starved(station):
-        assert first_cached_count == 0
-        assert set(cached_counts.values()) == {10 * BLOCK_POSITIONS}
-        for replica in station.replicas:  # Every coordinator owned some of the requests.
-            assert replica.fetch_metrics()["codedlm_cached_tokens_total"] > 0
+    assert set(cached_counts.values()) == {10 * BLOCK_POSITIONS}
+    for replica in station.replicas:  # Every coordinator owned some of the requests.
+        assert replica.fetch_metrics()["codedlm_cached_tokens_total"] > 0
 
 
 @pytest.mark.parametrize("action", ["reboot", "wipe"])
@@ -138,16 +191,9 @@ def test_admission_queues_what_does_not_fit_and_refuses_what_never_fits(launch_s
     assert max(start for start, _ in spans) > min(end for _, end in spans)
 
 
-@pytest.mark.parametrize("coordinator_count", [1, 3])
-def test_shares_that_are_sent_in_parts_carry_the_sessions(
-    launch_station, small_model, coordinator_count
-):
-    station = launch_station(
-        "--resident-cache-bytes", 0, "--coordinators", coordinator_count, model=small_model
-    )
+def test_shares_that_are_sent_in_parts_carry_the_sessions(launch_station, small_model):
+    station = launch_station("--resident-cache-bytes", 0, model=small_model)
     document = {"requests": make_requests(1, prompt_tokens=130, max_tokens=40)}
-    counters = run_checked_workload(station, document).counters
+    counters = run_workload_with_fixed_owners(station, document, batch_sizes=[1]).counters
     assert counters["codedlm_cache_rounds_total"] > 0
-    # The new owner of a moved request recomputes the positions that it lacked as the standby.
-    if coordinator_count == 1 or not was_any_coordinator_starved(station):
-        assert counters["codedlm_recomputed_tokens_total"] == 0
+    assert counters["codedlm_recomputed_tokens_total"] == 0

@@ -14,9 +14,13 @@
 replaced that of damaged memory, which tells the operator to replace the board.
 
 **Fix.** The engine's reason now takes precedence. The test of memory damage waits until coordinator 0 owns a request, and flips bits until the reason names the damage.
-The other two keep all their assertions, but apply those that a move invalidates only if no log reports a starved coordinator. The test of shares also runs with a single
-coordinator, where nothing can move and no assertion is conditional.
+The other two keep their workloads and all their assertions, and run their requests while all three coordinators are drained. Those are already impaired,
+and no request moves between impaired coordinators. Ten copies at once passed on four cores, beside the simulator. With coordinator 0 throttled to 10%,
+both cases of the test of prefixes failed without the drains and passed with them (one run each).
 
-**Cost.** On a starved machine, the test of prefixes checks only the tokens and the lower bounds of reuse. No timeout has changed, so enough load still fails any of these tests.
+**Failed attempt.** These two tests first skipped the assertions that a move invalidates if a log reported a starved coordinator. That made them weaker.
+
+**Cost.** These two tests now run on impaired owners, between which no load is balanced. A request still leaves an owner that is paused, or silent for 1 s,
+and no timeout has changed, so enough load still fails any of these tests.
 
 **Test.** `OwnerBalancerTest.StallsDoNotHideTheImpairmentReasonOfTheEngine`.
