@@ -185,6 +185,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [enroll-disables-update-rollback](bugs/enroll-disables-update-rollback.md): After `codedlm enroll`, a failed `station update` rolled back to the same faulty configuration
 - [enroll-from-backup-reverts-addresses](bugs/enroll-from-backup-reverts-addresses.md): `enroll` from a backup put a station's former addresses into the registry
 - [enroll-hides-move-on-former-version](bugs/enroll-hides-move-on-former-version.md): On boards of 0.3.0, `codedlm enroll` hid a new `data_directory` from `station update --all-at-once`
+- [enroll-refuses-current-directory](bugs/enroll-refuses-current-directory.md): `enroll` refused a current directory that lacked the files of coordinator 0
+- [enroll-without-ca-file-writes-replaced-key](bugs/enroll-without-ca-file-writes-replaced-key.md): `enroll` wrote a replaced key if the backup lacked one CA file
 - [enrolled-host-blocks-update](bugs/enrolled-host-blocks-update.md): `enroll` of the only coordinator's new host blocked each update
 - [environment-overrides-directory](bugs/environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
 - [equal-serial-revocation-is-not-stored](bugs/equal-serial-revocation-is-not-stored.md): A revocation with the serial of an active record was never stored

@@ -13,5 +13,6 @@
   the first CA that had the name. Earlier versions ignore that field.
 - **Cost.** The loser accepts revoked keys until the operator acts on the report. A station's record has 9 more bytes. A record that 0.3.0 or
   earlier has signed lacks the hash, as do its successors, so only their times and serials tell them apart.
+- **Still open** for such records, which have no other evidence of their origin. `RegistryTest.KnownIssueSameCreationTimeHidesAStationOfVersion030` is expected to fail.
 - **Test.** `RegistryTest.OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced`, `RegistryTest.StationWithTheSameCreationTimeIsDisplaced`, and
   `tests/test_station_names.py`.

@@ -95,16 +95,18 @@ Status CheckKeyIsNotReplaced(const NodeSelection& selection) {
       !std::filesystem::exists(directory.GetFirstBoardsFile())) {
     return {};
   }
-  if (Status status = api::ProbeDirectoryKey(directory).GetStatus();
-      status.IsOk() || status.GetCode() == StatusCode::kPermissionDenied) {
-    return status;
-  }
+  const Result<bool> has_answer = api::ProbeDirectoryKey(directory);
+  if (has_answer.GetStatus().GetCode() == StatusCode::kPermissionDenied)
+    return has_answer.GetStatus();
+  // With a damaged CA file of coordinator 0, no coordinator seems to answer.
+  if (has_answer.IsOk() && *has_answer) return {};
   const Status status = api::ProbeAuthorityKey(directory).GetStatus();
   if (status.GetCode() != StatusCode::kPermissionDenied) return {};
-  return MakeError(StatusCode::kPermissionDenied,
-                   "{}. Without such a copy, run this command disconnected from the station's "
-                   "network, and then `codedlm station update --new-api-key --all-at-once`",
-                   status.GetMessage());
+  return MakeError(
+      StatusCode::kPermissionDenied,
+      "{}. If no copy has the present key, run this command disconnected from the "
+      "station's network, and then `codedlm station update --new-api-key --all-at-once`",
+      status.GetMessage());
 }
 
 CommandRegistration::Action DefineEnroll(CLI::App& command) {

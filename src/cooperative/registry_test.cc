@@ -142,6 +142,23 @@ TEST_F(RegistryTest, StationWithTheSameCreationTimeIsDisplaced) {
   EXPECT_EQ(copy.ListRecords(kFormerStationRecordPrefix).size(), 1);
 }
 
+TEST_F(RegistryTest, KnownIssueSameCreationTimeHidesAStationOfVersion030) {
+  proto::RegistryRecordValue loser;
+  loser.set_name("station/south");
+  loser.set_serial(100);
+  loser.set_created_unix_seconds(100);
+  loser.set_coordinator_ca("first");
+  const RegistryRecord winner{.name = loser.name(), .coordinator_ca = "second"};
+  for (const int64_t unix_seconds : {100, 200})
+    ASSERT_TRUE(registry_.SignRecord(*key_, winner, unix_seconds).IsOk());
+  const std::string signed_loser =
+      SignMessage(*key_, "registry record 1", loser.SerializeAsString());
+  ASSERT_TRUE(registry_.MergeRecord(signed_loser).IsOk());
+  ASSERT_TRUE(registry_.SignFormerStations(*key_, 300).IsOk());
+  const size_t record_count = registry_.ListRecords(kFormerStationRecordPrefix).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_count, 1), "record_count");
+}
+
 TEST_F(RegistryTest, ConcurrentSuccessorOfARemovedStationIsDisplaced) {
   RegistryRecord station{.name = "station/south", .is_revoked = true, .coordinator_ca = "first"};
   ASSERT_TRUE(registry_.SignRecord(*key_, station, 100).IsOk());

@@ -134,3 +134,28 @@ def test_backup_without_coordinator_files_can_replace_the_key(network):
     run_command("nft", "delete table ip operator")
     network.run_on_station("station", "update", "--new-api-key", "--all-at-once")
     check_key_is_refused(network, former_key, COORDINATOR_HOSTS[0])
+
+
+def test_enroll_checks_the_key_without_the_ca_file_of_coordinator_0(network):
+    set_up_station(network, 1)
+    shutil.copytree(network.directory / "cooperative", network.directory / "backup")
+    network.run_on_station(*KEY_CHANGE)
+    backup = network.directory / "backup/stations/north"
+    (backup / "coordinator-0/coordinator-ca.pem").unlink()
+    with pytest.raises(LoadToolError, match="a coordinator refuses the key"):
+        network.run_codedlm("enroll", "--directory", backup)
+
+
+def test_enroll_restores_coordinator_0_beside_one_that_missed_a_key_change(network):
+    boards = set_up_station(network, 2)
+    cut_power(boards[1])
+    network.wait_for_states({"coordinator-1": "unavailable"})
+    with pytest.raises(LoadToolError, match=MISSED_COORDINATOR):
+        network.run_on_station(*KEY_CHANGE)
+    boards[1].switch_on()
+    network.wait_for_states()
+    template_directory = network.directory / STATION / "coordinator-0"
+    present_key = (template_directory / "api-key").read_text()
+    shutil.rmtree(template_directory)
+    network.run_on_station("enroll")
+    assert (template_directory / "api-key").read_text() == present_key

@@ -17,7 +17,7 @@ Result<bool> ProbeKeyFile(const station::StationDirectory& directory,
   CODEDLM_RETURN_IF_ERROR(CheckKeyIsLatest(key_file, keys));
   CODEDLM_ASSIGN_OR_RETURN(const std::string key, station::ReadSecretFile(key_file));
   // A record without `key` is from another copy of the directory.
-  if (std::ranges::count(keys, key) == 0) client.SetAlternativeKeys({});
+  client.SetAlternativeKeys(std::ranges::count(keys, key) > 0 ? keys : std::vector<std::string>());
   const std::vector<Status> replies = ProbeCoordinators(client);
   const auto refusal = std::ranges::find_if(replies, IsKeyRefusal);
   if (refusal == replies.end()) return std::ranges::any_of(replies, &Status::IsOk);
