@@ -86,6 +86,9 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | 35cd286 | About 160 random operator actions with 84 killed commands and 16 reboots; the remedies of six known issues | Nothing beyond the listed bugs. One remedy was incomplete |
 | 30c41cc | 4,875 stored answers of 0.2.0 and 0.3.0; 220 published templates with 14 chats each; 2,500 random templates | Nothing beyond the listed bugs |
 | cd262f7 | 962 structured answers against 35cd286; 355 under 23 coordinator kills; 8,000 random requests | No delivered answer changed, and the station equals the reference. Three kinds of right answers got a 422 |
+| 30c41cc to 819b771 | 32 runs with 632 faults of the store, 37,000 requests, 6,377 revocations and 115 exclusions; 14 upgrades after a recovery, an accepted loss or an address change | No loss. Of four further runs, two ended in outages that are listed, and two in mistakes of the harness |
+| Up to 4516c83 | 12 upgrades of two peers with model changes and about 8,400 answers; 168 requests in outages beyond the budget | Two bugs, which are listed. All 168 requests were refused |
+| a528ed3, f642868 | 15 rounds of revocations on five stations of four builds; 54 combinations of versions for changed station records; `enroll` with 48 damaged files | Nothing beyond the listed bugs |
 
 ## Not run
 

@@ -252,6 +252,17 @@ def test_held_request_does_not_end_the_drain_while_another_is_unfinished(station
         drain_former_coordinator(station, 0)
 
 
+@pytest.mark.xfail(
+    reason="a coordinator reports only the number of its clients",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_held_request_does_not_end_the_drain_while_a_finished_answer_is_read(station):
+    station.request_states = {"first": "completed", "second": "held"}
+    with pytest.raises(LoadToolError, match="1 clients wait on it"):
+        drain_former_coordinator(station, 0)
+
+
 def test_later_held_request_does_not_end_the_drain_while_an_earlier_one_is_queued(station):
     station.request_states = {"first": "queued", "second": "held"}
     next_states = iter(["queued", "running"])
