@@ -174,6 +174,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [drain-allows-two-coordinators](bugs/drain-allows-two-coordinators.md): `drain` called two paused coordinators safe to restart at once
 - [drain-awaits-request-that-no-peer-takes](bugs/drain-awaits-request-that-no-peer-takes.md): Beside a peer of 0.2.0, `codedlm upgrade` waited until the structured requests were refused
 - [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
+- [drain-ignores-slow-reader](bugs/drain-ignores-slow-reader.md): A coordinator's drain succeeded while a client still read a finished answer
 - [drained-coordinator-counts-as-successor](bugs/drained-coordinator-counts-as-successor.md): A drain counted a drained coordinator of the former version as a successor
 - [drained-station-blocks-update](bugs/drained-station-blocks-update.md): A rolling `station update` failed on a drained station if a client waited
 - [drained-station-starts-request](bugs/drained-station-starts-request.md): An answer started after `drain --station` had succeeded
@@ -406,6 +407,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [restarted-job-reads-damaged-prompt](bugs/restarted-job-reads-damaged-prompt.md): A job that restarted after an outage read its prompt from unverified memory
 - [restarts-keep-undelivered-answers](bugs/restarts-keep-undelivered-answers.md): Restarts kept undelivered answers, and the refusals that they caused, beyond the retention period.
 - [restore-without-model-accepts-revoked-key](bugs/restore-without-model-accepts-revoked-key.md): Restored coordinators without a model ignored their running devices
+- [restored-authority-passes-key-check](bugs/restored-authority-passes-key-check.md): A restored `authority/` makes a replaced key valid again
 - [restored-backup-serves-without-devices](bugs/restored-backup-serves-without-devices.md): Three restored voters serve their old content until a device answers
 - [restored-data-overwrites-renewal](bugs/restored-data-overwrites-renewal.md): A restored data directory brought back an older HTTPS renewal, which then overwrote the newer one in the store
 - [resumed-setup-ignores-named-boards](bugs/resumed-setup-ignores-named-boards.md): A repeated `station setup` ignored the boards that it named, and gave the secrets to another

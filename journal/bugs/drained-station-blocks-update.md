@@ -6,5 +6,5 @@
 - **Fix.** They are also exempt while the station is drained.
 - **Gap of that fix.** An independent tester of it (a model) found that two clients of one held request still blocked the drain, which compared the number of connections with that of held requests. The comparison is removed, also for a partly upgraded station; the drain still waits for every unfinished request that is not held.
 - **Cost.** The restart breaks that client's connection, as with `--all-at-once`, so it must reconnect.
-- **Still open.** While a request is held, the drain does not wait for a slow reader of a finished answer either, because a coordinator reports only the number of its clients. Earlier versions cannot report more; adding their request ids to this one was not tried. `test_held_request_does_not_end_the_drain_while_a_finished_answer_is_read` is expected to fail.
+- **Regression.** The drain then [missed slow readers](drain-ignores-slow-reader.md) of finished answers.
 - **Test.** `test_coordinator_drain_ignores_a_client_that_the_station_drain_holds` and `test_coordinator_drain_ignores_two_clients_of_one_held_request` in `tests/api/test_drains.py`.

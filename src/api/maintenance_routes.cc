@@ -58,6 +58,7 @@ Json FormatMaintenance(const ApiContext& context) {
           {"is_coordinator_drained", status.is_coordinator_drained},
           {"owned_requests", status.coordinators[status.coordinator_id].owned_request_count},
           {"open_answers", status.open_answer_count},
+          {"open_held_answers", status.open_held_answer_count},
           {"coordinators", std::move(coordinators)}};
 }
 

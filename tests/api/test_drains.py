@@ -1,7 +1,9 @@
 """Drains of a paused station, and drains that are repeated or fail."""
 
 import signal
+import socket
 from contextlib import suppress
+from urllib.parse import urlsplit
 
 import pytest
 from api_support import LONG_REQUEST
@@ -95,3 +97,29 @@ def test_coordinator_drain_ignores_two_clients_of_one_held_request(launch_statio
         with replica.send_request("GET", path) as resumption:
             assert resumption.status == 200
             run_codedlm(station, "drain", "--coordinator=1", "--timeout-seconds=60")
+
+
+def test_coordinator_drain_waits_for_a_slow_reader_beside_a_held_request(launch_station):
+    station = launch_station("--devices", 4, "-k", 2, "-f", 0)
+    replica = station.replicas[1]
+    body = LONG_REQUEST | {"max_tokens": 2000, "logprobs": 5}
+    with station.replicas[0].send_request("POST", "/v1/completions", body) as response:
+        path = f"/v1/requests/{response.headers['X-Request-Id']}/stream"
+        assert b"[DONE]" in response.read()
+    run_codedlm(station, "drain", "--station")
+    address = urlsplit(replica.url)
+    with (
+        replica.send_request("POST", "/v1/completions", LONG_REQUEST),
+        socket.socket() as reader,
+    ):
+        # These keep the kernel's buffers of both ends much smaller than the answer.
+        reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        reader.connect((address.hostname, address.port))
+        headers = f"Host: {address.netloc}\r\nAuthorization: Bearer {replica.api_key}"
+        reader.sendall(f"GET {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode())
+        assert reader.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+        with pytest.raises(AssertionError, match="2 clients wait on it"):
+            run_codedlm(station, "drain", "--coordinator=1", "--timeout-seconds=3")
+        reader.close()
+        run_codedlm(station, "drain", "--coordinator=1", "--timeout-seconds=60")

@@ -253,7 +253,7 @@ def test_held_request_does_not_end_the_drain_while_another_is_unfinished(station
 
 
 @pytest.mark.xfail(
-    reason="a coordinator reports only the number of its clients",
+    reason="a former coordinator reports only the number of its clients",
     raises=pytest.fail.Exception,
     strict=True,
 )

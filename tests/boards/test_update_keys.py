@@ -159,3 +159,16 @@ def test_enroll_restores_coordinator_0_beside_one_that_missed_a_key_change(netwo
     shutil.rmtree(template_directory)
     network.run_on_station("enroll")
     assert (template_directory / "api-key").read_text() == present_key
+
+
+@pytest.mark.xfail(reason="an edited key looks the same", raises=AssertionError, strict=True)
+def test_restored_authority_distributes_no_replaced_key(network):
+    set_up_station(network, 1)
+    station = network.directory / STATION
+    backup = shutil.copytree(station / "authority", network.directory / "backup")
+    former_key = read_api_key(network, STATION)
+    network.run_on_station(*KEY_CHANGE)
+    shutil.copytree(backup, station / "authority", dirs_exist_ok=True)
+    with contextlib.suppress(LoadToolError):
+        network.run_on_station("station", "update", "--all-at-once")
+    assert (station / "coordinator-0/api-key").read_text().strip() != former_key

@@ -160,7 +160,10 @@ Result<std::string> AdvanceCoordinatorDrain(const StationClient& client, size_t 
     held_ids = state.value("held_request_ids", RequestIds());
   }
   if (state.at("owned_requests") == 0 && state.at("open_answers") == 0) return std::string();
-  if (state.at("owned_requests") == 0 && !held_ids.empty()) {
+  // Up to version 0.3.0, a coordinator does not report which of its clients wait for held requests.
+  const bool has_other_clients =
+      state.value("open_held_answers", state.at("open_answers")) != state.at("open_answers");
+  if (state.at("owned_requests") == 0 && !held_ids.empty() && !has_other_clients) {
     CODEDLM_ASSIGN_OR_RETURN(const bool is_drained,
                              HasOnlyHeldRequests(station_client, held_ids, awaited_ids));
     if (is_drained) return std::string();

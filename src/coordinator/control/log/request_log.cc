@@ -228,6 +228,7 @@ class ReplicatedRequestLog final : public RequestLog {
     }
     status.is_coordinator_drained = peers_.IsDrained();
     status.open_answer_count = subscriptions_.GetSubscriberCount() + pending_submissions_.size();
+    status.open_held_answer_count = subscriptions_.CountSubscribers(status.held_request_ids);
     return status;
   }
 

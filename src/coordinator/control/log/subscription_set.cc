@@ -1,5 +1,7 @@
 #include "coordinator/control/log/subscription_set.h"
 
+#include <algorithm>
+#include <set>
 #include <utility>
 
 #include "coordinator/control/scheduling/pause_reasons.h"
@@ -19,6 +21,14 @@ Subscription SubscriptionSet::AddSubscriber(std::string id, RequestLog::UpdateLi
 
 void SubscriptionSet::RecordRead(const std::string& id) {
   poll_times_[HashRequestId(id)] = loop_.GetTime();
+}
+
+size_t SubscriptionSet::CountSubscribers(const std::vector<std::string>& request_ids) const {
+  const std::set<std::string_view> ids(request_ids.begin(), request_ids.end());
+  return std::ranges::count_if(subscribers_, [&](const std::weak_ptr<Subscriber>& entry) {
+    const std::shared_ptr<Subscriber> subscriber = entry.lock();
+    return subscriber && ids.contains(subscriber->request_id);
+  });
 }
 
 std::vector<uint32_t> SubscriptionSet::ListReadRequests() {

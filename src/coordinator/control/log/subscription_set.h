@@ -32,6 +32,7 @@ class SubscriptionSet {
   std::vector<uint32_t> ListReadRequests();
   // Includes those that have had their last update, and are still sending it to their clients.
   size_t GetSubscriberCount() const { return subscribers_.size(); }
+  size_t CountSubscribers(const std::vector<std::string>& request_ids) const;
 
  private:
   struct Subscriber {

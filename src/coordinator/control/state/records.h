@@ -170,6 +170,7 @@ struct StationStatus {
   MaintenanceRecord maintenance;
   bool is_coordinator_drained = false;  // This replica.
   uint32_t open_answer_count = 0;       // The streams and calls that wait on this replica.
+  uint32_t open_held_answer_count = 0;  // Those of them that wait for `held_request_ids`.
 };
 
 }  // namespace codedlm::coordinator
