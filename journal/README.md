@@ -390,6 +390,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [repeated-approval-reports-failure](bugs/repeated-approval-reports-failure.md): `board approve` failed with "no pending board" although it had approved the board
 - [repeated-drain-is-not-renewed](bugs/repeated-drain-is-not-renewed.md): A repeated `drain` did not renew its 30 minutes
 - [repeated-key-creation-conflicts](bugs/repeated-key-creation-conflicts.md): A repeated key creation got 409 while the first was in flight
+- [repeated-name-check-rejects-correct-call](bugs/repeated-name-check-rejects-correct-call.md): A call gets a 422 although the mask would have corrected its repeated name
 - [repeated-nonce-restores-revoked-key](bugs/repeated-nonce-restores-revoked-key.md): A repeated key creation made a revoked key valid again
 - [repeated-update-loses-all-at-once](bugs/repeated-update-loses-all-at-once.md): A repeated update lost `--all-at-once` after an incomplete rollback
 - [repeated-update-skips-rollback](bugs/repeated-update-skips-rollback.md): A repeated `station update --all-at-once` exited 0 while every device kept exiting

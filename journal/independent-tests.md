@@ -89,6 +89,7 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | 30c41cc to 819b771 | 32 runs with 632 faults of the store, 37,000 requests, 6,377 revocations and 115 exclusions; 14 upgrades after a recovery, an accepted loss or an address change | No loss. Of four further runs, two ended in outages that are listed, and two in mistakes of the harness |
 | Up to 4516c83 | 12 upgrades of two peers with model changes and about 8,400 answers; 168 requests in outages beyond the budget | Two bugs, which are listed. All 168 requests were refused |
 | a528ed3, f642868 | 15 rounds of revocations on five stations of four builds; 54 combinations of versions for changed station records; `enroll` with 48 damaged files | Nothing beyond the listed bugs |
+| 83716f7 | 374 structured requests against 35cd286; 240 random ones on a station; 120 stored and pending ones from each of two releases; 3,717 key changes and 270 drains or resumes under 31 pauses | Three bugs, which are listed. No revoked key was accepted |
 
 ## Not run
 
@@ -102,3 +103,6 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
   with "address already in use", probably because the harness took a process whose threads still ran for ended.
 - By reading: with about 117 ms of
   round trip to the devices, late answers could pause a prompt until it is refused.
+- By reading: an abandoned drain of a coordinator, or start of a model installation, can still run late. With a custom HTTPS certificate, `enroll` may get no answer to its probe of the key.
+  Beside a voter of 0.3.0, a delayed state can still confirm a write that its rollback has lost.
+- With devices that were intermittently just beyond the budget, and a refusal timeout of 6 s, a build with f19a940 refused 9 of 20 requests and 35cd286 refused 4. That was not repeated.

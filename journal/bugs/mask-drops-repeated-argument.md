@@ -16,4 +16,4 @@ In a request with tools, the check now also runs where the mask replaces a name.
 **Failed attempt.** The same check in requests without tools rejected one acceptable recipe (model-labelled), in which the model had repeated `ingredients`, and changed no other answer.
 
 **Still open.** Without tools, the mask therefore still replaces such a name. The check also reads only the last name, so `{"dose": 3, "hour": 10, "dose": 5}` loses the 5. No fix was tried for that.
-Its expected failure is `KnownIssueRepeatedEarlierArgumentIsDropped`.
+The expected failures are `KnownIssueRepeatedNameWithoutToolsIsDropped` and `KnownIssueRepeatedEarlierArgumentIsDropped`.

@@ -577,6 +577,26 @@ TEST(DeliveredAnswerTest, RepeatedArgumentBeforeAnotherOneIsNotDropped) {
   EXPECT_EQ(generate_error(R"({"dose": 3, "dose": 3, "hour": 10})"), "");
 }
 
+TEST(DeliveredAnswerTest, KnownIssueRepeatedArgumentIsRejectedAlthoughItsValueWouldBeKept) {
+  const std::string error =
+      GenerateFromTokenLists(CreateCallCodec(),
+                             {{FormatTaggedCall(R"({"dose": 3, "dose": 5})")},
+                              {FormatTaggedCall(R"({"dose": 3, "hour": 5})")}},
+                             kDoseAndHourTools)
+          .first.error;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "repeated a name");
+}
+
+TEST(DeliveredAnswerTest, KnownIssueRepeatedNameWithoutToolsIsDropped) {
+  const auto [last_token, text] = GenerateFromTokenLists(
+      CreateCallCodec(),
+      {{R"({"dose": 3, "dose": 5, "hour": 10})"}, {R"({"dose": 3, "hour": 10})"}},
+      R"("response_format": {"type": "json_schema", "json_schema": {"name": "form", "schema":
+          {"properties": {"dose": {}, "hour": {}}, "additionalProperties": false}}})");
+  const bool is_dropped = last_token.error.empty() && text.find('5') == std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
+}
+
 TEST(DeliveredAnswerTest, KnownIssueRepeatedEarlierArgumentIsDropped) {
   const std::string call = FormatTaggedCall(R"({"dose": 3, "hour": 10})");
   const auto [last_token, text] =

@@ -1050,7 +1050,7 @@ TEST(ModelValueTest, KnownIssueScalarAnswerChangesAfterAFurtherReplacement) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_inverted), "is_inverted");
 }
 
-// The lookahead ends inside the container, so the sign is not compared.
+// The lookahead ends inside the container, so only the sign of its first value is compared.
 TEST(ModelValueTest, FirstValueOfALongContainerKeepsTheSignOfTheScalarAnswer) {
   const auto generate_error = [](const std::string& items) {
     const std::string replaced_text = "[" + items + ",\"" + std::string(80, 'a') + "\"]";
