@@ -176,6 +176,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [drain-ignores-full-disk](bugs/drain-ignores-full-disk.md): `drain` called a restart safe after which the station refused every request
 - [drain-ignores-slow-reader](bugs/drain-ignores-slow-reader.md): A coordinator's drain succeeded while a client still read a finished answer
 - [drained-coordinator-counts-as-successor](bugs/drained-coordinator-counts-as-successor.md): A drain counted a drained coordinator of the former version as a successor
+- [drained-former-station-blocks-upgrade](bugs/drained-former-station-blocks-upgrade.md): A waiting client blocks the upgrade of a drained station
 - [drained-station-blocks-update](bugs/drained-station-blocks-update.md): A rolling `station update` failed on a drained station if a client waited
 - [drained-station-starts-request](bugs/drained-station-starts-request.md): An answer started after `drain --station` had succeeded
 - [empty-continuation-exposes-reasoning](bugs/empty-continuation-exposes-reasoning.md): The continuation of an empty message returned its reasoning as content

@@ -90,6 +90,7 @@ and showed nothing, and what nobody has run. All runs had many nodes on one load
 | Up to 4516c83 | 12 upgrades of two peers with model changes and about 8,400 answers; 168 requests in outages beyond the budget | Two bugs, which are listed. All 168 requests were refused |
 | a528ed3, f642868 | 15 rounds of revocations on five stations of four builds; 54 combinations of versions for changed station records; `enroll` with 48 damaged files | Nothing beyond the listed bugs |
 | 83716f7 | 374 structured requests against 35cd286; 240 random ones on a station; 120 stored and pending ones from each of two releases; 3,717 key changes and 270 drains or resumes under 31 pauses | Three bugs, which are listed. No revoked key was accepted |
+| 7baf165 | Drains with held, slow and stalled clients; an upgrade from each of two releases with 174 requests | All answered. One bug, which is listed |
 
 ## Not run
 

@@ -263,6 +263,26 @@ def test_held_request_does_not_end_the_drain_while_a_finished_answer_is_read(sta
         drain_former_coordinator(station, 0)
 
 
+@pytest.mark.xfail(
+    reason="a former coordinator reports no held requests", raises=LoadToolError, strict=True
+)
+def test_held_request_does_not_block_the_first_drain_of_an_upgrade(station):
+    handle_call = station.handle_call
+
+    def handle_former_call(*arguments):
+        reply = handle_call(*arguments)
+        reply.pop("held_request_ids", None)
+        return reply
+
+    station.handle_call = handle_former_call
+    station.is_drained = True
+    station.request_states = {"first": "held"}
+    station.open_answer_count = 1
+    command = [get_binary_path(), "drain", "--coordinator=0", "--timeout-seconds=0"]
+    run_command(*command, "--url", station.urls[0], "--api-key", "key")
+    assert station.drained_ids == {0}
+
+
 def test_later_held_request_does_not_end_the_drain_while_an_earlier_one_is_queued(station):
     station.request_states = {"first": "queued", "second": "held"}
     next_states = iter(["queued", "running"])
