@@ -436,6 +436,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [shared-prefix-stops-upgraded-station](bugs/shared-prefix-stops-upgraded-station.md): A separator of turns in the operator's own text kept every coordinator from starting
 - [single-coordinator-upgrade-starts-with-device](bugs/single-coordinator-upgrade-starts-with-device.md): `upgrade` started with a device if the store had one voter
 - [skipped-term-misjudges-fork](bugs/skipped-term-misjudges-fork.md): A gap in a marker's list of terms hid a fork, or showed a false one
+- [slow-devices-delay-token](bugs/slow-devices-delay-token.md): Two slow devices and a liar delayed one token beyond the simulator's limit
 - [slow-learner-never-rejoins](bugs/slow-learner-never-rejoins.md): A voter whose copy of the store took over 60 s never rejoined
 - [slow-link-shard-download-collapses](bugs/slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
 - [slow-name-lookup-stops-store](bugs/slow-name-lookup-stops-store.md): Slow lookups of a dead coordinator's name stopped the other two

@@ -1,6 +1,7 @@
 #include "testing/simulator/simulator.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include <numeric>
@@ -64,6 +65,11 @@ TEST_F(SimulatorTest, ColludersCannotForgeTokens) {
 
 TEST_F(SimulatorTest, ColludersCannotCorruptRepairs) {
   RunProfile(Profile::kRepairCollusion, {"wrong shares", "repaired block shares"});
+}
+
+// The seed has this schedule only while the nodes exchange the same messages.
+TEST_F(SimulatorTest, KnownIssueTwoSlowDevicesAndALiarDelayAToken) {
+  EXPECT_NONFATAL_FAILURE(RunSeeds({151'017'498}, {}), "P6 at");
 }
 
 TEST_F(SimulatorTest, LongOutageEndsInRefusal) {
