@@ -38,8 +38,12 @@ endif()
 set(modules
   base
   kernels
-  model/grammar model/text/jinja model/text model/sampling model model/import model/request
-    model/reference_stream
+  schema
+  text/jinja text
+  sampling
+  request
+  model model/import
+  reference_stream
   coding
   protocol
   net net/http net/multicast
@@ -52,7 +56,10 @@ set(modules
     coordinator/control/heartbeats coordinator/control/scheduling coordinator/control/log
     coordinator/provisioning coordinator/engine coordinator/fleet coordinator/health
     coordinator/models coordinator/registry coordinator/sizing
-  api/pages api api/client api/maintenance api/proxy
+  api/pages api
+  client
+  admin
+  proxy
   coordinator_node
   cli
   testing/bit_flips testing/fakes testing/faulty_device testing/device_fixtures testing/emulator

@@ -43,7 +43,7 @@ end, an *audit* reads every acknowledged request from every replica.
 | P6 | While only devices fail, within the budget, nothing is refused or reported as paused, and no token gap exceeds 2 s. That limit was set before the first run, below the 3 s ping timeout |
 | API | One id per idempotency key, 409 for another body, and no malformed response |
 
-`tests/test_promise_check.py` shows that each promise rejects a doctored record.
+`tests/tools/test_promise_check.py` shows that each promise rejects a doctored record.
 
 ## Machines
 

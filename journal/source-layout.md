@@ -44,3 +44,8 @@ counts tokens that are not rows of a pass. Interfaces that have both kinds say *
 now use `PromptHashes`, and count whole blocks, which is what concurrent prompts can reuse. The two
 placement algorithms stay separate: a station's owners have one cache, whereas each peer station must
 compute a prefix again, which makes that problem bin packing.
+
+**Text, schemas, requests and the operator's commands are top-level modules.** At 0f04fac, `model/` had 22,000 lines, and most of them
+knew nothing of weights or the graph. `api/` held its own client and the commands that run on the operator's computer. They are now
+`text/`, `schema/`, `sampling/`, `request/`, `reference_stream/`, `client/`, `proxy/` and `admin/`, each with its namespace. `operator` is a
+keyword, so it could not name one. The 32 loose files of `tests/` are grouped by subsystem, with shared code in `tests/support/`.

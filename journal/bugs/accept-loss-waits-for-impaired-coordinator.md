@@ -6,4 +6,4 @@
 - **Cause.** It took only `ready` and `paused` for states with the store.
 - **Fix.** It waits until no coordinator is `recovering`, which is the only state of a running coordinator without the store.
 - **Cost.** None.
-- **Test.** `tests/test_accept_loss_wait.py`.
+- **Test.** `tests/store/test_accept_loss_wait.py`.

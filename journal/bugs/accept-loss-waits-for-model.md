@@ -13,4 +13,4 @@ so, and names `codedlm model install`.
 
 **Cost.** The same reason appears briefly when all coordinators start together.
 
-**Tests.** `tests/test_accept_loss_wait.py`, and `src/coordinator/control/state/other_models_test.cc`.
+**Tests.** `tests/store/test_accept_loss_wait.py`, and `src/coordinator/control/state/other_models_test.cc`.

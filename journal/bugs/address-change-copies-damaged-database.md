@@ -29,4 +29,4 @@ the saved revision is not compacted. The check [does not cover](damage-before-fi
 ## Tests
 
 `MemberSupervisorTest.SurvivorOfAMoveWithOtherContentYieldsToTheOtherDisks`, `OnlyDatabaseWithOtherContentIsALoss`, and
-`test_damaged_database_serves_nothing_beside_one_intact_voter` in `tests/test_store_supervision.py`.
+`test_damaged_database_serves_nothing_beside_one_intact_voter` in `tests/store/test_store_supervision.py`.

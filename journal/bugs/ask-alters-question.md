@@ -10,5 +10,5 @@
 - **Rejected or wrong.** `allow_extra_args(false)` turns the splitting off, but a positional option then takes one word only.
   `allow_extras` would put a mistyped option into the question.
 - **Cost.** None.
-- **Test.** `tests/test_command_line.py`, `test_brackets_and_commas_reach_the_model` and
+- **Test.** `tests/cli/test_command_line.py`, `test_brackets_and_commas_reach_the_model` and
   `test_name_in_brackets_revokes_no_other_key`.

@@ -5,4 +5,4 @@
 - **Cause.** Standard output was tested between reads of the stream, but not after the last write.
 - **Fix.** `RunProgram` flushes standard output and tests its error flag for every command.
 - **Cost.** None.
-- **Test.** `tests/test_command_line.py`, `test_command_fails_if_it_cannot_write_its_output`.
+- **Test.** `tests/cli/test_command_line.py`, `test_command_fails_if_it_cannot_write_its_output`.

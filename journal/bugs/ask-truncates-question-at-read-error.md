@@ -5,4 +5,4 @@
 - **Cause.** `std::cin` reports a failed read as the end of the input. `model tokenize` had the same mistake. `reference` polls, and did not.
 - **Fix.** Both commands test the error flag of standard input, and `ask` does so before it sends anything.
 - **Cost.** With such a pipe, they fail instead of waiting.
-- **Test.** `tests/test_command_line.py`, `test_command_fails_if_it_cannot_read_its_whole_input`.
+- **Test.** `tests/cli/test_command_line.py`, `test_command_fails_if_it_cannot_read_its_whole_input`.

@@ -9,5 +9,5 @@
   names, and is delivered with them.
 - **Failed attempt.** Signing the records without delivering them failed the second case, because a removed station is no longer synchronized.
 - **Cost.** A station that lost its name to another copy's station cannot take that name again after a removal. Stations of 0.3.0 ignore the records.
-- **Test.** `tests/test_station_names.py`, `test_backup_does_not_undo_the_removal_of_a_renamed_station`. The second case of
+- **Test.** `tests/cooperative/test_station_names.py`, `test_backup_does_not_undo_the_removal_of_a_renamed_station`. The second case of
   `test_first_confirmation_does_not_cover_a_second_removal` expected a request to switch the station off, and now expects that it refuses the key.

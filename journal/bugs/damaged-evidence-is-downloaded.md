@@ -6,4 +6,4 @@
 - **Fix.** The route answers 503 for a damaged or missing copy, so the command tries the others, and it makes the replicator fetch
   the file at once.
 - **Cost.** A download reads the file twice.
-- **Test.** `tests/test_evidence_copies.py`, `test_commands_use_neither_a_damaged_copy_nor_a_coordinator_without_the_store`.
+- **Test.** `tests/engine/test_evidence_copies.py`, `test_commands_use_neither_a_damaged_copy_nor_a_coordinator_without_the_store`.

@@ -12,4 +12,4 @@ first, although constrained requests of the former version were unfinished. The 
 
 **Cost.** None.
 
-**Test.** `test_drained_former_coordinator_is_no_successor_of_one_that_is_down` in `tests/api/test_upgrade_order.py`.
+**Test.** `test_drained_former_coordinator_is_no_successor_of_one_that_is_down` in `tests/maintenance/test_upgrade_order.py`.

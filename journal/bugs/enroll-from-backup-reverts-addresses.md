@@ -6,4 +6,4 @@
 - **Fix.** `enroll` and `replace` fail if the addresses in `station.toml` are those that this directory has enrolled, but the registry has others.
   `station update` compares the directory with the boards instead, and its rollback must be able to restore the former addresses.
 - **Cost.** After an `enroll` that was interrupted between the registry and the first node, undoing the edit takes two runs, as the error says.
-- **Test.** `test_enroll_from_an_outdated_directory_keeps_the_registered_addresses` in `tests/test_cooperative_restarts.py`.
+- **Test.** `test_enroll_from_an_outdated_directory_keeps_the_registered_addresses` in `tests/cooperative/test_cooperative_restarts.py`.

@@ -10,4 +10,4 @@
 - **Rejected or wrong.** Ignoring every variable beside `--directory` would make `CODEDLM_API_KEY=... codedlm ask --directory DIR`
   act as the administrator without a word.
 - **Cost.** None.
-- **Test.** `tests/test_command_line.py`, `test_options_outrank_the_variables_of_another_station`.
+- **Test.** `tests/cli/test_command_line.py`, `test_options_outrank_the_variables_of_another_station`.

@@ -5,4 +5,4 @@
 - **Cause.** The command believed the first coordinator that answered, although its mirror was not loaded.
 - **Fix.** It prefers a coordinator that has the store. If there is none, it prints what is known and exits with 1.
 - **Cost.** None.
-- **Test.** `tests/test_evidence_copies.py`, `test_commands_use_neither_a_damaged_copy_nor_a_coordinator_without_the_store`.
+- **Test.** `tests/engine/test_evidence_copies.py`, `test_commands_use_neither_a_damaged_copy_nor_a_coordinator_without_the_store`.

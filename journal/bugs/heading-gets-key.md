@@ -9,5 +9,5 @@
 - **Open.** No rule on the file can tell the two apart: the same bytes can be a list of people. A list of words for places would
   fail in the next language. Asking about every list with one column would stop each script that imports one, and a
   confirmation that always appears is not read. The surplus key goes only to the operator.
-- **Test.** `tests/test_member_keys.py`, `test_heading_of_two_words_in_a_single_column_gets_no_key`, which is expected to fail.
+- **Test.** `tests/cooperative/test_member_keys.py`, `test_heading_of_two_words_in_a_single_column_gets_no_key`, which is expected to fail.
   `MemberListTest.MembersMayShareANameWithTheFirst` guards against the attempt.

@@ -20,5 +20,5 @@ and no listed one ran. The ids replace the count `held_requests`, which no relea
 
 **Tests.** `test_held_request_does_not_end_the_drain_while_another_is_unfinished`,
 `test_later_held_request_does_not_end_the_drain_while_an_earlier_one_is_queued` and
-`test_drain_waits_neither_for_held_requests_nor_for_later_ones` in `tests/api/test_upgrade_order.py`;
-`test_maintenance_state_lists_held_requests_by_their_api_ids` in `tests/api/test_drains.py`.
+`test_drain_waits_neither_for_held_requests_nor_for_later_ones` in `tests/maintenance/test_upgrade_order.py`;
+`test_maintenance_state_lists_held_requests_by_their_api_ids` in `tests/maintenance/test_drains.py`.

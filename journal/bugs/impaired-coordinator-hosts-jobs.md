@@ -13,4 +13,4 @@ returns its hosted jobs and offers no room.
 **Cost.** A paused station whose only peer is impaired refuses its requests, where it used to get slow answers.
 
 **Tests.** `FleetGeneratorTest.ImpairedCoordinatorReturnsItsHostedJobsAndTakesNoOthers`, and `test_drained_station_hosts_no_job` in
-`tests/test_fleet_maintenance.py`.
+`tests/fleet/test_fleet_maintenance.py`.

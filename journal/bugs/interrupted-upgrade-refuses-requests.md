@@ -14,4 +14,4 @@ undoes only its own drain.
 
 **Cost.** After a failed upgrade without a serving version, the station stays drained for up to 30 minutes. The command says so.
 
-**Tests.** `tests/api/test_upgrade_order.py`, against a mock station, and `test_failed_station_drain_ends_no_other_drain`.
+**Tests.** `tests/maintenance/test_upgrade_order.py`, against a mock station, and `test_failed_station_drain_ends_no_other_drain`.

@@ -6,4 +6,4 @@
 - **Fix.** The same as for [ask-ignores-write-error](ask-ignores-write-error.md). The command now exits with 1. A station's key
   exists by then, so it must be revoked and created again.
 - **Cost.** None.
-- **Test.** `tests/test_command_line.py`, `test_command_fails_if_it_cannot_write_its_output`.
+- **Test.** `tests/cli/test_command_line.py`, `test_command_fails_if_it_cannot_write_its_output`.

@@ -15,4 +15,4 @@ room, were refused.
 
 **Tests.** `FleetGeneratorTest.PausedStationDelegatesEverythingAndStillReportsItsPause` and
 `DelegationTest.RequestsAvoidAPausedCoordinatorThatHasAPeer` check the reported state. `test_model_switch_waits_for_the_devices_although_a_peer_has_the_model` in
-`tests/test_fleet_maintenance.py` changes the model of a real station.
+`tests/fleet/test_fleet_maintenance.py` changes the model of a real station.

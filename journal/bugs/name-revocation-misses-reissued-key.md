@@ -20,6 +20,6 @@
 - **Failed attempt.** A station that lacked some of the key's revocations refused it for any record without a tag in the key. That closed the case, but
   `ARevocationOfANameCoversEveryConcurrentReplacementKey` then failed, because a disconnected station refused valid replacement keys. It cannot tell whether the
   signer knew a record that precedes the four tags.
-- **Test.** `RegistryTest.ARevocationOfANameCoversEveryConcurrentReplacementKey`, and in `tests/test_member_keys.py`,
+- **Test.** `RegistryTest.ARevocationOfANameCoversEveryConcurrentReplacementKey`, and in `tests/cooperative/test_member_keys.py`,
   `test_name_covers_a_replacement_key_from_a_copy_with_a_wrong_clock` and `test_sync_revokes_a_concurrent_replacement_key_for_earlier_versions`.
   `RegistryTest.KnownIssueKeyAfterManyOfflineRevocationsIsOrderedByClocks` is expected to fail.

@@ -6,5 +6,5 @@
   saturate.
 - **Fix.** Every integer option takes only a decimal number that fits, and no numeric option takes an empty value.
 - **Cost.** Hexadecimal values, which the manual never offered, are refused.
-- **Test.** `tests/test_command_line.py`, `test_leading_zero_does_not_make_a_number_octal` and
+- **Test.** `tests/cli/test_command_line.py`, `test_leading_zero_does_not_make_a_number_octal` and
   `test_value_that_is_no_decimal_number_is_refused`.

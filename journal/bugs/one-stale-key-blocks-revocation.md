@@ -6,4 +6,4 @@
 - **Fix.** It also does after a refusal, which it returns if no coordinator accepts the call. The checks for an outdated directory still ask every coordinator.
 - **Cost.** A command with a wrong key tries every coordinator, and waits up to 5 s for each that is down.
 - **Still open.** The restored coordinator [accepts the replaced key](readded-coordinator-accepts-replaced-key.md) until `station update --new-api-key --all-at-once`.
-- **Test.** `test_revocation_skips_a_coordinator_with_another_administrator_key` in `tests/test_cooperative_restarts.py`.
+- **Test.** `test_revocation_skips_a_coordinator_with_another_administrator_key` in `tests/cooperative/test_cooperative_restarts.py`.

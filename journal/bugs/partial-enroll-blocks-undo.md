@@ -5,4 +5,4 @@
 - **Cause.** The first command changed the registry, but the check compared it only with the directory of coordinator 0.
 - **Fix.** The check accepts registered addresses that the directory of any coordinator has.
 - **Cost.** None measured.
-- **Test.** `test_enroll_undoes_an_edit_that_only_one_coordinator_has` in `tests/test_cooperative_restarts.py`.
+- **Test.** `test_enroll_undoes_an_edit_that_only_one_coordinator_has` in `tests/cooperative/test_cooperative_restarts.py`.

@@ -17,4 +17,4 @@ A coordinator that pauses again and again replaces a stuck member later.
 
 ## Tests
 
-`test_paused_coordinator_keeps_its_member` in `tests/test_store_supervision.py`.
+`test_paused_coordinator_keeps_its_member` in `tests/store/test_store_supervision.py`.

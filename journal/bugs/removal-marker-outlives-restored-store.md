@@ -7,4 +7,4 @@
 - **Cost.** They wait up to 5 s for each coordinator of a removed station that is off, until its directory is moved out of `stations`.
 - **Still open.** A restored station that they cannot reach is not reported. No fix was built: it is as silent as a removed station that is switched off,
   so a report would make every `cooperative sync` fail after a removal. `test_sync_reports_an_unreachable_station_that_has_lost_its_removal` is expected to fail.
-- **Test.** `test_confirmed_removal_is_resent_after_a_loss_of_the_store` in `tests/test_cooperative_restarts.py`.
+- **Test.** `test_confirmed_removal_is_resent_after_a_loss_of_the_store` in `tests/cooperative/test_cooperative_restarts.py`.

@@ -14,6 +14,6 @@ places a job there or believes a message.
 **Cost.** A restarted coordinator links to other stations up to 0.5 s after it has read the store. Until a restarted station has its store,
 the others show it as unreachable, not as paused.
 
-**Tests.** `test_restarted_coordinator_never_has_a_removed_peer` in `tests/test_cooperative_restarts.py`,
+**Tests.** `test_restarted_coordinator_never_has_a_removed_peer` in `tests/cooperative/test_cooperative_restarts.py`,
 `RegistryReplicaTest.ARestartedCoordinatorReportsItsPeersOnlyAfterReadingTheStore` and
 `FleetGeneratorTest.RemovedPeerGetsNoJobAndSuppliesNoTokenWhileItIsStillConnected`.

@@ -6,4 +6,4 @@
   rename keeps both the marker and the CA.
 - **Fix.** The whole record is compared again.
 - **Cost.** None.
-- **Test.** `tests/test_member_keys.py`, `test_renamed_station_gets_its_second_removal`.
+- **Test.** `tests/cooperative/test_member_keys.py`, `test_renamed_station_gets_its_second_removal`.

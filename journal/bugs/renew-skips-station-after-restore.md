@@ -6,4 +6,4 @@
 - **Fix.** Such a station's coordinators count as not renewed. The sync asks for a later backup, where it used to suggest `codedlm
   init`, which would replace the station's CA.
 - **Cost.** None.
-- **Test.** `tests/test_member_keys.py`, `test_renewal_fails_for_a_station_whose_directory_is_missing`.
+- **Test.** `tests/cooperative/test_member_keys.py`, `test_renewal_fails_for_a_station_whose_directory_is_missing`.

@@ -5,5 +5,5 @@
 - **Cause.** That of [renamed-station-misses-removal](renamed-station-misses-removal.md).
 - **Fix.** The same. The stale copy now also signs the removal again when the station's reply shows it.
 - **Cost.** None.
-- **Test.** `tests/test_member_keys.py`, `test_renamed_station_gets_its_second_removal`, and
+- **Test.** `tests/cooperative/test_member_keys.py`, `test_renamed_station_gets_its_second_removal`, and
   `RegistryTest.ARemovalThatLosesIsRememberedOnlyForItsCa`.

@@ -5,4 +5,4 @@
 - **Cause.** The command passed the request through `jq` 1.6, which holds numbers as doubles.
 - **Fix.** The manual extracts the request with Python.
 - **Cost.** None.
-- **Test.** `tests/test_command_line.py`, `test_documented_replay_keeps_a_large_seed`, which runs the manual's command.
+- **Test.** `tests/cli/test_command_line.py`, `test_documented_replay_keeps_a_large_seed`, which runs the manual's command.

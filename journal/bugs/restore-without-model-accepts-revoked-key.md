@@ -18,4 +18,4 @@ Devices reconnect once when the engine starts.
 
 ## Tests
 
-`test_coordinators_without_a_model_read_the_devices` in `tests/test_store_supervision.py`.
+`test_coordinators_without_a_model_read_the_devices` in `tests/store/test_store_supervision.py`.

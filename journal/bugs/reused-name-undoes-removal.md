@@ -7,4 +7,4 @@
   CA.
 - **Fix.** A directory stands for a record only if it has its CA. `init` and `enroll` refuse the name of another active station.
 - **Cost.** To create a station again under its name, the former one must first be removed.
-- **Test.** `tests/test_member_keys.py`, `test_directory_of_a_removed_station_does_not_stand_for_its_successor`.
+- **Test.** `tests/cooperative/test_member_keys.py`, `test_directory_of_a_removed_station_does_not_stand_for_its_successor`.

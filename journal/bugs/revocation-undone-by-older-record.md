@@ -11,5 +11,5 @@
 - **Rejected or wrong.** Comparing `is_revoked` before the serial would need new rules in the store and on every station, and
   would forbid a new station under a removed name.
 - **Cost.** No format changes, and older stations obey. A key that a stale copy creates offline for a revoked name is refused.
-- **Test.** `RegistryTest.OnlyACopyThatHasARevocationCanSignALaterRecord`, and `tests/test_member_keys.py`,
+- **Test.** `RegistryTest.OnlyACopyThatHasARevocationCanSignALaterRecord`, and `tests/cooperative/test_member_keys.py`,
   `test_copy_with_a_wrong_clock_undoes_no_revocation`.

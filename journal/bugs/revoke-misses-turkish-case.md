@@ -7,5 +7,5 @@
 - **Fix.** The selection of keys, also by `request cancel --user`, and the [records of a name's
   revocations](name-revocation-misses-reissued-key.md) equate them too.
 - **Cost.** If an earlier version gave keys to two names that differ only in those letters, either name revokes both. An id revokes one.
-- **Test.** `RegistryTest.TurkishCapitalsSelectAndRevokeAName`, and `tests/test_member_keys.py`,
+- **Test.** `RegistryTest.TurkishCapitalsSelectAndRevokeAName`, and `tests/cooperative/test_member_keys.py`,
   `test_revocation_finds_a_name_in_turkish_capitals`.

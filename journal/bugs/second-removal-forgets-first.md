@@ -8,4 +8,4 @@
   one at the next synchronization, or before a new station takes the name.
 - **Cost.** One more record for each removal. Earlier versions only store it. A removal that an earlier version has already replaced
   everywhere cannot be recovered.
-- **Test.** `tests/test_station_names.py`, `test_backup_cannot_enroll_the_first_of_two_removed_stations`.
+- **Test.** `tests/cooperative/test_station_names.py`, `test_backup_cannot_enroll_the_first_of_two_removed_stations`.

@@ -12,4 +12,4 @@ which the status does not show.
 
 **Cost.** The two hosts of such a pair are upgraded in turn.
 
-**Test.** `test_shared_board_with_two_addresses_gets_one_installation` in `tests/api/test_upgrade_order.py`.
+**Test.** `test_shared_board_with_two_addresses_gets_one_installation` in `tests/maintenance/test_upgrade_order.py`.

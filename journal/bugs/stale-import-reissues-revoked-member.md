@@ -6,4 +6,4 @@
 - **Cause.** The command read only the local registry, and synchronized afterwards.
 - **Fix.** `key import` and `key create` synchronize first.
 - **Cost.** One more exchange, which waits for unreachable stations before the keys are printed.
-- **Test.** `tests/test_member_keys.py`, `test_directory_from_a_backup_issues_no_key_for_a_known_name`.
+- **Test.** `tests/cooperative/test_member_keys.py`, `test_directory_from_a_backup_issues_no_key_for_a_known_name`.

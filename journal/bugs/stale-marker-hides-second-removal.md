@@ -9,4 +9,4 @@
 - **Fix.** One path serves every directory. It sends all removals with the station's CA, from the registry and from `removal-record`. The marker
   must contain each of them, and each name if there are several, because a successor can replace a removal before it is saved.
 - **Cost.** A station that was removed under two names must confirm once more. `removal-record`, which no release writes, has base64 lines.
-- **Test.** `tests/test_station_names.py`, `test_first_confirmation_does_not_cover_a_second_removal`.
+- **Test.** `tests/cooperative/test_station_names.py`, `test_first_confirmation_does_not_cover_a_second_removal`.

@@ -8,4 +8,4 @@
   error was the successor's. It also saved the removal only after the replies, which can replace that record.
 - **Fix.** Only the directory's CA selects its removals, and commands save them before they contact a station.
 - **Cost.** None.
-- **Test.** `tests/test_station_names.py`, `test_removal_is_delivered_after_another_copy_created_a_successor`.
+- **Test.** `tests/cooperative/test_station_names.py`, `test_removal_is_delivered_after_another_copy_created_a_successor`.

@@ -7,4 +7,4 @@
   record had replaced it by then.
 - **Fix.** `init` and `enroll` save the removals before they sign a station's record.
 - **Cost.** None. A directory that is outside `stations` at that time gets no record, and is reported when it returns.
-- **Test.** `tests/test_station_names.py`, `test_successor_keeps_a_pending_removal_of_an_earlier_version`.
+- **Test.** `tests/cooperative/test_station_names.py`, `test_successor_keeps_a_pending_removal_of_an_earlier_version`.

@@ -14,4 +14,4 @@ not called again. All commands that deliver the registry share this code.
 **Cost.** One more round after a reply has had a new record.
 
 **Tests.** `test_sync_passes_a_revocation_between_unlinked_stations` and `test_sync_names_a_station_that_only_a_reply_lists` in
-`tests/test_cooperative_restarts.py`.
+`tests/cooperative/test_cooperative_restarts.py`.

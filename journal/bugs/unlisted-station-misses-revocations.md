@@ -15,4 +15,4 @@
   earlier has signed lacks the hash, as do its successors, so only their times and serials tell them apart.
 - **Still open** for such records, which have no other evidence of their origin. `RegistryTest.KnownIssueSameCreationTimeHidesAStationOfVersion030` is expected to fail.
 - **Test.** `RegistryTest.OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced`, `RegistryTest.StationWithTheSameCreationTimeIsDisplaced`, and
-  `tests/test_station_names.py`.
+  `tests/cooperative/test_station_names.py`.

@@ -10,4 +10,4 @@
 - **Rejected or wrong.** Protecting before every reply would fail the first exchange of summaries, so the revocation would not
   even reach such a station.
 - **Cost.** A station that cannot protect a write is reported as pending, although it obeys the revocation.
-- **Test.** `tests/test_member_keys.py`, `test_revocation_is_confirmed_only_once_it_is_protected`.
+- **Test.** `tests/cooperative/test_member_keys.py`, `test_revocation_is_confirmed_only_once_it_is_protected`.

@@ -2,7 +2,7 @@
 
 #include "api/choice_formatter.h"
 #include "api/request_summary.h"
-#include "model/request/inference_request.h"
+#include "request/inference_request.h"
 
 namespace codedlm::api {
 namespace {
@@ -26,7 +26,7 @@ Json FormatEnvelope(const coordinator::ServedModel& model, const coordinator::Re
 
 Json FormatChunkEnvelope(const coordinator::ServedModel& model,
                          const coordinator::RequestRecord& record) {
-  const bool is_chat = model::DecodeResponseOptions(record.spec.api_options).is_chat;
+  const bool is_chat = sampling::DecodeResponseOptions(record.spec.api_options).is_chat;
   return FormatEnvelope(model, record, is_chat ? "chat.completion.chunk" : "text_completion");
 }
 
@@ -64,7 +64,8 @@ Json FormatUsageChunk(const coordinator::ServedModel& model,
 
 Json FormatCompletion(const coordinator::ServedModel& model,
                       const coordinator::RequestRecord& record) {
-  const model::ResponseOptions response = model::DecodeResponseOptions(record.spec.api_options);
+  const sampling::ResponseOptions response =
+      sampling::DecodeResponseOptions(record.spec.api_options);
   Json completion =
       FormatEnvelope(model, record, response.is_chat ? "chat.completion" : "text_completion");
   Json choice = ChoiceFormatter(model.codec, record).FormatMessage(record);
@@ -85,13 +86,13 @@ Json FormatRequestState(const coordinator::ServedModel& model,
   state["owner"] = FormatOptional(record.owner_id);
   state["token_ids"] = record.answer;
   ChoiceFormatter formatter(model.codec, record);
-  const model::AnswerDelta delta = formatter.SkipTokens(record, record.answer.size());
+  const sampling::AnswerDelta delta = formatter.SkipTokens(record, record.answer.size());
   state["text"] = delta.content;
   state.update(formatter.FormatChatMembers(record, delta, /*is_streamed=*/false));
   state["finish_reason"] = formatter.FormatFinishReason(record);
   state["model_digest"] = FormatHex(record.model_digest);
   state["request"] =
-      model::FormatReplayRequest(model.codec, record.spec.prompt, record.spec.parameters);
+      request::FormatReplayRequest(model.codec, record.spec.prompt, record.spec.parameters);
   state["error"] = error ? FormatError(*error)["error"] : Json();
   state["usage"] = FormatUsage(record);
   return state;

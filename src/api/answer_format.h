@@ -6,7 +6,7 @@
 #include "api/json_response.h"
 #include "coordinator/control/state/records.h"
 #include "coordinator/models/model_catalog.h"
-#include "model/request/completion_request.h"
+#include "request/completion_request.h"
 
 // The JSON forms of a request's answer. All are pure functions of the committed record, so every
 // replica produces the same bytes.

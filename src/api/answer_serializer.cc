@@ -14,8 +14,8 @@ constexpr std::array<std::string_view, 1> kChatArrayNames = {"content"};
 constexpr std::array<std::string_view, 4> kCompletionArrayNames = {"text_offset", "token_logprobs",
                                                                    "tokens", "top_logprobs"};
 
-double ConvertLogprob(const model::TokenLogprob& entry) {
-  return static_cast<double>(entry.logprob) / model::SamplingParameters::kOne;
+double ConvertLogprob(const sampling::TokenLogprob& entry) {
+  return static_cast<double>(entry.logprob) / sampling::SamplingParameters::kOne;
 }
 
 // A part of a character is written as OpenAI does, so that different tokens have different names.
@@ -24,7 +24,7 @@ std::string FormatTokenName(std::string_view bytes) {
   return fmt::format("bytes:\\x{:02x}", fmt::join(ViewBytes(bytes), "\\x"));
 }
 
-Json FormatChatLogprob(const model::TextCodec& codec, const model::TokenLogprob& entry) {
+Json FormatChatLogprob(const text::TextCodec& codec, const sampling::TokenLogprob& entry) {
   const std::string_view bytes = codec.GetTokenSpelling(entry.token);
   Json result;
   result["token"] = FormatTokenName(bytes);
@@ -34,21 +34,21 @@ Json FormatChatLogprob(const model::TextCodec& codec, const model::TokenLogprob&
 }
 
 // `entries` has the sampled token, and then the most probable ones.
-Json FormatLogprobEntry(const model::TextCodec& codec, std::string_view array_name,
-                        std::span<const model::TokenLogprob> entries, size_t text_offset) {
+Json FormatLogprobEntry(const text::TextCodec& codec, std::string_view array_name,
+                        std::span<const sampling::TokenLogprob> entries, size_t text_offset) {
   if (array_name == "text_offset") return text_offset;
   if (array_name == "token_logprobs") return ConvertLogprob(entries.front());
   if (array_name == "tokens") return FormatTokenName(codec.GetTokenSpelling(entries.front().token));
   Json result;
   if (array_name == "top_logprobs") {
-    for (const model::TokenLogprob& entry : entries) {
+    for (const sampling::TokenLogprob& entry : entries) {
       result.emplace(FormatTokenName(codec.GetTokenSpelling(entry.token)), ConvertLogprob(entry));
     }
     return result;
   }
   result = FormatChatLogprob(codec, entries.front());
   Json& top = result["top_logprobs"] = Json::array();
-  for (const model::TokenLogprob& other : entries.subspan(1)) {
+  for (const sampling::TokenLogprob& other : entries.subspan(1)) {
     top.push_back(FormatChatLogprob(codec, other));
   }
   return result;
@@ -78,7 +78,7 @@ AnswerSerializer::AnswerSerializer(Json body) {
                       FormatOpenObject(choice), array_names_.front());
 }
 
-std::string AnswerSerializer::TakePart(const model::TextCodec& codec,
+std::string AnswerSerializer::TakePart(const text::TextCodec& codec,
                                        const coordinator::RequestRecord& record) {
   if (!head_.empty()) return std::exchange(head_, {});
   if (next_entry_index_ == tokens_.size()) {

@@ -6,7 +6,7 @@
 
 #include "base/json.h"
 #include "coordinator/control/state/records.h"
-#include "model/text/text_codec.h"
+#include "text/text_codec.h"
 
 namespace codedlm::api {
 
@@ -19,7 +19,7 @@ class AnswerSerializer {
 
   bool IsFinished() const { return head_.empty() && array_names_.empty(); }
   // The first part has all but the log probabilities. `record` is the one that `body` describes.
-  std::string TakePart(const model::TextCodec& codec, const coordinator::RequestRecord& record);
+  std::string TakePart(const text::TextCodec& codec, const coordinator::RequestRecord& record);
 
  private:
   struct ListedToken {

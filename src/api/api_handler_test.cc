@@ -5,7 +5,7 @@
 #include "api/api_key.h"
 #include "api/status_history.h"
 #include "base/worker_pool.h"
-#include "model/sampling/response_options.h"
+#include "sampling/response_options.h"
 #include "testing/fakes/simulated_loop.h"
 
 // Covers what a real station cannot be made to do on demand. tests/api/ covers the rest.
@@ -142,7 +142,7 @@ class ApiHandlerTest : public ::testing::Test {
   testing::SimulatedLoop loop_{scheduler_, 0};
   ::testing::NiceMock<MockRequestLog> log_;
   SingleModelCatalog models_{
-      {.codec = *model::TextCodec::Load({}, 512, 100), .check_memory_fit = CheckMemoryFit}};
+      {.codec = *text::TextCodec::Load({}, 512, 100), .check_memory_fit = CheckMemoryFit}};
   WorkerPool worker_{loop_, 0};
   ApiHandler handler_{loop_, worker_, log_, {.config = {.api_key = "secret"}, .models = &models_}};
   std::shared_ptr<coordinator::RequestRecord> record_ =
@@ -184,7 +184,7 @@ TEST_F(ApiHandlerTest, LogprobsAreFormattedOnlyAsFastAsTheClientReads) {
   });
   for (const bool is_streamed : {false, true}) {
     record_->spec.api_options =
-        model::EncodeResponseOptions({.is_chat = true, .is_streamed = is_streamed});
+        sampling::EncodeResponseOptions({.is_chat = true, .is_streamed = is_streamed});
     client_->on_writable = nullptr;
     client_ = std::make_shared<RecordingResponder>();
     client_->capacity = 1000;
@@ -204,7 +204,7 @@ TEST_F(ApiHandlerTest, LogprobsAreFormattedOnlyAsFastAsTheClientReads) {
     const Json answer = Json::parse(body.substr(offset, body.find('\n', offset) - offset));
     const Json& entries = answer["choices"][0]["logprobs"]["content"];
     ASSERT_EQ(entries.size(), 200);
-    EXPECT_EQ(entries[199]["logprob"], -199.0 / model::SamplingParameters::kOne);
+    EXPECT_EQ(entries[199]["logprob"], -199.0 / sampling::SamplingParameters::kOne);
     EXPECT_EQ(entries[199]["top_logprobs"][1]["token"], "c");
     EXPECT_EQ(client_->ending, RecordingResponder::Ending::kFinished);
   }

@@ -3,7 +3,7 @@
 #include "api/board_service.h"
 #include "api/json_response.h"
 #include "api/status_format.h"
-#include "model/request/parameter_reader.h"
+#include "request/parameter_reader.h"
 #include "station/certificates.h"
 
 namespace codedlm::api {
@@ -103,7 +103,7 @@ Status CheckExpectedDevice(const Json& body, const ApprovalRequest& request,
                            const coordinator::StationStatus& status) {
   CODEDLM_ASSIGN_OR_RETURN(
       const std::optional<int64_t> expected_generation,
-      model::ParameterReader(body).ReadInteger("expected_generation", 0, UINT32_MAX));
+      request::ParameterReader(body).ReadInteger("expected_generation", 0, UINT32_MAX));
   CODEDLM_ASSIGN_OR_RETURN(const std::string expected_state,
                            ReadBoundedText(body, "expected_state", kMaxAdmissionReasonBytes));
   if (!expected_generation && expected_state.empty()) return {};
@@ -132,7 +132,7 @@ Result<std::optional<station::NodeName>> ReadSelectedNode(
   for (const auto& [role, count] : {std::pair(net::NodeRole::kDevice, status.slots.size()),
                                     {net::NodeRole::kCoordinator, status.coordinators.size()}}) {
     CODEDLM_ASSIGN_OR_RETURN(const std::optional<int64_t> id,
-                             model::ParameterReader(body).ReadInteger(
+                             request::ParameterReader(body).ReadInteger(
                                  net::GetRoleName(role), 0, static_cast<int64_t>(count) - 1));
     if (id && node) return MakeParameterError("coordinator", "excludes 'device'");
     if (id) node = {role, static_cast<uint32_t>(*id)};
@@ -149,7 +149,7 @@ Status RecordIssuedGeneration(coordinator::RequestLog& log, const RouteCall& cal
   if (!node) return MakeParameterError("device", "or 'coordinator' is required");
   CODEDLM_ASSIGN_OR_RETURN(
       const std::optional<int64_t> generation,
-      model::ParameterReader(body).ReadInteger("generation", 0, kMaxIssuedGeneration));
+      request::ParameterReader(body).ReadInteger("generation", 0, kMaxIssuedGeneration));
   if (!generation) return MakeParameterError("generation", "is required");
   log.UpdateNodeRecord(
       {node->role == net::NodeRole::kCoordinator, node->id},

@@ -16,14 +16,14 @@ bool IsComplete(const coordinator::RequestRecord& record) {
 
 }  // namespace
 
-ChoiceFormatter::ChoiceFormatter(const model::TextCodec& codec,
+ChoiceFormatter::ChoiceFormatter(const text::TextCodec& codec,
                                  const coordinator::RequestRecord& record)
     : codec_(codec),
-      response_(model::DecodeResponseOptions(record.spec.api_options)),
+      response_(sampling::DecodeResponseOptions(record.spec.api_options)),
       parser_(codec, record.spec.parameters, response_) {}
 
 void ChoiceFormatter::ParseNextToken(const coordinator::RequestRecord& record,
-                                     model::AnswerDelta& delta) {
+                                     sampling::AnswerDelta& delta) {
   const TokenId token = record.answer[token_count_++];
   const bool is_last = token_count_ == record.answer.size();
   parser_.ParseToken(token, is_last && IsComplete(record), delta);
@@ -33,9 +33,9 @@ void ChoiceFormatter::ParseNextToken(const coordinator::RequestRecord& record,
                                             [](char byte) { return !IsContinuationByte(byte); });
 }
 
-model::AnswerDelta ChoiceFormatter::SkipTokens(const coordinator::RequestRecord& record,
-                                               size_t end_index) {
-  model::AnswerDelta delta;
+sampling::AnswerDelta ChoiceFormatter::SkipTokens(const coordinator::RequestRecord& record,
+                                                  size_t end_index) {
+  sampling::AnswerDelta delta;
   while (token_count_ < end_index) ParseNextToken(record, delta);
   return delta;
 }
@@ -47,11 +47,12 @@ Json ChoiceFormatter::FormatFinishReason(const coordinator::RequestRecord& recor
 }
 
 Json ChoiceFormatter::FormatChatMembers(const coordinator::RequestRecord& record,
-                                        const model::AnswerDelta& delta, bool is_streamed) const {
+                                        const sampling::AnswerDelta& delta,
+                                        bool is_streamed) const {
   Json members = Json::object();
   if (!delta.reasoning.empty()) members["reasoning_content"] = delta.reasoning;
   size_t index = parser_.GetToolCallCount() - delta.tool_calls.size();
-  for (const model::ToolCall& call : delta.tool_calls) {
+  for (const text::ToolCall& call : delta.tool_calls) {
     const Digest digest = Hasher().AddText(record.id).AddInteger(index).FinishDigest();
     Json entry = {{"id", "call_" + FormatHex(std::span(digest).first(kCallIdBytes))},
                   {"type", "function"},
@@ -67,7 +68,7 @@ Json ChoiceFormatter::FormatChoice(const coordinator::RequestRecord& record, siz
                                    bool is_streamed) {
   const size_t first_index = token_count_;
   Json choice = {{"index", 0}, {"logprobs", nullptr}};
-  model::AnswerDelta delta;
+  sampling::AnswerDelta delta;
   const bool has_logprobs = record.spec.parameters.top_logprob_count.has_value();
   while (token_count_ < end_index) {
     if (has_logprobs && !response_.is_chat) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordinator/control/state/records.h"
-#include "model/sampling/answer_parser.h"
+#include "sampling/answer_parser.h"
 
 namespace codedlm::api {
 
@@ -12,12 +12,12 @@ namespace codedlm::api {
 class ChoiceFormatter {
  public:
   // `codec` must outlive this object.
-  ChoiceFormatter(const model::TextCodec& codec, const coordinator::RequestRecord& record);
+  ChoiceFormatter(const text::TextCodec& codec, const coordinator::RequestRecord& record);
 
   // Of the tokens that have been formatted or skipped.
   size_t GetTokenCount() const { return token_count_; }
   // Advances to `end_index`, and returns what those tokens release.
-  model::AnswerDelta SkipTokens(const coordinator::RequestRecord& record, size_t end_index);
+  sampling::AnswerDelta SkipTokens(const coordinator::RequestRecord& record, size_t end_index);
   // Returns a chunk's choice for the tokens up to `end_index`.
   Json FormatDelta(const coordinator::RequestRecord& record, size_t end_index) {
     return FormatChoice(record, end_index, /*is_streamed=*/true);
@@ -30,16 +30,16 @@ class ChoiceFormatter {
   Json FormatFinishReason(const coordinator::RequestRecord& record) const;
   // Returns the members "reasoning_content" and "tool_calls", each only if `delta` has any.
   // `delta` is the latest one.
-  Json FormatChatMembers(const coordinator::RequestRecord& record, const model::AnswerDelta& delta,
-                         bool is_streamed) const;
+  Json FormatChatMembers(const coordinator::RequestRecord& record,
+                         const sampling::AnswerDelta& delta, bool is_streamed) const;
 
  private:
   Json FormatChoice(const coordinator::RequestRecord& record, size_t end_index, bool is_streamed);
-  void ParseNextToken(const coordinator::RequestRecord& record, model::AnswerDelta& delta);
+  void ParseNextToken(const coordinator::RequestRecord& record, sampling::AnswerDelta& delta);
 
-  const model::TextCodec& codec_;
-  model::ResponseOptions response_;
-  model::AnswerParser parser_;
+  const text::TextCodec& codec_;
+  sampling::ResponseOptions response_;
+  sampling::AnswerParser parser_;
   size_t token_count_ = 0;
   size_t character_count_ = 0;  // Of the tokens' texts, for "text_offset".
 };

@@ -9,7 +9,7 @@
 #include "api/route.h"
 #include "base/parameter_error.h"
 #include "base/random.h"
-#include "model/grammar/exact_json.h"
+#include "schema/exact_json.h"
 
 namespace codedlm::api {
 namespace {
@@ -40,8 +40,7 @@ std::string QuoteLongNumbers(std::string_view text) {
   std::string quoted_text;
   size_t copied_size = 0;
   for (size_t index = 0; (index = text.find_first_of("\"-0123456789", index)) < text.size();) {
-    const std::string_view value =
-        text.substr(index, model::grammar::FindValueSize(text.substr(index)));
+    const std::string_view value = text.substr(index, schema::FindValueSize(text.substr(index)));
     if (!value.starts_with('"') && (value.size() > std::numeric_limits<double>::digits10 ||
                                     value.find_first_of("eE") != std::string_view::npos)) {
       quoted_text += fmt::format("{}\"{}\"", text.substr(copied_size, index - copied_size), value);
@@ -69,15 +68,15 @@ std::optional<BodyDigests> ComputeBodyDigests(const std::string& body) {
   return BodyDigests{ComputeDigest(ViewBytes(digests)), *former};
 }
 
-Result<ParsedRequest> ParseRequest(const RouteCall& call, const model::TextCodec& codec,
-                                   const model::RequestParserOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(model::CompletionRequest request,
-                           model::ParseCompletionRequest(call.request.body, codec, options));
+Result<ParsedRequest> ParseRequest(const RouteCall& call, const text::TextCodec& codec,
+                                   const request::RequestParserOptions& options) {
+  CODEDLM_ASSIGN_OR_RETURN(request::CompletionRequest request,
+                           request::ParseCompletionRequest(call.request.body, codec, options));
   coordinator::RequestSpec spec{
       .user = call.user,
       .prompt = std::move(request.prompt_tokens),
       .parameters = std::move(request.parameters),
-      .api_options = model::EncodeResponseOptions(request.response),
+      .api_options = sampling::EncodeResponseOptions(request.response),
       // The client of such a call learns the request's id only with the answer.
       .is_bound_to_connection = !request.response.is_streamed &&
                                 net::GetHeader(call.request.headers, "idempotency-key").empty()};
@@ -132,7 +131,7 @@ Result<size_t> ParseLastEventId(const net::HttpRequest& request,
 Status CheckNewStreamOffset(const net::HttpRequest& request, const coordinator::RequestSpec& spec) {
   const std::string_view text = net::GetHeader(request.headers, "last-event-id");
   if (text.find_first_not_of('0') == std::string_view::npos ||
-      !model::DecodeResponseOptions(spec.api_options).is_streamed) {
+      !sampling::DecodeResponseOptions(spec.api_options).is_streamed) {
     return {};
   }
   return MakeParameterError(
@@ -161,7 +160,7 @@ class RequestRoutes {
  public:
   explicit RequestRoutes(ApiContext& context) : context_(context) {}
 
-  void CreateCompletion(RouteCall call, model::RequestKind kind) {
+  void CreateCompletion(RouteCall call, request::RequestKind kind) {
     if (net::GetHeader(call.request.headers, "idempotency-key").size() > kMaxIdempotencyKeySize) {
       return call.responder->SendResponse(MakeErrorResponse(MakeParameterError(
           "Idempotency-Key", fmt::format("exceeds {} bytes", kMaxIdempotencyKeySize))));
@@ -205,7 +204,7 @@ class RequestRoutes {
 
   struct ParseJob {
     RouteCall call;
-    model::RequestKind kind;
+    request::RequestKind kind;
     std::optional<Result<ParsedRequest>> parsed;
     std::optional<BodyDigests> body_digests;  // Of a JSON object that is valid or has a key.
   };
@@ -270,8 +269,8 @@ class RequestRoutes {
   }
 
   // The model has changed between the tokenization of a request and its commit.
-  void RepeatCompletion(const RouteCall& call, model::RequestKind kind, const Digest& former_digest,
-                        const Status& error) {
+  void RepeatCompletion(const RouteCall& call, request::RequestKind kind,
+                        const Digest& former_digest, const Status& error) {
     const coordinator::SharedModel model = context_.options.models->GetCurrentModel();
     if (call.request.body.empty() || !model || model->digest == former_digest) {
       return SendModelError(call, error.GetMessage());
@@ -298,8 +297,9 @@ class RequestRoutes {
   }
 
   // `call` has its body only during a model change.
-  void SubmitRequest(RouteCall call, model::RequestKind kind, const coordinator::ServedModel& model,
-                     Result<ParsedRequest> parsed, const std::optional<BodyDigests>& digests) {
+  void SubmitRequest(RouteCall call, request::RequestKind kind,
+                     const coordinator::ServedModel& model, Result<ParsedRequest> parsed,
+                     const std::optional<BodyDigests>& digests) {
     Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
     if (status.IsOk()) status = CheckNewStreamOffset(call.request, parsed->spec);
     if (!status.IsOk()) return RejectUnlessRepeated(call, digests, status);
@@ -324,7 +324,7 @@ class RequestRoutes {
   }
 
   void DeliverAnswer(const RouteCall& call, const coordinator::SharedRequest& request) {
-    if (model::DecodeResponseOptions(request->spec.api_options).is_streamed) {
+    if (sampling::DecodeResponseOptions(request->spec.api_options).is_streamed) {
       return StartStream(call, request);
     }
     if (!RejectOtherModel(call, *request)) SendWholeAnswer(context_, call, request);
@@ -385,12 +385,13 @@ void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes) {
   const auto requests = std::make_shared<RequestRoutes>(context);
   routes.push_back({"POST", "/v1/completions", Access::kUser,
                     [requests](RouteCall call) {
-                      requests->CreateCompletion(std::move(call), model::RequestKind::kCompletion);
+                      requests->CreateCompletion(std::move(call),
+                                                 request::RequestKind::kCompletion);
                     },
                     kMaxBodyBytes});
   routes.push_back({"POST", "/v1/chat/completions", Access::kUser,
                     [requests](RouteCall call) {
-                      requests->CreateCompletion(std::move(call), model::RequestKind::kChat);
+                      requests->CreateCompletion(std::move(call), request::RequestKind::kChat);
                     },
                     kMaxBodyBytes});
   routes.push_back({"GET", "/v1/requests", Access::kUser,

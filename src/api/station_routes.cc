@@ -6,7 +6,7 @@
 #include "api/status_history.h"
 #include "base/file.h"
 #include "coding/evidence.h"
-#include "model/request/completion_request.h"
+#include "request/completion_request.h"
 
 namespace codedlm::api {
 namespace {
@@ -52,7 +52,7 @@ net::HttpResponse ReportMetrics(const ApiContext& context) {
 Json FormatModel(const station::CoordinatorConfig& config, const coordinator::ServedModel& model) {
   const bool supports_chat = model.codec.GetChatSupport().IsOk();
   const bool has_tool_format = supports_chat && model.codec.GetChatFormat().GetToolCallFormat() !=
-                                                    model::ToolCallFormat::kNone;
+                                                    text::ToolCallFormat::kNone;
   return {
       {"id", model.name},
       {"object", "model"},
@@ -62,7 +62,7 @@ Json FormatModel(const station::CoordinatorConfig& config, const coordinator::Se
       {"vocabulary_size", model.codec.GetVocabularySize()},
       {"context_length", model.codec.GetContextLength()},
       // The coordinator has checked the defaults when it loaded the model.
-      {"request_defaults", *model::MergeRequestDefaults(model.codec, config.request_defaults)},
+      {"request_defaults", *request::MergeRequestDefaults(model.codec, config.request_defaults)},
       {"supports_chat", supports_chat},
       // Open WebUI reads this. Otherwise it adds thousands of tokens of its own tools to each chat.
       {"info", {{"meta", {{"capabilities", {{"builtin_tools", has_tool_format}}}}}}}};

@@ -1,13 +1,13 @@
 #include <ctime>
 #include <memory>
 
-#include "api/maintenance/board_history.h"
-#include "api/maintenance/directory_code.h"
-#include "api/maintenance/directory_key.h"
-#include "api/maintenance/drain.h"
-#include "api/maintenance/issued_generations.h"
-#include "api/maintenance/progress_wait.h"
-#include "api/maintenance/update_check.h"
+#include "admin/board_history.h"
+#include "admin/directory_code.h"
+#include "admin/directory_key.h"
+#include "admin/drain.h"
+#include "admin/issued_generations.h"
+#include "admin/progress_wait.h"
+#include "admin/update_check.h"
 #include "cli/board_addresses_option.h"
 #include "cli/client_command.h"
 #include "cli/confirmation.h"
@@ -32,20 +32,21 @@ struct ApprovalArguments {
   std::vector<std::string> board_addresses;
 };
 
-Status PostAdmission(api::StationClient& client, const std::string& path, const Json& body) {
+Status PostAdmission(client::StationClient& client, const std::string& path, const Json& body) {
   CODEDLM_ASSIGN_OR_RETURN(const Json reply,
                            client.FetchJson({"POST", path, {}, FormatJson(body)}));
   for (const Json& record : reply.at("admissions")) {
-    fmt::print("The board is now {}, generation {}.\n", api::GetText(record, "node"),
+    fmt::print("The board is now {}, generation {}.\n", client::GetText(record, "node"),
                record.at("generation").dump());
   }
   return {};
 }
 
 // Prints the board's history, and asks if that or `warnings`, which are whole lines, gives a cause.
-Status ConfirmApproval(const api::StationClient& client, const ApprovalArguments& arguments,
+Status ConfirmApproval(const client::StationClient& client, const ApprovalArguments& arguments,
                        const std::string& serial, std::string warnings) {
-  const api::BoardHistory history = api::FetchBoardHistory(&client, arguments.directory, {serial});
+  const admin::BoardHistory history =
+      admin::FetchBoardHistory(&client, arguments.directory, {serial});
   const bool was_excluded = history.excluded_serials.contains(serial);
   fmt::print(stderr, "{}", history.text);
   if (was_excluded && (arguments.coordinator_id ||
@@ -69,9 +70,9 @@ Status ConfirmApproval(const api::StationClient& client, const ApprovalArguments
 }
 
 // Returns a line if the approval would revoke a device that may be working.
-Result<std::string> DescribeEviction(api::StationClient& client,
+Result<std::string> DescribeEviction(client::StationClient& client,
                                      const ApprovalArguments& arguments) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json status, api::FetchBestStatus(client));
+  CODEDLM_ASSIGN_OR_RETURN(const Json status, admin::FetchBestStatus(client));
   std::optional<uint32_t> replaced_id = arguments.device_id;
   if (arguments.coordinator_id) {  // The new board gets both nodes, also if the device has moved.
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec,
@@ -79,7 +80,7 @@ Result<std::string> DescribeEviction(api::StationClient& client,
     if (*arguments.coordinator_id < spec.shared_board_count) replaced_id = arguments.coordinator_id;
   }
   for (const Json& device : status.at("devices")) {
-    const api::StatusNode node{false, device.at("id")};
+    const admin::StatusNode node{false, device.at("id")};
     if (replaced_id != node.id) continue;
     if (device.at("total_shards") == 0) {
       return fmt::format("Without a model, the station cannot tell whether {} works.\n",
@@ -87,8 +88,8 @@ Result<std::string> DescribeEviction(api::StationClient& client,
     }
     if (!node.IsServing(status)) continue;
     return fmt::format("The approval revokes {} at {}, which is {}.{}\n", node.GetName(),
-                       api::GetText(device, "address"), node.GetState(status),
-                       api::FindRestartObstacle(status, {node}).empty()
+                       client::GetText(device, "address"), node.GetState(status),
+                       admin::FindRestartObstacle(status, {node}).empty()
                            ? ""
                            : " Answers can pause until the new board has its shards.");
   }
@@ -96,10 +97,10 @@ Result<std::string> DescribeEviction(api::StationClient& client,
 }
 
 // A new coordinator copies the administrator's key from whichever coordinator replies first.
-Status CheckCoordinatorsShareKey(api::StationClient client) {
+Status CheckCoordinatorsShareKey(client::StationClient client) {
   client.SetAlternativeKeys({});
-  const std::vector<Status> replies = api::ProbeCoordinators(client);
-  const auto refusal = std::ranges::find_if(replies, api::IsKeyRefusal);
+  const std::vector<Status> replies = admin::ProbeCoordinators(client);
+  const auto refusal = std::ranges::find_if(replies, admin::IsKeyRefusal);
   if (refusal == replies.end()) return {};
   return MakeError(StatusCode::kConflict,
                    "no board was approved: a coordinator refuses the key ({}), and could give the "
@@ -108,7 +109,8 @@ Status CheckCoordinatorsShareKey(api::StationClient client) {
 }
 
 // A new coordinator gets its configuration from the station, but its certificate from `directory`.
-Status CheckCoordinatorHost(api::StationClient client, const station::StationDirectory& directory,
+Status CheckCoordinatorHost(client::StationClient client,
+                            const station::StationDirectory& directory,
                             const station::NodeName& name) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadEnrolledSpec());
   CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, name));
@@ -116,7 +118,7 @@ Status CheckCoordinatorHost(api::StationClient client, const station::StationDir
   const Json& coordinators = status.at("coordinators");
   if (name.id >= coordinators.size()) return {};  // The station refuses this approval.
   CODEDLM_ASSIGN_OR_RETURN(const net::ServerUrl url,
-                           net::ParseServerUrl(api::GetText(coordinators.at(name.id), "url")));
+                           net::ParseServerUrl(client::GetText(coordinators.at(name.id), "url")));
   const std::string& host = spec.coordinators[name.id].host;
   if (url.endpoint.host == host) return {};
   return MakeError(StatusCode::kConflict,
@@ -127,7 +129,7 @@ Status CheckCoordinatorHost(api::StationClient client, const station::StationDir
 }
 
 // `boards` is the body of GET /v1/boards.
-Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments& arguments,
+Status ApproveThroughStation(client::StationClient& client, const ApprovalArguments& arguments,
                              Json boards) {
   if (arguments.replaces_api_key) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -137,7 +139,7 @@ Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments
   std::vector<station::ReportingBoard> pending_boards;
   for (const Json& entry : boards.at("pending")) {
     CODEDLM_ASSIGN_OR_RETURN(auto chain,
-                             station::ParseCertificates(api::GetText(entry, "certificate")));
+                             station::ParseCertificates(client::GetText(entry, "certificate")));
     const std::string fingerprint = station::GetKeyFingerprint(*chain[0]);
     pending_boards.push_back(
         {entry.at("serial"), entry.at("address"), std::move(chain[0]), fingerprint});
@@ -152,7 +154,7 @@ Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments
   CODEDLM_RETURN_IF_ERROR(ConfirmApproval(client, arguments, board.serial, eviction));
   // `codedlm replace` may have issued certificates while the station could not be reached.
   if (!arguments.directory.empty()) {
-    CODEDLM_RETURN_IF_ERROR(api::ReportIssuedGenerations(
+    CODEDLM_RETURN_IF_ERROR(admin::ReportIssuedGenerations(
         client, station::StationDirectory(arguments.directory), boards));
   }
   if (arguments.device_id) body["device"] = *arguments.device_id;
@@ -161,7 +163,7 @@ Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments
     CODEDLM_RETURN_IF_ERROR(CheckCoordinatorsShareKey(client));
     CODEDLM_RETURN_IF_ERROR(
         CheckCoordinatorHost(client, station::StationDirectory(arguments.directory), name));
-    const uint32_t generation = api::GetIssuedGeneration(boards, name);
+    const uint32_t generation = admin::GetIssuedGeneration(boards, name);
     CODEDLM_ASSIGN_OR_RETURN(
         const station::NodeCertificates certificates,
         station::CertifyBoard(station::StationDirectory(arguments.directory), name, generation + 1,
@@ -174,12 +176,12 @@ Status ApproveThroughStation(api::StationClient& client, const ApprovalArguments
 }
 
 // Waits until the new coordinator `node` has the store, or cannot get it yet, and prints which.
-Status WaitForRecovery(api::StationClient& client, station::StationInstaller& installer,
-                       api::StatusNode node) {
-  return api::WaitForCompletion(kRecoveryTimeout, [&]() -> Result<std::string> {
+Status WaitForRecovery(client::StationClient& client, station::StationInstaller& installer,
+                       admin::StatusNode node) {
+  return admin::WaitForCompletion(kRecoveryTimeout, [&]() -> Result<std::string> {
     installer.ServeBoards(std::chrono::seconds(1));
     CODEDLM_RETURN_IF_ERROR(installer.CheckInstalledBoards());
-    CODEDLM_ASSIGN_OR_RETURN(const Json status, api::FetchBestStatus(client));
+    CODEDLM_ASSIGN_OR_RETURN(const Json status, admin::FetchBestStatus(client));
     if (!node.IsInContact(status)) return fmt::format("waiting for {} to start", node.GetName());
     // Version 0.2.0 reports a missing model in place of a missing store. The route needs the store.
     if (node.GetState(status) != "recovering" &&
@@ -188,7 +190,7 @@ Status WaitForRecovery(api::StationClient& client, station::StationInstaller& in
       return std::string();
     }
     for (const Json& other : status.at("coordinators")) {
-      if (const std::string reason = api::GetText(other, "reason");
+      if (const std::string reason = client::GetText(other, "reason");
           reason.find("accept-loss") != std::string::npos) {
         return Status(StatusCode::kConflict, reason);
       }
@@ -205,7 +207,7 @@ Status WaitForRecovery(api::StationClient& client, station::StationInstaller& in
 }
 
 // Without a store the station can record no approval, so this computer gives the board its files.
-Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& arguments,
+Status ApproveWithoutStore(client::StationClient& client, const ApprovalArguments& arguments,
                            const Result<Json>& status) {
   const station::StationDirectory station(arguments.directory);
   const station::NodeName name{net::NodeRole::kCoordinator, *arguments.coordinator_id};
@@ -218,20 +220,20 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
   CODEDLM_RETURN_IF_ERROR(station.CheckNodeExists(spec, name));
   CODEDLM_RETURN_IF_ERROR(
       station::CheckAddressesAreCurrent(station, spec, spec).AddContext("no board was approved"));
-  if (const Status check = api::CheckDefaultKeyFile(spec);
+  if (const Status check = admin::CheckDefaultKeyFile(spec);
       arguments.replaces_api_key && !check.IsOk()) {
     return MakeError(check.GetCode(), "no board was approved: {}, and run `codedlm enroll`",
                      check.GetMessage());
   }
   std::vector<station::ReportingBoard> boards = installer.DiscoverBoards();
-  const api::StatusNode node{true, name.id};
+  const admin::StatusNode node{true, name.id};
   if (status.IsOk() && node.IsInContact(*status)) {
     return MakeError(StatusCode::kConflict, "{} is running; name a coordinator that is broken",
                      node.GetName());
   }
   if (status.IsOk()) {
     CODEDLM_RETURN_IF_ERROR(
-        api::CheckDirectoryCode(station, spec, *status).AddContext("no board was approved"));
+        admin::CheckDirectoryCode(station, spec, *status).AddContext("no board was approved"));
   }
   std::erase_if(boards, [](const station::ReportingBoard& board) { return !board.nodes.empty(); });
   CODEDLM_ASSIGN_OR_RETURN(const auto board, station::FindBoard(boards, arguments.board_name));
@@ -252,10 +254,10 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
                             name.id)
               : "")));
   if (arguments.replaces_api_key) {
-    CODEDLM_ASSIGN_OR_RETURN(std::vector<std::string> keys, api::ReplaceDirectoryKey(station));
+    CODEDLM_ASSIGN_OR_RETURN(std::vector<std::string> keys, admin::ReplaceDirectoryKey(station));
     client.SetAlternativeKeys(std::move(keys));
   } else {
-    CODEDLM_RETURN_IF_ERROR(api::VerifyDirectoryKey(station).AddContext("no board was approved"));
+    CODEDLM_RETURN_IF_ERROR(admin::VerifyDirectoryKey(station).AddContext("no board was approved"));
   }
   // The stored generation cannot be read, and a lower one would make the station reject the board.
   const auto generation = static_cast<uint32_t>(std::time(nullptr));
@@ -267,10 +269,10 @@ Status ApproveWithoutStore(api::StationClient& client, const ApprovalArguments& 
 
 CommandRegistration::Action DefineBoardApprove(CLI::App& command) {
   const auto arguments = std::make_shared<ApprovalArguments>();
-  auto action = DefineClientAction(command, [arguments, &command](api::StationClient& client) {
+  auto action = DefineClientAction(command, [arguments, &command](client::StationClient& client) {
     arguments->directory = command.get_option("--directory")->as<std::string>();
     // This selects a coordinator that has the store, if any has. Each absent one costs a timeout.
-    const Result<Json> status = api::FetchBestStatus(client);
+    const Result<Json> status = admin::FetchBestStatus(client);
     const Result<Json> boards =
         status.IsOk() ? client.FetchJsonOnce({.path = "/v1/boards"}) : status;
     if (boards.IsOk()) return ApproveThroughStation(client, *arguments, *boards);
@@ -309,7 +311,7 @@ CommandRegistration::Action DefineBoardReinstate(CLI::App& command) {
   const auto reason = std::make_shared<std::string>();
   command.add_option("--device", *slot, "The excluded device's id")->required();
   command.add_option("--reason", *reason, "Why the board is trusted again")->required();
-  return DefineClientAction(command, [slot, reason](api::StationClient& client) {
+  return DefineClientAction(command, [slot, reason](client::StationClient& client) {
     return PostAdmission(client, fmt::format("/v1/devices/{}/reinstate", *slot),
                          {{"reason", *reason}});
   });

@@ -8,12 +8,12 @@
 #include <iterator>
 #include <thread>
 
-#include "api/client/answer_printer.h"
-#include "api/client/answer_reader.h"
-#include "api/client/terminal_text.h"
 #include "base/program.h"
 #include "base/utf8.h"
 #include "cli/client_command.h"
+#include "client/answer_printer.h"
+#include "client/answer_reader.h"
+#include "client/terminal_text.h"
 
 namespace codedlm::cli {
 namespace {
@@ -82,14 +82,15 @@ Json MakeRequestBody(const AskOptions& options, const std::string& prompt) {
 }
 
 // The only coordinator that the user named may be restarting.
-Status WaitForDiscovery(api::StationClient& client, Duration retry_timeout) {
+Status WaitForDiscovery(client::StationClient& client, Duration retry_timeout) {
   const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
   Status status = client.DiscoverCoordinators();
   for (bool is_first_retry = true;
        status.GetCode() == StatusCode::kUnavailable && std::chrono::steady_clock::now() < deadline;
        is_first_retry = false) {
     if (is_first_retry) {
-      fmt::print(stderr, "{}; trying again\n", api::ReplaceControlCharacters(status.GetMessage()));
+      fmt::print(stderr, "{}; trying again\n",
+                 client::ReplaceControlCharacters(status.GetMessage()));
     }
     std::this_thread::sleep_for(kDiscoveryRetryDelay);
     status = client.DiscoverCoordinators();
@@ -97,7 +98,7 @@ Status WaitForDiscovery(api::StationClient& client, Duration retry_timeout) {
   return status;
 }
 
-Status AskStation(api::StationClient& client, const AskOptions& options) {
+Status AskStation(client::StationClient& client, const AskOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string prompt, ReadPrompt(options.words));
   if (!IsValidUtf8(options.system_message.value_or("")))
     return MakeError(StatusCode::kInvalidArgument, "--system is not valid UTF-8");
@@ -106,15 +107,15 @@ Status AskStation(api::StationClient& client, const AskOptions& options) {
   CODEDLM_RETURN_IF_ERROR(WaitForDiscovery(client, std::chrono::seconds(options.retry_seconds)));
   std::signal(SIGINT, HandleInterrupt);
   std::ostream discarded_output(nullptr);
-  api::AnswerPrinter printer(
+  client::AnswerPrinter printer(
       {options.prints_json ? discarded_output : std::cout, isatty(STDOUT_FILENO) != 0},
       {std::cerr, isatty(STDERR_FILENO) != 0});
-  const api::AnswerListener listener{
-      .on_chunk = std::bind_front(&api::AnswerPrinter::PrintChunk, &printer),
-      .on_comment = std::bind_front(&api::AnswerPrinter::PrintComment, &printer),
-      .on_notice = std::bind_front(&api::AnswerPrinter::PrintNotice, &printer),
+  const client::AnswerListener listener{
+      .on_chunk = std::bind_front(&client::AnswerPrinter::PrintChunk, &printer),
+      .on_comment = std::bind_front(&client::AnswerPrinter::PrintComment, &printer),
+      .on_notice = std::bind_front(&client::AnswerPrinter::PrintNotice, &printer),
       .is_interrupted = [] { return is_interrupted != 0 || !std::cout; }};
-  const Result<std::string> id = api::ReadAnswer(
+  const Result<std::string> id = client::ReadAnswer(
       client, options.is_raw ? "/v1/completions" : "/v1/chat/completions",
       MakeRequestBody(options, prompt), listener, std::chrono::seconds(options.retry_seconds));
   printer.FinishLine();
@@ -154,7 +155,7 @@ CommandRegistration::Action DefineAsk(CLI::App& command) {
                   "How long to retry while no coordinator serves the request")
       ->capture_default_str();
   return DefineClientAction(
-      command, [options](api::StationClient& client) { return AskStation(client, *options); });
+      command, [options](client::StationClient& client) { return AskStation(client, *options); });
 }
 
 const CommandRegistration kAskCommand("ask", "Stream an answer from a station", DefineAsk);

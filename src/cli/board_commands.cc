@@ -1,8 +1,8 @@
 #include <memory>
 
-#include "api/client/terminal_text.h"
-#include "api/maintenance/board_history.h"
+#include "admin/board_history.h"
 #include "cli/client_command.h"
+#include "client/terminal_text.h"
 #include "station/boards/board_agent.h"
 #include "station/boards/enrollment_protocol.h"
 
@@ -24,27 +24,28 @@ CommandRegistration::Action DefineBoardRun(CLI::App& command) {
   return [options] { return station::RunBoardAgent(*options); };
 }
 
-Status PrintBoards(api::StationClient& client) {
+Status PrintBoards(client::StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json boards, client.FetchJson({.path = "/v1/boards"}));
   std::vector<std::vector<std::string>> rows = {{"NODE", "SERIAL", "GENERATION", "STATE"}};
   for (const Json& node : boards.at("nodes")) {
-    rows.push_back({api::GetText(node, "role") + "-" + node.at("id").dump(),
-                    api::GetText(node, "serial"), node.at("generation").dump(), node.at("state")});
+    rows.push_back({client::GetText(node, "role") + "-" + node.at("id").dump(),
+                    client::GetText(node, "serial"), node.at("generation").dump(),
+                    node.at("state")});
   }
-  fmt::print("{}\n", api::FormatTable(rows));
+  fmt::print("{}\n", client::FormatTable(rows));
   rows = {{"PENDING", "ADDRESS", "ID", "NOTE"}};
   for (const Json& board : boards.at("pending")) {
     const Json& slot = board.at("excluded_from_device");
     rows.push_back({board.at("serial"), board.at("address"), board.at("id"),
                     slot.is_null() ? "" : "was excluded from slot " + slot.dump()});
   }
-  fmt::print("{}", rows.size() > 1 ? api::FormatTable(rows) : "No board is pending.\n");
+  fmt::print("{}", rows.size() > 1 ? client::FormatTable(rows) : "No board is pending.\n");
   return {};
 }
 
-Status PrintAdmissionHistory(api::StationClient& client) {
+Status PrintAdmissionHistory(client::StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json boards, client.FetchJson({.path = "/v1/boards"}));
-  fmt::print("{}", api::FormatAdmissions(boards.at("admissions")));
+  fmt::print("{}", admin::FormatAdmissions(boards.at("admissions")));
   return {};
 }
 

@@ -3,15 +3,15 @@
 #include <functional>
 #include <memory>
 
-#include "api/client/station_client.h"
 #include "cli/command.h"
+#include "client/station_client.h"
 
 namespace codedlm::cli {
 
 // Adds the options that locate a station to `command`, and returns the action that calls `run`.
 inline CommandRegistration::Action DefineClientAction(
-    CLI::App& command, std::function<Status(api::StationClient&)> run) {
-  const auto location = std::make_shared<api::StationLocation>();
+    CLI::App& command, std::function<Status(client::StationClient&)> run) {
+  const auto location = std::make_shared<client::StationLocation>();
   command
       .add_option("--directory", location->directory,
                   "Directory of 'codedlm up' or 'codedlm init', which gives the URLs and the key")
@@ -33,7 +33,8 @@ inline CommandRegistration::Action DefineClientAction(
       if (!IsOnCommandLine(command, "--api-key")) location->api_key.clear();
       if (!IsOnCommandLine(command, "--ca-file")) location->ca_file.clear();
     }
-    CODEDLM_ASSIGN_OR_RETURN(api::StationClient client, api::StationClient::Create(*location));
+    CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
+                             client::StationClient::Create(*location));
     return run(client);
   };
 }

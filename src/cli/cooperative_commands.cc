@@ -3,10 +3,10 @@
 #include <future>
 #include <memory>
 
-#include "api/client/registry_sync.h"
-#include "api/client/station_client.h"
-#include "api/client/terminal_text.h"
+#include "admin/registry_sync.h"
 #include "cli/registry_command.h"
+#include "client/station_client.h"
+#include "client/terminal_text.h"
 
 namespace codedlm::cli {
 namespace {
@@ -47,12 +47,12 @@ Result<std::string> RenewHttpsCertificate(const station::StationDirectory& stati
   }
   const station::CoordinatorAddress& address = config.GetOwnAddress();
   const std::string url = net::FormatServerUrl({true, {address.host, address.api_port}});
-  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
-                           api::StationClient::Create({station.GetPath(), {url}}));
+  CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
+                           client::StationClient::Create({station.GetPath(), {url}}));
   constexpr const char* kPath = "/v1/https-certificate";
   CODEDLM_ASSIGN_OR_RETURN(const Json present, client.FetchJson({.path = kPath}));
-  CODEDLM_ASSIGN_OR_RETURN(const auto node,
-                           station::ParseCertificates(api::GetText(present, "node_certificate")));
+  CODEDLM_ASSIGN_OR_RETURN(
+      const auto node, station::ParseCertificates(client::GetText(present, "node_certificate")));
   CODEDLM_ASSIGN_OR_RETURN(const station::CertifiedKey authority,
                            station.ReadAuthority(net::NodeRole::kCoordinator));
   if (!station::IsSignedBy(*node[0], *authority.certificate) ||
@@ -64,12 +64,12 @@ Result<std::string> RenewHttpsCertificate(const station::StationDirectory& stati
   CODEDLM_ASSIGN_OR_RETURN(
       const Json renewed,
       client.FetchJson({"POST", kPath, {}, FormatJson({{"https_chain", chain}})}));
-  return "valid until " + api::FormatUnixTime(renewed.at("expires"));
+  return "valid until " + client::FormatUnixTime(renewed.at("expires"));
 }
 
 Status RenewHttpsCertificates(station::CooperativeRegistry& cooperative) {
   // A directory from a backup may lack a removal.
-  CODEDLM_RETURN_IF_ERROR(api::SynchronizeStations(cooperative).GetStatus());
+  CODEDLM_RETURN_IF_ERROR(admin::SynchronizeStations(cooperative).GetStatus());
   std::vector<std::vector<std::string>> rows = {{"STATION", "COORDINATOR", "CERTIFICATE"}};
   std::vector<std::future<Result<std::string>>> renewals;
   for (const auto& [name, station] : cooperative.GetDirectory().ListStations()) {
@@ -105,7 +105,7 @@ Status RenewHttpsCertificates(station::CooperativeRegistry& cooperative) {
       rows.push_back({name, std::to_string(id), "NOT RENEWED: restore the station's directory"});
     }
   }
-  fmt::print("{}", api::FormatTable(rows));
+  fmt::print("{}", client::FormatTable(rows));
   if (failure_count == 0) return {};
   return MakeError(StatusCode::kUnavailable, "{} of {} certificates were not renewed",
                    failure_count, rows.size() - 1);

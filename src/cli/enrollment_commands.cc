@@ -1,13 +1,13 @@
 #include <ctime>
 #include <memory>
 
-#include "api/client/station_client.h"
-#include "api/maintenance/directory_code.h"
-#include "api/maintenance/directory_key.h"
-#include "api/maintenance/drain.h"
-#include "api/maintenance/issued_generations.h"
-#include "api/maintenance/update_check.h"
+#include "admin/directory_code.h"
+#include "admin/directory_key.h"
+#include "admin/drain.h"
+#include "admin/issued_generations.h"
+#include "admin/update_check.h"
 #include "cli/layout_options.h"
+#include "client/station_client.h"
 #include "station/cooperative_registry.h"
 #include "station/enrollment.h"
 
@@ -82,7 +82,7 @@ Status CheckEditedSpec(const station::StationDirectory& directory) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
   const Result<station::StationSpec> enrolled_spec = directory.ReadEnrolledSpec();
   if (!enrolled_spec.IsOk()) return {};
-  CODEDLM_RETURN_IF_ERROR(api::CheckVoterCount(*enrolled_spec, spec));
+  CODEDLM_RETURN_IF_ERROR(admin::CheckVoterCount(*enrolled_spec, spec));
   return station::CheckAddressesAreCurrent(directory, *enrolled_spec, spec);
 }
 
@@ -95,12 +95,12 @@ Status CheckKeyIsNotReplaced(const NodeSelection& selection) {
       !std::filesystem::exists(directory.GetFirstBoardsFile())) {
     return {};
   }
-  const Result<bool> has_answer = api::ProbeDirectoryKey(directory);
+  const Result<bool> has_answer = admin::ProbeDirectoryKey(directory);
   if (has_answer.GetStatus().GetCode() == StatusCode::kPermissionDenied)
     return has_answer.GetStatus();
   // With a damaged CA file of coordinator 0, no coordinator seems to answer.
   if (has_answer.IsOk() && *has_answer) return {};
-  const Status status = api::ProbeAuthorityKey(directory).GetStatus();
+  const Status status = admin::ProbeAuthorityKey(directory).GetStatus();
   if (status.GetCode() != StatusCode::kPermissionDenied) return {};
   return MakeError(
       StatusCode::kPermissionDenied,
@@ -120,7 +120,7 @@ CommandRegistration::Action DefineEnroll(CLI::App& command) {
 
 // Returns the body of GET /v1/boards. Version 0.1.0 lacks that route, and has only the devices'
 // generations. `best_status` is the result of FetchBestStatus, which selects the coordinator.
-Result<Json> FetchNodeGenerations(api::StationClient& client, const Result<Json>& best_status) {
+Result<Json> FetchNodeGenerations(client::StationClient& client, const Result<Json>& best_status) {
   CODEDLM_RETURN_IF_ERROR(best_status.GetStatus());
   Result<Json> boards = client.FetchJson({.path = "/v1/boards"});
   if (boards.IsOk() || boards.GetStatus().GetCode() != StatusCode::kNotFound) return boards;
@@ -135,10 +135,10 @@ Result<Json> FetchNodeGenerations(api::StationClient& client, const Result<Json>
 // the code of `spec`, so that this refusal precedes the change of the key.
 Status CheckStoreIsDown(const station::StationDirectory& directory,
                         const station::StationSpec& spec) {
-  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
-                           api::StationClient::Create({directory.GetPath()}));
-  const Result<Json> status = api::FetchBestStatus(client);
-  if (status.IsOk()) CODEDLM_RETURN_IF_ERROR(api::CheckDirectoryCode(directory, spec, *status));
+  CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
+                           client::StationClient::Create({directory.GetPath()}));
+  const Result<Json> status = admin::FetchBestStatus(client);
+  if (status.IsOk()) CODEDLM_RETURN_IF_ERROR(admin::CheckDirectoryCode(directory, spec, *status));
   const Status reply = FetchNodeGenerations(client, status).GetStatus();
   if (reply.GetCode() == StatusCode::kUnavailable) return {};
   return MakeError(StatusCode::kInvalidArgument,
@@ -156,17 +156,17 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
     CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, node));
     CODEDLM_RETURN_IF_ERROR(directory.CheckCooperativeMembership());
-    CODEDLM_RETURN_IF_ERROR(api::CheckDefaultKeyFile(spec));
+    CODEDLM_RETURN_IF_ERROR(admin::CheckDefaultKeyFile(spec));
     CODEDLM_RETURN_IF_ERROR(CheckStoreIsDown(directory, spec));
-    CODEDLM_RETURN_IF_ERROR(api::ReplaceDirectoryKey(directory).GetStatus());
+    CODEDLM_RETURN_IF_ERROR(admin::ReplaceDirectoryKey(directory).GetStatus());
   } else if (node.role == net::NodeRole::kCoordinator) {
-    CODEDLM_RETURN_IF_ERROR(api::VerifyDirectoryKey(directory));
+    CODEDLM_RETURN_IF_ERROR(admin::VerifyDirectoryKey(directory));
   }
-  Result<api::StationClient> client = api::StationClient::Create({selection.directory});
-  const Result<Json> status = client.IsOk() ? api::FetchBestStatus(*client) : client.GetStatus();
+  Result<client::StationClient> client = client::StationClient::Create({selection.directory});
+  const Result<Json> status = client.IsOk() ? admin::FetchBestStatus(*client) : client.GetStatus();
   if (status.IsOk() && node.role == net::NodeRole::kCoordinator) {
     CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
-    CODEDLM_RETURN_IF_ERROR(api::CheckDirectoryCode(directory, spec, *status));
+    CODEDLM_RETURN_IF_ERROR(admin::CheckDirectoryCode(directory, spec, *status));
   }
   Result<Json> boards = client.IsOk() ? FetchNodeGenerations(*client, status) : status;
   // The voters refuse a coordinator whose generation is below that of an approved board, so this
@@ -174,11 +174,11 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
   const bool uses_time = !boards.IsOk() && node.role == net::NodeRole::kCoordinator &&
                          directory.CheckCooperativeMembership().IsOk();
   uint32_t stored_generation = uses_time ? static_cast<uint32_t>(std::time(nullptr)) : 0;
-  if (boards.IsOk()) stored_generation = api::GetIssuedGeneration(*boards, node);
+  if (boards.IsOk()) stored_generation = admin::GetIssuedGeneration(*boards, node);
   CODEDLM_RETURN_IF_ERROR(
       PrintReport(station::EnrollReplacement(directory, node, stored_generation)));
   if (boards.IsOk()) {
-    return api::ReportIssuedGenerations(*client, directory, *boards)
+    return admin::ReportIssuedGenerations(*client, directory, *boards)
         .AddContext("the station has not recorded the new generation, so repeat this command");
   }
   if (!uses_time) {

@@ -1,7 +1,7 @@
-#include "api/client/terminal_text.h"
-#include "api/maintenance/drain.h"
+#include "admin/drain.h"
 #include "base/file.h"
 #include "cli/client_command.h"
+#include "client/terminal_text.h"
 #include "coding/evidence.h"
 
 namespace codedlm::cli {
@@ -12,7 +12,7 @@ struct EvidenceListOptions {
   bool prints_json = false;
 };
 
-Result<std::string> FetchEvidence(const api::StationClient& client, const net::ServerUrl& url,
+Result<std::string> FetchEvidence(const client::StationClient& client, const net::ServerUrl& url,
                                   const std::string& name) {
   CODEDLM_ASSIGN_OR_RETURN(const auto call,
                            client.StartCall(url, {.path = "/v1/evidence/" + name}));
@@ -20,8 +20,8 @@ Result<std::string> FetchEvidence(const api::StationClient& client, const net::S
 }
 
 // Returns the path of the downloaded file. Every coordinator has it, unless it is still copying.
-Result<std::filesystem::path> DownloadEvidence(const api::StationClient& client, const Json& status,
-                                               const Json& exclusion,
+Result<std::filesystem::path> DownloadEvidence(const client::StationClient& client,
+                                               const Json& status, const Json& exclusion,
                                                const std::filesystem::path& directory) {
   const std::string name = exclusion.at("evidence_file");
   Result<std::string> download = FetchEvidence(client, client.GetCurrentUrl(), name);
@@ -42,7 +42,7 @@ Result<std::filesystem::path> DownloadEvidence(const api::StationClient& client,
 std::string FormatExclusion(const Json& exclusion) {
   const std::string device = exclusion.at("device").dump();
   std::vector<std::vector<std::string>> rows = {
-      {"  Excluded:", api::FormatUnixTime(exclusion.at("created"))},
+      {"  Excluded:", client::FormatUnixTime(exclusion.at("created"))},
       {"  Reason:", exclusion.at("summary")},
       {"  Evidence:",
        fmt::format("{}, from coordinator {}", exclusion.at("evidence_file").get<std::string>(),
@@ -55,12 +55,12 @@ std::string FormatExclusion(const Json& exclusion) {
                                     ? "done, or the board was reinstated"
                                     : exclusion.at("replace_command").get<std::string>()});
   return fmt::format("Device {} (generation {})\n{}", device, exclusion.at("generation").dump(),
-                     api::FormatTable(rows));
+                     client::FormatTable(rows));
 }
 
 // A download that fails does not prevent the others or the listing.
-Status ListEvidence(api::StationClient& client, const EvidenceListOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json status, api::FetchBestStatus(client));
+Status ListEvidence(client::StationClient& client, const EvidenceListOptions& options) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json status, admin::FetchBestStatus(client));
   Json exclusions = status.at("exclusions");
   Status outcome;
   if (status.at("coordinators").at(status.at("coordinator_id").get<size_t>()).at("state") ==
@@ -95,7 +95,7 @@ CommandRegistration::Action DefineEvidenceList(CLI::App& command) {
                      "Save the evidence files in this directory; needs the administrator's key");
   command.add_flag("--json", options->prints_json, "Print a JSON array");
   return DefineClientAction(
-      command, [options](api::StationClient& client) { return ListEvidence(client, *options); });
+      command, [options](client::StationClient& client) { return ListEvidence(client, *options); });
 }
 
 const CommandRegistration kEvidenceListCommand("evidence list",

@@ -1,13 +1,13 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include "admin/member_commands.h"
 #include "api/api_key.h"
-#include "api/client/failover_call.h"
-#include "api/client/member_commands.h"
-#include "api/client/terminal_text.h"
 #include "cli/client_command.h"
 #include "cli/confirmation.h"
 #include "cli/registry_command.h"
+#include "client/failover_call.h"
+#include "client/terminal_text.h"
 #include "cooperative/member_list.h"
 
 namespace codedlm::cli {
@@ -15,7 +15,7 @@ namespace {
 
 // Returns the action of a command that works on one station, or with --cooperative on all.
 CommandRegistration::Action DefineKeyAction(
-    CLI::App& command, std::function<Status(api::StationClient&)> run_at_station,
+    CLI::App& command, std::function<Status(client::StationClient&)> run_at_station,
     std::function<Status(station::CooperativeRegistry&)> run_in_cooperative) {
   auto station_action = DefineClientAction(command, std::move(run_at_station));
   auto cooperative_action = DefineRegistryAction(command, std::move(run_in_cooperative));
@@ -43,10 +43,10 @@ Status CheckStationUserName(const std::string& user) {
                    AbbreviateJson(user), api::kUserNameRule);
 }
 
-Status CreateKey(api::StationClient& client, const std::string& user) {
+Status CreateKey(client::StationClient& client, const std::string& user) {
   CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
   const std::string body = FormatJson({{"user", user}});
-  const net::HttpHeaders headers = {{api::kKeyNonceHeader, api::DrawIdempotencyKey()}};
+  const net::HttpHeaders headers = {{api::kKeyNonceHeader, client::DrawIdempotencyKey()}};
   CODEDLM_ASSIGN_OR_RETURN(const Json key, client.FetchJson({"POST", "/v1/keys", headers, body}));
   fmt::print("{}\n", key.at("key").get<std::string>());
   return {};
@@ -56,13 +56,13 @@ CommandRegistration::Action DefineKeyCreate(CLI::App& command) {
   const auto user = std::make_shared<std::string>();
   command.add_option("user", *user, "The user's name")->required();
   return DefineKeyAction(
-      command, [user](api::StationClient& client) { return CreateKey(client, *user); },
+      command, [user](client::StationClient& client) { return CreateKey(client, *user); },
       [user](station::CooperativeRegistry& cooperative) {
-        return api::CreateMemberKey(cooperative, *user);
+        return admin::CreateMemberKey(cooperative, *user);
       });
 }
 
-Status RevokeKeys(api::StationClient& client, const std::vector<std::string>& users) {
+Status RevokeKeys(client::StationClient& client, const std::vector<std::string>& users) {
   for (const std::string& user : users) {
     CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
     CODEDLM_RETURN_IF_ERROR(client.FetchJson({"DELETE", "/v1/keys/" + user}).GetStatus());
@@ -75,25 +75,25 @@ CommandRegistration::Action DefineKeyRevoke(CLI::App& command) {
   command.add_option("user", *users, "Each key, or its id, or the name of its user in quotes")
       ->required();
   return DefineKeyAction(
-      command, [users](api::StationClient& client) { return RevokeKeys(client, *users); },
+      command, [users](client::StationClient& client) { return RevokeKeys(client, *users); },
       [users](station::CooperativeRegistry& cooperative) {
-        return api::RevokeMemberKeys(cooperative, *users);
+        return admin::RevokeMemberKeys(cooperative, *users);
       });
 }
 
-Status ListKeys(api::StationClient& client) {
+Status ListKeys(client::StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json keys, client.FetchJson({.path = "/v1/keys"}));
   std::vector<std::vector<std::string>> rows = {{"USER", "STATE", "CREATED"}};
   for (const Json& key : keys.at("data")) {
     rows.push_back({key.at("user"), key.at("is_revoked") ? "revoked" : "active",
-                    api::FormatUnixTime(key.at("created"))});
+                    client::FormatUnixTime(key.at("created"))});
   }
-  fmt::print("{}", api::FormatTable(rows));
+  fmt::print("{}", client::FormatTable(rows));
   return {};
 }
 
 CommandRegistration::Action DefineKeyList(CLI::App& command) {
-  return DefineKeyAction(command, ListKeys, api::ListMemberKeys);
+  return DefineKeyAction(command, ListKeys, admin::ListMemberKeys);
 }
 
 std::shared_ptr<std::string> AddKeyOutputOption(CLI::App& command) {
@@ -111,9 +111,9 @@ Status ConfirmMemberList(const cooperative::MemberList& list) {
   for (const auto& [line_number, name] : list.members) {
     rows.push_back({std::to_string(line_number), name});
   }
-  fmt::print(stderr, "{}", api::FormatTable(rows));
+  fmt::print(stderr, "{}", client::FormatTable(rows));
   const std::string ambiguities =
-      api::ReplaceControlCharacters(fmt::format("\n- {}", fmt::join(list.ambiguities, "\n- ")));
+      client::ReplaceControlCharacters(fmt::format("\n- {}", fmt::join(list.ambiguities, "\n- ")));
   if (isatty(STDIN_FILENO) != 0 &&
       AskConfirmation(fmt::format("The list is ambiguous:{}\nAre these {} the whole names of "
                                   "members, and nothing else?",
@@ -145,14 +145,14 @@ CommandRegistration::Action DefineKeyImport(CLI::App& command) {
   return DefineRegistryAction(command, [=](station::CooperativeRegistry& cooperative) -> Status {
     CODEDLM_ASSIGN_OR_RETURN(const auto list, cooperative::ReadMemberList(*input_file, *options));
     CODEDLM_RETURN_IF_ERROR(ConfirmMemberList(list));
-    return api::ImportMemberKeys(cooperative, list.members, *output_file);
+    return admin::ImportMemberKeys(cooperative, list.members, *output_file);
   });
 }
 
 CommandRegistration::Action DefineKeyExport(CLI::App& command) {
   const auto output_file = AddKeyOutputOption(command);
   return DefineRegistryAction(command, [=](station::CooperativeRegistry& cooperative) {
-    return api::ExportMemberKeys(cooperative, *output_file);
+    return admin::ExportMemberKeys(cooperative, *output_file);
   });
 }
 

@@ -1,6 +1,6 @@
-#include "api/maintenance/drain.h"
-#include "api/maintenance/model_installer.h"
-#include "api/maintenance/rolling_upgrade.h"
+#include "admin/drain.h"
+#include "admin/model_installer.h"
+#include "admin/rolling_upgrade.h"
 #include "base/child_process.h"
 #include "base/version.h"
 #include "cli/client_command.h"
@@ -32,11 +32,11 @@ Status RunShellScript(const char* script, std::vector<std::string> arguments) {
 
 // As DefineClientAction, and passes the value of --timeout-seconds to `run`.
 CommandRegistration::Action DefineMaintenanceAction(
-    CLI::App& command, const std::function<Status(api::StationClient&, Duration timeout)>& run) {
+    CLI::App& command, const std::function<Status(client::StationClient&, Duration timeout)>& run) {
   const auto seconds = std::make_shared<uint32_t>(1200);
   command.add_option("--timeout-seconds", *seconds, "Fail after this long without progress")
       ->capture_default_str();
-  return DefineClientAction(command, [seconds, run](api::StationClient& client) {
+  return DefineClientAction(command, [seconds, run](client::StationClient& client) {
     return run(client, std::chrono::seconds(*seconds));
   });
 }
@@ -46,9 +46,9 @@ CommandRegistration::Action DefineModelInstall(CLI::App& command) {
   command.add_option("MODEL_DIR", *directory, "From 'model import' or 'model generate'")
       ->required();
   return DefineMaintenanceAction(
-      command, [directory](api::StationClient& client, Duration timeout) -> Status {
+      command, [directory](client::StationClient& client, Duration timeout) -> Status {
         CODEDLM_ASSIGN_OR_RETURN(const std::string report,
-                                 api::InstallModel(client, *directory, timeout));
+                                 admin::InstallModel(client, *directory, timeout));
         fmt::print("{}\n", report);
         return {};
       });
@@ -64,24 +64,24 @@ CommandRegistration::Action DefineDrain(CLI::App& command) {
       scope.add_flag("--station")
           ->description("Finish the running answers, and let new requests wait");
   return DefineMaintenanceAction(
-      command, [=](api::StationClient& client, Duration timeout) -> Status {
+      command, [=](client::StationClient& client, Duration timeout) -> Status {
         if (station->count() > 0) {
-          CODEDLM_RETURN_IF_ERROR(api::DrainStation(client, timeout));
+          CODEDLM_RETURN_IF_ERROR(admin::DrainStation(client, timeout));
           fmt::print("No answer runs. Requests wait until 'codedlm resume', or for 30 minutes.\n");
           return {};
         }
-        const api::StatusNode node{coordinator->count() > 0, *id};
-        CODEDLM_ASSIGN_OR_RETURN(const api::StatusNodes nodes,
-                                 api::DrainBoard(client, node, timeout, /*may_upgrade=*/true));
-        fmt::print("It is safe to restart {}{}.\n", api::JoinNodeNames(nodes),
+        const admin::StatusNode node{coordinator->count() > 0, *id};
+        CODEDLM_ASSIGN_OR_RETURN(const admin::StatusNodes nodes,
+                                 admin::DrainBoard(client, node, timeout, /*may_upgrade=*/true));
+        fmt::print("It is safe to restart {}{}.\n", admin::JoinNodeNames(nodes),
                    nodes.size() > 1 ? ", which share a board" : "");
         return {};
       });
 }
 
 CommandRegistration::Action DefineResume(CLI::App& command) {
-  return DefineClientAction(command,
-                            [](api::StationClient& client) { return api::ResumeStation(client); });
+  return DefineClientAction(
+      command, [](client::StationClient& client) { return admin::ResumeStation(client); });
 }
 
 CommandRegistration::Action DefineUpgrade(CLI::App& command) {
@@ -94,7 +94,7 @@ CommandRegistration::Action DefineUpgrade(CLI::App& command) {
       .add_option("--ssh", *ssh_command, "The command that logs in to a board, such as 'ssh -l pi'")
       ->capture_default_str();
   return DefineMaintenanceAction(
-      command, [=](api::StationClient& client, Duration timeout) -> Status {
+      command, [=](client::StationClient& client, Duration timeout) -> Status {
         const std::string version(GetVersion());
         CODEDLM_RETURN_IF_ERROR(
             RunShellScript(kPackageCheckScript, {*package, version})
@@ -111,7 +111,7 @@ CommandRegistration::Action DefineUpgrade(CLI::App& command) {
               .AddContext("cannot install the package on " + address);
         };
         CODEDLM_RETURN_IF_ERROR(
-            api::UpgradeStation(client, {version, check_login, install_package, timeout}));
+            admin::UpgradeStation(client, {version, check_login, install_package, timeout}));
         fmt::print("Every node that is not excluded has version {}.\n", version);
         return {};
       });

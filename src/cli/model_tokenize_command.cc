@@ -4,8 +4,8 @@
 #include "base/program.h"
 #include "cli/command.h"
 #include "model/model.h"
-#include "model/request/completion_request.h"
-#include "model/text/answer_decoder.h"
+#include "request/completion_request.h"
+#include "text/answer_decoder.h"
 
 namespace codedlm::cli {
 namespace {
@@ -19,19 +19,19 @@ struct TokenizeOptions {
 constexpr uint32_t kUnlimitedContextLength = std::numeric_limits<uint32_t>::max();
 constexpr uint32_t kMaxSourceVocabularySize = 1 << 20;
 
-Result<model::TextCodec> LoadCodec(const TokenizeOptions& options) {
+Result<text::TextCodec> LoadCodec(const TokenizeOptions& options) {
   if (!options.source_directory.empty()) {
-    CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, model::ImportTextBundle(options.source_directory));
-    return model::TextCodec::Load(bundle, kMaxSourceVocabularySize, kUnlimitedContextLength);
+    CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, text::ImportTextBundle(options.source_directory));
+    return text::TextCodec::Load(bundle, kMaxSourceVocabularySize, kUnlimitedContextLength);
   }
   CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(options.model_directory));
   CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, model.ReadTextBundle());
-  return model::TextCodec::Load(bundle, model.GetConfig().vocabulary_size, kUnlimitedContextLength);
+  return text::TextCodec::Load(bundle, model.GetConfig().vocabulary_size, kUnlimitedContextLength);
 }
 
-Json DescribePrompt(const model::TextCodec& codec, const model::CompletionRequest& request) {
+Json DescribePrompt(const text::TextCodec& codec, const request::CompletionRequest& request) {
   const std::vector<TokenId>& tokens = request.prompt_tokens;
-  model::AnswerDecoder decoder(codec, {});
+  text::AnswerDecoder decoder(codec, {});
   for (const TokenId& token : tokens) decoder.DecodeToken(token, &token == &tokens.back());
   return {{"token_ids", tokens},
           {"text", decoder.GetContent()},
@@ -39,13 +39,13 @@ Json DescribePrompt(const model::TextCodec& codec, const model::CompletionReques
 }
 
 Status TokenizeRequests(const TokenizeOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const model::TextCodec codec, LoadCodec(options));
+  CODEDLM_ASSIGN_OR_RETURN(const text::TextCodec codec, LoadCodec(options));
   Status first_error;
   size_t line_number = 0;
   for (std::string line; std::getline(std::cin, line);) {
     ++line_number;
     if (line.empty() || line == "\r") continue;
-    const Result<model::CompletionRequest> request = model::ParseCompletionRequest(line, codec);
+    const Result<request::CompletionRequest> request = request::ParseCompletionRequest(line, codec);
     const Status& status = request.GetStatus();
     const Json output = status.IsOk() ? DescribePrompt(codec, *request)
                                       : Json{{"error", {{"message", status.GetMessage()}}}};

@@ -1,7 +1,7 @@
 #include <iostream>
 
-#include "api/proxy/proxy_server.h"
 #include "cli/client_command.h"
+#include "proxy/proxy_server.h"
 
 namespace codedlm::cli {
 namespace {
@@ -12,7 +12,7 @@ struct ProxyArguments {
   uint32_t retry_seconds = 60;
 };
 
-Status StartProxy(api::StationClient& client, const ProxyArguments& arguments) {
+Status StartProxy(client::StationClient& client, const ProxyArguments& arguments) {
   const std::string& address = arguments.endpoint.host;
   if (!net::IsIpAddress(address)) {
     return MakeError(StatusCode::kInvalidArgument, "--listen-address '{}' is not an IP address",
@@ -24,12 +24,12 @@ Status StartProxy(api::StationClient& client, const ProxyArguments& arguments) {
                      "encrypted; add --allow-plain-http if that network is private",
                      address);
   }
-  return api::RunProxy(client, {.endpoint = arguments.endpoint,
-                                .retry_timeout = std::chrono::seconds(arguments.retry_seconds),
-                                .on_listening = [](const std::string& url) {
-                                  std::cout << "The proxy's base URL is " << url << "/v1"
-                                            << std::endl;
-                                }});
+  return proxy::RunProxy(client, {.endpoint = arguments.endpoint,
+                                  .retry_timeout = std::chrono::seconds(arguments.retry_seconds),
+                                  .on_listening = [](const std::string& url) {
+                                    std::cout << "The proxy's base URL is " << url << "/v1"
+                                              << std::endl;
+                                  }});
 }
 
 CommandRegistration::Action DefineProxy(CLI::App& command) {
@@ -45,8 +45,9 @@ CommandRegistration::Action DefineProxy(CLI::App& command) {
       .add_option("--retry-seconds", arguments->retry_seconds,
                   "How long to retry while no coordinator serves a request")
       ->capture_default_str();
-  return DefineClientAction(
-      command, [arguments](api::StationClient& client) { return StartProxy(client, *arguments); });
+  return DefineClientAction(command, [arguments](client::StationClient& client) {
+    return StartProxy(client, *arguments);
+  });
 }
 
 const CommandRegistration kProxyCommand(

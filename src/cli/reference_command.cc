@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "model/reference_stream/reference_stream.h"
+#include "reference_stream/reference_stream.h"
 
 namespace codedlm::cli {
 namespace {
@@ -11,7 +11,7 @@ namespace {
 struct ReferenceOptions {
   std::string model_directory;
   size_t thread_count = GetAvailableCpuCount();
-  model::ReferenceStreamOptions stream;
+  reference_stream::ReferenceStreamOptions stream;
 };
 
 uint64_t GetPhysicalMemoryBytes() {
@@ -21,7 +21,7 @@ uint64_t GetPhysicalMemoryBytes() {
 Status RunReference(const ReferenceOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(options.model_directory));
   ThreadPool pool(options.thread_count);
-  return model::RunReferenceStream(model, options.stream, pool, STDIN_FILENO, stdout);
+  return reference_stream::RunReferenceStream(model, options.stream, pool, STDIN_FILENO, stdout);
 }
 
 CommandRegistration::Action DefineReference(CLI::App& command) {

@@ -1,4 +1,4 @@
-#include "api/client/member_commands.h"
+#include "admin/member_commands.h"
 #include "cli/confirmation.h"
 #include "cli/registry_command.h"
 
@@ -6,7 +6,7 @@ namespace codedlm::cli {
 namespace {
 
 CommandRegistration::Action DefineCooperativeSync(CLI::App& command) {
-  return DefineRegistryAction(command, api::SynchronizeCooperative);
+  return DefineRegistryAction(command, admin::SynchronizeCooperative);
 }
 
 Status RemoveStation(station::CooperativeRegistry& cooperative, const std::string& name,
@@ -27,7 +27,7 @@ Status RemoveStation(station::CooperativeRegistry& cooperative, const std::strin
     return MakeError(StatusCode::kPermissionDenied,
                      "station {} was not removed; answer yes, or pass --yes", name);
   }
-  return api::RemoveMemberStation(cooperative, *record);
+  return admin::RemoveMemberStation(cooperative, *record);
 }
 
 CommandRegistration::Action DefineCooperativeRemove(CLI::App& command) {

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "api/client/terminal_text.h"
 #include "cli/client_command.h"
+#include "client/terminal_text.h"
 #include "cooperative/member_key.h"
 
 namespace codedlm::cli {
@@ -18,7 +18,7 @@ struct ListOptions {
   bool prints_json = false;
 };
 
-Status ListRequests(api::StationClient& client, const ListOptions& options) {
+Status ListRequests(client::StationClient& client, const ListOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const Json list, client.FetchJson({.path = "/v1/requests"}));
   Json requests = Json::array();
   std::vector<std::vector<std::string>> rows = {
@@ -30,9 +30,9 @@ Status ListRequests(api::StationClient& client, const ListOptions& options) {
         {request.at("id"), request.at("user"),
          request.at("state").get<std::string>() + (request.at("is_unread") ? ", unread" : ""),
          request.at("prompt_tokens").dump(), request.at("completion_tokens").dump(),
-         api::FormatUnixTime(request.at("created"))});
+         client::FormatUnixTime(request.at("created"))});
   }
-  fmt::print("{}", options.prints_json ? FormatJson(requests) + '\n' : api::FormatTable(rows));
+  fmt::print("{}", options.prints_json ? FormatJson(requests) + '\n' : client::FormatTable(rows));
   return {};
 }
 
@@ -41,7 +41,7 @@ CommandRegistration::Action DefineRequestList(CLI::App& command) {
   command.add_flag("--all", options->includes_finished, "Include the latest finished requests");
   command.add_flag("--json", options->prints_json, "Print a JSON array");
   return DefineClientAction(
-      command, [options](api::StationClient& client) { return ListRequests(client, *options); });
+      command, [options](client::StationClient& client) { return ListRequests(client, *options); });
 }
 
 struct CancelOptions {
@@ -50,7 +50,7 @@ struct CancelOptions {
 };
 
 // Fails if the station lists no request of `user`, active or finished.
-Result<std::vector<std::string>> FetchActiveRequestIds(api::StationClient& client,
+Result<std::vector<std::string>> FetchActiveRequestIds(client::StationClient& client,
                                                        const std::string& user) {
   CODEDLM_ASSIGN_OR_RETURN(const auto selector, cooperative::ParseKeySelector(user));
   CODEDLM_ASSIGN_OR_RETURN(const Json list, client.FetchJson({.path = "/v1/requests"}));
@@ -72,7 +72,7 @@ Result<std::vector<std::string>> FetchActiveRequestIds(api::StationClient& clien
       AbbreviateJson(user), fmt::join(active_users, "; "));
 }
 
-Status CancelRequests(api::StationClient& client, CancelOptions options) {
+Status CancelRequests(client::StationClient& client, CancelOptions options) {
   if (options.ids.empty()) {
     CODEDLM_ASSIGN_OR_RETURN(options.ids, FetchActiveRequestIds(client, options.user));
     if (options.ids.empty()) fmt::print("User {} has no active request.\n", options.user);
@@ -95,8 +95,9 @@ CommandRegistration::Action DefineRequestCancel(CLI::App& command) {
   });
   selection.add_option("--user", options->user,
                        "Every active request of this user, or of a member's name or key id");
-  return DefineClientAction(
-      command, [options](api::StationClient& client) { return CancelRequests(client, *options); });
+  return DefineClientAction(command, [options](client::StationClient& client) {
+    return CancelRequests(client, *options);
+  });
 }
 
 const CommandRegistration kRequestListCommand("request list",

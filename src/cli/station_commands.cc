@@ -1,16 +1,16 @@
 #include <iostream>
 #include <memory>
 
-#include "api/client/station_client.h"
-#include "api/client/terminal_text.h"
-#include "api/maintenance/board_history.h"
-#include "api/maintenance/directory_key.h"
-#include "api/maintenance/progress_wait.h"
-#include "api/maintenance/station_update.h"
-#include "api/maintenance/update_check.h"
+#include "admin/board_history.h"
+#include "admin/directory_key.h"
+#include "admin/progress_wait.h"
+#include "admin/station_update.h"
+#include "admin/update_check.h"
 #include "base/file.h"
 #include "cli/board_addresses_option.h"
 #include "cli/confirmation.h"
+#include "client/station_client.h"
+#include "client/terminal_text.h"
 #include "station/enrollment.h"
 
 namespace codedlm::cli {
@@ -44,7 +44,7 @@ Status ConfirmSetupPlan(const station::StationSpec& spec, const station::SetupPl
         plan[std::ranges::find(boards, spec.GetBoard(node)) - boards.begin()];
     rows.push_back({station::FormatNodeName(node), board.serial, board.address});
   }
-  std::cout << api::FormatTable(rows) << std::flush;
+  std::cout << client::FormatTable(rows) << std::flush;
   if (is_confirmed || AskConfirmation("Coordinators get the station's secrets. Do these serial "
                                       "numbers match the labels of your boards?"))
     return {};
@@ -65,7 +65,7 @@ Result<station::SetupPlan> ResumeSetupPlan(const station::StationSpec& spec,
   station::ReplaceReimagedBoards(spec, selection, boards, plan);
   for (size_t id = 0; id < spec.coordinators.size(); ++id) {
     if (plan[id].generation == former_plan[id].generation) continue;
-    api::PrintProgress(
+    admin::PrintProgress(
         fmt::format("Board {} does not report with its planned key, and may have received the "
                     "station's secrets as coordinator {}.",
                     former_plan[id].serial, id));
@@ -77,7 +77,7 @@ Result<station::SetupPlan> ResumeSetupPlan(const station::StationSpec& spec,
 Status CheckPlannedBoards(const station::SetupPlan& plan, const std::filesystem::path& directory) {
   std::vector<std::string> serials;
   std::ranges::transform(plan, std::back_inserter(serials), &station::PlannedBoard::serial);
-  const api::BoardHistory history = api::FetchBoardHistory(nullptr, directory, serials);
+  const admin::BoardHistory history = admin::FetchBoardHistory(nullptr, directory, serials);
   fmt::print(stderr, "{}", history.text);
   if (history.excluded_serials.empty()) return {};
   return MakeError(StatusCode::kConflict,
@@ -98,14 +98,14 @@ Status SetUpStation(const InstallerArguments& arguments) {
   if (!is_resumed && std::filesystem::exists(record_file)) return conflict;
   CODEDLM_RETURN_IF_ERROR(station::EnrollNodes(station, std::nullopt).GetStatus());
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadSpec());
-  CODEDLM_ASSIGN_OR_RETURN(api::StationClient client,
-                           api::StationClient::Create({arguments.directory}));
-  CODEDLM_ASSIGN_OR_RETURN(const bool is_running, api::ProbeDirectoryKey(station));
+  CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
+                           client::StationClient::Create({arguments.directory}));
+  CODEDLM_ASSIGN_OR_RETURN(const bool is_running, admin::ProbeDirectoryKey(station));
   if (!is_resumed && is_running) return conflict;
   CODEDLM_ASSIGN_OR_RETURN(
       const station::SetupPlan plan,
       is_resumed ? ResumeSetupPlan(spec, arguments.selection, plan_file, installer)
-                 : installer.WaitForSetupPlan(spec, arguments.selection, api::PrintProgress));
+                 : installer.WaitForSetupPlan(spec, arguments.selection, admin::PrintProgress));
   CODEDLM_RETURN_IF_ERROR(CheckPlannedBoards(plan, arguments.directory));
   CODEDLM_RETURN_IF_ERROR(ConfirmSetupPlan(spec, plan, arguments.is_confirmed));
   CODEDLM_RETURN_IF_ERROR(station::WriteSetupPlan(plan, plan_file));
@@ -143,7 +143,7 @@ CommandRegistration::Action DefineStationSetup(CLI::App& command) {
 
 CommandRegistration::Action DefineStationUpdate(CLI::App& command) {
   const auto arguments = DefineInstallerOptions(command);
-  const auto options = std::make_shared<api::UpdateOptions>();
+  const auto options = std::make_shared<admin::UpdateOptions>();
   command.add_flag("--all-at-once", options->is_all_at_once,
                    "Restart the nodes together, as a change of n, k, f or an address needs");
   command.add_flag("--new-api-key", options->replaces_api_key,
@@ -152,7 +152,7 @@ CommandRegistration::Action DefineStationUpdate(CLI::App& command) {
     const station::StationDirectory station(arguments->directory);
     options->timeout = std::chrono::seconds(arguments->timeout_seconds);
     options->board_addresses = arguments->board_addresses;
-    CODEDLM_ASSIGN_OR_RETURN(const std::string report, api::UpdateStation(station, *options));
+    CODEDLM_ASSIGN_OR_RETURN(const std::string report, admin::UpdateStation(station, *options));
     fmt::print("{}\n", report);
     return {};
   };

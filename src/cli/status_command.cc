@@ -1,5 +1,5 @@
-#include "api/client/status_text.h"
 #include "cli/client_command.h"
+#include "client/status_text.h"
 
 namespace codedlm::cli {
 namespace {
@@ -7,11 +7,11 @@ namespace {
 constexpr int kPausedExitCode = 3;
 
 bool IsStationPaused(const Json& status) {
-  return api::GetText(status, "health") == "paused" || !status.at("pause_reason").is_null();
+  return client::GetText(status, "health") == "paused" || !status.at("pause_reason").is_null();
 }
 
 // A coordinator that is cut off from the others reports a pause, although they may serve.
-Result<Json> FetchStationStatus(api::StationClient& client) {
+Result<Json> FetchStationStatus(client::StationClient& client) {
   const net::HttpRequest request{.path = "/v1/status"};
   CODEDLM_ASSIGN_OR_RETURN(Json status, client.FetchJson(request));
   const Json& own_report = status.at("coordinators").at(status.at("coordinator_id").get<size_t>());
@@ -22,16 +22,16 @@ Result<Json> FetchStationStatus(api::StationClient& client) {
   return status;
 }
 
-Status PrintStatus(api::StationClient& client, bool prints_json) {
+Status PrintStatus(client::StationClient& client, bool prints_json) {
   CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchStationStatus(client));
-  fmt::print("{}", prints_json ? FormatJson(status) + "\n" : api::FormatStatusText(status));
+  fmt::print("{}", prints_json ? FormatJson(status) + "\n" : client::FormatStatusText(status));
   if (IsStationPaused(status)) SetExitCode(kPausedExitCode);
   return {};
 }
 
-Status PrintFleetStatus(api::StationClient& client, bool prints_json) {
+Status PrintFleetStatus(client::StationClient& client, bool prints_json) {
   CODEDLM_ASSIGN_OR_RETURN(const Json fleet, client.FetchJson({.path = "/v1/fleet"}));
-  fmt::print("{}", prints_json ? FormatJson(fleet) + "\n" : api::FormatFleetText(fleet));
+  fmt::print("{}", prints_json ? FormatJson(fleet) + "\n" : client::FormatFleetText(fleet));
   for (const Json& station : fleet.at("stations")) {
     const Json& health = station.at("health");
     if (health == "paused" || health == "unreachable") SetExitCode(kPausedExitCode);
@@ -43,7 +43,7 @@ template <auto PrintReport>
 CommandRegistration::Action DefineStatus(CLI::App& command) {
   const auto prints_json = std::make_shared<bool>();
   command.add_flag("--json", *prints_json, "Print the body of the API's response");
-  return DefineClientAction(command, [prints_json](api::StationClient& client) {
+  return DefineClientAction(command, [prints_json](client::StationClient& client) {
     return PrintReport(client, *prints_json);
   });
 }

@@ -8,7 +8,7 @@ namespace {
 // The other two voters copy the store one after the other.
 constexpr auto kStoreRecoveryTimeout = std::chrono::minutes(5);
 
-Status WaitForStore(api::StationClient& client) {
+Status WaitForStore(client::StationClient& client) {
   const auto deadline = std::chrono::steady_clock::now() + kStoreRecoveryTimeout;
   while (true) {
     const Result<Json> status = client.FetchJson({.path = "/v1/status"});
@@ -26,7 +26,7 @@ Status WaitForStore(api::StationClient& client) {
   }
 }
 
-Status AcceptStoreLoss(api::StationClient& client) {
+Status AcceptStoreLoss(client::StationClient& client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json reply, client.FetchJson({"POST", "/v1/store/accept-loss"}));
   fmt::print("Accepted: {}.\n", reply.at("accepted_loss").get<std::string>());
   std::fflush(stdout);

@@ -8,8 +8,8 @@
 #include "base/physical_memory.h"
 #include "base/random.h"
 #include "model/model_text.h"
-#include "model/request/completion_request.h"
-#include "model/request/system_prompt.h"
+#include "request/completion_request.h"
+#include "request/system_prompt.h"
 #include "station/config_parser.h"
 
 namespace codedlm::coordinator_node {
@@ -65,11 +65,11 @@ Result<coding::Code> CreateStationCode(const station::CoordinatorConfig& config)
                               config.max_faulty_count);
 }
 
-Status CheckOperatorTexts(const station::CoordinatorConfig& config, const model::TextCodec& codec) {
-  CODEDLM_RETURN_IF_ERROR(model::EncodeSystemPromptPrefix(codec, config.system_prompt)
+Status CheckOperatorTexts(const station::CoordinatorConfig& config, const text::TextCodec& codec) {
+  CODEDLM_RETURN_IF_ERROR(request::EncodeSystemPromptPrefix(codec, config.system_prompt)
                               .GetStatus()
                               .AddContext("the model cannot use the configured system_prompt"));
-  return model::CheckRequestDefaults(codec, config.request_defaults)
+  return request::CheckRequestDefaults(codec, config.request_defaults)
       .AddContext("request_defaults, or the model's generation_config.json that it can override");
 }
 
@@ -100,7 +100,7 @@ Status CheckProposedConfig(std::string_view text, const coordinator::ServedModel
   if (served == nullptr) return {};
   CODEDLM_RETURN_IF_ERROR(CheckOperatorTexts(config, served->codec));
   CODEDLM_RETURN_IF_ERROR(
-      model::EncodeSharedPrefixes(served->codec, config.system_prompt, config.shared_prefixes)
+      request::EncodeSharedPrefixes(served->codec, config.system_prompt, config.shared_prefixes)
           .GetStatus());
   return PlanStationMemory(config, served->config).GetStatus();
 }
@@ -110,7 +110,7 @@ Result<coordinator::EngineOptions> LoadEngineOptions(const station::CoordinatorC
   CODEDLM_ASSIGN_OR_RETURN(
       const model::Model model,
       model::Model::Open(location.model_directory, location.cache_directory / "embeddings"));
-  CODEDLM_ASSIGN_OR_RETURN(const model::TextCodec codec, model::LoadTextCodec(model));
+  CODEDLM_ASSIGN_OR_RETURN(const text::TextCodec codec, model::LoadTextCodec(model));
   CODEDLM_RETURN_IF_ERROR(CheckOperatorTexts(config, codec));
   CODEDLM_ASSIGN_OR_RETURN(const coding::Code code, CreateStationCode(config));
   CODEDLM_ASSIGN_OR_RETURN(const coordinator::MemoryPlan plan,
@@ -118,12 +118,12 @@ Result<coordinator::EngineOptions> LoadEngineOptions(const station::CoordinatorC
   const std::filesystem::path key_path = location.GetWeightKeyPath();
   CODEDLM_ASSIGN_OR_RETURN(
       auto shared_prefixes,
-      model::EncodeSharedPrefixes(codec, config.system_prompt, config.shared_prefixes,
-                                  config.request_defaults));
+      request::EncodeSharedPrefixes(codec, config.system_prompt, config.shared_prefixes,
+                                    config.request_defaults));
   CODEDLM_ASSIGN_OR_RETURN(coding::WeightKeys keys, LoadWeightKeys(config, code, model, key_path));
   CODEDLM_ASSIGN_OR_RETURN(
       auto system_prompt,
-      model::EncodeSystemPromptPrefix(codec, config.system_prompt, config.request_defaults));
+      request::EncodeSystemPromptPrefix(codec, config.system_prompt, config.request_defaults));
   return coordinator::EngineOptions{
       .coordinator_id = config.id,
       .model = model,
@@ -180,7 +180,7 @@ coordinator::FleetOptions MakeFleetOptions(const station::CoordinatorConfig& con
   // The codec is a placeholder until FleetGenerator::SetModel.
   return {.process_id = DigestHash()(random_bytes),
           .station_secret = config.station_secret,
-          .codec = model::TextCodec::CreateByteLevel(/*vocabulary_size=*/512, /*context_length=*/2),
+          .codec = text::TextCodec::CreateByteLevel(/*vocabulary_size=*/512, /*context_length=*/2),
           .damage = std::move(damage),
           .min_local_job_count = config.min_local_job_count,
           .max_hosting_job_count = config.max_hosting_job_count};

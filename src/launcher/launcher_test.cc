@@ -1,4 +1,4 @@
-// The parts of `codedlm up`. tests/test_up.py runs the whole command.
+// The parts of `codedlm up`. tests/cli/test_up.py runs the whole command.
 
 #include <gmock/gmock.h>
 

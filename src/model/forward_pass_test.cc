@@ -8,7 +8,7 @@
 #include "kernels/matrix_multiply.h"
 #include "model/kv_checksum.h"
 #include "model/model_fixture.h"
-#include "model/sampling/sampler.h"
+#include "sampling/sampler.h"
 
 namespace codedlm::model {
 namespace {
@@ -265,7 +265,7 @@ TEST_F(UncorrectedLieTest, ChangesTheAnswerOfTheTinyPreset) {
     Cache cache(model.GetConfig(), 1);
     for (uint32_t begin = 0; tokens.size() < 60; begin = tokens.size() - 1) {
       driver.ComputeLogits(tokens, begin, cache);
-      tokens.push_back(Sampler().SampleToken(
+      tokens.push_back(sampling::Sampler().SampleToken(
           driver.GetPass().GetLogits(0).last(model.GetConfig().vocabulary_size),
           {.seed = 3, .temperature = 45875}, tokens.size()));
     }

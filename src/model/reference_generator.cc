@@ -68,10 +68,10 @@ struct Sequence {
   }
 
   ReferenceJob job;
-  std::optional<TokenSampler> sampler;
+  std::optional<sampling::TokenSampler> sampler;
   std::vector<TokenId> tokens;  // The prompt, then the answer so far.
   // While this is set, `tokens` ends with its tokens, whose blocks do not enter the prefix cache.
-  std::optional<Lookahead> lookahead;
+  std::optional<sampling::Lookahead> lookahead;
   size_t computed_count = 0;  // Positions whose keys and values are stored.
   std::vector<std::shared_ptr<Block>> blocks;
   Digest prefix_name{};  // Of the last full block.
@@ -87,8 +87,8 @@ size_t CountReservedBlocks(const ReferenceJob& job) {
 
 class ReferenceGenerator::Scheduler {
  public:
-  Scheduler(const Model& model, TextCodec codec, std::vector<kernels::PackedMatrixView> matrices,
-            ThreadPool& pool, uint64_t cache_bytes)
+  Scheduler(const Model& model, text::TextCodec codec,
+            std::vector<kernels::PackedMatrixView> matrices, ThreadPool& pool, uint64_t cache_bytes)
       : model_(model),
         codec_(std::move(codec)),
         layout_(model.GetConfig()),
@@ -105,7 +105,7 @@ class ReferenceGenerator::Scheduler {
     waiting_.push_back(std::move(job));
   }
 
-  const TextCodec& GetTextCodec() const { return codec_; }
+  const text::TextCodec& GetTextCodec() const { return codec_; }
   size_t GetUnfinishedJobCount() const { return waiting_.size() + running_.size(); }
 
   Status RunStep() {
@@ -229,7 +229,7 @@ class ReferenceGenerator::Scheduler {
     if (sequence.lookahead) {
       if (!chunk.needs_logits) return;
       const size_t token_count = sequence.tokens.size() - sequence.lookahead->GetTokens().size();
-      const SampledToken sampled = sequence.sampler->ResolveLookahead(
+      const sampling::SampledToken sampled = sequence.sampler->ResolveLookahead(
           *sequence.lookahead, pass_.GetLogits(chunk_index).last(vocabulary_size), sequence.tokens);
       // A longer branch keeps its positions.
       if (!sampled.lookahead || sampled.lookahead->GetTokens().size() == 1) {
@@ -256,13 +256,13 @@ class ReferenceGenerator::Scheduler {
                                                sequence.tokens));
   }
 
-  static void AppendResult(Sequence& sequence, const SampledToken& sampled) {
+  static void AppendResult(Sequence& sequence, const sampling::SampledToken& sampled) {
     sequence.lookahead = sampled.lookahead;
     if (!sampled.lookahead) return AppendToken(sequence, sampled);
     std::ranges::copy(sampled.lookahead->GetTokens(), std::back_inserter(sequence.tokens));
   }
 
-  static void AppendToken(Sequence& sequence, const SampledToken& sampled) {
+  static void AppendToken(Sequence& sequence, const sampling::SampledToken& sampled) {
     const ReferenceJob& job = sequence.job;
     sequence.tokens.push_back(sampled.token);
     if (job.on_token) job.on_token(sampled);
@@ -272,7 +272,7 @@ class ReferenceGenerator::Scheduler {
   }
 
   Model model_;
-  TextCodec codec_;
+  text::TextCodec codec_;
   KvLayout layout_;
   std::vector<kernels::PackedMatrixView> matrices_;
   ThreadPool& pool_;
@@ -289,7 +289,7 @@ class ReferenceGenerator::Scheduler {
 
 Result<ReferenceGenerator> ReferenceGenerator::Create(const Model& model, ThreadPool& pool,
                                                       uint64_t cache_bytes) {
-  CODEDLM_ASSIGN_OR_RETURN(TextCodec codec, LoadTextCodec(model));
+  CODEDLM_ASSIGN_OR_RETURN(text::TextCodec codec, LoadTextCodec(model));
   CODEDLM_ASSIGN_OR_RETURN(std::vector<kernels::PackedMatrixView> matrices,
                            model.MapMatrices(pool));
   return ReferenceGenerator(
@@ -302,7 +302,9 @@ ReferenceGenerator::ReferenceGenerator(ReferenceGenerator&&) noexcept = default;
 ReferenceGenerator& ReferenceGenerator::operator=(ReferenceGenerator&&) noexcept = default;
 ReferenceGenerator::~ReferenceGenerator() = default;
 
-const TextCodec& ReferenceGenerator::GetTextCodec() const { return scheduler_->GetTextCodec(); }
+const text::TextCodec& ReferenceGenerator::GetTextCodec() const {
+  return scheduler_->GetTextCodec();
+}
 
 void ReferenceGenerator::AddJob(ReferenceJob job) { scheduler_->AddJob(std::move(job)); }
 
@@ -312,9 +314,9 @@ size_t ReferenceGenerator::GetUnfinishedJobCount() const {
 
 Status ReferenceGenerator::RunStep() { return scheduler_->RunStep(); }
 
-std::vector<TokenId> ReferenceGenerator::GenerateTokens(std::span<const TokenId> prompt,
-                                                        uint32_t token_count,
-                                                        const SamplingParameters& sampling) {
+std::vector<TokenId> ReferenceGenerator::GenerateTokens(
+    std::span<const TokenId> prompt, uint32_t token_count,
+    const sampling::SamplingParameters& sampling) {
   std::vector<TokenId> tokens;
   AddJob({.prompt = {prompt.begin(), prompt.end()},
           .parameters = {.max_token_count = token_count, .sampling = sampling},

@@ -10,13 +10,13 @@
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "model/model.h"
-#include "model/sampling/token_sampler.h"
+#include "sampling/token_sampler.h"
 
 namespace codedlm::model {
 
 struct ReferenceJob {
-  std::vector<TokenId> prompt;     // Not empty, and each token below vocabulary_size.
-  InferenceParameters parameters;  // prompt.size() + max_token_count <= context_length.
+  std::vector<TokenId> prompt;               // Not empty, and each token below vocabulary_size.
+  sampling::InferenceParameters parameters;  // prompt.size() + max_token_count <= context_length.
   // Optional. Receives, in order, the logits that follow the token at each position of the prompt
   // and of the answer except its last.
   std::function<void(uint32_t position, std::span<const int32_t> logits)> on_logits;
@@ -24,7 +24,7 @@ struct ReferenceJob {
   // token.
   std::function<void(std::span<const int8_t> input)> on_head_input;
   // Optional. Receives each generated token.
-  std::function<void(const SampledToken& token)> on_token;
+  std::function<void(const sampling::SampledToken& token)> on_token;
   // Called once, from RunStep. It must not call the generator.
   std::function<void(std::vector<TokenId> answer)> on_answer;
 };
@@ -43,7 +43,7 @@ class ReferenceGenerator {
   ReferenceGenerator& operator=(ReferenceGenerator&&) noexcept;
   ~ReferenceGenerator();
 
-  const TextCodec& GetTextCodec() const;
+  const text::TextCodec& GetTextCodec() const;
 
   // Jobs start in this order, and may finish in any order.
   void AddJob(ReferenceJob job);
@@ -55,7 +55,7 @@ class ReferenceGenerator {
   // Adds a job and runs steps until it has generated exactly `token_count` tokens. Aborts if a
   // step fails.
   std::vector<TokenId> GenerateTokens(std::span<const TokenId> prompt, uint32_t token_count,
-                                      const SamplingParameters& sampling);
+                                      const sampling::SamplingParameters& sampling);
 
  private:
   class Scheduler;

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import openai
 import pytest
+
 from api_support import (
     LONG_REQUEST,
     call_api,
@@ -16,7 +17,6 @@ from api_support import (
     post_completion,
     resume_stream,
 )
-
 from load_tool.api_client import read_server_events
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command

@@ -7,8 +7,8 @@ from functools import partial
 
 import openai
 import pytest
-from api_support import Stream, call_api, make_request, post_completion, resume_stream
 
+from api_support import Stream, call_api, make_request, post_completion, resume_stream
 from load_tool.api_client import read_server_events
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command

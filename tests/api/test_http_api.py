@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import openai
 import pytest
+
 from api_support import (
     LONG_REQUEST,
     call_api,

@@ -4,7 +4,6 @@ import json
 import subprocess
 
 from api_support import compute_reference_tokens
-
 from load_tool.station import get_binary_path
 
 SYSTEM_PROMPT = "Never state a dose."

@@ -8,7 +8,6 @@ from contextlib import ExitStack
 from dataclasses import dataclass, field, replace
 
 from api_support import make_request, post_completion
-
 from load_tool.api_client import read_server_events
 from load_tool.checker import compute_reference_answers
 from load_tool.processes import wait_until

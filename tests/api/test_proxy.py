@@ -10,8 +10,8 @@ from types import SimpleNamespace
 
 import openai
 import pytest
-from api_support import compute_reference_tokens, start_proxy
 
+from api_support import compute_reference_tokens, start_proxy
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path
 

@@ -5,8 +5,8 @@ import subprocess
 
 import jsonschema
 import pytest
-from api_support import call_api, make_request, post_completion, stream_completion
 
+from api_support import call_api, make_request, post_completion, stream_completion
 from load_tool.station import get_binary_path
 
 END_TOKEN = 256

@@ -287,7 +287,7 @@ void Engine::CountChunk(Session& session, uint32_t row_count) {
   }
 }
 
-GeneratedToken Engine::AppendToken(Session& session, model::SampledToken sampled) {
+GeneratedToken Engine::AppendToken(Session& session, sampling::SampledToken sampled) {
   const InferenceJob& job = session.job;
   const auto position = static_cast<uint32_t>(session.sequence->GetTokens().size());
   GeneratedToken generated{

@@ -34,7 +34,7 @@ struct EngineTuning {
 struct EngineOptions {
   uint32_t coordinator_id = 0;
   model::Model model;
-  model::TextCodec codec;
+  text::TextCodec codec;
   coding::Code code;
   coding::WeightKeys weight_keys;
   WeightKeyLoader load_weight_keys;
@@ -103,7 +103,7 @@ class Engine final : public Generator, private DeviceObserver {
   void EndAnswerPass(TimePoint start_time, std::vector<SessionChunk> chunks);
   void EndPass(std::vector<SessionChunk> chunks);
   void CountChunk(Session& session, uint32_t row_count);
-  GeneratedToken AppendToken(Session& session, model::SampledToken sampled);
+  GeneratedToken AppendToken(Session& session, sampling::SampledToken sampled);
   std::string DescribePause() const;
   GeneratorStatus MakeStatus() const;
 

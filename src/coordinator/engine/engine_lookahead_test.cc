@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/engine/engine_fixture.h"
-#include "model/sampling/answer_grammar.h"
-#include "model/sampling/test_sampling.h"
+#include "sampling/answer_grammar.h"
+#include "sampling/test_sampling.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -17,11 +17,11 @@ class EngineLookaheadTest : public EngineFixture {
   static constexpr uint32_t kAnswerLength = 80;
 
   void StartConstrainedJob(const std::string& id, size_t prompt_length) {
-    constexpr int32_t kBias = model::SamplingParameters::kMaxBias;
-    model::InferenceParameters parameters{
+    constexpr int32_t kBias = sampling::SamplingParameters::kMaxBias;
+    sampling::InferenceParameters parameters{
         .max_token_count = kAnswerLength,
         .sampling = {.seed = prompt_length,
-                     .frequency_penalty = model::SamplingParameters::kMaxPenalty,
+                     .frequency_penalty = sampling::SamplingParameters::kMaxPenalty,
                      .logit_bias = {{'x', kBias}, {0xff, kBias / 10 * 9}}},
         .grammar = std::string(kLookaheadGrammar)};
     for (const TokenId token : codec_.GetEndTokens())
@@ -46,14 +46,14 @@ class EngineLookaheadTest : public EngineFixture {
                         .on_answer = [&](const auto& expected) { EXPECT_EQ(answer, expected); }});
       std::vector<TokenId> tokens = job.tokens;
       tokens.insert(tokens.end(), answer.begin(), answer.end());
-      model::TokenSampler sampler(codec_, job.parameters, job.prompt_token_count);
+      sampling::TokenSampler sampler(codec_, job.parameters, job.prompt_token_count);
       size_t lookahead_count = 0;
       // The length of a lookahead has no effect here.
       std::vector<int32_t> binary_logits(codec_.GetVocabularySize());
       binary_logits[0xff] = 100 << 16;
       const auto check_token = [&](uint32_t position, std::span<const int32_t> logits) {
         if (position + 1 < job.prompt_token_count || position + 1 == tokens.size()) return;
-        model::SampledToken sampled =
+        sampling::SampledToken sampled =
             sampler.SampleToken(logits, std::span(tokens).first(position + 1));
         if (sampled.lookahead) {
           ++lookahead_count;
@@ -86,7 +86,7 @@ class EngineLookaheadTest : public EngineFixture {
     return *sessions.at(0);
   }
 
-  model::TextCodec codec_ = *model::LoadTextCodec(model_);
+  text::TextCodec codec_ = *model::LoadTextCodec(model_);
 };
 
 TEST_F(EngineLookaheadTest, LookaheadTokenLeavesNoTraceAtAnyOffsetInABlock) {
@@ -139,7 +139,7 @@ TEST_F(EngineLookaheadTest, AnswersTakeTurnsIfTheirLookaheadsExceedThePasses) {
 TEST_F(EngineLookaheadTest, LookaheadOfAFirstTokenDoesNotWaitForARecomputation) {
   tuning_.max_pass_row_count = 8;
   StartStation();
-  constexpr int32_t kBias = model::SamplingParameters::kMaxBias;
+  constexpr int32_t kBias = sampling::SamplingParameters::kMaxBias;
   // Without a penalty, the run of x has the maximum length of a branch.
   jobs_["job"] = {.request_id = "job",
                   .tokens = MakePrompt(2, 10),
@@ -175,10 +175,10 @@ TEST_F(EngineLookaheadTest, LongLookaheadComputesEachPositionOnce) {
       .tokens = MakePrompt(kPromptLength, kPromptLength),
       .prompt_token_count = kPromptLength,
       .parameters = {.max_token_count = kAnswerLength,
-                     .sampling = {.logit_bias = {{'x', model::SamplingParameters::kMaxBias}}},
-                     .grammar = model::FormatAnswerGrammar(
-                         R"({"text": "a"})", {.tool_call_format = model::ToolCallFormat::kLlama},
-                         model::ContentKind::kText)}};
+                     .sampling = {.logit_bias = {{'x', sampling::SamplingParameters::kMaxBias}}},
+                     .grammar = sampling::FormatAnswerGrammar(
+                         R"({"text": "a"})", {.tool_call_format = text::ToolCallFormat::kLlama},
+                         schema::ContentKind::kText)}};
   ResumeJob(0, "job");
   const Session& session = WaitForLookahead(1);
   WaitUntil([&] { return session.CountLookaheadTokens() > model::kBlockPositions; });

@@ -83,7 +83,7 @@ bool IntegrityMonitor::VerifySampler(Session& session) {
     return is_lookahead_intact;
   damage_.ReportDamage(DamageKind::kJob,
                        fmt::format("the sampler of request {} is created again", job.request_id));
-  session.sampler = model::TokenSampler(codec_, job.parameters, job.prompt_token_count);
+  session.sampler = sampling::TokenSampler(codec_, job.parameters, job.prompt_token_count);
   return false;
 }
 

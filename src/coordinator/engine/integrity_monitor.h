@@ -26,7 +26,7 @@ EvidenceWriter MakeConfirmingWriter(EvidenceWriter write_evidence, const model::
 class IntegrityMonitor {
  public:
   // `damage` outlives this object.
-  IntegrityMonitor(model::Model model, model::TextCodec codec, DamageCounter& damage)
+  IntegrityMonitor(model::Model model, text::TextCodec codec, DamageCounter& damage)
       : model_(std::move(model)), codec_(std::move(codec)), damage_(damage) {}
 
   // Call before `chunks` are computed.
@@ -48,7 +48,7 @@ class IntegrityMonitor {
   bool VerifySampler(Session& session);
 
   model::Model model_;
-  model::TextCodec codec_;
+  text::TextCodec codec_;
   DamageCounter& damage_;
   uint64_t tick_ = 0;
   uint64_t recorded_count_ = 0;

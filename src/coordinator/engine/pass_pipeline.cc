@@ -156,7 +156,7 @@ void PassPipeline::StartReadyWork() {
   for (size_t index = 0; index < active_group_count_; ++index) {
     RowGroup& group = groups_[index];
     if (!group.NeedsToken()) continue;
-    std::optional<model::SampledToken> token = group.TakeToken();
+    std::optional<sampling::SampledToken> token = group.TakeToken();
     if (!token) return FailPass();
     FindChunk(*group.GetChunk().session).token = std::move(*token);
   }

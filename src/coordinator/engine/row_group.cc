@@ -105,7 +105,7 @@ void RowGroup::PrepareStage() {
   stage_checksum_ = ComputeStageChecksum();
 }
 
-std::optional<model::SampledToken> RowGroup::TakeToken() {
+std::optional<sampling::SampledToken> RowGroup::TakeToken() {
   if (!VerifyActivations()) return std::nullopt;
   return std::move(token_);
 }

@@ -64,7 +64,7 @@ class RowGroup {
   void TryStartAttention();
 
   // State kDone, with NeedsToken. Returns nullopt if the token has changed since it was sampled.
-  std::optional<model::SampledToken> TakeToken();
+  std::optional<sampling::SampledToken> TakeToken();
 
   // Returns the memory that has a checksum between tasks. No task of the group may be running.
   std::vector<ByteView> ListMemory() const;
@@ -96,7 +96,7 @@ class RowGroup {
 
   // Written by tasks.
   Bytes encoded_input_;
-  model::SampledToken token_;
+  sampling::SampledToken token_;
   uint64_t stage_checksum_ = 0;
   uint64_t residual_checksum_ = 0;
   bool is_damaged_ = false;

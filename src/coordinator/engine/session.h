@@ -12,7 +12,7 @@
 #include "coordinator/cache/cached_sequence.h"
 #include "coordinator/engine/slice_exchange.h"
 #include "coordinator/generator/generator.h"
-#include "model/sampling/token_sampler.h"
+#include "sampling/token_sampler.h"
 
 namespace codedlm::coordinator {
 
@@ -20,7 +20,7 @@ namespace codedlm::coordinator {
 struct Session {
   enum class Lookup { kNotStarted, kActive, kDone };
 
-  Session(InferenceJob initial_job, const model::TextCodec& codec)
+  Session(InferenceJob initial_job, const text::TextCodec& codec)
       : job(std::move(initial_job)), sampler(codec, job.parameters, job.prompt_token_count) {}
 
   uint32_t CountLookaheadTokens() const { return lookahead ? lookahead->GetTokens().size() : 0; }
@@ -40,12 +40,12 @@ struct Session {
 
   uint32_t CountAnswerTokens() const { return CountFinalTokens() - job.prompt_token_count; }
   // `logits` follow the last token of the sequence.
-  model::SampledToken SampleToken(std::span<const int32_t> logits) {
+  sampling::SampledToken SampleToken(std::span<const int32_t> logits) {
     return lookahead ? sampler.ResolveLookahead(*lookahead, logits, sequence->GetTokens())
                      : sampler.SampleToken(logits, sequence->GetTokens());
   }
   // Replaces the lookahead, and its tokens at the end of the sequence.
-  void SetLookahead(std::optional<model::Lookahead> next_lookahead) {
+  void SetLookahead(std::optional<sampling::Lookahead> next_lookahead) {
     if (!lookahead && !next_lookahead) return;
     // A branch grows by one token, and a new branch has one.
     const uint32_t kept_count = next_lookahead ? next_lookahead->GetTokens().size() - 1 : 0;
@@ -61,10 +61,10 @@ struct Session {
 
   InferenceJob job;
   RedundantCopies<InferenceJob> job_copies{job};
-  model::TokenSampler sampler;
+  sampling::TokenSampler sampler;
   // While this is set, the sequence ends with its tokens.
-  std::optional<model::Lookahead> lookahead;
-  RedundantCopies<std::optional<model::Lookahead>> lookahead_copies{std::nullopt};
+  std::optional<sampling::Lookahead> lookahead;
+  RedundantCopies<std::optional<sampling::Lookahead>> lookahead_copies{std::nullopt};
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
   bool is_stopped = false;
@@ -117,7 +117,7 @@ struct SessionChunk {
 
   std::shared_ptr<Session> session;
   uint32_t row_count = 0;
-  model::SampledToken token;  // After a pass in which the chunk reached the end of its sequence.
+  sampling::SampledToken token;  // After a pass in which the chunk reached the end of its sequence.
 
   // Only the first chunk of a pass can be spread over several coordinators.
   std::vector<RemoteSlice> peer_slices;  // On the owner; they precede its rows.

@@ -32,7 +32,7 @@ SessionTable::SessionTable(const EventLoop& loop, BlockCache& cache, const Devic
       standby_store_(cache, peers, plan.session_capacity),
       tails_(cache, peers) {}
 
-void SessionTable::AddJob(InferenceJob job, const model::TextCodec& codec) {
+void SessionTable::AddJob(InferenceJob job, const text::TextCodec& codec) {
   RemoveJob(job.request_id);
   auto session = std::make_shared<Session>(std::move(job), codec);
   // A session that is taken over already has its memory, here and on the devices.

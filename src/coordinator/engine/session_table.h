@@ -26,7 +26,7 @@ class SessionTable {
   SessionTable(const EventLoop& loop, BlockCache& cache, const DevicePool& devices,
                CoordinatorLinks& peers, const MemoryPlan& plan, std::function<void()> on_runnable);
 
-  void AddJob(InferenceJob job, const model::TextCodec& codec);
+  void AddJob(InferenceJob job, const text::TextCodec& codec);
   // A pass that includes the session keeps it alive, marked as stopped.
   void RemoveJob(const std::string& request_id);
   // As RemoveJob, for a session that has its last token. Keeps its tail for a follow-up.

@@ -29,7 +29,7 @@ bool IsValidSliceRequest(const proto::SliceRequest& request, const model::ModelC
 
 SliceServer::SliceServer(const EventLoop& loop, const LaneServices& services, LaneTuning tuning,
                          CoordinatorLinks& peers, IntegrityMonitor& integrity,
-                         model::TextCodec codec, std::function<uint32_t()> get_offered_row_count)
+                         text::TextCodec codec, std::function<uint32_t()> get_offered_row_count)
     : loop_(loop),
       config_(services.model.GetConfig()),
       cache_(services.cache),

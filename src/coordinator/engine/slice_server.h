@@ -18,7 +18,7 @@ class SliceServer final : private CoordinatorObserver {
   // `get_offered_row_count` returns the rows that this coordinator's own work leaves to a slice.
   // The references outlive this object.
   SliceServer(const EventLoop& loop, const LaneServices& services, LaneTuning tuning,
-              CoordinatorLinks& peers, IntegrityMonitor& integrity, model::TextCodec codec,
+              CoordinatorLinks& peers, IntegrityMonitor& integrity, text::TextCodec codec,
               std::function<uint32_t()> get_offered_row_count);
 
   // Sets the fields of `load` from which owners plan their slices.
@@ -59,7 +59,7 @@ class SliceServer final : private CoordinatorObserver {
   BlockCache& cache_;
   CoordinatorLinks& peers_;
   IntegrityMonitor& integrity_;
-  model::TextCodec codec_;
+  text::TextCodec codec_;
   std::function<uint32_t()> get_offered_row_count_;
   std::optional<Slice> slice_;  // Until the owner ends its pass, which is after the own rows.
   PassPipeline pipeline_;

@@ -18,7 +18,7 @@ InferenceJob MakeSystemPromptJob(std::vector<TokenId> tokens) {
 }  // namespace
 
 SystemPromptWarmer::SystemPromptWarmer(std::vector<TokenId> tokens, const MemoryPlan& plan,
-                                       model::TextCodec codec, SessionTable& sessions)
+                                       text::TextCodec codec, SessionTable& sessions)
     : job_(MakeSystemPromptJob(std::move(tokens))),
       is_enabled_(!job_.tokens.empty() &&
                   plan.CheckSessionFits(job_.GetMaxTotalTokenCount()).IsOk()),

@@ -16,7 +16,7 @@ inline constexpr std::string_view kSystemPromptRequestId = "for the system promp
 class SystemPromptWarmer {
  public:
   // Does nothing if `tokens` is empty or exceeds `plan`. `sessions` outlives this object.
-  SystemPromptWarmer(std::vector<TokenId> tokens, const MemoryPlan& plan, model::TextCodec codec,
+  SystemPromptWarmer(std::vector<TokenId> tokens, const MemoryPlan& plan, text::TextCodec codec,
                      SessionTable& sessions);
 
   // Call only while a quorum of devices is ready.
@@ -25,7 +25,7 @@ class SystemPromptWarmer {
  private:
   InferenceJob job_;
   bool is_enabled_;
-  model::TextCodec codec_;
+  text::TextCodec codec_;
   SessionTable& sessions_;
   uint64_t idle_tick_count_ = 0;
 };

@@ -46,7 +46,7 @@ FleetGenerator::FleetGenerator(FleetOptions options, EventLoop& loop, Transport&
   transport_.SetHandler(*this);
 }
 
-void FleetGenerator::SetModel(const Digest& model_digest, model::TextCodec codec,
+void FleetGenerator::SetModel(const Digest& model_digest, text::TextCodec codec,
                               uint64_t max_session_token_count, BlockNamer namer) {
   options_.model_digest = model_digest;
   options_.codec = std::move(codec);
@@ -377,7 +377,7 @@ void FleetGenerator::SendOffer(uint32_t peer_index) {
   offer.set_block_limit(host_.CountBlocks(peer_index) + CountFreeHostingBlocks());
   host_.AddLookaheads(peer_index, offer);
   offer.set_process_id(options_.process_id);
-  offer.set_mask_version(model::InferenceParameters::kMaskVersion);
+  offer.set_mask_version(sampling::InferenceParameters::kMaskVersion);
   SendMessage(peer_index, message);
 }
 

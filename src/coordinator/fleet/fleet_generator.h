@@ -45,8 +45,8 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   // Call when the engine ends. The jobs of peers return to them.
   void ClearModel();
   // Call when an engine has started.
-  void SetModel(const Digest& model_digest, model::TextCodec codec,
-                uint64_t max_session_token_count, BlockNamer namer);
+  void SetModel(const Digest& model_digest, text::TextCodec codec, uint64_t max_session_token_count,
+                BlockNamer namer);
 
   void StartJob(InferenceJob job) override;
   void StopJob(std::string request_id) override;

@@ -24,9 +24,9 @@ class AnswerRecorder final : public GeneratorListener {
   void OnTokens(std::vector<GeneratedToken> tokens) override {
     for (const GeneratedToken& token : tokens) {
       EXPECT_EQ(token.answer_index, answers[token.request_id].size());
-      EXPECT_THAT(token.logprobs, ElementsAre(model::TokenLogprob{token.token, -1}));
+      EXPECT_THAT(token.logprobs, ElementsAre(sampling::TokenLogprob{token.token, -1}));
       answers[token.request_id].push_back(token.token);
-      if (token.finish_reason == model::FinishReason::kError) errors.push_back(token.error);
+      if (token.finish_reason == sampling::FinishReason::kError) errors.push_back(token.error);
     }
   }
   void OnStatus(GeneratorStatus new_status) override { status = std::move(new_status); }
@@ -345,7 +345,7 @@ TEST_F(FleetGeneratorTest, HostDeclinesInvalidJobs) {
   job.set_model_digest(std::string(ViewText(options_.model_digest)));
   job.add_tokens(1);
   job.set_prompt_token_count(1);
-  job.set_parameters(model::EncodeInferenceParameters({.max_token_count = 999}));
+  job.set_parameters(sampling::EncodeInferenceParameters({.max_token_count = 999}));
   std::vector<proto::FleetMessage> invalid(8, valid);
   invalid[0].mutable_start_job()->set_model_digest(std::string(32, 'x'));
   invalid[1].mutable_start_job()->add_tokens(options_.codec.GetVocabularySize());
@@ -353,8 +353,8 @@ TEST_F(FleetGeneratorTest, HostDeclinesInvalidJobs) {
   invalid[3].mutable_start_job()->set_prompt_token_count(2);
   invalid[4].mutable_start_job()->clear_parameters();
   invalid[5].mutable_start_job()->set_parameters(
-      model::EncodeInferenceParameters({.max_token_count = UINT32_MAX}));
-  invalid[6].mutable_start_job()->set_parameters(model::EncodeInferenceParameters(
+      sampling::EncodeInferenceParameters({.max_token_count = UINT32_MAX}));
+  invalid[6].mutable_start_job()->set_parameters(sampling::EncodeInferenceParameters(
       {.max_token_count = 999, .sampling = {.temperature = UINT32_MAX}}));
   // Field 2047 stands for a parameter of a later version.
   invalid[7].mutable_start_job()->mutable_parameters()->append("\xf8\x7f\x01");
@@ -390,7 +390,7 @@ TEST_F(FleetGeneratorTest, InvalidAnswerOfAHostIsAnErrorAtHome) {
   (*host)->engine.listener->OnTokens(
       {{.request_id = id,
         .answer_index = static_cast<uint32_t>(job.tokens.size()) - job.prompt_token_count,
-        .finish_reason = model::FinishReason::kError,
+        .finish_reason = sampling::FinishReason::kError,
         .logprobs = {{0, -1}},
         .error = "breaks 'maximum'"}});
   scheduler_.RunFor(seconds(1));

@@ -9,8 +9,8 @@
 #include "base/digest.h"
 #include "base/memory_damage.h"
 #include "coordinator/cache/block_namer.h"
-#include "model/text/text_codec.h"
 #include "station/defaults/config_defaults.h"
+#include "text/text_codec.h"
 
 namespace codedlm::coordinator {
 
@@ -29,7 +29,7 @@ struct FleetOptions {
   Digest station_secret{};  // Hides the users' names from peers.
 
   Digest model_digest{};
-  model::TextCodec codec;
+  text::TextCodec codec;
   BlockNamer namer;                      // Peer stations are assumed to share the same prefixes.
   uint64_t max_session_token_count = 0;  // The memory plan's limit.
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();

@@ -4,17 +4,18 @@
 #include <utility>
 
 #include "coordinator/fleet/job_placement.h"
-#include "model/sampling/token_sampler.h"
+#include "sampling/token_sampler.h"
 
 namespace codedlm::coordinator {
 namespace {
 
 // Compiling a grammar would stall the control loop. The sampler compiles it in a compute task, and
 // ends the answer with an error if it is invalid.
-bool AreParametersSupported(const model::TextCodec& codec, model::InferenceParameters parameters) {
+bool AreParametersSupported(const text::TextCodec& codec,
+                            sampling::InferenceParameters parameters) {
   const bool has_grammar = !std::exchange(parameters.grammar, {}).empty();
-  return (!has_grammar || parameters.mask_version == model::InferenceParameters::kMaskVersion) &&
-         model::CheckInferenceParameters(codec, parameters).IsOk();
+  return (!has_grammar || parameters.mask_version == sampling::InferenceParameters::kMaskVersion) &&
+         sampling::CheckInferenceParameters(codec, parameters).IsOk();
 }
 
 }  // namespace
@@ -33,9 +34,9 @@ uint32_t JobHost::CountBlocks(std::optional<uint32_t> peer_index) const {
 }
 
 std::optional<InferenceJob> JobHost::ReadJob(const proto::FleetJob& message) const {
-  const model::TextCodec& codec = options_.codec;
-  Result<model::InferenceParameters> parameters =
-      model::DecodeInferenceParameters(message.parameters());
+  const text::TextCodec& codec = options_.codec;
+  Result<sampling::InferenceParameters> parameters =
+      sampling::DecodeInferenceParameters(message.parameters());
   if (!parameters.IsOk() || !AreParametersSupported(codec, *parameters)) return {};
   InferenceJob job{.tokens = {message.tokens().begin(), message.tokens().end()},
                    .prompt_token_count = message.prompt_token_count(),
@@ -111,7 +112,7 @@ void JobHost::ForwardTokens(const std::vector<GeneratedToken>& tokens) {
     entry.set_token(token.token);
     entry.set_error(token.error);
     entry.set_cached_prompt_token_count(token.cached_prompt_token_count);
-    for (const model::TokenLogprob& logprob : token.logprobs) {
+    for (const sampling::TokenLogprob& logprob : token.logprobs) {
       entry.add_logprob_tokens(logprob.token);
       entry.add_logprobs(logprob.logprob);
     }

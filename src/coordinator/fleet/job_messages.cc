@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "model/sampling/stop_rule.h"
+#include "sampling/stop_rule.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -32,13 +32,13 @@ proto::FleetMessage MakeStartMessage(const InferenceJob& job, uint64_t job_id,
   start.set_model_digest(std::string(ViewText(options.model_digest)));
   start.mutable_tokens()->Add(job.tokens.begin(), job.tokens.end());
   start.set_prompt_token_count(job.prompt_token_count);
-  start.set_parameters(model::EncodeInferenceParameters(job.parameters));
+  start.set_parameters(sampling::EncodeInferenceParameters(job.parameters));
   start.set_cache_scope(std::string(ViewText(ComputeScopeDigest(
       options.station_secret, options.peer_names[peer_index], job.cache_scope))));
   return message;
 }
 
-std::optional<GeneratedToken> ReadPeerToken(const model::TextCodec& codec, const InferenceJob& job,
+std::optional<GeneratedToken> ReadPeerToken(const text::TextCodec& codec, const InferenceJob& job,
                                             const proto::FleetTokens::Token& entry) {
   const auto logprob_count = static_cast<int>(job.parameters.GetLogprobCount());
   if (entry.token() >= codec.GetVocabularySize() || entry.logprobs_size() != logprob_count ||
@@ -50,11 +50,11 @@ std::optional<GeneratedToken> ReadPeerToken(const model::TextCodec& codec, const
                        .token = entry.token(),
                        .cached_prompt_token_count =
                            std::min(entry.cached_prompt_token_count(), job.prompt_token_count),
-                       .finish_reason = model::FindFinishReason(
+                       .finish_reason = sampling::FindFinishReason(
                            codec, job.parameters,
                            std::span(job.tokens).subspan(job.prompt_token_count), entry.token())};
   if (!entry.error().empty()) {
-    token.finish_reason = model::FinishReason::kError;
+    token.finish_reason = sampling::FinishReason::kError;
     token.error = entry.error();
   }
   for (int index = 0; index < logprob_count; ++index) {

@@ -5,7 +5,7 @@
 #include "coordinator/fleet/fleet.pb.h"
 #include "coordinator/fleet/fleet_options.h"
 #include "coordinator/generator/generator.h"
-#include "model/text/text_codec.h"
+#include "text/text_codec.h"
 
 // The home station's side of a delegated job's messages.
 
@@ -15,7 +15,7 @@ proto::FleetMessage MakeStartMessage(const InferenceJob& job, uint64_t job_id,
                                      const FleetOptions& options, uint32_t peer_index);
 
 // Returns nullopt if no answer to `job` can have `entry` as its next token.
-std::optional<GeneratedToken> ReadPeerToken(const model::TextCodec& codec, const InferenceJob& job,
+std::optional<GeneratedToken> ReadPeerToken(const text::TextCodec& codec, const InferenceJob& job,
                                             const proto::FleetTokens::Token& entry);
 
 }  // namespace codedlm::coordinator

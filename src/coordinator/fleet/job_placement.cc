@@ -74,7 +74,7 @@ class PlacementPlanner {
 
   bool HasRoom(size_t target, const TargetLoad& load, size_t job) const {
     const PlacementTarget& limits = targets_[target];
-    const model::InferenceParameters& parameters = jobs_[job]->parameters;
+    const sampling::InferenceParameters& parameters = jobs_[job]->parameters;
     return load.placed_job_count < limits.free_job_count &&
            load.placed_block_count + CountJobBlocks(*jobs_[job]) <= limits.free_block_count &&
            jobs_[job]->GetMaxTotalTokenCount() <= limits.max_total_token_count &&

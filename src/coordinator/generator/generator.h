@@ -11,8 +11,8 @@
 
 #include "base/memory_damage.h"
 #include "coordinator/generator/device_records.h"
-#include "model/sampling/inference_parameters.h"
-#include "model/sampling/sampled_token.h"
+#include "sampling/inference_parameters.h"
+#include "sampling/sampled_token.h"
 
 namespace codedlm::coordinator {
 
@@ -36,7 +36,7 @@ struct InferenceJob {
   // The prompt, then the answer's committed tokens.
   std::vector<TokenId> tokens;
   uint32_t prompt_token_count = 0;
-  model::InferenceParameters parameters;
+  sampling::InferenceParameters parameters;
   // Lower for a request that was submitted earlier, which then waits less for memory and for rows.
   uint64_t submission_order = 0;
   // Jobs reuse each other's cache only within one scope, apart from the operator's shared prefixes.
@@ -57,9 +57,9 @@ struct GeneratedToken {
   TokenId token = 0;
   // How many prompt tokens the job took from the cache; the same for all its tokens.
   uint32_t cached_prompt_token_count = 0;
-  std::optional<model::FinishReason> finish_reason;  // Set for the last token of the answer.
-  model::TokenLogprobs logprobs;                     // Empty unless the job asks for them.
-  std::string error;                                 // For FinishReason::kError.
+  std::optional<sampling::FinishReason> finish_reason;  // Set for the last token of the answer.
+  sampling::TokenLogprobs logprobs;                     // Empty unless the job asks for them.
+  std::string error;                                    // For FinishReason::kError.
 };
 
 // Totals since the process started.

@@ -6,7 +6,7 @@
 
 #include "base/digest.h"
 #include "model/model_config.h"
-#include "model/text/text_codec.h"
+#include "text/text_codec.h"
 
 namespace codedlm::coordinator {
 
@@ -14,7 +14,7 @@ namespace codedlm::coordinator {
 struct ServedModel {
   std::string name;
   Digest digest{};
-  model::TextCodec codec;
+  text::TextCodec codec;
   // Returns an error, with the numbers, if a session of `token_count` tokens (the prompt and the
   // longest answer) can never fit in memory. May be empty for a former model.
   std::function<Status(uint32_t token_count)> check_memory_fit;

@@ -39,8 +39,8 @@ Result<SharedModel> LoadFormerModel(const fs::path& directory, const Digest& dig
   CODEDLM_ASSIGN_OR_RETURN(const Bytes bundle, file.ReadSection(model::kTextBundleSection));
   const model::ModelConfig& config = file.GetIndex().config;
   CODEDLM_ASSIGN_OR_RETURN(
-      model::TextCodec codec,
-      model::TextCodec::Load(bundle, config.vocabulary_size, config.context_length));
+      text::TextCodec codec,
+      text::TextCodec::Load(bundle, config.vocabulary_size, config.context_length));
   return std::make_shared<const ServedModel>(
       ServedModel{file.GetIndex().name, digest, std::move(codec)});
 }

@@ -7,7 +7,7 @@
 
 #include "base/file.h"
 #include "base/utf8.h"
-#include "model/sampling/sampler.h"
+#include "sampling/sampler.h"
 
 namespace codedlm::model {
 namespace {
@@ -58,8 +58,9 @@ constexpr std::array<std::string_view, 24> kQuestions = {
     "Explain the rules of football."};
 
 // Without a usable chat template, a question is an ordinary prompt.
-Result<std::vector<TokenId>> EncodeQuestion(const TextCodec& codec, std::string_view question) {
-  const ChatMessage message = {.role = "user", .content = std::string(question)};
+Result<std::vector<TokenId>> EncodeQuestion(const text::TextCodec& codec,
+                                            std::string_view question) {
+  const text::ChatMessage message = {.role = "user", .content = std::string(question)};
   Result<std::vector<TokenId>> tokens = codec.EncodeChat({&message, 1});
   return tokens.IsOk() ? tokens : codec.EncodePrompt(message.content);
 }
@@ -71,7 +72,7 @@ void ShortenPrompt(size_t max_length, std::vector<TokenId>& tokens) {
   tokens.erase(tokens.begin() + 1, tokens.end() - static_cast<ptrdiff_t>(max_length - 1));
 }
 
-Result<TokenSequences> EncodePrompts(const TextCodec& codec, size_t max_length) {
+Result<TokenSequences> EncodePrompts(const text::TextCodec& codec, size_t max_length) {
   TokenSequences prompts;
   for (size_t index = 0; index < kQuestions.size(); ++index) {
     CODEDLM_ASSIGN_OR_RETURN(prompts.emplace_back(),
@@ -110,14 +111,14 @@ Result<std::string> ReadTextFile(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<CalibrationText> SampleCalibrationText(const TextCodec& codec, BatchRunner& runner,
+Result<CalibrationText> SampleCalibrationText(const text::TextCodec& codec, BatchRunner& runner,
                                               ProgressReporter& progress) {
   const size_t context_length = runner.GetConfig().context_length;
   const size_t step_count = std::min(kSampledTokenCount, context_length / 2);
   CODEDLM_ASSIGN_OR_RETURN(
       TokenSequences sequences,
       EncodePrompts(codec, std::min(kMaxPromptLength, context_length - step_count)));
-  Sampler sampler;
+  sampling::Sampler sampler;
   for (size_t step = 0; step < step_count; ++step) {
     std::vector<Chunk> chunks;
     for (const std::vector<TokenId>& tokens : sequences) {
@@ -137,7 +138,8 @@ Result<CalibrationText> SampleCalibrationText(const TextCodec& codec, BatchRunne
   return SplitSequences(std::move(sequences));
 }
 
-Result<std::vector<TokenId>> EncodeComparisonText(const TextCodec& codec, size_t context_length) {
+Result<std::vector<TokenId>> EncodeComparisonText(const text::TextCodec& codec,
+                                                  size_t context_length) {
   CODEDLM_ASSIGN_OR_RETURN(std::vector<TokenId> tokens,
                            codec.EncodePrompt(fmt::to_string(fmt::join(kQuestions, "\n"))));
   tokens.resize(std::max<size_t>(std::min({tokens.size(), kMaxExcerptLength, context_length}), 2));
@@ -145,7 +147,7 @@ Result<std::vector<TokenId>> EncodeComparisonText(const TextCodec& codec, size_t
 }
 
 Result<CalibrationText> ReadCalibrationText(const std::filesystem::path& path,
-                                            const TextCodec& codec, size_t context_length) {
+                                            const text::TextCodec& codec, size_t context_length) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path));
   std::string_view rest = text;
   TokenSequences excerpts;

@@ -44,9 +44,9 @@ class Importer {
 
   Result<ImportLoss> ImportModel() {
     // Calibration shortens its texts after encoding them, so the codec needs no context limit.
-    CODEDLM_ASSIGN_OR_RETURN(const TextCodec codec,
-                             TextCodec::Load(bundle_, config_.model.vocabulary_size,
-                                             std::numeric_limits<uint32_t>::max()));
+    CODEDLM_ASSIGN_OR_RETURN(const text::TextCodec codec,
+                             text::TextCodec::Load(bundle_, config_.model.vocabulary_size,
+                                                   std::numeric_limits<uint32_t>::max()));
     if (!codec.GetChatSupport().IsOk()) {
       progress_.ReportMessage(fmt::format("warning: chat requests will be refused: {}",
                                           codec.GetChatSupport().GetMessage()));
@@ -99,7 +99,7 @@ class Importer {
     return runner;
   }
 
-  Status CalibrateModel(const TextCodec& codec) {
+  Status CalibrateModel(const text::TextCodec& codec) {
     CODEDLM_ASSIGN_OR_RETURN(const auto runner, CreateEightBitModel());
     CODEDLM_RETURN_IF_ERROR(CompareWithFloatModel(*runner));
     if (options_.calibration_path.empty()) {
@@ -185,7 +185,7 @@ Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
   CODEDLM_ASSIGN_OR_RETURN(SourceConfig config,
                            ReadSourceConfig(options.source_directory, options.weight_bits));
   CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint, OpenCheckpoint(options.source_directory, config));
-  CODEDLM_ASSIGN_OR_RETURN(Bytes bundle, ImportTextBundle(options.source_directory));
+  CODEDLM_ASSIGN_OR_RETURN(Bytes bundle, text::ImportTextBundle(options.source_directory));
   return Importer(options, std::move(config), std::move(checkpoint), std::move(bundle), pool)
       .ImportModel();
 }

@@ -38,7 +38,7 @@ void AddSessionMemory(const coordinator::Session& session, EngineMemory kind,
     ranges.insert(ranges.end(), {ViewBytes(session.sequence->GetTokens()), ViewBytes(job.tokens)});
   }
   if (kind == EngineMemory::kJobParameters) {
-    const model::InferenceParameters& parameters = job.parameters;
+    const sampling::InferenceParameters& parameters = job.parameters;
     ranges.insert(ranges.end(),
                   {ViewObject(job.prompt_token_count), ViewObject(parameters.max_token_count),
                    ViewBytes(parameters.stop_token_ids), ViewObject(parameters.sampling.seed),

@@ -91,7 +91,7 @@ struct PlannedRequest {
   std::vector<TokenId> prompt;
   uint32_t max_token_count = 0;
   std::vector<TokenId> stop_token_ids;
-  model::SamplingParameters sampling;
+  sampling::SamplingParameters sampling;
 };
 
 // With this many blocks, no request of a scenario waits for memory.

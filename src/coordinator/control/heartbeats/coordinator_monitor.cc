@@ -26,7 +26,7 @@ uint32_t GetMajorityCount(const RequestLogOptions& options) {
 }
 
 bool HasFormerVersion(const CoordinatorView& view) {
-  return view.mask_version < model::InferenceParameters::kMaskVersion;
+  return view.mask_version < sampling::InferenceParameters::kMaskVersion;
 }
 
 CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
@@ -139,7 +139,7 @@ bool CoordinatorMonitor::IsAssigner() const {
 bool CoordinatorMonitor::MayGetFormerMaskRequest() const {
   const auto assigner = std::ranges::find_if(views_, &CoordinatorView::can_assign);
   return assigner != views_.end() && assigner->IsReady() &&
-         assigner->mask_version < model::InferenceParameters::kMaskVersion &&
+         assigner->mask_version < sampling::InferenceParameters::kMaskVersion &&
          std::ranges::any_of(mirror_.GetState().GetActiveRequests(), [](const auto& entry) {
            return entry.second->record->HasFormerMask();
          });
@@ -184,7 +184,7 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
       std::ranges::any_of(views_, [](const auto& view) {
         // An older assigner would not know who can run a new request.
         return view.can_assign && view.IsReady() &&
-               view.mask_version >= model::InferenceParameters::kMaskVersion;
+               view.mask_version >= sampling::InferenceParameters::kMaskVersion;
       });
   const bool can_assign = !defers_assignment && CanAssign();
   heartbeat.set_can_assign(can_assign || IsFirstMajorityUpgraded());
@@ -201,7 +201,7 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
     heartbeat.set_revision(mirror_.GetRevision());
     heartbeat.set_checksum(mirror_.GetChecksum().FindChecksum(mirror_.GetRevision()).value_or(0));
   }
-  heartbeat.set_mask_version(model::InferenceParameters::kMaskVersion);
+  heartbeat.set_mask_version(sampling::InferenceParameters::kMaskVersion);
   heartbeat.set_supports_idempotency_index(true);
   heartbeat.set_differing_mask(differing_mask_);
   proto::HeartbeatCapacity& capacity = *heartbeat.mutable_capacity();
@@ -250,7 +250,7 @@ void CoordinatorMonitor::UpdateViews() {
   // A view takes a coordinator that is silent for one of this version.
   const bool is_confirmed = std::all_of(
       peers_.begin(), peers_.begin() + GetMajorityCount(options_), [](const Peer& peer) {
-        return peer.heartbeat.mask_version() >= model::InferenceParameters::kMaskVersion;
+        return peer.heartbeat.mask_version() >= sampling::InferenceParameters::kMaskVersion;
       });
   for (CoordinatorView& view : views_) {
     if (!HasFormerVersion(view)) continue;

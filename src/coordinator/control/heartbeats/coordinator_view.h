@@ -6,7 +6,7 @@
 
 #include "coordinator/control/state/log_options.h"
 #include "coordinator/control/state/records.h"
-#include "model/sampling/response_options.h"
+#include "sampling/response_options.h"
 
 namespace codedlm::coordinator {
 
@@ -22,11 +22,11 @@ struct CoordinatorView {
   // Version 0.2.0, which has mask version 1, takes a request with a later parameter for one of an
   // unknown model. It answers 410 for such a request, and refuses it as the assigner. So does
   // version 0.3.0, which has mask version 2.
-  bool CanDecode(const model::InferenceParameters& parameters) const {
-    if (!supports_extended_parameters) return !model::HasExtendedParameters(parameters);
+  bool CanDecode(const sampling::InferenceParameters& parameters) const {
+    if (!supports_extended_parameters) return !sampling::HasExtendedParameters(parameters);
     if (parameters.searches_leading_whitespace) return mask_version > 2;
     return mask_version > 1 || ((parameters.grammar.empty() || parameters.mask_version == 1) &&
-                                parameters.reasoning_start == model::ReasoningStart::kNone);
+                                parameters.reasoning_start == text::ReasoningStart::kNone);
   }
   // Up to version 0.3.0, a stream has each call at its closing tag. A stream that is resumed across
   // versions would lose or repeat a held call.
@@ -36,9 +36,10 @@ struct CoordinatorView {
     const bool is_tolerated = is_barred_from_assigning && supports_extended_parameters &&
                               !spec.parameters.searches_leading_whitespace;
     return (is_tolerated || CanDecode(spec.parameters)) &&
-           (mask_version > 2 || !model::DecodeResponseOptions(spec.api_options).holds_tool_calls);
+           (mask_version > 2 ||
+            !sampling::DecodeResponseOptions(spec.api_options).holds_tool_calls);
   }
-  bool HasRulesFor(const model::InferenceParameters& parameters) const {
+  bool HasRulesFor(const sampling::InferenceParameters& parameters) const {
     return CanDecode(parameters) &&
            (parameters.grammar.empty() || parameters.mask_version == mask_version);
   }
@@ -57,7 +58,7 @@ struct CoordinatorView {
   std::optional<std::vector<uint32_t>> read_request_hashes{std::in_place};
   // These two keep their values during a silence of up to the refusal timeout.
   bool supports_extended_parameters = true;
-  uint32_t mask_version = model::InferenceParameters::kMaskVersion;
+  uint32_t mask_version = sampling::InferenceParameters::kMaskVersion;
   bool can_assign = false;
   // It has an earlier version, and always hears of a coordinator that precedes it as the assigner.
   bool is_barred_from_assigning = false;

@@ -18,7 +18,7 @@ TEST(CoordinatorViewTest, CoordinatorWithOlderMaskRulesGetsNoNewConstrainedReque
 TEST(CoordinatorViewTest, FirstMaskVersionGetsNoRequestWithReasoningStart) {
   CoordinatorView view{.report = {.state = CoordinatorState::kReady}, .mask_version = 1};
   RequestRecord request;
-  request.spec.parameters.reasoning_start = model::ReasoningStart::kInPrompt;
+  request.spec.parameters.reasoning_start = text::ReasoningStart::kInPrompt;
   EXPECT_FALSE(view.CanRun(request));
   view.mask_version = 2;
   EXPECT_TRUE(view.CanRun(request));

@@ -147,11 +147,11 @@ void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
     if (output.answer.empty()) output.cached_prompt_token_count = token.cached_prompt_token_count;
     output.answer.push_back(token.token);
     output.logprobs.insert(output.logprobs.end(), token.logprobs.begin(), token.logprobs.end());
-    if (token.finish_reason == model::FinishReason::kError) {
+    if (token.finish_reason == sampling::FinishReason::kError) {
       output.outcome = RequestState::kInvalidAnswer;
       output.outcome_reason = token.error;
     } else if (token.finish_reason) {
-      output.outcome = token.finish_reason == model::FinishReason::kStop
+      output.outcome = token.finish_reason == sampling::FinishReason::kStop
                            ? RequestState::kStopped
                            : RequestState::kLengthReached;
     }

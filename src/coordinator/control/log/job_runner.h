@@ -33,7 +33,7 @@ class JobRunner {
     bool operator==(const Output&) const = default;
 
     std::vector<TokenId> answer;  // The committed tokens, and then the uncommitted ones.
-    std::vector<model::TokenLogprob> logprobs;  // Of `answer`.
+    std::vector<sampling::TokenLogprob> logprobs;  // Of `answer`.
     std::optional<RequestState> outcome;
     std::string outcome_reason;
     uint32_t cached_prompt_token_count = 0;

@@ -13,15 +13,15 @@
 #include <vector>
 
 #include "coordinator/control/log/request_log.h"
-#include "model/sampling/stop_rule.h"
+#include "sampling/stop_rule.h"
 #include "testing/fakes/simulated_store.h"
 
 namespace codedlm::coordinator {
 
 inline constexpr uint32_t kTestDeviceCount = 4;
 
-inline const model::TextCodec& GetFakeCodec() {
-  static const model::TextCodec kCodec = model::TextCodec::CreateByteLevel(100000, 8192);
+inline const text::TextCodec& GetFakeCodec() {
+  static const text::TextCodec kCodec = text::TextCodec::CreateByteLevel(100000, 8192);
   return kCodec;
 }
 
@@ -102,8 +102,8 @@ class FakeGenerator final : public Generator {
       const auto index = static_cast<uint32_t>(job.tokens.size() - job.prompt_token_count);
       const TokenId token = ComputeFakeToken(job.parameters.sampling.seed, job.tokens.size());
       tokens.push_back({id, index, token, /*cached_prompt_token_count=*/2,
-                        model::FindFinishReason(GetFakeCodec(), job.parameters,
-                                                std::span(job.tokens).last(index), token)});
+                        sampling::FindFinishReason(GetFakeCodec(), job.parameters,
+                                                   std::span(job.tokens).last(index), token)});
       tokens.back().logprobs.assign(job.parameters.GetLogprobCount(), {token, -1});
       job.tokens.push_back(token);
     }

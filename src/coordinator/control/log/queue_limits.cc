@@ -57,11 +57,11 @@ void EraseAssignableRequests(const RequestLogOptions& options, const StationStat
 
 // Returns the bytes that the remaining tokens of an active request can add to EstimateRequestBytes.
 uint64_t EstimateRemainingBytes(const RequestRecord& request) {
-  const model::InferenceParameters& parameters = request.spec.parameters;
+  const sampling::InferenceParameters& parameters = request.spec.parameters;
   const uint64_t token_count = parameters.max_token_count -
                                std::min<size_t>(parameters.max_token_count, request.answer.size());
   return token_count *
-         (sizeof(TokenId) + parameters.GetLogprobCount() * sizeof(model::TokenLogprob));
+         (sizeof(TokenId) + parameters.GetLogprobCount() * sizeof(sampling::TokenLogprob));
 }
 
 }  // namespace

@@ -6,14 +6,14 @@
 #include "coordinator/control/heartbeats/heartbeat.pb.h"
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/store_schema.h"
-#include "model/sampling/response_options.h"
+#include "sampling/response_options.h"
 
 namespace codedlm::coordinator {
 namespace {
 
 using ::testing::HasSubstr;
 
-constexpr uint32_t kCurrentMaskVersion = model::InferenceParameters::kMaskVersion;
+constexpr uint32_t kCurrentMaskVersion = sampling::InferenceParameters::kMaskVersion;
 
 // Sends `heartbeat` to the other coordinators, and runs no request.
 class FormerCoordinator final : public TransportHandler {
@@ -290,7 +290,7 @@ TEST_P(UpgradeTest, RequestWithTheCurrentMaskGetsNoPausedOwnerDuringAStall) {
 TEST_P(UpgradeTest, RequestThatAFormerCoordinatorWouldServeDifferentlyIsNotAcknowledged) {
   std::vector<RequestSpec> specs(2, MakeSpec(10));
   specs[0].parameters.searches_leading_whitespace = true;
-  specs[1].api_options = model::EncodeResponseOptions({.holds_tool_calls = true});
+  specs[1].api_options = sampling::EncodeResponseOptions({.holds_tool_calls = true});
   StartFormerCoordinator(2);
   for (const RequestSpec& spec : specs)
     EXPECT_EQ(AwaitReply(StartSubmission(0, spec)).GetStatus().GetCode(), StatusCode::kUnavailable);
@@ -327,7 +327,7 @@ class UpgradeFromFirstMaskTest : public UpgradeTest {};
 
 TEST_P(UpgradeFromFirstMaskTest, RequestThatACoordinatorCannotDecodeIsNotAcknowledged) {
   RequestSpec reasoning_spec = MakeSpec(10);
-  reasoning_spec.parameters.reasoning_start = model::ReasoningStart::kInPrompt;
+  reasoning_spec.parameters.reasoning_start = text::ReasoningStart::kInPrompt;
   const std::string id = SubmitRequest(0, reasoning_spec, "key");
   StartFormerCoordinator(1);
   for (const bool is_stalled : {false, true}) {
@@ -365,7 +365,7 @@ TEST_P(UpgradeFromFirstMaskTest, RequestWaitsForTheDevicesBesideTheLastFormerVot
   RunFor(3);
   ASSERT_EQ(GetLog(0).GetStationStatus().coordinators[0].state, CoordinatorState::kPaused);
   std::vector<RequestSpec> specs = {MakeConstrainedSpec(kCurrentMaskVersion), MakeSpec(10)};
-  specs[1].parameters.reasoning_start = model::ReasoningStart::kInPrompt;
+  specs[1].parameters.reasoning_start = text::ReasoningStart::kInPrompt;
   std::vector<const Stream*> streams;
   for (const RequestSpec& spec : specs) {
     const Result<SharedRequest> request = AwaitReply(StartSubmission(1, spec));

@@ -10,7 +10,7 @@
 #include "coordinator/control/scheduling/owner_crashes.h"
 #include "coordinator/control/scheduling/pause_reasons.h"
 #include "coordinator/control/scheduling/retention_planner.h"
-#include "model/sampling/answer_grammar.h"
+#include "sampling/answer_grammar.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -37,10 +37,10 @@ void LogOwnerChange(const PlannedAssignment& plan) {
 // the commit of a former owner fail.
 void PlanMaskUpgrade(const RequestEntry& entry, store::Transaction& transaction) {
   RequestRecord request = *entry.record;
-  model::InferenceParameters& parameters = request.spec.parameters;
-  parameters.mask_version = model::InferenceParameters::kMaskVersion;
-  parameters.grammar = model::UpgradeGrammar(
-      parameters.grammar, model::DecodeResponseOptions(request.spec.api_options));
+  sampling::InferenceParameters& parameters = request.spec.parameters;
+  parameters.mask_version = sampling::InferenceParameters::kMaskVersion;
+  parameters.grammar = sampling::UpgradeGrammar(
+      parameters.grammar, sampling::DecodeResponseOptions(request.spec.api_options));
   entry.RequireSameAssignment(transaction);
   entry.RequireSameAnswer(transaction);
   transaction.puts.push_back(EncodeSpec(request));

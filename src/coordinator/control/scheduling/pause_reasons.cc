@@ -93,8 +93,8 @@ bool MustUpgradeMask(const RequestRecord& request, std::span<const CoordinatorVi
   if (!request.HasFormerMask() || !request.answer.empty()) return false;
   if (HasRetiredMask(request, views)) return true;
   // No answer starts on the last former coordinator, because a restart makes it forget its drain.
-  model::InferenceParameters upgraded = request.spec.parameters;
-  upgraded.mask_version = model::InferenceParameters::kMaskVersion;
+  sampling::InferenceParameters upgraded = request.spec.parameters;
+  upgraded.mask_version = sampling::InferenceParameters::kMaskVersion;
   size_t former_count = 0;
   bool has_usable_owner = false;
   for (const CoordinatorView& view : views) {

@@ -8,7 +8,7 @@ namespace codedlm::coordinator {
 
 uint64_t ComputeRecordChecksum(const RequestRecord& record) {
   const RequestSpec& spec = record.spec;
-  const std::string parameters = model::EncodeInferenceParameters(spec.parameters);
+  const std::string parameters = sampling::EncodeInferenceParameters(spec.parameters);
   const std::array scalars = {static_cast<uint32_t>(record.state),
                               record.cached_prompt_token_count};
   uint64_t checksum = 0;

@@ -9,7 +9,7 @@
 #include "base/digest.h"
 #include "coordinator/control/state/maintenance_record.h"
 #include "coordinator/generator/generator.h"
-#include "model/sampling/inference_parameters.h"
+#include "sampling/inference_parameters.h"
 
 namespace codedlm::coordinator {
 
@@ -29,7 +29,7 @@ struct RequestSpec {
   // For a submission: the body's digest in version 0.3.0 and earlier. The default is body_digest.
   std::optional<Digest> former_body_digest;
   std::vector<TokenId> prompt;
-  model::InferenceParameters parameters;
+  sampling::InferenceParameters parameters;
   std::string api_options;  // Opaque to the log: whatever the API needs to format the answer.
   // Only the connection that submitted the request can read it, so it is cancelled without a
   // reader.
@@ -54,7 +54,7 @@ struct RequestRecord {
   bool IsFinished() const { return state > RequestState::kRunning; }
   // Whether a coordinator of an earlier version has acknowledged it with a grammar.
   bool HasFormerMask() const {
-    return spec.parameters.mask_version < model::InferenceParameters::kMaskVersion;
+    return spec.parameters.mask_version < sampling::InferenceParameters::kMaskVersion;
   }
   // No upgraded coordinator can continue such an answer, so a drain lets it finish.
   bool HasFormerMaskTokens() const { return HasFormerMask() && !answer.empty(); }
@@ -74,7 +74,7 @@ struct RequestRecord {
   int64_t created_unix_seconds = 0;
   RequestState state = RequestState::kQueued;
   std::vector<TokenId> answer;  // The final token is committed together with the final state.
-  std::vector<model::TokenLogprob>
+  std::vector<sampling::TokenLogprob>
       logprobs;  // GetLogprobCount() entries for each token of `answer`.
   uint32_t cached_prompt_token_count = 0;
   std::optional<uint32_t> owner_id;

@@ -20,8 +20,8 @@ size_t EstimateRequestBytes(const RequestRecord& request) {
   const RequestSpec& spec = request.spec;
   size_t bytes = sizeof(RequestEntry) + sizeof(RequestRecord) + spec.api_options.size();
   bytes += (spec.prompt.size() + request.answer.size()) * sizeof(TokenId);
-  bytes += model::EncodeInferenceParameters(spec.parameters).size();
-  bytes += request.logprobs.size() * sizeof(model::TokenLogprob);
+  bytes += sampling::EncodeInferenceParameters(spec.parameters).size();
+  bytes += request.logprobs.size() * sizeof(sampling::TokenLogprob);
   return bytes;
 }
 

@@ -7,7 +7,7 @@
 #include "coordinator/control/state/stored_maintenance.pb.h"
 #include "coordinator/control/state/stored_records.pb.h"
 #include "coordinator/control/state/stored_spec.pb.h"
-#include "model/sampling/response_options.h"
+#include "sampling/response_options.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -108,12 +108,12 @@ store::Transaction::Put EncodeSpec(const RequestRecord& request) {
   value.set_user(spec.user);
   value.set_body_digest(std::string(ViewText(spec.body_digest)));
   value.mutable_prompt()->Add(spec.prompt.begin(), spec.prompt.end());
-  *value.mutable_unknown_fields() = model::EncodeInferenceParameters(spec.parameters);
+  *value.mutable_unknown_fields() = sampling::EncodeInferenceParameters(spec.parameters);
   value.set_api_options(spec.api_options);
   if (spec.is_bound_to_connection) value.set_is_bound_to_connection(true);
   value.set_model_digest(std::string(ViewText(request.model_digest)));
-  if (model::HasExtendedParameters(spec.parameters)) {
-    if (model::DecodeResponseOptions(spec.api_options).holds_tool_calls)
+  if (sampling::HasExtendedParameters(spec.parameters)) {
+    if (sampling::DecodeResponseOptions(spec.api_options).holds_tool_calls)
       value.set_holds_tool_calls(true);
     value.set_extended_model_digest(value.model_digest());
     value.set_model_digest(std::string(ViewText(ComputeDigest(request.model_digest))));
@@ -125,8 +125,8 @@ store::Transaction::Put EncodeSpec(const RequestRecord& request) {
 Status DecodeSpec(const store::KeyChange& change, RequestRecord& request) {
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::SpecValue>(change));
   const std::optional<Digest> body_digest = ReadDigest(value.body_digest());
-  Result<model::InferenceParameters> parameters =
-      model::DecodeInferenceParameters(value.unknown_fields());
+  Result<sampling::InferenceParameters> parameters =
+      sampling::DecodeInferenceParameters(value.unknown_fields());
   const bool is_extended = !value.extended_model_digest().empty();
   if (!parameters.IsOk() && !is_extended) return MakeDamageError(change);
   const std::optional<Digest> model_digest = ReadDigest(
@@ -190,7 +190,7 @@ Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
 
 store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const TokenId> answer,
-                                          std::span<const model::TokenLogprob> logprobs,
+                                          std::span<const sampling::TokenLogprob> logprobs,
                                           size_t token_index, uint32_t cached_prompt_token_count) {
   const size_t token_record_size = GetTokensPerRecord(request);
   const size_t first_index = token_index - token_index % token_record_size;
@@ -201,7 +201,7 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
   value.mutable_tokens()->Add(tokens.begin(), tokens.end());
   value.set_cached_prompt_token_count(cached_prompt_token_count);
   const size_t stride = request.spec.parameters.GetLogprobCount();
-  for (const model::TokenLogprob& entry :
+  for (const sampling::TokenLogprob& entry :
        logprobs.subspan(first_index * stride, tokens.size() * stride)) {
     value.add_logprob_tokens(entry.token);
     value.add_logprobs(entry.logprob);

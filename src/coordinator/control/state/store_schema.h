@@ -122,7 +122,7 @@ store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& 
 // Encodes the token record of `answer` that holds token `token_index`.
 store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const TokenId> answer,
-                                          std::span<const model::TokenLogprob> logprobs,
+                                          std::span<const sampling::TokenLogprob> logprobs,
                                           size_t token_index, uint32_t cached_prompt_token_count);
 store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
                                       std::string_view outcome_reason = {});

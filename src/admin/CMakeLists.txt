@@ -1,0 +1,3 @@
+codedlm_add_module(admin
+  DEPENDS codedlm_boards codedlm_client codedlm_cooperative codedlm_http codedlm_model codedlm_state
+          codedlm_station codedlm_store)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+
+#include "admin/restart_check.h"
+#include "client/station_client.h"
+
+// `timeout` is that of WaitForCompletion. A drain that fails is undone, unless it was in effect
+// before the call.
+
+namespace codedlm::admin {
+
+// Returns GET /v1/status, if possible of a coordinator that has the store and this version, or
+// else reports versions. That coordinator becomes the client's current one.
+Result<Json> FetchBestStatus(client::StationClient& client);
+// Makes coordinator `id` the client's current one. Keeps the current one if `id` does not answer.
+Status SelectCoordinatorById(client::StationClient& client, size_t id);
+
+// Waits until the board of `node` is safe to restart, and returns its nodes. A coordinator among
+// them is then drained.
+// With `may_upgrade`, it also waits for the answers that need the version of a coordinator that is
+// down, which takes the store.
+Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, Duration timeout,
+                               bool may_upgrade = false);
+// Waits until the coordinator owns no request, and no client waits on it. The last serving
+// one of an earlier version also finishes that version's constrained requests. One of version 0.1.0
+// cannot drain, and is left as it is.
+Status DrainCoordinator(client::StationClient client, size_t id, Duration timeout);
+// False if the coordinator does not answer.
+bool IsCoordinatorDrained(client::StationClient client, size_t id);
+// Ignores a coordinator that does not answer, because its restart ends the drain too.
+void EndCoordinatorDrain(client::StationClient client, size_t id);
+// Waits until no answer runs. New requests are acknowledged, and wait. In a station of mixed
+// versions, the coordinators that are not upgraded are also drained.
+// With `skips_paused_station`, it also succeeds if the station is paused and its store is
+// unavailable.
+Status DrainStation(client::StationClient& client, Duration timeout,
+                    bool skips_paused_station = false);
+// Starts the station's drain or restarts its 30 minutes, without waiting for the running answers.
+Status RenewStationDrain(client::StationClient& client);
+// Ends the drains of the station and of every reachable coordinator that can serve.
+// `selects_coordinator`, if given, limits those by their ids.
+Status ResumeStation(client::StationClient& client,
+                     const std::function<bool(size_t)>& selects_coordinator = nullptr);
+
+}  // namespace codedlm::admin

@@ -1,0 +1,245 @@
+#include "admin/registry_sync.h"
+
+#include <fmt/ranges.h>
+
+#include <future>
+#include <set>
+
+#include "base/base64.h"
+#include "client/station_client.h"
+#include "client/terminal_text.h"
+
+namespace codedlm::admin {
+namespace {
+
+// A board checks and commits about this many records well within the timeout of one call.
+constexpr size_t kRecordsPerCall = 256;
+
+constexpr std::string_view kRemovalMarkerFileName = "removal-confirmed";
+
+Result<Json> PostRegistryUpdate(client::StationClient& client,
+                                const cooperative::RegistryUpdate& update) {
+  const std::string body =
+      FormatJson({{"message", EncodeBase64(cooperative::EncodeRegistryUpdate(update))}});
+  return client.FetchJson({"POST", "/v1/registry", {}, body});
+}
+
+Status PostRemovalRecords(const station::StationDirectory& station,
+                          const std::set<std::string>& signed_records,
+                          const std::vector<cooperative::RegistryRecord>& former_records) {
+  constexpr std::string_view kMissingRecordMessage =
+      "its directory has no record of the removal to send, so switch the station off";
+  if (signed_records.empty()) return MakeError(StatusCode::kNotFound, "{}", kMissingRecordMessage);
+  CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
+                           client::StationClient::Create({station.GetPath()}));
+  std::vector<std::string> records(signed_records.begin(), signed_records.end());
+  // Versions up to 0.3.0 only store these.
+  for (const auto& record : former_records) records.push_back(record.signed_bytes);
+  CODEDLM_ASSIGN_OR_RETURN(const Json reply,
+                           PostRegistryUpdate(client, {.signed_records = records}));
+  const Json& is_removed = GetMember(reply, "is_station_removed");
+  if (is_removed == false) return MakeError(StatusCode::kNotFound, "{}", kMissingRecordMessage);
+  if (is_removed != true) {
+    return MakeError(StatusCode::kConflict, "its version ignores a removal; upgrade it");
+  }
+  return {};
+}
+
+// Sends the removals of all names that `station` has had, because it obeys only that of the name
+// in its configuration. `former_records` has one record for each of those names.
+Status DeliverRemoval(const station::StationDirectory& station,
+                      const std::set<std::string>& signed_records,
+                      const std::vector<cooperative::RegistryRecord>& former_records,
+                      bool resends_removals) {
+  // The marker lists what was confirmed, so it does not apply to a later removal of this station.
+  // After a single removal it is only the signed record, as in version 0.3.0.
+  std::set<std::string> marker_entries = signed_records;
+  if (former_records.size() > 1) {
+    for (const auto& record : former_records) marker_entries.insert(record.name);
+  }
+  const std::filesystem::path marker_file = station.GetPath() / kRemovalMarkerFileName;
+  const Result<Bytes> marker = ReadFile(marker_file);
+  const bool is_confirmed =
+      marker.IsOk() && std::ranges::all_of(marker_entries, [&](const std::string& entry) {
+        return ViewText(*marker).find(entry) != std::string_view::npos;
+      });
+  if (is_confirmed && !resends_removals) return {};
+  const Status status = PostRemovalRecords(station, signed_records, former_records);
+  // A station that has confirmed its removal may have been switched off or set up again since.
+  if (is_confirmed) return {};
+  CODEDLM_RETURN_IF_ERROR(status);
+  return WriteFileAtomically(marker_file,
+                             {ViewBytes(fmt::to_string(fmt::join(marker_entries, "\n")))});
+}
+
+// Returns the signed records of the station that `registry` may lack.
+Result<std::vector<std::string>> SynchronizeStation(const station::StationDirectory& station,
+                                                    const cooperative::RegistryRecord& record,
+                                                    const cooperative::Registry& registry) {
+  if (!station::MatchesRecord(station, record)) {
+    return MakeError(StatusCode::kNotFound,
+                     "{} is missing, or is that of another station; restore it from a later backup",
+                     station.GetPath().string());
+  }
+  CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
+                           client::StationClient::Create({station.GetPath()}));
+  CODEDLM_ASSIGN_OR_RETURN(const Json body, PostRegistryUpdate(client, {registry.GetSummary()}));
+  CODEDLM_ASSIGN_OR_RETURN(cooperative::RegistryUpdate reply,
+                           cooperative::DecodeRegistryUpdate(
+                               DecodeBase64(client::GetText(body, "message")).value_or("")));
+  // The records below would replace the last trace of a station that has lost its name. Saving that
+  // station changes the registry, so another round follows.
+  cooperative::Registry merged_registry = registry;
+  CODEDLM_RETURN_IF_ERROR(merged_registry.MergeRecords(reply.signed_records));
+  if (merged_registry.ListUnsignedFormerStations().size() >
+      registry.ListUnsignedFormerStations().size())
+    return std::move(reply.signed_records);
+  const auto buckets =
+      registry.ListDifferingBuckets(reply.summary.value_or(cooperative::RegistrySummary()));
+  std::vector<std::string> records;
+  for (const std::vector<std::string>& bucket : buckets) {
+    records.insert(records.end(), bucket.begin(), bucket.end());
+    if (records.size() < kRecordsPerCall && &bucket != &buckets.back()) continue;
+    CODEDLM_RETURN_IF_ERROR(
+        PostRegistryUpdate(client, {.signed_records = std::exchange(records, {})}).GetStatus());
+  }
+  return std::move(reply.signed_records);
+}
+
+// Sends the registry to each station that it lists, and merges the replies. A station in
+// `earlier_errors` keeps its error, and is not called again.
+SyncReport RunSyncRound(station::CooperativeRegistry& cooperative,
+                        const std::map<std::string, std::string>& earlier_errors) {
+  const cooperative::Registry snapshot = cooperative.GetRegistry();
+  SyncReport report;
+  std::map<std::string, std::future<Result<std::vector<std::string>>>> calls;
+  for (const cooperative::RegistryRecord& record :
+       snapshot.ListRecords(cooperative::kStationRecordPrefix)) {
+    if (record.is_revoked) continue;
+    const std::string name = record.GetSubject();
+    if (const auto error = earlier_errors.find(name); error != earlier_errors.end()) {
+      report.errors.insert(*error);
+      continue;
+    }
+    calls[name] =
+        std::async(std::launch::async, SynchronizeStation,
+                   cooperative.GetDirectory().GetStation(name), record, std::cref(snapshot));
+  }
+  for (auto& [name, call] : calls) {
+    const Result<std::vector<std::string>> records = call.get();
+    const Status status =
+        records.IsOk() ? cooperative.GetRegistry().MergeRecords(*records) : records.GetStatus();
+    if (status.IsOk()) {
+      ++report.confirmed_count;
+    } else {
+      report.errors[name] = status.GetMessage();
+    }
+  }
+  return report;
+}
+
+// Adds the stations that may accept member keys although no record of a station has their CA.
+void ReportUnlistedStations(station::CooperativeRegistry& cooperative, SyncReport& report) {
+  const cooperative::Registry& registry = cooperative.GetRegistry();
+  std::vector<cooperative::RegistryRecord> records =
+      registry.ListRecords(cooperative::kStationRecordPrefix);
+  for (auto& former : registry.ListRecords(cooperative::kFormerStationRecordPrefix)) {
+    const bool is_listed = std::ranges::count(records, former.coordinator_ca,
+                                              &cooperative::RegistryRecord::coordinator_ca) > 0;
+    if (!is_listed && !former.is_revoked) {
+      report.unlisted_errors[former.GetSubject()] = fmt::format(
+          "a copy of the directory has used its name for another station. Run `codedlm enroll` for "
+          "its directory, under another name if that is taken. If the station at {} is gone for "
+          "good, run `codedlm cooperative remove '{}'`",
+          former.coordinators.empty() ? "" : former.coordinators[0].host, former.GetSubject());
+    }
+    records.push_back(std::move(former));
+  }
+  for (const auto& entry : cooperative.GetDirectory().ListStations()) {
+    if (!report.errors.contains(entry.first) &&
+        std::ranges::none_of(records, [&](const auto& record) {
+          return station::MatchesRecord(entry.second, record);
+        })) {
+      report.unlisted_errors[entry.first] =
+          "the registry does not list it. Run `codedlm enroll` for its directory, or move that out "
+          "of stations/ if it is no member";
+    }
+  }
+}
+
+// Adds the removed stations that have not confirmed their removal, by the name of the directory.
+void DeliverRemovals(station::CooperativeRegistry& cooperative, bool resends_removals,
+                     SyncReport& report) {
+  const cooperative::Registry& registry = cooperative.GetRegistry();
+  std::map<std::string, std::future<Status>> removals;
+  auto stations = cooperative.GetDirectory().ListStations();
+  // ListStations omits a directory without station.toml, whose removal must be reported too.
+  for (const auto& record : registry.ListRecords(cooperative::kStationRecordPrefix)) {
+    stations.emplace(record.GetSubject(),
+                     cooperative.GetDirectory().GetStation(record.GetSubject()));
+  }
+  for (const auto& [name, station] : stations) {
+    const auto former_records = station::ListMatchingRecords(
+        station, registry, cooperative::kFormerStationRecordPrefix, /*is_revoked=*/true);
+    if (former_records.empty()) continue;
+    // A removed station may have been enrolled again under another name.
+    const auto active_records = station::ListMatchingRecords(
+        station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false);
+    if (!active_records.empty() && !station::WasStationRemoved(station, registry)) continue;
+    removals[name] = std::async(std::launch::async, DeliverRemoval, station,
+                                station::SaveRemovalRecords(station, registry), former_records,
+                                resends_removals);
+  }
+  for (auto& [name, removal] : removals) {
+    const Status status = removal.get();
+    if (!status.IsOk()) report.removal_errors[name] = status.GetMessage();
+  }
+}
+
+}  // namespace
+
+Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative,
+                                       bool resends_removals) {
+  CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
+  // A reply can replace the record of a removal with that of the station's successor.
+  cooperative.SaveAllRemovalRecords();
+  SyncReport report;
+  // A round confirms only the records that it sent, so those from its replies need another round.
+  for (bool has_changed = true; has_changed;) {
+    const cooperative::RegistrySummary sent_summary = cooperative.GetRegistry().GetSummary();
+    report = RunSyncRound(cooperative, report.errors);
+    CODEDLM_RETURN_IF_ERROR(cooperative.RenewRevocations());
+    CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
+    has_changed = cooperative.GetRegistry().GetSummary() != sent_summary;
+  }
+  ReportUnlistedStations(cooperative, report);
+  // These come second, because the replies may contain removals that a restored backup lacks.
+  DeliverRemovals(cooperative, resends_removals, report);
+  return report;
+}
+
+std::string FormatSyncReport(const SyncReport& report) {
+  std::string text =
+      fmt::format("{} of {} stations have the current registry.\n", report.confirmed_count,
+                  report.confirmed_count + report.errors.size() + report.unlisted_errors.size());
+  for (const auto& [name, error] : report.errors) {
+    text += fmt::format("Pending at {}: {}\n", name, error);
+  }
+  if (report.confirmed_count > 0 && !report.errors.empty()) {
+    text += "A pending station gets the registry as soon as it reaches another station.\n";
+  }
+  for (const auto& [name, error] : report.unlisted_errors) {
+    text += fmt::format("Station {} gets no revocations: {}.\n", name, error);
+  }
+  for (const auto& [name, error] : report.removal_errors) {
+    text += fmt::format(
+        "The removed station {0} still accepts member keys, revoked ones too: {1}\n"
+        "No other station will tell it. Run `codedlm cooperative sync` when it is reachable, or "
+        "move "
+        "stations/{0} out of the cooperative's directory if it is gone for good.\n",
+        name, error);
+  }
+  return client::ReplaceControlCharacters(text);
+}
+
+}  // namespace codedlm::admin

@@ -1,0 +1,196 @@
+#include "admin/restart_check.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/version.h"
+#include "client/station_client.h"
+#include "coordinator/control/state/maintenance_record.h"
+#include "store/key_value_store.h"
+
+namespace codedlm::admin {
+namespace {
+
+bool HasNode(const StatusNodes& nodes, StatusNode node) {
+  return std::ranges::count(nodes, node) > 0;
+}
+
+bool HasFullDisk(const Json& coordinator) {
+  const Json& free_bytes = GetMember(coordinator, "disk_free_bytes");
+  return free_bytes.is_number() && free_bytes < coordinator::kFullDiskBytes;
+}
+
+StatusNodes ListRemainingNodes(const Json& status, bool are_coordinators,
+                               const StatusNodes& stopped_nodes) {
+  StatusNodes nodes = ListStatusNodes(status);
+  std::erase_if(nodes, [&](StatusNode node) {
+    return node.is_coordinator != are_coordinators || HasNode(stopped_nodes, node);
+  });
+  return nodes;
+}
+
+bool IsPausedWithFormerVersion(const Json& status, StatusNode node) {
+  return node.GetState(status) == "paused" &&
+         client::GetText(node.GetEntry(status), "version") != GetVersion();
+}
+
+std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
+                                    const StatusNodes& stopped_nodes) {
+  const size_t voter_count = store::GetVoterCount(status.at("coordinators").size());
+  if (node.id == 0 && voter_count == 1) return "it holds the only copy of the store";
+  if (std::string obstacle = FindStoreObstacle(status, node.id); !obstacle.empty()) return obstacle;
+  if (!std::ranges::all_of(stopped_nodes, [&](StatusNode other) {
+        return other == node || !other.is_coordinator;
+      })) {
+    return "it runs several coordinators";
+  }
+  bool has_successor = false;
+  for (const StatusNode other : ListRemainingNodes(status, true, stopped_nodes)) {
+    // Such coordinators stay drained after the upgrade of the devices. They serve nothing, so two
+    // may stop together unless both are voters.
+    if (IsPausedWithFormerVersion(status, node) && IsPausedWithFormerVersion(status, other) &&
+        std::max(node.id, other.id) >= voter_count) {
+      continue;
+    }
+    if (other.IsDrained(status)) {
+      return other.GetName() + " is drained; restart it first, or run 'codedlm resume'";
+    }
+    has_successor |= other.IsServing(status);
+  }
+  return has_successor || !node.IsServing(status) ? "" : "no other coordinator can answer";
+}
+
+std::string FindDeviceObstacle(const Json& status, const StatusNodes& stopped_nodes) {
+  const int64_t excluded_count = std::ranges::count_if(
+      status.at("devices"), [](const Json& device) { return device.at("state") == "excluded"; });
+  const Json& code = status.at("code");
+  const int64_t liar_count = std::max<int64_t>(0, code.at("f").get<int64_t>() - excluded_count);
+  const int64_t required_count = code.at("k").get<int64_t>() + 2 * liar_count;
+  int64_t remaining_count = 0;
+  for (const StatusNode owner : ListRemainingNodes(status, true, stopped_nodes)) {
+    if (!owner.IsServing(status)) continue;
+    // In a station of mixed versions, a coordinator can use only the devices of its own protocol.
+    const Json& usable_ids = GetMember(owner.GetEntry(status), "ready_devices");
+    const int64_t count = std::ranges::count_if(
+        ListRemainingNodes(status, false, stopped_nodes), [&](StatusNode device) {
+          return device.GetState(status) == "ready" &&
+                 (usable_ids.is_null() ||
+                  std::count(usable_ids.begin(), usable_ids.end(), device.id) > 0);
+        });
+    remaining_count = std::max(remaining_count, count);
+  }
+  if (remaining_count >= required_count) return {};
+  return fmt::format("{} ready devices would remain, and answers beside {} liars need {}",
+                     remaining_count, liar_count, required_count);
+}
+
+// Without one of its voters, the store acknowledges a request only after n - k + 1 devices have.
+std::string FindWitnessObstacle(const Json& status, const StatusNodes& stopped_nodes) {
+  const auto count_in_contact = [&](bool are_coordinators, size_t id_limit) {
+    return std::ranges::count_if(
+        ListRemainingNodes(status, are_coordinators, stopped_nodes),
+        [&](StatusNode node) { return node.id < id_limit && node.IsInContact(status); });
+  };
+  const int64_t voter_count = store::GetVoterCount(status.at("coordinators").size());
+  const int64_t device_count = status.at("code").at("n");
+  const int64_t required_count = device_count - status.at("code").at("k").get<int64_t>() + 1;
+  const int64_t witness_count = count_in_contact(false, device_count);
+  // Without a model, the station has no connection to its devices and acknowledges nothing.
+  if (count_in_contact(true, voter_count) == voter_count || witness_count >= required_count ||
+      client::GetText(status.at("model"), "digest").empty()) {
+    return {};
+  }
+  return fmt::format("with a coordinator down, {} devices must confirm a request, but {} would",
+                     required_count, witness_count);
+}
+
+}  // namespace
+
+std::string StatusNode::GetName() const {
+  return fmt::format("{} {}", is_coordinator ? "coordinator" : "device", id);
+}
+
+bool StatusNode::IsInContact(const Json& status) const {
+  const Json& seconds = GetMember(GetEntry(status), "last_contact_seconds");
+  return GetState(status) != "unavailable" ||
+         (!is_coordinator && seconds.is_number() && seconds < 1);
+}
+
+bool StatusNode::IsServing(const Json& status) const {
+  const std::string state = GetState(status);
+  return state == "ready" || state == "impaired" || state == "rebuilding";
+}
+
+bool StatusNode::IsDrained(const Json& status) const {
+  // Version 0.3.0 and earlier report a drain only as the reason of a state.
+  return GetMember(GetEntry(status), "is_drained") == true ||
+         client::GetText(GetEntry(status), "reason") == coordinator::kDrainedReason;
+}
+
+StatusNodes ListStatusNodes(const Json& status) {
+  StatusNodes nodes;
+  for (const bool is_coordinator : {true, false}) {
+    for (StatusNode node{is_coordinator}; node.id < status.at(node.GetListName()).size();
+         ++node.id) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+StatusNodes ListBoardNodes(const Json& status, StatusNode node) {
+  // The address also finds nodes that share a host without the layout saying so. Loopback addresses
+  // are those of `codedlm up`, whose nodes stand for separate boards.
+  const auto has_same = [&](StatusNode other, const char* key) {
+    const std::string text = client::GetText(node.GetEntry(status), key);
+    return !text.empty() && !net::IsLoopbackHost(text) &&
+           client::GetText(other.GetEntry(status), key) == text;
+  };
+  StatusNodes nodes = ListStatusNodes(status);
+  std::erase_if(nodes, [&](StatusNode other) {
+    return other != node && !has_same(other, "board") && !has_same(other, "address");
+  });
+  return nodes;
+}
+
+std::string JoinNodeNames(const StatusNodes& nodes) {
+  std::vector<std::string> names;
+  names.reserve(nodes.size());
+  for (const StatusNode node : nodes) names.push_back(node.GetName());
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::string FindStoreObstacle(const Json& status, size_t coordinator_id) {
+  const Json& coordinators = status.at("coordinators");
+  const size_t voter_count = store::GetVoterCount(coordinators.size());
+  for (size_t id = 0; coordinator_id < voter_count && id < voter_count; ++id) {
+    const std::string state = coordinators.at(id).at("state");
+    if (id != coordinator_id && (state == "unavailable" || state == "recovering")) {
+      return fmt::format("the store would lose its majority, because coordinator {} is {}", id,
+                         state);
+    }
+    if (HasFullDisk(coordinators.at(id)) && !HasFullDisk(coordinators.at(coordinator_id))) {
+      return fmt::format(
+          "the store would refuse new requests, because coordinator {} has a full disk", id);
+    }
+  }
+  return {};
+}
+
+std::string FindRestartObstacle(const Json& status, const StatusNodes& nodes) {
+  for (const StatusNode node : nodes) {
+    const std::string state = node.GetState(status);
+    if (state == "unavailable") continue;
+    std::string obstacle = node.is_coordinator   ? FindCoordinatorObstacle(status, node, nodes)
+                           : state == "excluded" ? ""
+                                                 : FindDeviceObstacle(status, nodes);
+    if (obstacle.empty()) obstacle = FindWitnessObstacle(status, nodes);
+    if (obstacle.empty()) continue;
+    return fmt::format("the board of {} is not safe to restart: {}", JoinNodeNames(nodes),
+                       obstacle);
+  }
+  return {};
+}
+
+}  // namespace codedlm::admin

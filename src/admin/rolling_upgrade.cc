@@ -1,0 +1,263 @@
+#include "admin/rolling_upgrade.h"
+
+#include <algorithm>
+#include <future>
+#include <map>
+
+#include "admin/drain.h"
+#include "admin/progress_wait.h"
+
+namespace codedlm::admin {
+namespace {
+
+// An obstacle that lasts this long while no node recovers will not end by itself. Devices reconnect
+// to a restarted coordinator within this time.
+constexpr Duration kUpgradeSettleTime = std::chrono::seconds(8);
+
+constexpr StatusNode kFirstCoordinator{/*is_coordinator=*/true, /*id=*/0};
+
+std::string GetNodeText(const Json& status, StatusNode node, std::string_view key) {
+  return client::GetText(node.GetEntry(status), key);
+}
+
+Result<std::string> FindNodeAddress(const Json& status, StatusNode node) {
+  if (std::string address = GetNodeText(status, node, "address"); !address.empty()) return address;
+  // Version 0.1.0 reports only the URLs of coordinators.
+  const Result<net::ServerUrl> url = net::ParseServerUrl(GetNodeText(status, node, "url"));
+  if (url.IsOk()) return url->endpoint.host;
+  return MakeError(StatusCode::kNotFound, "the station reports no address of {}", node.GetName());
+}
+
+class RollingUpgrade {
+ public:
+  RollingUpgrade(client::StationClient& client, const UpgradeOptions& options)
+      : client_(client), options_(options) {}
+
+  Status UpgradeAllNodes() {
+    CODEDLM_RETURN_IF_ERROR(UpdateStatus());
+    // A board that fails halfway could leave neither version enough devices.
+    StatusNodes checked_nodes = ListOutdatedNodes();
+    std::erase_if(checked_nodes, [this](StatusNode node) {
+      return !node.IsInContact(status_) || !FindNodeAddress(status_, node).IsOk();
+    });
+    CODEDLM_RETURN_IF_ERROR(
+        RunOnBoards(checked_nodes, options_.check_login).AddContext("no board was changed"));
+    // A drain of a partly upgraded station is that of an interrupted run.
+    must_resume_ = IsStationDrained() && IsUpgraded(kFirstCoordinator) && !checked_nodes.empty();
+    if (must_resume_)
+      PrintProgress("the station is partly upgraded, so this command ends its drain");
+    if (Status status = UpgradeReachableNodes(); !status.IsOk()) {
+      if (UpdateStatus().IsOk()) static_cast<void>(ResumeIfServing());
+      if (must_resume_) {
+        PrintProgress("the station stays drained for 30 minutes; run this command again");
+      }
+      return status;
+    }
+    if (must_resume_) {
+      const auto resume_station = [this]() -> Result<std::string> {
+        CODEDLM_RETURN_IF_ERROR(EndDrains());
+        return std::string();
+      };
+      CODEDLM_RETURN_IF_ERROR(WaitForCompletion(options_.timeout, resume_station));
+    } else if (IsStationDrained()) {
+      PrintProgress("the station was drained before the upgrade; run 'codedlm resume'");
+    }
+    const StatusNodes remaining_nodes = ListOutdatedNodes();
+    if (remaining_nodes.empty()) return {};
+    return MakeError(StatusCode::kUnavailable,
+                     "these nodes are unavailable, and all others have version {}: {}",
+                     options_.version, JoinNodeNames(remaining_nodes));
+  }
+
+ private:
+  Status UpdateStatus() {
+    CODEDLM_ASSIGN_OR_RETURN(status_, FetchBestStatus(client_));
+    return {};
+  }
+
+  Status UpgradeReachableNodes() {
+    while (true) {
+      StatusNodes nodes;
+      settle_start_time_ = std::chrono::steady_clock::now();
+      CODEDLM_RETURN_IF_ERROR(
+          WaitForCompletion(options_.timeout, [&] { return SelectNodes(nodes); }));
+      if (nodes.empty()) return {};
+      CODEDLM_RETURN_IF_ERROR(UpgradeNodes(nodes));
+    }
+  }
+
+  bool IsStationDrained() {
+    const Result<Json> state = client_.FetchJson({.path = "/v1/maintenance"});
+    return state.IsOk() && state->at("is_station_drained") == true;
+  }
+
+  bool HasServingCoordinator() const {
+    return std::ranges::any_of(ListStatusNodes(status_), [this](StatusNode node) {
+      return node.is_coordinator && node.IsServing(status_);
+    });
+  }
+
+  // No run of this command drains an upgraded coordinator, so such a drain is the operator's.
+  Status EndDrains() {
+    return ResumeStation(client_, [this](size_t id) {
+      return !IsUpgraded({/*is_coordinator=*/true, id});
+    });
+  }
+
+  // Without the drain, the waiting requests would be refused while no version has enough devices.
+  Status ResumeIfServing() {
+    if (!must_resume_ || !HasServingCoordinator()) return {};
+    CODEDLM_RETURN_IF_ERROR(EndDrains());
+    must_resume_ = false;
+    return {};
+  }
+
+  // A station without a serving coordinator needs a drain, and its devices before anything else.
+  std::string FindUpgradeObstacle(const StatusNodes& nodes) const {
+    if (IsUpgraded(kFirstCoordinator) && !HasServingCoordinator())
+      return "no coordinator can answer";
+    return FindRestartObstacle(status_, nodes);
+  }
+
+  std::string GetState(StatusNode node) const { return node.GetState(status_); }
+
+  bool IsUpgraded(StatusNode node) const {
+    return GetNodeText(status_, node, "version") == options_.version;
+  }
+
+  StatusNodes ListOutdatedNodes() const {
+    StatusNodes nodes = ListStatusNodes(status_);
+    std::erase_if(nodes, [this](StatusNode node) {
+      return IsUpgraded(node) || GetState(node) == "excluded";
+    });
+    return nodes;
+  }
+
+  // As the `poll` of WaitForCompletion. Coordinator 0 is first, because it assigns the requests.
+  Result<std::string> SelectNodes(StatusNodes& selected_nodes) {
+    CODEDLM_RETURN_IF_ERROR(UpdateStatus());
+    CODEDLM_RETURN_IF_ERROR(ResumeIfServing());
+    StatusNodes nodes = ListOutdatedNodes();
+    if (nodes.empty()) return std::string();
+    std::string obstacle = "waiting for " + JoinNodeNames(nodes);
+    std::erase_if(nodes, [this](StatusNode node) { return !node.IsInContact(status_); });
+    // Upgraded devices may be useless to the coordinators, so all of those must be able to follow.
+    for (const StatusNode node : nodes) {
+      if (node.is_coordinator && !FindStoreObstacle(status_, node.id).empty())
+        return FindRestartObstacle(status_, {node});
+    }
+    // Devices wait for coordinator 0 even if it is never safe to restart, as the only voter.
+    if (!nodes.empty() && nodes.front() == kFirstCoordinator)
+      std::erase_if(nodes, [](StatusNode node) { return !node.is_coordinator; });
+    for (const StatusNode node : nodes) {
+      obstacle = FindUpgradeObstacle(ListBoardNodes(status_, node));
+      if (!obstacle.empty()) continue;
+      selected_nodes = ListBoardNodes(status_, node);
+      return std::string();
+    }
+    const TimePoint time = std::chrono::steady_clock::now();
+    if (std::ranges::any_of(ListStatusNodes(status_), [this](StatusNode node) {
+          return GetState(node) == "rebuilding" || GetState(node) == "recovering";
+        })) {
+      settle_start_time_ = time;
+    }
+    if (time - settle_start_time_ < kUpgradeSettleTime) return obstacle;
+    if (!nodes.empty()) selected_nodes = SelectUnsafeNodes(nodes);
+    return std::string();
+  }
+
+  StatusNodes SelectUnsafeNodes(const StatusNodes& nodes) const {
+    StatusNodes devices = nodes;
+    std::erase_if(devices, [this](StatusNode node) {
+      return ListBoardNodes(status_, node).front().is_coordinator;
+    });
+    const bool can_drain_station = IsUpgraded(kFirstCoordinator);
+    return can_drain_station && !devices.empty() ? devices : ListBoardNodes(status_, nodes.front());
+  }
+
+  Status UpgradeNodes(const StatusNodes& nodes) {
+    const bool is_safe = FindUpgradeObstacle(nodes).empty();
+    const StatusNode first = nodes.front();
+    if (first.is_coordinator) {
+      CODEDLM_RETURN_IF_ERROR(
+          is_safe ? DrainBoard(client_, first, options_.timeout, /*may_upgrade=*/true).GetStatus()
+                  : DrainCoordinator(client_, first.id, options_.timeout));
+    }
+    Status status;
+    // The device on a coordinator's board can also be the one that its version needs.
+    if (!is_safe && IsUpgraded(kFirstCoordinator) && !nodes.back().is_coordinator) {
+      PrintProgress(
+          "the station is drained for the remaining devices; new requests wait meanwhile");
+      const bool was_drained = IsStationDrained();
+      status = DrainStation(client_, options_.timeout);
+      must_resume_ |= status.IsOk() && !was_drained;
+    }
+    if (status.IsOk()) status = InstallPackages(nodes);
+    if (!status.IsOk() && first.is_coordinator) EndCoordinatorDrain(client_, first.id);
+    return status;
+  }
+
+  Status RunOnBoards(const StatusNodes& nodes,
+                     const std::function<Status(const std::string&)>& action) const {
+    std::map<std::string, std::future<Status>> results;  // By address.
+    for (const StatusNode node : nodes) {
+      CODEDLM_ASSIGN_OR_RETURN(const std::string address, FindNodeAddress(status_, node));
+      if (!results.contains(address))
+        results[address] = std::async(std::launch::async, action, address);
+    }
+    for (auto& [address, result] : results) CODEDLM_RETURN_IF_ERROR(result.get());
+    return {};
+  }
+
+  Status InstallPackages(const StatusNodes& nodes) {
+    PrintProgress("upgrading " + JoinNodeNames(nodes));
+    // The nodes of one board can have different addresses.
+    StatusNodes first_nodes;
+    StatusNodes other_nodes;
+    for (const StatusNode node : nodes) {
+      const bool is_first =
+          *std::ranges::find_first_of(nodes, ListBoardNodes(status_, node)) == node;
+      (is_first ? first_nodes : other_nodes).push_back(node);
+    }
+    CODEDLM_RETURN_IF_ERROR(RunOnBoards(first_nodes, options_.install_package));
+    CODEDLM_RETURN_IF_ERROR(WaitForReturn(first_nodes));
+    // A node that has not restarted with its board is on another host than the layout says.
+    std::erase_if(other_nodes, [this](StatusNode node) {
+      return !node.IsInContact(status_) || IsUpgraded(node) || GetState(node) == "excluded";
+    });
+    CODEDLM_RETURN_IF_ERROR(RunOnBoards(other_nodes, options_.install_package));
+    return WaitForReturn(nodes);
+  }
+
+  Status WaitForReturn(const StatusNodes& nodes) {
+    return WaitForCompletion(options_.timeout, [&]() -> Result<std::string> {
+      CODEDLM_RETURN_IF_ERROR(UpdateStatus());
+      StatusNodes pending_nodes = nodes;
+      std::erase_if(pending_nodes, [this](StatusNode node) { return HasReturned(node); });
+      if (pending_nodes.empty()) return std::string();
+      return fmt::format("waiting for {} to return with version {}", JoinNodeNames(pending_nodes),
+                         options_.version);
+    });
+  }
+
+  // A coordinator is paused until enough devices have its protocol.
+  bool HasReturned(StatusNode node) const {
+    const std::string state = GetState(node);
+    return state == "excluded" || (IsUpgraded(node) && state != "unavailable" &&
+                                   state != "recovering" && state != "rebuilding");
+  }
+
+  client::StationClient& client_;
+  const UpgradeOptions& options_;
+  Json status_;
+  TimePoint settle_start_time_;
+  bool must_resume_ = false;  // Whether the station has a drain of this command.
+};
+
+}  // namespace
+
+Status UpgradeStation(client::StationClient& client, const UpgradeOptions& options) {
+  return RollingUpgrade(client, options).UpgradeAllNodes();
+}
+
+}  // namespace codedlm::admin

@@ -1,2 +1,0 @@
-codedlm_add_module(maintenance
-  DEPENDS codedlm_boards codedlm_client codedlm_model codedlm_state codedlm_station codedlm_store)

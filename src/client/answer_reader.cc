@@ -1,0 +1,68 @@
+#include "client/answer_reader.h"
+
+#include <optional>
+
+#include "client/failover_call.h"
+
+namespace codedlm::client {
+namespace {
+
+// After an interruption, a submission continues for this time, because DELETE needs its id.
+constexpr auto kInterruptedSubmissionTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+Result<std::string> ReadAnswer(StationClient& client, const std::string& path, const Json& body,
+                               const AnswerListener& listener, Duration retry_timeout) {
+  bool is_acknowledged = false;
+  std::optional<std::chrono::steady_clock::time_point> submission_deadline;
+  const auto should_end_call = [&](const FailoverCall& call) {
+    if (!listener.is_interrupted()) return false;
+    if (is_acknowledged || !call.MayBeCommitted()) return true;
+    const auto now = std::chrono::steady_clock::now();
+    if (!submission_deadline) {
+      submission_deadline = now + kInterruptedSubmissionTimeout;
+      listener.on_notice("waiting for the request's id to cancel it; a second Ctrl-C exits");
+    }
+    return now >= *submission_deadline;
+  };
+  FailoverCall call(
+      client,
+      client.AuthorizeRequest(
+          {"POST", path, {{"idempotency-key", DrawIdempotencyKey()}}, FormatJson(body)}),
+      {.retry_timeout = retry_timeout,
+       .retries_overload = true,
+       .on_notice = listener.on_notice,
+       .is_interrupted = [&] { return should_end_call(call); }});
+  Result<net::HttpResponse> submission = call.FetchResponse();
+  is_acknowledged = call.HasStream();
+  if (!is_acknowledged && listener.is_interrupted()) {
+    if (!call.MayBeCommitted())
+      return MakeError(StatusCode::kConflict, "interrupted before the request was accepted");
+    return MakeError(StatusCode::kConflict,
+                     "interrupted without an acknowledgement; the request may still run");
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const net::HttpResponse response, std::move(submission));
+  if (!is_acknowledged) return ConvertErrorResponse(response, client.GetCurrentUrl());
+  const std::string request_id(net::GetHeader(response.headers, "x-request-id"));
+  Status outcome;
+  const Status status = call.ReadStream([&](const StreamEvent& event) {
+    if (event.is_comment) return listener.on_comment(event.data);
+    if (event.data == kDoneEventData) return;
+    const Json chunk = *ParseJsonObject(event.data);
+    if (!chunk.contains("error")) return listener.on_chunk(chunk);
+    outcome = MakeError(StatusCode::kConflict, "the answer is incomplete: {}",
+                        GetErrorMessage(event.data));
+  });
+  if (!status.IsOk() && listener.is_interrupted()) {
+    CODEDLM_RETURN_IF_ERROR(client.FetchJson({"DELETE", "/v1/requests/" + request_id})
+                                .GetStatus()
+                                .AddContext("cannot cancel request " + request_id));
+    return MakeError(StatusCode::kConflict, "interrupted; the answer is incomplete");
+  }
+  CODEDLM_RETURN_IF_ERROR(status.AddContext("lost request " + request_id));
+  CODEDLM_RETURN_IF_ERROR(outcome);
+  return request_id;
+}
+
+}  // namespace codedlm::client

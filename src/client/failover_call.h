@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/event_stream_parser.h"
+#include "client/station_client.h"
+
+namespace codedlm::client {
+
+struct FailoverOptions {
+  // How long to go on after the first of a series of failures. Each coordinator is tried at least
+  // once.
+  Duration retry_timeout{};
+  bool retries_overload = false;  // Whether a 429 for the first request is retried.
+  // Gets one line at the start of each series of failures.
+  std::function<void(std::string_view notice)> on_notice = [](std::string_view) {};
+  // Polled at least every few seconds.
+  std::function<bool()> is_interrupted;
+};
+
+// One blocking API call that moves to another coordinator when its own fails. The request carries
+// its own API key, and must be safe to repeat.
+class FailoverCall {
+ public:
+  // `client` supplies the coordinators, and is left at the last one that was tried.
+  FailoverCall(StationClient& client, net::HttpRequest request, FailoverOptions options);
+
+  // Returns the first response that is not worth a retry, or else the last one. The body is read,
+  // unless the response starts a stream. Fails if there is no response.
+  Result<net::HttpResponse> FetchResponse();
+  bool HasStream() const { return stream_ != nullptr; }
+  // False before the first attempt, and between attempts that have all got a 429.
+  bool MayBeCommitted() const { return may_be_committed_; }
+  // Gives `on_event` the stream's comments, and each event exactly once, through [DONE] or an
+  // error event. Fails if the stream cannot be resumed.
+  Status ReadStream(const std::function<void(const StreamEvent&)>& on_event);
+
+ private:
+  Result<net::HttpResponse> FetchResponseOnce();
+  // Succeeds once the stream has ended with an outcome.
+  Status ReadEvents(const std::function<void(const StreamEvent&)>& on_event);
+  bool IsWorthRetrying(const net::HttpResponse& response) const;
+  // Returns false if the retries are used up.
+  bool PrepareRetry(const Status& failure);
+
+  StationClient& client_;
+  net::HttpRequest request_;  // Once a stream has started, its resumption.
+  FailoverOptions options_;
+  std::unique_ptr<net::HttpCall> stream_;
+  bool is_acknowledged_ = false;
+  bool may_be_committed_ = false;
+  size_t failure_count_ = 0;  // Since a coordinator last served the call.
+  size_t gone_count_ = 0;     // Of consecutive responses with status 410.
+  std::chrono::steady_clock::time_point first_failure_time_;
+};
+
+// Returns a random value for the header Idempotency-Key.
+std::string DrawIdempotencyKey();
+
+}  // namespace codedlm::client

@@ -1,0 +1,202 @@
+#include "client/station_client.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
+#include <ctime>
+
+#include "base/file.h"
+#include "base/utf8.h"
+#include "station/station_directory.h"
+
+namespace codedlm::client {
+namespace {
+
+constexpr size_t kMaxJsonBytes = 16 << 20;
+constexpr auto kCallTimeout = std::chrono::seconds(5);
+
+StatusCode ConvertHttpStatus(unsigned status) {
+  if (status == 401 || status == 403) return StatusCode::kPermissionDenied;
+  if (status == 404) return StatusCode::kNotFound;
+  if (status == 409) return StatusCode::kConflict;
+  if (status == 429) return StatusCode::kResourceExhausted;
+  if (status >= 502 && status <= 504) return StatusCode::kUnavailable;
+  return status < 500 ? StatusCode::kInvalidArgument : StatusCode::kIoError;
+}
+
+Result<std::string> ReadKeyFile(const std::filesystem::path& path) {
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes bytes, ReadFile(path));
+  return boost::algorithm::trim_copy(std::string(SkipByteOrderMark(ViewText(bytes))));
+}
+
+std::vector<std::string> ListCoordinatorUrls(const Json& station) {
+  std::vector<std::string> urls;
+  for (const Json& coordinator : GetMember(station, "coordinators")) {
+    urls.push_back(GetText(coordinator, "url"));
+  }
+  return urls;
+}
+
+}  // namespace
+
+std::string GetText(const Json& object, std::string_view key) {
+  const Json& value = GetMember(object, key);
+  return value.is_string() ? value.get<std::string>() : std::string();
+}
+
+std::string GetErrorMessage(std::string_view body) {
+  const Result<Json> json = ParseJsonObject(body);
+  const std::string message = json.IsOk() ? GetText(GetMember(*json, "error"), "message") : "";
+  return message.empty() ? AbbreviateJson(body) : message;
+}
+
+Status ConvertErrorResponse(const net::HttpResponse& response, const net::ServerUrl& url) {
+  return MakeError(ConvertHttpStatus(response.status), "{} (HTTP {} from {})",
+                   GetErrorMessage(response.body), response.status, net::FormatServerUrl(url));
+}
+
+Result<StationClient> StationClient::Create(const StationLocation& location) {
+  StationClient client;
+  if (!location.directory.empty()) {
+    CODEDLM_RETURN_IF_ERROR(client.ReadStationDirectory(location.directory));
+  }
+  if (!location.urls.empty()) CODEDLM_RETURN_IF_ERROR(client.SetUrls(location.urls));
+  if (!location.api_key.empty()) client.api_key_ = location.api_key;
+  if (!location.api_key_file.empty()) {
+    CODEDLM_ASSIGN_OR_RETURN(client.api_key_, ReadKeyFile(location.api_key_file));
+  }
+  if (!location.api_key.empty() || !location.api_key_file.empty()) client.alternative_keys_.clear();
+  client.has_directory_ca_ = location.ca_file.empty();
+  if (!location.ca_file.empty()) client.ca_file_ = location.ca_file;
+  if (client.urls_.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "name the station with --directory or --url");
+  }
+  if (client.api_key_.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "give an API key with --api-key-file, --api-key or CODEDLM_API_KEY");
+  }
+  if (!std::ranges::all_of(client.api_key_, [](char byte) { return byte > ' ' && byte <= '~'; })) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the API key must be printable ASCII without spaces");
+  }
+  client.discovers_urls_ = client.urls_.size() == 1;
+  return client;
+}
+
+Status StationClient::ReadStationDirectory(const std::filesystem::path& directory) {
+  const std::filesystem::path cluster_file = directory / "cluster.json";
+  if (std::filesystem::exists(cluster_file)) {
+    CODEDLM_ASSIGN_OR_RETURN(const Bytes bytes, ReadFile(cluster_file));
+    const Result<Json> cluster = ParseJsonObject(ViewText(bytes));
+    CODEDLM_RETURN_IF_ERROR(cluster.GetStatus().AddContext(cluster_file.string()));
+    api_key_ = GetText(*cluster, "api_key");
+    ca_file_ = GetText(*cluster, "ca_file");
+    return SetUrls(ListCoordinatorUrls(*cluster)).AddContext(cluster_file.string());
+  }
+  const station::StationDirectory station(directory);
+  if (!station.HasStation()) {
+    return MakeError(StatusCode::kNotFound,
+                     "{} has no station: create one with 'codedlm up' or 'codedlm init'",
+                     directory.string());
+  }
+  CODEDLM_ASSIGN_OR_RETURN(
+      const station::CoordinatorConfig config,
+      station::LoadCoordinatorConfig(station.GetConfigFile({net::NodeRole::kCoordinator, 0})));
+  for (const station::CoordinatorAddress& address : config.coordinators) {
+    urls_.push_back({config.use_https, {address.host, address.api_port}});
+  }
+  api_key_ = config.api_key;
+  CODEDLM_ASSIGN_OR_RETURN(alternative_keys_, station.ReadUpdateKeys());
+  if (config.https_certificate_file == config.credentials.certificate_file) {
+    ca_file_ = config.credentials.coordinator_ca_file;
+  }
+  return {};
+}
+
+Status StationClient::SetUrls(const std::vector<std::string>& urls) {
+  urls_.clear();
+  for (const std::string& text : urls) {
+    CODEDLM_ASSIGN_OR_RETURN(net::ServerUrl url, net::ParseServerUrl(text));
+    urls_.push_back(std::move(url));
+  }
+  return {};
+}
+
+Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(net::HttpRequest request) const {
+  return StartCall(GetCurrentUrl(), std::move(request));
+}
+
+Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(const net::ServerUrl& url,
+                                                                net::HttpRequest request) const {
+  request = AuthorizeRequest(std::move(request));
+  std::vector<std::string> keys = alternative_keys_;
+  std::erase(keys, api_key_);
+  for (;; keys.pop_back()) {
+    CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, request));
+    net::HttpResponse response = call->GetResponse();
+    if (response.status == 200) return call;
+    CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxJsonBytes));
+    if (keys.empty() || response.status != 401) return ConvertErrorResponse(response, url);
+    request.headers["authorization"] = "Bearer " + keys.back();
+  }
+}
+
+Result<std::unique_ptr<net::HttpCall>> StationClient::StartRawCall(
+    const net::ServerUrl& url, const net::HttpRequest& request,
+    std::function<bool()> should_keep_waiting) const {
+  Result<std::unique_ptr<net::HttpCall>> call = net::HttpCall::Start(
+      url, request, {ca_file_, kCallTimeout, std::move(should_keep_waiting), has_directory_ca_});
+  if (call.GetStatus().GetCode() != StatusCode::kPermissionDenied || urls_.size() == 1) return call;
+  // Another coordinator may have a valid certificate.
+  return Status(StatusCode::kUnavailable, call.GetStatus().GetMessage());
+}
+
+net::HttpRequest StationClient::AuthorizeRequest(net::HttpRequest request) const {
+  request.headers["authorization"] = "Bearer " + api_key_;
+  request.headers["x-client-time"] = std::to_string(std::time(nullptr));
+  if (!request.body.empty()) request.headers["content-type"] = "application/json";
+  return request;
+}
+
+void StationClient::SelectCoordinator(const net::ServerUrl& url) {
+  const auto position = std::find(urls_.begin(), urls_.end(), url);
+  if (position != urls_.end()) url_index_ = position - urls_.begin();
+}
+
+Result<Json> StationClient::FetchJsonOnce(const net::HttpRequest& request) const {
+  CODEDLM_ASSIGN_OR_RETURN(const auto call, StartCall(request));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string body, call->ReadBody(kMaxJsonBytes));
+  return ParseJsonObject(body);
+}
+
+Result<Json> StationClient::FetchJson(const net::HttpRequest& request) {
+  std::string reasons;
+  Status refusal;
+  for (size_t attempt = 0; attempt < urls_.size(); ++attempt) {
+    Result<Json> json = FetchJsonOnce(request);
+    const StatusCode code = json.GetStatus().GetCode();
+    if (code != StatusCode::kUnavailable && code != StatusCode::kPermissionDenied) return json;
+    if (code == StatusCode::kPermissionDenied && refusal.IsOk()) refusal = json.GetStatus();
+    reasons += "\n  " + json.GetStatus().GetMessage();
+    SelectNextCoordinator();
+  }
+  CODEDLM_RETURN_IF_ERROR(refusal);
+  return MakeError(StatusCode::kUnavailable, "no coordinator is available:{}", reasons);
+}
+
+Status StationClient::DiscoverCoordinators() {
+  if (!discovers_urls_) return {};
+  CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchJson({.path = "/v1/status"}));
+  std::vector<net::ServerUrl> urls = {urls_[0]};
+  for (const std::string& text : ListCoordinatorUrls(status)) {
+    CODEDLM_ASSIGN_OR_RETURN(const net::ServerUrl url, net::ParseServerUrl(text));
+    // Behind an HTTPS proxy the station reports plain URLs, which must not get the key.
+    if (url != urls[0] && url.is_https == urls[0].is_https) urls.push_back(url);
+  }
+  const net::ServerUrl current_url = GetCurrentUrl();
+  urls_ = std::move(urls);
+  url_index_ = 0;
+  SelectCoordinator(current_url);
+  return {};
+}
+
+}  // namespace codedlm::client

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "net/http/http_client.h"
+
+namespace codedlm::client {
+
+// How a user names a station: by `directory`, or by `urls` and a key. The other members override
+// what the directory says.
+struct StationLocation {
+  std::filesystem::path directory;  // Of `codedlm up` or `codedlm init`.
+  std::vector<std::string> urls;
+  std::string api_key;
+  std::filesystem::path api_key_file;
+  std::filesystem::path ca_file;
+};
+
+// Makes blocking calls to a station's coordinators. An error response becomes a Status with the
+// server's message, which is kUnavailable for a 503 and kResourceExhausted for a 429. A
+// coordinator whose certificate is not trusted is kUnavailable too, if there are others.
+class StationClient {
+ public:
+  static Result<StationClient> Create(const StationLocation& location);
+
+  // StartCall tries these, last first, if a coordinator does not accept the client's own key. With
+  // a station's directory and no explicit key, they are those of an unfinished `station update`.
+  void SetAlternativeKeys(std::vector<std::string> keys) { alternative_keys_ = std::move(keys); }
+
+  // Calls the current coordinator. Returns only a successful response.
+  Result<std::unique_ptr<net::HttpCall>> StartCall(net::HttpRequest request) const;
+  Result<std::unique_ptr<net::HttpCall>> StartCall(const net::ServerUrl& url,
+                                                   net::HttpRequest request) const;
+  // Sends `request` as it is, without the API key, and returns a response of any status.
+  Result<std::unique_ptr<net::HttpCall>> StartRawCall(
+      const net::ServerUrl& url, const net::HttpRequest& request,
+      std::function<bool()> should_keep_waiting = {}) const;
+  // Adds the API key, this machine's time, and the content type of a body.
+  net::HttpRequest AuthorizeRequest(net::HttpRequest request) const;
+  Result<Json> FetchJsonOnce(
+      const net::HttpRequest& request) const;  // From the current coordinator.
+  // Calls each coordinator in turn until one is available and accepts the key, because one with
+  // outdated files refuses the administrator's. If none does, returns the first refusal, if any.
+  Result<Json> FetchJson(const net::HttpRequest& request);
+
+  const net::ServerUrl& GetCurrentUrl() const { return urls_[url_index_]; }
+  void SelectNextCoordinator() { url_index_ = (url_index_ + 1) % urls_.size(); }
+  // Does nothing if `url` is no longer a coordinator's.
+  void SelectCoordinator(const net::ServerUrl& url);
+  size_t GetUrlCount() const { return urls_.size(); }
+  // If the user named only one URL, sets the others to those that the station reports now.
+  Status DiscoverCoordinators();
+
+ private:
+  StationClient() = default;
+  Status ReadStationDirectory(const std::filesystem::path& directory);
+  Status SetUrls(const std::vector<std::string>& urls);
+
+  std::vector<net::ServerUrl> urls_;
+  size_t url_index_ = 0;
+  bool discovers_urls_ = false;
+  std::string api_key_;
+  std::vector<std::string> alternative_keys_;
+  std::filesystem::path ca_file_;
+  // The operator must still reach a station whose certificates have expired, and its directory's CA
+  // has also issued node certificates that never expire.
+  bool has_directory_ca_ = false;
+};
+
+// Returns the error that `response`, which came from `url`, reports.
+Status ConvertErrorResponse(const net::HttpResponse& response, const net::ServerUrl& url);
+
+// Returns the member `key` of `object` if it is a string, and otherwise an empty string.
+std::string GetText(const Json& object, std::string_view key);
+
+// Returns the message of an OpenAI-style error object, or the start of any other `body`.
+std::string GetErrorMessage(std::string_view body);
+
+}  // namespace codedlm::client

@@ -1,1 +1,0 @@
-codedlm_add_module(grammar DEPENDS PkgConfig::utf8proc)

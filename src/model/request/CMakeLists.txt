@@ -1,1 +1,0 @@
-codedlm_add_module(request DEPENDS codedlm_grammar codedlm_sampling codedlm_text)

@@ -1,3 +1,0 @@
-codedlm_add_module(sampling
-  DEPENDS codedlm_grammar codedlm_kernels codedlm_text
-  TEST_DEPENDS codedlm_request)

@@ -1,0 +1,123 @@
+#include "proxy/proxy_exchange.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/api_key.h"
+#include "api/json_response.h"
+#include "client/terminal_text.h"
+
+namespace codedlm::proxy {
+namespace {
+
+constexpr auto kWritablePollPeriod = std::chrono::milliseconds(10);
+
+// These describe one connection, and each side writes its own.
+void RemoveConnectionHeaders(net::HttpHeaders& headers) {
+  for (const char* name : {"connection", "content-length", "expect", "host", "keep-alive", "te",
+                           "transfer-encoding", "upgrade"}) {
+    headers.erase(name);
+  }
+}
+
+// A station also accepts a final slash.
+bool IsSubmission(const net::HttpRequest& request) {
+  return request.method == "POST" &&
+         (request.path.ends_with("/completions") || request.path.ends_with("/completions/"));
+}
+
+// No blank line follows a comment, because OpenAI's Python client would take it as an empty event.
+std::string FormatEvent(const client::StreamEvent& event) {
+  if (event.is_comment) return fmt::format(": {}\n", event.data);
+  return fmt::format("{}{}data: {}\n\n", event.id.empty() ? "" : fmt::format("id: {}\n", event.id),
+                     event.type.empty() ? "" : fmt::format("event: {}\n", event.type), event.data);
+}
+
+}  // namespace
+
+ProxyExchange::ProxyExchange(EventLoop& loop, client::StationClient client,
+                             net::HttpRequest request, Duration retry_timeout,
+                             std::shared_ptr<net::HttpResponder> responder,
+                             std::function<void(const client::StationClient&)> on_finished)
+    : loop_(loop),
+      client_(std::move(client)),
+      responder_(std::move(responder)),
+      body_reservation_(std::move(request.body_reservation)) {
+  // The responder destroys its callback when the client is gone.
+  const std::shared_ptr<Flags> flags(flags_.get(),
+                                     [owner = flags_](Flags*) { owner->is_interrupted = true; });
+  responder_->SetWritableCallback([flags] { flags->is_writable = true; });
+  thread_ = std::jthread([this, request = std::move(request), retry_timeout,
+                          on_finished = std::move(on_finished)]() mutable {
+    try {
+      ForwardRequest(std::move(request), retry_timeout);
+    } catch (const std::exception& error) {
+      ReportException(error);
+    }
+    loop_.PostTask([client = client_, on_finished] { on_finished(client); });
+  });
+}
+
+void ProxyExchange::ForwardRequest(net::HttpRequest request, Duration retry_timeout) {
+  RemoveConnectionHeaders(request.headers);
+  const bool is_submission = IsSubmission(request);
+  // A non-streaming call gets no key, so the station cancels it when its connection closes.
+  if (is_submission && HasTrueMember(request.body, "stream")) {
+    request.headers.try_emplace("idempotency-key", client::DrawIdempotencyKey());
+  }
+  if (request.method == "POST" && request.path == "/v1/keys")
+    request.headers.try_emplace(api::kKeyNonceHeader, client::DrawIdempotencyKey());
+  const bool waits_for_station = is_submission || request.path.ends_with("/stream");
+  client::FailoverCall call(client_, std::move(request),
+                            {.retry_timeout = waits_for_station ? retry_timeout : Duration(),
+                             .on_notice =
+                                 [](std::string_view notice) {
+                                   spdlog::warn("{}", client::ReplaceControlCharacters(notice));
+                                 },
+                             .is_interrupted = [this] { return flags_->is_interrupted.load(); }});
+  Result<net::HttpResponse> result = call.FetchResponse();
+  net::HttpResponse response = result.IsOk()
+                                   ? *std::move(result)
+                                   : api::MakeErrorResponse({503, "unavailable",
+                                                             "the proxy reaches no coordinator: " +
+                                                                 result.GetStatus().GetMessage()});
+  RemoveConnectionHeaders(response.headers);
+  if (!call.HasStream()) {
+    return loop_.PostTask(
+        [this, response = std::move(response)] { responder_->SendResponse(response); });
+  }
+  loop_.PostTask([this, response] {
+    body_reservation_.reset();
+    responder_->StartStream(response);
+  });
+  has_started_stream_ = true;
+  const Status status =
+      call.ReadStream([this](const client::StreamEvent& event) { WriteEvent(event); });
+  if (!status.IsOk()) {
+    WriteEvent({.data = FormatJson(api::FormatError(
+                    {503, "stream_lost",
+                     "the answer is incomplete, because the proxy cannot resume it: " +
+                         status.GetMessage()})),
+                .type = "error"});
+  }
+  loop_.PostTask([this] { responder_->FinishStream(); });
+}
+
+void ProxyExchange::ReportException(const std::exception& error) {
+  const std::string message = fmt::format("the proxy cannot forward the call: {}", error.what());
+  spdlog::warn("{}", message);
+  if (has_started_stream_) return loop_.PostTask([this] { responder_->AbortStream(); });
+  loop_.PostTask([this, response = api::MakeErrorResponse({503, "unavailable", message})] {
+    responder_->SendResponse(response);
+  });
+}
+
+void ProxyExchange::WriteEvent(const client::StreamEvent& event) {
+  while (!flags_->is_writable && !flags_->is_interrupted)
+    std::this_thread::sleep_for(kWritablePollPeriod);
+  loop_.PostTask([this, bytes = FormatEvent(event)] {
+    responder_->WriteStream(bytes);
+    flags_->is_writable = responder_->IsWritable();
+  });
+}
+
+}  // namespace codedlm::proxy

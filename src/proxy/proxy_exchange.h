@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <exception>
+#include <memory>
+#include <thread>
+
+#include "client/failover_call.h"
+#include "net/http/http_server.h"
+
+namespace codedlm::proxy {
+
+// Forwards one request to a station on a thread of its own, and writes the response on `loop`.
+class ProxyExchange {
+ public:
+  // `on_finished` runs on `loop`, with the client as the call left it, and may destroy this object.
+  // Throws if the thread cannot be created.
+  ProxyExchange(EventLoop& loop, client::StationClient client, net::HttpRequest request,
+                Duration retry_timeout, std::shared_ptr<net::HttpResponder> responder,
+                std::function<void(const client::StationClient&)> on_finished);
+  // Waits for the thread. Unless `on_finished` has run, `loop` must run no further tasks.
+  ~ProxyExchange() { Interrupt(); }
+
+  // Makes the thread end within a few seconds.
+  void Interrupt() { flags_->is_interrupted = true; }
+
+ private:
+  struct Flags {
+    std::atomic<bool> is_interrupted = false;
+    std::atomic<bool> is_writable = true;
+  };
+
+  // These run on the thread.
+  void ForwardRequest(net::HttpRequest request, Duration retry_timeout);
+  void ReportException(const std::exception& error);
+  void WriteEvent(const client::StreamEvent& event);
+
+  EventLoop& loop_;
+  client::StationClient client_;
+  std::shared_ptr<net::HttpResponder> responder_;  // Used on the loop only.
+  std::shared_ptr<void> body_reservation_;         // Likewise; held until a stream starts.
+  std::shared_ptr<Flags> flags_ = std::make_shared<Flags>();
+  bool has_started_stream_ = false;  // Used on the thread only.
+  std::jthread thread_;
+};
+
+}  // namespace codedlm::proxy

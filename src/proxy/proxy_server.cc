@@ -1,0 +1,125 @@
+#include "proxy/proxy_server.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "api/json_response.h"
+#include "net/asio_event_loop.h"
+#include "proxy/proxy_exchange.h"
+
+namespace codedlm::proxy {
+namespace {
+
+constexpr size_t kMaxExchangeCount = 256;
+// A call and its health probe each have a socket, and an event loop with three descriptors.
+constexpr size_t kExchangeDescriptorCount = 8;
+constexpr auto kDiscoveryPeriod = std::chrono::seconds(30);
+
+// The HTTP server takes half of the descriptors.
+size_t GetMaxExchangeCount() {
+  return std::min(kMaxExchangeCount,
+                  static_cast<size_t>(sysconf(_SC_OPEN_MAX)) / 2 / kExchangeDescriptorCount);
+}
+
+// Each arena reserves 64 MiB of address space, and a new thread would create one.
+void LimitMallocArenas() {
+  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
+    mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe): it takes malloc's lock.
+}
+
+// Threads' stacks must not exhaust RLIMIT_AS, because a failed allocation on the loop is fatal.
+bool HasFreeAddressSpace() {
+  constexpr size_t kMinFreeBytes = 64 << 20;
+  void* mapping = mmap(nullptr, kMinFreeBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return mapping != MAP_FAILED && munmap(mapping, kMinFreeBytes) == 0;
+}
+
+class ProxyHandler final : public net::HttpHandler {
+ public:
+  ProxyHandler(EventLoop& loop, client::StationClient client, Duration retry_timeout)
+      : loop_(loop), client_(std::move(client)), retry_timeout_(retry_timeout) {
+    ScheduleDiscovery();
+  }
+
+  ~ProxyHandler() override {
+    for (auto& [id, exchange] : exchanges_) exchange.Interrupt();
+  }
+
+  void CheckHeaders(const net::HttpRequest& /*request*/, bool /*has_body*/,
+                    const std::string& /*client_address*/, CheckCallback on_checked) override {
+    on_checked(std::nullopt);
+  }
+
+  void HandleRequest(net::HttpRequest request,
+                     std::shared_ptr<net::HttpResponder> responder) override {
+    if (exchanges_.size() >= GetMaxExchangeCount() ||
+        (!exchanges_.empty() && !HasFreeAddressSpace())) {
+      return responder->SendResponse(
+          MakeProtocolError(429, fmt::format("the proxy has {} open requests", exchanges_.size())));
+    }
+    const uint64_t id = next_exchange_id_++;
+    try {
+      exchanges_.try_emplace(
+          id, loop_, client_, std::move(request), retry_timeout_, responder,
+          [this, id, first_url = client_.GetCurrentUrl()](const client::StationClient& client) {
+            // Later requests skip the coordinator that this one had to leave.
+            if (client.GetCurrentUrl() != first_url)
+              client_.SelectCoordinator(client.GetCurrentUrl());
+            exchanges_.erase(id);
+          });
+    } catch (const std::exception& error) {  // The limit of threads or of memory is reached.
+      responder->SendResponse(MakeProtocolError(
+          429, fmt::format("the proxy has {} open requests, and cannot start another: {}",
+                           exchanges_.size(), error.what())));
+    }
+  }
+
+  net::HttpResponse MakeProtocolError(unsigned status, std::string message) override {
+    return api::MakeErrorResponse(
+        {status, status == 429 ? "overloaded" : "invalid_http_request", std::move(message)});
+  }
+
+ private:
+  void ScheduleDiscovery() {
+    loop_.ScheduleTask(kDiscoveryPeriod, [this] {
+      const auto client = std::make_shared<client::StationClient>(client_);
+      loop_.RunInBackground(
+          [client] {
+            if (const Status status = client->DiscoverCoordinators(); !status.IsOk()) {
+              spdlog::warn("cannot update the coordinators' addresses: {}", status.GetMessage());
+            }
+          },
+          [this, client] {
+            client_ = *client;
+            ScheduleDiscovery();
+          });
+    });
+  }
+
+  EventLoop& loop_;
+  client::StationClient client_;
+  Duration retry_timeout_;
+  std::map<uint64_t, ProxyExchange> exchanges_;
+  uint64_t next_exchange_id_ = 0;
+};
+
+}  // namespace
+
+Status RunProxy(client::StationClient client, const ProxyOptions& options) {
+  LimitMallocArenas();
+  CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
+  net::AsioEventLoop loop;
+  ProxyHandler handler(loop, std::move(client), options.retry_timeout);
+  CODEDLM_ASSIGN_OR_RETURN(const auto server,
+                           net::HttpServer::Start(loop, {.endpoint = options.endpoint}, handler));
+  loop.StopOnTerminationSignals();
+  options.on_listening(net::FormatServerUrl({false, {options.endpoint.host, server->GetPort()}}));
+  loop.RunLoop();
+  loop.JoinBackgroundThread();
+  return {};
+}
+
+}  // namespace codedlm::proxy

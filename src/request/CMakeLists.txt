@@ -1,0 +1,1 @@
+codedlm_add_module(request DEPENDS codedlm_schema codedlm_sampling codedlm_text)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "sampling/sampling_parameters.h"
+#include "text/reasoning_start.h"
+
+namespace codedlm::sampling {
+
+// Everything except the model and the prompt that determines an answer. The request parser, the
+// request log, peer stations, the engine and the reference all hold this one type.
+struct InferenceParameters {
+  static constexpr uint32_t kMaxTopLogprobCount = 20;
+  // Of the rules by which this program applies a grammar. Release 0.2.0 has version 1, and
+  // 0.3.0 has version 2.
+  static constexpr uint32_t kMaskVersion = 3;
+
+  // The size of each token's TokenLogprobs.
+  size_t GetLogprobCount() const { return top_logprob_count ? *top_logprob_count + 1 : 0; }
+
+  uint32_t max_token_count = 0;  // Of the answer; at least 1.
+  // The model's end tokens unless ignore_eos is set, and the request's own stop tokens.
+  std::vector<TokenId> stop_token_ids;
+  std::vector<std::string> stop_strings;  // Each is non-empty, valid UTF-8.
+  SamplingParameters sampling;
+  // Whether stop strings are searched in a text that has the names of special tokens.
+  bool spells_special_tokens = false;
+  // Stop strings do not apply to the reasoning. kNone if there are no stop strings.
+  text::ReasoningStart reasoning_start = text::ReasoningStart::kNone;
+  // See DecodingOptions. Set only if it can matter, because release 0.3.0 declines such a job.
+  bool searches_leading_whitespace = false;
+  // If set, each token has its log-probability and those of this many most probable tokens.
+  std::optional<uint32_t> top_logprob_count;
+  std::string grammar;  // See token_matcher.h; empty if the answer is unconstrained.
+  uint32_t mask_version = kMaskVersion;  // Differs only with a grammar.
+
+  bool operator==(const InferenceParameters&) const = default;
+};
+
+// Returns the serialized proto::InferenceParameters.
+std::string EncodeInferenceParameters(const InferenceParameters& parameters);
+
+// Fails if `bytes` has a parameter that this version does not know. The caller must then decline
+// the job, because its answer would differ.
+Result<InferenceParameters> DecodeInferenceParameters(std::string_view bytes);
+
+// Whether `parameters` needs more than version 1 of the request log defines. A coordinator of that
+// version skips unknown parameters, so it must be kept from running the request.
+bool HasExtendedParameters(const InferenceParameters& parameters);
+
+}  // namespace codedlm::sampling

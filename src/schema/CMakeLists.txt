@@ -1,0 +1,1 @@
+codedlm_add_module(schema DEPENDS PkgConfig::utf8proc)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/json.h"
+#include "text/tokenizer.h"
+
+namespace codedlm::text {
+
+// Returns whether the added token `name` delimits the turns of a chat.
+using TurnMarkerTest = std::function<bool(std::string_view name)>;
+
+// Builds the tokenizer that the content of a tokenizer.json file describes, and refuses unsupported
+// parts by name. The tokenizer never returns an id of `vocabulary_size` or more. May throw
+// Json::exception.
+Result<std::shared_ptr<const Tokenizer>> CreateBpeTokenizer(const Json& description,
+                                                            uint32_t vocabulary_size,
+                                                            const TurnMarkerTest& is_turn_marker);
+
+}  // namespace codedlm::text

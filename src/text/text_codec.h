@@ -1,0 +1,103 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "base/token_id.h"
+#include "text/chat_format.h"
+#include "text/tokenizer.h"
+
+namespace codedlm::schema {
+class TokenVocabulary;
+}  // namespace codedlm::schema
+
+namespace codedlm::text {
+
+// A model's tokenizer, chat format and token limits. Immutable, so any thread may call it.
+class TextCodec {
+ public:
+  // `bundle` is the result of ImportTextBundle, or empty for CreateByteLevel.
+  static Result<TextCodec> Load(ByteView bundle, uint32_t vocabulary_size, uint32_t context_length);
+
+  // The byte-level tokenizer of presets.
+  static TextCodec CreateByteLevel(uint32_t vocabulary_size, uint32_t context_length);
+
+  uint32_t GetVocabularySize() const { return vocabulary_size_; }
+  uint32_t GetContextLength() const { return context_length_; }
+  // The tokens that end an answer unless a request sets ignore_eos. Each is in the vocabulary.
+  const std::vector<TokenId>& GetEndTokens() const { return end_tokens_; }
+  // A special token has no bytes. Every end token is special, whatever the tokenizer says.
+  std::string_view GetTokenBytes(TokenId token) const;
+  // As GetTokenBytes, but a special token gives its name.
+  std::string_view GetTokenSpelling(TokenId token) const;
+  // The names of the special tokens, by id.
+  const std::map<TokenId, std::string>& GetSpecialTokens() const { return *special_tokens_; }
+  std::optional<TokenId> FindSpecialToken(std::string_view name) const;
+  bool AddsLeadingSpace() const { return tokenizer_->AddsLeadingSpace(); }
+
+  // Encodes a completion prompt: the model's leading tokens, unless `text` starts with them, then
+  // `text`. The caller writes the whole prompt, so names of special tokens in it become those
+  // tokens.
+  Result<std::vector<TokenId>> EncodePrompt(std::string text) const;
+  // Encodes `messages` as the model's chat template writes them. Message content stays text, and
+  // with `checks_separators` is refused if it has a separator of turns that is only text too.
+  Result<std::vector<TokenId>> EncodeChat(std::span<const ChatMessage> messages,
+                                          const ChatOptions& options = {},
+                                          bool checks_separators = true) const;
+  // Replaces each separator in `text` that EncodeChat could refuse. Returns whether it had one.
+  bool MaskSeparators(std::string& text) const;
+  // Returns the error that EncodeChat gives if the model's chat template is absent or unknown.
+  const Status& GetChatSupport() const { return chat_format_->GetStatus(); }
+  // GetChatSupport must be OK.
+  const ChatFormat& GetChatFormat() const { return **chat_format_; }
+
+  // The request parameters that the model's generation_config.json recommends, or null.
+  const Json& GetSamplingDefaults() const { return sampling_defaults_; }
+  // Returns one of two equal indexes that share no memory. The first call among all copies of the
+  // codec builds it, in about 0.1 s for 150,000 tokens.
+  std::shared_ptr<const schema::TokenVocabulary> GetTokenVocabulary(size_t copy_index = 0) const;
+  // Makes the next calls build the indexes again.
+  void DiscardTokenVocabularies() const;
+
+ private:
+  struct LazyVocabulary {
+    std::mutex mutex;
+    std::array<std::shared_ptr<const schema::TokenVocabulary>, 2> copies;
+  };
+
+  TextCodec(uint32_t vocabulary_size, uint32_t context_length)
+      : vocabulary_size_(vocabulary_size), context_length_(context_length) {}
+  Status LoadBundle(ByteView bytes);
+  void LoadTextMarkers();
+  Result<std::vector<TokenId>> EncodeText(const MarkedText& text,
+                                          std::span<const TokenId> leading_tokens) const;
+
+  uint32_t vocabulary_size_ = 0;
+  uint32_t context_length_ = 0;
+  std::shared_ptr<const Tokenizer> tokenizer_;
+  std::shared_ptr<const std::map<TokenId, std::string>> special_tokens_ =
+      std::make_shared<std::map<TokenId, std::string>>();
+  std::vector<TokenId> leading_tokens_;
+  std::vector<TokenId> end_tokens_;
+  std::shared_ptr<const Result<ChatFormat>> chat_format_;
+  // The separators of turns that have no token which only the template can write.
+  std::vector<std::string> text_markers_;
+  Json sampling_defaults_;
+  std::shared_ptr<LazyVocabulary> lazy_vocabulary_ = std::make_shared<LazyVocabulary>();
+};
+
+// Packs the tokenizer, end tokens and chat template of a Hugging Face model directory into one
+// versioned byte string. TextCodec::Load checks that the tokenizer is supported.
+Result<Bytes> ImportTextBundle(const std::filesystem::path& source_directory);
+
+}  // namespace codedlm::text
