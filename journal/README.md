@@ -110,7 +110,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 
 ## Bugs
 
-One file for each bug: who found it, its cause, the fix with its cost, and its test. The [README](../README.md#known-issues) lists the open ones.
+One file for each bug: who found it, its cause, the fix with its cost, and its test. The [README](../docs/reference/known-issues.md) lists the open ones.
 
 - [abandoned-creation-follows-revocation](bugs/abandoned-creation-follows-revocation.md): An abandoned `key create` gave a revoked user an active key
 - [abandoned-revocation-revokes-new-key](bugs/abandoned-revocation-revokes-new-key.md): An abandoned `key revoke` later revoked the user's new key
