@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <ctime>
 #include <memory>
 
@@ -41,12 +43,28 @@ std::shared_ptr<NodeSelection> DefineNodeSelection(CLI::App& command, bool is_no
   return selection;
 }
 
+Status CheckFaultTolerance(const station::BoardLayout& layout, size_t coordinator_count) {
+  std::vector<std::string> risks;
+  if (coordinator_count < station::kDefaultCoordinatorCount) {
+    risks.push_back(fmt::format(
+        "--coordinator names {} of the {} hosts that fault tolerance needs, so the failure of one "
+        "coordinator stops the station and can lose its requests and keys",
+        coordinator_count, station::kDefaultCoordinatorCount));
+  }
+  if (layout.max_faulty_count == 0) risks.emplace_back("-f 0 tolerates no lying device");
+  if (risks.empty()) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{}; to create such a station anyway, add --allow-unsafe-layout",
+                   fmt::join(risks, ", and "));
+}
+
 CommandRegistration::Action DefineInit(CLI::App& command) {
   struct Arguments {
     std::filesystem::path directory;
     std::vector<std::string> hosts;
     station::LayoutRequest layout;
     station::InitOptions options;
+    bool allows_unsafe_layout = false;
   };
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("--directory", arguments->directory, "Directory to create")->required();
@@ -57,6 +75,8 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
       ->delimiter(',')
       ->required();
   DefineBoardOptions(command, arguments->layout);
+  command.add_flag("--allow-unsafe-layout", arguments->allows_unsafe_layout,
+                   "Accept fewer than three coordinators, or -f 0");
   command
       .add_option("--coordinator-option", arguments->options.coordinator_options,
                   "Set a key in every coordinator's configuration")
@@ -70,6 +90,9 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
     CODEDLM_ASSIGN_OR_RETURN(layout,
                              station::ChooseBoardLayout(AddDefaultBoardCount(arguments->layout),
                                                         arguments->hosts.size()));
+    if (!arguments->allows_unsafe_layout) {
+      CODEDLM_RETURN_IF_ERROR(CheckFaultTolerance(layout, arguments->hosts.size()));
+    }
     for (const std::string& host : arguments->hosts) {
       arguments->options.spec.coordinators.push_back({.host = host});
     }

@@ -147,6 +147,7 @@ class BoardNetwork:
         self.run_codedlm("cooperative", "init", "--directory", "cooperative")
         self.run_on_station(
             *("init", "--coordinator", ",".join(COORDINATOR_HOSTS[:coordinator_count])),
+            "--allow-unsafe-layout",
             *("--coordinator-option", f"model_directory={self.model}", *init_arguments),
         )
 

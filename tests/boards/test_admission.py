@@ -280,7 +280,8 @@ def test_an_exclusion_at_another_station_of_the_cooperative_counts(network):
     liar.write_blank_image()
     south = ("--directory", "cooperative/stations/south")
     network.run_codedlm(
-        *("init", *south, "--coordinator", "192.168.1.20", "--devices", 1, "-k", 1, "-f", 0)
+        *("init", *south, "--coordinator", "192.168.1.20", "--devices", 1, "-k", 1, "-f", 0),
+        "--allow-unsafe-layout",
     )
     for serial in ("south-a", "south-b"):
         network.add_board(serial).switch_on()

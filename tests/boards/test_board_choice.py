@@ -68,7 +68,8 @@ def test_excluded_board_gets_no_secrets_of_another_station(network):
     liar.switch_on()
     south = ("--directory", "cooperative/stations/south")
     network.run_codedlm(
-        *("init", *south, "--coordinator", "192.168.1.20", "--devices", 1, "-k", 1, "-f", 0)
+        *("init", *south, "--coordinator", "192.168.1.20", "--devices", 1, "-k", 1, "-f", 0),
+        "--allow-unsafe-layout",
     )
     for serial in ("south-a", "south-b"):
         network.add_board(serial).switch_on()

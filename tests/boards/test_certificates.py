@@ -88,7 +88,7 @@ def test_bad_input_creates_nothing(tmp_path):
     with pytest.raises(LoadToolError, match=r"host north\.example is outside"):
         run_command(
             *(get_binary_path(), "init", "--directory", tmp_path / STATION),
-            *("--coordinator", "north.example"),
+            *("--coordinator", "north.example", "--allow-unsafe-layout"),
         )
     assert not (tmp_path / STATION).exists()
 
@@ -98,7 +98,8 @@ def test_init_refuses_the_host_of_another_station_until_that_is_removed(tmp_path
 
     def initialize_station(name, hosts):
         directory = tmp_path / "stations" / name
-        run_command(get_binary_path(), "init", "--directory", directory, "--coordinator", hosts)
+        arguments = ("--directory", directory, "--coordinator", hosts, "--allow-unsafe-layout")
+        run_command(get_binary_path(), "init", *arguments)
 
     initialize_station("north", "10.1.0.10,fd00::1,a.internal")
     for host in ("10.1.0.10", "fd00:0::0001", "A.internal"):
@@ -138,7 +139,7 @@ def test_an_existing_station_adopts_the_root_and_renews_an_expired_certificate(n
     network.run_codedlm(
         *("init", "--directory", "old", "--coordinator", COORDINATOR_HOSTS[0], *SMALL_CODE),
         *("--coordinator-option", f"model_directory={network.model}", "data_directory=data"),
-        *("--device-option", "data_directory=data"),
+        *("--device-option", "data_directory=data", "--allow-unsafe-layout"),
     )
     network.run_codedlm("cooperative", "init", "--directory", "cooperative")
     station = (network.directory / "old").rename(network.directory / STATION)

@@ -26,7 +26,7 @@ def prepare_coordinator_removal(network, max_faulty_count):
     hosts = ",".join([*COORDINATOR_HOSTS, "192.168.1.13"])
     network.run_on_station(
         *("init", "--coordinator", hosts, "--boards", 5, "--devices", 5),
-        *("-k", 2, "-f", max_faulty_count),
+        *("-k", 2, "-f", max_faulty_count, "--allow-unsafe-layout"),
         *("--coordinator-option", f"model_directory={network.model}"),
     )
     boards = [network.add_board(serial).switch_on() for serial in "abcde"]

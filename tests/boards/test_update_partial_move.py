@@ -49,7 +49,7 @@ def test_non_voter_with_the_files_of_the_backup_does_not_block_the_update(networ
     network.run_on_station(
         *("init", "--coordinator", ",".join(network.coordinator_hosts)),
         *("--coordinator-option", f"model_directory={network.model}"),
-        *("--devices", 1, "-k", 1, "-f", 0),
+        *("--devices", 1, "-k", 1, "-f", 0, "--allow-unsafe-layout"),
     )
     boards = [network.add_board(serial).switch_on() for serial in "abcde"]
     network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a,b,c,d")

@@ -18,7 +18,7 @@ pytestmark = requires_root
 
 UPDATE = ("station", "update")
 HOSTS = [*COORDINATOR_HOSTS, "192.168.1.13"]
-SEPARATE_BOARDS = ("--devices", 1, "-k", 1, "-f", 0)
+SEPARATE_BOARDS = ("--devices", 1, "-k", 1, "-f", 0, "--allow-unsafe-layout")
 SHARED_BOARDS = ("--devices", 5, "--boards", 5, "-k", 2, "-f", 1)
 
 

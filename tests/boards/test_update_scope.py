@@ -17,7 +17,8 @@ pytestmark = requires_root
 def test_removed_coordinator_stops_and_the_drain_of_the_operator_remains(network):
     network.run_codedlm("cooperative", "init", "--directory", "cooperative")
     hosts = ",".join(COORDINATOR_HOSTS[:2])
-    network.run_on_station("init", "--coordinator", hosts, "--devices", 1, "-k", 1, "-f", 0)
+    layout = ("--devices", 1, "-k", 1, "-f", 0, "--allow-unsafe-layout")
+    network.run_on_station("init", "--coordinator", hosts, *layout)
     for serial, address in zip("abc", (*COORDINATOR_HOSTS[:2], None), strict=True):
         network.add_board(serial, address).switch_on()
     network.run_on_station("station", "setup", "--yes")

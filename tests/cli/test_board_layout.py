@@ -32,6 +32,28 @@ def read_config(directory, role, index):
     return tomllib.loads((directory / f"{role}-{index}" / f"{role}.toml").read_text())
 
 
+@pytest.mark.parametrize(
+    ("hosts", "max_faulty_count", "message"),
+    [
+        ("127.0.0.1", 2, "names 1 of the 3 hosts"),
+        ("127.0.0.1,127.0.0.2", 2, "names 2 of the 3 hosts"),
+        ("127.0.0.1,127.0.0.2,127.0.0.3", 0, "-f 0 tolerates no lying device"),
+        ("127.0.0.1", 0, "names 1 of the 3 hosts.* -f 0"),
+    ],
+)
+def test_init_requires_a_flag_for_a_layout_without_fault_tolerance(
+    tmp_path, hosts, max_faulty_count, message
+):
+    directory = tmp_path / "station"
+    command = (get_binary_path(), "init", "--directory", directory, "--coordinator", hosts)
+    with pytest.raises(LoadToolError, match=f"{message}.*--allow-unsafe-layout"):
+        run_command(*command, "-f", max_faulty_count)
+    assert not directory.exists()
+    run_command(*command, "-f", max_faulty_count, "--allow-unsafe-layout")
+    assert read_config(directory, "coordinator", 0)["max_faulty_count"] == max_faulty_count
+    run_command(get_binary_path(), "enroll", "--directory", directory)
+
+
 def test_fourteen_boards_hold_25_long_sessions():
     plan = run_plan("13b")
     assert plan == run_plan("13b", "--boards", 14, "--weight-bits", 5)

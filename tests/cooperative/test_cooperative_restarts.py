@@ -74,7 +74,7 @@ def test_enroll_from_an_outdated_directory_keeps_the_registered_addresses(cooper
         spec_file.write_text(spec_file.read_text().replace(former_host, host))
         run_station_command("enroll")
 
-    run_station_command("init", "--coordinator", "127.0.0.2", "--devices", 1, "-k", 1, "-f", 0)
+    run_station_command("init", "--coordinator", "127.0.0.2", *ONE_DEVICE, "--allow-unsafe-layout")
     backup = shutil.copytree(station, tmp_path / "backup")
     change_host("127.0.0.2", "127.0.0.3")
     registry = (cooperative / "registry").read_bytes()
@@ -92,7 +92,15 @@ def test_enroll_from_an_outdated_directory_keeps_the_registered_addresses(cooper
 def test_enroll_undoes_an_edit_that_only_one_coordinator_has(cooperative):
     station = cooperative / "stations/east"
     hosts = ("--coordinator", "127.0.0.2", "--coordinator", "127.0.0.3")
-    run_command(get_binary_path(), "init", *hosts, *ONE_DEVICE, "--directory", station)
+    run_command(
+        get_binary_path(),
+        "init",
+        *hosts,
+        *ONE_DEVICE,
+        "--allow-unsafe-layout",
+        "--directory",
+        station,
+    )
     enrollment = (get_binary_path(), "enroll", "--directory", station)
     spec_file = station / "station.toml"
     spec_text = spec_file.read_text()

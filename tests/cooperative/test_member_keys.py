@@ -205,7 +205,8 @@ def test_revocation_is_confirmed_only_once_it_is_protected(cooperative, tiny_mod
 
 def test_renewal_fails_for_a_station_whose_directory_is_missing(cooperative):
     directory = cooperative / "stations/south"
-    run_command(get_binary_path(), "init", "--directory", directory, "--coordinator", "10.2.0.10")
+    layout = ("--coordinator=10.2.0.10", "--allow-unsafe-layout")
+    run_command(get_binary_path(), "init", "--directory", directory, *layout)
     shutil.rmtree(directory)
     with pytest.raises(LoadToolError, match="1 of 1 certificates were not renewed"):
         run_command(get_binary_path(), "cooperative", "renew", "--cooperative", cooperative)
@@ -348,7 +349,8 @@ def test_directory_of_a_removed_station_does_not_stand_for_its_successor(coopera
         run_command(get_binary_path(), "cooperative", "remove", "south", "--yes", *options)
         station.signal_nodes(station.nodes, signal.SIGSTOP, with_store_members=True)
         former_directory = directory.rename(cooperative / "former")
-        run_command(get_binary_path(), "init", "--directory", directory, "--coordinator=127.0.0.1")
+        layout = ("--coordinator=127.0.0.1", "--allow-unsafe-layout")
+        run_command(get_binary_path(), "init", "--directory", directory, *layout)
         shutil.rmtree(directory)
         former_directory.rename(directory)
         station.signal_nodes(station.nodes, signal.SIGCONT, with_store_members=True)

@@ -24,7 +24,7 @@ def run_cooperative_command(directory, *arguments):
 
 def init_south(directory, launcher=()):
     arguments = ("--directory", directory / "stations/south", "--coordinator=127.0.0.1")
-    run_command(*launcher, get_binary_path(), "init", *arguments)
+    run_command(*launcher, get_binary_path(), "init", *arguments, "--allow-unsafe-layout")
 
 
 def enroll_south(directory):
