@@ -13,10 +13,10 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 option(CODEDLM_BUILD_TESTS "Build the unit tests and benchmarks" ON)
 set(CODEDLM_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
-set(CODEDLM_OPTIMIZED_MODULES "" CACHE STRING
-    "Directories under src/ to optimize; the others are unity builds at -O0. Empty optimizes all")
+option(CODEDLM_WARNINGS_AS_ERRORS "Fail the build on a compiler warning, as ./test does" ON)
 
-add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+add_compile_options(-Wall -Wextra -Wshadow $<$<BOOL:${CODEDLM_WARNINGS_AS_ERRORS}>:-Werror>
+                    -Wno-missing-field-initializers)
 # g++ 12 reports false positives for these inside libstdc++ at -O3 (GCC bugs 105329 and 105593).
 add_compile_options(
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-psabi>")
@@ -28,7 +28,7 @@ endif()
 
 include(cmake/libraries.cmake)
 include(cmake/modules.cmake)
-# Other inlining gives other false positives, which must not stop a user's build.
+# Other inlining gives other false positives, and CI compiles neither of these configurations.
 if(CODEDLM_STATIC_LIBRARIES OR
    (CMAKE_COMPILER_IS_GNUCXX AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 13))
   add_compile_options(-Wno-error)
@@ -65,14 +65,7 @@ set(modules
   testing/bit_flips testing/fakes testing/faulty_device testing/device_fixtures testing/emulator
     testing/simulator testing/tls)
 foreach(module IN LISTS modules)
-  block()
-    if(CODEDLM_OPTIMIZED_MODULES AND NOT module IN_LIST CODEDLM_OPTIMIZED_MODULES)
-      set(CMAKE_UNITY_BUILD ON)
-      # The warning takes a .cc file that a unity build includes for a header.
-      set(CMAKE_CXX_FLAGS_RELEASE "-O0 -Wno-subobject-linkage")
-    endif()
-    add_subdirectory(src/${module})
-  endblock()
+  add_subdirectory(src/${module})
 endforeach()
 if(CODEDLM_BUILD_TESTS)
   codedlm_check_headers()

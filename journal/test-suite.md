@@ -49,6 +49,9 @@ cache, it was 75 minutes, and 58% of that was compiling and linting. CPU seconds
 - The first `arm64` run failed on `-Wsubobject-linkage`, which takes an included `.cc` file for a header.
 - The cost: a missing include in a test or a command can be hidden by its neighbours, and a warning that only
   the arm64 optimizer gives in the other modules now first appears in `packaging/build-packages`.
+  That was a mistake: the package build ignores warnings, so nobody saw that a false warning in `rice_decoder.cc` stopped `./run` on every
+  board. The stage now compiles all three programs with a board's flags. With an empty ccache on a fully loaded 32-core machine, that build took
+  2,897 CPU-seconds, where the whole stage had taken 365. Only `./test` still treats warnings as errors.
 
 The sum is now 60 minutes. `peak` is 13 of them, and was left as it is, because it is a fault test. A second
 pytest worker was not tried: the cluster stage already keeps 1.5 of 2 cores busy. The `unit`, `cluster` and

@@ -1,6 +1,8 @@
-# Functions shared by ./run, ./test and scripts/*. Sourcing this file sets $repository.
+# Functions shared by ./run, ./test and scripts/*. Sourcing this file sets $repository and
+# $programs.
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+programs=(codedlm codedlm-faulty-device codedlm-emulator) # The targets of scripts/build.
 
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
@@ -59,7 +61,8 @@ get_job_count() {
 configure_build() {
   mkdir -p "$1"
   flock "$1" cmake -S "$repository" -B "$1" -G Ninja --log-level=WARNING \
-    -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold "${@:2}"
+    -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold \
+    -DCODEDLM_WARNINGS_AS_ERRORS="${CODEDLM_WARNINGS_AS_ERRORS:-OFF}" "${@:2}"
 }
 
 # build_targets DIRECTORY [TARGET...]

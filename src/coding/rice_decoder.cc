@@ -216,7 +216,8 @@ DecodedRiceCode DecodePaddedGroup(ByteView bytes, uint32_t shift, size_t count, 
     alignas(64) T block[kRiceBlockValueCount];
     quotient_bits |=
         JoinValues<plane_count>(parts, whole_count, whole_count + kRiceBlockValueCount, block);
-    CopyShortRun(block, count - whole_count, values + whole_count);
+    // The explicit bound keeps g++ 12 on arm64 from warning about copies that exceed `block`.
+    CopyShortRun(block, std::min(count - whole_count, std::size(block)), values + whole_count);
   });
   return DecodedRiceCode{quotient_offset + quotient_size, shift + std::bit_width(quotient_bits)};
 }
