@@ -49,6 +49,7 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(void, SynchronizeMirror, (StatusCallback), (override));
   MOCK_METHOD(Status, CheckStoreAccess, (), (const, override));
   MOCK_METHOD(coordinator::StationStatus, GetStationStatus, (), (const, override));
+  MOCK_METHOD(uint32_t, GetClusterVersion, (), (const, override));
   MOCK_METHOD(std::optional<coordinator::MaintenanceRecord>, GetMaintenanceRecord, (),
               (const, override));
   MOCK_METHOD(void, UpdateMaintenanceRecord, (RecordUpdate, StatusCallback), (override));

@@ -44,6 +44,7 @@ Json FormatMaintenance(const ApiContext& context) {
       former_request_count += count;
   }
   return {{"coordinator_id", status.coordinator_id},
+          {"cluster_version", status.cluster_version},
           {"model_digest", FormatModelDigest(record.model_digest)},
           {"next_model_digest", FormatModelDigest(record.next_model_digest)},
           {"installation_count", record.installation_count},

@@ -173,6 +173,7 @@ Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
   const station::CoordinatorConfig& config = options.config;
   Json body = {{"coordinator_id", status.coordinator_id},
                {"pause_reason", FormatOptionalText(status.pause_reason)},
+               {"cluster_version", status.cluster_version},
                {"model", FormatModelIdentity(options.models->GetCurrentModel())},
                {"notice", FormatOptionalText(config.notice)},
                {"code",

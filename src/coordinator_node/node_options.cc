@@ -169,6 +169,11 @@ coordinator::RequestLogOptions MakeRequestLogOptions(const station::CoordinatorC
       .max_queued_requests = config.max_queued_requests,
       .refusal_timeout = config.refusal_timeout,
       .retention_period = config.request_retention};
+  options.save_snapshot = [directory = config.data_directory](const std::string& content) {
+    const std::string name =
+        fmt::format("store-before-version-{}.json", coordinator::kMaxClusterVersion);
+    return WriteFileAtomically(directory / name, {ViewBytes(content)}, /*mode=*/0600);
+  };
   FillSecureRandom(options.random_seed);
   return options;
 }

@@ -162,7 +162,8 @@ TEST_F(RegistryReplicaTest, OnlyAStationOfTheCooperativeGetsRecordsAndGetsThemOn
 TEST_F(RegistryReplicaTest, ACoordinatorWithoutTheStoreConfirmsNothingAndCommitsLater) {
   IsolateReplica(0);
   EXPECT_EQ(RevokeKey(0).GetCode(), StatusCode::kUnavailable);
-  EXPECT_TRUE(registries_[1]->FindUser(key_));
+  // The store may still apply a transaction that has timed out.
+  EXPECT_EQ(registries_[1]->FindUser(key_).has_value(), GetLog(1).GetRegistryEntries().empty());
   network_.HealPartitions();
   EXPECT_TRUE(RunUntil([&] { return !GetLog(1).GetRegistryEntries().empty(); }));
   EXPECT_FALSE(registries_[1]->FindUser(key_));

@@ -203,6 +203,7 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   }
   heartbeat.set_mask_version(sampling::InferenceParameters::kMaskVersion);
   heartbeat.set_supports_idempotency_index(true);
+  heartbeat.set_max_cluster_version(kMaxClusterVersion);
   heartbeat.set_differing_mask(differing_mask_);
   proto::HeartbeatCapacity& capacity = *heartbeat.mutable_capacity();
   capacity.set_block_count(options_.capacity.block_count);
@@ -270,6 +271,7 @@ void CoordinatorMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
     view.supports_extended_parameters = peer.heartbeat.has_capacity();
     view.mask_version = std::max(peer.heartbeat.mask_version(), 1U);
   }
+  view.max_cluster_version = std::max(peer.heartbeat.max_cluster_version(), kClusterVersion4);
   if (view.IsReady()) peer.last_ready_time = time;
   if (!view.IsAlive() || view.IsImpaired()) peer.last_ready_time.reset();
   if (view.report.state != views_[id].report.state) peer.state_time = time;

@@ -59,6 +59,7 @@ struct CoordinatorView {
   // These two keep their values during a silence of up to the refusal timeout.
   bool supports_extended_parameters = true;
   uint32_t mask_version = sampling::InferenceParameters::kMaskVersion;
+  uint32_t max_cluster_version = kClusterVersion4;  // Of its last heartbeat, however old.
   bool can_assign = false;
   // It has an earlier version, and always hears of a coordinator that precedes it as the assigner.
   bool is_barred_from_assigning = false;

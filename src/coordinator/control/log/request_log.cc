@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "coordinator/control/heartbeats/coordinator_monitor.h"
+#include "coordinator/control/log/cluster_upgrader.h"
 #include "coordinator/control/log/drain_timer.h"
 #include "coordinator/control/log/job_runner.h"
 #include "coordinator/control/log/queue_limits.h"
@@ -12,6 +13,7 @@
 #include "coordinator/control/log/station_status.h"
 #include "coordinator/control/log/subscription_set.h"
 #include "coordinator/control/scheduling/assigner.h"
+#include "coordinator/control/state/migrations.h"
 #include "coordinator/control/state/mirror.h"
 #include "coordinator/control/state/mutations.h"
 #include "coordinator/control/state/write_queue.h"
@@ -56,6 +58,8 @@ class ReplicatedRequestLog final : public RequestLog {
                 }),
         peers_(options_, loop, peers, store, mirror_, [this] { assigner_.CommitDecisions(); }),
         writes_(loop, store, mirror_, counters_),
+        upgrader_(options_, loop, store, mirror_, peers_, counters_,
+                  [this] { writes_.RunMutations(); }),
         jobs_(options_, loop, store, mirror_, peers_, generator, counters_),
         readers_(options_.unread_timeout),
         assigner_(options_, loop, store, mirror_, peers_, readers_, counters_),
@@ -227,10 +231,15 @@ class ReplicatedRequestLog final : public RequestLog {
       status.unread_request_count += readers_.IsUnread(entry->record->id) ? 1 : 0;
     }
     status.is_coordinator_drained = peers_.IsDrained();
-    status.open_answer_count = subscriptions_.GetSubscriberCount() + pending_submissions_.size();
+    status.open_answer_count = subscriptions_.GetSubscriberCount();
+    // A drain does not wait for the cluster version, which may need this coordinator's restart.
+    for (const auto& [id, request] : pending_submissions_)
+      status.open_answer_count += request->spec.min_cluster_version <= GetClusterVersion() ? 1 : 0;
     status.open_held_answer_count = subscriptions_.CountSubscribers(status.held_request_ids);
     return status;
   }
+
+  uint32_t GetClusterVersion() const override { return mirror_.GetState().GetClusterVersion(); }
 
   std::optional<MaintenanceRecord> GetMaintenanceRecord() const override {
     return mirror_.IsLoaded() ? std::optional(mirror_.GetState().GetMaintenance()) : std::nullopt;
@@ -289,6 +298,7 @@ class ReplicatedRequestLog final : public RequestLog {
     peers_.SetReadRequests(std::move(read_hashes));
     peers_.SendHeartbeats();
     mirror_.UpdateCutOff(peers_.IsMajoritySilent(), options_.cut_off_timeout);
+    upgrader_.RunTick();
     assigner_.RunTick();
     padder_.RunTick(peers_.IsAssigner());
     progress_.InvalidateQueue();
@@ -393,8 +403,13 @@ class ReplicatedRequestLog final : public RequestLog {
                        RequestCallback on_done) {
     const bool is_new = mirror_.GetState().FindSubmission(id) == nullptr;
     const bool is_first = pending_submissions_.emplace(id, request).second;
+    const uint32_t min_version = request->spec.min_cluster_version;
+    if (GetClusterVersion() < min_version)
+      submission.deadline = loop_.GetTime() + options_.max_upgrade_wait;
     CommitMutation(std::move(submission), [=, this](const Status& status) {
       if (is_first) pending_submissions_.erase(id);
+      if (status.GetCode() == StatusCode::kUnavailable && GetClusterVersion() < min_version)
+        return on_done(RequireClusterVersion(mirror_.GetState(), min_version));
       if (is_first && is_new && status.IsOk()) ++counters_.accepted_requests;
       MakeRequestReply(ResolveRequestId(id), on_done)(status);
     });
@@ -402,7 +417,7 @@ class ReplicatedRequestLog final : public RequestLog {
 
   // Reports success only when the change is committed, and protected against a rollback.
   void CommitMutation(Mutation mutation, StatusCallback on_done) {
-    mutation.deadline = loop_.GetTime() + options_.store_timeout;
+    if (!mutation.deadline) mutation.deadline = loop_.GetTime() + options_.store_timeout;
     mutation.on_done = [this, on_done = std::move(on_done)](const Status& status) {
       if (!status.IsOk()) return on_done(status);
       store_.ProtectRevision(mirror_.GetRevision(), guard_.WrapCallback(on_done));
@@ -482,6 +497,7 @@ class ReplicatedRequestLog final : public RequestLog {
   Mirror mirror_;
   CoordinatorMonitor peers_;
   WriteQueue writes_;
+  ClusterUpgrader upgrader_;
   RaftLogPadder padder_{store_};
   JobRunner jobs_;
   ReaderTracker readers_;

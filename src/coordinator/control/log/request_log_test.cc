@@ -251,7 +251,7 @@ TEST_F(RequestLogTest, DeletesTheOldestFinishedRequestsByCountAndThenByAge) {
   EXPECT_EQ(GetRequest(1, ids[2]).GetStatus().GetCode(), StatusCode::kNotFound);
   EXPECT_TRUE(GetRequest(1, ids[3]).IsOk());
   RunFor(40);
-  EXPECT_EQ(store_->CountKeys(), 0);
+  EXPECT_EQ(store_->CountKeys(), 1) << "only the cluster version remains";
   EXPECT_EQ(GetLog(2).GetStationStatus().retained_request_count, 0);
 }
 

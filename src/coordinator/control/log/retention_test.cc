@@ -106,7 +106,7 @@ TEST_F(RetentionTest, ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry) {
   StartStation();
   const std::string first_id = SubmitRequest(0, MakeSpec(5), "key");
   RunFor(10);
-  EXPECT_EQ(store_->CountKeys(), 0);
+  EXPECT_EQ(store_->CountKeys(), 1) << "only the cluster version remains";
   const std::string second_id = SubmitRequest(0, MakeSpec(5), "key");
   EXPECT_NE(second_id, first_id);
   EXPECT_EQ(GetRequest(1, first_id).GetStatus().GetCode(), StatusCode::kNotFound);
@@ -129,7 +129,7 @@ TEST_F(RetentionTest, ExpiredRequestStaysUntilALaggingReplicaHasStreamedIt) {
   GetStore(2).RunHeldCalls();
   ExpectFullAnswer(stream, spec);
   RunFor(1);
-  EXPECT_EQ(store_->CountKeys(), 0);
+  EXPECT_EQ(store_->CountKeys(), 1) << "only the cluster version remains";
 }
 
 TEST_F(RetentionTest, LargeRequestsAreRefusedByBytesAndLeaveRoomForOtherUsers) {

@@ -84,6 +84,7 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
     ++(owner_id ? status.running_request_count : status.queued_request_count);
     if (owner_id && *owner_id < views.size()) ++status.coordinators[*owner_id].owned_request_count;
   }
+  status.cluster_version = state.GetClusterVersion();
   status.maintenance = state.GetMaintenance();
   status.retained_request_count = state.GetFinishedRequests().size();
   return status;

@@ -69,6 +69,14 @@ struct RequestLogOptions {
   Duration max_drain_time = std::chrono::minutes(30);
   // A request that waits for a drain or a model change is refused after this long.
   Duration max_maintenance_wait = std::chrono::hours(1);
+  // A coordinator that has been silent for this long no longer holds back the cluster version.
+  Duration max_absence_time = std::chrono::minutes(2);
+  // The timeout of a submission that waits for its min_cluster_version.
+  Duration max_upgrade_wait = std::chrono::minutes(10);
+  // Durably saves the snapshot that precedes the migrations. Runs on the background thread.
+  std::function<Status(const std::string& content)> save_snapshot = [](const std::string&) {
+    return Status();
+  };
 
   // For the requests that cannot be deleted: the active ones, and those finished within
   // kMinRetentionPeriod. One user's may take at most as many bytes as remain free.

@@ -17,6 +17,8 @@ class MaintenanceControl {
 
   virtual ~MaintenanceControl() = default;
 
+  // Reads the mirror, which may lag. Returns kClusterVersion4 until that is loaded.
+  virtual uint32_t GetClusterVersion() const = 0;
   // Reads the mirror, which may lag. Returns nullopt while that is not loaded.
   virtual std::optional<MaintenanceRecord> GetMaintenanceRecord() const = 0;
   virtual void UpdateMaintenanceRecord(RecordUpdate update,

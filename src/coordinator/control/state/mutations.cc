@@ -62,10 +62,11 @@ Mutation MakeSubmission(const RequestRecord& request, const std::string& submiss
   RequestRecord stored = request;
   stored.spec.body_digest = SelectBodyDigest(request.id, submission_id, digests);
   auto plan = [submission_id, id = request.id, digests, model_digest = request.model_digest,
-               put = EncodeSpec(stored)](const StationState& state,
-                                         store::Transaction& transaction) -> PlanResult {
+               min_cluster_version = request.spec.min_cluster_version, put = EncodeSpec(stored)](
+                  const StationState& state, store::Transaction& transaction) -> PlanResult {
     if (const RequestEntry* entry = state.FindSubmission(submission_id))
       return CheckRepeatedBody(*entry->record, submission_id, digests);
+    if (state.GetClusterVersion() < min_cluster_version) return std::nullopt;
     if (PlanResult error = PlanSpec(state, model_digest, put, transaction)) return error;
     // Another replica may store the same idempotency key, with or without an index entry.
     const std::string index_key = MakeIdempotencyIndexKey(submission_id);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "coordinator/control/state/cluster_version.h"
 #include "coordinator/control/state/maintenance_record.h"
 #include "coordinator/generator/generator.h"
 #include "sampling/inference_parameters.h"
@@ -36,6 +37,8 @@ struct RequestSpec {
   bool is_bound_to_connection = false;
   // For a submission: the model that tokenized `prompt`. The default is the generator's.
   std::optional<Digest> prompt_model_digest;
+  // For a submission: it waits, unacknowledged, until the cluster version has reached this one.
+  uint32_t min_cluster_version = kClusterVersion4;
 };
 
 enum class RequestState {
@@ -167,6 +170,7 @@ struct StationStatus {
   std::vector<std::string> held_request_ids;  // The queued ones that wait for maintenance to end.
   // Those with HasFormerMask that have tokens, or can get one now.
   uint32_t former_mask_request_count = 0;
+  uint32_t cluster_version = kClusterVersion4;
   MaintenanceRecord maintenance;
   bool is_coordinator_drained = false;  // This replica.
   uint32_t open_answer_count = 0;       // The streams and calls that wait on this replica.

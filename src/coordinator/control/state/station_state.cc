@@ -44,6 +44,7 @@ void RequestEntry::RequireSameAnswer(store::Transaction& transaction) const {
 Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
                                  ChangeSummary& summary) {
   const std::optional<ParsedKey> key = ParseKey(change.key);
+  is_empty_ = false;
   if (change.value) summary.value_bytes += change.value->size();
   if (key && !key->request_id.empty()) return ApplyRequestChange(*key, change, time, summary);
   if (key && key->kind == KeyKind::kIdempotency) return ApplyIdempotencyChange(change);
@@ -57,6 +58,10 @@ Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
     CODEDLM_ASSIGN_OR_RETURN(const RegistryEntry entry, DecodeRegistryEntry(change));
     registry_entries_[entry.name] = entry;
     if (!entry.revoked_user.empty()) revoked_members_.insert(entry.revoked_user);
+    return {};
+  }
+  if (key->kind == KeyKind::kClusterVersion) {
+    CODEDLM_ASSIGN_OR_RETURN(cluster_version_, DecodeClusterVersion(change));
     return {};
   }
   if (key->kind == KeyKind::kMaintenance) {

@@ -71,6 +71,10 @@ class StationState {
   Status ApplyChange(const store::KeyChange& change, TimePoint time, ChangeSummary& summary);
   Status IndexRequests(const ChangeSummary& summary);
 
+  bool IsEmpty() const { return is_empty_; }  // Whether the store has no key.
+  uint32_t GetClusterVersion() const { return cluster_version_.version; }
+  const ClusterVersionRecord& GetClusterVersionRecord() const { return cluster_version_; }
+
   const RequestEntry* FindRequest(const std::string& id) const;
   // Returns the request with this digest of a user and an idempotency key, or else with this id.
   // A request of version 0.3.0 or earlier has the digest as its id.
@@ -102,6 +106,8 @@ class StationState {
   Status ApplyIdempotencyChange(const store::KeyChange& change);
   void RemoveFromIndexes(const RequestEntry& entry);
 
+  bool is_empty_ = true;
+  ClusterVersionRecord cluster_version_;
   std::map<std::string, RequestEntry> requests_;
   RequestOrder active_requests_;
   RequestOrder finished_requests_;

@@ -30,10 +30,15 @@ std::string ComputeChecksum(std::string_view key, char version, std::string_view
   return std::string(ViewText(digest).substr(0, kChecksumBytes));
 }
 
+// Release 0.4.0 ignores unknown keys, but refuses a store that has a value of another format.
+char GetFormatVersion(std::string_view key) {
+  return key == kClusterVersionKey ? kStoreFormatVersion + 1 : kStoreFormatVersion;
+}
+
 store::Transaction::Put EncodeValue(std::string key, const google::protobuf::MessageLite& message) {
   const std::string bytes = message.SerializeAsString();
-  std::string value =
-      kStoreFormatVersion + ComputeChecksum(key, kStoreFormatVersion, bytes) + bytes;
+  const char version = GetFormatVersion(key);
+  std::string value = version + ComputeChecksum(key, version, bytes) + bytes;
   return {std::move(key), std::move(value)};
 }
 
@@ -50,10 +55,10 @@ Result<Message> DecodeValue(const store::KeyChange& change) {
   if (value.substr(1, kChecksumBytes) != ComputeChecksum(change.key, value[0], bytes)) {
     return MakeDamageError(change);
   }
-  if (value[0] != kStoreFormatVersion) {
+  if (value[0] != GetFormatVersion(change.key)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the store has format version {}, and this program reads version {}",
-                     int{value[0]}, int{kStoreFormatVersion});
+                     int{value[0]}, int{GetFormatVersion(change.key)});
   }
   Message message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return MakeDamageError(change);
@@ -64,6 +69,7 @@ Result<Message> DecodeValue(const store::KeyChange& change) {
 
 std::optional<ParsedKey> ParseKey(std::string_view key) {
   if (key.starts_with(kIdempotencyPrefix)) return ParsedKey{KeyKind::kIdempotency};
+  if (key == kClusterVersionKey) return ParsedKey{KeyKind::kClusterVersion};
   if (key.starts_with("slot/")) return ParsedKey{KeyKind::kSlot};
   if (key.starts_with("admission/")) return ParsedKey{KeyKind::kAdmission};
   if (key.starts_with("node/")) return ParsedKey{KeyKind::kNode};
@@ -100,6 +106,25 @@ std::string MakeIdempotencyIndexKey(std::string_view key_digest) {
 std::string MakeTokenRecordKey(const RequestRecord& request, size_t token_index) {
   return fmt::format("{}tokens/{:08}", MakeRequestPrefix(request.id),
                      token_index / GetTokensPerRecord(request));
+}
+
+store::Transaction::Put EncodeClusterVersion(const ClusterVersionRecord& record) {
+  proto::ClusterVersionValue value;
+  value.set_version(record.version);
+  value.set_target_version(record.target_version);
+  value.set_migration_count(record.migration_count);
+  return EncodeValue(kClusterVersionKey, value);
+}
+
+Result<ClusterVersionRecord> DecodeClusterVersion(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::ClusterVersionValue>(change));
+  if (value.target_version() > kMaxClusterVersion) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the store has cluster version {}, and this program supports version {}; "
+                     "upgrade this coordinator",
+                     value.target_version(), kMaxClusterVersion);
+  }
+  return ClusterVersionRecord{value.version(), value.target_version(), value.migration_count()};
 }
 
 store::Transaction::Put EncodeSpec(const RequestRecord& request) {

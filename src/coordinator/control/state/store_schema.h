@@ -16,6 +16,7 @@
 // The store's keys. Each value is a format version byte, an 8-byte checksum of the key and the
 // message, and a message of stored_records.proto.
 //
+//   _cluster_version         ClusterVersionValue
 //   request/ID/spec          SpecValue, immutable
 //   request/ID/assignment    AssignmentValue, whose revision fences the owner's commits
 //   request/ID/tokens/INDEX  TokenRecordValue, rewritten until it is full
@@ -32,6 +33,8 @@
 namespace codedlm::coordinator {
 
 inline constexpr char kStoreFormatVersion = 1;
+// It sorts first, so a program refuses a newer store before it decodes any other value.
+inline constexpr const char* kClusterVersionKey = "_cluster_version";
 inline constexpr const char* kMaintenanceKey = "maintenance";
 inline constexpr size_t kTokensPerRecord = 128;
 
@@ -47,6 +50,7 @@ enum class KeyKind {
   kTokenRecord,
   kOutcome,
   kIdempotency,
+  kClusterVersion,
   kSlot,
   kExclusion,
   kAdmission,
@@ -116,6 +120,7 @@ struct RunRecord {
   bool operator==(const RunRecord&) const = default;
 };
 
+store::Transaction::Put EncodeClusterVersion(const ClusterVersionRecord& record);
 store::Transaction::Put EncodeSpec(const RequestRecord& request);
 store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& assignment,
                                          const RunRecord& run_record);
@@ -150,6 +155,8 @@ Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request);
 Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
                         RunRecord& run_record);
 Result<std::string> DecodeIdempotencyIndex(const store::KeyChange& change);  // The request id.
+// Also fails with kInvalidArgument if target_version exceeds kMaxClusterVersion.
+Result<ClusterVersionRecord> DecodeClusterVersion(const store::KeyChange& change);
 Result<SlotGeneration> DecodeSlot(const store::KeyChange& change);
 Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change);
 Result<std::pair<NodeKey, NodeRecord>> DecodeNode(const store::KeyChange& change);

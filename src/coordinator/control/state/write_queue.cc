@@ -43,13 +43,19 @@ bool WriteQueue::HasSubject(const std::string& subject) const {
 }
 
 void WriteQueue::RunMutations() {
-  store::Transaction transaction;
+  const StationState& state = mirror_.GetState();
+  // An empty store gets its cluster version first. With this condition, no write that was planned
+  // for an earlier version follows a migration.
+  const bool can_plan =
+      committer_.IsIdle() && !state.IsEmpty() && !state.GetClusterVersionRecord().IsMigrating();
+  store::Transaction transaction{
+      .conditions = {{kClusterVersionKey, state.GetKeyRevision(kClusterVersionKey)}}};
   std::set<std::string> subjects;
   std::vector<std::pair<Mutation, Status>> finished;
   for (auto mutation = mutations_.begin(); mutation != mutations_.end();) {
     std::optional<Status> status;
-    if (committer_.IsIdle() && !subjects.contains(mutation->subject) && CanGrowGroup(transaction)) {
-      status = mutation->plan(mirror_.GetState(), transaction);
+    if (can_plan && !subjects.contains(mutation->subject) && CanGrowGroup(transaction)) {
+      status = mutation->plan(state, transaction);
       if (!status) subjects.insert(mutation->subject);
     }
     if (!status && mutation->deadline &&

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+namespace codedlm::coordinator {
+
+// The cluster version selects the behavior and the kinds of record that the coordinators may use.
+// It is stored once, and only increases. docs/design/upgrades.md describes the protocol.
+
+// Of a store without a ClusterVersionRecord. Coordinators of release 0.4.0 may be running.
+inline constexpr uint32_t kClusterVersion4 = 4;
+inline constexpr uint32_t kClusterVersion5 = 5;
+// This program raises the store to this version, and refuses a store of a higher one.
+inline constexpr uint32_t kMaxClusterVersion = kClusterVersion5;
+
+struct ClusterVersionRecord {
+  bool IsMigrating() const { return version < target_version; }
+  bool operator==(const ClusterVersionRecord&) const = default;
+
+  uint32_t version = kClusterVersion4;  // All its migrations are complete.
+  // No program with a lower kMaxClusterVersion loads the store.
+  uint32_t target_version = kClusterVersion4;
+  uint32_t migration_count = 0;  // The complete ones, over all versions.
+};
+
+}  // namespace codedlm::coordinator
