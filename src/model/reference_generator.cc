@@ -70,9 +70,7 @@ struct Sequence {
   ReferenceJob job;
   std::optional<sampling::TokenSampler> sampler;
   std::vector<TokenId> tokens;  // The prompt, then the answer so far.
-  // While this is set, `tokens` ends with its tokens, whose blocks do not enter the prefix cache.
-  std::optional<sampling::Lookahead> lookahead;
-  size_t computed_count = 0;  // Positions whose keys and values are stored.
+  size_t computed_count = 0;    // Positions whose keys and values are stored.
   std::vector<std::shared_ptr<Block>> blocks;
   Digest prefix_name{};  // Of the last full block.
   std::vector<KvLayerView> layer_views;
@@ -137,7 +135,7 @@ class ReferenceGenerator::Scheduler {
 
   // The last token is never taken from the cache, because its logits are needed.
   void ReuseCachedBlocks(Sequence& sequence) {
-    while (!sequence.lookahead && sequence.computed_count % kBlockPositions == 0 &&
+    while (sequence.computed_count % kBlockPositions == 0 &&
            sequence.computed_count + kBlockPositions < sequence.tokens.size()) {
       const Digest name = sequence.ComputeBlockName(sequence.blocks.size());
       std::shared_ptr<Block> block = prefix_cache_.FindBlock(name);
@@ -226,19 +224,6 @@ class ReferenceGenerator::Scheduler {
     const ReferenceJob& job = sequence.job;
     const size_t vocabulary_size = model_.GetConfig().vocabulary_size;
     sequence.computed_count += chunk.tokens.size();
-    if (sequence.lookahead) {
-      if (!chunk.needs_logits) return;
-      const size_t token_count = sequence.tokens.size() - sequence.lookahead->GetTokens().size();
-      const sampling::SampledToken sampled = sequence.sampler->ResolveLookahead(
-          *sequence.lookahead, pass_.GetLogits(chunk_index).last(vocabulary_size), sequence.tokens);
-      // A longer branch keeps its positions.
-      if (!sampled.lookahead || sampled.lookahead->GetTokens().size() == 1) {
-        sequence.computed_count = token_count;
-        sequence.blocks.resize(DivideRoundingUp(token_count, kBlockPositions));
-      }
-      sequence.tokens.resize(token_count);
-      return AppendResult(sequence, sampled);
-    }
     for (size_t block = chunk.first_position / kBlockPositions;
          block < sequence.computed_count / kBlockPositions; ++block) {
       sequence.prefix_name = sequence.ComputeBlockName(block);
@@ -251,15 +236,8 @@ class ReferenceGenerator::Scheduler {
       }
     }
     if (!chunk.needs_logits) return;
-    AppendResult(sequence,
-                 sequence.sampler->SampleToken(pass_.GetLogits(chunk_index).last(vocabulary_size),
-                                               sequence.tokens));
-  }
-
-  static void AppendResult(Sequence& sequence, const sampling::SampledToken& sampled) {
-    sequence.lookahead = sampled.lookahead;
-    if (!sampled.lookahead) return AppendToken(sequence, sampled);
-    std::ranges::copy(sampled.lookahead->GetTokens(), std::back_inserter(sequence.tokens));
+    AppendToken(sequence, sequence.sampler->SampleToken(
+                              pass_.GetLogits(chunk_index).last(vocabulary_size), sequence.tokens));
   }
 
   static void AppendToken(Sequence& sequence, const sampling::SampledToken& sampled) {

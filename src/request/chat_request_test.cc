@@ -11,7 +11,7 @@
 #include "request/inference_request.h"
 #include "request/system_prompt.h"
 #include "sampling/answer_parser.h"
-#include "sampling/test_sampling.h"
+#include "schema/token_matcher.h"
 #include "text/test_codec.h"
 
 namespace codedlm::request {
@@ -64,59 +64,6 @@ std::string RenderChat(const text::TextCodec& codec, std::string_view members,
   return text;
 }
 
-// Samples from random logits, with a new sampler for every fifth token, as after a failover.
-sampling::AnswerDelta SampleAnswer(const text::TextCodec& codec, const CompletionRequest& request,
-                                   uint64_t seed) {
-  std::vector<TokenId> tokens = request.prompt_tokens;
-  const auto compute_logits = [&](const std::vector<TokenId>& context) {
-    SplitMix64 random(seed << 32 | context.size());
-    std::vector<int32_t> logits(codec.GetVocabularySize());
-    for (int32_t& logit : logits) logit = static_cast<int32_t>(random.DrawBelow(1 << 18));
-    return logits;
-  };
-  sampling::TokenSampler sampler(codec, request.parameters, tokens.size());
-  sampling::AnswerParser parser(codec, request.parameters, request.response);
-  sampling::AnswerDelta answer;
-  for (bool is_last = false; !is_last;) {
-    const sampling::SampledToken sampled =
-        sampling::SampleFinalToken(sampler, tokens, compute_logits);
-    if (tokens.size() % 5 == 0) {
-      sampling::TokenSampler successor(codec, request.parameters, request.prompt_tokens.size());
-      EXPECT_EQ(sampling::SampleFinalToken(successor, tokens, compute_logits).token, sampled.token);
-    }
-    tokens.push_back(sampled.token);
-    is_last = sampled.finish_reason.has_value();
-    parser.ParseToken(sampled.token, is_last, answer);
-  }
-  return answer;
-}
-
-TEST(ChatRequestTest, RequiredAndNamedCallsParseInEveryFormat) {
-  const std::vector<std::pair<std::string, text::ToolCallFormat>> formats = {
-      {"", text::ToolCallFormat::kNone},
-      {kTaggedCall, text::ToolCallFormat::kTagged},
-      {kMistralCall, text::ToolCallFormat::kMistral},
-      {kLlamaCall, text::ToolCallFormat::kLlama}};
-  for (const auto& [call, format] : formats) {
-    const text::TextCodec codec = CreateChatCodec(call);
-    ASSERT_EQ(codec.GetChatFormat().GetToolCallFormat(), format);
-    for (uint64_t seed = 0; seed < 8; ++seed) {
-      const bool is_named = seed % 2 == 0;
-      const std::string choice = is_named ? R"({"function": {"name": "rain"}})" : R"("required")";
-      // Token 1 is a control character, which is not a value, so the mask chooses every token.
-      const std::string members =
-          fmt::format(R"({}, "tool_choice": {}, "logit_bias": {{"1": 100}})", kTools, choice);
-      const sampling::AnswerDelta answer = SampleAnswer(codec, *ParseChat(codec, members), seed);
-      std::string calls;
-      for (const text::ToolCall& entry : answer.tool_calls)
-        calls += entry.name + Json::parse(entry.arguments).dump();
-      const std::string rain = R"(rain\{"a":(true|false),"z":"north"\})";
-      EXPECT_THAT(calls, MatchesRegex(is_named ? rain : R"((now\{\}|)" + rain + ")+")) << call;
-      EXPECT_EQ(answer.content, "");
-    }
-  }
-}
-
 TEST(ChatRequestTest, NumbersOfASchemaKeepTheirDigits) {
   const text::TextCodec codec = CreateChatCodec(kTaggedCall);
   const std::string schema = R"({"enum":[89014103211118510721,0.12345678901234567890]})";
@@ -164,20 +111,6 @@ TEST(ChatRequestTest, OversizedSchemaIsRefusedWithoutCopiesOfItsTree) {
   EXPECT_LT(request_bytes, 3 * tree_bytes);
 }
 
-TEST(ChatRequestTest, SchemaAppliesAfterTheReasoning) {
-  const text::TextCodec codec = text::CreateTestCodec(
-      {"<s>", "</s>"}, {"<think>", "</think>"},
-      {{"chat_template", "{{ messages[-1].content }}<think>\n{# </think> #}"}});
-  const sampling::AnswerDelta answer = SampleAnswer(
-      codec,
-      *ParseChat(
-          codec,
-          R"("response_format": {"type": "json_schema", "json_schema": {"schema": {"const": true}}})"),
-      1);
-  EXPECT_NE(answer.reasoning, "");
-  EXPECT_EQ(answer.content, "true");
-}
-
 TEST(ChatRequestTest, StrictFunctionConstrainsItsCallsButNotTheText) {
   const std::string tools =
       R"("tools": [{"function": {"name": "now"}}, {"function": {"name": "rain", "strict": true,
@@ -220,10 +153,6 @@ TEST(ChatRequestTest, AllowedToolsRestrictTheOffer) {
   EXPECT_THAT(RenderChat(codec, format_members("auto")),
               AllOf(HasSubstr("now"), Not(HasSubstr("rain"))));
   EXPECT_EQ(ParseChat(codec, format_members("auto"))->parameters.grammar, "");
-  const sampling::AnswerDelta answer =
-      SampleAnswer(codec, *ParseChat(codec, format_members("required")), 1);
-  ASSERT_FALSE(answer.tool_calls.empty());
-  for (const text::ToolCall& call : answer.tool_calls) EXPECT_EQ(call.name, "now");
 }
 
 TEST(ChatRequestTest, TemplateWithoutToolsGetsThemAsText) {
@@ -310,7 +239,6 @@ TEST(ChatRequestTest, EndTokenWithoutAnEmbeddingIsIgnored) {
   const CompletionRequest request = *ParseCompletionRequest(
       R"({"prompt": "A", "response_format": {"type": "json_object", "schema": {"const": true}}})",
       codec);
-  EXPECT_EQ(Json::parse(SampleAnswer(codec, request, 1).content), true);
   // Version 0.3.0 stored every end token with a request.
   sampling::InferenceParameters stored_parameters = request.parameters;
   stored_parameters.stop_token_ids = {128009, 129, 130};

@@ -242,26 +242,14 @@ void Engine::EndPass(std::vector<SessionChunk> chunks) {
   for (size_t i = 0; i < chunks.size(); ++i) {
     Session& session = *chunks[i].session;
     if (session.is_stopped || chunks[i].row_count == 0) continue;
-    CachedSequence& sequence = *session.sequence;
-    const uint32_t row_count = chunks[i].row_count;
-    const bool has_result = row_count == sequence.GetPendingCount();
-    // To remove a lookahead's positions from a sealed block, that block must be computed again.
-    // They stay pending instead, unless a pass has too few rows for them, or the lookahead is long.
-    constexpr uint32_t kMaxPendingLookaheadTokenCount = 32;
-    if (!has_result || !session.lookahead || !session.IsDecoding() ||
-        session.CountLookaheadTokens() > kMaxPendingLookaheadTokenCount ||
-        sequence.GetOpenCount() + row_count < model::kBlockPositions) {
-      CountChunk(session, row_count);
-      sequence.CommitChunk(row_count);
-    }
-    if (!has_result) continue;
+    CountChunk(session, chunks[i].row_count);
+    session.sequence->CommitChunk(chunks[i].row_count);
+    if (session.sequence->GetPendingCount() > 0) continue;
     if (session.job.request_id == kSystemPromptRequestId) {
       sessions_.FinishSession(session);
-      continue;
+    } else {
+      tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
     }
-    session.last_result_time = loop_.GetTime();
-    session.SetLookahead(std::move(chunks[i].token.lookahead));
-    if (!session.lookahead) tokens.push_back(AppendToken(session, std::move(chunks[i].token)));
   }
   progress_tick_ = devices_.GetTick();
   sessions_.UpdateStandbys();
@@ -271,8 +259,8 @@ void Engine::EndPass(std::vector<SessionChunk> chunks) {
 
 // Updates the statistics for a chunk that is about to be committed.
 void Engine::CountChunk(Session& session, uint32_t row_count) {
-  const uint32_t begin = std::min(session.sequence->GetComputedCount(), session.CountFinalTokens());
-  const uint32_t end = std::min(begin + row_count, session.CountFinalTokens());
+  const uint32_t begin = session.sequence->GetComputedCount();
+  const uint32_t end = begin + row_count;
   const uint32_t new_begin = std::clamp(session.furthest_position, begin, end);
   const uint32_t new_prompt_count =
       std::clamp(session.job.prompt_token_count, new_begin, end) - new_begin;
@@ -349,9 +337,6 @@ GeneratorStatus Engine::MakeStatus() const {
       .damage_counts = options_.damage->GetCounts()};
   for (const auto& session : sessions_.GetAdmittedSessions()) {
     status.session_block_count += session->sequence->GetBlocks().size();
-    if (!session->lookahead) continue;
-    for (const std::vector<TokenId>& branch : session->lookahead->branches)
-      status.lookahead_token_counts[session->job.request_id] += branch.size();
   }
   const std::vector<uint32_t> missing_counts = repairer_.CountMissingBlocks();
   for (uint32_t slot = 0; slot < missing_counts.size(); ++slot) {

@@ -68,19 +68,7 @@ void IntegrityMonitor::VerifyChunks(std::span<SessionChunk> chunks) {
 
 bool IntegrityMonitor::VerifySampler(Session& session) {
   const InferenceJob& job = session.job;
-  if (session.sampler.TakeRepairFlag()) {
-    damage_.ReportDamage(
-        DamageKind::kJob,
-        fmt::format("the grammar of request {} is compiled again", job.request_id));
-  }
-  const bool is_lookahead_intact = session.lookahead_copies.VerifyAndRepair(session.lookahead);
-  if (!is_lookahead_intact) {
-    damage_.ReportDamage(
-        DamageKind::kJob,
-        fmt::format("the lookahead of request {} is restored from a copy", job.request_id));
-  }
-  if (session.sampler.HasArguments(job.parameters, job.prompt_token_count))
-    return is_lookahead_intact;
+  if (session.sampler.HasArguments(job.parameters, job.prompt_token_count)) return true;
   damage_.ReportDamage(DamageKind::kJob,
                        fmt::format("the sampler of request {} is created again", job.request_id));
   session.sampler = sampling::TokenSampler(codec_, job.parameters, job.prompt_token_count);

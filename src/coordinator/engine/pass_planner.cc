@@ -92,13 +92,9 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
     return session.answer_token_count > 0 ? std::pair<int, uint64_t>(0, session.pending_row_count)
                                           : std::pair(1, session.prompt_rank);
   });
-  // The progress clock of a decoding session runs while it waits, so those sessions take turns, and
-  // the lookahead of a first token precedes the prompts.
-  const auto get_result_time = [&](size_t index) { return sessions[index].last_result_time; };
-  std::ranges::stable_sort(plan.answers, {}, get_result_time);
-  std::ranges::stable_sort(plan.prompts, {}, [&](size_t index) {
-    return sessions[index].is_decoding_lookahead ? get_result_time(index) : TimePoint::max();
-  });
+  // The progress clock of a decoding session runs while it waits, so those sessions take turns.
+  std::ranges::stable_sort(plan.answers, {},
+                           [&](size_t index) { return sessions[index].last_token_time; });
   // Beside answers that do not yield, prompts get what fits one lane.
   const uint32_t row_count =
       do_answers_yield ? snapshot.max_row_count
@@ -121,9 +117,8 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   plan.restarts_answer_passes = snapshot.excess_round_trip > Duration::zero() &&
                                 !snapshot.answer_pass_progress.empty() &&
                                 std::ranges::count_if(plan.answers, is_arrival) > 1;
-  const auto get_token_time = [&](size_t index) { return sessions[index].last_token_time; };
-  const TimePoint answer_time = get_token_time(std::ranges::min(plan.answers, {}, get_token_time)) +
-                                ScaleToRowCost(kYieldTime, snapshot);
+  const TimePoint answer_time =
+      sessions[plan.answers.front()].last_token_time + ScaleToRowCost(kYieldTime, snapshot);
   if (do_answers_yield && snapshot.answer_pass_time >= kMinYieldingPassTime && !has_late_answer &&
       snapshot.now < answer_time) {
     plan.answer_time = answer_time;

@@ -22,10 +22,7 @@ struct SessionSnapshot {
   // When this owner computed its first token and its last one; both admission_time until then.
   TimePoint first_token_time;
   TimePoint last_token_time;
-  // When a pass last gave it a token or extended its lookahead; admission_time until then.
-  TimePoint last_result_time;
-  bool has_had_answer_pass = false;    // On this owner.
-  bool is_decoding_lookahead = false;  // It lacks only the rows of a lookahead.
+  bool has_had_answer_pass = false;  // On this owner.
 };
 
 struct EngineSnapshot {

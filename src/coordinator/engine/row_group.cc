@@ -100,7 +100,8 @@ void RowGroup::PrepareStage() {
   } else if (pass_.GetStage() == model::ForwardPass::Stage::kDone) {
     CachedSequence& sequence = *chunk_.session->sequence;
     if (sealed_row_count_ > 0) sequence.SealChunk(sealed_row_count_);
-    if (needs_token_) token_ = chunk_.session->SampleToken(pass_.GetLogits(0));
+    if (needs_token_)
+      token_ = chunk_.session->sampler.SampleToken(pass_.GetLogits(0), sequence.GetTokens());
   }
   stage_checksum_ = ComputeStageChecksum();
 }
@@ -125,10 +126,6 @@ std::vector<ByteView> RowGroup::ListStageMemory() const {
   if (pass_.GetStage() == model::ForwardPass::Stage::kDone && needs_token_) {
     ranges.push_back(ViewBytes(std::span(&token_.token, 1)));
     ranges.push_back(ViewBytes(token_.logprobs));
-    if (token_.lookahead) {
-      ranges.push_back(ViewBytes(token_.lookahead->logits));
-      for (const auto& branch : token_.lookahead->branches) ranges.push_back(ViewBytes(branch));
-    }
   }
   return ranges;
 }

@@ -23,36 +23,13 @@ struct Session {
   Session(InferenceJob initial_job, const text::TextCodec& codec)
       : job(std::move(initial_job)), sampler(codec, job.parameters, job.prompt_token_count) {}
 
-  uint32_t CountLookaheadTokens() const { return lookahead ? lookahead->GetTokens().size() : 0; }
-  // Of the prompt and the answer.
-  uint32_t CountFinalTokens() const {
-    return sequence->GetTokens().size() - CountLookaheadTokens();
-  }
-  // The pending tokens of a lookahead count as one.
-  uint32_t CountPendingTokens() const {
-    const uint32_t final_count = CountFinalTokens();
-    return final_count - std::min(final_count, sequence->GetComputedCount()) + (lookahead ? 1 : 0);
-  }
-
   bool IsDecoding() const {
-    return CountPendingTokens() == 1 && sequence->GetComputedCount() >= job.prompt_token_count;
+    return sequence->GetPendingCount() == 1 &&
+           sequence->GetComputedCount() >= job.prompt_token_count;
   }
 
-  uint32_t CountAnswerTokens() const { return CountFinalTokens() - job.prompt_token_count; }
-  // `logits` follow the last token of the sequence.
-  sampling::SampledToken SampleToken(std::span<const int32_t> logits) {
-    return lookahead ? sampler.ResolveLookahead(*lookahead, logits, sequence->GetTokens())
-                     : sampler.SampleToken(logits, sequence->GetTokens());
-  }
-  // Replaces the lookahead, and its tokens at the end of the sequence.
-  void SetLookahead(std::optional<sampling::Lookahead> next_lookahead) {
-    if (!lookahead && !next_lookahead) return;
-    // A branch grows by one token, and a new branch has one.
-    const uint32_t kept_count = next_lookahead ? next_lookahead->GetTokens().size() - 1 : 0;
-    sequence->TruncateTokens(CountFinalTokens() + kept_count);
-    if (next_lookahead) sequence->AppendToken(next_lookahead->GetTokens().back());
-    lookahead = std::move(next_lookahead);
-    lookahead_copies = RedundantCopies(lookahead);
+  uint32_t CountAnswerTokens() const {
+    return sequence->GetTokens().size() - job.prompt_token_count;
   }
   // The delay doubles, so that a session that keeps failing leaves the passes to the others.
   void RecordCacheFailure(uint64_t tick) {
@@ -62,9 +39,6 @@ struct Session {
   InferenceJob job;
   RedundantCopies<InferenceJob> job_copies{job};
   sampling::TokenSampler sampler;
-  // While this is set, the sequence ends with its tokens.
-  std::optional<sampling::Lookahead> lookahead;
-  RedundantCopies<std::optional<sampling::Lookahead>> lookahead_copies{std::nullopt};
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
   bool is_stopped = false;
@@ -77,7 +51,6 @@ struct Session {
   TimePoint admission_time;
   TimePoint first_token_time;
   TimePoint last_token_time;
-  TimePoint last_result_time;
   bool has_had_answer_pass = false;
   // Positive while another session, here or on a peer, waits for a block of this prompt.
   uint32_t awaited_tick_count = 0;

@@ -86,8 +86,6 @@ void SessionTable::UpdateStandbys() {
   // the first pass of that owner's answers.
   if (CountSlowTakeovers() > 1) return;
   for (const auto& session : admitted_) {
-    // A standby only appends positions, and those of a lookahead will be overwritten.
-    if (session->sequence->GetComputedCount() > session->CountFinalTokens()) continue;
     standby_sender_.SendUpdates(session->job.request_id, *session->sequence);
   }
 }
@@ -133,7 +131,7 @@ std::vector<bool> SessionTable::PrepareSessions() {
 std::vector<SessionSnapshot> SessionTable::MakeSnapshots() const {
   std::vector<SessionSnapshot> snapshots;
   for (const auto& session : admitted_) {
-    const uint32_t pending_count = session->CountPendingTokens();
+    const uint32_t pending_count = session->sequence->GetPendingCount();
     // A short or mostly cached prompt overtakes a long one, but only until the long one has waited
     // for its own length. A prompt whose prefix other sessions wait for counts as empty.
     const uint32_t length = session->awaited_tick_count > 0 ? 0 : pending_count;
@@ -143,9 +141,7 @@ std::vector<SessionSnapshot> SessionTable::MakeSnapshots() const {
                          .admission_time = session->admission_time,
                          .first_token_time = session->first_token_time,
                          .last_token_time = session->last_token_time,
-                         .last_result_time = session->last_result_time,
-                         .has_had_answer_pass = session->has_had_answer_pass,
-                         .is_decoding_lookahead = session->lookahead && session->IsDecoding()});
+                         .has_had_answer_pass = session->has_had_answer_pass});
   }
   return snapshots;
 }
@@ -173,7 +169,7 @@ std::vector<JobProgress> SessionTable::ListPrefillingJobs() const {
                           devices_.GetTick() < session->retry_tick;
     jobs.push_back({session->job.request_id,
                     session->sequence->GetComputedCount() + session->partial_row_count,
-                    session->CountFinalTokens(),
+                    static_cast<uint32_t>(session->sequence->GetTokens().size()),
                     session->pass_row_count + session->partial_row_count, has_turn});
   }
   for (const auto& session : waiting_) {
@@ -248,7 +244,6 @@ void SessionTable::AdmitSession(std::shared_ptr<Session> session) {
   session->sequence = std::make_shared<CachedSequence>(cache_, job.tokens, job.cache_scope);
   session->admission_prefill_count = prefill_count_;
   session->admission_time = session->first_token_time = session->last_token_time = loop_.GetTime();
-  session->last_result_time = session->admission_time;
   if (HasStartedAnswer(job)) session->furthest_position = job.tokens.size() - 1;
   standby_store_.RestoreSession(job.request_id, *session->sequence);
   // These rows are computed sooner than a slow former owner delivers the block that has them.

@@ -183,7 +183,6 @@ void FleetGenerator::AssignJob(OwnJob own, std::optional<uint32_t> peer_index) {
   }
   const std::string request_id = own.job.request_id;
   own.peer_index = peer_index;
-  own.lookahead_token_count = 0;
   own.progress_time = loop_.GetTime();
   PromptHistory& prompts = peer_index ? peers_[*peer_index].prompts : engine_prompts_;
   PromptNames prompt(options_.namer, own.job.cache_scope, own.job.tokens);
@@ -273,7 +272,6 @@ bool FleetGenerator::AppendToken(OwnJob& own, const GeneratedToken& token) {
   if (token.answer_index != job.tokens.size() - job.prompt_token_count) return false;
   own.job_copies.ApplyChange(job, [&](InferenceJob& copy) { copy.tokens.push_back(token.token); });
   own.prefill_token_count = 0;
-  own.lookahead_token_count = 0;
   own.crash_count = 0;
   own.lost_peers.clear();
   if (token.finish_reason) jobs_.erase(token.request_id);
@@ -292,7 +290,6 @@ void FleetGenerator::OnTokens(std::vector<GeneratedToken> tokens) {
 }
 
 void FleetGenerator::OnStatus(GeneratorStatus status) {
-  host_.RecordLookaheads(status);
   engine_status_time_ = loop_.GetTime();
   is_engine_ready_ = status.pause_reason.empty();
   recent_start_count_ = 0;
@@ -375,7 +372,6 @@ void FleetGenerator::SendOffer(uint32_t peer_index) {
   offer.set_max_total_token_count(options_.GetMaxTotalTokenCount());
   offer.set_job_limit(hosted_count + CountFreeHostingSlots());
   offer.set_block_limit(host_.CountBlocks(peer_index) + CountFreeHostingBlocks());
-  host_.AddLookaheads(peer_index, offer);
   offer.set_process_id(options_.process_id);
   offer.set_mask_version(sampling::InferenceParameters::kMaskVersion);
   SendMessage(peer_index, message);
@@ -393,12 +389,6 @@ FleetGenerator::OwnJob* FleetGenerator::FindDelegatedJob(uint32_t peer_index, ui
 }
 
 void FleetGenerator::HandleOffer(uint32_t peer_index, const proto::FleetOffer& offer) {
-  for (const proto::FleetOffer::Lookahead& lookahead : offer.lookaheads()) {
-    OwnJob* own = FindDelegatedJob(peer_index, lookahead.job_id());
-    if (own == nullptr || lookahead.token_count() <= own->lookahead_token_count) continue;
-    own->lookahead_token_count = lookahead.token_count();
-    own->progress_time = loop_.GetTime();
-  }
   if (std::exchange(peers_[peer_index].offer, offer)) return;
   spdlog::info("peer station {} is reachable", options_.peer_names[peer_index]);
   for (auto& [request_id, own] : jobs_) {

@@ -73,7 +73,6 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     std::optional<uint32_t> standby_id;
     std::optional<uint32_t> peer_index;  // nullopt on the engine.
     TimePoint progress_time;             // Of its placement, or its last progress at a peer.
-    uint32_t lookahead_token_count = 0;  // The peer's highest since its last token.
     uint64_t job_id = 0;                 // At the peer.
     uint32_t prefill_token_count = 0;    // An estimate; 0 from its next token on.
     // The owners that have crashed and the peers that have stalled with it since its last token.

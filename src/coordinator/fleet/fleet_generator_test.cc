@@ -323,21 +323,6 @@ TEST_F(FleetGeneratorTest, JobIsRecalledFromAPeerThatProducesNoToken) {
   ExpectFullAnswers(0);
 }
 
-TEST_F(FleetGeneratorTest, JobStaysAtAPeerOnlyWhileItsLookaheadAdvances) {
-  auto& engine = stations_[1]->engine;
-  engine.is_prefilling = true;
-  StartJobs(0, 3);
-  ASSERT_EQ(engine.jobs.size(), 1);
-  const std::string hosted_id = engine.jobs.begin()->first;
-  for (uint32_t token_count = 1; token_count <= 20; ++token_count) {
-    engine.status.lookahead_token_counts[hosted_id] = token_count;
-    scheduler_.RunFor(seconds(10));
-  }
-  EXPECT_TRUE(engine.jobs.contains(hosted_id));
-  scheduler_.RunFor(seconds(70));
-  EXPECT_FALSE(engine.jobs.contains(hosted_id));
-}
-
 TEST_F(FleetGeneratorTest, HostDeclinesInvalidJobs) {
   ScriptStation1();
   proto::FleetMessage valid;

@@ -105,7 +105,6 @@ void JobHost::ForwardTokens(const std::vector<GeneratedToken>& tokens) {
     const auto position = jobs_.find(token.request_id);
     if (position == jobs_.end()) continue;
     HostedJob& hosted = position->second;
-    hosted.lookahead_token_count = 0;
     proto::FleetTokens::Token& entry = *messages[hosted.peer_index].mutable_tokens()->add_tokens();
     entry.set_job_id(hosted.job_id);
     entry.set_answer_index(token.answer_index);
@@ -120,22 +119,6 @@ void JobHost::ForwardTokens(const std::vector<GeneratedToken>& tokens) {
   }
   for (const auto& [peer_index, message] : messages) {
     peers_.SendFrame(peer_index, {.header = message.SerializeAsString()});
-  }
-}
-
-void JobHost::RecordLookaheads(const GeneratorStatus& status) {
-  for (const auto& [request_id, token_count] : status.lookahead_token_counts) {
-    const auto position = jobs_.find(request_id);
-    if (position != jobs_.end()) position->second.lookahead_token_count = token_count;
-  }
-}
-
-void JobHost::AddLookaheads(uint32_t peer_index, proto::FleetOffer& offer) const {
-  for (const auto& [request_id, hosted] : jobs_) {
-    if (hosted.peer_index != peer_index || hosted.lookahead_token_count == 0) continue;
-    proto::FleetOffer::Lookahead& lookahead = *offer.add_lookaheads();
-    lookahead.set_job_id(hosted.job_id);
-    lookahead.set_token_count(hosted.lookahead_token_count);
   }
 }
 

@@ -35,8 +35,6 @@ class JobHost {
   void ReturnNewestJob();
   // Sends the tokens of hosted jobs to their home stations, and ignores the others.
   void ForwardTokens(const std::vector<GeneratedToken>& tokens);
-  void RecordLookaheads(const GeneratorStatus& status);
-  void AddLookaheads(uint32_t peer_index, proto::FleetOffer& offer) const;
 
  private:
   struct HostedJob {
@@ -44,7 +42,6 @@ class JobHost {
     uint64_t job_id = 0;
     uint32_t block_count = 0;
     uint64_t start_index = 0;  // Higher for a later job.
-    uint32_t lookahead_token_count = 0;
   };
 
   // Returns nullopt if the job is invalid, or has a parameter that this version lacks.

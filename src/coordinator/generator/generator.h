@@ -129,8 +129,6 @@ struct GeneratorStatus {
   uint32_t block_limit = UINT32_MAX;
   uint32_t session_limit = UINT32_MAX;
   std::vector<JobProgress> prefilling_jobs;
-  // By request id, for each job in a lookahead: the tokens of all its branches.
-  std::map<std::string, uint32_t> lookahead_token_counts;
   // The running jobs that a takeover by their standby would have to recompute in part.
   std::set<std::string> stale_standby_request_ids;
   // A moving average of the time that a pass with decoding rows takes, which is the token gap of

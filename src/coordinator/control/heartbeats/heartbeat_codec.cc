@@ -78,11 +78,6 @@ proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
     job.set_pass_row_count(progress.pass_row_count);
     job.set_has_turn(progress.has_turn);
   }
-  for (const auto& [id, token_count] : status.lookahead_token_counts) {
-    proto::HeartbeatLookahead& lookahead = *message.add_lookaheads();
-    lookahead.set_request_id(id);
-    lookahead.set_token_count(token_count);
-  }
   for (const std::string& id : status.stale_standby_request_ids)
     message.add_stale_standby_request_ids(id);
   message.set_decode_pass_microseconds(status.decode_pass_time.count());
@@ -124,8 +119,6 @@ GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) 
                                       job.total_token_count(), job.pass_row_count(),
                                       job.has_turn()});
   }
-  for (const proto::HeartbeatLookahead& lookahead : message.lookaheads())
-    status.lookahead_token_counts[lookahead.request_id()] = lookahead.token_count();
   status.stale_standby_request_ids.insert(message.stale_standby_request_ids().begin(),
                                           message.stale_standby_request_ids().end());
   status.decode_pass_time = std::chrono::microseconds(message.decode_pass_microseconds());

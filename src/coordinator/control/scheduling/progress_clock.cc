@@ -11,8 +11,6 @@ namespace {
 // How often a request may recompute its lost cache, without a new furthest position, before the
 // time of that work counts as stalled.
 constexpr uint32_t kMaxRecomputationCount = 3;
-// The lookaheads of one position: four branches of 32 tokens, or one search for a tool call.
-constexpr uint32_t kMaxLookaheadPassCount = 128;
 
 bool IsDelegated(const RequestRecord& request, const GeneratorStatus* owner) {
   return owner != nullptr && owner->delegated_request_ids.contains(request.id);
@@ -33,16 +31,6 @@ bool ProgressClock::Clock::RecordPosition(uint32_t position) {
   furthest_position = position;
   stalled_time = {};
   recomputed_row_count = 0;
-  return true;
-}
-
-// Each new owner repeats the lookahead, so its passes count towards the recomputation limit.
-bool ProgressClock::Clock::RecordLookahead(uint32_t token_count) {
-  if (std::exchange(lookahead_token_count, token_count) == token_count) return false;
-  ++recomputed_row_count;
-  if (recomputed_row_count > kMaxRecomputationCount * (furthest_position + kMaxLookaheadPassCount))
-    return false;
-  stalled_time = {};
   return true;
 }
 
@@ -83,10 +71,6 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
       position = std::max(position, job->computed_token_count);
       if (job->has_turn) clock.unsaved_prefill_time += elapsed;
       DeductRecomputation(*job, clock);
-    }
-    if (owner != nullptr && owner->lookahead_token_counts.contains(request.id)) {
-      has_any_request_advanced_ |=
-          clock.RecordLookahead(owner->lookahead_token_counts.at(request.id));
     }
     has_any_request_advanced_ |= clock.RecordPosition(position);
   }

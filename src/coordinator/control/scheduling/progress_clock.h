@@ -34,15 +34,12 @@ class ProgressClock {
   struct Clock {
     // Returns whether `position` is a new furthest position, which restarts the clock.
     bool RecordPosition(uint32_t position);
-    // Returns whether `token_count` shows a finished pass of a lookahead, which restarts the clock.
-    bool RecordLookahead(uint32_t token_count);
     void ApplyCheckpoint(const ProgressCheckpoint& stored);
 
     uint32_t furthest_position = 0;
     Duration stalled_time{};
-    // Since furthest_position advanced. Includes the passes of lookaheads.
+    // Since furthest_position advanced.
     uint32_t recomputed_row_count = 0;
-    uint32_t lookahead_token_count = 0;        // The last reported one.
     uint32_t reported_row_count = UINT32_MAX;  // The last JobProgress::pass_row_count.
     Duration maintenance_time{};
     ProgressCheckpoint checkpoint;    // The last stored one.

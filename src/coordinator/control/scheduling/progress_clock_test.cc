@@ -39,12 +39,6 @@ class ProgressClockTest : public RequestLogTest {
     }
   }
 
-  void ReportLookahead(uint32_t token_count, double duration_s) {
-    for (auto& replica : replicas_)
-      replica->generator->status.lookahead_token_counts[job_.request_id] = token_count;
-    ReportProgress(duration_s);
-  }
-
   bool IsRefused() { return (*GetRequest(0, job_.request_id))->state == RequestState::kRefused; }
 
   RequestSpec spec_ = MakeSpec(10);
@@ -96,22 +90,6 @@ TEST_F(ProgressClockTest, RequestBehindStalledRequestsIsNotRefused) {
   }
   GetGenerator(0).is_prefilling = false;
   ExpectFullAnswer(queued, spec_);
-}
-
-TEST_F(ProgressClockTest, LookaheadIsRefusedOnlyWhenItStopsAdvancing) {
-  StartPrompt();
-  for (uint32_t token_count = 1; token_count <= 10; ++token_count) ReportLookahead(token_count, 19);
-  EXPECT_FALSE(IsRefused());
-  ReportProgress(2);
-  EXPECT_TRUE(IsRefused());
-}
-
-TEST_F(ProgressClockTest, LookaheadThatKeepsRestartingIsRefused) {
-  StartPrompt();
-  uint32_t pass_count = 0;
-  for (; pass_count < 1000 && !IsRefused(); ++pass_count) ReportLookahead(1 + pass_count % 32, 1);
-  EXPECT_GT(pass_count, 3 * 128);
-  EXPECT_TRUE(IsRefused());
 }
 
 TEST_F(ProgressClockTest, LostCacheMayBeRecomputedThreeTimes) {
