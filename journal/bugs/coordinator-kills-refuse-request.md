@@ -22,3 +22,5 @@ because no observation differs from that of a fatal request; `OwnerCrashTest.Kno
 A higher limit only needs more kills. Any rule that refuses a fatal request after finitely many crashes also refuses an ordinary one whose owners are killed at the same moments.
 
 **Tests.** `OwnerCrashTest.KillsThatFollowARequestAndContinueWithoutItRefuseNoRequest` and `TwoFailingCoordinatorsRefuseNoRequestAndKeepNoneQueued`.
+
+**Closed** by [crash reports](../crash-reports.md).

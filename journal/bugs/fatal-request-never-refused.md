@@ -26,3 +26,5 @@ No fix was tried. `OwnerCrashTest.KnownIssueThreeFatalRequestsThatGetTokensAreNo
 
 **Tests.** `RestartLoopTest.FatalRequestIsRefusedOnAnIdleStation` and `FatalRequestsAreRefusedAndTheOthersFinish` allow nine crashes per request.
 `FatalRequestThatGetsTokensIsRefused` allows nine on the healthy boards.
+
+**Closed** by [crash reports](../crash-reports.md).

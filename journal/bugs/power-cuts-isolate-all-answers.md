@@ -24,3 +24,5 @@ observations, and only the power cuts are known to occur, so the change was drop
 
 **Tests.** `PowerCutTest.AnswersThatGetTokensAreNotIsolated` and `AnswersThatGetTokensAreNotIsolatedWhileOneCoordinatorIsDown`;
 `OwnerCrashTest.RequestThatGetsTokensAndCrashesAllCoordinatorsFinishes`.
+
+**Closed** by [crash reports](../crash-reports.md).

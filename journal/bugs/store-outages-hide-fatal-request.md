@@ -18,3 +18,5 @@ a lone ordinary request in 2 of 2 runs. A restart loop isolated 6 requests inste
 Beside a dead coordinator, a slow restart looks the same whatever caused it. Those faults are ordinary and no fatal request is known, so the change was reverted.
 
 **Test.** `OwnerCrashTest.KnownIssueFatalRequestThatGetsTokensIsNotRefusedAcrossStoreOutages`.
+
+**Closed** by [crash reports](../crash-reports.md).

@@ -25,10 +25,14 @@ void WorkerPool::TaskQueue::RemoveLane(uint32_t lane) {
   }
 }
 
-WorkerPool::WorkerPool(EventLoop& loop, size_t worker_count)
+WorkerPool::WorkerPool(EventLoop& loop, size_t worker_count,
+                       const std::function<void()>& initialize_thread)
     : loop_(loop), running_lanes_(worker_count) {
   for (size_t index = 0; index < worker_count; ++index) {
-    workers_.emplace_back([this, index] { RunWorker(index); });
+    workers_.emplace_back([this, index, initialize_thread] {
+      initialize_thread();
+      RunWorker(index);
+    });
   }
 }
 

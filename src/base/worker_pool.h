@@ -17,7 +17,9 @@ namespace codedlm {
 // drains. Without workers the loop runs every task itself, and reads the network between them.
 class WorkerPool final : public TaskRunner {
  public:
-  WorkerPool(EventLoop& loop, size_t worker_count);
+  // Each worker first calls `initialize_thread`.
+  WorkerPool(
+      EventLoop& loop, size_t worker_count, const std::function<void()>& initialize_thread = [] {});
   // Waits for the running work, and drops all other tasks.
   ~WorkerPool() override;
 

@@ -12,6 +12,7 @@
 #include "coordinator/control/log/request_log.h"
 #include "coordinator/health/health_exchange.h"
 #include "coordinator_node/changer_options.h"
+#include "coordinator_node/crash_report_files.h"
 #include "coordinator_node/evidence_replicator.h"
 #include "coordinator_node/fleet_node.h"
 #include "coordinator_node/generator_bridge.h"
@@ -87,6 +88,8 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
                                control_loop, config, &station::CoordinatorAddress::control_port));
   net::TransportMultiplexer channels(*control_peers, kControlChannelCount);
   const HeapTrimmer trimmer(control_loop, config.memory_bytes - kHeapReserveBytes);
+  CrashReportFiles crash_reports(control_loop, config.data_directory / "crashes",
+                                 {.max_resident_bytes = config.memory_bytes});
   EngineHost engine(config, control_loop);
   CODEDLM_ASSIGN_OR_RETURN(
       const auto store,
@@ -103,6 +106,7 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
       fleet ? static_cast<coordinator::Generator&>(*fleet_generator) : engine;
   coordinator::RequestLogOptions log_options = MakeRequestLogOptions(config);
   log_options.damage = damage;
+  log_options.crash_reports = &crash_reports;
   const BoardMonitor board(
       {config.data_directory, !net::IsLoopbackHost(config.GetOwnAddress().host)});
   const api::ApiServer* running_api = nullptr;

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/crash_recorder.h"
 #include "base/worker_pool.h"
 #include "coordinator_node/generator_bridge.h"
 #include "station/transports.h"
@@ -44,7 +45,8 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
   CODEDLM_ASSIGN_OR_RETURN(
       instance->cache_transport,
       station::ConnectCoordinatorMesh(loop, config_, &station::CoordinatorAddress::cache_port));
-  WorkerPool& workers = instance->workers.emplace(loop, config_.thread_count - 1);
+  WorkerPool& workers =
+      instance->workers.emplace(loop, config_.thread_count - 1, RecordCrashesOfThisThread);
   coordinator::Engine& engine = instance->engine.emplace(
       std::move(options), loop, *instance->devices, *instance->cache_transport, workers);
   instance->bridge.emplace(loop, engine);
@@ -52,6 +54,7 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
   engine.SetWitnessHandler(on_witness_reply_);
   instance->thread = std::thread([&loop] {
     pthread_setname_np(pthread_self(), "engine");
+    RecordCrashesOfThisThread();
     loop.RunLoop();
   });
   instance_ = std::move(instance);

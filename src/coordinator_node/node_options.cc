@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ctime>
-
 #include "base/file.h"
 #include "base/physical_memory.h"
 #include "base/random.h"
@@ -14,12 +12,6 @@
 
 namespace codedlm::coordinator_node {
 namespace {
-
-Duration ReadThreadCpuTime() {
-  timespec time{};
-  CODEDLM_CHECK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 Result<coding::WeightKeys> LoadWeightKeys(const station::CoordinatorConfig& config,
                                           const coding::Code& code, const model::Model& model,
@@ -163,7 +155,6 @@ coordinator::RequestLogOptions MakeRequestLogOptions(const station::CoordinatorC
       .coordinator_id = config.id,
       .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
       .device_count = config.device_count,
-      .read_loop_cpu_time = ReadThreadCpuTime,
       .min_jobs_per_owner = config.min_jobs_per_owner,
       .max_jobs_per_owner = config.max_jobs_per_owner,
       .max_queued_requests = config.max_queued_requests,

@@ -1,6 +1,7 @@
 """Answers stay right and complete while processes, disks and links fail (P1 to P4, P6)."""
 
 import shutil
+import signal
 from contextlib import suppress
 
 import pytest
@@ -120,7 +121,8 @@ def test_request_whose_owners_keep_crashing_is_refused_and_the_others_finish(lau
             if state["state"] != "running":
                 break
             token_count = len(state["token_ids"])
-            traffic.apply_fault("kill", f"coordinator:{state['owner']}")
+            owner = station.coordinators[state["owner"]]
+            station.kill_nodes([owner], signal_number=signal.SIGABRT)
             traffic.apply_fault("restart", "coordinator:stopped")
         assert state["state"] == "refused"
         assert "crashed repeatedly" in state["error"]["message"]

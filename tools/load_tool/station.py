@@ -149,14 +149,20 @@ class LocalStation(Station):
             path.write_bytes(response.read())
         return path
 
-    def kill_nodes(self, nodes: list[Node], *, with_store_members: bool = False) -> None:
-        """Sends SIGKILL, and waits until the nodes and their store members have ended."""
+    def kill_nodes(
+        self,
+        nodes: list[Node],
+        *,
+        with_store_members: bool = False,
+        signal_number: signal.Signals = signal.SIGKILL,
+    ) -> None:
+        """Sends the signal, and waits until the nodes and their store members have ended."""
         self._record_crashes()
         self._killed_nodes.update(nodes)
         parents = [node.process for node in nodes]
         processes = parents + list(find_children(parents))
         for process in processes if with_store_members else parents:
-            process.send_signal(signal.SIGKILL)
+            process.send_signal(signal_number)
         wait_until(
             lambda: not any(process.is_running() for process in processes),
             f"the processes of {[node.name for node in nodes]} end",

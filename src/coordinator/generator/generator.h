@@ -24,7 +24,7 @@ inline constexpr uint32_t kExpectedAnswerTokenCount = 400;
 // Timeouts allow this much time for each token of a prefill.
 inline constexpr std::chrono::milliseconds kMaxPrefillTokenTime{500};
 
-// A request that this many coordinators in a row have crashed with is isolated: it runs alone on
+// A request whose owners have crashed this often is isolated: it runs alone on
 // its owner, and not at peer stations.
 inline constexpr uint32_t kIsolationCrashCount = 3;
 

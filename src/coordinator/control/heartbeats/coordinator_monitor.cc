@@ -50,7 +50,6 @@ CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
 
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
   view.can_assign = heartbeat.can_assign() && !heartbeat.is_assignment_blocked();
-  view.process_id = heartbeat.process_id();
   if (heartbeat.has_capacity()) {
     const proto::HeartbeatCapacity& capacity = heartbeat.capacity();
     view.capacity = {capacity.block_count(), capacity.session_count(),
@@ -145,23 +144,10 @@ bool CoordinatorMonitor::MayGetFormerMaskRequest() const {
          });
 }
 
-// A stopped process, a stalled disk and a lost link use no CPU time.
-void CoordinatorMonitor::DetectFreeze() {
-  const Duration elapsed = options_.read_loop_cpu_time() - heartbeat_cpu_time_;
-  heartbeat_cpu_time_ += elapsed;
-  if (elapsed < kCoordinatorSilenceTimeout) return;
-  spdlog::warn(
-      "the control loop computed for {:.1f} s without a heartbeat, which counts as a crash",
-      std::chrono::duration<double>(elapsed).count());
-  ++process_id_;
-}
-
 proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
-  DetectFreeze();
   const TimePoint time = loop_.GetTime();
   proto::Heartbeat heartbeat;
   heartbeat.set_coordinator_id(options_.coordinator_id);
-  heartbeat.set_process_id(process_id_);
   for (uint32_t id = 0; id < peers_.size(); ++id) {
     if (direct_links_.IsAlive(id, time)) {
       heartbeat.set_heard_mask(heartbeat.heard_mask() | 1U << id);

@@ -33,9 +33,6 @@ class CoordinatorMonitor final : public TransportHandler {
   // Call every kHeartbeatInterval. Also compares this replica's mirror with the others'.
   void SendHeartbeats();
 
-  // Differs from the ids of the coordinator's earlier processes. It also changes after a freeze, in
-  // which the loop computes for a whole silence timeout, so that assigners count that as a crash.
-  uint64_t GetProcessId() const { return process_id_; }
   // By id, including this coordinator. Current as of the last heartbeat sent or connection closed.
   const std::vector<CoordinatorView>& GetViews() const { return views_; }
   // Whether this coordinator has the lowest id among those that can assign requests.
@@ -71,7 +68,6 @@ class CoordinatorMonitor final : public TransportHandler {
   bool IsFirstMajorityUpgraded() const;
   bool CanAssign() const;
   bool MayGetFormerMaskRequest() const;
-  void DetectFreeze();
   proto::Heartbeat MakeHeartbeat();
   void SendFrame(uint32_t id, const std::string& header);
   void UpdateViews();
@@ -93,8 +89,6 @@ class CoordinatorMonitor final : public TransportHandler {
   TimePoint generator_status_time_;
   std::vector<uint32_t> read_request_hashes_;
   StallDetector stalls_;
-  uint64_t process_id_ = DigestHash()(ComputeDigest(options_.random_seed));
-  Duration heartbeat_cpu_time_ = options_.read_loop_cpu_time();  // As of the last heartbeat.
   TimePoint last_send_time_;
   TimePoint listening_since_;  // The start of the process, or the end of its last stall.
   uint32_t differing_mask_ = 0;

@@ -53,7 +53,6 @@ struct CoordinatorView {
 
   CoordinatorReport report;
   CacheCapacity capacity;
-  uint64_t process_id = 0;  // 0 while it is not alive, and for version 0.2.0 or earlier.
   // In ascending order; nullopt for a coordinator that does not report its readers.
   std::optional<std::vector<uint32_t>> read_request_hashes{std::in_place};
   // These two keep their values during a silence of up to the refusal timeout.

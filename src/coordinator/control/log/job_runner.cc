@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "coordinator/control/heartbeats/coordinator_monitor.h"
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -18,13 +20,13 @@ constexpr Duration kCutOffSuspensionDelay = std::chrono::seconds(3);
 }  // namespace
 
 JobRunner::JobRunner(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
-                     Mirror& mirror, const CoordinatorMonitor& peers, Generator& generator,
+                     Mirror& mirror, Generator& generator, CrashLedger& crashes,
                      LogCounters& counters)
     : options_(options),
       loop_(loop),
       mirror_(mirror),
-      peers_(peers),
       generator_(generator),
+      crashes_(crashes),
       counters_(counters),
       committer_(loop, store, mirror, counters, [this] { CommitTokens(); }) {}
 
@@ -34,6 +36,7 @@ void JobRunner::OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
     for (const auto& [id, job] : jobs_) ids.push_back(id);
   }
   ReconcileJobs(std::move(ids));
+  crashes_.CommitReports();
   if (is_reload) CommitTokens();
 }
 
@@ -52,7 +55,7 @@ void JobRunner::UpdateSuspension(const GeneratorStatus& status) {
   if (std::exchange(is_suspended_, must_suspend) == must_suspend) return;
   if (is_suspended_) {
     for (const auto& [id, job] : std::exchange(jobs_, {})) generator_.StopJob(id);
-    return;
+    return PublishRunningRequests();
   }
   std::vector<std::string> ids;
   for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests())
@@ -77,8 +80,7 @@ bool JobRunner::IsOwned(const RequestEntry* entry) const {
   // An assigner of an earlier version does not know that only its version has the former mask.
   return entry != nullptr && !entry->record->IsFinished() && !entry->record->HasFormerMask() &&
          entry->assignment.owner_id == options_.coordinator_id &&
-         !entry->run_record.crashes.HasProcessEnded(options_.coordinator_id,
-                                                    peers_.GetProcessId()) &&
+         !crashes_.HasUncommittedCrash(*entry) &&
          entry->record->model_digest == options_.model_digest;
 }
 
@@ -89,7 +91,7 @@ void JobRunner::ReconcileJob(const std::string& id) {
     if (position == jobs_.end()) return;
     generator_.StopJob(id);
     jobs_.erase(position);
-    return;
+    return PublishRunningRequests();
   }
   // The answer is ahead of the job if another owner had the request in between.
   if (position == jobs_.end() || position->second.spec_revision != entry->spec_revision ||
@@ -106,6 +108,12 @@ void JobRunner::ReconcileJob(const std::string& id) {
   }
 }
 
+void JobRunner::PublishRunningRequests() {
+  std::vector<std::string> ids;
+  for (const auto& [id, job] : jobs_) ids.push_back(id);
+  crashes_.SetRunningRequests(ids);
+}
+
 void JobRunner::StartJob(const RequestEntry& entry) {
   const RequestRecord& request = *entry.record;
   const RequestSpec& spec = request.spec;
@@ -115,16 +123,18 @@ void JobRunner::StartJob(const RequestEntry& entry) {
   }
   jobs_.insert_or_assign(
       request.id, Job{.spec_revision = entry.spec_revision,
+                      .start_time = loop_.GetTime(),
                       .output = {.answer = request.answer,
                                  .logprobs = request.logprobs,
                                  .cached_prompt_token_count = request.cached_prompt_token_count}});
+  PublishRunningRequests();
   InferenceJob job{.request_id = request.id,
                    .tokens = spec.prompt,
                    .prompt_token_count = static_cast<uint32_t>(spec.prompt.size()),
                    .parameters = spec.parameters,
                    .submission_order = static_cast<uint64_t>(entry.spec_revision),
                    .cache_scope = spec.GetCacheScope(),
-                   .crash_count = entry.run_record.crashes.count};
+                   .crash_count = static_cast<uint32_t>(entry.run_record.crashes.crashes.size())};
   job.tokens.insert(job.tokens.end(), request.answer.begin(), request.answer.end());
   generator_.StartJob(std::move(job));
 }
@@ -195,6 +205,7 @@ void JobRunner::PlanJobCommit(Job& job, store::Transaction& transaction) const {
   }
   const std::string& id = job.request->id;
   const RequestEntry& entry = *mirror_.GetState().FindRequest(id);
+  crashes_.RecordProgress(entry, loop_.GetTime() - job.start_time);
   entry.RequireSameAssignment(transaction);
   entry.RequireSameAnswer(transaction);
   size_t token_index = entry.record->answer.size();

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/redundant_copies.h"
-#include "coordinator/control/heartbeats/coordinator_monitor.h"
 #include "coordinator/control/log/commit_budget.h"
+#include "coordinator/control/log/crash_ledger.h"
 #include "coordinator/control/state/committer.h"
 #include "coordinator/control/state/log_options.h"
 #include "coordinator/generator/generator.h"
@@ -19,8 +19,7 @@ namespace codedlm::coordinator {
 class JobRunner {
  public:
   JobRunner(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
-            Mirror& mirror, const CoordinatorMonitor& peers, Generator& generator,
-            LogCounters& counters);
+            Mirror& mirror, Generator& generator, CrashLedger& crashes, LogCounters& counters);
 
   void OnMirrorChanged(const ChangeSummary& summary, bool is_reload);
   void OnTokens(const std::vector<GeneratedToken>& tokens);
@@ -47,6 +46,7 @@ class JobRunner {
 
     std::shared_ptr<const RequestRecord> request;
     store::Revision spec_revision = 0;
+    TimePoint start_time;
     Output output;
     RedundantCopies<Output> output_copies{output};
     std::optional<uint32_t> standby_id;
@@ -56,6 +56,7 @@ class JobRunner {
   bool IsOwned(const RequestEntry* entry) const;
   void ReconcileJobs(std::vector<std::string> ids);
   void ReconcileJob(const std::string& id);
+  void PublishRunningRequests();
   void StartJob(const RequestEntry& entry);
   void AppendToken(Job& job, const GeneratedToken& token);
   void CommitTokens();
@@ -64,8 +65,8 @@ class JobRunner {
   const RequestLogOptions& options_;
   EventLoop& loop_;
   Mirror& mirror_;
-  const CoordinatorMonitor& peers_;
   Generator& generator_;
+  CrashLedger& crashes_;
   LogCounters& counters_;
   Committer committer_;
   std::map<std::string, Job> jobs_;

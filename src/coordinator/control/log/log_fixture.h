@@ -183,11 +183,27 @@ class InterceptedStore final : public store::KeyValueStore {
   std::vector<EventLoop::Task> held_calls_;
 };
 
+class MemoryCrashReports final : public CrashReportStorage {
+ public:
+  void SetRunningRequests(const std::vector<std::string>& request_ids) override {
+    running_ids_ = {request_ids.begin(), request_ids.end()};
+  }
+  const std::vector<CrashReport>& GetReports() const override { return reports_; }
+  void RemoveReport(uint64_t id) override {
+    std::erase_if(reports_, [id](const CrashReport& report) { return report.id == id; });
+  }
+  // What a dying process does.
+  void WriteReport(uint64_t id) { reports_.push_back({id, running_ids_}); }
+
+ private:
+  std::set<std::string> running_ids_;
+  std::vector<CrashReport> reports_;
+};
+
 // Request logs on a simulated store and network, in virtual time.
 class RequestLogTest : public ::testing::Test {
  protected:
   struct Replica {
-    Duration loop_cpu_time{};
     std::unique_ptr<InterceptedStore> store;
     std::unique_ptr<Transport> transport;
     std::unique_ptr<FakeGenerator> generator;
@@ -226,7 +242,8 @@ class RequestLogTest : public ::testing::Test {
     replica.generator = std::make_unique<FakeGenerator>(loops_[id]);
     options_.coordinator_id = id;
     ++options_.random_seed[0];
-    options_.read_loop_cpu_time = [&replica] { return replica.loop_cpu_time; };
+    options_.crash_reports = &crash_reports_[id];
+    crash_reports_[id].SetRunningRequests({});
     replica.log = RequestLog::Create(options_, loops_[id], *replica.store, *replica.transport,
                                      *replica.generator);
     replica.generator->listener = replica.log.get();
@@ -343,6 +360,7 @@ class RequestLogTest : public ::testing::Test {
   testing::SimulatedNetwork network_{scheduler_};
   testing::SimulatedStoreOptions store_options_;
   RequestLogOptions options_{.device_count = kTestDeviceCount, .model_digest = {0, 0, 1}};
+  std::map<uint32_t, MemoryCrashReports> crash_reports_;  // By coordinator id.
   std::optional<testing::SimulatedStore> store_;
   std::deque<testing::SimulatedLoop> loops_;
   std::vector<std::optional<Replica>> replicas_;

@@ -34,13 +34,13 @@ void EraseAssignableRequests(const RequestLogOptions& options, const StationStat
     const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
     if (!owner_id || *owner_id >= views.size()) continue;
     loads.AddRequest(*owner_id, *entry->record);
-    if (entry->run_record.crashes.count >= kIsolationCrashCount) is_candidate[*owner_id] = false;
+    if (entry->run_record.crashes.NeedsIsolation()) is_candidate[*owner_id] = false;
   }
   for (const RequestRecord*& request : requests) {
     const RequestEntry* entry = state.FindRequest(request->id);
     if (readers.IsUnread(request->id) || request->IsHeldByDrain(state.GetMaintenance()) ||
         request->IsHeldByModelChange(state.GetMaintenance()) ||
-        (entry != nullptr && entry->run_record.crashes.count >= kIsolationCrashCount)) {
+        (entry != nullptr && entry->run_record.crashes.NeedsIsolation())) {
       continue;
     }
     uint32_t id = 0;

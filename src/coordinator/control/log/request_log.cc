@@ -60,7 +60,7 @@ class ReplicatedRequestLog final : public RequestLog {
         writes_(loop, store, mirror_, counters_),
         upgrader_(options_, loop, store, mirror_, peers_, counters_,
                   [this] { writes_.RunMutations(); }),
-        jobs_(options_, loop, store, mirror_, peers_, generator, counters_),
+        jobs_(options_, loop, store, mirror_, generator, crashes_, counters_),
         readers_(options_.unread_timeout),
         assigner_(options_, loop, store, mirror_, peers_, readers_, counters_),
         progress_(mirror_, peers_, readers_),
@@ -499,6 +499,7 @@ class ReplicatedRequestLog final : public RequestLog {
   WriteQueue writes_;
   ClusterUpgrader upgrader_;
   RaftLogPadder padder_{store_};
+  CrashLedger crashes_{options_, mirror_, writes_};
   JobRunner jobs_;
   ReaderTracker readers_;
   Assigner assigner_;

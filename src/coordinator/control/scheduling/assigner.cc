@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "coordinator/control/scheduling/outcome_planner.h"
-#include "coordinator/control/scheduling/owner_crashes.h"
 #include "coordinator/control/scheduling/pause_reasons.h"
 #include "coordinator/control/scheduling/retention_planner.h"
 #include "sampling/answer_grammar.h"
@@ -101,11 +100,11 @@ void Assigner::CommitDecisions(bool may_balance) {
     has_spec = true;
   }
   std::vector<PlannedAssignment> plans = PlanAssignments(input);
-  const bool has_isolated_request =
-      std::ranges::any_of(input.state.GetActiveRequests(), [&](const auto& entry) {
-        return CountOwnerCrashes(*entry.second, input.views, input.time) >= kIsolationCrashCount;
-      });
-  if (may_balance && plans.empty() && !has_isolated_request) {
+  // A move could return a request to a board that keeps crashing.
+  const bool has_recent_crash = std::ranges::any_of(
+      input.state.GetActiveRequests(),
+      [&](const auto& entry) { return !entry.second->run_record.crashes.crashes.empty(); });
+  if (may_balance && plans.empty() && !has_recent_crash) {
     if (const auto move = balancer_.PlanMove(input.state, input.views)) plans.push_back(*move);
   }
   for (const PlannedAssignment& plan : ListAssignments(input.state)) {
@@ -124,12 +123,7 @@ void Assigner::CommitDecisions(bool may_balance) {
 }
 
 RunRecord Assigner::PlanRunRecord(const PlannedAssignment& plan) const {
-  const std::vector<CoordinatorView>& views = peers_.GetViews();
-  RunRecord record{
-      .progress = clock_.GetCheckpoint(*plan.entry),
-      .crashes = PlanCrashRecord(*plan.entry, plan.assignment.owner_id, views, loop_.GetTime())};
-  ApplyUnrelatedCrashes(*plan.entry, mirror_.GetState(), views, record.crashes);
-  return record;
+  return {clock_.GetCheckpoint(*plan.entry), plan.entry->run_record.crashes};
 }
 
 void Assigner::PlanDeletions(store::Transaction& transaction) const {

@@ -6,9 +6,7 @@
 #include <tuple>
 #include <utility>
 
-#include "base/liveness_detector.h"
 #include "coordinator/cache/prompt_names.h"
-#include "coordinator/control/scheduling/owner_crashes.h"
 #include "coordinator/control/scheduling/owner_loads.h"
 #include "coordinator/control/scheduling/pause_reasons.h"
 
@@ -20,6 +18,8 @@ namespace {
 constexpr uint32_t kGuaranteedJobCount = 4;
 // Above 1, so that the end of one request does not move another's standby.
 constexpr uint32_t kMaxStandbyImbalance = 2;
+// How long a request waits for the crash reports of coordinators that are down.
+constexpr Duration kCrashReportTimeout = std::chrono::seconds(10);
 
 class AssignmentPlanner {
  public:
@@ -52,22 +52,17 @@ class AssignmentPlanner {
       if (!plan.assignment.owner_id) {
         if (MayStartIsolated(plan) && (!next || CountCrashes(plan) < CountCrashes(*next)))
           next = &plan;
-      } else if (isolated_plan_ != nullptr || HasOwnerCrashed(*plan.entry, views_) ||
-                 CountCrashes(plan) >= kRefusalCrashCount) {
-        SuspendRequest(plan, "its owners crash repeatedly");
+      } else if (isolated_plan_ != nullptr) {
+        SuspendRequest(plan, "another request is isolated");
       } else {
         MoveRequest(plan);
         if (plan.assignment.owner_id) isolated_plan_ = &plan;
       }
     }
-    // The crash of another isolated request's owner would make a request that awaits its refusal
-    // look innocent.
-    const bool awaits_refusal = std::ranges::any_of(
-        plans_, [this](const auto& plan) { return CountCrashes(plan) >= kRefusalCrashCount; });
-    if (isolated_plan_ != nullptr || next == nullptr || awaits_refusal) return;
+    if (isolated_plan_ != nullptr || next == nullptr) return;
     const std::vector<uint32_t> candidates = ListCandidates(*next);
     if (candidates.empty()) return;
-    SetOwner(*next, ChooseIsolationOwner(next->entry->run_record.crashes, candidates));
+    SetOwner(*next, next->entry->run_record.crashes.ChooseIsolationOwner(candidates));
     isolated_plan_ = next;
   }
 
@@ -84,7 +79,7 @@ class AssignmentPlanner {
       PlannedAssignment& plan = plans_[index];
       if (MustYield(plan) || plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance()))
         continue;
-      if (AwaitsModel(plan) || NeedsIsolation(plan)) continue;
+      if (AwaitsModel(plan) || NeedsIsolation(plan) || AwaitsCrashReport(plan)) continue;
       const bool may_preempt =
           !IsUnread(plan) && running_counts_[plan.GetRequest().spec.user] < kGuaranteedJobCount;
       if (is_blocked && !may_preempt) continue;
@@ -161,28 +156,40 @@ class AssignmentPlanner {
     return has_read_request_ && IsUnread(plan) && !plan.GetRequest().HasFormerMask();
   }
 
-  uint32_t CountCrashes(const PlannedAssignment& plan) const {
-    return CountOwnerCrashes(*plan.entry, views_, input_.time);
+  static size_t CountCrashes(const PlannedAssignment& plan) {
+    return plan.entry->run_record.crashes.crashes.size();
   }
 
-  bool NeedsIsolation(const PlannedAssignment& plan) const {
-    return CountCrashes(plan) >= kIsolationCrashCount;
+  static bool NeedsIsolation(const PlannedAssignment& plan) {
+    return plan.entry->run_record.crashes.NeedsIsolation();
   }
 
-  // Another crash would stop the store while the last owner is still restarting.
-  bool MayStartIsolated(const PlannedAssignment& plan) const {
-    const bool is_store_complete = std::ranges::all_of(views_, [](const CoordinatorView& view) {
+  static bool MayNeedIsolationAfterCrash(const PlannedAssignment& plan) {
+    return CountCrashes(plan) + 1 >= kIsolationCrashCount;
+  }
+
+  // Its last owner reports a crash only after a restart. Another crash meanwhile would stop the
+  // store.
+  bool AwaitsCrashReport(const PlannedAssignment& plan) const {
+    if (!MayNeedIsolationAfterCrash(plan)) return false;
+    const bool are_all_running = std::ranges::all_of(views_, [](const CoordinatorView& view) {
       return view.IsAlive() && view.report.state != CoordinatorState::kRecovering;
     });
-    return !plan.entry->assignment.owner_id && !MustYield(plan) && !AwaitsModel(plan) &&
-           !plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance()) &&
-           (is_store_complete || input_.time - plan.entry->assignment_time >= kCrashWindow);
+    return plan.entry->assignment.owner_id ||
+           (!are_all_running && input_.time - plan.entry->assignment_time < kCrashReportTimeout);
+  }
+
+  bool MayStartIsolated(const PlannedAssignment& plan) const {
+    return !AwaitsCrashReport(plan) && !MustYield(plan) && !AwaitsModel(plan) &&
+           !plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance());
   }
 
   void MoveRequest(PlannedAssignment& plan) {
     const uint32_t owner_id = *plan.assignment.owner_id;
     const bool is_owner_lost = !CanRun(owner_id, plan);
-    if (!is_owner_lost && (CanContinue(views_[owner_id], plan) || MayHideCrash(plan))) return;
+    if (is_owner_lost && !IsReserved(owner_id) && MayNeedIsolationAfterCrash(plan))
+      return SuspendRequest(plan, "its owner may have crashed again");
+    if (!is_owner_lost && CanContinue(views_[owner_id], plan)) return;
     std::vector<uint32_t> candidates = ListOwnerCandidates(plan);
     if (!is_owner_lost) {
       std::erase_if(candidates, [&](uint32_t id) {
@@ -202,13 +209,6 @@ class AssignmentPlanner {
     SetOwner(plan, successor_id || must_leave ? successor_id : owner_id);
     plan.reason = is_owner_lost ? "its owner is lost" : "its owner is not ready";
     if (IsReserved(owner_id)) plan.reason = "its owner isolates another request";
-  }
-
-  // Whether the request may have crashed its new owner, which this assigner has not noticed yet.
-  // After a move, that crash would look unrelated to the request.
-  bool MayHideCrash(const PlannedAssignment& plan) const {
-    return input_.time - plan.entry->owner_time < kCoordinatorSilenceTimeout &&
-           CountCrashes(plan) > 0;
   }
 
   bool IsReserved(uint32_t id) const {
@@ -318,7 +318,8 @@ class AssignmentPlanner {
       const int64_t job_count = loads_.GetJobCount(id);
       const bool is_underfilled = job_count > 0 && job_count < input_.options.min_jobs_per_owner;
       const int64_t work = (job_count + 1) * kExpectedAnswerTokenCount + prefill_counts_[id];
-      return std::tuple(id != input_.balancer.FindPreviousStandby(plan.GetRequest().id),
+      return std::tuple(plan.entry->run_record.crashes.CountCrashes(id),
+                        id != input_.balancer.FindPreviousStandby(plan.GetRequest().id),
                         id != plan.assignment.standby_id, !is_underfilled,
                         static_cast<double>(work) * input_.balancer.GetPassTimeRatio(id),
                         input_.balancer.GetDeficitLevel(id));

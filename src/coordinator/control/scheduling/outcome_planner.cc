@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "coordinator/control/scheduling/owner_crashes.h"
 #include "coordinator/control/scheduling/pause_reasons.h"
 #include "coordinator/control/state/mutations.h"
 
@@ -33,7 +32,7 @@ std::optional<std::string> FindRefusalReason(const PlanningInput& input, const P
                                              const RequestEntry& entry, bool are_all_alive) {
   const RequestLogOptions& options = input.options;
   const RequestRecord& request = *entry.record;
-  if (IsCrashCauseConfirmed(entry, input.views, input.time)) {
+  if (entry.run_record.crashes.IsRequestFatal(options.coordinator_count)) {
     return "its coordinators crashed repeatedly, also while it was their only request";
   }
   if (are_all_alive) {

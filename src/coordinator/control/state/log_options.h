@@ -8,6 +8,7 @@
 #include "base/event_loop.h"
 #include "coordinator/cache/block_namer.h"
 #include "coordinator/cache/memory_plan.h"
+#include "coordinator/control/state/crash_reports.h"
 #include "coordinator/control/state/records.h"
 #include "station/defaults/config_defaults.h"
 
@@ -43,9 +44,8 @@ struct RequestLogOptions {
   CacheCapacity capacity;
   BlockNamer namer;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
-  BoardReader read_board;  // May be empty.
-  // Returns the CPU time that the thread of the log's loop has used.
-  std::function<Duration()> read_loop_cpu_time = [] { return Duration(); };
+  BoardReader read_board;                       // May be empty.
+  CrashReportStorage* crash_reports = nullptr;  // May be null. Must outlive the log.
 
   // An idle coordinator gets a request only when every other owner has this many. Each owner's pass
   // streams all shards from DRAM, so on gigabit links one owner decodes 3 requests 1.7 times as

@@ -5,16 +5,6 @@
 #include "coordinator/control/state/record_checksum.h"
 
 namespace codedlm::coordinator {
-namespace {
-
-// Returns the id and the process id of the owner.
-std::pair<std::optional<uint32_t>, uint64_t> GetOwnerProcess(const RequestEntry& entry) {
-  const std::optional<uint32_t> id = entry.assignment.owner_id;
-  const std::vector<uint64_t>& process_ids = entry.run_record.crashes.process_ids;
-  return {id, id && *id < process_ids.size() ? process_ids[*id] : 0};
-}
-
-}  // namespace
 
 size_t EstimateRequestBytes(const RequestRecord& request) {
   const RequestSpec& spec = request.spec;
@@ -121,14 +111,9 @@ Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyCh
     summary.outcomes.push_back(record.state);
     return {};
   }
-  const auto previous_owner = GetOwnerProcess(entry);
   CODEDLM_RETURN_IF_ERROR(DecodeAssignment(change, entry.assignment, entry.run_record));
   entry.assignment_revision = change.revision;
   entry.assignment_time = time;
-  if (entry.owner_revision == 0 || GetOwnerProcess(entry) != previous_owner) {
-    entry.owner_revision = change.revision;
-    entry.owner_time = time;
-  }
   if (!record.owner_id && entry.assignment.owner_id) entry.start_revision = change.revision;
   record.owner_id = entry.assignment.owner_id;
   if (!record.IsFinished()) {

@@ -26,13 +26,11 @@ struct RequestEntry {
   RunRecord run_record;
   store::Revision spec_revision = 0;
   store::Revision assignment_revision = 0;
-  store::Revision owner_revision = 0;  // When its owner, or the owner's process id, last changed.
   store::Revision start_revision = 0;  // When it last left the queue.
   store::Revision last_token_record_revision = 0;
   store::Revision outcome_revision = 0;
-  // When this replica learned the assignment, the owner and the outcome.
+  // When this replica learned the assignment and the outcome.
   TimePoint assignment_time;
-  TimePoint owner_time;
   TimePoint finish_time;
   size_t stored_bytes = 0;  // See EstimateRequestBytes.
   uint64_t record_checksum = 0;

@@ -177,17 +177,13 @@ store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& 
   value.set_furthest_position(run_record.progress.furthest_position);
   value.set_stalled_nanoseconds(run_record.progress.stalled_time.count());
   value.set_recomputed_row_count(run_record.progress.recomputed_row_count);
-  const CrashRecord& crashes = run_record.crashes;
-  value.set_crash_count(crashes.count);
-  if (crashes.last_owner_id) value.set_last_crashed_owner_id(*crashes.last_owner_id);
-  value.mutable_process_ids()->Add(crashes.process_ids.begin(), crashes.process_ids.end());
-  value.mutable_crashed_process_ids()->Add(crashes.crashed_process_ids.begin(),
-                                           crashes.crashed_process_ids.end());
-  value.mutable_suspected_crash_counts()->Add(crashes.suspected_counts.begin(),
-                                              crashes.suspected_counts.end());
-  value.mutable_proven_crash_counts()->Add(crashes.proven_counts.begin(),
-                                           crashes.proven_counts.end());
-  value.set_had_new_token(crashes.had_new_token);
+  for (const OwnerCrash& crash : run_record.crashes.crashes) {
+    proto::AssignmentValue::Crash& stored = *value.add_crashes();
+    stored.set_report_id(crash.report_id);
+    stored.set_coordinator_id(crash.coordinator_id);
+    stored.set_was_only_request(crash.was_only_request);
+  }
+  value.set_passed_probation_count(run_record.crashes.passed_probation_count);
   return EncodeValue(MakeAssignmentKey(id), value);
 }
 
@@ -199,17 +195,10 @@ Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
   if (value.has_standby_id()) assignment.standby_id = value.standby_id();
   run_record = {.progress = {value.furthest_position(), Duration(value.stalled_nanoseconds()),
                              value.recomputed_row_count()},
-                .crashes = {.count = value.crash_count(),
-                            .process_ids = {value.process_ids().begin(), value.process_ids().end()},
-                            .crashed_process_ids = {value.crashed_process_ids().begin(),
-                                                    value.crashed_process_ids().end()},
-                            .suspected_counts = {value.suspected_crash_counts().begin(),
-                                                 value.suspected_crash_counts().end()}}};
-  run_record.crashes.proven_counts.assign(value.proven_crash_counts().begin(),
-                                          value.proven_crash_counts().end());
-  run_record.crashes.had_new_token = value.had_new_token();
-  if (value.has_last_crashed_owner_id())
-    run_record.crashes.last_owner_id = value.last_crashed_owner_id();
+                .crashes = {.passed_probation_count = value.passed_probation_count()}};
+  for (const proto::AssignmentValue::Crash& crash : value.crashes())
+    run_record.crashes.crashes.push_back(
+        {crash.report_id(), crash.coordinator_id(), crash.was_only_request()});
   return {};
 }
 

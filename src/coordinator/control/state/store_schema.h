@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "coordinator/control/state/admission_record.h"
+#include "coordinator/control/state/crash_record.h"
 #include "coordinator/control/state/node_record.h"
 #include "coordinator/control/state/records.h"
 #include "coordinator/control/state/registry_entry.h"
@@ -87,30 +88,6 @@ struct ProgressCheckpoint {
   Duration stalled_time{};
   uint32_t recomputed_row_count = 0;
   bool operator==(const ProgressCheckpoint&) const = default;
-};
-
-// See owner_crashes.h.
-struct CrashRecord {
-  // Whether the coordinator had a known process at the assignment, and now has another or none.
-  bool HasProcessEnded(uint32_t coordinator_id, uint64_t current_process_id) const {
-    return coordinator_id < process_ids.size() && process_ids[coordinator_id] != 0 &&
-           process_ids[coordinator_id] != current_process_id;
-  }
-  bool operator==(const CrashRecord&) const = default;
-
-  uint32_t count = 0;                     // Without suspected_counts.
-  std::optional<uint32_t> last_owner_id;  // The last one that crashed.
-  // CoordinatorView::process_id by coordinator id, when the request got its owner. A restarted
-  // owner waits for a new assignment, so no crash goes uncounted. For another coordinator with a
-  // proven count, its latest id.
-  std::vector<uint64_t> process_ids;
-  // By coordinator id: its last process that crashed or fell silent as the owner, or 0.
-  std::vector<uint64_t> crashed_process_ids;
-  // By coordinator id: what that silence adds to `count` once a new process proves the crash.
-  std::vector<uint32_t> suspected_counts;
-  // By coordinator id: its part of `count`, which its next failure without the request subtracts.
-  std::vector<uint32_t> proven_counts;
-  bool had_new_token = false;  // Whether the last owner that crashed had committed a token.
 };
 
 // What the assigner must remember about an active request, across restarts of all coordinators.

@@ -1,11 +1,9 @@
 // Requests that crash their owners, through whole request logs in virtual time.
 
-#include "coordinator/control/scheduling/owner_crashes.h"
-
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
+#include "coordinator/control/state/crash_record.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -32,6 +30,11 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
   }
 
   void CrashReplica(uint32_t id) {
+    crash_reports_[id].WriteReport(++report_count_);
+    KillAndRestartReplica(id);
+  }
+
+  void KillAndRestartReplica(uint32_t id) {
     KillReplica(id);
     scheduler_.ScheduleEvent(restart_delay_, [this, id] { StartReplica(id); });
   }
@@ -99,6 +102,7 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
 
   Duration restart_delay_ = std::chrono::seconds(2);
   Duration crash_delay_{};
+  uint64_t report_count_ = 0;
   bool crashes_all_coordinators_ = false;
   bool has_restart_loops_ = true;
   std::vector<Request> fatal_requests_;
@@ -111,13 +115,14 @@ class OwnerCrashTest : public RequestLogTest, public ::testing::WithParamInterfa
 
 INSTANTIATE_TEST_SUITE_P(CoordinatorCounts, OwnerCrashTest, ::testing::Values(1, 3, 4));
 
-TEST_P(OwnerCrashTest, FatalRequestRunsAloneThreeTimesAndIsRefused) {
+TEST_P(OwnerCrashTest, FatalRequestRunsAloneTwiceAndIsRefused) {
   StartStation(GetParam());
   SubmitRequests(9, 3000, other_requests_);
   SubmitRequests(1, 3000, fatal_requests_);
   RunWithCrashes(std::chrono::minutes(4));
-  using ::testing::Gt;
-  EXPECT_THAT(crashed_job_counts_, ::testing::ElementsAre(Gt(1), Gt(0), Gt(0), 1, 1, 1));
+  ASSERT_THAT(crashed_job_counts_.size(), ::testing::AnyOf(5, 6));
+  EXPECT_GT(crashed_job_counts_[0], 1);
+  EXPECT_THAT(std::span(crashed_job_counts_).last(2), ::testing::Each(1));
   ExpectOutcomes(RequestState::kRefused);
   EXPECT_THAT((*GetRequest(0, fatal_requests_[0].id))->outcome_reason,
               ::testing::HasSubstr("crashed"));
@@ -130,7 +135,7 @@ TEST_P(OwnerCrashTest, RequestIsRefusedIfItGetsTokensAndItsOwnersRestartAtOnce) 
   SubmitRequests(6, 3000, other_requests_);
   SubmitRequests(1, 8000, fatal_requests_);
   RunWithCrashes(std::chrono::minutes(4));
-  EXPECT_EQ(crashed_job_counts_.size(), 9);
+  EXPECT_EQ(crashed_job_counts_.size(), 5);
   ExpectOutcomes(RequestState::kRefused);
 }
 
@@ -154,8 +159,9 @@ TEST_F(OwnerCrashTest, RequestsThatBecomeFatalInTurnDoNotLowerEachOthersCounts) 
   }
   RunWithCrashes(std::chrono::minutes(5));
   ExpectOutcomes(RequestState::kRefused);
-  EXPECT_THAT(request_crash_counts_,
-              ::testing::Each(::testing::Pair(::testing::_, ::testing::Le(kRefusalCrashCount))));
+  EXPECT_THAT(
+      request_crash_counts_,
+      ::testing::Each(::testing::Pair(::testing::_, ::testing::Le(CrashRecord::kMaxCrashCount))));
 }
 
 // One coordinator also fails by itself. The parameter is the period of its failures in seconds.
@@ -170,7 +176,7 @@ TEST_P(RestartLoopTest, FatalRequestIsRefusedOnAnIdleStation) {
   StartRestartLoop(2, std::chrono::seconds(GetParam()));
   RunWithCrashes(std::chrono::minutes(3));
   StopRestartLoops();
-  EXPECT_LE(crashed_job_counts_.size(), kRefusalCrashCount);
+  EXPECT_LE(crashed_job_counts_.size(), CrashRecord::kMaxCrashCount);
   ExpectOutcomes(RequestState::kRefused);
 }
 
@@ -182,7 +188,7 @@ TEST_P(RestartLoopTest, FatalRequestsAreRefusedAndTheOthersFinish) {
   StartRestartLoop(2, std::chrono::seconds(GetParam()));
   RunWithCrashes(std::chrono::minutes(4));
   StopRestartLoops();
-  EXPECT_LE(crashed_job_counts_.size(), fatal_requests_.size() * kRefusalCrashCount);
+  EXPECT_LE(crashed_job_counts_.size(), fatal_requests_.size() * CrashRecord::kMaxCrashCount);
   ExpectOutcomes(RequestState::kRefused);
 }
 
@@ -195,24 +201,23 @@ TEST_P(RestartLoopTest, FatalRequestThatGetsTokensIsRefused) {
   RunWithCrashes(std::chrono::minutes(4));
   StopRestartLoops();
   // The crashes of coordinator 2 are no evidence, because it also fails without the request.
-  EXPECT_LE(crashed_owner_ids_.size() - crashed_owner_ids_.count(2), kRefusalCrashCount);
+  EXPECT_LE(crashed_owner_ids_.size() - crashed_owner_ids_.count(2), CrashRecord::kMaxCrashCount);
   ExpectOutcomes(RequestState::kRefused);
 }
 
-// No observation differs from that of a fatal request.
-TEST_F(OwnerCrashTest, KnownIssueKillsThatFollowARequestAndThenStopRefuseIt) {
+TEST_F(OwnerCrashTest, KillsThatFollowARequestAndThenStopDoNotRefuseIt) {
   restart_delay_ = std::chrono::seconds(1);
   StartStation();
   SubmitRequests(1, 15000, other_requests_);
-  for (uint32_t count = 0; count < kRefusalCrashCount; ++count) {
+  for (uint32_t count = 0; count < CrashRecord::kMaxCrashCount; ++count) {
     ASSERT_TRUE(RunUntil([&] { return FindOwner(other_requests_[0]).has_value(); }));
     RunFor(2);
-    CrashReplica(FindOwner(other_requests_[0]).value());
+    KillAndRestartReplica(FindOwner(other_requests_[0]).value());
     RunFor(3);
   }
   const Stream& stream = OpenStream(0, other_requests_[0].id);
   ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stream.outcome, RequestState::kLengthReached), "outcome");
+  EXPECT_EQ(stream.outcome, RequestState::kLengthReached);
 }
 
 TEST_P(OwnerCrashTest, CancellationEndsTheCrashes) {
@@ -236,13 +241,11 @@ TEST_P(OwnerCrashTest, CancellationEndsTheCrashes) {
 }
 
 TEST_P(OwnerCrashTest, KillsInTurnOrOfOneCoordinatorRefuseNoRequest) {
-  // A single coordinator has no other one to compare with, so it must last for the window.
-  const double interval_s = GetParam() == 1 ? 15 : 4;
   StartStation(GetParam());
   SubmitRequests(9, 30000, other_requests_);
   for (uint32_t count = 0; count < 24; ++count) {
-    CrashReplica(count < 16 ? count % GetParam() : 0);
-    RunFor(interval_s);
+    KillAndRestartReplica(count < 16 ? count % GetParam() : 0);
+    RunFor(4);
   }
   ExpectOutcomes({});
 }
@@ -254,7 +257,7 @@ TEST_F(OwnerCrashTest, RandomKillsRefuseNoRequest) {
   for (int count = 0; count < 50; ++count) {
     for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).row_time = std::chrono::milliseconds(100);
     RunFor(3);
-    CrashReplica(scheduler_.GetRandom().DrawBelow(3));
+    KillAndRestartReplica(scheduler_.GetRandom().DrawBelow(3));
     RunFor(1.01);
   }
   RunFor(10);
@@ -266,7 +269,7 @@ TEST_F(OwnerCrashTest, KillsThatFollowARequestAndContinueWithoutItRefuseNoReques
   StartStation();
   SubmitRequests(1, 15000, other_requests_);
   for (uint32_t count = 0; count < 25; ++count) {
-    CrashReplica(FindOwner(other_requests_[0]).value_or(count % 3));
+    KillAndRestartReplica(FindOwner(other_requests_[0]).value_or(count % 3));
     RunFor(5);
   }
   ExpectOutcomes({});
@@ -306,29 +309,6 @@ TEST_F(OwnerCrashTest, SilencesOfItsOwnersNeitherIsolateNorRefuseARequest) {
   ExpectOutcomes({});
 }
 
-// A freeze differs from the pauses of the previous test only in the CPU time of the loop.
-TEST_P(OwnerCrashTest, RequestThatFreezesItsOwnersIsIsolatedAndRefused) {
-  StartStation(GetParam());
-  SubmitRequests(3, 3000, other_requests_);
-  SubmitRequests(1, 100, fatal_requests_);
-  for (auto& replica : replicas_) replica->generator->blocked_request_ids = {fatal_requests_[0].id};
-  std::vector<size_t> frozen_job_counts;
-  for (int step = 0; step < 400; ++step) {
-    RunFor(0.3);
-    const std::optional<uint32_t> owner_id = FindOwner(fatal_requests_[0]);
-    if (!owner_id) continue;
-    frozen_job_counts.push_back(GetGenerator(*owner_id).jobs.size());
-    loops_[*owner_id].PauseTasks();
-    RunFor(1.3);
-    replicas_[*owner_id]->loop_cpu_time += std::chrono::milliseconds(1300);
-    loops_[*owner_id].ResumeTasks();
-  }
-  ASSERT_GE(frozen_job_counts.size(), 6);
-  EXPECT_LE(frozen_job_counts.size(), kRefusalCrashCount);
-  EXPECT_THAT(std::span(frozen_job_counts).last(3), ::testing::Each(1));
-  ExpectOutcomes(RequestState::kRefused);
-}
-
 TEST_F(OwnerCrashTest, RequestWhoseOwnersKeepPausingIsRefusedByItsProgressClock) {
   options_.refusal_timeout = std::chrono::seconds(20);
   StartStation();
@@ -355,6 +335,7 @@ TEST_F(OwnerCrashTest, RequestWaitsInTheQueueWhileTheOnlyWorkingOwnerIsolatesAno
   SubmitRequests(1, 100, other_requests_);
   RunFor(0.2);
   for (int count = 0; count < 3; ++count) {
+    crash_reports_[0].WriteReport(++report_count_);
     KillReplica(0);
     StartReplica(0);
     GetGenerator(0).is_prefilling = true;
@@ -375,7 +356,7 @@ TEST_F(OwnerCrashTest, PowerCutsRefuseNoRequestEvenBeforeItsFirstToken) {
   for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).is_prefilling = true;
   SubmitRequests(2, 100, other_requests_);
   for (int count = 0; count < 12; ++count) {
-    for (uint32_t id = 0; id < 3; ++id) CrashReplica(id);
+    for (uint32_t id = 0; id < 3; ++id) KillAndRestartReplica(id);
     RunFor(0.01);
     for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).is_prefilling = count < 11;
     RunFor(6);
@@ -428,7 +409,6 @@ TEST_P(PowerCutTest, AnswersThatGetTokensAreNotIsolatedWhileOneCoordinatorIsDown
   ExpectNoIsolationAfterPowerCuts(2);
 }
 
-// No new process of coordinator 2 resolves its suspected crash.
 TEST_P(PowerCutTest, AnswersThatGetTokensAreNotIsolatedWhileAFormerOwnerIsDown) {
   StartStation();
   StartRequests();
@@ -453,19 +433,17 @@ TEST_F(OwnerCrashTest, FatalRequestThatGetsTokensIsRefusedWhileAFormerOwnerIsDow
   const uint32_t dead_id = FindOwner(fatal_requests_[0]).value();
   KillReplica(dead_id);
   RunWithCrashes(std::chrono::minutes(4));
-  ASSERT_EQ(crashed_job_counts_.size(), kRefusalCrashCount - 1);
-  EXPECT_THAT(std::span(crashed_job_counts_).last(kRefusalCrashCount - kIsolationCrashCount),
-              ::testing::Each(1));
+  ASSERT_EQ(crashed_job_counts_.size(), 5);
+  EXPECT_THAT(std::span(crashed_job_counts_).last(2), ::testing::Each(1));
   EXPECT_EQ((*GetRequest((dead_id + 1) % 3, fatal_requests_[0].id))->state, RequestState::kRefused);
   StartReplica(dead_id);
   RunFor(5);
   ExpectOutcomes(RequestState::kRefused);
 }
 
-// No crash is recorded without a quorum, so the restart delay counts towards kCrashWindow.
-TEST_F(OwnerCrashTest, KnownIssueFatalRequestThatGetsTokensIsNotRefusedAcrossStoreOutages) {
+TEST_F(OwnerCrashTest, FatalRequestThatGetsTokensIsRefusedAcrossStoreOutages) {
   crash_delay_ = std::chrono::seconds(4);
-  restart_delay_ = kCrashWindow;
+  restart_delay_ = std::chrono::seconds(10);
   StartStation();
   KillReplica(2);
   RunFor(2);
@@ -474,76 +452,64 @@ TEST_F(OwnerCrashTest, KnownIssueFatalRequestThatGetsTokensIsNotRefusedAcrossSto
   ASSERT_TRUE(RunUntil([&] { return replicas_[0] && replicas_[1]; }));
   RunFor(5);
   const RequestState state = (*GetRequest(0, fatal_requests_[0].id))->state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, RequestState::kRefused), "state");
+  EXPECT_EQ(state, RequestState::kRefused);
 }
 
-// For each request, the crashes that the others cause look like failures of the boards.
-TEST_F(OwnerCrashTest, KnownIssueThreeFatalRequestsThatGetTokensAreNotRefused) {
+TEST_F(OwnerCrashTest, ThreeFatalRequestsThatGetTokensAreRefused) {
   crash_delay_ = std::chrono::seconds(4);
   restart_delay_ = std::chrono::seconds(3);
   StartStation();
   SubmitRequests(3, 100000, fatal_requests_);
   RunWithCrashes(std::chrono::minutes(3));
   RunFor(15);
-  const RequestState state = (*GetRequest(0, fatal_requests_[0].id))->state;
-  ASSERT_TRUE(state == RequestState::kRefused ||
-              request_crash_counts_[fatal_requests_[0].id] > 2 * kRefusalCrashCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, RequestState::kRefused), "state");
+  ExpectOutcomes(RequestState::kRefused);
 }
 
-// No observation differs from that of PowerCutsRefuseNoRequestEvenBeforeItsFirstToken.
-TEST_F(OwnerCrashTest, KnownIssueRequestThatCrashesAllCoordinatorsIsNotRefused) {
+TEST_F(OwnerCrashTest, RequestThatCrashesAllCoordinatorsIsRefused) {
   crashes_all_coordinators_ = true;
   StartStation();
   SubmitRequests(1, 3000, fatal_requests_);
   RunWithCrashes(std::chrono::minutes(5));
   RunFor(5);
   const RequestState state = (*GetRequest(0, fatal_requests_[0].id))->state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, RequestState::kRefused), "state");
+  EXPECT_EQ(state, RequestState::kRefused);
 }
 
-TEST_F(OwnerCrashTest, RequestThatGetsTokensAndCrashesAllCoordinatorsFinishes) {
+TEST_F(OwnerCrashTest, RequestThatGetsTokensAndCrashesAllCoordinatorsIsRefused) {
   crashes_all_coordinators_ = true;
   crash_delay_ = std::chrono::seconds(4);
   StartStation();
   SubmitRequests(3, 3000, other_requests_);
   SubmitRequests(1, 8000, fatal_requests_);
   RunWithCrashes(std::chrono::minutes(4));
-  EXPECT_GT(crashed_job_counts_.size(), kRefusalCrashCount);
-  ExpectOutcomes(RequestState::kLengthReached);
+  EXPECT_EQ(crashed_job_counts_.size(), 5);
+  ExpectOutcomes(RequestState::kRefused);
 }
 
-// After an outage of the network, assigners can each take the other's choice of owner for lost.
-TEST(CrashRecordTest, SilenceCountsOnceAndOnlyIfANewProcessFollows) {
-  const auto make_views = [](uint32_t changed_id, uint64_t process_id) {
-    std::vector<CoordinatorView> views = {{.process_id = 1}, {.process_id = 2}, {.process_id = 3}};
-    views[changed_id].process_id = process_id;
-    return views;
-  };
-  RequestEntry entry;
-  const auto store_record = [&](uint32_t owner_id, const std::vector<CoordinatorView>& views,
-                                Duration delay) {
-    const TimePoint time = entry.assignment_time + delay;
-    const RunRecord record{.crashes = PlanCrashRecord(entry, owner_id, views, time)};
-    const store::Transaction::Put put = EncodeAssignment("id", {.owner_id = owner_id}, record);
-    ASSERT_TRUE(
-        DecodeAssignment({.key = put.key, .value = put.value}, entry.assignment, entry.run_record)
-            .IsOk());
-    entry.assignment_time = time;
-  };
-  const auto count_crashes = [&](const std::vector<CoordinatorView>& views) {
-    return CountOwnerCrashes(entry, views, entry.assignment_time);
-  };
-  for (uint32_t count = 1; count <= 30; ++count) {
-    const std::vector<CoordinatorView> views = make_views((count + 2) % 3, 0);
-    store_record(count % 3, views, std::chrono::milliseconds(count < 20 ? 5 : 1000));
-    ASSERT_LE(count_crashes(views), 1) << count;
+TEST_F(OwnerCrashTest, RequestThatOutlastsItsFirstProbationsIsRefused) {
+  crash_delay_ = std::chrono::seconds(30);
+  StartStation();
+  SubmitRequests(1, 100000, fatal_requests_);
+  RunWithCrashes(std::chrono::minutes(5));
+  EXPECT_LE(crashed_job_counts_.size(), CrashRecord::kMaxCrashCount);
+  ExpectOutcomes(RequestState::kRefused);
+}
+
+TEST_P(RestartLoopTest, CrashesOfOneBoardRefuseAndIsolateNoRequest) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(9, 15000, other_requests_);
+  StartRestartLoop(2, std::chrono::seconds(GetParam()));
+  for (int step = 0; step < 120; ++step) {
+    RunFor(1);
+    for (const Request& request : other_requests_) {
+      if (const std::optional<uint32_t> owner_id = FindOwner(request)) {
+        ASSERT_LT(GetGenerator(*owner_id).jobs.at(request.id).crash_count, kIsolationCrashCount);
+      }
+    }
   }
-  EXPECT_EQ(count_crashes(make_views(2, 3)), 0);
-  EXPECT_EQ(count_crashes(make_views(2, 4)), 1);
-  // A later restart of a process that was heard again does not count.
-  store_record(0, make_views(2, 3), std::chrono::seconds(2));
-  EXPECT_EQ(count_crashes(make_views(2, 4)), 0);
+  StopRestartLoops();
+  ExpectOutcomes({});
 }
 
 }  // namespace

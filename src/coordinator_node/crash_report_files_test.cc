@@ -1,0 +1,117 @@
+// Which ends of a real process leave a crash report.
+
+#include "coordinator_node/crash_report_files.h"
+
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/heap_trimmer.h"
+#include "base/temporary_directory.h"
+#include "net/asio_event_loop.h"
+
+namespace codedlm::coordinator_node {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+size_t OverflowStack(size_t depth) {
+  volatile char frame[1024] = {};
+  return depth == SIZE_MAX ? 0 : OverflowStack(depth + 1) + frame[depth % sizeof(frame)];
+}
+
+class CrashReportFilesTest : public ::testing::Test {
+ protected:
+  // Runs `end_process` in a child that runs the requests "a" and "b". Returns the requests of the
+  // reports that the next process finds.
+  std::vector<std::string> RunChild(const std::function<void()>& end_process) {
+    const pid_t child = fork();
+    if (child == 0) {
+      try {
+        net::AsioEventLoop loop;
+        CrashReportFiles files(
+            loop, directory_.GetPath(),
+            {GetResidentSetBytes() + (64 << 20), std::chrono::milliseconds(200)});
+        files.SetRunningRequests({"a", "b", "finished"});
+        files.SetRunningRequests({"a", "b"});
+        end_process();
+      } catch (const std::bad_alloc&) {
+        _exit(1);
+      }
+      _exit(0);
+    }
+    EXPECT_EQ(waitpid(child, nullptr, 0), child);
+    net::AsioEventLoop loop;
+    const CrashReportFiles files(loop, directory_.GetPath(), {});
+    std::vector<std::string> ids;
+    for (const coordinator::CrashReport& report : files.GetReports())
+      ids.insert(ids.end(), report.request_ids.begin(), report.request_ids.end());
+    return ids;
+  }
+
+  // Maps 128 MiB, and waits until the report is in its file.
+  void* ExceedMemoryLimit() {
+    void* memory = mmap(nullptr, 128 << 20, PROT_READ | PROT_WRITE,
+                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+    WaitForReportSize(3);
+    return memory;
+  }
+
+  void WaitForReportSize(uintmax_t size) {
+    while (file_size(ListReadableEntries(directory_.GetPath()).at(0)) != size)
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+
+  TemporaryDirectory directory_;
+};
+
+TEST_F(CrashReportFilesTest, ExitsAndKillsLeaveNoReport) {
+  EXPECT_THAT(RunChild([] {}), IsEmpty());
+  EXPECT_THAT(RunChild([] { raise(SIGKILL); }), IsEmpty());
+  EXPECT_THAT(RunChild([] { raise(SIGTERM); }), IsEmpty());
+  EXPECT_EQ(ListReadableEntries(directory_.GetPath()).size(), 1) << "empty files are removed";
+}
+
+TEST_F(CrashReportFilesTest, ReportsOfAnAbortAndAnExceptionBothRemain) {
+  EXPECT_THAT(RunChild([] { std::abort(); }), ElementsAre("a", "b"));
+  EXPECT_THAT(RunChild([] { throw std::bad_alloc(); }), ElementsAre("a", "b", "a", "b"));
+}
+
+TEST_F(CrashReportFilesTest, StackOverflowOfAWorkerLeavesAReport) {
+  const auto run_worker = [] {
+    RecordCrashesOfThisThread();
+    OverflowStack(0);
+  };
+  EXPECT_THAT(RunChild([&] { std::thread(run_worker).join(); }), ElementsAre("a", "b"));
+}
+
+TEST_F(CrashReportFilesTest, CrashOfAThreadThatRunsNoRequestLeavesNoReport) {
+  EXPECT_THAT(RunChild([] { std::thread([] { std::abort(); }).join(); }), IsEmpty());
+}
+
+TEST_F(CrashReportFilesTest, EndlessTaskIsAbortedWithAReport) {
+  const auto compute_forever = [] {
+    for (std::atomic<uint64_t> count; count != UINT64_MAX;) ++count;
+  };
+  EXPECT_THAT(RunChild(compute_forever), ElementsAre("a", "b"));
+}
+
+TEST_F(CrashReportFilesTest, KillCountsOnlyWhileTheMemoryLimitIsExceeded) {
+  const auto kill_after_recovery = [&] {
+    munmap(ExceedMemoryLimit(), 128 << 20);
+    WaitForReportSize(0);
+    raise(SIGKILL);
+  };
+  EXPECT_THAT(RunChild(kill_after_recovery), IsEmpty());
+  const auto kill_above_limit = [&] {
+    ExceedMemoryLimit();
+    raise(SIGKILL);
+  };
+  EXPECT_THAT(RunChild(kill_above_limit), ElementsAre("a", "b"));
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator_node
