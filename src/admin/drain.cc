@@ -90,7 +90,7 @@ Status FinishFormerRequests(client::StationClient& client, Duration timeout,
       drained_ids.push_back(status.at("coordinator_id"));
     }
     // Version 0.1.0 cannot drain, and has no constrained requests.
-    static_cast<void>(client.FetchJsonOnce({"POST", kCoordinatorDrainPath}));
+    static_cast<void>(client.SendCoordinatorCommand({"POST", kCoordinatorDrainPath}));
   });
   return WaitForCompletion(timeout, [&]() -> Result<std::string> {
     const Result<Json> state = FetchCurrentMaintenance(client);
@@ -148,7 +148,8 @@ Result<bool> HasOnlyHeldRequests(const client::StationClient& client, const Requ
 Result<std::string> AdvanceCoordinatorDrain(const client::StationClient& client, size_t id,
                                             client::StationClient& station_client,
                                             std::optional<RequestIds>& awaited_ids) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJsonOnce({"POST", kCoordinatorDrainPath}));
+  CODEDLM_ASSIGN_OR_RETURN(const Json state,
+                           client.SendCoordinatorCommand({"POST", kCoordinatorDrainPath}));
   CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(station_client));
   RequestIds held_ids;
   const Json& coordinators = status.at("coordinators");
@@ -263,7 +264,7 @@ bool IsCoordinatorDrained(client::StationClient client, size_t id) {
 
 void EndCoordinatorDrain(client::StationClient client, size_t id) {
   if (!SelectCoordinatorById(client, id).IsOk()) return;
-  static_cast<void>(client.FetchJsonOnce({"DELETE", kCoordinatorDrainPath}));
+  static_cast<void>(client.SendCoordinatorCommand({"DELETE", kCoordinatorDrainPath}));
 }
 
 Status DrainStation(client::StationClient& client, Duration timeout, bool skips_paused_station) {
@@ -282,7 +283,7 @@ Status DrainStation(client::StationClient& client, Duration timeout, bool skips_
       std::string text = describe_drain(state);
       if (!text.empty() && state.at("is_station_drained") == true) return text;
     }
-    CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJson({"POST", kStationDrainPath}));
+    CODEDLM_ASSIGN_OR_RETURN(const Json state, client.SendCommand({"POST", kStationDrainPath}));
     has_started = true;
     return describe_drain(state);
   };
@@ -294,13 +295,13 @@ Status DrainStation(client::StationClient& client, Duration timeout, bool skips_
   }
   if (status.IsOk()) return {};
   for (const size_t id : drained_ids) EndCoordinatorDrain(client, id);
-  if (!was_drained) static_cast<void>(client.FetchJson({"DELETE", kStationDrainPath}));
+  if (!was_drained) static_cast<void>(client.SendCommand({"DELETE", kStationDrainPath}));
   return status;
 }
 
 Status RenewStationDrain(client::StationClient& client) {
   CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
-  return client.FetchJson({"POST", kStationDrainPath}).GetStatus();
+  return client.SendCommand({"POST", kStationDrainPath}).GetStatus();
 }
 
 Status ResumeStation(client::StationClient& client,
@@ -314,9 +315,9 @@ Status ResumeStation(client::StationClient& client,
       return;
     }
     if (selects_coordinator && !selects_coordinator(node.id)) return;
-    static_cast<void>(client.FetchJsonOnce({"DELETE", kCoordinatorDrainPath}));
+    static_cast<void>(client.SendCoordinatorCommand({"DELETE", kCoordinatorDrainPath}));
   });
-  return client.FetchJson({"DELETE", kStationDrainPath}).GetStatus();
+  return client.SendCommand({"DELETE", kStationDrainPath}).GetStatus();
 }
 
 }  // namespace codedlm::admin

@@ -70,7 +70,7 @@ class ModelInstaller {
 
  private:
   Status StartInstallation() {
-    const Result<Json> state = client_.FetchJson(
+    const Result<Json> state = client_.SendCommand(
         {"POST", path_, {}, model::SerializeModelConfig(model_.GetIndex().config)});
     if (state.GetStatus().GetCode() == StatusCode::kNotFound) {
       return state.GetStatus().AddContext("upgrade the station first, with 'codedlm upgrade'");

@@ -34,8 +34,10 @@ class MockRequestLog : public coordinator::RequestLog {
               (const, override));
   MOCK_METHOD(void, PutRegistryEntry, (coordinator::RegistryEntry, StatusCallback), (override));
   MOCK_METHOD(const coordinator::RegistryEntries&, GetRegistryEntries, (), (const, override));
-  MOCK_METHOD(void, AddApiKey, (const coordinator::ApiKeyRecord&, StatusCallback), (override));
-  MOCK_METHOD(void, RevokeApiKey, (std::string, std::function<bool()>, StatusCallback), (override));
+  MOCK_METHOD(void, CommitCommand, (coordinator::Command, coordinator::Mutation, StatusCallback),
+              (override));
+  MOCK_METHOD(store::Revision, GetRevision, (), (const, override));
+  MOCK_METHOD(void, RevokeApiKey, (std::string, coordinator::Command, StatusCallback), (override));
   MOCK_METHOD(std::optional<coordinator::ApiKeyRecord>, FindApiKey, (const Digest&),
               (const, override));
   MOCK_METHOD(std::vector<coordinator::ApiKeyRecord>, ListApiKeys, (), (const, override));
@@ -215,19 +217,12 @@ TEST_F(ApiHandlerTest, RouteThatParsesOnTheLoopTakesOnlyASmallBody) {
   EXPECT_EQ(SendRequest({"POST", "/v1/keys", {}, std::string(65537, ' ')}).status, 413);
 }
 
-TEST_F(ApiHandlerTest, RepeatedKeyCreationAdoptsTheTimeOfACommitInFlight) {
-  ON_CALL(log_, SynchronizeMirror).WillByDefault([](auto on_done) { on_done({}); });
-  const coordinator::ApiKeyRecord first_record{.user = "ada", .created_unix_seconds = 1};
-  bool is_same_key = true;
-  ON_CALL(log_, AddApiKey).WillByDefault([&](const auto& record, auto on_done) {
-    ON_CALL(log_, ListApiKeys).WillByDefault(Return(std::vector{first_record}));
-    const bool is_repeat = is_same_key && record.created_unix_seconds == 1;
-    on_done(is_repeat ? Status() : Status(StatusCode::kConflict, "has a key"));
-  });
-  const net::HttpRequest request{"POST", "/v1/keys", {{"x-key-nonce", "n"}}, R"({"user":"ada"})"};
-  EXPECT_EQ(SendRequest(request).status, 200);
-  is_same_key = false;
-  EXPECT_EQ(SendRequest(request).status, 409);
+TEST_F(ApiHandlerTest, MalformedExpectedRevisionStartsNoCommand) {
+  EXPECT_CALL(log_, CommitCommand).Times(0);
+  for (const char* revision : {"", "-1", "1.0", "null", "9223372036854775808"}) {
+    const net::HttpHeaders headers = {{"x-expected-revision", revision}};
+    EXPECT_EQ(SendRequest({"POST", "/v1/keys", headers, R"({"user":"ada"})"}).status, 400);
+  }
 }
 
 TEST_F(ApiHandlerTest, ResumeBeyondTheStoredTokensCanBeRetriedWhileTheAnswerRuns) {

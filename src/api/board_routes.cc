@@ -1,8 +1,11 @@
 #include <boost/algorithm/string/trim.hpp>
+#include <ctime>
 
 #include "api/board_service.h"
+#include "api/command_headers.h"
 #include "api/json_response.h"
 #include "api/status_format.h"
+#include "coordinator/control/state/mutations.h"
 #include "request/parameter_reader.h"
 #include "station/certificates.h"
 
@@ -194,11 +197,6 @@ Result<Admissions> PlanRequestedApproval(const BoardService& service, const Rout
 Result<Admissions> PlanRequestedReinstatement(const BoardService& service, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(const Json body, ParseAdmissionBody(call.request.body, {"reason"}));
   CODEDLM_ASSIGN_OR_RETURN(const std::string reason, ReadAdmissionReason(body));
-  // The client may have repeated the call on another replica, and the device be excluded again.
-  if (!call.responder->IsClientWaiting()) {
-    return MakeError(StatusCode::kUnavailable, "the reinstatement of device {} was abandoned",
-                     AbbreviateJson(call.path_argument));
-  }
   const AdmissionPolicy policy = service.GetPolicy();
   for (uint32_t slot = 0; slot < policy.status.slots.size(); ++slot) {
     if (call.path_argument != std::to_string(slot)) continue;
@@ -209,22 +207,35 @@ Result<Admissions> PlanRequestedReinstatement(const BoardService& service, const
                    AbbreviateJson(call.path_argument), policy.status.slots.size() - 1);
 }
 
-// Commits the records that `plan` returns, and then responds with them.
+// Commits the records that `plan` returns, which have one node id, and then responds with them.
 void CommitAdmissions(coordinator::RequestLog& log, const std::function<Result<Admissions>()>& plan,
-                      const std::shared_ptr<net::HttpResponder>& responder) {
-  const Result<Admissions> admissions = plan();
-  if (!admissions.IsOk()) return responder->SendResponse(MakeErrorResponse(admissions.GetStatus()));
-  log.AddAdmissions(*admissions, [=, &log](const Status& status) {
-    // The request that this one repeats may have committed meanwhile, with another time.
-    if (status.GetCode() == StatusCode::kConflict && !IsRepeatedAdmission(admissions) &&
-        IsRepeatedAdmission(plan())) {
-      return CommitAdmissions(log, plan, responder);
-    }
+                      const RouteCall& call) {
+  Result<Admissions> planned = plan();
+  if (!planned.IsOk()) return call.responder->SendResponse(MakeErrorResponse(planned.GetStatus()));
+  Admissions admissions = *std::move(planned);
+  for (coordinator::AdmissionRecord& admission : admissions) {
+    if (admission.created_unix_seconds == 0) admission.created_unix_seconds = std::time(nullptr);
+  }
+  const auto send_reply = [&log, admissions, responder = call.responder](const Status& status) {
     if (!status.IsOk()) return responder->SendResponse(MakeErrorResponse(status));
     Json body;
-    for (const auto& record : *admissions) body["admissions"].push_back(FormatAdmission(record));
+    for (const auto& record : admissions) {
+      // A repeated command plans a further generation if the device was excluded in between.
+      if (std::ranges::count(log.GetAdmissions(), FormatAdmission(record), FormatAdmission) == 0) {
+        return responder->SendResponse(MakeErrorResponse(Status(
+            StatusCode::kConflict, "this command was applied, and the node has changed since")));
+      }
+      body["admissions"].push_back(FormatAdmission(record));
+    }
     responder->SendResponse(MakeJsonResponse(body));
-  });
+  };
+  coordinator::Mutation mutation = coordinator::MakeAdmissions(admissions, log.GetAdmissions());
+  mutation.plan = [plan, add_records = mutation.plan](const auto& state, auto& transaction) {
+    const std::optional<Status> status = add_records(state, transaction);
+    // The request that this one repeats may have committed meanwhile, with another time.
+    return status && IsRepeatedAdmission(plan()) ? Status() : status;
+  };
+  RunCommand(log, call, fmt::format("node/{}", admissions[0].node_id), mutation, send_reply);
 }
 
 }  // namespace
@@ -241,7 +252,7 @@ std::vector<Route> MakeBoardRoutes(const BoardService& service, coordinator::Req
   const auto make_committer = [&](auto plan) {
     return [&service, &log, plan](const RouteCall& call) {
       CommitAdmissions(
-          log, [&service, plan, call] { return plan(service, call); }, call.responder);
+          log, [&service, plan, call] { return plan(service, call); }, call);
     };
   };
   const auto list_boards = [&service](const RouteCall& call) {

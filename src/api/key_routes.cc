@@ -1,10 +1,12 @@
 #include <ctime>
 
 #include "api/api_key.h"
+#include "api/command_headers.h"
 #include "api/json_response.h"
 #include "api/route.h"
 #include "base/base64.h"
 #include "base/parameter_error.h"
+#include "coordinator/control/state/mutations.h"
 #include "coordinator/registry/registry_replica.h"
 
 namespace codedlm::api {
@@ -29,83 +31,71 @@ Result<std::string> ParseKeyRequest(std::string_view text) {
   return ParseUserName(GetMember(body, "user"));
 }
 
-// The administrator's key is an input, so the result is secret even if the nonce is not.
-std::string DeriveUserKey(const net::HttpHeaders& headers,
-                          const coordinator::ApiKeyRecord& record) {
-  const std::string_view nonce = net::GetHeader(headers, kKeyNonceHeader);
-  if (nonce.empty()) return GenerateUserKey();
-  const std::string_view user = record.user;
-  Hasher hasher;
-  for (const std::string_view part : {net::GetHeader(headers, "authorization"), nonce, user})
-    hasher.AddInteger(part.size()).AddText(part);
-  const Digest digest = hasher.AddInteger(record.created_unix_seconds).FinishDigest();
-  return std::string(kUserKeyPrefix) + FormatHex(std::span(digest).first(kUserKeySecretSize));
+// A digest, because a mistyped call can have a key in place of the user's name.
+std::string MakeKeyResource(const std::string& user) {
+  return "key/" + FormatHex(ComputeKeyDigest(user));
 }
 
-// A repeated call derives the active key again, and no call derives a revoked one.
-int64_t ChooseCreationTime(const coordinator::RequestLog& log, const std::string& user) {
-  const int64_t unix_seconds = std::time(nullptr);
-  for (const coordinator::ApiKeyRecord& key : log.ListApiKeys()) {
-    if (key.user != user) continue;
-    return key.is_revoked ? std::max(unix_seconds, key.created_unix_seconds + 1)
-                          : key.created_unix_seconds;
-  }
-  return unix_seconds;
-}
-
-void AddUserKey(coordinator::RequestLog& log, const std::string& user,
-                const net::HttpHeaders& headers,
-                const std::shared_ptr<net::HttpResponder>& responder) {
-  // The client may have repeated the call on another replica, and have revoked that key since.
-  if (!responder->IsClientWaiting()) return;
-  coordinator::ApiKeyRecord record{.user = user,
-                                   .created_unix_seconds = ChooseCreationTime(log, user)};
-  const std::string key = DeriveUserKey(headers, record);
-  record.key_digest = ComputeKeyDigest(key);
-  log.AddApiKey(record, [&log, headers, responder, record, key](const Status& status) {
-    // The call that this one repeats may have committed meanwhile, with another creation time, and
-    // only a client that still waits may follow a concurrent revocation.
-    const auto is_user_revoked = [&](const coordinator::ApiKeyRecord& stored_key) {
-      return stored_key.user == record.user && stored_key.is_revoked;
-    };
-    if (status.GetCode() == StatusCode::kConflict &&
-        (ChooseCreationTime(log, record.user) != record.created_unix_seconds ||
-         std::ranges::any_of(log.ListApiKeys(), is_user_revoked)))
-      return AddUserKey(log, record.user, headers, responder);
-    responder->SendResponse(status.IsOk() ? MakeJsonResponse({{"user", record.user}, {"key", key}})
-                                          : MakeErrorResponse(status));
-  });
+// Returns the new key as a function of its creation time, so that a repeated call derives the same
+// key. The administrator's key is an input, so the result is secret even if the nonce is not.
+std::function<std::string(int64_t)> MakeKeyDeriver(const net::HttpHeaders& headers,
+                                                   const std::string& user) {
+  std::string nonce(net::GetHeader(headers, kKeyNonceHeader));
+  if (nonce.empty()) nonce = net::GetHeader(headers, "idempotency-key");
+  if (nonce.empty()) nonce = GenerateUserKey();
+  const std::array parts = {std::string(net::GetHeader(headers, "authorization")), nonce, user};
+  return [parts](int64_t created_unix_seconds) {
+    Hasher hasher;
+    for (const std::string& part : parts) hasher.AddInteger(part.size()).AddText(part);
+    const Digest digest = hasher.AddInteger(created_unix_seconds).FinishDigest();
+    return std::string(kUserKeyPrefix) + FormatHex(std::span(digest).first(kUserKeySecretSize));
+  };
 }
 
 void CreateKey(coordinator::RequestLog& log, const RouteCall& call) {
   const Result<std::string> user = ParseKeyRequest(call.request.body);
   if (!user.IsOk()) return call.responder->SendResponse(MakeErrorResponse(user.GetStatus()));
-  log.SynchronizeMirror([&log, responder = call.responder, headers = call.request.headers,
-                         user = *user](const Status& store_status) {
-    if (!store_status.IsOk()) return responder->SendResponse(MakeErrorResponse(store_status));
-    AddUserKey(log, user, headers, responder);
-  });
+  const auto derive_key = MakeKeyDeriver(call.request.headers, *user);
+  const auto send_key = [&log, derive_key, user = *user,
+                         responder = call.responder](const Status& status) {
+    if (!status.IsOk()) return responder->SendResponse(MakeErrorResponse(status));
+    for (const coordinator::ApiKeyRecord& record : log.ListApiKeys()) {
+      if (record.user != user || record.is_revoked) continue;
+      const std::string key = derive_key(record.created_unix_seconds);
+      if (ComputeKeyDigest(key) == record.key_digest)
+        return responder->SendResponse(MakeJsonResponse({{"user", user}, {"key", key}}));
+    }
+    responder->SendResponse(MakeErrorResponse(MakeError(
+        StatusCode::kConflict, "the new key of user '{}' was revoked by a later command", user)));
+  };
+  const auto derive_digest = [derive_key](int64_t created_unix_seconds) {
+    return ComputeKeyDigest(derive_key(created_unix_seconds));
+  };
+  RunCommand(log, call, MakeKeyResource(*user),
+             coordinator::MakeApiKeyAddition(*user, std::time(nullptr), derive_digest), send_key);
 }
 
-void RevokeUserKey(coordinator::RequestLog& log, const std::string& user_or_key,
-                   const std::shared_ptr<net::HttpResponder>& responder) {
-  const auto key = log.FindApiKey(ComputeKeyDigest(user_or_key));
-  const Result<std::string> user = ParseUserName(key ? key->user : user_or_key);
-  if (!user.IsOk()) return responder->SendResponse(MakeErrorResponse(user.GetStatus()));
-  const auto is_abandoned = [responder] { return !responder->IsClientWaiting(); };
-  log.RevokeApiKey(*user, is_abandoned, [responder, user = *user](const Status& status) {
+// On success, the response follows the commit.
+Status RevokeUserKey(coordinator::RequestLog& log, const RouteCall& call) {
+  const auto key = log.FindApiKey(ComputeKeyDigest(call.path_argument));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string user,
+                           ParseUserName(key ? key->user : call.path_argument));
+  CODEDLM_ASSIGN_OR_RETURN(coordinator::Command command, ParseCommand(call, MakeKeyResource(user)));
+  log.RevokeApiKey(user, std::move(command), [responder = call.responder, user](Status status) {
+    if (status.GetCode() == StatusCode::kNotFound)
+      status = MakeError(StatusCode::kNotFound, "user '{}' has no key", user);
     responder->SendResponse(status.IsOk() ? MakeJsonResponse({{"user", user}, {"is_revoked", true}})
                                           : MakeErrorResponse(status));
   });
+  return {};
 }
 
 // Only a current mirror tells whose key the path's argument is.
 void RevokeKey(coordinator::RequestLog& log, const RouteCall& call) {
-  log.SynchronizeMirror(
-      [&log, responder = call.responder, user_or_key = call.path_argument](const Status& status) {
-        if (!status.IsOk()) return responder->SendResponse(MakeErrorResponse(status));
-        RevokeUserKey(log, user_or_key, responder);
-      });
+  log.SynchronizeMirror([&log, call](Status status) {
+    if (status.IsOk()) status = RevokeUserKey(log, call);
+    if (!status.IsOk()) call.responder->SendResponse(MakeErrorResponse(status));
+  });
 }
 
 void ListKeys(coordinator::RequestLog& log, const RouteCall& call) {
@@ -117,7 +107,8 @@ void ListKeys(coordinator::RequestLog& log, const RouteCall& call) {
                       {"created", key.created_unix_seconds},
                       {"is_revoked", key.is_revoked}});
     }
-    responder->SendResponse(MakeJsonResponse({{"object", "list"}, {"data", keys}}));
+    responder->SendResponse(
+        MakeJsonResponse({{"object", "list"}, {"data", keys}, {"revision", log.GetRevision()}}));
   });
 }
 

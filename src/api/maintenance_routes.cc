@@ -1,9 +1,13 @@
+#include <bit>
 #include <charconv>
 
+#include "api/command_headers.h"
 #include "api/json_response.h"
 #include "api/route.h"
 #include "api/status_format.h"
 #include "base/parameter_error.h"
+#include "base/random.h"
+#include "coordinator/control/state/mutations.h"
 #include "coordinator/models/model_changer.h"
 
 namespace codedlm::api {
@@ -95,7 +99,13 @@ Status StartInstallation(const ApiContext& context, const RouteCall& call) {
     return MakeError(StatusCode::kInvalidArgument, "the station cannot run this model: {}",
                      status.GetMessage());
   }
-  context.options.model_changer->InstallModel(digest, MakeMaintenanceReply(context, call));
+  const auto start_installation = [digest](coordinator::MaintenanceRecord& record) {
+    record.next_model_digest = digest == record.model_digest ? coordinator::kNoModel : digest;
+    record.installation_error.clear();
+    ++record.installation_count;
+  };
+  RunCommand(context.log, call, "model", coordinator::MakeMaintenanceUpdate(start_installation),
+             MakeMaintenanceReply(context, call));
   return {};
 }
 
@@ -126,33 +136,43 @@ Status CheckConfig(const ApiContext& context, const RouteCall& call) {
   return {};
 }
 
-Status SetDrain(const ApiContext& context, const RouteCall& call) {
+// The drain of one coordinator is not stored, so `revision` counts the commands of this process.
+Status SetCoordinatorDrain(const ApiContext& context, const RouteCall& call,
+                           store::Revision& revision) {
   const bool is_drained = call.request.method == "POST";
-  if (call.path_argument == "station") {
-    const std::optional<coordinator::MaintenanceRecord> known = context.log.GetMaintenanceRecord();
-    // A client that has disconnected may have made a later change on another replica.
-    context.log.UpdateMaintenanceRecord(
-        [is_drained, responder = call.responder,
-         count = known ? known->drain_count + 1 : 0](coordinator::MaintenanceRecord& record) {
-          if (!responder->IsClientWaiting()) return;
-          record.is_drained = is_drained;
-          if (is_drained) record.drain_count = std::max(record.drain_count, count);
-        },
-        [responder = call.responder,
-         send_reply = MakeMaintenanceReply(context, call)](const Status& status) {
-          // A half-closed connection must get no confirmation of a skipped change.
-          send_reply(responder->IsClientWaiting() ? status
-                                                  : Status(StatusCode::kUnavailable,
-                                                           "the client has closed its connection"));
-        });
-    return {};
+  CODEDLM_ASSIGN_OR_RETURN(const auto expected_revision, ParseExpectedRevision(call.request));
+  // Concurrent `drain` commands renew the same drain several times a second.
+  if (expected_revision.value_or(revision) != revision &&
+      is_drained != context.log.GetStationStatus().is_coordinator_drained) {
+    return MakeError(StatusCode::kConflict,
+                     "this call changed nothing, because the coordinator's drain has revision {}, "
+                     "and the expected revision is {}",
+                     revision, *expected_revision);
   }
-  if (call.path_argument != "coordinator") {
-    return MakeParameterError("scope", "station or coordinator", call.path_argument);
-  }
+  ++revision;
   context.log.SetCoordinatorDrained(is_drained);
   MakeMaintenanceReply(context, call)({});
   return {};
+}
+
+Status SetStationDrain(const ApiContext& context, const RouteCall& call) {
+  if (call.path_argument != "station")
+    return MakeParameterError("scope", "station or coordinator", call.path_argument);
+  const bool is_drained = call.request.method == "POST";
+  const auto set_drain = [is_drained](coordinator::MaintenanceRecord& record) {
+    record.is_drained = is_drained;
+    if (is_drained) ++record.drain_count;
+  };
+  RunCommand(context.log, call, "drain", coordinator::MakeMaintenanceUpdate(set_drain),
+             MakeMaintenanceReply(context, call));
+  return {};
+}
+
+// A random start keeps a call for an earlier process from matching. JavaScript is exact to 53 bits.
+store::Revision GenerateInitialDrainRevision() {
+  std::array<uint8_t, sizeof(uint64_t)> bytes{};
+  FillSecureRandom(bytes);
+  return static_cast<store::Revision>(std::bit_cast<uint64_t>(bytes) >> 16);
 }
 
 Status SendMaintenanceState(const ApiContext& context, const RouteCall& call) {
@@ -177,8 +197,20 @@ void AddMaintenanceRoutes(ApiContext& context, std::vector<Route>& routes) {
   routes.back().max_body_bytes = kMaxBodyBytes;
   add_route("POST", "/v1/maintenance/config-checks", CheckConfig);
   routes.back().max_body_bytes = kMaxBodyBytes;
-  add_route("POST", "/v1/maintenance/drains/*", SetDrain);
-  add_route("DELETE", "/v1/maintenance/drains/*", SetDrain);
+  const auto revision = std::make_shared<store::Revision>(GenerateInitialDrainRevision());
+  add_route("GET", "/v1/maintenance/drains/coordinator/revision",
+            [revision](auto&, const RouteCall& call) {
+              call.responder->SendResponse(MakeJsonResponse({{"revision", *revision}}));
+              return Status();
+            });
+  for (const std::string_view method : {"POST", "DELETE"}) {
+    add_route(method, "/v1/maintenance/drains/*",
+              [revision](const ApiContext& api_context, const RouteCall& call) {
+                return call.path_argument == "coordinator"
+                           ? SetCoordinatorDrain(api_context, call, *revision)
+                           : SetStationDrain(api_context, call);
+              });
+  }
 }
 
 }  // namespace codedlm::api

@@ -34,7 +34,7 @@ struct ApprovalArguments {
 
 Status PostAdmission(client::StationClient& client, const std::string& path, const Json& body) {
   CODEDLM_ASSIGN_OR_RETURN(const Json reply,
-                           client.FetchJson({"POST", path, {}, FormatJson(body)}));
+                           client.SendCommand({"POST", path, {}, FormatJson(body)}));
   for (const Json& record : reply.at("admissions")) {
     fmt::print("The board is now {}, generation {}.\n", client::GetText(record, "node"),
                record.at("generation").dump());

@@ -47,7 +47,7 @@ Status CreateKey(client::StationClient& client, const std::string& user) {
   CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
   const std::string body = FormatJson({{"user", user}});
   const net::HttpHeaders headers = {{api::kKeyNonceHeader, client::DrawIdempotencyKey()}};
-  CODEDLM_ASSIGN_OR_RETURN(const Json key, client.FetchJson({"POST", "/v1/keys", headers, body}));
+  CODEDLM_ASSIGN_OR_RETURN(const Json key, client.SendCommand({"POST", "/v1/keys", headers, body}));
   fmt::print("{}\n", key.at("key").get<std::string>());
   return {};
 }
@@ -65,7 +65,7 @@ CommandRegistration::Action DefineKeyCreate(CLI::App& command) {
 Status RevokeKeys(client::StationClient& client, const std::vector<std::string>& users) {
   for (const std::string& user : users) {
     CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
-    CODEDLM_RETURN_IF_ERROR(client.FetchJson({"DELETE", "/v1/keys/" + user}).GetStatus());
+    CODEDLM_RETURN_IF_ERROR(client.SendCommand({"DELETE", "/v1/keys/" + user}).GetStatus());
   }
   return {};
 }

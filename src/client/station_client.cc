@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/utf8.h"
+#include "client/failover_call.h"
 #include "station/station_directory.h"
 
 namespace codedlm::client {
@@ -34,6 +35,15 @@ std::vector<std::string> ListCoordinatorUrls(const Json& station) {
     urls.push_back(GetText(coordinator, "url"));
   }
   return urls;
+}
+
+// A coordinator of version 0.4.0, as in a rolling upgrade, has no route for the revision.
+Status AddCommandHeaders(const Result<Json>& revision_reply, net::HttpHeaders& headers) {
+  if (revision_reply.GetStatus().GetCode() == StatusCode::kNotFound) return {};
+  CODEDLM_RETURN_IF_ERROR(revision_reply.GetStatus());
+  headers["x-expected-revision"] = FormatJson(GetMember(*revision_reply, "revision"));
+  headers["idempotency-key"] = DrawIdempotencyKey();
+  return {};
 }
 
 }  // namespace
@@ -181,6 +191,17 @@ Result<Json> StationClient::FetchJson(const net::HttpRequest& request) {
   }
   CODEDLM_RETURN_IF_ERROR(refusal);
   return MakeError(StatusCode::kUnavailable, "no coordinator is available:{}", reasons);
+}
+
+Result<Json> StationClient::SendCommand(net::HttpRequest request) {
+  CODEDLM_RETURN_IF_ERROR(AddCommandHeaders(FetchJson({.path = "/v1/revision"}), request.headers));
+  return FetchJson(request);
+}
+
+Result<Json> StationClient::SendCoordinatorCommand(net::HttpRequest request) const {
+  CODEDLM_RETURN_IF_ERROR(
+      AddCommandHeaders(FetchJsonOnce({.path = request.path + "/revision"}), request.headers));
+  return FetchJsonOnce(request);
 }
 
 Status StationClient::DiscoverCoordinators() {

@@ -46,6 +46,12 @@ class StationClient {
   // Calls each coordinator in turn until one is available and accepts the key, because one with
   // outdated files refuses the administrator's. If none does, returns the first refusal, if any.
   Result<Json> FetchJson(const net::HttpRequest& request);
+  // As FetchJson, for an administrative write. All attempts name the store's revision from before
+  // the first one, so the write is applied at most once, and never after a later command.
+  Result<Json> SendCommand(net::HttpRequest request);
+  // As FetchJsonOnce, for a write of the current coordinator's own state, which has its revision
+  // at `request.path` + "/revision".
+  Result<Json> SendCoordinatorCommand(net::HttpRequest request) const;
 
   const net::ServerUrl& GetCurrentUrl() const { return urls_[url_index_]; }
   void SelectNextCoordinator() { url_index_ = (url_index_ + 1) % urls_.size(); }

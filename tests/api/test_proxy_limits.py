@@ -46,6 +46,8 @@ class CoordinatorHandler(BaseHTTPRequestHandler):
         self.wfile.write(self.response_body)
 
     def do_GET(self):
+        if self.path == "/v1/revision":
+            self.response_body = b'{"revision": 0}'
         self.send_status(next(self.server.get_statuses, 200))
 
     def do_POST(self):
@@ -315,7 +317,8 @@ def test_key_is_printed_although_its_first_response_is_lost(cleanups, launch_sta
     replica = launch_station("--devices", 4, "-k", 2, "-f", 1).replicas[0]
 
     def lose_response(call):
-        headers = {"X-Key-Nonce": call.headers.get("X-Key-Nonce", "")}
+        names = ("X-Key-Nonce", "X-Expected-Revision", "Idempotency-Key")
+        headers = {name: call.headers[name] for name in names if name in call.headers}
         with replica.send_request("POST", call.path, call.body, headers=headers) as response:
             assert response.status == 200
         return 503

@@ -14,7 +14,7 @@ let latestRefreshId = 0;
 
 async function postAdmission(client, path, body) {
   try {
-    const [{node, serial}] = (await client.fetchJson(path, {method: "POST", body})).admissions;
+    const [{node, serial}] = (await client.sendCommand(path, {method: "POST", body})).admissions;
     const textContent = `${serial ? `Board ${serial}` : "The board"} is now ${node}.`;
     Object.assign(resultLine, {className: "note", textContent});
   } catch (error) {

@@ -68,6 +68,24 @@ export class StationClient {
     }
   }
 
+  // As fetchJson, for an administrative write. It fails with status 409 if another command on the same resource has
+  // followed `revision`, which defaults to the current one.
+  async sendCommand(path, {revision, headers, ...options}) {
+    revision ??= await this.#fetchRevision();
+    const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    const condition = revision === undefined ? {} : {"X-Expected-Revision": revision, "Idempotency-Key": idempotencyKey};
+    return this.fetchJson(path, {...options, headers: {...headers, ...condition}});
+  }
+
+  // Returns undefined from a coordinator of version 0.4.0, as in a rolling upgrade.
+  async #fetchRevision() {
+    try {
+      return (await this.fetchJson("/v1/revision")).revision;
+    } catch (error) {
+      if (error.status !== 404) throw error;
+    }
+  }
+
   // Also learns the other coordinators' addresses, and stores them for the next load of a page.
   async fetchStatus() {
     const status = await this.fetchJson("/v1/status");

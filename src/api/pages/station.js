@@ -126,30 +126,32 @@ async function changeKeys(change) {
     await refreshKeys();
   } catch (error) {
     getElement("key-result").append(createElement("p", {className: "note error"}, error.message));
+    if (error.status === 409) await loadKeys();
   }
 }
 
 async function createKey(user) {
   const headers = {"X-Key-Nonce": drawIdentifier()};
-  const {key} = await client.fetchJson("/v1/keys", {method: "POST", headers, body: {user}});
+  const {key} = await client.sendCommand("/v1/keys", {method: "POST", headers, body: {user}});
   return [`The key of ${user}, which is shown only once:`, createElement("code", {}, key)];
 }
 
-async function revokeKey(user) {
-  await client.fetchJson(`/v1/keys/${user}`, {method: "DELETE"});
+// `revision` is that of the list on the page, so a key that has replaced the listed one stays valid.
+async function revokeKey(user, revision) {
+  await client.sendCommand(`/v1/keys/${user}`, {method: "DELETE", revision});
   return [`Revoked the key of ${user}.`];
 }
 
-function createKeyRow({user, is_revoked: isRevoked}) {
-  const onclick = () => confirm(`Revoke the key of ${user}?`) && changeKeys(() => revokeKey(user));
+function createKeyRow({user, is_revoked: isRevoked}, revision) {
+  const onclick = () => confirm(`Revoke the key of ${user}?`) && changeKeys(() => revokeKey(user, revision));
   const properties = {className: "quiet", disabled: isRevoked, onclick};
   const button = createElement("button", properties, isRevoked ? "Revoked" : "Revoke");
   return createElement("div", {className: "row"}, user, button);
 }
 
 async function refreshKeys() {
-  const {data} = await client.fetchJson("/v1/keys");
-  getElement("keys").replaceChildren(...data.map(createKeyRow));
+  const {data, revision} = await client.fetchJson("/v1/keys");
+  getElement("keys").replaceChildren(...data.map((key) => createKeyRow(key, revision)));
   getElement("key-section").hidden = false;
 }
 

@@ -119,20 +119,6 @@ Status ModelChanger::DescribeMissingModel(const Digest& digest) const {
   return {StatusCode::kNotFound, "no coordinator has it any longer"};
 }
 
-void ModelChanger::InstallModel(const Digest& digest, RequestLog::StatusCallback on_done) {
-  const uint32_t count =
-      log_.GetMaintenanceRecord().value_or(MaintenanceRecord()).installation_count + 1;
-  log_.UpdateMaintenanceRecord(
-      [digest, count](MaintenanceRecord& record) {
-        if (record.installation_count < count || record.next_model_digest != digest) {
-          record.installation_error.clear();
-        }
-        record.next_model_digest = digest == record.model_digest ? kNoModel : digest;
-        record.installation_count = std::max(record.installation_count, count);
-      },
-      std::move(on_done));
-}
-
 std::vector<proto::ModelProgress> ModelChanger::ListProgress(const StationStatus& status) const {
   std::vector<proto::ModelProgress> progress(status.coordinators.size());
   for (const auto& [id, peer] : exchange_.GetCoordinatorProgress()) progress.at(id) = peer;

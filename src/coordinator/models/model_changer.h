@@ -12,7 +12,7 @@ namespace codedlm::coordinator {
 //
 // 1. Every coordinator prepares next_model_digest.
 // 2. Once all live ones have, it becomes model_digest. New requests use it from that revision on.
-//    A failure on any coordinator prevents that until the next InstallModel.
+//    A failure on any coordinator prevents that until the next installation.
 // 3. A coordinator replaces its engine when no active request has the engine's model.
 //
 // Each step follows from the store and the disk alone, so it continues after any restart.
@@ -40,8 +40,6 @@ class ModelChanger final : public ModelCatalog {
   SharedModel FindModel(const Digest& digest) const override;
   Status DescribeMissingModel(const Digest& digest) const override;
 
-  // Starts step 1, and abandons any other model that is in that step.
-  void InstallModel(const Digest& digest, RequestLog::StatusCallback on_done);
   ModelPreparer& GetPreparer() { return preparer_; }
   // By coordinator id.
   std::vector<proto::ModelProgress> ListProgress(const StationStatus& status) const;

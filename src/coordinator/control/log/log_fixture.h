@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "coordinator/control/log/request_log.h"
+#include "coordinator/control/state/mutations.h"
 #include "sampling/stop_rule.h"
 #include "testing/fakes/simulated_store.h"
 
@@ -201,6 +202,11 @@ class MemoryCrashReports final : public CrashReportStorage {
 };
 
 // Request logs on a simulated store and network, in virtual time.
+// Adds the key with the digest {first_byte} for the user "user".
+inline Mutation MakeKeyAddition(uint8_t first_byte) {
+  return MakeApiKeyAddition("user", 0, [=](int64_t) { return Digest{first_byte}; });
+}
+
 class RequestLogTest : public ::testing::Test {
  protected:
   struct Replica {

@@ -168,14 +168,26 @@ class ReplicatedRequestLog final : public RequestLog {
     return mirror_.GetState().GetRegistryEntries();
   }
 
-  void AddApiKey(const ApiKeyRecord& api_key, StatusCallback on_done) override {
-    CommitUserMutation(MakeApiKeyAddition(api_key, mirror_.GetState()), std::move(on_done));
+  void CommitCommand(Command command, Mutation mutation, StatusCallback on_done) override {
+    if (command.id.empty()) command.id = MakeRequestId();
+    SynchronizeMirror([=, this](const Status& status) {
+      if (!status.IsOk()) return on_done(status);
+      if (command.expected_revision > GetRevision()) {
+        return on_done(MakeError(StatusCode::kConflict,
+                                 "the expected revision {} is beyond the store's revision {}",
+                                 *command.expected_revision, GetRevision()));
+      }
+      CommitMutation(MakeCommandMutation(command, mutation), on_done);
+    });
   }
 
-  void RevokeApiKey(std::string user, std::function<bool()> is_abandoned,
-                    StatusCallback on_done) override {
-    CommitUserMutation(MakeApiKeyRevocation(user, is_abandoned), [=, this](const Status& status) {
-      status.IsOk() ? CancelUserRequests(user, on_done) : on_done(status);
+  store::Revision GetRevision() const override { return mirror_.GetRevision(); }
+
+  void RevokeApiKey(std::string user, Command command, StatusCallback on_done) override {
+    CommitCommand(std::move(command), MakeApiKeyRevocation(user), [=, this](const Status& status) {
+      // A later command may already have given `user` a new key.
+      if (!status.IsOk() || !mirror_.GetState().IsUserRevoked(user)) return on_done(status);
+      CancelUserRequests(user, on_done);
     });
   }
 

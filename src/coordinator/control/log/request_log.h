@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "base/transport.h"
 #include "coordinator/control/state/admission_record.h"
+#include "coordinator/control/state/command.h"
 #include "coordinator/control/state/log_options.h"
 #include "coordinator/control/state/maintenance_control.h"
 #include "coordinator/control/state/node_record.h"
@@ -93,13 +94,14 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   virtual void PutRegistryEntry(RegistryEntry entry, StatusCallback on_done) = 0;
   virtual const RegistryEntries& GetRegistryEntries() const = 0;  // Reads the mirror.
 
-  // Fails with kConflict if the user has another key that is not revoked.
-  virtual void AddApiKey(const ApiKeyRecord& api_key, StatusCallback on_done) = 0;
-  // Also cancels the requests of `user`. Fails with kNotFound if `user` has no key. Starts no
-  // write once the optional `is_abandoned` returns true: the caller may have repeated the call on
-  // another replica, and `user` may have a new key since.
-  virtual void RevokeApiKey(std::string user, std::function<bool()> is_abandoned,
-                            StatusCallback on_done) = 0;
+  // Commits `mutation` as an administrative write: see MakeCommandMutation.
+  virtual void CommitCommand(Command command, Mutation mutation, StatusCallback on_done) = 0;
+  // The revision of the mirror, which may lag.
+  virtual store::Revision GetRevision() const = 0;
+
+  // As CommitCommand, and then cancels the requests of `user`. Fails with kNotFound if `user` has
+  // no key.
+  virtual void RevokeApiKey(std::string user, Command command, StatusCallback on_done) = 0;
   // These two read the mirror, which may lag; revoked keys are included.
   virtual std::optional<ApiKeyRecord> FindApiKey(const Digest& key_digest) const = 0;
   virtual std::vector<ApiKeyRecord> ListApiKeys() const = 0;

@@ -415,9 +415,8 @@ TEST_F(RequestLogTest, ReplacementGetsANewGenerationIfAReinstatementHasItsNumber
 TEST_F(RequestLogTest, ApiKeysAreReplicatedAndRevocable) {
   StartStation();
   const auto add_key = [&](uint8_t byte) {
-    return AwaitResult<Status>([&](auto on_done) {
-      GetLog(0).AddApiKey({"user", {byte}}, on_done);
-    });
+    return AwaitResult<Status>(
+        [&](auto on_done) { GetLog(0).CommitCommand({}, MakeKeyAddition(byte), on_done); });
   };
   const auto revoke_key = [&](const std::string& user) {
     return AwaitResult<Status>([&](auto on_done) { GetLog(1).RevokeApiKey(user, {}, on_done); });

@@ -189,7 +189,7 @@ TEST_F(QueueingTest, RevocationCancelsTheRequestsOfThatUserOnly) {
   options_.max_jobs_per_owner = 2;
   StartStation();
   ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
-                GetLog(0).AddApiKey({"user", {1}}, on_done);
+                GetLog(0).CommitCommand({}, MakeKeyAddition(1), on_done);
               }).IsOk());
   const std::string other_id = SubmitRequest(0, MakeSpec(8000, "other"));
   const std::vector<std::string> ids = SubmitBatch(80, MakeSpec(8000));

@@ -176,40 +176,38 @@ Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update) {
   return {.subject = EncodeNode(node, {}).key, .plan = std::move(plan)};
 }
 
-Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key, const StationState& checked_state) {
-  const store::Transaction::Put put = EncodeApiKey(api_key);
-  const store::Revision checked_revision = checked_state.GetKeyRevision(put.key);
-  auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
-    const auto existing = state.GetApiKeys().find(api_key.user);
-    if (existing == state.GetApiKeys().end()) {
-      if (state.GetApiKeys().size() < kMaxApiKeyCount) return PlanPut(state, put, transaction);
+Mutation MakeApiKeyAddition(const std::string& user, int64_t unix_seconds,
+                            std::function<Digest(int64_t)> derive_digest) {
+  auto plan = [user, unix_seconds, derive_digest = std::move(derive_digest)](
+                  const StationState& state, store::Transaction& transaction) -> PlanResult {
+    int64_t creation_time = unix_seconds;
+    if (const auto entry = state.GetApiKeys().find(user); entry != state.GetApiKeys().end()) {
+      const ApiKeyRecord& existing = entry->second;
+      if (!existing.is_revoked) {
+        if (existing.key_digest == derive_digest(existing.created_unix_seconds)) return Status();
+        return MakeError(StatusCode::kConflict, "user '{}' already has a key; revoke it first",
+                         user);
+      }
+      // With a higher creation time, no call derives a revoked key again.
+      creation_time = std::max(creation_time, existing.created_unix_seconds + 1);
+    } else if (state.GetApiKeys().size() >= kMaxApiKeyCount) {
       return MakeError(StatusCode::kResourceExhausted, "the station has the maximum of {} users",
                        kMaxApiKeyCount);
     }
-    if (existing->second.key_digest == api_key.key_digest) return Status();
-    if (existing->second.is_revoked) {
-      if (state.GetKeyRevision(put.key) == checked_revision)
-        return PlanPut(state, put, transaction);
-      return MakeError(StatusCode::kConflict,
-                       "the key of user '{}' was revoked by a concurrent request", api_key.user);
-    }
-    return MakeError(StatusCode::kConflict, "user '{}' already has a key; revoke it first",
-                     api_key.user);
+    return PlanPut(state, EncodeApiKey({user, derive_digest(creation_time), creation_time}),
+                   transaction);
   };
-  return {.subject = put.key, .plan = std::move(plan)};
+  return {.subject = EncodeApiKey({.user = user}).key, .plan = std::move(plan)};
 }
 
-Mutation MakeApiKeyRevocation(const std::string& user, const std::function<bool()>& is_abandoned) {
+Mutation MakeApiKeyRevocation(const std::string& user) {
   auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
     const auto existing = state.GetApiKeys().find(user);
     if (existing == state.GetApiKeys().end()) {
-      return MakeError(StatusCode::kNotFound, "user '{}' has no key", user);
+      // The message is stored, and `user` may be the key of another station.
+      return Status(StatusCode::kNotFound, "the user has no key");
     }
     if (existing->second.is_revoked) return Status();
-    if (is_abandoned && is_abandoned()) {
-      return MakeError(StatusCode::kUnavailable, "the revocation for user '{}' was abandoned",
-                       user);
-    }
     ApiKeyRecord revoked = existing->second;
     revoked.is_revoked = true;
     return PlanPut(state, EncodeApiKey(revoked), transaction);

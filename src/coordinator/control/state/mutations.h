@@ -32,9 +32,11 @@ Mutation MakeReplacement(uint32_t slot, uint32_t certificate_generation);
 Mutation MakeAdmissions(const std::vector<AdmissionRecord>& admissions,
                         const std::vector<AdmissionRecord>& checked_admissions);
 Mutation MakeNodeUpdate(const NodeKey& node, NodeRecordUpdate update);
-// Replaces only a key that is already revoked in `checked_state`.
-Mutation MakeApiKeyAddition(const ApiKeyRecord& api_key, const StationState& checked_state);
-Mutation MakeApiKeyRevocation(const std::string& user, const std::function<bool()>& is_abandoned);
+// `derive_digest` maps a creation time to the digest of the new key. Succeeds without a write if it
+// yields the active key of `user`, and fails with kConflict if `user` has another active key.
+Mutation MakeApiKeyAddition(const std::string& user, int64_t unix_seconds,
+                            std::function<Digest(int64_t)> derive_digest);
+Mutation MakeApiKeyRevocation(const std::string& user);
 // Succeeds once the entry of this name has at least this serial.
 Mutation MakeRegistryUpdate(const RegistryEntry& entry);
 

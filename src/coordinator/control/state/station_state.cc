@@ -58,6 +58,10 @@ Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
     CODEDLM_ASSIGN_OR_RETURN(maintenance_, DecodeMaintenance(change));
     return {};
   }
+  if (key->kind == KeyKind::kCommand) {
+    CODEDLM_ASSIGN_OR_RETURN(last_commands_[change.key], DecodeCommand(change));
+    return {};
+  }
   if (key->kind == KeyKind::kApiKey) {
     CODEDLM_ASSIGN_OR_RETURN(const ApiKeyRecord api_key, DecodeApiKey(change));
     api_keys_[api_key.user] = api_key;
@@ -231,6 +235,11 @@ std::vector<ExclusionRecord> StationState::ListExclusions() const {
   exclusions.reserve(exclusions_.size());
   for (const auto& [order, exclusion] : exclusions_) exclusions.push_back(exclusion);
   return exclusions;
+}
+
+const CommandRecord* StationState::FindLastCommand(const std::string& command_key) const {
+  const auto position = last_commands_.find(command_key);
+  return position == last_commands_.end() ? nullptr : &position->second;
 }
 
 bool StationState::IsUserRevoked(const std::string& user) const {

@@ -95,6 +95,7 @@ class StationState {
   const RegistryEntries& GetRegistryEntries() const { return registry_entries_; }
   bool IsUserRevoked(const std::string& user) const;
   const MaintenanceRecord& GetMaintenance() const { return maintenance_; }
+  const CommandRecord* FindLastCommand(const std::string& command_key) const;
   // For the keys that are not part of a request.
   store::Revision GetKeyRevision(const std::string& key) const;
 
@@ -118,6 +119,7 @@ class StationState {
   std::map<std::pair<bool, uint32_t>, NodeRecord> node_records_;  // By the members of NodeKey.
   std::map<std::pair<store::Revision, std::string>, ExclusionRecord> exclusions_;
   std::map<std::string, ApiKeyRecord> api_keys_;
+  std::map<std::string, CommandRecord> last_commands_;  // By key.
   RegistryEntries registry_entries_;
   std::set<std::string> revoked_members_;
   MaintenanceRecord maintenance_;

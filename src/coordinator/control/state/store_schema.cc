@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "coordinator/control/state/stored_command.pb.h"
 #include "coordinator/control/state/stored_maintenance.pb.h"
 #include "coordinator/control/state/stored_records.pb.h"
 #include "coordinator/control/state/stored_spec.pb.h"
@@ -75,6 +76,7 @@ std::optional<ParsedKey> ParseKey(std::string_view key) {
   if (key.starts_with("node/")) return ParsedKey{KeyKind::kNode};
   if (key.starts_with("exclusion/")) return ParsedKey{KeyKind::kExclusion};
   if (key.starts_with("api_key/")) return ParsedKey{KeyKind::kApiKey};
+  if (key.starts_with("command/")) return ParsedKey{KeyKind::kCommand};
   if (key.starts_with("registry/")) return ParsedKey{KeyKind::kRegistry};
   if (key == kMaintenanceKey) return ParsedKey{KeyKind::kMaintenance};
   if (!key.starts_with(kRequestPrefix)) return std::nullopt;
@@ -377,6 +379,25 @@ Result<ApiKeyRecord> DecodeApiKey(const store::KeyChange& change) {
   const std::optional<Digest> key_digest = ReadDigest(value.key_digest());
   if (!key_digest) return MakeDamageError(change);
   return ApiKeyRecord{value.user(), *key_digest, value.created_unix_seconds(), value.is_revoked()};
+}
+
+std::string MakeCommandKey(std::string_view resource) {
+  return fmt::format("command/{}", resource);
+}
+
+store::Transaction::Put EncodeCommand(std::string_view resource, const CommandRecord& command) {
+  proto::CommandValue value;
+  value.set_id(command.id);
+  value.set_status_code(static_cast<uint32_t>(command.result.GetCode()));
+  value.set_status_message(command.result.GetMessage());
+  return EncodeValue(MakeCommandKey(resource), value);
+}
+
+Result<CommandRecord> DecodeCommand(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::CommandValue>(change));
+  const auto code = static_cast<StatusCode>(value.status_code());
+  return CommandRecord{value.id(),
+                       code == StatusCode::kOk ? Status() : Status(code, value.status_message())};
 }
 
 store::Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry) {

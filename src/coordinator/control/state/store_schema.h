@@ -29,6 +29,7 @@
 //   node/ROLE/ID             NodeValue
 //   api_key/USER             ApiKeyValue
 //   registry/NAME            RegistryEntryValue
+//   command/RESOURCE         CommandValue
 //   maintenance              MaintenanceValue
 
 namespace codedlm::coordinator {
@@ -58,6 +59,7 @@ enum class KeyKind {
   kNode,
   kApiKey,
   kRegistry,
+  kCommand,
   kMaintenance
 };
 
@@ -73,8 +75,15 @@ std::string MakeSpecKey(std::string_view id);
 std::string MakeAssignmentKey(std::string_view id);
 std::string MakeOutcomeKey(std::string_view id);
 std::string MakeIdempotencyIndexKey(std::string_view key_digest);
+std::string MakeCommandKey(std::string_view resource);
 // The key of the token record that holds token `token_index` of the answer.
 std::string MakeTokenRecordKey(const RequestRecord& request, size_t token_index);
+
+// The last administrative write on a resource. See command.h.
+struct CommandRecord {
+  std::string id;
+  Status result;
+};
 
 struct Assignment {
   std::optional<uint32_t> owner_id;
@@ -115,6 +124,7 @@ store::Transaction::Put EncodeAdmission(const AdmissionRecord& admission);
 store::Transaction::Put EncodeNode(const NodeKey& node, const NodeRecord& record);
 store::Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion);
 store::Transaction::Put EncodeApiKey(const ApiKeyRecord& api_key);
+store::Transaction::Put EncodeCommand(std::string_view resource, const CommandRecord& command);
 store::Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry);
 store::Transaction::Put EncodeMaintenance(const MaintenanceRecord& record);
 
@@ -139,6 +149,7 @@ Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change);
 Result<std::pair<NodeKey, NodeRecord>> DecodeNode(const store::KeyChange& change);
 Result<ExclusionRecord> DecodeExclusion(const store::KeyChange& change);
 Result<ApiKeyRecord> DecodeApiKey(const store::KeyChange& change);
+Result<CommandRecord> DecodeCommand(const store::KeyChange& change);
 Result<RegistryEntry> DecodeRegistryEntry(const store::KeyChange& change);
 Result<MaintenanceRecord> DecodeMaintenance(const store::KeyChange& change);
 

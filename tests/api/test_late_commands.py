@@ -1,17 +1,70 @@
-"""Revocations that a stalled coordinator handles late."""
+"""Administrative writes that arrive late or repeatedly."""
 
 import http.client
 import itertools
+import json
 import signal
+import socket
 import threading
+import uuid
 from contextlib import closing
 from urllib.parse import urlsplit
 
 import pytest
 
 from load_tool.processes import find_children, wait_until
+from load_tool.station import get_binary_path, run_command
 
 SMALL_STATION = ("--devices", 4, "-k", 2, "-f", 1)
+
+
+def make_command_headers(replica, revision_path="/v1/revision"):
+    revision = replica.fetch_json(revision_path)["revision"]
+    return {"X-Expected-Revision": str(revision), "Idempotency-Key": uuid.uuid4().hex}
+
+
+def send_command(replica, method, path, headers, body=None):
+    """Returns the status and the body of the response."""
+    with replica.send_request(method, path, body, headers) as response:
+        return response.status, json.load(response)
+
+
+def test_command_is_applied_once_and_never_after_a_later_one(launch_station):
+    station = launch_station(*SMALL_STATION)
+    first, second = station.replicas[:2]
+    location = ("--directory", station.directory)
+
+    creation = ("POST", "/v1/keys", make_command_headers(first), {"user": "ana"})
+    status, reply = send_command(first, *creation)
+    assert status == 200
+    assert send_command(second, *creation) == (200, reply)
+    revocation = ("DELETE", "/v1/keys/ana", make_command_headers(first))
+    assert [send_command(replica, *revocation)[0] for replica in (first, second)] == [200, 200]
+    assert send_command(second, *creation)[0] == 409
+    run_command(get_binary_path(), "key", "create", "ana", *location)
+    assert send_command(second, *revocation)[0] == 409
+    assert [key["is_revoked"] for key in first.fetch_json("/v1/keys")["data"]] == [False]
+
+    # `resume` finds nothing to change, and fences both drains.
+    station_path = "/v1/maintenance/drains/station"
+    coordinator_path = "/v1/maintenance/drains/coordinator"
+    late_drains = [
+        (station_path, make_command_headers(first)),
+        (coordinator_path, make_command_headers(first, f"{coordinator_path}/revision")),
+    ]
+    run_command(get_binary_path(), "resume", *location)
+    assert [send_command(first, "POST", *drain)[0] for drain in late_drains] == [409, 409]
+    state = first.fetch_json("/v1/maintenance")
+    assert (state["is_station_drained"], state["is_coordinator_drained"]) == (False, False)
+
+    # A client that closes its sending side still has its command applied.
+    headers = make_command_headers(first) | {"Authorization": f"Bearer {first.api_key}"}
+    header_text = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    url = urlsplit(first.url)
+    with socket.create_connection((url.hostname, url.port), timeout=60) as connection:
+        connection.sendall(f"DELETE /v1/keys/ana HTTP/1.1\r\n{header_text}\r\n".encode())
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.recv(12) == b"HTTP/1.1 200"
 
 
 def test_abandoned_call_undoes_no_later_key_change(launch_station):
@@ -50,9 +103,6 @@ def test_abandoned_call_undoes_no_later_key_change(launch_station):
     assert is_revoked_by_user == {"ana": False, "ben": True, "cleo": True}
 
 
-@pytest.mark.xfail(
-    reason="the connection appears to be open", raises=pytest.fail.Exception, strict=True
-)
 def test_revocation_with_an_undelivered_close_keeps_the_next_key(launch_station):
     station = launch_station(*SMALL_STATION)
     leader_index = station.coordinators.index(station.find_leader())
@@ -66,6 +116,7 @@ def test_revocation_with_an_undelivered_close_keeps_the_next_key(launch_station)
         """Returns the user, or None if the pause has ended the call with status 503."""
         user = f"user-{next(user_indexes)}"
         replica.fetch_json("/v1/keys", "POST", {"user": user})
+        headers.update(make_command_headers(replica))
         station.signal_nodes([paused_node], signal.SIGSTOP, with_store_members=False)
         wait_until(paused_node.process.is_paused, "the coordinator is paused")
         with closing(http.client.HTTPConnection(address, timeout=60)) as connection:
@@ -73,7 +124,8 @@ def test_revocation_with_an_undelivered_close_keeps_the_next_key(launch_station)
             replica.fetch_json(f"/v1/keys/{user}", "DELETE")
             replica.fetch_json("/v1/keys", "POST", {"user": user})
             station.signal_nodes([paused_node], signal.SIGCONT, with_store_members=False)
-            if connection.getresponse().status != 503:
+            if (status := connection.getresponse().status) != 503:
+                assert status == 409
                 return user
         wait_until(has_store, "the continued coordinator has the store")
         return None
@@ -84,8 +136,7 @@ def test_revocation_with_an_undelivered_close_keeps_the_next_key(launch_station)
 
     user = wait_until(run_delayed_revocation, "a delayed revocation has a final status")
     keys = replica.fetch_json("/v1/keys")["data"]
-    if any(key["user"] == user and key["is_revoked"] for key in keys):
-        pytest.fail("a key that was created after the DELETE is revoked")
+    assert [key["is_revoked"] for key in keys if key["user"] == user] == [False]
 
 
 def test_revocation_finds_a_key_that_the_mirror_lacks(launch_station):

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "coordinator/control/state/write_queue.h"
+
+namespace codedlm::coordinator {
+
+// The identity and the precondition of an administrative write.
+struct Command {
+  // Commands on one resource fence each other. It is stored in a key, so it must not be secret.
+  std::string resource;
+  // Equal in all attempts of one command. RequestLog generates it if it is empty.
+  std::string id;
+  // The command fails with kConflict if another one on `resource` was committed after this
+  // revision of the store.
+  std::optional<store::Revision> expected_revision;
+  // Used without `expected_revision`: no transaction starts once it returns false.
+  std::function<bool()> is_client_connected = [] { return true; };
+};
+
+// Returns `mutation` with a conditional write of the resource's CommandRecord in the same
+// transaction. That record is also written if `mutation` changes nothing or fails, so no earlier
+// command can be applied afterwards. `mutation` is applied at most once and need not be idempotent.
+// It may have at most kMaxMutationOperations - 1 conditions, and as many writes.
+Mutation MakeCommandMutation(Command command, Mutation mutation);
+
+}  // namespace codedlm::coordinator
