@@ -22,7 +22,7 @@ A reviewer of the known issues (a model) showed that an abandoned `resume` likew
 reinstatement had the same cause. The station's drain now makes the check each time that it plans its write. A reinstatement makes it once the mirror is current,
 and its write is conditional on the device's generation. The cost is the same.
 
-## Still open
+## What remained
 
 If the network delivers the call but not its close, the call still runs late. No further fix was built. To the coordinator, such a call equals one that was sent
 after the later change, so the client would have to name the state that it expects, which changes the API. By reading, a drain's write that is already at a stalled
@@ -31,4 +31,5 @@ etcd can also follow a `resume` that found nothing to change.
 ## Test
 
 `test_abandoned_call_undoes_no_later_key_change`, `test_abandoned_resume_keeps_a_later_drain` and `test_abandoned_reinstatement_keeps_the_exclusion`.
-`test_revocation_with_an_undelivered_close_keeps_the_next_key` is expected to fail.
+
+Closed in 0.5.0 by [conditional commands](../conditional-commands.md). `test_revocation_with_an_undelivered_close_keeps_the_next_key` now sends the revision, and passes.
