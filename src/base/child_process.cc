@@ -81,21 +81,29 @@ void RotateLogFile(const fs::path& log_file, uint64_t max_bytes) {
   fs::resize_file(log_file, 0, error);
 }
 
-Status RunProcess(std::vector<std::string> command) {
+Result<std::string> ReadProcessOutput(std::vector<std::string> command,
+                                      std::optional<std::vector<std::string>> environment) {
   CODEDLM_ASSIGN_OR_RETURN(command[0], FindExecutable(command[0]));
   const int output = memfd_create("output", MFD_CLOEXEC);
   if (output < 0) return MakeFileError("capture the output of", command[0]);
-  const Result<pid_t> pid = SpawnChild(MakePointerList(command).data(), environ, output);
+  const Result<pid_t> pid =
+      SpawnChild(MakePointerList(command).data(),
+                 environment ? MakePointerList(*environment).data() : environ, output);
   int wait_status = 0;
   if (pid.IsOk()) TEMP_FAILURE_RETRY(waitpid(*pid, &wait_status, 0));
   std::array<char, 1024> buffer{};
   std::string_view text(buffer.data(),
                         std::max<ssize_t>(0, pread(output, buffer.data(), buffer.size(), 0)));
   close(output);
-  if (wait_status == 0) return pid.GetStatus();
+  CODEDLM_RETURN_IF_ERROR(pid.GetStatus());
+  if (wait_status == 0) return std::string(text);
   if (text.ends_with('\n')) text.remove_suffix(1);
   return MakeError(StatusCode::kIoError, "`{}` {}: {}", fmt::join(command, " "),
                    DescribeExit(wait_status), text);
+}
+
+Status RunProcess(std::vector<std::string> command) {
+  return ReadProcessOutput(std::move(command), std::nullopt).GetStatus();
 }
 
 std::string DescribeExit(int wait_status) {

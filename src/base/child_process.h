@@ -24,6 +24,9 @@ void RotateLogFile(const std::filesystem::path& log_file, uint64_t max_bytes);
 
 // Runs `command`, whose first element FindExecutable resolves. An error includes its output.
 Status RunProcess(std::vector<std::string> command);
+// As RunProcess, but returns the first KiB of the output. `environment` is as in StartProcess.
+Result<std::string> ReadProcessOutput(std::vector<std::string> command,
+                                      std::optional<std::vector<std::string>> environment);
 
 // Returns a phrase such as "exited with code 1" for a status from waitpid.
 std::string DescribeExit(int wait_status);

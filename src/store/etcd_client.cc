@@ -22,6 +22,7 @@ constexpr size_t kBasePageKeyCount = 256;
 constexpr size_t kMaxPageKeyCount = 2048;
 constexpr size_t kRemainingKeysPerPageKey = 16;
 constexpr int kGrpcOutOfRange = 11;  // The revision is compacted, or in the future.
+constexpr std::string_view kAlarmPrefix = "memberID:";
 // As a key it is the lowest one; as the end of a range it means "no end".
 constexpr std::string_view kZeroByte("\0", 1);
 
@@ -75,8 +76,8 @@ EtcdMemberStatus ReadMemberStatus(const json& response) {
   status.is_leader = leader_id == status.member_id;
   for (const json& error : ReadArrayField(response, "errors")) {
     const auto& text = error.get_ref<const std::string&>();
-    status.has_space_alarm |= text.find("NOSPACE") != std::string::npos &&
-                              text.find(std::to_string(status.member_id)) != std::string::npos;
+    if (text.starts_with(kAlarmPrefix) && text.find("NOSPACE") != std::string::npos)
+      status.space_alarm_member_ids.push_back(std::stoull(text.substr(kAlarmPrefix.size())));
   }
   return status;
 }

@@ -21,7 +21,7 @@ struct EtcdMemberStatus {
   uint64_t applied_index = 0;
   uint64_t database_bytes = 0;
   uint64_t used_database_bytes = 0;
-  bool has_space_alarm = false;  // Raised for this member; it blocks all members' writes.
+  std::vector<uint64_t> space_alarm_member_ids;  // Any such alarm blocks all members' writes.
 };
 
 struct EtcdMember {

@@ -190,20 +190,24 @@ class EtcdClusterTest : public ::testing::Test {
                                {{"127.0.0.1", options.coordinators[id].client_port}});
   }
 
-  // Does at once what the periodic compaction does within two minutes. With "physical", etcd
-  // replies only after it has deleted the compacted revisions from its database.
-  void CompactHistory(uint32_t id, Revision revision) {
+  // Calls a method of etcd that EtcdClient does not have.
+  Result<net::HttpsReply> CallGateway(uint32_t id, std::string_view path, const std::string& body) {
     const EtcdOptions& options = coordinators_[id].options;
     const auto gateway = net::PooledHttpsClient::Create(
         loop_,
         *net::CreateMutualTlsContext(options.credentials, options.credentials.coordinator_ca_file),
         {"127.0.0.1", options.coordinators[id].client_port});
+    return AwaitResult<Result<net::HttpsReply>>(
+        [&](auto on_done) { gateway->PostRequest(path, body, std::chrono::minutes(1), on_done); });
+  }
+
+  // Does at once what the periodic compaction does within two minutes. With "physical", etcd
+  // replies only after it has deleted the compacted revisions from its database.
+  void CompactHistory(uint32_t id, Revision revision) {
     ASSERT_TRUE(RetryUntilSuccess([&] {
-      const auto reply = AwaitResult<Result<net::HttpsReply>>([&](auto on_done) {
-        gateway->PostRequest("/v3/kv/compaction",
-                             fmt::format(R"({{"revision": {}, "physical": true}})", revision),
-                             std::chrono::minutes(1), on_done);
-      });
+      const auto reply =
+          CallGateway(id, "/v3/kv/compaction",
+                      fmt::format(R"({{"revision": {}, "physical": true}})", revision));
       // An attempt that timed out may have succeeded.
       return reply.IsOk() && (reply->status_code == 200 ||
                               reply->body.find("has been compacted") != std::string::npos);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <regex>
 #include <utility>
 #include <vector>
 
@@ -36,6 +37,18 @@ std::vector<std::string> BuildEnvironment() {
 }
 
 }  // namespace
+
+Status CheckEtcdVersion(const std::string& executable) {
+  CODEDLM_ASSIGN_OR_RETURN(const std::string output,
+                           ReadProcessOutput({executable, "--version"}, BuildEnvironment()));
+  const std::string line = output.substr(0, output.find('\n'));
+  const std::regex supported(R"(etcd Version: 3\.(4\.(2[3-9]|[3-9]\d)|5\.\d+))");
+  if (std::regex_match(line, supported)) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} reports '{}', but only etcd 3.4 from 3.4.23 and etcd 3.5 are supported; "
+                   "install one of them, or set etcd_executable",
+                   executable, line);
+}
 
 std::string MakeMemberName(uint32_t coordinator_id) {
   return fmt::format("coordinator-{}", coordinator_id);

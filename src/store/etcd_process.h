@@ -13,6 +13,8 @@
 
 namespace codedlm::store {
 
+// Fails unless `executable` is a version whose options and log format this module knows. It blocks.
+Status CheckEtcdVersion(const std::string& executable);
 std::string MakeMemberName(uint32_t coordinator_id);
 std::string MakePeerUrl(const EtcdAddress& address);
 // Returns the host at which this process reaches its own member.

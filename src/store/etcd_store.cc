@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "store/etcd_client.h"
+#include "store/etcd_process.h"
 #include "store/member_admitter.h"
 #include "store/member_exchange.h"
 #include "store/member_maintenance.h"
@@ -21,6 +22,23 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 // On a saturated link each voter's contact can lapse in turn, and a move drops a partial revision.
 constexpr Duration kMinWatchMoveInterval = std::chrono::seconds(5);
+constexpr Duration kIdleProbeInterval = std::chrono::seconds(30);
+constexpr Duration kFailedProbeInterval = std::chrono::milliseconds(300);
+// A longer gap between two ticks is a pause, in which another leader can have been elected.
+constexpr Duration kMaxStoreTickGap = std::chrono::milliseconds(450);
+
+// The status of the operation that started last, among those that have completed.
+struct LatestOutcome {
+  void RecordStatus(uint64_t operation_number, const Status& new_status) {
+    if (operation_number < completed_number) return;
+    completed_number = operation_number;
+    status = new_status;
+  }
+
+  uint64_t started_count = 0;
+  uint64_t completed_number = 0;
+  Status status;
+};
 
 bool IsVoter(const EtcdOptions& options) {
   return options.coordinator_id < GetVoterCount(options.coordinators.size());
@@ -67,6 +85,8 @@ class SupervisedEtcdStore final : public EtcdStore {
             [this](Callback<StorePosition> on_done) { ReadPosition(std::move(on_done)); },
             [this] { OnMarkerRequested(); }),
         timer_(loop, kTickInterval, [this] {
+          DetectPause();
+          ProbeWrites();
           UpdateRequestedMarker();
           UpdateAccess();
           MoveWatchFromSilentVoter();
@@ -80,10 +100,32 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
 
   void CommitTransaction(Transaction transaction, Callback<StorePosition> on_done) override {
-    if (CheckAccess(on_done)) client_->CommitTransaction(transaction, std::move(on_done));
+    if (!CheckAccess(on_done)) return;
+    if (transaction.puts.empty())
+      return client_->CommitTransaction(transaction, std::move(on_done));
+    client_->CommitTransaction(
+        transaction, [this, number = ++commits_.started_count,
+                      on_done = std::move(on_done)](const Result<StorePosition>& position) {
+          commits_.RecordStatus(number, position.GetStatus());
+          on_done(position);
+        });
   }
+  // Before 3.4.42, a deposed etcd leader can answer a read from its own state after a pause. A peer
+  // in contact then has a higher marker. If that cannot be ruled out, the log confirms the read.
   void ReadPosition(Callback<StorePosition> on_done) override {
-    if (CheckAccess(on_done)) client_->ReadPosition(std::move(on_done));
+    if (!CheckAccess(on_done)) return;
+    DetectPause();
+    const VoterStates voters = exchange_.GetVoterStates();
+    const bool are_markers_current =
+        CountVotersInContact(voters) > voters.size() / 2 && loop_.GetTime() >= pause_end_time_;
+    client_->ReadPosition([=, this, marker = FindHighestMarker(voters),
+                           on_done = std::move(on_done)](const Result<StorePosition>& position) {
+      if (!position.IsOk() ||
+          (are_markers_current && position->revision >= GetMarkerRevision(marker))) {
+        return on_done(position);
+      }
+      client_->CommitEmptyWrite(/*proven_marker=*/0, on_done);
+    });
   }
   void ReadRange(std::string first_key, Revision revision, Callback<RangePage> on_done) override {
     if (CheckAccess(on_done)) client_->ReadRange(first_key, revision, std::move(on_done));
@@ -109,7 +151,11 @@ class SupervisedEtcdStore final : public EtcdStore {
       const Status error(StatusCode::kUnavailable, watch_error_.GetMessage());
       return loop_.PostTask(guard_.WrapCallback([on_done, error] { on_done(error); }));
     }
-    protector_.ProtectRevision(revision, std::move(on_done));
+    protector_.ProtectRevision(revision, [this, number = ++protections_.started_count,
+                                          on_done = std::move(on_done)](const Status& status) {
+      protections_.RecordStatus(number, status);
+      on_done(status);
+    });
   }
   void ReportDivergence() override {
     if (supervisor_) supervisor_->ReportDivergence();
@@ -145,6 +191,9 @@ class SupervisedEtcdStore final : public EtcdStore {
     return MakeError(StatusCode::kResourceExhausted,
                      "the store's disk is nearly full on coordinator {}", *full_id);
   }
+
+  Status CheckCommits() const override { return commits_.status; }
+  Status CheckProtection() const override { return protections_.status; }
 
   std::string GetWaitReason() const override {
     if (supervisor_) return supervisor_->GetWaitReason();
@@ -183,6 +232,26 @@ class SupervisedEtcdStore final : public EtcdStore {
       on_done(Status(StatusCode::kUnavailable, "no etcd member with verified data is available"));
     }));
     return false;
+  }
+
+  // After a pause, the peers' states that are still queued look current for a moment.
+  void DetectPause() {
+    const TimePoint time = loop_.GetTime();
+    if (time - std::exchange(tick_time_, time) > kMaxStoreTickGap)
+      pause_end_time_ = time + kMaxStoreTickGap;
+  }
+
+  // The transaction takes the path of a submission, but its condition never holds.
+  void ProbeWrites() {
+    const bool has_failed = !commits_.status.IsOk() || !protections_.status.IsOk();
+    if (tick_time_ - probe_time_ < (has_failed ? kFailedProbeInterval : kIdleProbeInterval)) return;
+    probe_time_ = tick_time_;
+    const std::string key = std::string(kEmptyWritePrefix) + "probe";
+    CommitTransaction({.conditions = {{key, 1}}, .puts = {{key, ""}}},
+                      [this](const auto& position) {
+                        if (position.IsOk() && !protections_.status.IsOk())
+                          ProtectRevision(position->revision, [](const Status&) {});
+                      });
   }
 
   uint32_t GetVoterId(size_t server_index) const {
@@ -284,6 +353,11 @@ class SupervisedEtcdStore final : public EtcdStore {
 
   std::bitset<GetVoterCount(3)> serving_voters_;  // By id, as each voter last reported it.
   std::array<uint64_t, GetVoterCount(3)> incarnation_ids_{};  // The same.
+  LatestOutcome commits_;
+  LatestOutcome protections_;
+  TimePoint tick_time_ = loop_.GetTime();
+  TimePoint probe_time_ = tick_time_;
+  TimePoint pause_end_time_;
   uint32_t epoch_ = 0;
   bool is_damaged_ = false;
   Callback<std::vector<KeyChange>> on_changes_;  // Empty once the watch has ended.
@@ -307,6 +381,7 @@ Result<std::unique_ptr<EtcdStore>> EtcdStore::Create(EtcdOptions options, net::A
     CODEDLM_RETURN_IF_ERROR(executable.GetStatus().AddContext(
         "install the etcd-server package, or set etcd_executable"));
     options.executable = *executable;
+    CODEDLM_RETURN_IF_ERROR(CheckEtcdVersion(options.executable));
     CODEDLM_RETURN_IF_ERROR(CreateDirectories(options.directory));
   }
   CODEDLM_ASSIGN_OR_RETURN(auto clients, CreateClients(options, loop));

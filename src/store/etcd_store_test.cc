@@ -245,6 +245,64 @@ TEST_F(EtcdClusterTest, RecoversFromAnExceededQuotaAfterCompaction) {
   EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("kept"), Key("large"), Key("later")));
 }
 
+TEST_F(EtcdClusterTest, SpaceAlarmOfAnAbsentOrRemovedMemberIsCleared) {
+  StartCluster(3);
+  const auto client = ConnectMember(2);
+  const auto status = AwaitResult<Result<EtcdMemberStatus>>(
+      [&](auto on_done) { client->GetMemberStatus(on_done); });
+  ASSERT_TRUE(status.IsOk());
+  StopCoordinator(2);
+  for (const uint64_t member_id : {status->member_id, uint64_t{12345}}) {
+    ASSERT_TRUE(RetryUntilSuccess([&] {
+      const auto reply = CallGateway(
+          0, "/v3/maintenance/alarm",
+          fmt::format(R"({{"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "{}"}})",
+                      member_id));
+      return reply.IsOk() && reply->status_code == 200;
+    }));
+    SaveKey(0, std::to_string(member_id));
+  }
+}
+
+TEST_F(EtcdClusterTest, ReportsFailedWritesUntilItsOwnProbeSucceeds) {
+  StartCluster(3);
+  SaveKey(0, "a");
+  // Only etcd knows this cause: the request exceeds its size limit.
+  const auto position = AwaitResult<Result<StorePosition>>([&](auto on_done) {
+    GetStore(0).CommitTransaction({.puts = {{"large", std::string(1700000, 'v')}}}, on_done);
+  });
+  ASSERT_FALSE(position.IsOk());
+  EXPECT_EQ(GetStore(0).CheckCommits().GetMessage(), position.GetStatus().GetMessage());
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return GetStore(0).CheckCommits().IsOk(); }));
+
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StopCoordinator(2);
+  const Revision revision = CommitTransaction(GetStore(0), {.puts = {{"b", ""}}});
+  ASSERT_FALSE(AwaitResult<Status>([&](auto on_done) {
+                 GetStore(0).ProtectRevision(revision, on_done);
+               }).IsOk());
+  EXPECT_THAT(GetStore(0).CheckProtection().GetMessage(), HasSubstr("enough devices"));
+  online_device_count_ = device_count;
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return GetStore(0).CheckProtection().IsOk(); }));
+  EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("a"), Key("b")));
+}
+
+TEST(EtcdProcessTest, RefusesAnUnsupportedVersion) {
+  const TemporaryDirectory directory;
+  const auto check_version = [&](const std::string& version) {
+    const std::filesystem::path executable = directory.GetPath() / version;
+    std::ofstream(executable) << "#!/bin/sh\necho etcd Version: " << version << "\necho Git SHA\n";
+    std::filesystem::permissions(executable, std::filesystem::perms::owner_all);
+    return CheckEtcdVersion(executable);
+  };
+  for (const std::string version : {"3.4.23", "3.4.42", "3.5.0", "3.5.16"})
+    EXPECT_TRUE(check_version(version).IsOk()) << version;
+  for (const std::string version : {"3.3.25", "3.4.3", "3.4.22", "3.6.0", "4.5.0", "unknown"}) {
+    EXPECT_THAT(check_version(version).GetMessage(),
+                HasSubstr(version + "', but only etcd 3.4 from 3.4.23 and etcd 3.5"));
+  }
+}
+
 TEST(EtcdProcessTest, NamesAMissingExecutable) {
   EXPECT_THAT(FindExecutable("no-such-etcd").GetStatus().GetMessage(),
               HasSubstr("no-such-etcd is not in PATH"));

@@ -91,6 +91,10 @@ class KeyValueStore {
   virtual void TransferLeadership(uint32_t successor_id) = 0;
   // Returns kResourceExhausted while the store has space only for the work already accepted.
   virtual Status CheckFreeSpace() const = 0;
+  // Each returns the error of the latest CommitTransaction with a put, or of the latest
+  // ProtectRevision, whatever its cause. The store repeats the operation until it succeeds.
+  virtual Status CheckCommits() const { return {}; }
+  virtual Status CheckProtection() const { return {}; }
   // What this coordinator's member waits for, written for operators; empty if nothing.
   virtual std::string GetWaitReason() const = 0;
 };

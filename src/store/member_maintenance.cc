@@ -85,17 +85,27 @@ void MemberMaintenance::CompactHistory() {
 
 void MemberMaintenance::CheckDatabase(const EtcdMemberStatus& status) {
   const uint64_t quota_bytes = options_.database_quota_bytes;
-  is_database_full_ = status.has_space_alarm || status.used_database_bytes > quota_bytes / 2;
-  PublishSpace();
-  if (status.has_space_alarm && status.database_bytes <= quota_bytes / 2) {
-    return client_.ClearSpaceAlarm(status.member_id, [](const Status&) {});
+  bool has_space_alarm = false;
+  // An alarm outlasts its member, so only one that a running peer can clear is left to that peer.
+  // A member whose database is still full raises its alarm again with the next write.
+  for (const uint64_t member_id : status.space_alarm_member_ids) {
+    const bool is_own = member_id == status.member_id;
+    const bool is_running = std::ranges::any_of(exchange_.GetVoterStates(), [&](const auto* state) {
+      return state != nullptr && state->voting_member_id() == member_id;
+    });
+    has_space_alarm |= is_own;
+    if (is_own ? status.database_bytes <= quota_bytes / 2 : !is_running)
+      client_.ClearSpaceAlarm(member_id, [](const Status&) {});
   }
+  is_database_full_ = has_space_alarm || status.used_database_bytes > quota_bytes / 2;
+  PublishSpace();
+  if (has_space_alarm && status.database_bytes <= quota_bytes / 2) return;
   // etcd reuses free pages, so only a file that is far larger than its content is worth the pause.
   const bool is_fragmented =
       status.database_bytes > 2 * status.used_database_bytes + quota_bytes / 8;
   // The used size falls only after later writes, so that of a full database may be out of date.
   const Duration interval =
-      status.has_space_alarm ? kAlarmDefragmentationInterval : kDefragmentationInterval;
+      has_space_alarm ? kAlarmDefragmentationInterval : kDefragmentationInterval;
   if (!(is_fragmented || is_database_full_) || free_bytes_ < 2 * status.used_database_bytes ||
       loop_.GetTime() - defragmentation_time_ < interval) {
     return;

@@ -374,6 +374,7 @@ TEST_F(MemberSupervisorTest, LaggingVoterRestartsWhileALearnerIsStarting) {
   const std::filesystem::path executable = directory_.GetPath() / "delayed-etcd";
   const std::filesystem::path lock_file = executable.string() + ".lock";
   std::ofstream(executable) << R"(#!/bin/sh
+[ "$1" = --version ] && exec etcd --version
 mkdir "$0.started" && touch "$0.lock"
 while [ -e "$0.lock" ]; do sleep 0.05; done
 exec etcd "$@"
