@@ -67,6 +67,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [sd-cards](sd-cards.md): wear and stalls of a coordinator's SD card
 - [overload](overload.md): 250 requests at once
 - [abandoned-work](abandoned-work.md): unread requests, and fairness between users
+- [undelivered-answers](undelivered-answers.md): keeping an answer until its user has received it
 - [progress-clock](progress-clock.md): refusing a request that does not advance
 - [crashing-requests](crashing-requests.md): isolating a request that crashes its owners
 - [crash-reports](crash-reports.md): a dying process records its requests, which replaces that inference

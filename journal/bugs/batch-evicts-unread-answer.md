@@ -38,3 +38,5 @@ since its own start. No fix was tried. `UpgradeTest.KnownIssueAbsentFormerCoordi
 
 **Tests.** `RetentionTest.BatchEvictsOnlyItsOwnRequestsByCount`, `UsersKeepEqualQuotasOfTheBytes` and
 `ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry`; `UpgradeTest.IdempotencyKeyResolvesToOneRequestAcrossAnUpgrade`.
+
+**Closed** by [keeping undelivered answers](../undelivered-answers.md).

@@ -14,6 +14,14 @@ namespace {
 constexpr Duration kKeepAlivePeriod = std::chrono::seconds(1);
 constexpr auto kSliceDuration = std::chrono::microseconds(500);
 
+// For a response that has the outcome. The administrator's reads are no deliveries.
+void RecordDeliveryOnReceipt(ApiContext& context, const std::string& user,
+                             net::HttpResponder& responder,
+                             const coordinator::RequestRecord& request) {
+  if (user != request.spec.user) return;
+  responder.SetDeliveryCallback([&log = context.log, id = request.id] { log.RecordDelivery(id); });
+}
+
 // Writes a response of any length on the loop, in short slices and only as fast as the client
 // reads.
 class SlicedWriter {
@@ -114,6 +122,7 @@ class AnswerStream final : public SlicedWriter {
   }
 
   void WriteOutcome() {
+    RecordDeliveryOnReceipt(context_, user_, *responder_, *request_);
     if (const std::optional<ApiError> error = FindOutcomeError(*request_)) {
       WriteData(FormatJson(FormatError(*error)), "event: error\n");
       return responder_->FinishStream();
@@ -218,6 +227,7 @@ class WholeAnswerCall final : public SlicedWriter {
     is_answered_ = true;
     if (!update.status.IsOk()) return SendResponse(MakeErrorResponse(update.status));
     request_ = update.request;
+    RecordDeliveryOnReceipt(context_, user_, *responder_, *request_);
     if (const std::optional<ApiError> error = FindOutcomeError(*request_)) {
       net::HttpResponse response = MakeErrorResponse(*error);
       // The refusal timeout has already passed; automatic retries would multiply the wait.
@@ -283,6 +293,7 @@ void SendWholeAnswer(ApiContext& context, const RouteCall& call,
 
 void SendRequestState(ApiContext& context, const RouteCall& call,
                       const coordinator::SharedRequest& request) {
+  if (request->IsFinished()) RecordDeliveryOnReceipt(context, call.user, *call.responder, *request);
   FormatOnWorker<net::HttpResponse>(
       context, call.user, call.responder, request,
       [model = context.options.models->FindModel(request->model_digest),

@@ -26,6 +26,7 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(void, GetRequest, (std::string, RequestCallback), (override));
   MOCK_METHOD(void, GetKeyedRequest,
               (const coordinator::RequestSpec&, const std::string&, RequestCallback), (override));
+  MOCK_METHOD(void, RecordDelivery, (const std::string&), (override));
   MOCK_METHOD(void, CancelRequest, (std::string, RequestCallback), (override));
   MOCK_METHOD(coordinator::Subscription, SubscribeToRequest, (std::string, UpdateListener),
               (override));
@@ -92,6 +93,7 @@ struct RecordingResponder : net::HttpResponder {
   bool IsWritable() const override {
     return ending == Ending::kNone && response.body.size() < capacity;
   }
+  void SetDeliveryCallback(std::function<void()> /*callback*/) override {}
   void SetWritableCallback(std::function<void()> callback) override {
     on_writable = std::move(callback);
   }

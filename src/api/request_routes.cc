@@ -192,6 +192,7 @@ class RequestRoutes {
     FindRequest(call, [this, call](const coordinator::SharedRequest& request) {
       context_.log.CancelRequest(
           request->id, HandleErrors(call, [this, call](const coordinator::SharedRequest& finished) {
+            context_.log.RecordDelivery(finished->id);
             if (context_.options.models->FindModel(finished->model_digest))
               return SendState(call, finished);
             call.responder->SendResponse(MakeJsonResponse(FormatRequestSummary({finished})));

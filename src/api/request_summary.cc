@@ -1,5 +1,7 @@
 #include "api/request_summary.h"
 
+#include <array>
+
 #include "api/json_response.h"
 
 namespace codedlm::api {
@@ -54,9 +56,11 @@ Json FormatRequestSummary(const coordinator::ListedRequest& listed) {
 
 Json FormatRequestList(std::span<const coordinator::ListedRequest> requests) {
   Json data = Json::array();
-  size_t finished_count = 0;
+  std::array<size_t, 2> finished_counts{};  // By is_unread.
   for (const coordinator::ListedRequest& listed : requests) {
-    if (listed.request->IsFinished() && ++finished_count > kMaxListedFinishedCount) break;
+    if (listed.request->IsFinished() &&
+        ++finished_counts[listed.is_unread] > kMaxListedFinishedCount)
+      continue;
     data.push_back(FormatRequestSummary(listed));
   }
   return {

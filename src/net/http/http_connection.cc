@@ -1,8 +1,11 @@
 #include "net/http/http_connection.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -74,6 +77,7 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
   void WriteQueuedBytes();
   void OnWrite(ErrorCode error, size_t size);
   void FinishExchange();
+  void ConfirmDelivery(ErrorCode read_error);
   void DiscardInput(ErrorCode error, size_t size);
 
   Socket socket_;
@@ -102,6 +106,8 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
   bool is_writing_ = false;
   size_t active_output_offset_ = 0;
   std::function<void()> on_writable_;
+  std::function<void()> on_delivered_;           // For the current response.
+  std::function<void()> on_previous_delivered_;  // For the one that has been written in full.
 };
 
 class Connection::Responder final : public HttpResponder {
@@ -138,6 +144,7 @@ class Connection::Responder final : public HttpResponder {
   void AbortStream() override {
     if (const auto connection = LockConnection()) {
       connection->keeps_alive_ = false;
+      connection->on_delivered_ = nullptr;
       connection->is_reset_pending_ = !std::exchange(connection->supports_chunks_, false);
       FinishStream();
     }
@@ -153,6 +160,10 @@ class Connection::Responder final : public HttpResponder {
   }
   void SetWritableCallback(std::function<void()> callback) override {
     if (const auto connection = LockConnection()) connection->on_writable_ = std::move(callback);
+  }
+  void SetDeliveryCallback(std::function<void()> callback) override {
+    if (const auto connection = LockConnection(); connection && !connection->omits_body_)
+      connection->on_delivered_ = std::move(callback);
   }
 
  private:
@@ -195,6 +206,7 @@ void Connection::Close() {
   if (state_ == State::kClosed) return;
   const auto self = shared_from_this();
   state_ = State::kClosed;
+  ConfirmDelivery({});
   ErrorCode ignored_error;
   socket_.close(ignored_error);
   request_.body_reservation.reset();
@@ -244,6 +256,7 @@ void Connection::CopyRequestHeader() {
 }
 
 void Connection::OnHeader(ErrorCode error, size_t /*size*/) {
+  ConfirmDelivery(error);
   if (error) return HandleReadError(error);
   idle_start_time_ = context_.loop.GetTime();
   CopyRequestHeader();
@@ -346,6 +359,7 @@ bool Connection::TryReserveResponse(const HttpResponse& response) {
   Result<ByteQuota::Reservation> reservation =
       context_.response_quota.ReserveBytes(api_key_, response.body.size());
   if (!reservation.IsOk()) {
+    on_delivered_ = nullptr;
     QueueResponse(context_.handler.MakeProtocolError(429, reservation.GetStatus().GetMessage()));
     return false;
   }
@@ -365,7 +379,13 @@ void Connection::QueueResponse(HttpResponse response) {
 void Connection::QueueChunk(std::string_view bytes) {
   queued_output_ +=
       supports_chunks_ ? fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes) : std::string(bytes);
-  WriteQueuedBytes();
+  // The chunks of one task share a write, so a client that stops reading at a stream's last event
+  // has the final chunk too, and closes without a reset.
+  if (std::exchange(is_writing_, true)) return;
+  asio::post(socket_.get_executor(), [self = shared_from_this()] {
+    self->is_writing_ = false;
+    if (self->state_ != State::kClosed) self->WriteQueuedBytes();
+  });
 }
 
 // An empty write completes at once, which ends a response that has nothing left to send.
@@ -400,6 +420,7 @@ void Connection::OnWrite(ErrorCode error, size_t size) {
 void Connection::FinishExchange() {
   if (is_reset_pending_) return Close();
   ++exchange_index_;
+  on_previous_delivered_ = std::exchange(on_delivered_, nullptr);
   on_writable_ = nullptr;
   std::string().swap(active_output_);
   response_reservation_.reset();
@@ -418,7 +439,20 @@ void Connection::FinishExchange() {
   DiscardInput(error, 0);
 }
 
+void Connection::ConfirmDelivery(ErrorCode read_error) {
+  const std::function<void()> on_delivered = std::exchange(on_previous_delivered_, nullptr);
+  if (!on_delivered || read_error == asio::error::connection_reset ||
+      read_error == asio::error::broken_pipe)
+    return;
+  int unacknowledged_bytes = 0;  // Includes the FIN, which follows a response without keep-alive.
+  if (ioctl(socket_.native_handle(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
+      unacknowledged_bytes <= (keeps_alive_ ? 0 : 1)) {
+    on_delivered();
+  }
+}
+
 void Connection::DiscardInput(ErrorCode error, size_t /*size*/) {
+  if (error) ConfirmDelivery(error);
   if (error) return Close();
   socket_.async_read_some(input_.prepare(context_.limits.max_header_bytes),
                           BindHandler(&Connection::DiscardInput));

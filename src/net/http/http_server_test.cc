@@ -257,6 +257,32 @@ TEST_F(HttpServerTest, OnlyAFinishedStreamHasTheFinalChunk) {
   }
 }
 
+TEST_F(HttpServerTest, OnlyAResponseThatTheClientHasReadIsDelivered) {
+  enum class Client { kReads, kClosesWithUnreadBytes, kClosesBeforeTheResponse, kGetsAnAbort };
+  StartServer();
+  for (const std::string connection : {"keep-alive", "close"}) {
+    for (const Client client : {Client::kReads, Client::kClosesWithUnreadBytes,
+                                Client::kClosesBeforeTheResponse, Client::kGetsAnAbort}) {
+      handler_.held_responders.clear();
+      Socket socket = SendBytes("GET /held HTTP/1.1\r\nConnection: " + connection + "\r\n\r\n");
+      HttpResponder& responder = AwaitHeldRequest();
+      bool is_delivered = false;
+      responder.SetDeliveryCallback([&] { is_delivered = true; });
+      if (client == Client::kClosesBeforeTheResponse) socket.close();
+      responder.StartStream({.body = "abc"});
+      client == Client::kGetsAnAbort ? responder.AbortStream() : responder.FinishStream();
+      if (client == Client::kClosesWithUnreadBytes) {
+        RunUntil([&] { return socket.available() > 0; });
+      } else if (socket.is_open()) {
+        ReadText(socket, "0\r\n\r\n");
+      }
+      socket.close();
+      RunUntil([&] { return server_->GetConnectionCount() == 0; });
+      EXPECT_EQ(is_delivered, client == Client::kReads) << connection << static_cast<int>(client);
+    }
+  }
+}
+
 TEST_F(HttpServerTest, PortInUseIsAnError) {
   StartServer();
   const auto second = HttpServer::Start(loop_, {{"127.0.0.1", server_->GetPort()}}, handler_);

@@ -93,37 +93,48 @@ Status CheckQueueLimits(const RequestLogOptions& options, const StationState& st
   return {};
 }
 
-Status CheckRecentBytes(const RequestLogOptions& options, const StationState& state,
-                        store::Revision loaded_revision, TimePoint time,
-                        const PendingSubmissions& pending_submissions,
-                        const RequestRecord& request) {
+Status CheckProtectedBytes(const RequestLogOptions& options, const StationState& state,
+                           store::Revision loaded_revision, TimePoint time,
+                           const PendingSubmissions& pending_submissions,
+                           const RequestRecord& request) {
   uint64_t total_bytes = 0;
   uint64_t user_bytes = 0;
-  const auto add_request = [&](const RequestRecord& other, uint64_t bytes) {
+  const auto add_bytes = [&](const std::string& user, uint64_t bytes) {
     total_bytes += bytes;
-    if (other.spec.user == request.spec.user) user_bytes += bytes;
+    if (user == request.spec.user) user_bytes += bytes;
+  };
+  const auto add_active_request = [&](const RequestRecord& other, uint64_t stored_bytes) {
+    add_bytes(other.spec.user,
+              std::max(stored_bytes + EstimateRemainingBytes(other), kMinChargedRequestBytes));
   };
   // Its own max_token_count is left out, because no retry could succeed if that alone were too
   // large.
-  add_request(request, EstimateRequestBytes(request));
+  add_bytes(request.spec.user,
+            std::max<uint64_t>(EstimateRequestBytes(request), kMinChargedRequestBytes));
   for (const auto& [id, pending] : pending_submissions) {
     if (state.FindSubmission(id) == nullptr)
-      add_request(*pending, EstimateRequestBytes(*pending) + EstimateRemainingBytes(*pending));
+      add_active_request(*pending, EstimateRequestBytes(*pending));
   }
   for (const auto& [order, entry] : state.GetActiveRequests())
-    add_request(*entry->record, entry->stored_bytes + EstimateRemainingBytes(*entry->record));
+    add_active_request(*entry->record, entry->stored_bytes);
+  for (const auto& [user, history] : state.GetUserHistories())
+    add_bytes(user, history.undelivered_bytes);
   const StationState::RequestOrder& finished = state.GetFinishedRequests();
   for (auto position = finished.rbegin(); position != finished.rend(); ++position) {
     const auto& [order, entry] = *position;
     if (order.first <= loaded_revision || time - entry->finish_time >= kMinRetentionPeriod) break;
-    add_request(*entry->record, entry->stored_bytes);
+    if (!entry->AwaitsDelivery()) add_bytes(entry->record->spec.user, entry->stored_bytes);
   }
-  if (total_bytes + user_bytes <= options.max_recent_request_bytes) return {};
+  const bool fits_reserve =
+      user_bytes + EstimateRemainingBytes(request) <= options.user_reserve_bytes &&
+      total_bytes <= options.max_protected_bytes + options.reserve_bytes;
+  if (total_bytes + user_bytes <= options.max_protected_bytes || fits_reserve) return {};
   return MakeError(
       StatusCode::kResourceExhausted,
-      "this user's requests that are active or finished in the last minute would take "
-      "{} bytes at max_tokens, and those of all users {}; the limit for the sum of both is {}",
-      user_bytes, total_bytes, options.max_recent_request_bytes);
+      "this user's requests that are active, unread or finished in the last minute would take "
+      "{} bytes at max_tokens, and those of all users {}; the limit for the sum of both is {}. "
+      "Read or delete the unread answers, which GET /v1/requests lists",
+      user_bytes, total_bytes, options.max_protected_bytes);
 }
 
 }  // namespace codedlm::coordinator

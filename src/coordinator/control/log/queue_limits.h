@@ -22,11 +22,11 @@ Status CheckQueueLimits(const RequestLogOptions& options, const StationState& st
                         const PendingSubmissions& pending_submissions,
                         const RequestRecord& request);
 
-// Checks max_recent_request_bytes. A request that finished at or before `loaded_revision`, at which
-// the mirror was loaded, has an unknown age and does not count.
-Status CheckRecentBytes(const RequestLogOptions& options, const StationState& state,
-                        store::Revision loaded_revision, TimePoint time,
-                        const PendingSubmissions& pending_submissions,
-                        const RequestRecord& request);
+// Checks max_protected_bytes and the reserve. A delivered request that finished at or before
+// `loaded_revision`, at which the mirror was loaded, has an unknown age and does not count.
+Status CheckProtectedBytes(const RequestLogOptions& options, const StationState& state,
+                           store::Revision loaded_revision, TimePoint time,
+                           const PendingSubmissions& pending_submissions,
+                           const RequestRecord& request);
 
 }  // namespace codedlm::coordinator

@@ -139,6 +139,11 @@ class ReplicatedRequestLog final : public RequestLog {
                        MakeRequestReply(id, std::move(on_done)));
   }
 
+  void RecordDelivery(const std::string& id) override {
+    Mutation delivery = MakeDelivery(id);
+    if (!writes_.HasSubject(delivery.subject)) writes_.AddMutation(std::move(delivery));
+  }
+
   Subscription SubscribeToRequest(std::string id, UpdateListener listener) override {
     return subscriptions_.AddSubscriber(std::move(id), std::move(listener));
   }
@@ -151,7 +156,8 @@ class ReplicatedRequestLog final : public RequestLog {
     }
     const StationState::RequestOrder& finished = mirror_.GetState().GetFinishedRequests();
     for (auto position = finished.rbegin(); position != finished.rend(); ++position) {
-      requests.push_back({position->second->record});
+      requests.push_back(
+          {.request = position->second->record, .is_unread = position->second->AwaitsDelivery()});
     }
     return requests;
   }
@@ -404,8 +410,8 @@ class ReplicatedRequestLog final : public RequestLog {
 
   Status CheckAdmission(const RequestRecord& request) const {
     CODEDLM_RETURN_IF_ERROR(store_.CheckFreeSpace());
-    CODEDLM_RETURN_IF_ERROR(CheckRecentBytes(options_, mirror_.GetState(), loaded_revision_,
-                                             loop_.GetTime(), pending_submissions_, request));
+    CODEDLM_RETURN_IF_ERROR(CheckProtectedBytes(options_, mirror_.GetState(), loaded_revision_,
+                                                loop_.GetTime(), pending_submissions_, request));
     return CheckQueueLimits(options_, mirror_.GetState(), peers_.GetViews(), readers_,
                             pending_submissions_, request);
   }

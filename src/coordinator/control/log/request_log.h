@@ -39,7 +39,7 @@ struct RequestUpdate {
 struct ListedRequest {
   SharedRequest request;
   RequestProgress progress;
-  bool is_unread = false;  // Active, and not read by any client for unread_timeout.
+  bool is_unread = false;  // Active, and not read by any client for unread_timeout; or undelivered.
 };
 
 // Destroying it ends the subscription, which is allowed inside the listener.
@@ -79,6 +79,9 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
                                RequestCallback on_done) = 0;
   // Returns the finished request, whose state is not kCancelled if it had finished before.
   virtual void CancelRequest(std::string id, RequestCallback on_done) = 0;
+  // Records that the user has received or discarded the outcome, so that the size limits may delete
+  // the request before its retention period ends.
+  virtual void RecordDelivery(const std::string& id) = 0;
   // For a request that SubmitRequest or GetRequest returned. Sends an update soon, and then after
   // each change of tokens, state, progress or pause reason. The last has a finished request or an
   // error.

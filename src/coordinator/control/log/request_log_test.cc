@@ -245,6 +245,7 @@ TEST_F(RequestLogTest, DeletesTheOldestFinishedRequestsByCountAndThenByAge) {
   for (int index = 0; index < 5; ++index) {
     ids.push_back(SubmitRequest(0, MakeSpec(kTokensPerRecord + 1)));
     RunFor(2);
+    GetLog(0).RecordDelivery(ids.back());
   }
   EXPECT_TRUE(GetRequest(1, ids[0]).IsOk());
   RunFor(65);
@@ -261,7 +262,9 @@ TEST_F(RequestLogTest, DeletesFinishedRequestsBySize) {
   for (int index = 0; index < 5; ++index) {
     RequestSpec spec = MakeSpec(1);
     spec.prompt.resize(8000);
-    SubmitRequest(0, spec);
+    const std::string id = SubmitRequest(0, spec);
+    RunFor(0.5);
+    GetLog(0).RecordDelivery(id);
   }
   RunFor(65);
   EXPECT_EQ(GetLog(1).GetStationStatus().retained_request_count, 3);

@@ -1,7 +1,6 @@
 // What the request log deletes, and what it refuses in order to bound its memory.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 
@@ -27,6 +26,15 @@ class RetentionTest : public RequestLogTest {
     return max_count;
   }
 
+  // Lets the requests finish, and has their users receive them, except for `skipped_id`.
+  void DeliverAnswers(const std::string& skipped_id = "") {
+    RunFor(2);
+    for (const ListedRequest& listed : GetLog(0).ListRequests()) {
+      if (listed.request->id != skipped_id) GetLog(0).RecordDelivery(listed.request->id);
+    }
+    RunFor(1);
+  }
+
   size_t CountRequests(const std::string& user) {
     return std::ranges::count(GetLog(2).ListRequests(), user,
                               [](const auto& listed) { return listed.request->spec.user; });
@@ -40,6 +48,7 @@ TEST_F(RetentionTest, BatchEvictsOnlyItsOwnRequestsByCount) {
   const std::string id = SubmitRequest(0, spec, "key");
   RunFor(70);
   ASSERT_EQ(CountAcceptedRequests(MakeSpec(1, "batch"), 30), 30);
+  DeliverAnswers();
   RunFor(65);
   EXPECT_EQ(CountRequests("batch"), 10);
   ASSERT_EQ(CountRequests("ana"), 1);
@@ -53,6 +62,7 @@ TEST_F(RetentionTest, UsersKeepEqualQuotasOfTheBytes) {
   for (const auto& [user, count] : {std::pair("ana", 2), {"ben", 10}, {"batch", 30}}) {
     ASSERT_EQ(CountAcceptedRequests(MakeLargeSpec(95'000, user), count), count);
   }
+  DeliverAnswers();
   RunFor(65);
   EXPECT_EQ(CountRequests("ana"), 2);
   EXPECT_EQ(CountRequests("ben"), 4);
@@ -65,10 +75,12 @@ TEST_F(RetentionTest, RequestAboveItsQuotaStaysUntilTheLimitFollowsIt) {
   const auto submit_for_users = [&](int first_index, int end_index) {
     for (int index = first_index; index < end_index; ++index)
       SubmitRequest(0, MakeLargeSpec(80'000, "user" + std::to_string(index)));
+    DeliverAnswers();
     RunFor(65);
   };
   submit_for_users(0, 10);
   SubmitRequest(0, MakeLargeSpec(300'000, "ana"));
+  DeliverAnswers();
   RunFor(65);
   EXPECT_EQ(CountRequests("ana"), 1);
   submit_for_users(10, 18);
@@ -78,27 +90,64 @@ TEST_F(RetentionTest, RequestAboveItsQuotaStaysUntilTheLimitFollowsIt) {
   EXPECT_LE(GetLog(0).GetStationStatus().retained_request_count, 12);
 }
 
-TEST_F(RetentionTest, KnownIssueBatchEvictsAnUnreadAnswerOfAUserAboveTheQuota) {
+TEST_F(RetentionTest, BatchEvictsNoUndeliveredAnswerOfAUserAboveTheQuota) {
   options_.max_retained_requests = 10;
   StartStation();
   const std::string id = SubmitRequest(0, MakeSpec(50, "ana"));
   RunFor(5);
-  ASSERT_EQ(CountAcceptedRequests(MakeSpec(1, "ana"), 5), 5);
-  RunFor(70);
-  ASSERT_TRUE(GetRequest(1, id).IsOk());
+  ASSERT_EQ(CountAcceptedRequests(MakeSpec(1, "ana"), 20), 20);
   ASSERT_EQ(CountAcceptedRequests(MakeSpec(1, "batch"), 30), 30);
+  DeliverAnswers(/*skipped_id=*/id);
   RunFor(65);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(GetRequest(1, id).IsOk()), "GetRequest");
+  EXPECT_TRUE(GetRequest(1, id).IsOk());
+  EXPECT_EQ(CountRequests("ana"), 5);
 }
 
-TEST_F(RetentionTest, UnreadAnswersRefuseNoSubmissionAfterTheMinimumRetentionPeriod) {
-  options_.max_recent_request_bytes = 100'000;
+TEST_F(RetentionTest, UndeliveredAnswersRefuseOnlyTheirOwnUserUntilTheyAreDelivered) {
+  options_.max_retained_requests = 10;
+  options_.max_protected_bytes = 1'000'000;
   StartStation();
-  for (int index = 0; index < 6; ++index)
-    ASSERT_LT(CountAcceptedRequests(MakeSpec(1, "user" + std::to_string(index)), 200), 200);
+  std::vector<size_t> accepted_counts;
+  for (int index = 0; index < 30; ++index)
+    accepted_counts.push_back(
+        CountAcceptedRequests(MakeSpec(1, "user" + std::to_string(index)), 200));
   RunFor(65);
-  EXPECT_EQ(CountAcceptedRequests(MakeSpec(1, "ana"), 1), 1);
+  EXPECT_EQ(accepted_counts.front(), 122);
+  EXPECT_EQ(accepted_counts.back(), 24) << "the reserve of one user";
+  EXPECT_EQ(CountRequests("user0"), 122);
+  EXPECT_EQ(CountAcceptedRequests(MakeSpec(1, "user0"), 1), 0);
+  EXPECT_EQ(CountAcceptedRequests(MakeLargeSpec(32'000, "ana"), 3), 3);
+  DeliverAnswers();
   EXPECT_EQ(CountAcceptedRequests(MakeSpec(1, "user0"), 1), 1);
+}
+
+TEST_F(RetentionTest, ReservesOfAllUsersAreBounded) {
+  options_.max_protected_bytes = options_.reserve_bytes = 500'000;
+  StartStation();
+  size_t accepted_count = 0;
+  for (int index = 0; index < 20; ++index)
+    accepted_count +=
+        CountAcceptedRequests(MakeLargeSpec(95'000, "user" + std::to_string(index)), 9);
+  EXPECT_EQ(accepted_count, 10);
+}
+
+TEST_F(RetentionTest, AnswersExpireAcrossRestartsButNeverEarly) {
+  options_.retention_period = std::chrono::seconds(100);
+  StartStation();
+  std::map<std::string, TimePoint> submission_times;
+  for (int count = 0; count < 16; ++count) {
+    submission_times[SubmitRequest(0, MakeSpec(1))] = scheduler_.GetTime();
+    RunFor(20);
+    for (const auto& [id, time] : submission_times) {
+      const Duration age = scheduler_.GetTime() - time;
+      const bool is_kept = GetRequest(0, id).IsOk();
+      EXPECT_TRUE(is_kept || age >= options_.retention_period);
+      EXPECT_TRUE(!is_kept || age < 2 * options_.retention_period);
+    }
+    for (uint32_t id = 0; id < 3; ++id) KillReplica(id);
+    for (uint32_t id = 0; id < 3; ++id) StartReplica(id);
+    RunFor(5);
+  }
 }
 
 TEST_F(RetentionTest, ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry) {
@@ -139,16 +188,19 @@ TEST_F(RetentionTest, LargeRequestsAreRefusedByBytesAndLeaveRoomForOtherUsers) {
   EXPECT_EQ(CountAcceptedRequests(MakeLargeSpec(1'000'000, "ben"), 100), 12);
   EXPECT_EQ(CountAcceptedRequests(MakeSpec(1, "ana"), 100), 100);
   EXPECT_EQ(CountAcceptedRequests(spec, 1), 0);
+  DeliverAnswers();
+  EXPECT_EQ(CountAcceptedRequests(spec, 1), 0);
   KillReplica(1);
   StartReplica(1);
   RunFor(3);
   EXPECT_EQ(CountAcceptedRequests(spec, 100), 25) << "loaded requests have no known age";
+  DeliverAnswers();
   RunFor(61);
   EXPECT_EQ(CountAcceptedRequests(spec, 1), 1);
 }
 
 TEST_F(RetentionTest, AdmittedAnswersLeaveRoomForOtherUsersAtTheirFullLength) {
-  options_.max_recent_request_bytes = 1'000'000;
+  options_.max_protected_bytes = 1'000'000;
   StartStation();
   RequestSpec spec = MakeSpec(600, "batch");  // About 104,000 bytes with its answer.
   spec.parameters.top_logprob_count = 20;

@@ -9,6 +9,17 @@
 namespace codedlm::coordinator {
 namespace {
 
+// The clock understates an age by at most this fraction of the retention period.
+constexpr int kCheckpointsPerRetentionPeriod = 96;
+// A restart loses the time since the clock's last write.
+constexpr Duration kMinClockInterval = std::chrono::seconds(10);
+constexpr Duration kMaxClockInterval = std::chrono::minutes(15);
+
+Duration GetAge(const StationState& state, const RequestEntry& entry, TimePoint time) {
+  return std::max(time - entry.finish_time,
+                  state.GetRetentionClock().GetMinAge(entry.outcome_revision, time));
+}
+
 // Returns the highest quota for which the sum of min(usage, quota) is at most `limit`.
 uint64_t ComputeUserQuota(std::vector<uint64_t> usages, uint64_t limit) {
   std::ranges::sort(usages);
@@ -67,17 +78,43 @@ std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
     uint64_t bytes = history.finished_bytes;
     for (const auto& [order, entry] : history.finished_requests) {
       if (entries.size() == max_count) return entries;
-      const Duration age = time - entry->finish_time;
+      const Duration age = GetAge(state, *entry, time);
       const bool is_over_quota = request_count > count_quota || bytes > byte_quota;
       const bool is_evictable = is_over_quota && age >= kMinRetentionPeriod &&
                                 last_excess_order != nullptr && order <= *last_excess_order;
       if (age < options.retention_period && !is_evictable) break;
+      if (age < options.retention_period && entry->AwaitsDelivery()) continue;
       if (!HasReportedReader(*entry, views)) entries.push_back(entry);
       --request_count;
       bytes -= entry->stored_bytes;
     }
   }
   return entries;
+}
+
+void PlanRetentionClock(const StationState& state, const RequestLogOptions& options, TimePoint time,
+                        store::Transaction& transaction) {
+  const StationState::RequestOrder& finished = state.GetFinishedRequests();
+  const store::Transaction::Condition condition{kRetentionClockKey,
+                                                state.GetKeyRevision(kRetentionClockKey)};
+  RetentionClock clock = state.GetRetentionClock();
+  if (finished.empty()) {
+    if (clock.ages.empty()) return;
+    transaction.conditions.push_back(condition);
+    transaction.deleted_prefixes.emplace_back(kRetentionClockKey);
+    return;
+  }
+  const RequestEntry& oldest = *finished.begin()->second;
+  const RequestEntry& newest = *finished.rbegin()->second;
+  const Duration spacing = options.retention_period / kCheckpointsPerRetentionPeriod;
+  const Duration elapsed = time - (clock.ages.empty() ? oldest.finish_time : clock.update_time);
+  if (elapsed < std::clamp(spacing, kMinClockInterval, kMaxClockInterval)) return;
+  clock.ages.erase(clock.ages.begin(), clock.ages.lower_bound(oldest.outcome_revision));
+  for (auto& [revision, age] : clock.ages) age += elapsed;
+  if (clock.ages.empty() || clock.ages.rbegin()->second >= spacing)
+    clock.ages.emplace(newest.outcome_revision, time - newest.finish_time);
+  transaction.conditions.push_back(condition);
+  transaction.puts.push_back(EncodeRetentionClock(clock));
 }
 
 }  // namespace codedlm::coordinator

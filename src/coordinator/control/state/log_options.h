@@ -27,7 +27,7 @@ inline CacheCapacity GetCacheCapacity(const MemoryPlan& plan) {
           static_cast<uint32_t>(plan.GetMaxSessionTokenCount())};
 }
 
-// The size limits never delete an answer before its client has had this long to read it.
+// The size limits never delete a delivered answer sooner, in case a proxy has yet to pass it on.
 inline constexpr Duration kMinRetentionPeriod = std::chrono::seconds(60);
 
 struct RequestLogOptions {
@@ -78,9 +78,13 @@ struct RequestLogOptions {
     return Status();
   };
 
-  // For the requests that cannot be deleted: the active ones, and those finished within
-  // kMinRetentionPeriod. One user's may take at most as many bytes as remain free.
-  uint64_t max_recent_request_bytes = uint64_t{48} << 20;
+  // For the requests that cannot be deleted: the active and the undelivered ones, and those
+  // finished within kMinRetentionPeriod. One user's may take at most as many bytes as remain free.
+  uint64_t max_protected_bytes = uint64_t{48} << 20;
+  // A user with at most user_reserve_bytes of those requests may also use these further bytes, so
+  // that no other users can lock that user out.
+  uint64_t reserve_bytes = uint64_t{32} << 20;
+  uint64_t user_reserve_bytes = 100 << 10;
 
   // Finished requests are deleted when any of these limits is exceeded; see ListExpiredRequests.
   Duration retention_period = std::chrono::hours(24);

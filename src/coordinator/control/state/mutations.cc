@@ -68,6 +68,8 @@ Mutation MakeSubmission(const RequestRecord& request, const std::string& submiss
       return CheckRepeatedBody(*entry->record, submission_id, digests);
     if (state.GetClusterVersion() < min_cluster_version) return std::nullopt;
     if (PlanResult error = PlanSpec(state, model_digest, put, transaction)) return error;
+    if (state.GetClusterVersion() >= kClusterVersion5)
+      transaction.puts.push_back(EncodeUndelivered(id));
     // Another replica may store the same idempotency key, with or without an index entry.
     const std::string index_key = MakeIdempotencyIndexKey(submission_id);
     transaction.conditions.push_back({index_key, state.GetKeyRevision(index_key)});
@@ -90,6 +92,18 @@ Mutation MakeCancellation(const std::string& id, const std::string& reason) {
     return PlanPut(state, EncodeOutcome(id, RequestState::kCancelled, reason), transaction);
   };
   return {.subject = MakeRequestPrefix(id), .plan = std::move(plan)};
+}
+
+Mutation MakeDelivery(const std::string& id) {
+  auto plan = [id](const StationState& state, store::Transaction& transaction) -> PlanResult {
+    const RequestEntry* entry = state.FindRequest(id);
+    if (entry == nullptr || !entry->record->IsFinished() || !entry->AwaitsDelivery())
+      return Status();
+    transaction.conditions.push_back({MakeOutcomeKey(id), entry->outcome_revision});
+    transaction.deleted_prefixes.push_back(MakeUndeliveredKey(id));
+    return std::nullopt;
+  };
+  return {.subject = MakeUndeliveredKey(id), .plan = std::move(plan)};
 }
 
 Mutation MakeExclusion(const ExclusionRecord& exclusion) {

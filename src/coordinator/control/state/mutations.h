@@ -22,6 +22,8 @@ Status CheckRepeatedBody(const RequestRecord& request, const std::string& submis
 Mutation MakeSubmission(const RequestRecord& request, const std::string& submission_id);
 // Succeeds once the request has any outcome.
 Mutation MakeCancellation(const std::string& id, const std::string& reason);
+// Succeeds once the request, if it is finished, no longer awaits its delivery.
+Mutation MakeDelivery(const std::string& id);
 // Succeeds once the device has an exclusion, with any coordinator's evidence.
 Mutation MakeExclusion(const ExclusionRecord& exclusion);
 // Succeeds once the slot belongs to the device with this certificate, or to a later one.

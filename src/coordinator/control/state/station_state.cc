@@ -6,6 +6,15 @@
 
 namespace codedlm::coordinator {
 
+namespace {
+
+uint64_t GetUndeliveredBytes(const RequestEntry& entry) {
+  return entry.AwaitsDelivery() ? std::max<uint64_t>(entry.stored_bytes, kMinChargedRequestBytes)
+                                : 0;
+}
+
+}  // namespace
+
 size_t EstimateRequestBytes(const RequestRecord& request) {
   const RequestSpec& spec = request.spec;
   size_t bytes = sizeof(RequestEntry) + sizeof(RequestRecord) + spec.api_options.size();
@@ -38,7 +47,8 @@ Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
   if (change.value) summary.value_bytes += change.value->size();
   if (key && !key->request_id.empty()) return ApplyRequestChange(*key, change, time, summary);
   if (key && key->kind == KeyKind::kIdempotency) return ApplyIdempotencyChange(change);
-  if (!change.value) return {};  // Only requests and their index are ever deleted.
+  if (key && key->kind == KeyKind::kRetentionClock) return ApplyRetentionClockChange(change, time);
+  if (!change.value) return {};  // No other key is ever deleted.
   if (!key) {
     // The checksum tells a damaged key from a key of another format version.
     return DecodeSlot(change).GetStatus();
@@ -91,10 +101,15 @@ Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
 Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyChange& change,
                                         TimePoint time, ChangeSummary& summary) {
   summary.request_ids.insert(key.request_id);
+  if (!change.value && !requests_.contains(key.request_id)) return {};
   RequestEntry& entry = requests_[key.request_id];
   RequestRecord& record = *entry.record;
   record.id = key.request_id;
   RemoveFromIndexes(entry);
+  if (key.kind == KeyKind::kUndelivered) {
+    entry.is_undelivered = change.value.has_value();
+    return {};
+  }
   if (!change.value) {
     requests_.erase(key.request_id);
     return {};
@@ -139,6 +154,14 @@ Status StationState::ApplyIdempotencyChange(const store::KeyChange& change) {
   return {};
 }
 
+Status StationState::ApplyRetentionClockChange(const store::KeyChange& change, TimePoint time) {
+  key_revisions_[change.key] = change.value ? change.revision : 0;
+  retention_clock_ = {};
+  if (!change.value) return {};
+  CODEDLM_ASSIGN_OR_RETURN(retention_clock_, DecodeRetentionClock(change, time));
+  return {};
+}
+
 void StationState::RemoveFromIndexes(const RequestEntry& entry) {
   active_requests_.erase({entry.spec_revision, entry.record->id});
   const auto finished = finished_requests_.extract({entry.outcome_revision, entry.record->id});
@@ -146,6 +169,7 @@ void StationState::RemoveFromIndexes(const RequestEntry& entry) {
   const auto history = user_histories_.find(entry.record->spec.user);
   history->second.finished_requests.erase(finished.key());
   history->second.finished_bytes -= entry.stored_bytes;
+  history->second.undelivered_bytes -= GetUndeliveredBytes(entry);
   if (history->second.finished_requests.empty()) user_histories_.erase(history);
 }
 
@@ -165,6 +189,7 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
     if (entry.record->IsFinished()) {
       UserHistory& history = user_histories_[entry.record->spec.user];
       history.finished_bytes += entry.stored_bytes;
+      history.undelivered_bytes += GetUndeliveredBytes(entry);
       history.finished_requests[{entry.outcome_revision, id}] = &entry;
       finished_requests_[{entry.outcome_revision, id}] = &entry;
     } else {

@@ -16,6 +16,10 @@ namespace codedlm::coordinator {
 
 // A request, with the revisions that conditions on its keys need. A missing key has revision 0.
 struct RequestEntry {
+  // Whether it must stay for the whole retention period, unless its user receives it first.
+  bool AwaitsDelivery() const {
+    return is_undelivered && record->state != RequestState::kCancelled;
+  }
   // Adds the conditions that the request has no outcome and that its assignment is unchanged.
   void RequireSameAssignment(store::Transaction& transaction) const;
   // Adds the condition that no token has been added to the answer.
@@ -34,10 +38,15 @@ struct RequestEntry {
   TimePoint finish_time;
   size_t stored_bytes = 0;  // See EstimateRequestBytes.
   uint64_t record_checksum = 0;
+  bool is_undelivered = false;
 };
 
 // Returns the approximate memory of `request` in a mirror.
 size_t EstimateRequestBytes(const RequestRecord& request);
+
+// A request that may stay for the whole retention period counts with at least this size, which also
+// bounds the number of the store's keys.
+inline constexpr uint64_t kMinChargedRequestBytes = 4096;
 
 // What a sequence of changes affected.
 struct ChangeSummary {
@@ -58,6 +67,7 @@ class StationState {
   struct UserHistory {
     RequestOrder finished_requests;  // By outcome; never empty.
     uint64_t finished_bytes = 0;
+    uint64_t undelivered_bytes = 0;  // Each request with at least kMinChargedRequestBytes.
   };
 
   StationState() = default;
@@ -84,6 +94,7 @@ class StationState {
   // When a request of `user` last left the queue; 0 if none has.
   store::Revision GetLastStartRevision(const std::string& user) const;
   const std::map<std::string, UserHistory>& GetUserHistories() const { return user_histories_; }
+  const RetentionClock& GetRetentionClock() const { return retention_clock_; }
 
   SlotRecord GetSlotRecord(uint32_t slot) const;
   std::vector<SlotRecord> GetSlotRecords(uint32_t device_count) const;
@@ -103,6 +114,7 @@ class StationState {
   Status ApplyRequestChange(const ParsedKey& key, const store::KeyChange& change, TimePoint time,
                             ChangeSummary& summary);
   Status ApplyIdempotencyChange(const store::KeyChange& change);
+  Status ApplyRetentionClockChange(const store::KeyChange& change, TimePoint time);
   void RemoveFromIndexes(const RequestEntry& entry);
 
   bool is_empty_ = true;
@@ -123,6 +135,7 @@ class StationState {
   RegistryEntries registry_entries_;
   std::set<std::string> revoked_members_;
   MaintenanceRecord maintenance_;
+  RetentionClock retention_clock_;
   std::map<std::string, store::Revision> key_revisions_;
 };
 

@@ -78,6 +78,7 @@ std::optional<ParsedKey> ParseKey(std::string_view key) {
   if (key.starts_with("api_key/")) return ParsedKey{KeyKind::kApiKey};
   if (key.starts_with("command/")) return ParsedKey{KeyKind::kCommand};
   if (key.starts_with("registry/")) return ParsedKey{KeyKind::kRegistry};
+  if (key == kRetentionClockKey) return ParsedKey{KeyKind::kRetentionClock};
   if (key == kMaintenanceKey) return ParsedKey{KeyKind::kMaintenance};
   if (!key.starts_with(kRequestPrefix)) return std::nullopt;
   key.remove_prefix(kRequestPrefix.size());
@@ -87,6 +88,7 @@ std::optional<ParsedKey> ParseKey(std::string_view key) {
   if (key == "/spec") return ParsedKey{KeyKind::kSpec, id};
   if (key == "/assignment") return ParsedKey{KeyKind::kAssignment, id};
   if (key == "/outcome") return ParsedKey{KeyKind::kOutcome, id};
+  if (key == "/undelivered") return ParsedKey{KeyKind::kUndelivered, id};
   if (key.starts_with("/tokens/")) return ParsedKey{KeyKind::kTokenRecord, id};
   return std::nullopt;
 }
@@ -100,6 +102,10 @@ std::string MakeSpecKey(std::string_view id) { return MakeRequestPrefix(id) + "s
 std::string MakeAssignmentKey(std::string_view id) { return MakeRequestPrefix(id) + "assignment"; }
 
 std::string MakeOutcomeKey(std::string_view id) { return MakeRequestPrefix(id) + "outcome"; }
+
+std::string MakeUndeliveredKey(std::string_view id) {
+  return MakeRequestPrefix(id) + "undelivered";
+}
 
 std::string MakeIdempotencyIndexKey(std::string_view key_digest) {
   return fmt::format("{}{}", kIdempotencyPrefix, key_digest);
@@ -262,6 +268,28 @@ Status DecodeOutcome(const store::KeyChange& change, RequestRecord& request) {
       value.is_answer_invalid() ? RequestState::kInvalidAnswer : kFinalStates[value.kind()];
   request.outcome_reason = value.outcome_reason();
   return {};
+}
+
+store::Transaction::Put EncodeUndelivered(std::string_view id) {
+  return EncodeValue(MakeUndeliveredKey(id), proto::UndeliveredValue());
+}
+
+store::Transaction::Put EncodeRetentionClock(const RetentionClock& clock) {
+  proto::RetentionClockValue value;
+  for (const auto& [revision, age] : clock.ages) {
+    proto::RetentionClockValue::Checkpoint& checkpoint = *value.add_checkpoints();
+    checkpoint.set_revision(revision);
+    checkpoint.set_age_nanoseconds(age.count());
+  }
+  return EncodeValue(kRetentionClockKey, value);
+}
+
+Result<RetentionClock> DecodeRetentionClock(const store::KeyChange& change, TimePoint time) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::RetentionClockValue>(change));
+  RetentionClock clock{.update_time = time};
+  for (const proto::RetentionClockValue::Checkpoint& checkpoint : value.checkpoints())
+    clock.ages[checkpoint.revision()] = Duration(checkpoint.age_nanoseconds());
+  return clock;
 }
 
 store::Transaction::Put EncodeIdempotencyIndex(std::string_view key_digest, std::string_view id) {

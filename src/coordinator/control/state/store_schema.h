@@ -12,6 +12,7 @@
 #include "coordinator/control/state/node_record.h"
 #include "coordinator/control/state/records.h"
 #include "coordinator/control/state/registry_entry.h"
+#include "coordinator/control/state/retention_clock.h"
 #include "store/key_value_store.h"
 
 // The store's keys. Each value is a format version byte, an 8-byte checksum of the key and the
@@ -22,6 +23,8 @@
 //   request/ID/assignment    AssignmentValue, whose revision fences the owner's commits
 //   request/ID/tokens/INDEX  TokenRecordValue, rewritten until it is full
 //   request/ID/outcome       OutcomeValue, immutable
+//   request/ID/undelivered   UndeliveredValue, deleted once the user has received the outcome
+//   retention_clock          RetentionClockValue, while any request is finished
 //   idempotency/DIGEST       IdempotencyValue, written and deleted with its request
 //   slot/SLOT                SlotValue
 //   exclusion/SLOT/GENERATION  ExclusionValue, immutable
@@ -38,6 +41,7 @@ inline constexpr char kStoreFormatVersion = 1;
 // It sorts first, so a program refuses a newer store before it decodes any other value.
 inline constexpr const char* kClusterVersionKey = "_cluster_version";
 inline constexpr const char* kMaintenanceKey = "maintenance";
+inline constexpr const char* kRetentionClockKey = "retention_clock";
 inline constexpr size_t kTokensPerRecord = 128;
 
 // Each commit rewrites a token record, and etcd keeps recent values in memory, so token records
@@ -51,6 +55,8 @@ enum class KeyKind {
   kAssignment,
   kTokenRecord,
   kOutcome,
+  kUndelivered,
+  kRetentionClock,
   kIdempotency,
   kClusterVersion,
   kSlot,
@@ -74,6 +80,7 @@ std::string MakeRequestPrefix(std::string_view id);
 std::string MakeSpecKey(std::string_view id);
 std::string MakeAssignmentKey(std::string_view id);
 std::string MakeOutcomeKey(std::string_view id);
+std::string MakeUndeliveredKey(std::string_view id);
 std::string MakeIdempotencyIndexKey(std::string_view key_digest);
 std::string MakeCommandKey(std::string_view resource);
 // The key of the token record that holds token `token_index` of the answer.
@@ -117,6 +124,8 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           size_t token_index, uint32_t cached_prompt_token_count);
 store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
                                       std::string_view outcome_reason = {});
+store::Transaction::Put EncodeUndelivered(std::string_view id);
+store::Transaction::Put EncodeRetentionClock(const RetentionClock& clock);
 store::Transaction::Put EncodeIdempotencyIndex(std::string_view key_digest, std::string_view id);
 store::Transaction::Put EncodeSlot(uint32_t slot, uint32_t generation,
                                    uint32_t reinstatement_count = 0);
@@ -144,6 +153,7 @@ Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
 Result<std::string> DecodeIdempotencyIndex(const store::KeyChange& change);  // The request id.
 // Also fails with kInvalidArgument if target_version exceeds kMaxClusterVersion.
 Result<ClusterVersionRecord> DecodeClusterVersion(const store::KeyChange& change);
+Result<RetentionClock> DecodeRetentionClock(const store::KeyChange& change, TimePoint time);
 Result<SlotGeneration> DecodeSlot(const store::KeyChange& change);
 Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change);
 Result<std::pair<NodeKey, NodeRecord>> DecodeNode(const store::KeyChange& change);

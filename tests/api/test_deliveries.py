@@ -1,0 +1,66 @@
+"""A finished request is unread, and so kept for its whole retention, until its user receives it."""
+
+from dataclasses import replace
+
+import openai
+import pytest
+
+from api_support import call_api, make_request, resume_stream, start_proxy
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command
+
+pytestmark = pytest.mark.xdist_group("deliveries")
+
+
+def list_requests(replica):
+    return {entry["id"]: entry for entry in replica.fetch_json("/v1/requests")["data"]}
+
+
+def wait_until_all_are_read(replica, request_count):
+    def are_all_read():
+        unread_flags = [entry["is_unread"] for entry in list_requests(replica).values()]
+        return unread_flags == [False] * request_count
+
+    wait_until(are_all_read, "no request is unread")
+
+
+def create_user(station, name):
+    replica = station.replicas[0]
+    return replace(replica, api_key=replica.fetch_json("/v1/keys", "POST", {"user": name})["key"])
+
+
+def abandon_stream(replica):
+    body = make_request(stream=True, max_tokens=1000)
+    with replica.send_request("POST", "/v1/completions", body) as response:
+        request_id = response.headers["X-Request-Id"]
+    wait_until(lambda: list_requests(replica)[request_id]["completion_tokens"] == 1000, "it ends")
+    return request_id
+
+
+def test_usual_clients_leave_no_answer_unread(shared_station):
+    replica = create_user(shared_station, "ana")
+    options = {"model": "any", "prompt": "When to sow?", "max_tokens": 20}
+    with openai.OpenAI(base_url=f"{replica.url}/v1", api_key=replica.api_key) as client:
+        client.completions.create(**options)
+        list(client.completions.create(**options, stream=True))
+    with start_proxy(replica) as client:
+        client.completions.create(**options)
+        list(client.completions.create(**options, stream=True))
+    credentials = ["--url", replica.url, "--api-key", replica.api_key]
+    run_command(get_binary_path(), "ask", *credentials, "--max-tokens", 20, "When to sow?")
+    wait_until_all_are_read(replica, 5)
+
+
+def test_abandoned_answer_is_unread_until_its_user_reads_or_deletes_it(shared_station):
+    replica = create_user(shared_station, "ben")
+    resumed_id, fetched_id, deleted_id = (abandon_stream(replica) for _ in range(3))
+    assert resume_stream(shared_station.replicas[0], deleted_id, 0).events[-1].data == "[DONE]"
+    resume_stream(replica, resumed_id, 990)
+    replica.fetch_json(f"/v1/requests/{fetched_id}")
+    wait_until(
+        lambda: not any(list_requests(replica)[id]["is_unread"] for id in (resumed_id, fetched_id)),
+        "the user's reads are recorded",
+    )
+    assert list_requests(replica)[deleted_id]["is_unread"], "the administrator is not its user"
+    assert call_api(replica, "DELETE", f"/v1/requests/{deleted_id}").status == 200
+    wait_until_all_are_read(replica, 3)
