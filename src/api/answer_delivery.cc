@@ -6,12 +6,16 @@
 #include "api/answer_serializer.h"
 #include "api/choice_formatter.h"
 #include "api/request_summary.h"
+#include "base/json_lines.h"
 
 namespace codedlm::api {
 namespace {
 
 // Lets clients and proxies tell a waiting stream from a dead connection.
 constexpr Duration kKeepAlivePeriod = std::chrono::seconds(1);
+// go-openai fails after 300 consecutive lines without data. The proxy concatenates the streams of
+// several coordinators, so each stays well below that.
+constexpr size_t kMaxConsecutiveCommentCount = 60;
 constexpr auto kSliceDuration = std::chrono::microseconds(500);
 
 // For a response that has the outcome. The administrator's reads are no deliveries.
@@ -147,6 +151,10 @@ class AnswerStream final : public SlicedWriter {
   }
 
   void WriteStateComment() {
+    if (comment_count_ >= kMaxConsecutiveCommentCount && !serializer_ &&
+        formatter_.GetTokenCount() >= first_token_index_) {
+      WriteData(FormatJson(FormatEmptyChunk(*model_, *request_)));
+    }
     written_pause_reason_ = pause_reason_;
     written_progress_ = progress_;
     if (!pause_reason_.empty()) return WriteComment("paused: " + pause_reason_);
@@ -160,8 +168,8 @@ class AnswerStream final : public SlicedWriter {
   // blank line as an event, and fails on its empty data.
   void WriteComment(std::string text) {
     if (serializer_) return;
-    std::replace_if(
-        text.begin(), text.end(), [](char byte) { return byte == '\r' || byte == '\n'; }, ' ');
+    std::ranges::replace_if(
+        text, [](uint8_t byte) { return byte < ' '; }, ' ');
     WriteText(fmt::format(": {}\n", text));
   }
 
@@ -170,8 +178,9 @@ class AnswerStream final : public SlicedWriter {
         fmt::format("id: {}\n{}data: {}\n\n", formatter_.GetTokenCount(), other_fields, data));
   }
 
-  void WriteText(std::string_view text) {
-    responder_->WriteStream(text);
+  void WriteText(std::string text) {
+    comment_count_ = text.starts_with(':') ? comment_count_ + 1 : 0;
+    responder_->WriteStream(EscapeLineSeparators(std::move(text)));
     last_write_time_ = context_.loop.GetTime();
   }
 
@@ -181,6 +190,7 @@ class AnswerStream final : public SlicedWriter {
   size_t committed_token_count_ = 0;
   bool is_finished_ = false;
   bool has_started_chunk_ = false;
+  size_t comment_count_ = 0;  // Since the last event.
   TimePoint last_write_time_ = context_.loop.GetTime();
   std::string pause_reason_;
   std::string written_pause_reason_;

@@ -54,6 +54,15 @@ Json FormatChunk(const coordinator::ServedModel& model, const coordinator::Reque
   return chunk;
 }
 
+Json FormatEmptyChunk(const coordinator::ServedModel& model,
+                      const coordinator::RequestRecord& record) {
+  const auto response = sampling::DecodeResponseOptions(record.spec.api_options);
+  Json choice = {{"index", 0}, {"logprobs", nullptr}, {"finish_reason", nullptr}};
+  (response.is_chat ? choice["delta"]["content"] : choice["text"]) = "";
+  if (response.includes_token_ids) choice["token_ids"] = Json::array();
+  return FormatChunk(model, record, std::move(choice));
+}
+
 Json FormatUsageChunk(const coordinator::ServedModel& model,
                       const coordinator::RequestRecord& record) {
   Json chunk = FormatChunkEnvelope(model, record);

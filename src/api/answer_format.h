@@ -19,6 +19,9 @@ std::optional<ApiError> FindOutcomeError(const coordinator::RequestRecord& recor
 // Returns the stream chunk that has `choice`, from ChoiceFormatter::FormatDelta.
 Json FormatChunk(const coordinator::ServedModel& model, const coordinator::RequestRecord& record,
                  Json choice);
+// Returns a chunk without tokens. It has no role, because clients concatenate repeated roles.
+Json FormatEmptyChunk(const coordinator::ServedModel& model,
+                      const coordinator::RequestRecord& record);
 Json FormatUsageChunk(const coordinator::ServedModel& model,
                       const coordinator::RequestRecord& record);
 

@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "base/json.h"
+#include "base/json_lines.h"
 #include "base/program.h"
 #include "cli/command.h"
 #include "model/model.h"
@@ -49,7 +50,7 @@ Status TokenizeRequests(const TokenizeOptions& options) {
     const Status& status = request.GetStatus();
     const Json output = status.IsOk() ? DescribePrompt(codec, *request)
                                       : Json{{"error", {{"message", status.GetMessage()}}}};
-    std::cout << FormatJson(output) << std::endl;
+    std::cout << EscapeLineSeparators(FormatJson(output)) << std::endl;
     if (first_error.IsOk()) first_error = status.AddContext(fmt::format("line {}", line_number));
   }
   CODEDLM_RETURN_IF_ERROR(CheckStandardInput());
