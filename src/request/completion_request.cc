@@ -71,6 +71,14 @@ Result<sampling::ResponseOptions> ReadResponseOptions(ParameterReader& reader, b
   return response;
 }
 
+std::string ReadEndUser(ParameterReader& reader) {
+  Json members;
+  for (const char* name : {"user", "safety_identifier", "cache_salt"}) {
+    if (const Json& value = reader.ReadValue(name); !value.is_null()) members[name] = value;
+  }
+  return members.is_null() ? "" : FormatJson(members);
+}
+
 // Returns nullopt if no limit is given, and -1 for as many tokens as the context leaves.
 Result<std::optional<int64_t>> ReadMaxTokens(ParameterReader& reader) {
   std::optional<int64_t> limit;
@@ -146,7 +154,7 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body,
   if (const Json& model = reader.ReadValue("model"); !model.is_null() && !model.is_string()) {
     return MakeParameterError("model", "a string", model);
   }
-  CompletionRequest request;
+  CompletionRequest request{.end_user = ReadEndUser(reader)};
   CODEDLM_ASSIGN_OR_RETURN(request.parameters,
                            ReadInferenceParameters(reader, codec, is_chat, options.default_seed));
   CODEDLM_ASSIGN_OR_RETURN(request.response, ReadResponseOptions(reader, is_chat));

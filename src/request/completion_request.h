@@ -22,6 +22,9 @@ struct CompletionRequest {
   sampling::ResponseOptions response;
   // Whether the client left max_token_count to the server, which may then lower it further.
   bool has_flexible_limit = false;
+  // The members of the body that tell apart the end users of one API key, as a JSON object. Empty
+  // if it has none.
+  std::string end_user;
 };
 
 enum class RequestKind {
