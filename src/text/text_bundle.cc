@@ -232,6 +232,16 @@ Status AppendLeadingTokens(const Json& processor, std::vector<TokenId>& tokens) 
   return {};
 }
 
+// In `transformers` 4, the Llama and GPT-NeoX tokenizer classes replace the post-processor of
+// tokenizer.json with one that follows "add_bos_token". Other classes ignore that key.
+bool OverridesPostProcessor(const Json& config) {
+  const Json& class_name = GetMember(config, "tokenizer_class");
+  const std::string name = class_name.is_string() ? class_name : "Llama";
+  return GetMember(config, "add_bos_token").is_boolean() &&
+         (name.starts_with("Llama") || name.starts_with("CodeLlama") ||
+          name.starts_with("GPTNeoX"));
+}
+
 Result<std::vector<TokenId>> ReadConfiguredEndTokens(const fs::path& directory) {
   for (const char* name : {"generation_config.json", "config.json"}) {
     CODEDLM_ASSIGN_OR_RETURN(const Json config, ReadOptionalJsonFile(directory / name));
@@ -263,15 +273,17 @@ Result<TextBundle> ReadSourceDirectory(const fs::path& directory) {
   CODEDLM_ASSIGN_OR_RETURN(bundle.special_tokens,
                            ReadSpecialTokens(directory, config, bundle.tokenizer));
   CODEDLM_ASSIGN_OR_RETURN(bundle.end_tokens, ReadConfiguredEndTokens(directory));
-  if (fs::exists(directory / "tokenizer.json")) {
+  const bool has_tokenizer_json = fs::exists(directory / "tokenizer.json");
+  // The defaults of the Llama tokenizer class.
+  if (!has_tokenizer_json)
+    bundle.special_tokens.insert({{"bos_token", "<s>"}, {"eos_token", "</s>"}});
+  if (has_tokenizer_json && !OverridesPostProcessor(config)) {
     CODEDLM_RETURN_IF_ERROR(
         AppendLeadingTokens(GetMember(bundle.tokenizer, "post_processor"), bundle.leading_tokens));
-  } else {
-    // The defaults of the Llama tokenizer class.
-    bundle.special_tokens.insert({{"bos_token", "<s>"}, {"eos_token", "</s>"}});
-    if (GetMember(config, "add_bos_token") != false) {
-      CODEDLM_RETURN_IF_ERROR(AppendSpecialToken(bundle, "bos_token", bundle.leading_tokens));
-    }
+  } else if (GetMember(config, "add_bos_token") != false) {
+    // That class also has a default for a start token that the configuration does not name.
+    if (!config.contains("bos_token")) bundle.special_tokens.emplace("bos_token", "<s>");
+    CODEDLM_RETURN_IF_ERROR(AppendSpecialToken(bundle, "bos_token", bundle.leading_tokens));
   }
   CODEDLM_RETURN_IF_ERROR(AppendSpecialToken(bundle, "eos_token", bundle.end_tokens));
   AppendNamedSpecialTokens(config, bundle.tokenizer);

@@ -15,6 +15,8 @@ from tokenizer_support import (
 from tokenizers import AddedToken, Tokenizer, pre_tokenizers
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
+from load_tool.station import get_binary_path, run_command
+
 FAMILIES = ["llama2", "llama3", "mistral", "phi4", "qwen", "smollm2"]
 
 
@@ -272,3 +274,34 @@ def test_published_smollm2_files_match_hugging_face():
         chats, add_generation_prompt=True, return_dict=True
     )
     assert [output["token_ids"] for output in outputs] == expected["input_ids"]
+
+
+@pytest.mark.parametrize("has_template", [False, True])
+@pytest.mark.parametrize(
+    ("config", "adds_start_token"),
+    [
+        ({"tokenizer_class": "LlamaTokenizerFast", "add_bos_token": True}, True),
+        ({"tokenizer_class": "LlamaTokenizer", "add_bos_token": False}, False),
+        ({"add_bos_token": True, "bos_token": {"content": "<s>"}}, True),
+        ({"tokenizer_class": "LlamaTokenizer"}, None),
+        ({"tokenizer_class": "PreTrainedTokenizerFast", "add_bos_token": False}, None),
+    ],
+)
+def test_add_bos_token_overrides_the_template(tmp_path, has_template, config, adds_start_token):
+    """The expected values are those of transformers 4. None leaves the choice to the template."""
+    tokenizer = build_tokenizer("llama3" if has_template else "smollm2")
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps(config))
+    has_start_token = has_template if adds_start_token is None else adds_start_token
+    start_tokens = [tokenizer.token_to_id("<s>")] if has_start_token else []
+    (output,) = tokenize_requests(tmp_path, [{"prompt": "Oats"}])
+    text_tokens = tokenizer.encode("Oats", add_special_tokens=False).ids
+    assert output["token_ids"] == start_tokens + text_tokens
+
+
+def test_output_line_has_no_unicode_line_separator(tmp_path):
+    build_tokenizer("smollm2").save(str(tmp_path / "tokenizer.json"))
+    text = "a\u0085b\u2028c\u2029d"
+    command = (get_binary_path(), "model", "tokenize", "--source", tmp_path)
+    (line,) = run_command(*command, input_text=json.dumps({"prompt": text})).splitlines()
+    assert json.loads(line)["text"] == text
