@@ -57,18 +57,11 @@ void PrintLoss(std::string_view subject, std::string_view text_kind,
 }
 
 void PrintImportLoss(const model::ImportLoss& loss) {
-  constexpr double kMaxExpectedDivergence = 0.1;
-  const double float_divergence = loss.against_float.GetDivergence();
-  const double width_divergence =
-      loss.against_eight_bits ? loss.against_eight_bits->GetDivergence() : 0;
-  if (float_divergence > kMaxExpectedDivergence) {
-    fmt::print(stderr,
-               "warning: the KL divergence from the float model is above {} nats even at 8 bits; "
-               "this model does not fit the 8-bit activations, which every --weight-bits uses\n",
-               kMaxExpectedDivergence);
-  } else if (float_divergence + width_divergence > kMaxExpectedDivergence) {
+  if (loss.against_eight_bits &&
+      loss.against_float.GetDivergence() + loss.against_eight_bits->GetDivergence() >
+          model::kMaxExpectedDivergence) {
     fmt::print(stderr, "warning: the KL divergence is above {} nats; --weight-bits 8 loses less\n",
-               kMaxExpectedDivergence);
+               model::kMaxExpectedDivergence);
   }
   PrintLoss("of the 8-bit model against the float model", "built-in", loss.against_float);
   if (loss.against_eight_bits)
@@ -93,6 +86,11 @@ CommandRegistration::Action DefineImport(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--calibration-file", options->calibration_path,
                      "UTF-8 text to calibrate on; default: text that the model samples");
+  command
+      .add_option("--max-divergence", options->max_divergence,
+                  "Fail if the 8-bit model's KL divergence from the float model exceeds these nats")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
   command.add_option("--name", options->name, "Model name in the API; default: from the source");
   command.add_option("--output", options->output_directory, "Model directory to write")->required();
   return [options] { return RunImport(*options); };

@@ -3,7 +3,9 @@
 from pathlib import Path
 
 import pytest
+import torch
 from huggingface_hub import snapshot_download
+from peft import LoraConfig, get_peft_model
 
 from model_import.checkpoints import (
     CASES,
@@ -35,6 +37,40 @@ def test_recording_and_logits_match_transformers(tmp_path, case):
     )
     expected = compute_logits(model, PROMPT).numpy() * 65536
     assert compute_rms_difference(response["logits"], expected) / 65536 < TOLERANCES[8]
+
+
+@pytest.mark.parametrize("case", ["llama", "llama_dynamic_tied", "phi3", "qwen2"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"use_rslora": True, "fan_in_fan_out": True, "lora_alpha": 4},
+        {"rank_pattern": {"down_proj": 2}, "alpha_pattern": {r"layers\.1\..*": 16}},
+        {"bias": "all", "layers_to_transform": [1], "target_modules": ["o_proj", "down_proj"]},
+        {"target_modules": ["embed_tokens", "o_proj"]},
+        {"target_modules": ["lm_head"]},
+        {"target_modules": ["embed_tokens", "o_proj"], "ensure_weight_tying": True},
+        {"modules_to_save": ["embed_tokens", "norm"]},
+        {"modules_to_save": ["lm_head"]},
+        {"modules_to_save": ["embed_tokens"], "ensure_weight_tying": True},
+    ],
+    ids=str,
+)
+def test_adapter_logits_match_peft(tmp_path, case, options):
+    source = write_checkpoint(tmp_path / "source", CASES[case])
+    torch.manual_seed(1)
+    config = LoraConfig(**{"r": 4, "target_modules": "all-linear"} | options)
+    model = get_peft_model(load_model(source), config).eval()
+    base_logits = compute_logits(model, PROMPT)
+    for parameter in model.parameters():
+        if parameter.requires_grad:
+            parameter.data += torch.randn_like(parameter) / 15
+    model.save_pretrained(source)
+    (response,) = run_reference(
+        import_model(source, tmp_path / "output", "--weight-bits=8"), [PROMPT], "--logits"
+    )
+    expected = compute_logits(model, PROMPT)
+    error = compute_rms_difference(response["logits"], expected * 65536) / 65536
+    assert error < min(TOLERANCES[8], compute_rms_difference(base_logits, expected) / 3)
 
 
 def test_real_model_perplexity_is_near_that_of_float():

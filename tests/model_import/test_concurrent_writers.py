@@ -14,8 +14,8 @@ from model_import.checkpoints import import_model, write_checkpoint
 def test_second_writer_is_refused_and_changes_no_file(tmp_path, bits):
     source = write_checkpoint(tmp_path / "source")
     output = import_model(source, tmp_path / "output", "--weight-bits=8")
-    (output / "calibration.partial").mkdir()
-    for name in ("model.bin.partial", "calibration.partial/model.bin.partial"):
+    (output / "import.partial").mkdir()
+    for name in ("model.bin.partial", "import.partial/model.bin.partial"):
         (output / name).write_text("output of the first import")
 
     def read_files():

@@ -82,11 +82,23 @@ def test_output_does_not_depend_on_files_encoding_or_thread_count(tmp_path):
         (CASES["qwen2"], 256),
         (CASES["qwen2"] | {"use_sliding_window": True}, 8),
         (CASES["qwen3"] | {"max_position_embeddings": 32}, 256),
+        (CASES["llama_rope_linear"], 1024),
+        (CASES["llama_rope_linear"] | {"max_sequence_length": 512}, 512),
+        (CASES["llama_rope_linear"] | {"original_max_position_embeddings": 64}, 256),
+        (CASES["llama_dynamic_tied"], 256),
         ({"max_position_embeddings": 1_000_000}, 131072),
     ],
 )
 def test_context_is_limited_to_what_is_exact(tmp_path, changes, context_length):
     result = run_import(write_checkpoint(tmp_path / "source", changes), tmp_path / "output")
+    assert f"context of {context_length} tokens" in result.stdout
+
+
+@pytest.mark.parametrize(("stated_length", "context_length"), [(64, 256), (256, 256), (1e30, 1024)])
+def test_linear_scaling_stays_within_the_tokenizers_length(tmp_path, stated_length, context_length):
+    source = write_checkpoint(tmp_path / "source", CASES["llama_rope_linear"])
+    (source / "tokenizer_config.json").write_text(json.dumps({"model_max_length": stated_length}))
+    result = run_import(source, tmp_path / "output", "--weight-bits=8")
     assert f"context of {context_length} tokens" in result.stdout
 
 

@@ -1,6 +1,7 @@
 """`codedlm model import` refuses unsupported and damaged input by name, and loses nothing."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
@@ -42,6 +43,12 @@ def assert_refused(source_directory, *expected_parts):
         ({"num_attention_heads": 0}, "num_attention_heads 0"),
         ({"hidden_size": 96.5}, "hidden_size 96.5"),
         ({"num_hidden_layers": 10**9}, "layer_count is 1000000000"),
+        ({"is_causal": False}, "is_causal false"),
+        ({"attention_chunk_size": 8}, "attention_chunk_size 8"),
+        ({"layer_types": ["full_attention", "chunked_attention"]}, "chunked_attention"),
+        ({"per_layer_config": {"1": {"rms_norm_eps": 1e-4}}}, "per_layer_config"),
+        ({"transformers_weights": "other.safetensors"}, "transformers_weights"),
+        ({"auto_map": {"AutoModelForCausalLM": "own.LlamaForCausalLM"}}, "own.LlamaForCausalLM"),
         ({"rms_norm_eps": 0.1}, "rms_norm_eps 0.1"),
     ],
 )
@@ -122,11 +129,54 @@ def test_dangling_link(tmp_path, file_name):
     assert_refused(source, f"{file_name} is a dangling symbolic link to ../../blobs/0123", "cp -rL")
 
 
-def test_unused_pointer_and_gguf_files_are_ignored(tmp_path):
+@pytest.mark.parametrize(
+    ("file_count", "file_name"),
+    [
+        (2, "model.safetensors"),
+        (2, "part-2.safetensors"),
+        (1, "model-00001-of-00002.safetensors"),
+        (1, "model (1).safetensors"),
+        (1, "adapter_model.bin"),
+        (1, "trainable_params.bin"),
+    ],
+)
+def test_unread_weight_file(tmp_path, file_count, file_name):
+    source = write_checkpoint(tmp_path / "source", file_count=file_count)
+    shutil.copy(write_checkpoint(tmp_path / "other") / "model.safetensors", source / file_name)
+    assert_refused(source, "ambiguous", f"{file_name} is not part of")
+
+
+@pytest.mark.parametrize(
+    "config", [{"num_beams": 4}, {"suppress_tokens": [5]}, {"no_repeat_ngram_size": 3}]
+)
+def test_unsupported_decoding_rule(tmp_path, config):
     source = write_checkpoint(tmp_path / "source")
-    (source / "training_args.bin").write_text("version https://git-lfs")
-    (source / "model.gguf").write_text("GGUF")
-    import_model(source, tmp_path / "output", "--weight-bits=8")
+    (source / "generation_config.json").write_text(json.dumps(config))
+    assert_refused(source, "generation_config.json", *config)
+
+
+def test_other_files_and_keys_of_a_hub_repository_do_not_change_the_model(tmp_path):
+    expected = import_model(write_checkpoint(tmp_path / "a/model"), tmp_path / "expected")
+    changes = {
+        "auto_map": {"AutoTokenizer": ["tokenization.Tokenizer", None]},
+        "layer_types": ["full_attention"] * 2,
+        "pruned_heads": {},
+        "transformers.js_config": {"kv_cache_dtype": {"fp16": "float16"}},
+        "unsloth_fixed": True,
+    }
+    source = write_checkpoint(tmp_path / "b/model", changes)
+    neutral_rules = {"num_beams": 1, "typical_p": 1.0, "min_length": 0, "bad_words_ids": None}
+    (source / "generation_config.json").write_text(json.dumps(neutral_rules))
+    index = {"weight_map": {"lm_head.weight": "model.safetensors"}}
+    (source / "model.safetensors.index.json").write_text(json.dumps(index))
+    (source / "checkpoint-500").mkdir()
+    for name in (
+        *("training_args.bin", "pytorch_model.bin", "optimizer.pt", "model.gguf"),
+        *("consolidated.safetensors", "._model.safetensors", "checkpoint-500/model.safetensors"),
+    ):
+        (source / name).write_text("" if name.startswith(".") else "version https://git-lfs")
+    actual = import_model(source, tmp_path / "actual")
+    assert (actual / "model.bin").read_bytes() == (expected / "model.bin").read_bytes()
 
 
 def test_failed_import_keeps_the_previous_model(tmp_path):

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/json.h"
+#include "model/import/lora_adapter.h"
 
 namespace codedlm::model {
 namespace {
@@ -103,18 +104,21 @@ SourceLayer TakeLayer(const SourceConfig& source, uint32_t index, TensorSelector
 
 }  // namespace
 
-Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory,
+Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory, const WeightFiles& files,
                                   const SourceConfig& config) {
-  CODEDLM_ASSIGN_OR_RETURN(SourceTensors tensors, OpenSourceTensors(directory));
+  CODEDLM_ASSIGN_OR_RETURN(SourceTensors tensors, OpenSourceTensors(directory, files.base_names));
+  if (files.has_adapter) {
+    CODEDLM_RETURN_IF_ERROR(ApplyLoraAdapter(directory, config.has_tied_embeddings, tensors));
+  }
   TensorSelector selector(std::move(tensors));
   const ModelConfig& model = config.model;
   const std::vector<uint64_t> embedding_shape = {model.vocabulary_size, model.hidden_size};
-  const std::string head_name = "lm_head.weight";
-  Checkpoint checkpoint;
-  checkpoint.embeddings = selector.TakeTensor("model.embed_tokens.weight", embedding_shape);
-  checkpoint.language_model_head = config.has_tied_embeddings && !selector.HasTensor(head_name)
-                                       ? checkpoint.embeddings
-                                       : selector.TakeTensor(head_name, embedding_shape);
+  Checkpoint checkpoint{.has_adapter = files.has_adapter};
+  checkpoint.embeddings = selector.TakeTensor(kEmbeddingsName, embedding_shape);
+  checkpoint.language_model_head =
+      config.has_tied_embeddings && !selector.HasTensor(kLanguageModelHeadName)
+          ? checkpoint.embeddings
+          : selector.TakeTensor(kLanguageModelHeadName, embedding_shape);
   checkpoint.final_norm = selector.TakeVector("model.norm.weight", model.hidden_size);
   for (uint32_t index = 0; index < model.layer_count; ++index) {
     checkpoint.layers.push_back(TakeLayer(config, index, selector));

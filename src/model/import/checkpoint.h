@@ -6,8 +6,12 @@
 #include "base/status.h"
 #include "model/import/safetensors_reader.h"
 #include "model/import/source_config.h"
+#include "model/import/weight_files.h"
 
 namespace codedlm::model {
+
+inline constexpr const char* kEmbeddingsName = "model.embed_tokens.weight";
+inline constexpr const char* kLanguageModelHeadName = "lm_head.weight";
 
 // Vectors that the configuration does not have are empty.
 struct SourceLayer {
@@ -23,10 +27,11 @@ struct Checkpoint {
   SourceTensor language_model_head;
   std::vector<float> final_norm;
   std::vector<SourceLayer> layers;
+  bool has_adapter = false;
 };
 
-// A missing, misshapen or unknown tensor is an error that names it.
-Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory,
+// Applies any adapter of `files`. A missing, misshapen or unknown tensor is an error that names it.
+Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory, const WeightFiles& files,
                                   const SourceConfig& config);
 
 }  // namespace codedlm::model

@@ -6,6 +6,7 @@
 #include "model/default_precision.h"
 #include "model/import/calibration_text.h"
 #include "model/import/float_reference.h"
+#include "model/import/generation_config.h"
 #include "model/import/precision_selection.h"
 #include "model/import/source_directory.h"
 #include "model/import/tensor_importer.h"
@@ -31,6 +32,25 @@ double ComputeTotalCost(const ImportOptions& options) {
          2 * kEvaluationCost + kFloatComparisonCost;
 }
 
+// A directory for a model that is not yet, or never, the result. Is deleted with its content.
+class StagingDirectory {
+ public:
+  explicit StagingDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+  StagingDirectory(const StagingDirectory&) = delete;
+  StagingDirectory& operator=(const StagingDirectory&) = delete;
+  ~StagingDirectory() {
+    std::error_code error;
+    std::filesystem::remove_all(path_, error);
+  }
+
+  const std::filesystem::path& GetPath() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+constexpr std::string_view kStagingDirectoryName = "import.partial";
+
 class Importer {
  public:
   Importer(const ImportOptions& options, SourceConfig config, Checkpoint checkpoint, Bytes bundle,
@@ -51,6 +71,7 @@ class Importer {
       progress_.ReportMessage(fmt::format("warning: chat requests will be refused: {}",
                                           codec.GetChatSupport().GetMessage()));
     }
+    if (checkpoint_.has_adapter) progress_.ReportMessage("merging the directory's LoRA adapter");
     if (!options_.calibration_path.empty()) {
       Result<CalibrationText> text =
           ReadCalibrationText(options_.calibration_path, codec, config_.model.context_length);
@@ -64,12 +85,14 @@ class Importer {
     if (options_.weight_bits != 8) CODEDLM_RETURN_IF_ERROR(CalibrateModel(codec));
     progress_.BeginPhase(fmt::format("converting to {} bits", options_.weight_bits),
                          kConversionCost);
-    CODEDLM_RETURN_IF_ERROR(WriteModel(config_, options_.output_directory));
+    const StagingDirectory staging(options_.output_directory / kStagingDirectoryName);
+    CODEDLM_RETURN_IF_ERROR(WriteModel(config_, staging.GetPath()));
     calibrations_.clear();
-    CODEDLM_ASSIGN_OR_RETURN(const auto runner,
-                             BatchRunner::Open(options_.output_directory, pool_));
+    CODEDLM_ASSIGN_OR_RETURN(const auto runner, BatchRunner::Open(staging.GetPath(), pool_));
     CODEDLM_RETURN_IF_ERROR(options_.weight_bits == 8 ? CompareWithFloatModel(*runner)
                                                       : MeasureLoss(*runner));
+    CODEDLM_RETURN_IF_ERROR(RenameDurably(staging.GetPath() / kModelFileName,
+                                          options_.output_directory / kModelFileName));
     return std::move(loss_);
   }
 
@@ -90,13 +113,9 @@ class Importer {
     progress_.BeginPhase("converting to 8 bits for calibration", kEightBitConversionCost);
     SourceConfig config = config_;
     SetDefaultPrecision(8, config.model);
-    const std::filesystem::path directory = options_.output_directory / "calibration.partial";
-    const Status status = WriteModel(config, directory);
-    Result<std::unique_ptr<BatchRunner>> runner =
-        status.IsOk() ? BatchRunner::Open(directory, pool_) : status;
-    std::error_code error;
-    std::filesystem::remove_all(directory, error);
-    return runner;
+    const StagingDirectory staging(options_.output_directory / kStagingDirectoryName);
+    CODEDLM_RETURN_IF_ERROR(WriteModel(config, staging.GetPath()));
+    return BatchRunner::Open(staging.GetPath(), pool_);
   }
 
   Status CalibrateModel(const text::TextCodec& codec) {
@@ -131,7 +150,14 @@ class Importer {
         ComputeFloatLogits(config_, checkpoint_, comparison_tokens_, pool_, progress_));
     CODEDLM_RETURN_IF_ERROR(runner.RunSequences({comparison_tokens_}));
     loss_.against_float.AddSequence(comparison_tokens_, float_logits, runner.GetLogits(0), pool_);
-    return {};
+    const double divergence = loss_.against_float.GetDivergence();
+    if (divergence <= options_.max_divergence) return {};
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the 8-bit model has a KL divergence of {:.4f} nats from the float model, above "
+        "--max-divergence {}; this model does not fit the 8-bit activations, which "
+        "every --weight-bits uses",
+        divergence, options_.max_divergence);
   }
 
   Status MeasureLoss(BatchRunner& runner) {
@@ -182,9 +208,13 @@ Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
                      "--weight-bits 8 uses no calibration; remove --calibration-file");
   }
   CODEDLM_RETURN_IF_ERROR(CheckSourceDirectory(options.source_directory));
+  // Precedes config.json, which a directory with only an adapter lacks.
+  CODEDLM_ASSIGN_OR_RETURN(const WeightFiles files, ListWeightFiles(options.source_directory));
+  CODEDLM_RETURN_IF_ERROR(CheckGenerationConfig(options.source_directory));
   CODEDLM_ASSIGN_OR_RETURN(SourceConfig config,
                            ReadSourceConfig(options.source_directory, options.weight_bits));
-  CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint, OpenCheckpoint(options.source_directory, config));
+  CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                           OpenCheckpoint(options.source_directory, files, config));
   CODEDLM_ASSIGN_OR_RETURN(Bytes bundle, text::ImportTextBundle(options.source_directory));
   return Importer(options, std::move(config), std::move(checkpoint), std::move(bundle), pool)
       .ImportModel();

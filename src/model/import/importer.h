@@ -12,11 +12,15 @@
 
 namespace codedlm::model {
 
+inline constexpr double kMaxExpectedDivergence = 0.1;
+
 struct ImportOptions {
   std::filesystem::path source_directory;
   std::filesystem::path output_directory;
   std::string name;          // Empty selects GetDefaultModelName.
   uint32_t weight_bits = 5;  // 4, 5 or 8.
+  // The import fails if the 8-bit model's KL divergence from the float model exceeds this, in nats.
+  double max_divergence = kMaxExpectedDivergence;
   // A text file. Empty lets the model sample its own calibration text.
   std::filesystem::path calibration_path;
   // Optional. Receives lines for the user: progress and warnings.
@@ -33,7 +37,7 @@ struct ImportLoss {
 std::string GetDefaultModelName(const std::filesystem::path& source_directory);
 
 // Converts a Hugging Face safetensors directory (docs/guide/model-import.md). The output directory
-// keeps any model that it held until the new one is complete.
+// keeps any model that it held until the new one is complete and has passed its comparisons.
 Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool);
 
 }  // namespace codedlm::model

@@ -6,7 +6,7 @@
 
 namespace codedlm::model {
 
-Result<Json> ReadJsonFile(const std::filesystem::path& path) {
+Result<Bytes> ReadJsonText(const std::filesystem::path& path) {
   CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForReading(path));
   CODEDLM_ASSIGN_OR_RETURN(const uint64_t size, file.GetSize());
   if (size > kMaxJsonFileSize) {
@@ -15,9 +15,18 @@ Result<Json> ReadJsonFile(const std::filesystem::path& path) {
   }
   Bytes text(size);
   CODEDLM_RETURN_IF_ERROR(file.ReadBytes(0, text));
+  return text;
+}
+
+Result<Json> ReadJsonFile(const std::filesystem::path& path) {
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes text, ReadJsonText(path));
   Result<Json> object = ParseJsonObject(ViewText(text));
   CODEDLM_RETURN_IF_ERROR(object.GetStatus().AddContext(path.string()));
   return object;
+}
+
+bool IsSet(const Json& value) {
+  return !value.empty() && value != false && value != 0 && value != Json("");
 }
 
 Status MakeUnsupportedError(const Json& object, std::string_view key, std::string_view expected) {

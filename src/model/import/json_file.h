@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "base/json.h"
 #include "base/status.h"
 
@@ -14,7 +15,12 @@ namespace codedlm::model {
 
 inline constexpr uint64_t kMaxJsonFileSize = 16 << 20;
 
+// Both refuse a file above kMaxJsonFileSize.
+Result<Bytes> ReadJsonText(const std::filesystem::path& path);
 Result<Json> ReadJsonFile(const std::filesystem::path& path);
+
+// Returns false for null, false, 0, and an empty string, array or object.
+bool IsSet(const Json& value);
 
 // `expected` completes the sentence "expected ...".
 Status MakeUnsupportedError(const Json& object, std::string_view key, std::string_view expected);

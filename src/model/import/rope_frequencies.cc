@@ -104,7 +104,8 @@ Result<RopeParameters> ParseRopeParameters(const Json& rope, bool is_scaled,
 }  // namespace
 
 Result<RopeSettings> ParseRopeSettings(const Json& config, uint32_t head_size,
-                                       uint32_t max_position_count) {
+                                       uint32_t max_position_count,
+                                       std::optional<double> stated_length) {
   CODEDLM_ASSIGN_OR_RETURN(const Json rope, CollectRopeKeys(config));
   const Json& type = GetMember(rope, "rope_type");
   const bool is_scaled = type == "linear" || type == "llama3" || type == "yarn";
@@ -118,6 +119,13 @@ Result<RopeSettings> ParseRopeSettings(const Json& config, uint32_t head_size,
                            ParseRopeParameters(rope, is_scaled, max_position_count));
   RopeSettings settings = {.context_length = static_cast<double>(max_position_count)};
   InterpolationWeights weights(head_size / 2, type == "linear" ? 1 : 0);
+  if (type == "linear") {
+    // max_position_embeddings is the length before the scaling in some checkpoints, and the length
+    // after it in others. Those state their length again, so that the factor does not apply twice.
+    const double scaled_length = parameters.original_context_length * parameters.factor;
+    settings.context_length = std::max(
+        settings.context_length, std::min(scaled_length, stated_length.value_or(scaled_length)));
+  }
   if (type == "llama3") CODEDLM_RETURN_IF_ERROR(ApplyLlama3Scaling(rope, parameters, weights));
   if (type == "yarn")
     CODEDLM_RETURN_IF_ERROR(ApplyYarnScaling(rope, parameters, weights, settings));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/json.h"
@@ -15,7 +16,9 @@ struct RopeSettings {
 };
 
 // Reads the RoPE keys of a Hugging Face config.json, in the forms of transformers 4 and 5.
+// `stated_length` is the context length that another key of the checkpoint states.
 Result<RopeSettings> ParseRopeSettings(const Json& config, uint32_t head_size,
-                                       uint32_t max_position_count);
+                                       uint32_t max_position_count,
+                                       std::optional<double> stated_length);
 
 }  // namespace codedlm::model

@@ -3,16 +3,12 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <set>
 
 #include "kernels/instruction_set.h"
 #include "model/import/json_file.h"
 
 namespace codedlm::model {
 namespace {
-
-constexpr std::string_view kSingleFileName = "model.safetensors";
-constexpr std::string_view kIndexFileName = "model.safetensors.index.json";
 
 size_t GetElementSize(SourceTensor::Type type) {
   return type == SourceTensor::Type::kFloat32 ? 4 : 2;
@@ -101,32 +97,20 @@ Status AddFileTensors(const std::shared_ptr<const File>& file, SourceTensors& te
   return {};
 }
 
-Result<std::set<std::string>> ListFileNames(const std::filesystem::path& directory) {
-  std::error_code error;
-  if (std::filesystem::exists(directory / kSingleFileName, error)) {
-    return std::set{std::string(kSingleFileName)};
-  }
-  const std::filesystem::path index_path = directory / kIndexFileName;
-  if (!std::filesystem::exists(index_path, error)) {
-    return MakeError(StatusCode::kNotFound,
-                     "{} has neither {} nor {}; download the model's safetensors files, since "
-                     "PyTorch checkpoints are not supported",
-                     directory.string(), kSingleFileName, kIndexFileName);
-  }
-  CODEDLM_ASSIGN_OR_RETURN(const Json index, ReadJsonFile(index_path));
-  std::set<std::string> names;
-  for (const Json& name : GetMember(index, "weight_map")) {
-    if (!name.is_string() || name.get<std::string>().find('/') != std::string::npos) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "{}: weight_map value {} is not a file name within the directory",
-                       index_path.string(), AbbreviateJson(name));
-    }
-    names.insert(name.get<std::string>());
-  }
-  return names;
-}
-
 }  // namespace
+
+void LowRankUpdate::AddRows(uint64_t first_row, std::span<float> rows) const {
+  const size_t column_count = right.size() / rank;
+  for (size_t offset = 0, row = first_row; offset < rows.size(); offset += column_count, ++row) {
+    for (size_t index = 0; index < rank; ++index) {
+      kernels::RunVectorized([column_count, output = &rows[offset],
+                              factor = left[row * rank + index],
+                              input = &right[index * column_count]] {
+        for (size_t i = 0; i < column_count; ++i) output[i] += factor * input[i];
+      });
+    }
+  }
+}
 
 Status SourceTensor::ReadValues(uint64_t first_element, std::span<float> output) const {
   const size_t element_size = GetElementSize(type);
@@ -135,16 +119,19 @@ Status SourceTensor::ReadValues(uint64_t first_element, std::span<float> output)
                                        : reinterpret_cast<uint8_t*>(storage.data());
   CODEDLM_RETURN_IF_ERROR(file->ReadBytes(offset + first_element * element_size,
                                           {bytes, output.size() * element_size}));
-  const uint32_t invalid_count = kernels::RunVectorized(
+  kernels::RunVectorized(
       [output, halves = std::span(storage), is_float16 = type == Type::kFloat16] {
         for (size_t i = 0; i < halves.size(); ++i) {
           output[i] = is_float16 ? ConvertFloat16(halves[i])
                                  : std::bit_cast<float>(uint32_t{halves[i]} << 16);
         }
-        uint32_t count = 0;
-        for (const float value : output) count += static_cast<uint32_t>(!IsInRange(value));
-        return count;
       });
+  if (update) update->AddRows(first_update_row + first_element / shape[1], output);
+  const uint32_t invalid_count = kernels::RunVectorized([output] {
+    uint32_t count = 0;
+    for (const float value : output) count += static_cast<uint32_t>(!IsInRange(value));
+    return count;
+  });
   if (invalid_count == 0) return {};
   return MakeError(StatusCode::kInvalidArgument,
                    "tensor {} contains {}; expected finite values of magnitude at most {}", name,
@@ -155,11 +142,12 @@ SourceTensor SourceTensor::SliceRows(uint64_t first_row, uint64_t row_count) con
   SourceTensor slice = *this;
   slice.offset += first_row * shape[1] * GetElementSize(type);
   slice.shape[0] = row_count;
+  slice.first_update_row += first_row;
   return slice;
 }
 
-Result<SourceTensors> OpenSourceTensors(const std::filesystem::path& directory) {
-  CODEDLM_ASSIGN_OR_RETURN(const std::set<std::string> names, ListFileNames(directory));
+Result<SourceTensors> OpenSourceTensors(const std::filesystem::path& directory,
+                                        const std::set<std::string>& names) {
   SourceTensors tensors;
   for (const std::string& name : names) {
     CODEDLM_ASSIGN_OR_RETURN(File file, File::OpenForReading(directory / name));

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,6 +14,16 @@
 
 namespace codedlm::model {
 
+// The matrix product `left` x `right`.
+struct LowRankUpdate {
+  // Adds its rows from `first_row` to `rows`, which holds whole rows.
+  void AddRows(uint64_t first_row, std::span<float> rows) const;
+
+  size_t rank = 0;
+  std::vector<float> left;   // [row][rank]
+  std::vector<float> right;  // [rank][column]
+};
+
 // One tensor of a safetensors file. Cheap to copy, and thread-safe.
 struct SourceTensor {
   enum class Type { kBfloat16, kFloat16, kFloat32 };
@@ -20,7 +31,7 @@ struct SourceTensor {
   static constexpr float kMaxMagnitude = 1e6F;
 
   // Converts output.size() elements from `first_element`, which must exist. A value that is not
-  // finite or is above kMaxMagnitude is an error.
+  // finite or is above kMaxMagnitude is an error. With `update`, the elements must be whole rows.
   Status ReadValues(uint64_t first_element, std::span<float> output) const;
   // Returns the rows of a matrix from `first_row` as a matrix. They must exist.
   SourceTensor SliceRows(uint64_t first_row, uint64_t row_count) const;
@@ -30,12 +41,14 @@ struct SourceTensor {
   Type type = Type::kFloat32;
   std::shared_ptr<const File> file;
   uint64_t offset = 0;
+  std::shared_ptr<const LowRankUpdate> update;  // Optional. Is added to the file's matrix.
+  uint64_t first_update_row = 0;
 };
 
 using SourceTensors = std::map<std::string, SourceTensor>;
 
-// Reads and validates the headers of `directory`'s model.safetensors, or else of the files that its
-// model.safetensors.index.json names.
-Result<SourceTensors> OpenSourceTensors(const std::filesystem::path& directory);
+// Reads and validates the headers of the files `names` in `directory`.
+Result<SourceTensors> OpenSourceTensors(const std::filesystem::path& directory,
+                                        const std::set<std::string>& names);
 
 }  // namespace codedlm::model

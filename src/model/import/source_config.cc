@@ -56,12 +56,38 @@ Status RefuseUnsupportedSettings(const Json& config) {
   if (!GetMember(config, "quantization_config").is_null()) {
     return MakeUnsupportedError(config, "quantization_config", "BF16, F16 or F32 weights");
   }
+  for (const std::string_view key :
+       {"attention_chunk_size", "per_layer_config", "pruned_heads", "transformers_weights"}) {
+    if (IsSet(GetMember(config, key))) return MakeUnsupportedError(config, key, "null");
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const bool is_causal, GetBoolean(config, "is_causal", true));
+  if (!is_causal) return MakeUnsupportedError(config, "is_causal", "true");
+  for (const Json& type : GetMember(config, "layer_types")) {
+    if (type != "full_attention" && type != "sliding_attention") {
+      return MakeUnsupportedError(config, "layer_types", "full_attention or sliding_attention");
+    }
+  }
   // attention_bias also adds a bias to the attention output.
   for (const std::string_view key : {"attention_bias", "mlp_bias", "rope_interleaved"}) {
     CODEDLM_ASSIGN_OR_RETURN(const bool is_set, GetBoolean(config, key, false));
     if (is_set) return MakeUnsupportedError(config, key, "false");
   }
   return {};
+}
+
+// A repository's own code can give any key a meaning. Phi-3's is a copy of the class in
+// transformers, which it predates.
+Status RefuseCustomCode(const Json& config) {
+  const Json& classes = GetMember(config, "auto_map");
+  const Json& model_class = GetMember(classes, "AutoModelForCausalLM");
+  if (model_class.is_null() || (model_class.is_string() && model_class.get<std::string>().ends_with(
+                                                               "modeling_phi3.Phi3ForCausalLM"))) {
+    return {};
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "auto_map names the custom code {}, which is not supported; remove auto_map if "
+                   "that code computes the same function as transformers",
+                   AbbreviateJson(model_class));
 }
 
 // Within its length, a sliding window equals full attention.
@@ -101,9 +127,21 @@ Result<ModelConfig> ParseDimensions(const Json& config, const Family& family) {
   return model;
 }
 
-Result<SourceConfig> ParseSourceConfig(const Json& config, uint32_t weight_bits) {
+// Returns the largest context length that the files state besides max_position_embeddings.
+std::optional<double> FindStatedLength(const Json& config, const Json& tokenizer_config) {
+  std::optional<double> length;
+  for (const Json& value : {GetMember(config, "max_sequence_length"),
+                            GetMember(tokenizer_config, "model_max_length")}) {
+    if (value.is_number()) length = std::max(length.value_or(0), value.get<double>());
+  }
+  return length;
+}
+
+Result<SourceConfig> ParseSourceConfig(const Json& config, const Json& tokenizer_config,
+                                       uint32_t weight_bits) {
   CODEDLM_ASSIGN_OR_RETURN(const Family family, FindFamily(config));
   CODEDLM_RETURN_IF_ERROR(RefuseUnsupportedSettings(config));
+  CODEDLM_RETURN_IF_ERROR(RefuseCustomCode(config));
   SourceConfig source = {.has_fused_matrices = family.has_fused_matrices};
   ModelConfig& model = source.model;
   CODEDLM_ASSIGN_OR_RETURN(model, ParseDimensions(config, family));
@@ -115,7 +153,8 @@ Result<SourceConfig> ParseSourceConfig(const Json& config, uint32_t weight_bits)
       const uint32_t max_position_count,
       GetPositiveInteger(config, "max_position_embeddings", family.default_max_position_count));
   CODEDLM_ASSIGN_OR_RETURN(source.rope,
-                           ParseRopeSettings(config, model.head_size, max_position_count));
+                           ParseRopeSettings(config, model.head_size, max_position_count,
+                                             FindStatedLength(config, tokenizer_config)));
   model.context_length =
       static_cast<uint32_t>(std::min<double>(model.context_length, source.rope.context_length));
   CODEDLM_RETURN_IF_ERROR(ValidateModelConfig(model));
@@ -130,7 +169,10 @@ Result<SourceConfig> ReadSourceConfig(const std::filesystem::path& directory,
                                       uint32_t weight_bits) {
   const std::filesystem::path path = directory / "config.json";
   CODEDLM_ASSIGN_OR_RETURN(const Json config, ReadJsonFile(path));
-  Result<SourceConfig> source = ParseSourceConfig(config, weight_bits);
+  // The import of the tokenizer reports errors of this optional file.
+  const Result<Json> tokenizer_config = ReadJsonFile(directory / "tokenizer_config.json");
+  Result<SourceConfig> source =
+      ParseSourceConfig(config, tokenizer_config.IsOk() ? *tokenizer_config : Json(), weight_bits);
   CODEDLM_RETURN_IF_ERROR(source.GetStatus().AddContext(path.string()));
   return source;
 }

@@ -16,12 +16,7 @@ constexpr size_t kMaxListedSnapshotCount = 5;
 
 // Returns the sorted entries, or nothing if `directory` cannot be listed.
 std::vector<fs::path> ListEntries(const fs::path& directory) {
-  std::vector<fs::path> entries;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
-       entry.increment(error)) {
-    entries.push_back(entry->path());
-  }
+  std::vector<fs::path> entries = ListReadableEntries(directory);
   std::ranges::sort(entries);
   return entries;
 }
@@ -67,7 +62,7 @@ bool IsImportedFile(const fs::path& path) {
   const std::string name = path.filename();
   return name == "config.json" || name == "generation_config.json" ||
          name == "special_tokens_map.json" || name.starts_with("tokenizer") ||
-         name.starts_with("chat_template") ||
+         name.starts_with("chat_template") || name == "adapter_config.json" ||
          (name.find(".safetensors") != std::string::npos && !name.starts_with("consolidated"));
 }
 
