@@ -1,5 +1,6 @@
 """A finished request is unread, and so kept for its whole retention, until its user receives it."""
 
+import signal
 from dataclasses import replace
 
 import openai
@@ -29,12 +30,19 @@ def create_user(station, name):
     return replace(replica, api_key=replica.fetch_json("/v1/keys", "POST", {"user": name})["key"])
 
 
-def abandon_stream(replica):
-    body = make_request(stream=True, max_tokens=1000)
-    with replica.send_request("POST", "/v1/completions", body) as response:
-        request_id = response.headers["X-Request-Id"]
-    wait_until(lambda: list_requests(replica)[request_id]["completion_tokens"] == 1000, "it ends")
-    return request_id
+def abandon_streams(station, replica, stream_count):
+    """The devices are paused meanwhile, so no token arrives before a stream is closed."""
+    request_ids = []
+    station.signal_nodes(station.devices, signal.SIGSTOP, with_store_members=False)
+    for _ in range(stream_count):
+        with replica.send_request("POST", "/v1/completions", make_request(stream=True)) as response:
+            request_ids.append(response.headers["X-Request-Id"])
+    station.signal_nodes(station.devices, signal.SIGCONT, with_store_members=False)
+    wait_until(
+        lambda: all(entry["completion_tokens"] == 40 for entry in list_requests(replica).values()),
+        "the answers end",
+    )
+    return request_ids
 
 
 def test_usual_clients_leave_no_answer_unread(shared_station):
@@ -53,9 +61,9 @@ def test_usual_clients_leave_no_answer_unread(shared_station):
 
 def test_abandoned_answer_is_unread_until_its_user_reads_or_deletes_it(shared_station):
     replica = create_user(shared_station, "ben")
-    resumed_id, fetched_id, deleted_id = (abandon_stream(replica) for _ in range(3))
+    resumed_id, fetched_id, deleted_id = abandon_streams(shared_station, replica, 3)
     assert resume_stream(shared_station.replicas[0], deleted_id, 0).events[-1].data == "[DONE]"
-    resume_stream(replica, resumed_id, 990)
+    resume_stream(replica, resumed_id, 30)
     replica.fetch_json(f"/v1/requests/{fetched_id}")
     wait_until(
         lambda: not any(list_requests(replica)[id]["is_unread"] for id in (resumed_id, fetched_id)),
