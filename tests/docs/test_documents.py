@@ -57,4 +57,7 @@ def test_relative_links_resolve():
 def test_index_lists_every_page(directory_name):
     index = REPOSITORY / directory_name / "README.md"
     listed_pages = {path for path, _ in list_links(index)}
+    for subindex in [path for path in listed_pages if path.parent.parent == index.parent]:
+        if subindex.name == "README.md":
+            listed_pages |= {path for path, _ in list_links(subindex)} - {index}
     assert set(list_pages(directory_name)) - listed_pages == {index}
