@@ -1,10 +1,10 @@
 #include "admin/drain.h"
 
 #include <algorithm>
-#include <set>
 
 #include "admin/progress_wait.h"
 #include "base/version.h"
+#include "coordinator/control/state/cluster_version.h"
 
 namespace codedlm::admin {
 namespace {
@@ -28,11 +28,17 @@ const Json& GetOwnEntry(const Json& status) {
   return status.at("coordinators").at(status.at("coordinator_id").get<size_t>());
 }
 
-bool IsUpgraded(const Json& coordinator) {
+bool HasThisVersion(const Json& coordinator) {
   return client::GetText(coordinator, "version") == GetVersion();
 }
 
-bool HasThisVersion(const Json& status) { return IsUpgraded(GetOwnEntry(status)); }
+// Only release 0.4.0 can run the masked requests that it acknowledges, until the cluster version
+// is raised.
+bool CanRunMaskedRequests(const Json& status, size_t id) {
+  const Json& coordinator = status.at("coordinators").at(id);
+  return GetClusterVersion(status) < coordinator::kClusterVersion5 &&
+         client::GetText(coordinator, "version") == "0.4.0";
+}
 
 // Calls `visit` with the status of each coordinator that answers, while that one is selected.
 void VisitCoordinators(client::StationClient& client,
@@ -49,23 +55,31 @@ bool ReadDrainFlag(const client::StationClient& client, const char* key) {
   return state.IsOk() && state->value(key, false);
 }
 
-// Returns the state from an upgraded coordinator. It is at least as recent as any commit before the
-// call.
-Result<Json> FetchCurrentMaintenance(client::StationClient& client) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(client));
-  if (!HasThisVersion(status)) {
-    return MakeError(StatusCode::kUnavailable, "no coordinator of version {} has the store",
-                     GetVersion());
-  }
-  // This route waits until the coordinator's mirror of the store is current.
-  CODEDLM_RETURN_IF_ERROR(client.FetchJsonOnce({.path = "/v1/boards"}).GetStatus());
-  return client.FetchJsonOnce({.path = kMaintenancePath});
+std::string DescribeMaskedRequests(const Json& state) {
+  const int64_t count = state.value("former_mask_requests", 0);
+  return count == 0 ? "" : fmt::format("finishing {} masked requests of version 0.4.0", count);
 }
 
-std::string DescribeFormerRequests(const Json& state) {
-  const int64_t count = state.value("former_mask_requests", 0);
-  return count == 0 ? ""
-                    : fmt::format("finishing {} constrained requests of the former version", count);
+// Returns which requests an upgrade of coordinator `id` would strand; empty if none. `status` is
+// from FetchBestStatus on `client`.
+Result<std::string> FindMaskObstacle(const client::StationClient& client, const Json& status,
+                                     size_t id) {
+  const bool has_successor = std::ranges::any_of(ListStatusNodes(status), [&](StatusNode node) {
+    return node.is_coordinator && node.id != id && CanRunMaskedRequests(status, node.id) &&
+           node.GetState(status) != "recovering" && !node.IsDrained(status);
+  });
+  if (has_successor) return std::string();
+  // This route waits until the coordinator's mirror of the store is current.
+  CODEDLM_RETURN_IF_ERROR(client.FetchJsonOnce({.path = "/v1/boards"}).GetStatus());
+  CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJsonOnce({.path = kMaintenancePath}));
+  if (HasThisVersion(GetOwnEntry(status))) return DescribeMaskedRequests(state);
+  // Release 0.4.0 does not tell which requests are masked, and its drain holds those too.
+  CODEDLM_ASSIGN_OR_RETURN(const Json current, client.FetchJsonOnce({.path = "/v1/status"}));
+  const Json& counts = current.at("requests");
+  const int64_t count = counts.value("queued", 0) + counts.value("running", 0);
+  if (count == 0) return std::string();
+  return fmt::format("finishing {} requests that may need version 0.4.0{}", count,
+                     state.value("is_station_drained", false) ? "; run 'codedlm resume'" : "");
 }
 
 // With `skips_paused_station`, replaces the kUnavailable of a paused station with a completed poll.
@@ -78,102 +92,35 @@ Result<std::string> FilterDrainResult(Result<std::string> result, client::Statio
   return result;
 }
 
-// Only the coordinators of an earlier version can continue the constrained requests that they have
-// acknowledged. They therefore stop taking requests, and finish those while they have devices.
-// Adds the coordinators that it drains to `drained_ids`.
-Status FinishFormerRequests(client::StationClient& client, Duration timeout,
-                            bool skips_paused_station, std::vector<size_t>& drained_ids) {
-  if (!FindCoordinator(client, HasThisVersion)) return {};
-  VisitCoordinators(client, [&](const Json& status) {
-    if (HasThisVersion(status)) return;
-    if (!ReadDrainFlag(client, "is_coordinator_drained")) {
-      drained_ids.push_back(status.at("coordinator_id"));
-    }
-    // Version 0.1.0 cannot drain, and has no constrained requests.
-    static_cast<void>(client.SendCoordinatorCommand({"POST", kCoordinatorDrainPath}));
-  });
-  return WaitForCompletion(timeout, [&]() -> Result<std::string> {
-    const Result<Json> state = FetchCurrentMaintenance(client);
-    if (state.IsOk()) return DescribeFormerRequests(*state);
-    return FilterDrainResult(state.GetStatus(), client, skips_paused_station);
-  });
-}
-
-bool HasOtherFormerCoordinator(const Json& status, size_t id) {
-  return std::ranges::any_of(ListStatusNodes(status), [&](StatusNode node) {
-    return node.is_coordinator && node.id != id && node.IsServing(status) &&
-           !node.IsDrained(status) && !IsUpgraded(node.GetEntry(status));
-  });
-}
-
-// A coordinator that is down cannot be drained, but its upgrade would end the answers that wait for
-// its version. Returns an empty string if there are none.
+// A coordinator that is down cannot be drained, but its upgrade would strand the requests that wait
+// for its version. Returns an empty string if there are none.
 Result<std::string> DescribeStrandedRequests(const client::StationClient& client,
                                              const Json& status, StatusNode node) {
   if (!node.is_coordinator || node.IsInContact(status) ||
-      HasOtherFormerCoordinator(status, node.id)) {
+      GetClusterVersion(status) >= coordinator::kClusterVersion5) {
     return std::string();
   }
-  const Result<Json> state = client.FetchJsonOnce({.path = kMaintenancePath});
-  // An earlier version does not count such requests, and 0.1.0 lacks the route.
-  if (!state.IsOk() && !HasThisVersion(status)) return std::string();
-  CODEDLM_RETURN_IF_ERROR(state.GetStatus());
-  const std::string text = DescribeFormerRequests(*state);
+  CODEDLM_ASSIGN_OR_RETURN(const std::string text, FindMaskObstacle(client, status, node.id));
   if (text.empty()) return text;
   return fmt::format("{}; {} is down, so start it without an upgrade", text, node.GetName());
 }
 
-using RequestIds = std::set<std::string>;
-
-// An earlier version reports how many clients wait on it, but not for which requests. Returns
-// whether only held requests remain of `awaited_ids`, which the first call sets to all unfinished
-// ones. A drained coordinator takes no later request, and a busy station always has some.
-Result<bool> HasOnlyHeldRequests(const client::StationClient& client, const RequestIds& held_ids,
-                                 std::optional<RequestIds>& awaited_ids) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json requests, client.FetchJsonOnce({.path = "/v1/requests"}));
-  RequestIds unfinished_ids;
-  bool is_any_running = false;
-  for (const Json& request : requests.at("data")) {
-    const std::string id = client::GetText(request, "id");
-    const std::string state = client::GetText(request, "state");
-    if (awaited_ids && !awaited_ids->contains(id)) continue;
-    if (state == "queued" || state == "running") unfinished_ids.insert(id);
-    is_any_running |= state == "running";
-  }
-  awaited_ids = std::move(unfinished_ids);
-  return !is_any_running && std::ranges::includes(held_ids, *awaited_ids);
-}
-
 // As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
 Result<std::string> AdvanceCoordinatorDrain(const client::StationClient& client, size_t id,
-                                            client::StationClient& station_client,
-                                            std::optional<RequestIds>& awaited_ids) {
+                                            client::StationClient& station_client) {
   CODEDLM_ASSIGN_OR_RETURN(const Json state,
                            client.SendCoordinatorCommand({"POST", kCoordinatorDrainPath}));
+  // Held requests wait for the end of the station's drain, which permits any restart.
+  const int64_t client_count =
+      state.at("open_answers").get<int64_t>() -
+      (state.value("is_station_drained", false) ? state.value("open_held_answers", 0) : 0);
+  if (state.at("owned_requests") != 0 || client_count > 0) {
+    return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it",
+                       id, state.at("owned_requests").dump(), state.at("open_answers").dump());
+  }
   CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(station_client));
-  RequestIds held_ids;
-  const Json& coordinators = status.at("coordinators");
-  if (std::ranges::any_of(coordinators, IsUpgraded) && !IsUpgraded(coordinators.at(id))) {
-    CODEDLM_ASSIGN_OR_RETURN(const Json station, FetchCurrentMaintenance(station_client));
-    const std::string text = DescribeFormerRequests(station);
-    if (!text.empty() && !HasOtherFormerCoordinator(status, id)) return text;
-    // These requests may be waiting for the upgrade of this coordinator.
-    held_ids = station.value("held_request_ids", RequestIds());
-  } else if (state.value("is_station_drained", false)) {
-    // These requests wait for the end of the station's drain, which permits any restart.
-    held_ids = state.value("held_request_ids", RequestIds());
-  }
-  if (state.at("owned_requests") == 0 && state.at("open_answers") == 0) return std::string();
-  // Up to version 0.3.0, a coordinator does not report which of its clients wait for held requests.
-  const bool has_other_clients =
-      state.value("open_held_answers", state.at("open_answers")) != state.at("open_answers");
-  if (state.at("owned_requests") == 0 && !held_ids.empty() && !has_other_clients) {
-    CODEDLM_ASSIGN_OR_RETURN(const bool is_drained,
-                             HasOnlyHeldRequests(station_client, held_ids, awaited_ids));
-    if (is_drained) return std::string();
-  }
-  return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it", id,
-                     state.at("owned_requests").dump(), state.at("open_answers").dump());
+  if (!CanRunMaskedRequests(status, id)) return std::string();
+  return FindMaskObstacle(station_client, status, id);
 }
 
 // As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
@@ -189,16 +136,19 @@ Result<std::string> DescribeUnreplicatedModels(const client::StationClient& clie
 Result<Json> FetchBestStatus(client::StationClient& client) {
   if (client.GetUrlCount() == 1) CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
   std::optional<std::pair<Json, net::ServerUrl>> best;
-  // An earlier version reports a coordinator as ready if only a peer station computes for it.
   FindCoordinator(client, [&](const Json& candidate) {
     const Json& own = GetOwnEntry(candidate);
-    if (!own.contains("version") || own.at("state") == "recovering") return false;
-    if (!best || IsUpgraded(own)) best.emplace(candidate, client.GetCurrentUrl());
-    return IsUpgraded(own);
+    if (own.at("state") == "recovering") return false;
+    if (!best || HasThisVersion(own)) best.emplace(candidate, client.GetCurrentUrl());
+    return HasThisVersion(own);
   });
   if (!best) return client.FetchJson({.path = "/v1/status"});
   client.SelectCoordinator(best->second);
   return std::move(best->first);
+}
+
+uint32_t GetClusterVersion(const Json& status) {
+  return status.value("cluster_version", coordinator::kClusterVersion4);
 }
 
 Status SelectCoordinatorById(client::StationClient& client, size_t id) {
@@ -245,14 +195,8 @@ Status DrainCoordinator(client::StationClient client, size_t id, Duration timeou
   client::StationClient station_client = client;
   CODEDLM_RETURN_IF_ERROR(SelectCoordinatorById(client, id));
   const bool was_drained = ReadDrainFlag(client, "is_coordinator_drained");
-  std::optional<RequestIds> awaited_ids;
   Status status = WaitForCompletion(
-      timeout, [&] { return AdvanceCoordinatorDrain(client, id, station_client, awaited_ids); });
-  if (status.GetCode() == StatusCode::kNotFound) {
-    PrintProgress(fmt::format(
-        "coordinator {} has version 0.1.0, which cannot drain; its clients must reconnect", id));
-    return {};
-  }
+      timeout, [&] { return AdvanceCoordinatorDrain(client, id, station_client); });
   if (!status.IsOk() && !was_drained) EndCoordinatorDrain(client, id);
   return status;
 }
@@ -268,11 +212,19 @@ void EndCoordinatorDrain(client::StationClient client, size_t id) {
 }
 
 Status DrainStation(client::StationClient& client, Duration timeout, bool skips_paused_station) {
-  CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
+  CODEDLM_ASSIGN_OR_RETURN(const Json best_status, FetchBestStatus(client));
   const bool was_drained = ReadDrainFlag(client, "is_station_drained");
+  // In a partly upgraded station, masked requests run in spite of the drain, so none may follow.
+  std::vector<size_t> drained_ids;
+  VisitCoordinators(client, [&](const Json& status) {
+    const size_t id = status.at("coordinator_id");
+    if (!HasThisVersion(GetOwnEntry(best_status)) || !CanRunMaskedRequests(best_status, id)) return;
+    if (!ReadDrainFlag(client, "is_coordinator_drained")) drained_ids.push_back(id);
+    static_cast<void>(client.SendCoordinatorCommand({"POST", kCoordinatorDrainPath}));
+  });
   const auto describe_drain = [](const Json& state) {
     const Json& count = state.at("running_requests");
-    return count == 0 ? DescribeFormerRequests(state)
+    return count == 0 ? DescribeMaskedRequests(state)
                       : fmt::format("draining the station: {} requests run", count.dump());
   };
   // Each POST writes to the store, so only the first and the last poll send one.
@@ -287,12 +239,8 @@ Status DrainStation(client::StationClient& client, Duration timeout, bool skips_
     has_started = true;
     return describe_drain(state);
   };
-  std::vector<size_t> drained_ids;
-  Status status = FinishFormerRequests(client, timeout, skips_paused_station, drained_ids);
-  if (status.IsOk()) {
-    status = WaitForCompletion(
-        timeout, [&] { return FilterDrainResult(check_drain(), client, skips_paused_station); });
-  }
+  Status status = WaitForCompletion(
+      timeout, [&] { return FilterDrainResult(check_drain(), client, skips_paused_station); });
   if (status.IsOk()) return {};
   for (const size_t id : drained_ids) EndCoordinatorDrain(client, id);
   if (!was_drained) static_cast<void>(client.SendCommand({"DELETE", kStationDrainPath}));
@@ -306,15 +254,9 @@ Status RenewStationDrain(client::StationClient& client) {
 
 Status ResumeStation(client::StationClient& client,
                      const std::function<bool(size_t)>& selects_coordinator) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json best_status, FetchBestStatus(client));
+  CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
   VisitCoordinators(client, [&](const Json& status) {
-    // A coordinator of an earlier version that has lost its devices must take no further request.
-    const StatusNode node{/*is_coordinator=*/true, status.at("coordinator_id")};
-    if (HasThisVersion(best_status) && !HasThisVersion(status) &&
-        node.GetState(best_status) == "paused") {
-      return;
-    }
-    if (selects_coordinator && !selects_coordinator(node.id)) return;
+    if (selects_coordinator && !selects_coordinator(status.at("coordinator_id"))) return;
     static_cast<void>(client.SendCoordinatorCommand({"DELETE", kCoordinatorDrainPath}));
   });
   return client.SendCommand({"DELETE", kStationDrainPath}).GetStatus();

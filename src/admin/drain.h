@@ -10,9 +10,10 @@
 
 namespace codedlm::admin {
 
-// Returns GET /v1/status, if possible of a coordinator that has the store and this version, or
-// else reports versions. That coordinator becomes the client's current one.
+// Returns GET /v1/status, if possible of a coordinator that has the store and this version. That
+// coordinator becomes the client's current one.
 Result<Json> FetchBestStatus(client::StationClient& client);
+uint32_t GetClusterVersion(const Json& status);
 // Makes coordinator `id` the client's current one. Keeps the current one if `id` does not answer.
 Status SelectCoordinatorById(client::StationClient& client, size_t id);
 
@@ -22,23 +23,22 @@ Status SelectCoordinatorById(client::StationClient& client, size_t id);
 // down, which takes the store.
 Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, Duration timeout,
                                bool may_upgrade = false);
-// Waits until the coordinator owns no request, and no client waits on it. The last serving
-// one of an earlier version also finishes that version's constrained requests. One of version 0.1.0
-// cannot drain, and is left as it is.
+// Waits until the coordinator owns no request, and no client waits on it. The last one of
+// version 0.4.0 also finishes that version's masked requests.
 Status DrainCoordinator(client::StationClient client, size_t id, Duration timeout);
 // False if the coordinator does not answer.
 bool IsCoordinatorDrained(client::StationClient client, size_t id);
 // Ignores a coordinator that does not answer, because its restart ends the drain too.
 void EndCoordinatorDrain(client::StationClient client, size_t id);
 // Waits until no answer runs. New requests are acknowledged, and wait. In a station of mixed
-// versions, the coordinators that are not upgraded are also drained.
+// versions, the coordinators of 0.4.0 are also drained, and their masked requests finish.
 // With `skips_paused_station`, it also succeeds if the station is paused and its store is
 // unavailable.
 Status DrainStation(client::StationClient& client, Duration timeout,
                     bool skips_paused_station = false);
 // Starts the station's drain or restarts its 30 minutes, without waiting for the running answers.
 Status RenewStationDrain(client::StationClient& client);
-// Ends the drains of the station and of every reachable coordinator that can serve.
+// Ends the drains of the station and of every reachable coordinator.
 // `selects_coordinator`, if given, limits those by their ids.
 Status ResumeStation(client::StationClient& client,
                      const std::function<bool(size_t)>& selects_coordinator = nullptr);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/version.h"
 #include "client/station_client.h"
 #include "coordinator/control/state/maintenance_record.h"
 #include "store/key_value_store.h"
@@ -30,11 +29,6 @@ StatusNodes ListRemainingNodes(const Json& status, bool are_coordinators,
   return nodes;
 }
 
-bool IsPausedWithFormerVersion(const Json& status, StatusNode node) {
-  return node.GetState(status) == "paused" &&
-         client::GetText(node.GetEntry(status), "version") != GetVersion();
-}
-
 std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
                                     const StatusNodes& stopped_nodes) {
   const size_t voter_count = store::GetVoterCount(status.at("coordinators").size());
@@ -47,12 +41,6 @@ std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
   }
   bool has_successor = false;
   for (const StatusNode other : ListRemainingNodes(status, true, stopped_nodes)) {
-    // Such coordinators stay drained after the upgrade of the devices. They serve nothing, so two
-    // may stop together unless both are voters.
-    if (IsPausedWithFormerVersion(status, node) && IsPausedWithFormerVersion(status, other) &&
-        std::max(node.id, other.id) >= voter_count) {
-      continue;
-    }
     if (other.IsDrained(status)) {
       return other.GetName() + " is drained; restart it first, or run 'codedlm resume'";
     }
@@ -70,7 +58,7 @@ std::string FindDeviceObstacle(const Json& status, const StatusNodes& stopped_no
   int64_t remaining_count = 0;
   for (const StatusNode owner : ListRemainingNodes(status, true, stopped_nodes)) {
     if (!owner.IsServing(status)) continue;
-    // In a station of mixed versions, a coordinator can use only the devices of its own protocol.
+    // A coordinator may have lost its link to a device that the others reach.
     const Json& usable_ids = GetMember(owner.GetEntry(status), "ready_devices");
     const int64_t count = std::ranges::count_if(
         ListRemainingNodes(status, false, stopped_nodes), [&](StatusNode device) {
@@ -123,9 +111,7 @@ bool StatusNode::IsServing(const Json& status) const {
 }
 
 bool StatusNode::IsDrained(const Json& status) const {
-  // Version 0.3.0 and earlier report a drain only as the reason of a state.
-  return GetMember(GetEntry(status), "is_drained") == true ||
-         client::GetText(GetEntry(status), "reason") == coordinator::kDrainedReason;
+  return GetMember(GetEntry(status), "is_drained") == true;
 }
 
 StatusNodes ListStatusNodes(const Json& status) {

@@ -5,7 +5,7 @@
 
 #include "base/json.h"
 
-// These functions read a body of GET /v1/status, also one from version 0.1.0.
+// These functions read a body of GET /v1/status.
 
 namespace codedlm::admin {
 

@@ -1,11 +1,13 @@
 #include "admin/rolling_upgrade.h"
 
 #include <algorithm>
+#include <cstring>
 #include <future>
 #include <map>
 
 #include "admin/drain.h"
 #include "admin/progress_wait.h"
+#include "coordinator/control/state/cluster_version.h"
 
 namespace codedlm::admin {
 namespace {
@@ -14,7 +16,7 @@ namespace {
 // to a restarted coordinator within this time.
 constexpr Duration kUpgradeSettleTime = std::chrono::seconds(8);
 
-constexpr StatusNode kFirstCoordinator{/*is_coordinator=*/true, /*id=*/0};
+constexpr const char* kMinRollingVersion = "0.4.0";
 
 std::string GetNodeText(const Json& status, StatusNode node, std::string_view key) {
   return client::GetText(node.GetEntry(status), key);
@@ -22,9 +24,6 @@ std::string GetNodeText(const Json& status, StatusNode node, std::string_view ke
 
 Result<std::string> FindNodeAddress(const Json& status, StatusNode node) {
   if (std::string address = GetNodeText(status, node, "address"); !address.empty()) return address;
-  // Version 0.1.0 reports only the URLs of coordinators.
-  const Result<net::ServerUrl> url = net::ParseServerUrl(GetNodeText(status, node, "url"));
-  if (url.IsOk()) return url->endpoint.host;
   return MakeError(StatusCode::kNotFound, "the station reports no address of {}", node.GetName());
 }
 
@@ -35,7 +34,7 @@ class RollingUpgrade {
 
   Status UpgradeAllNodes() {
     CODEDLM_RETURN_IF_ERROR(UpdateStatus());
-    // A board that fails halfway could leave neither version enough devices.
+    CODEDLM_RETURN_IF_ERROR(CheckVersions().AddContext("no board was changed"));
     StatusNodes checked_nodes = ListOutdatedNodes();
     std::erase_if(checked_nodes, [this](StatusNode node) {
       return !node.IsInContact(status_) || !FindNodeAddress(status_, node).IsOk();
@@ -43,7 +42,8 @@ class RollingUpgrade {
     CODEDLM_RETURN_IF_ERROR(
         RunOnBoards(checked_nodes, options_.check_login).AddContext("no board was changed"));
     // A drain of a partly upgraded station is that of an interrupted run.
-    must_resume_ = IsStationDrained() && IsUpgraded(kFirstCoordinator) && !checked_nodes.empty();
+    must_resume_ = IsStationDrained() && IsUpgraded({/*is_coordinator=*/true, /*id=*/0}) &&
+                   !checked_nodes.empty();
     if (must_resume_)
       PrintProgress("the station is partly upgraded, so this command ends its drain");
     if (Status status = UpgradeReachableNodes(); !status.IsOk()) {
@@ -63,7 +63,7 @@ class RollingUpgrade {
       PrintProgress("the station was drained before the upgrade; run 'codedlm resume'");
     }
     const StatusNodes remaining_nodes = ListOutdatedNodes();
-    if (remaining_nodes.empty()) return {};
+    if (remaining_nodes.empty()) return WaitForClusterVersion();
     return MakeError(StatusCode::kUnavailable,
                      "these nodes are unavailable, and all others have version {}: {}",
                      options_.version, JoinNodeNames(remaining_nodes));
@@ -73,6 +73,36 @@ class RollingUpgrade {
   Status UpdateStatus() {
     CODEDLM_ASSIGN_OR_RETURN(status_, FetchBestStatus(client_));
     return {};
+  }
+
+  Status CheckVersions() const {
+    for (const StatusNode node : ListStatusNodes(status_)) {
+      const std::string version = GetNodeText(status_, node, "version");
+      if (strverscmp(version.c_str(), options_.version.c_str()) > 0) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "{} has version {}, and a downgrade to {} is not supported",
+                         node.GetName(), version, options_.version);
+      }
+      // After the raise of the cluster version, an earlier coordinator cannot load the store.
+      if (node.is_coordinator && node.IsInContact(status_) &&
+          strverscmp(version.c_str(), kMinRollingVersion) < 0 &&
+          GetClusterVersion(status_) == coordinator::kClusterVersion4) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "{} has a version before {}, which cannot run beside {}; stop the nodes "
+                         "of all boards, install the package on each, and then start them",
+                         node.GetName(), kMinRollingVersion, options_.version);
+      }
+    }
+    return {};
+  }
+
+  Status WaitForClusterVersion() {
+    return WaitForCompletion(options_.timeout, [this]() -> Result<std::string> {
+      CODEDLM_RETURN_IF_ERROR(UpdateStatus());
+      if (GetClusterVersion(status_) >= coordinator::kMaxClusterVersion) return std::string();
+      return fmt::format("waiting for cluster version {}; a coordinator's log names any failure",
+                         coordinator::kMaxClusterVersion);
+    });
   }
 
   Status UpgradeReachableNodes() {
@@ -104,7 +134,7 @@ class RollingUpgrade {
     });
   }
 
-  // Without the drain, the waiting requests would be refused while no version has enough devices.
+  // Without the drain, the waiting requests would be refused while too few devices are back.
   Status ResumeIfServing() {
     if (!must_resume_ || !HasServingCoordinator()) return {};
     CODEDLM_RETURN_IF_ERROR(EndDrains());
@@ -112,11 +142,9 @@ class RollingUpgrade {
     return {};
   }
 
-  // A station without a serving coordinator needs a drain, and its devices before anything else.
   std::string FindUpgradeObstacle(const StatusNodes& nodes) const {
-    if (IsUpgraded(kFirstCoordinator) && !HasServingCoordinator())
-      return "no coordinator can answer";
-    return FindRestartObstacle(status_, nodes);
+    return HasServingCoordinator() ? FindRestartObstacle(status_, nodes)
+                                   : "no coordinator can answer";
   }
 
   std::string GetState(StatusNode node) const { return node.GetState(status_); }
@@ -133,7 +161,8 @@ class RollingUpgrade {
     return nodes;
   }
 
-  // As the `poll` of WaitForCompletion. Coordinator 0 is first, because it assigns the requests.
+  // As the `poll` of WaitForCompletion. The coordinators are first, because structured
+  // requests wait for the cluster version once one of them is upgraded.
   Result<std::string> SelectNodes(StatusNodes& selected_nodes) {
     CODEDLM_RETURN_IF_ERROR(UpdateStatus());
     CODEDLM_RETURN_IF_ERROR(ResumeIfServing());
@@ -141,13 +170,12 @@ class RollingUpgrade {
     if (nodes.empty()) return std::string();
     std::string obstacle = "waiting for " + JoinNodeNames(nodes);
     std::erase_if(nodes, [this](StatusNode node) { return !node.IsInContact(status_); });
-    // Upgraded devices may be useless to the coordinators, so all of those must be able to follow.
+    // No coordinator restarts at the cost of the store's majority.
     for (const StatusNode node : nodes) {
       if (node.is_coordinator && !FindStoreObstacle(status_, node.id).empty())
         return FindRestartObstacle(status_, {node});
     }
-    // Devices wait for coordinator 0 even if it is never safe to restart, as the only voter.
-    if (!nodes.empty() && nodes.front() == kFirstCoordinator)
+    if (!nodes.empty() && nodes.front().is_coordinator)
       std::erase_if(nodes, [](StatusNode node) { return !node.is_coordinator; });
     for (const StatusNode node : nodes) {
       obstacle = FindUpgradeObstacle(ListBoardNodes(status_, node));
@@ -166,13 +194,13 @@ class RollingUpgrade {
     return std::string();
   }
 
+  // Returns all devices that have their own boards, or else the first node's board.
   StatusNodes SelectUnsafeNodes(const StatusNodes& nodes) const {
     StatusNodes devices = nodes;
     std::erase_if(devices, [this](StatusNode node) {
       return ListBoardNodes(status_, node).front().is_coordinator;
     });
-    const bool can_drain_station = IsUpgraded(kFirstCoordinator);
-    return can_drain_station && !devices.empty() ? devices : ListBoardNodes(status_, nodes.front());
+    return devices.empty() ? ListBoardNodes(status_, nodes.front()) : devices;
   }
 
   Status UpgradeNodes(const StatusNodes& nodes) {
@@ -184,8 +212,8 @@ class RollingUpgrade {
                   : DrainCoordinator(client_, first.id, options_.timeout));
     }
     Status status;
-    // The device on a coordinator's board can also be the one that its version needs.
-    if (!is_safe && IsUpgraded(kFirstCoordinator) && !nodes.back().is_coordinator) {
+    // A coordinator's board can also have a device that the station needs.
+    if (!is_safe && !nodes.back().is_coordinator) {
       PrintProgress(
           "the station is drained for the remaining devices; new requests wait meanwhile");
       const bool was_drained = IsStationDrained();
@@ -240,7 +268,6 @@ class RollingUpgrade {
     });
   }
 
-  // A coordinator is paused until enough devices have its protocol.
   bool HasReturned(StatusNode node) const {
     const std::string state = GetState(node);
     return state == "excluded" || (IsUpgraded(node) && state != "unavailable" &&

@@ -13,9 +13,10 @@ struct UpgradeOptions {
   Duration timeout{};  // That of WaitForCompletion, for each step.
 };
 
-// Upgrades every board that has another version, each as soon as it is safe to restart. The devices
-// that never become safe, as after a change of their protocol, restart together while the station
-// is drained. A second call continues an interrupted one.
+// Upgrades every board that has another version, each as soon as it is safe to restart, and waits
+// for the cluster version. The devices that never become safe restart together while the station is
+// drained. A second call continues an interrupted one. Refuses a downgrade, and a station whose
+// coordinators have a version before 0.4.0.
 Status UpgradeStation(client::StationClient& client, const UpgradeOptions& options);
 
 }  // namespace codedlm::admin

@@ -49,7 +49,7 @@ net::HttpResponse MakeJsonResponse(const Json& body, unsigned status) {
 net::HttpResponse MakeErrorResponse(const ApiError& error) {
   net::HttpResponse response = MakeJsonResponse(FormatError(error), error.http_status);
   if (error.http_status == 401) response.headers["www-authenticate"] = "Bearer";
-  // OpenAI's clients retry a 409 unless told not to, and FailoverCall retries a 410.
+  // OpenAI's clients retry a 409 unless told not to, and the proxy of release 0.4.0 a 410.
   if (error.http_status == 409 || error.http_status == 410)
     response.headers["x-should-retry"] = "false";
   if (error.http_status == 429 || error.http_status == 503) response.headers["retry-after"] = "1";

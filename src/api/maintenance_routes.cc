@@ -56,7 +56,7 @@ Json FormatMaintenance(const ApiContext& context) {
           {"unreplicated_models", context.options.model_changer->CountUnreplicatedModels()},
           {"is_switching_model", record.is_switching_model},
           {"former_model_requests", former_request_count},
-          {"former_mask_requests", status.former_mask_request_count},
+          {"former_mask_requests", status.legacy_mask_request_count},
           {"held_request_ids", status.held_request_ids},
           {"is_station_drained", record.is_drained},
           {"running_requests", status.running_request_count},

@@ -39,7 +39,6 @@ Result<net::HttpResponse> FailoverCall::FetchResponse() {
     const bool has_unknown_outcome = std::exchange(may_be_committed_, true);
     Result<net::HttpResponse> response = FetchResponseOnce();
     if (response.IsOk() && response->status == 429) may_be_committed_ = has_unknown_outcome;
-    gone_count_ = response.IsOk() && response->status == 410 ? gone_count_ + 1 : 0;
     const bool is_transient = response.IsOk()
                                   ? IsWorthRetrying(*response)
                                   : response.GetStatus().GetCode() == StatusCode::kUnavailable;
@@ -90,9 +89,6 @@ Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
 bool FailoverCall::IsWorthRetrying(const net::HttpResponse& response) const {
   if (response.status == 429) return is_acknowledged_ || options_.retries_overload;
   if (net::GetHeader(response.headers, "x-should-retry") == "false") return false;
-  // A coordinator of an earlier version answers 410, without that header, for a request that it
-  // cannot decode.
-  if (response.status == 410) return gone_count_ < client_.GetUrlCount();
   return response.status >= 502 && response.status <= 504;
 }
 

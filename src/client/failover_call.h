@@ -53,7 +53,6 @@ class FailoverCall {
   bool is_acknowledged_ = false;
   bool may_be_committed_ = false;
   size_t failure_count_ = 0;  // Since a coordinator last served the call.
-  size_t gone_count_ = 0;     // Of consecutive responses with status 410.
   std::chrono::steady_clock::time_point first_failure_time_;
 };
 

@@ -74,7 +74,6 @@ void Device::HandleHello(uint32_t coordinator_id, const proto::StationHello& hel
     transport_.CloseConnection(coordinator_id);
     return;
   }
-  connection.has_earlier_protocol = hello.protocol_version() < protocol::kProtocolVersion;
   Result<ServiceSpec> spec = ParseStationHello(hello, options_.slot);
   const uint64_t shard_bytes =
       spec.IsOk() ? coding::EstimateWeightShardBytes(spec->code, spec->config, options_.slot) : 0;
@@ -217,7 +216,6 @@ void Device::FollowMajorityStation() {
 }
 
 void Device::SendStatus(uint32_t coordinator_id) {
-  if (connections_[coordinator_id].has_earlier_protocol) return;
   proto::DeviceMessage message;
   proto::DeviceStatus& status = *message.mutable_status();
   status.set_protocol_version(protocol::kProtocolVersion);

@@ -37,7 +37,6 @@ class Device final : private TransportHandler {
   struct Connection {
     std::optional<ServiceSpec> spec;  // From a valid hello.
     bool is_served = false;           // Whether `spec` is that of `service_`.
-    bool has_earlier_protocol = false;
     uint64_t ping_sequence = 0;
     bool is_excluded = false;
     Bytes share_parts;  // Of the block share that is being received.

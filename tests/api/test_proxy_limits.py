@@ -359,21 +359,11 @@ def test_acknowledged_call_gets_a_new_retry_time(cleanups):
     assert send_call(url) == 200
 
 
-@pytest.mark.parametrize(("statuses", "expected"), [([410, 503, 410, 200], 200), ([410, 410], 410)])
-def test_status_410_is_final_only_from_all_coordinators(cleanups, statuses, expected):
-    remaining_statuses = iter(statuses)
-    urls = [start_coordinator(cleanups, lambda _: next(remaining_statuses)) for _ in range(2)]
-    _, url = start_proxy_process(cleanups, ",".join(urls))
-    assert send_call(url) == expected
-    assert not list(remaining_statuses)
-
-
 def test_final_410_is_not_retried_beside_a_failing_coordinator(cleanups):
     calls = []
 
     def send_final_status(call):
         calls.append(call)
-        call.is_final = True
         return 410
 
     urls = [start_coordinator(cleanups, handler) for handler in (send_final_status, lambda _: 503)]

@@ -1,4 +1,4 @@
-"""`codedlm upgrade` against a mock station, whose nodes can have an earlier version."""
+"""`codedlm upgrade` against a mock station, whose nodes can have release 0.4.0."""
 
 import json
 import re
@@ -12,9 +12,9 @@ import pytest
 from load_tool.errors import LoadToolError
 from load_tool.station import get_binary_path, run_command
 
-FORMER_VERSION = "0.2.0"
+LEGACY_VERSION = "0.4.0"
 DEVICE_COUNT = 14
-QUORUM_SIZE = 10
+COORDINATOR_NAMES = [f"coordinator {index}" for index in range(3)]
 
 
 class MockStation:
@@ -30,30 +30,26 @@ class MockStation:
         self.unavailable_ids = set()
         self.error_statuses = {}  # By path.
         self.is_drained = False
-        self.has_one_protocol = True
-        # The requests with a former mask end after this many polls while coordinator 2 is drained.
-        self.former_poll_count = 0
-        self.request_states = {}  # By id; "held" is listed as "queued".
+        self.legacy_version = LEGACY_VERSION
+        self.data_shard_count = 8  # With 10, no device is safe to restart.
+        self.can_raise_version = True
+        # The masked requests end after this many polls while coordinator 2 is drained.
+        self.masked_poll_count = 0
+        self.queued_count = 0
         self.open_answer_count = 0
-        self.on_request_list = lambda: None
+        self.open_held_answer_count = 0
 
     def get_version(self, name):
-        return self.version if name in self.upgraded_names else FORMER_VERSION
+        return self.version if name in self.upgraded_names else self.legacy_version
 
     def format_coordinator(self, coordinator_id):
         if coordinator_id in self.unavailable_ids:
             return {"state": "unavailable", "version": None, "url": self.urls[coordinator_id]}
-        version = self.get_version(f"coordinator {coordinator_id}")
-        device_ids = [
-            device_id
-            for device_id in range(DEVICE_COUNT)
-            if self.has_one_protocol or self.get_version(f"device {device_id}") == version
-        ]
         return {
-            "state": "ready" if len(device_ids) >= QUORUM_SIZE else "paused",
-            "version": version,
+            "state": "ready",
+            "version": self.get_version(f"coordinator {coordinator_id}"),
             "url": self.urls[coordinator_id],
-            "ready_devices": device_ids,
+            "address": "127.0.0.1",
             "is_drained": coordinator_id in self.drained_ids,
         }
 
@@ -66,9 +62,13 @@ class MockStation:
             }
             for slot in range(DEVICE_COUNT)
         ]
+        names = {f"coordinator {index}" for index in range(self.coordinator_count)}
+        is_raised = self.can_raise_version and names <= self.upgraded_names
         return {
             "coordinator_id": coordinator_id,
-            "code": {"n": DEVICE_COUNT, "k": 8, "f": 2},
+            "cluster_version": 5 if is_raised else 4,
+            "requests": {"queued": self.queued_count, "running": 0},
+            "code": {"n": DEVICE_COUNT, "k": self.data_shard_count, "f": 2},
             "model": {"digest": "00"},
             "coordinators": [
                 self.format_coordinator(index) for index in range(self.coordinator_count)
@@ -79,32 +79,26 @@ class MockStation:
     def handle_call(self, coordinator_id, method, path):
         if path == "/v1/status":
             return self.format_status(coordinator_id)
-        if path == "/v1/requests":
-            requests = [
-                {"id": request_id, "state": state.replace("held", "queued")}
-                for request_id, state in self.request_states.items()
-            ]
-            self.on_request_list()
-            return {"data": requests}
         if path.endswith("/station") and self.is_drained != (method == "POST"):
             self.is_drained = method == "POST"
             self.events.append("drain" if self.is_drained else "resume")
         if path.endswith("/coordinator"):
             (self.drained_ids.add if method == "POST" else self.drained_ids.discard)(coordinator_id)
-        if path == "/v1/boards" and 2 in self.drained_ids and self.former_poll_count > 0:
-            self.former_poll_count -= 1
-            if self.former_poll_count == 0:
-                self.events.append("former requests end")
+        if path.endswith("/revision"):
+            return {"revision": 1}
+        if path == "/v1/maintenance" and 2 in self.drained_ids and self.masked_poll_count > 0:
+            self.masked_poll_count -= 1
+            if self.masked_poll_count == 0:
+                self.events.append("masked requests end")
+        is_upgraded = f"coordinator {coordinator_id}" in self.upgraded_names
         return {
             "is_station_drained": self.is_drained,
             "is_coordinator_drained": coordinator_id in self.drained_ids,
-            "former_mask_requests": min(self.former_poll_count, 1),
-            "running_requests": list(self.request_states.values()).count("running"),
-            "held_request_ids": [
-                request_id for request_id, state in self.request_states.items() if state == "held"
-            ],
+            "former_mask_requests": min(self.masked_poll_count, 1) if is_upgraded else 0,
+            "running_requests": 0,
             "owned_requests": 0,
             "open_answers": self.open_answer_count,
+            "open_held_answers": self.open_held_answer_count,
         }
 
     def install_packages(self, names):
@@ -167,12 +161,41 @@ def list_device_names(first_id):
     return [f"device {device_id}" for device_id in range(first_id, DEVICE_COUNT)]
 
 
-def test_repeated_upgrade_keeps_the_drain_until_a_version_has_enough_devices(station, tmp_path):
-    station.has_one_protocol = False
-    station.upgraded_names = {"coordinator 0", "coordinator 1", *list_device_names(0)[:5]}
+def run_drain(station, *arguments, timeout_seconds=0):
+    command = [get_binary_path(), "drain", *arguments, "--timeout-seconds", timeout_seconds]
+    run_command(*command, "--url", station.urls[0], "--api-key", "key")
+
+
+def test_coordinators_precede_the_devices(station, tmp_path):
+    station.upgraded_names = set(list_device_names(2))
+    run_upgrade(station, tmp_path)
+    names = ["coordinator 0", "coordinator 1", "coordinator 2", "device 0", "device 1"]
+    assert station.events == [[name] for name in names]
+
+
+def test_repeated_upgrade_ends_the_drain_of_an_interrupted_one(station, tmp_path):
+    station.upgraded_names = {*COORDINATOR_NAMES, *list_device_names(1)}
     station.is_drained = True
     run_upgrade(station, tmp_path)
-    assert station.events == [list_device_names(5), "resume", ["coordinator 2"]]
+    assert station.events == ["resume", ["device 0"]]
+
+
+@pytest.mark.parametrize(
+    ("version", "message"),
+    [("0.3.0", "stop the nodes of all boards"), (None, "before 0.4.0"), ("0.10.0", "downgrade")],
+)
+def test_upgrade_from_an_unsupported_version_changes_nothing(station, tmp_path, version, message):
+    station.legacy_version = version
+    with pytest.raises(LoadToolError, match=f"no board was changed.*{message}"):
+        run_command(*make_upgrade_command(station, tmp_path, "false"))
+    assert (station.events, station.drained_ids) == ([], set())
+
+
+def test_upgrade_fails_while_the_cluster_version_is_not_raised(station, tmp_path):
+    station.upgraded_names = {*COORDINATOR_NAMES, *list_device_names(0)}
+    station.can_raise_version = False
+    with pytest.raises(LoadToolError, match="waiting for cluster version 5"):
+        run_command(*make_upgrade_command(station, tmp_path, "false"), "--timeout-seconds", 0)
 
 
 @pytest.mark.parametrize("has_separate_host", [False, True])
@@ -205,120 +228,82 @@ def test_shared_board_with_two_addresses_gets_one_installation(
     assert address_file.read_text().split() == expected_addresses
 
 
-def test_last_former_coordinator_finishes_the_requests_of_its_mask_version(station, tmp_path):
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_last_legacy_coordinator_finishes_the_masked_requests(station, tmp_path, is_drained):
     station.upgraded_names = set(list_device_names(0))
-    station.former_poll_count = 5
+    station.is_drained = is_drained
+    station.masked_poll_count = 5
     run_upgrade(station, tmp_path)
-    expected = [["coordinator 0"], ["coordinator 1"], "former requests end", ["coordinator 2"]]
+    expected = [["coordinator 0"], ["coordinator 1"], "masked requests end", ["coordinator 2"]]
     assert station.events == expected
 
 
-def test_drain_of_the_last_former_coordinator_fails_while_answers_wait_for_its_return(station):
+def test_station_drain_closes_the_legacy_coordinators_and_finishes_the_masked_requests(station):
+    station.upgraded_names = {"coordinator 1"}
+    station.masked_poll_count = 1000
+    with pytest.raises(LoadToolError, match="finishing 1 masked requests"):
+        run_drain(station, "--station")
+    assert (station.is_drained, station.drained_ids) == (False, set())
+    station.masked_poll_count = 3
+    run_drain(station, "--station", timeout_seconds=60)
+    assert (station.masked_poll_count, station.drained_ids) == (0, {0, 2})
+
+
+def test_only_coordinator_is_not_upgraded_while_its_drain_holds_requests(station, tmp_path):
+    station.coordinator_count = 1
+    station.is_drained = True
+    station.queued_count = 1
+    with pytest.raises(LoadToolError, match=r"may need version 0\.4\.0; run 'codedlm resume'"):
+        run_command(*make_upgrade_command(station, tmp_path, "true"), "--timeout-seconds", 10)
+    assert station.drained_ids == set()
+
+
+def test_drain_of_the_last_legacy_coordinator_fails_while_requests_wait_for_its_return(station):
     station.upgraded_names = {"coordinator 0", "coordinator 1"}
     station.unavailable_ids = {2}
-    command = [get_binary_path(), "drain", "--coordinator", 2, "--timeout-seconds", 0]
-    command += ["--url", station.urls[0], "--api-key", "key"]
-    run_command(*command)
-    station.former_poll_count = 1
+    run_drain(station, "--coordinator", 2)
+    station.masked_poll_count = 1
     with pytest.raises(LoadToolError, match="coordinator 2 is down, so start it without"):
-        run_command(*command)
+        run_drain(station, "--coordinator", 2)
 
 
-def test_drain_of_a_coordinator_that_is_down_fails_if_the_waiting_answers_are_unknown(station):
+def test_drain_of_a_coordinator_that_is_down_fails_if_the_waiting_requests_are_unknown(station):
     station.upgraded_names = {"coordinator 0", "coordinator 1"}
     station.unavailable_ids = {2}
-    command = [get_binary_path(), "drain", "--coordinator", 2, "--timeout-seconds", 0]
-    command += ["--url", station.urls[0], "--api-key", "key"]
     station.error_statuses = {"/v1/maintenance": 503}
     with pytest.raises(LoadToolError, match="HTTP 503"):
-        run_command(*command)
-    station.has_one_protocol = False
-    station.upgraded_names = set(list_device_names(0))  # No coordinator counts such answers.
-    run_command(*command)
+        run_drain(station, "--coordinator", 2)
+    station.upgraded_names.add("coordinator 2")  # After the raise, no request waits for it.
+    run_drain(station, "--coordinator", 2)
 
 
-def drain_former_coordinator(station, timeout_seconds):
-    """One client waits on coordinator 1."""
+def test_drained_legacy_coordinator_is_no_successor_of_one_that_is_down(station):
     station.upgraded_names = {"coordinator 0"}
-    station.open_answer_count = 1
-    command = [get_binary_path(), "drain", "--coordinator", 1, "--timeout-seconds", timeout_seconds]
-    run_command(*command, "--url", station.urls[0], "--api-key", "key")
+    station.unavailable_ids = {2}
+    station.masked_poll_count = 1
+    run_drain(station, "--coordinator", 2)
+    station.drained_ids = {1}
+    with pytest.raises(LoadToolError, match="coordinator 2 is down, so start it without"):
+        run_drain(station, "--coordinator", 2)
 
 
-@pytest.mark.parametrize("state", ["running", "queued"])
-def test_held_request_does_not_end_the_drain_while_another_is_unfinished(station, state):
-    station.request_states = {"first": state, "second": "held"}
-    with pytest.raises(LoadToolError, match="1 clients wait on it"):
-        drain_former_coordinator(station, 0)
-
-
-@pytest.mark.xfail(
-    reason="a former coordinator reports only the number of its clients",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-def test_held_request_does_not_end_the_drain_while_a_finished_answer_is_read(station):
-    station.request_states = {"first": "completed", "second": "held"}
-    with pytest.raises(LoadToolError, match="1 clients wait on it"):
-        drain_former_coordinator(station, 0)
-
-
-@pytest.mark.xfail(
-    reason="a former coordinator reports no held requests", raises=LoadToolError, strict=True
-)
 def test_held_request_does_not_block_the_first_drain_of_an_upgrade(station):
-    handle_call = station.handle_call
-
-    def handle_former_call(*arguments):
-        reply = handle_call(*arguments)
-        reply.pop("held_request_ids", None)
-        return reply
-
-    station.handle_call = handle_former_call
     station.is_drained = True
-    station.request_states = {"first": "held"}
-    station.open_answer_count = 1
-    command = [get_binary_path(), "drain", "--coordinator=0", "--timeout-seconds=0"]
-    run_command(*command, "--url", station.urls[0], "--api-key", "key")
+    station.open_answer_count = station.open_held_answer_count = 1
+    run_drain(station, "--coordinator", 0)
     assert station.drained_ids == {0}
 
 
-def test_later_held_request_does_not_end_the_drain_while_an_earlier_one_is_queued(station):
-    station.request_states = {"first": "queued", "second": "held"}
-    next_states = iter(["queued", "running"])
-    station.on_request_list = lambda: station.request_states.update(
-        first=next(next_states, "completed"), third="held"
-    )
-    drain_former_coordinator(station, 60)
-    assert station.request_states["first"] == "completed"
-
-
-def test_drain_waits_neither_for_held_requests_nor_for_later_ones(station):
-    station.request_states = {"first": "running", "second": "held"}
-    station.on_request_list = lambda: station.request_states.update(
-        first="completed", third="running"
-    )
-    drain_former_coordinator(station, 60)
-    assert station.request_states["first"] == "completed"
-
-
-def test_drained_former_coordinator_is_no_successor_of_one_that_is_down(station):
+def test_held_request_does_not_end_the_drain_while_another_answer_is_read(station):
     station.upgraded_names = {"coordinator 0"}
-    station.unavailable_ids = {2}
-    station.former_poll_count = 1
-    command = [get_binary_path(), "drain", "--coordinator", 2, "--timeout-seconds", 0]
-    command += ["--url", station.urls[0], "--api-key", "key"]
-    run_command(*command)
-    station.drained_ids = {1}
-    with pytest.raises(LoadToolError, match="coordinator 2 is down, so start it without"):
-        run_command(*command)
+    station.is_drained = True
+    station.open_answer_count, station.open_held_answer_count = 2, 1
+    with pytest.raises(LoadToolError, match="2 clients wait on it"):
+        run_drain(station, "--coordinator", 1)
 
 
 def test_upgrade_without_an_outdated_node_ends_no_drain(station, tmp_path):
-    station.upgraded_names = {
-        *(f"coordinator {index}" for index in range(3)),
-        *list_device_names(0),
-    }
+    station.upgraded_names = {*COORDINATOR_NAMES, *list_device_names(0)}
     station.is_drained = True
     run_upgrade(station, tmp_path)
     assert station.events == []
@@ -332,8 +317,8 @@ def test_upgrade_does_not_end_an_earlier_drain_of_the_operator(station, tmp_path
 
 
 def test_upgrade_keeps_the_operators_drain_of_a_coordinator(station, tmp_path):
-    station.has_one_protocol = False
-    station.upgraded_names = {f"coordinator {index}" for index in range(3)}
+    station.data_shard_count = 10
+    station.upgraded_names = set(COORDINATOR_NAMES)
     station.drained_ids = {1}
     run_upgrade(station, tmp_path)
     assert station.events == ["drain", list_device_names(0), "resume"]
@@ -342,7 +327,7 @@ def test_upgrade_keeps_the_operators_drain_of_a_coordinator(station, tmp_path):
 
 @pytest.mark.parametrize("coordinator_ids", [[0], [1, 0]])
 def test_only_voter_is_upgraded_before_the_devices(station, tmp_path, coordinator_ids):
-    station.has_one_protocol = False
+    station.data_shard_count = 10
     station.coordinator_count = len(coordinator_ids)
     run_upgrade(station, tmp_path)
     coordinator_events = [[f"coordinator {index}"] for index in coordinator_ids]

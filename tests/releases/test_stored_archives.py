@@ -137,6 +137,10 @@ def check_cooperative(directory, replica, expected):
 @pytest.mark.parametrize("version", COOPERATIVE_VERSIONS)
 def test_everything_that_a_release_stored_opens_whole(tmp_path, page, version):
     expected = extract_archive(version, tmp_path)
+    if version == "0.2.0":  # The changelog has this upgrade note.
+        for event in expected["events"]["chat"] + expected["events"]["schema"]:
+            if not event["choices"][0]["delta"].get("content"):
+                del event["choices"][0]["logprobs"]
     shard_times = read_shard_times(tmp_path)
     plan_stored_configuration(tmp_path / STATION)
     with start_station(tmp_path / "model", tmp_path / STATION) as station:

@@ -29,8 +29,6 @@ constexpr Duration kMinRetryDelay = seconds(2);
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
 // A delegated job without a token for this long, plus a slow prefill of its tokens, is recalled.
 constexpr Duration kProgressTimeout = seconds(60);
-// The mask version of 0.3.0, the last release whose offers name none.
-constexpr uint32_t kDefaultPeerMaskVersion = 2;
 
 }  // namespace
 
@@ -93,7 +91,6 @@ uint32_t FleetGenerator::CountFreeHostingBlocks() const {
 
 uint32_t FleetGenerator::CountFreePeerBlocks(uint32_t peer_index) const {
   const proto::FleetOffer& offer = *peers_[peer_index].offer;
-  if (!offer.has_block_limit()) return UINT32_MAX;
   return offer.block_limit() - std::min(offer.block_limit(), CountOwnBlocks(peer_index));
 }
 
@@ -156,10 +153,9 @@ std::vector<std::optional<uint32_t>> FleetGenerator::ChoosePeers(
     const uint32_t index = (options_.first_peer_index + offset) % peers_.size();
     if (GetPeerState(index) != PeerStationState::kReady) continue;
     const Peer& peer = peers_[index];
-    targets.push_back(
-        {CountPendingTokens(index), peer.offer->job_limit() - CountOwnJobs(index),
-         peer.offer->max_total_token_count(), &peer.prompts, CountFreePeerBlocks(index),
-         peer.offer->has_mask_version() ? peer.offer->mask_version() : kDefaultPeerMaskVersion});
+    targets.push_back({CountPendingTokens(index), peer.offer->job_limit() - CountOwnJobs(index),
+                       peer.offer->max_total_token_count(), &peer.prompts,
+                       CountFreePeerBlocks(index), peer.offer->mask_version()});
     peer_index_by_target.emplace_back(index);
   }
   std::vector<const InferenceJob*> inference_jobs;

@@ -126,6 +126,7 @@ class FleetGeneratorTest : public ::testing::Test {
     message.mutable_offer()->set_model_digest(std::string(ViewText(options_.model_digest)));
     message.mutable_offer()->set_is_ready(true);
     message.mutable_offer()->set_job_limit(10);
+    message.mutable_offer()->set_block_limit(UINT32_MAX);
     message.mutable_offer()->set_max_total_token_count(4000);
     SendScriptedMessage(message);
   }

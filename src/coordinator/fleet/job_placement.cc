@@ -78,9 +78,6 @@ class PlacementPlanner {
     return load.placed_job_count < limits.free_job_count &&
            load.placed_block_count + CountJobBlocks(*jobs_[job]) <= limits.free_block_count &&
            jobs_[job]->GetMaxTotalTokenCount() <= limits.max_total_token_count &&
-           // Release 0.3.0, which has mask version 2, would decline the job.
-           (!parameters.searches_leading_whitespace || !limits.mask_version ||
-            *limits.mask_version > 2) &&
            (parameters.grammar.empty() || !limits.mask_version ||
             parameters.mask_version == *limits.mask_version);
   }

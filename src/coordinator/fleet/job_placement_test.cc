@@ -42,15 +42,6 @@ class JobPlacementTest : public ::testing::Test {
   std::vector<PlacementTarget> targets_;
 };
 
-TEST_F(JobPlacementTest, JobWithTheCurrentStopRuleAvoidsAnEarlierVersion) {
-  AddTargets(2);
-  targets_[0].mask_version = 2;
-  targets_[1].mask_version = 3;
-  AddJobs(4, 1, 10);
-  for (InferenceJob& job : jobs_) job.parameters.searches_leading_whitespace = true;
-  EXPECT_THAT(CountJobsByTarget(), ElementsAre(0, 4));
-}
-
 TEST_F(JobPlacementTest, NoTargetComputesTwoLongPrefixes) {
   AddTargets(2);
   for (const TokenId prefix_token : {1, 1, 2, 2, 1, 2}) AddJobs(1, prefix_token, 1024);

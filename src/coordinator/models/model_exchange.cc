@@ -62,8 +62,6 @@ void ModelExchange::RequestFragment() {
   proto::ModelFragment& request = *message.mutable_fragment_request();
   request.set_model_digest(own.model_digest());
   request.set_offset(own.copied_bytes());
-  // Version 0.3.0 and earlier return this field unchanged.
-  request.set_total_bytes(peer_progress_.at(source_id).copied_bytes());
   peers_.SendFrame(source_id, {.header = message.SerializeAsString()});
   request_time_ = loop_.GetTime();
 }

@@ -21,14 +21,6 @@ constexpr size_t kMaxQueuedBytes = 16 << 10;
 
 bool HasBit(uint32_t mask, uint32_t index) { return ((mask >> index) & 1) != 0; }
 
-uint32_t GetMajorityCount(const RequestLogOptions& options) {
-  return store::GetVoterCount(options.coordinator_count) / 2 + 1;
-}
-
-bool HasFormerVersion(const CoordinatorView& view) {
-  return view.mask_version < sampling::InferenceParameters::kMaskVersion;
-}
-
 CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
   CoordinatorReport report{.state = CoordinatorState::kReady,
                            .is_leader = heartbeat.is_leader(),
@@ -50,14 +42,12 @@ CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
 
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
   view.can_assign = heartbeat.can_assign() && !heartbeat.is_assignment_blocked();
-  if (heartbeat.has_capacity()) {
-    const proto::HeartbeatCapacity& capacity = heartbeat.capacity();
-    view.capacity = {capacity.block_count(), capacity.session_count(),
-                     capacity.max_request_token_count()};
-  }
+  view.mask_version = heartbeat.mask_version();
+  const proto::HeartbeatCapacity& capacity = heartbeat.capacity();
+  view.capacity = {capacity.block_count(), capacity.session_count(),
+                   capacity.max_request_token_count()};
   const auto& hashes = heartbeat.readers().request_hashes();
-  view.read_request_hashes.emplace(hashes.begin(), hashes.end());
-  if (!heartbeat.has_readers()) view.read_request_hashes.reset();
+  view.read_request_hashes.assign(hashes.begin(), hashes.end());
 }
 
 }  // namespace
@@ -108,17 +98,6 @@ bool CoordinatorMonitor::HearsMajority() const {
   return alive_count > voter_count / 2;
 }
 
-bool CoordinatorMonitor::IsIdempotencyIndexSupported() const {
-  return std::ranges::all_of(peers_, [this](const Peer& peer) {
-    return peer.heartbeat_time ? peer.heartbeat.supports_idempotency_index() : HasListened();
-  });
-}
-
-bool CoordinatorMonitor::IsFirstMajorityUpgraded() const {
-  return std::none_of(views_.begin(), views_.begin() + GetMajorityCount(options_),
-                      HasFormerVersion);
-}
-
 bool CoordinatorMonitor::CanAssign() const {
   bool hears_all = true;
   for (uint32_t id = 0; id < peers_.size(); ++id) hears_all &= IsAlive(id);
@@ -132,16 +111,6 @@ bool CoordinatorMonitor::IsAssigner() const {
                                   [](const CoordinatorView& view) { return view.can_assign; });
   return first - views_.begin() == options_.coordinator_id &&
          loop_.GetTime() - last_send_time_ < kCoordinatorSilenceTimeout / 2;
-}
-
-// An assigner of an earlier version gives such a request to any ready coordinator.
-bool CoordinatorMonitor::MayGetFormerMaskRequest() const {
-  const auto assigner = std::ranges::find_if(views_, &CoordinatorView::can_assign);
-  return assigner != views_.end() && assigner->IsReady() &&
-         assigner->mask_version < sampling::InferenceParameters::kMaskVersion &&
-         std::ranges::any_of(mirror_.GetState().GetActiveRequests(), [](const auto& entry) {
-           return entry.second->record->HasFormerMask();
-         });
 }
 
 proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
@@ -165,20 +134,11 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
     heartbeat.mutable_generator()->set_impairment_reason(std::move(reason));
   }
   if (is_drained_) heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);
-  const bool defers_assignment =
-      !heartbeat.generator().impairment_reason().empty() &&
-      std::ranges::any_of(views_, [](const auto& view) {
-        // An older assigner would not know who can run a new request.
-        return view.can_assign && view.IsReady() &&
-               view.mask_version >= sampling::InferenceParameters::kMaskVersion;
-      });
-  const bool can_assign = !defers_assignment && CanAssign();
-  heartbeat.set_can_assign(can_assign || IsFirstMajorityUpgraded());
-  heartbeat.set_is_assignment_blocked(!can_assign);
-  if (!is_drained_ && MayGetFormerMaskRequest()) {
-    heartbeat.mutable_generator()->set_impairment_reason(
-        "it cannot run the constrained requests of the assigner's earlier version");
-  }
+  const bool defers_assignment = !heartbeat.generator().impairment_reason().empty() &&
+                                 std::ranges::any_of(views_, [](const auto& view) {
+                                   return view.can_assign && view.IsReady();
+                                 });
+  heartbeat.set_can_assign(!defers_assignment && CanAssign());
   if (time - generator_status_time_ > kGeneratorTimeout) {
     heartbeat.mutable_generator()->set_pause_reason("the coordinator's engine does not respond");
     heartbeat.mutable_generator()->clear_max_delegation_token_count();
@@ -233,17 +193,6 @@ void CoordinatorMonitor::UpdateViews() {
   }
   MarkOtherModels(mirror_.GetState().GetMaintenance(), reports);
   for (uint32_t id = 0; id < peers_.size(); ++id) UpdateView(id, std::move(reports[id]));
-  if (!IsFirstMajorityUpgraded()) return;
-  // A view takes a coordinator that is silent for one of this version.
-  const bool is_confirmed = std::all_of(
-      peers_.begin(), peers_.begin() + GetMajorityCount(options_), [](const Peer& peer) {
-        return peer.heartbeat.mask_version() >= sampling::InferenceParameters::kMaskVersion;
-      });
-  for (CoordinatorView& view : views_) {
-    if (!HasFormerVersion(view)) continue;
-    view.is_barred_from_assigning = is_confirmed;
-    view.can_assign = false;
-  }
 }
 
 void CoordinatorMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
@@ -252,11 +201,6 @@ void CoordinatorMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
   CoordinatorView view{.report = std::move(report)};
   if (peer.heartbeat_time) view.report.silence_time = time - *peer.heartbeat_time;
   if (view.IsAlive()) ReadPlanningFields(peer.heartbeat, view);
-  if (peer.heartbeat_time &&
-      (view.IsAlive() || time - *peer.heartbeat_time < options_.refusal_timeout)) {
-    view.supports_extended_parameters = peer.heartbeat.has_capacity();
-    view.mask_version = std::max(peer.heartbeat.mask_version(), 1U);
-  }
   view.max_cluster_version = std::max(peer.heartbeat.max_cluster_version(), kClusterVersion4);
   if (view.IsReady()) peer.last_ready_time = time;
   if (!view.IsAlive() || view.IsImpaired()) peer.last_ready_time.reset();

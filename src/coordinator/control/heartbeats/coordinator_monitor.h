@@ -39,8 +39,6 @@ class CoordinatorMonitor final : public TransportHandler {
   bool IsAssigner() const;
   // Whether this coordinator has been listening, and hears no majority of the store's voters.
   bool IsMajoritySilent() const { return HasListened() && !HearsMajority(); }
-  // Whether no coordinator is known or still expected to have version 0.3.0 or earlier.
-  bool IsIdempotencyIndexSupported() const;
 
   void OnConnected(const PeerIdentity& peer) override;
   void OnFrame(uint32_t peer_index, Frame frame) override;
@@ -63,11 +61,7 @@ class CoordinatorMonitor final : public TransportHandler {
   bool IsAlive(uint32_t id) const;
   bool HasListened() const;
   bool HearsMajority() const;
-  // Whether the majority of the voters with the lowest ids has this version. No coordinator of an
-  // earlier version then becomes the assigner, because it would have to hear one of those.
-  bool IsFirstMajorityUpgraded() const;
   bool CanAssign() const;
-  bool MayGetFormerMaskRequest() const;
   proto::Heartbeat MakeHeartbeat();
   void SendFrame(uint32_t id, const std::string& header);
   void UpdateViews();

@@ -88,10 +88,6 @@ GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) 
   GeneratorStatus status;
   status.pause_reason = message.pause_reason();
   status.max_delegation_token_count = message.max_delegation_token_count();
-  if (status.pause_reason.empty() && !message.local_pause_reason().empty()) {
-    status.pause_reason = message.local_pause_reason();
-    status.max_delegation_token_count = UINT32_MAX;  // The sender does not report its peers' limit.
-  }
   for (const auto& device : message.devices()) status.devices.push_back(DecodeDeviceReport(device));
   status.shard_count = message.shard_count();
   status.running_job_count = message.running_job_count();

@@ -77,8 +77,8 @@ void JobRunner::ReconcileJobs(std::vector<std::string> ids) {
 }
 
 bool JobRunner::IsOwned(const RequestEntry* entry) const {
-  // An assigner of an earlier version does not know that only its version has the former mask.
-  return entry != nullptr && !entry->record->IsFinished() && !entry->record->HasFormerMask() &&
+  // A request with a legacy mask keeps its owner when that coordinator is upgraded without a drain.
+  return entry != nullptr && !entry->record->IsFinished() && !entry->record->HasLegacyMask() &&
          entry->assignment.owner_id == options_.coordinator_id &&
          !crashes_.HasUncommittedCrash(*entry) &&
          entry->record->model_digest == options_.model_digest;

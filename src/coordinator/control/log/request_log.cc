@@ -80,24 +80,22 @@ class ReplicatedRequestLog final : public RequestLog {
     if (peers_.IsDrained()) {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
     }
-    const Status compatibility = CheckCompatibility(spec);
     const Digest model_digest = spec.prompt_model_digest.value_or(options_.model_digest);
     const std::string id =
         idempotency_key.empty() ? MakeRequestId() : ComputeKeyDigest(spec.user, idempotency_key);
     // With an id of its own, a request differs from an expired one with the same idempotency key.
-    const bool is_indexed = !idempotency_key.empty() && peers_.IsIdempotencyIndexSupported();
     const auto request = std::make_shared<const RequestRecord>(
-        RequestRecord{.id = is_indexed ? MakeRequestId() : id,
+        RequestRecord{.id = idempotency_key.empty() ? id : MakeRequestId(),
                       .spec = std::move(spec),
                       .model_digest = model_digest,
                       .created_unix_seconds = GetUnixSeconds()});
     Mutation submission = MakeSubmission(*request, id);
     RequireSameApiKey(mirror_.GetState(), request->spec.user, submission);
-    const Status admission = compatibility.IsOk() ? CheckAdmission(*request) : compatibility;
+    const Status admission = CheckAdmission(*request);
     if (admission.IsOk())
       return StartSubmission(id, request, std::move(submission), std::move(on_done));
     if (idempotency_key.empty()) {
-      if (compatibility.IsOk()) ++counters_.rejected_requests;
+      ++counters_.rejected_requests;
       return PostResult(std::move(on_done), admission);
     }
     // A repeated submission needs no room, and another replica may have accepted the first.
@@ -107,7 +105,7 @@ class ReplicatedRequestLog final : public RequestLog {
           writes_.HasSubject(submission.subject)) {
         return StartSubmission(id, request, submission, on_done);
       }
-      if (compatibility.IsOk()) ++counters_.rejected_requests;
+      ++counters_.rejected_requests;
       on_done(admission);
     });
   }
@@ -394,18 +392,6 @@ class ReplicatedRequestLog final : public RequestLog {
   std::string ResolveRequestId(const std::string& submission_id) const {
     const RequestEntry* entry = mirror_.GetState().FindSubmission(submission_id);
     return entry != nullptr ? entry->record->id : submission_id;
-  }
-
-  Status CheckCompatibility(const RequestSpec& spec) const {
-    const std::vector<CoordinatorView>& views = peers_.GetViews();
-    for (size_t id = 0; id < views.size(); ++id) {
-      if (views[id].CanServe(spec)) continue;
-      return MakeError(
-          StatusCode::kUnavailable,
-          "this coordinator accepts the request's parameters only after coordinator {} is upgraded",
-          id);
-    }
-    return {};
   }
 
   Status CheckAdmission(const RequestRecord& request) const {

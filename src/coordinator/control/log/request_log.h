@@ -64,10 +64,10 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   // Success is the acknowledgement: the request is committed. A non-empty `idempotency_key` that
   // `spec.user` has used before returns that request, or kConflict if body_digest differs.
   // Fails with kResourceExhausted at a limit of the queue, the memory or the disk, with
-  // kUnavailable if this coordinator is drained or has another model than the station or if a
-  // coordinator of an earlier version cannot decode the parameters, and with kNotFound if the
-  // station no longer serves the prompt's model. Fails with kPermissionDenied if the key that the
-  // mirror has for `spec.user` during this call is revoked or replaced before the commit.
+  // kUnavailable if this coordinator is drained or has another model than the station or if the
+  // cluster version stays below spec.min_cluster_version for max_upgrade_wait, and with kNotFound
+  // if the station no longer serves the prompt's model. Fails with kPermissionDenied if the key
+  // that the mirror has for `spec.user` during this call is revoked or replaced before the commit.
   virtual void SubmitRequest(RequestSpec spec, std::string idempotency_key,
                              RequestCallback on_done) = 0;
   // Returns a state at least as recent as any that a replica exposed before the call, or kNotFound.

@@ -1,7 +1,6 @@
 #include "coordinator/control/log/request_log.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/store_schema.h"
@@ -340,22 +339,6 @@ TEST_F(RequestLogTest, ConcurrentApprovalsConflictOnlyIfTheyHaveTheSameKey) {
       }
     }
   }
-}
-
-TEST_F(RequestLogTest, KnownIssueApprovalThroughAnEarlierVersionIsNotSerialized) {
-  StartStation();
-  // Version 0.3.0 plans this transaction, whose conditions are only the keys that it writes.
-  store::Transaction transaction{
-      .puts = {EncodeSlot(2, 1),
-               EncodeAdmission({.node_id = 2, .generation = 1, .key_fingerprint = "a"})}};
-  for (const auto& put : transaction.puts) transaction.conditions.push_back({put.key, 0});
-  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
-                GetLog(0).AddAdmissions({{.node_id = 1, .generation = 1, .key_fingerprint = "a"}},
-                                        on_done);
-              }).IsOk());
-  GetStore(1).CommitTransaction(transaction, [](const auto&) {});
-  RunFor(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetLog(0).GetAdmissions().size(), 1), "GetAdmissions");
 }
 
 TEST_F(RequestLogTest, ApprovalRevokesOtherKeysOfItsGenerationAlsoAfterAReinstatement) {

@@ -75,11 +75,9 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
     const RequestRecord& request = *entry->record;
-    const bool is_held = !FindMaintenanceReason(request, state.GetMaintenance(), views).empty();
-    if (is_held) status.held_request_ids.push_back(request.id);
-    if (request.HasFormerMaskTokens() || (request.HasFormerMask() && !is_held)) {
-      ++status.former_mask_request_count;
-    }
+    if (!FindMaintenanceReason(request, state.GetMaintenance(), views).empty())
+      status.held_request_ids.push_back(request.id);
+    if (request.HasLegacyMask()) ++status.legacy_mask_request_count;
     ++status.active_request_counts[entry->record->model_digest];
     ++(owner_id ? status.running_request_count : status.queued_request_count);
     if (owner_id && *owner_id < views.size()) ++status.coordinators[*owner_id].owned_request_count;

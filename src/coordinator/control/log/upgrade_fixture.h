@@ -6,6 +6,8 @@
 
 namespace codedlm::coordinator {
 
+inline constexpr uint32_t kLegacyMaskVersion = sampling::InferenceParameters::kMaskVersion - 1;
+
 // Stands for a coordinator of release 0.4.0. It votes and sends `heartbeat`, and runs no request.
 class LegacyCoordinator final : public TransportHandler {
  public:
@@ -65,7 +67,7 @@ class UpgradeFixture : public RequestLogTest {
     heartbeat.set_heard_mask(7);
     heartbeat.set_model_digest(std::string(ViewText(options_.model_digest)));
     heartbeat.set_can_assign(true);
-    heartbeat.set_mask_version(3);
+    heartbeat.set_mask_version(kLegacyMaskVersion);
     heartbeat.set_supports_idempotency_index(true);
     heartbeat.mutable_readers();
     heartbeat.mutable_capacity()->set_block_count(UINT32_MAX);

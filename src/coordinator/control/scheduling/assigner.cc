@@ -7,9 +7,7 @@
 #include <utility>
 
 #include "coordinator/control/scheduling/outcome_planner.h"
-#include "coordinator/control/scheduling/pause_reasons.h"
 #include "coordinator/control/scheduling/retention_planner.h"
-#include "sampling/answer_grammar.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -30,20 +28,6 @@ void LogOwnerChange(const PlannedAssignment& plan) {
                plan.GetRequest().id, *previous_id,
                owner_id ? fmt::format("coordinator {}", *owner_id) : "the queue",
                plan.GetRequest().answer.size(), plan.reason);
-}
-
-// A request without a token can run under the current mask rules. The write of the assignment makes
-// the commit of a former owner fail.
-void PlanMaskUpgrade(const RequestEntry& entry, store::Transaction& transaction) {
-  RequestRecord request = *entry.record;
-  sampling::InferenceParameters& parameters = request.spec.parameters;
-  parameters.mask_version = sampling::InferenceParameters::kMaskVersion;
-  parameters.grammar = sampling::UpgradeGrammar(
-      parameters.grammar, sampling::DecodeResponseOptions(request.spec.api_options));
-  entry.RequireSameAssignment(transaction);
-  entry.RequireSameAnswer(transaction);
-  transaction.puts.push_back(EncodeSpec(request));
-  transaction.puts.push_back(EncodeAssignment(request.id, {}, {}));
 }
 
 }  // namespace
@@ -90,14 +74,6 @@ void Assigner::CommitDecisions(bool may_balance) {
     // A token that arrives meanwhile shows that a refusal is wrong.
     if (state == RequestState::kRefused) entry->RequireSameAnswer(transaction);
     transaction.puts.push_back(EncodeOutcome(entry->record->id, state, reason));
-  }
-  bool has_spec = false;  // A spec can be large, so a transaction has at most one.
-  for (const auto& [order, entry] : input.state.GetActiveRequests()) {
-    if (!MustUpgradeMask(*entry->record, input.views)) continue;
-    if (!written_entries.insert(entry).second || has_spec || !HasRoom(transaction)) continue;
-    if (!mirror_.VerifyRequest(*entry)) return;
-    PlanMaskUpgrade(*entry, transaction);
-    has_spec = true;
   }
   std::vector<PlannedAssignment> plans = PlanAssignments(input);
   // A move could return a request to a board that keeps crashing.

@@ -151,9 +151,9 @@ class AssignmentPlanner {
     return AwaitsMaintenance(plan.GetRequest(), input_.state.GetMaintenance(), views_);
   }
 
-  // An upgrade waits for the requests with a former mask.
+  // An upgrade waits for the requests with a legacy mask.
   bool MustYield(const PlannedAssignment& plan) const {
-    return has_read_request_ && IsUnread(plan) && !plan.GetRequest().HasFormerMask();
+    return has_read_request_ && IsUnread(plan) && !plan.GetRequest().HasLegacyMask();
   }
 
   static size_t CountCrashes(const PlannedAssignment& plan) {

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "coordinator/control/heartbeats/heartbeat_codec.h"
 #include "coordinator/control/log/log_fixture.h"
 
 namespace codedlm::coordinator {
@@ -88,14 +87,6 @@ TEST_F(DelegationTest, DrainMovesADelegatedRequestToAnotherDelegatingCoordinator
   PauseCoordinator(2, 4000);
   RunFor(1);
   EXPECT_THAT(CountJobs(), ElementsAre(0, 0, 1));
-}
-
-TEST(HeartbeatCodecTest, DelegatingCoordinatorOfAnEarlierVersionIsPaused) {
-  proto::HeartbeatGenerator message;
-  message.set_local_pause_reason("no devices");
-  const GeneratorStatus status = DecodeGeneratorStatus(message);
-  EXPECT_EQ(status.pause_reason, "no devices");
-  EXPECT_TRUE(status.HasWorkingPeer());
 }
 
 }  // namespace

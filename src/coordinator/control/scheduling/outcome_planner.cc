@@ -37,12 +37,10 @@ std::optional<std::string> FindRefusalReason(const PlanningInput& input, const P
   }
   if (are_all_alive) {
     if (std::string error = FindMemoryError(request, input.views); !error.empty()) return error;
-    if (request.HasFormerMaskTokens() && HasRetiredMask(request, input.views)) {
-      return fmt::format(
-          "its answer has mask_version {}, and the last coordinator with that version was "
-          "upgraded without a drain; submit it again",
-          request.spec.parameters.mask_version);
-    }
+  }
+  if (request.HasLegacyMask() && input.state.GetClusterVersion() >= kClusterVersion5) {
+    return "it needs the token masks of an earlier release, and the station was upgraded before it "
+           "had finished; submit it again";
   }
   if (clock.HasTimedOut(request.id)) {
     return fmt::format("paused for {:g} s: {}", ConvertToSeconds(options.refusal_timeout),

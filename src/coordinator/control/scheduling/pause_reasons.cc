@@ -7,15 +7,11 @@ namespace {
 
 constexpr const char* kModelChangeReason = "the station is changing its model";
 
-// Whether the coordinators that can run `request` may lack devices, or be down, for an upgrade.
+// Whether `request` waits for the return of a coordinator of its release.
 bool AwaitsUpgrade(const RequestRecord& request, std::span<const CoordinatorView> views) {
-  const auto has_rules = [&](const CoordinatorView& view) {
-    return view.HasRulesFor(request.spec.parameters);
-  };
-  if (!request.HasFormerMaskTokens()) return !std::ranges::all_of(views, has_rules);
-  // The rest of the upgrade waits for this answer, so a pause of its owner has another cause.
-  return std::ranges::none_of(
-      views, [&](const CoordinatorView& view) { return view.IsAlive() && has_rules(view); });
+  return request.HasLegacyMask() && std::ranges::none_of(views, [&](const CoordinatorView& view) {
+           return view.IsAlive() && view.HasRulesFor(request.spec.parameters);
+         });
 }
 
 }  // namespace
@@ -59,19 +55,14 @@ std::string FindPauseReason(const RequestRecord& request, std::span<const Coordi
 
 bool AwaitsMaintenance(const RequestRecord& request, const MaintenanceRecord& record,
                        std::span<const CoordinatorView> views) {
-  const bool awaits_upgrade = AwaitsUpgrade(request, views);
-  const bool may_await_drain = record.is_drained && !request.HasFormerMaskTokens();
+  if (AwaitsUpgrade(request, views)) return true;
   // During a switch, the devices may be fetching the shards of a model that is already replaced.
-  if (!awaits_upgrade && !may_await_drain &&
-      !(record.is_switching_model && request.answer.empty())) {
-    return false;
-  }
+  if (!record.is_drained && !(record.is_switching_model && request.answer.empty())) return false;
   return std::ranges::none_of(views, [&](const CoordinatorView& view) {
     if (!view.CanRun(request)) return false;
     if (view.is_usable || view.IsImpaired()) return true;
-    // A ready peer with another mask version never takes `request`, so a drain must not await that.
-    return view.IsDelegating() && !awaits_upgrade &&
-           (!may_await_drain || view.report.generator.delegated_request_ids.contains(request.id));
+    return view.IsDelegating() &&
+           (!record.is_drained || view.report.generator.delegated_request_ids.contains(request.id));
   });
 }
 
@@ -80,32 +71,7 @@ std::string FindMaintenanceReason(const RequestRecord& request, const Maintenanc
   if (request.IsHeldByModelChange(record)) return kModelChangeReason;
   if (request.IsHeldByDrain(record)) return "the station is drained for maintenance";
   if (request.owner_id || !AwaitsMaintenance(request, record, views)) return {};
-  return AwaitsUpgrade(request, views) ? "the station is being upgraded" : kModelChangeReason;
-}
-
-bool HasRetiredMask(const RequestRecord& request, std::span<const CoordinatorView> views) {
-  return request.HasFormerMask() && std::ranges::none_of(views, [&](const CoordinatorView& view) {
-           return view.HasRulesFor(request.spec.parameters);
-         });
-}
-
-bool MustUpgradeMask(const RequestRecord& request, std::span<const CoordinatorView> views) {
-  if (!request.HasFormerMask() || !request.answer.empty()) return false;
-  if (HasRetiredMask(request, views)) return true;
-  // No answer starts on the last former coordinator, because a restart makes it forget its drain.
-  sampling::InferenceParameters upgraded = request.spec.parameters;
-  upgraded.mask_version = sampling::InferenceParameters::kMaskVersion;
-  size_t former_count = 0;
-  bool has_usable_owner = false;
-  for (const CoordinatorView& view : views) {
-    if (!view.CanDecode(upgraded)) return false;
-    if (view.HasRulesFor(upgraded)) {
-      has_usable_owner |= view.is_usable;
-    } else {
-      ++former_count;
-    }
-  }
-  return former_count == 1 && has_usable_owner;
+  return request.HasLegacyMask() ? "the station is being upgraded" : kModelChangeReason;
 }
 
 }  // namespace codedlm::coordinator

@@ -29,10 +29,4 @@ std::string FindMaintenanceReason(const RequestRecord& request, const Maintenanc
 bool AwaitsMaintenance(const RequestRecord& request, const MaintenanceRecord& record,
                        std::span<const CoordinatorView> views);
 
-// Whether `request` has a former mask version, which no coordinator had in its recent heartbeats.
-bool HasRetiredMask(const RequestRecord& request, std::span<const CoordinatorView> views);
-
-// Whether `request` has a former mask version and no token, and should get the current version.
-bool MustUpgradeMask(const RequestRecord& request, std::span<const CoordinatorView> views);
-
 }  // namespace codedlm::coordinator

@@ -4,7 +4,6 @@
 
 #include <numeric>
 
-#include "coordinator/control/heartbeats/heartbeat.pb.h"
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/store_schema.h"
 #include "testing/fakes/recording_handler.h"
@@ -164,25 +163,6 @@ TEST_F(QueueingTest, QueueLimitCountsRequestsThatWaitForMemoryOrForADrain) {
                                                   on_done);
               }).IsOk());
   EXPECT_EQ(count_accepted(), 5);
-}
-
-TEST_F(QueueingTest, NothingIsUnreadBesideACoordinatorThatReportsNoReaders) {
-  StartStation();
-  KillReplica(2);
-  const auto transport = network_.CreateTransport(loops_[2], {"peers", "peers", {.index = 2}});
-  testing::RecordingHandler handler;
-  transport->SetHandler(handler);
-  proto::Heartbeat heartbeat;
-  heartbeat.set_coordinator_id(2);
-  heartbeat.set_store_error("starting");
-  const PeriodicTimer timer(loops_[2], milliseconds(100), [&] {
-    transport->SendFrame(0, {.header = heartbeat.SerializeAsString()});
-  });
-  RunFor(3);
-  SubmitRequest(0, MakeSpec(8000));
-  OpenStream(0, SubmitRequest(0, MakeSpec(8000)));
-  RunFor(15);
-  EXPECT_EQ(CountAllJobs(), 2);
 }
 
 TEST_F(QueueingTest, RevocationCancelsTheRequestsOfThatUserOnly) {

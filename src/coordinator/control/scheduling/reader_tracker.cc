@@ -19,7 +19,7 @@ void ReaderTracker::AdvanceTime(const StationState& state, std::span<const Coord
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const std::string& id = entry->record->id;
     const bool is_read = std::ranges::any_of(
-        views, [hash = HashRequestId(id)](const auto& view) { return view.MayHaveReader(hash); });
+        views, [hash = HashRequestId(id)](const auto& view) { return view.HasReader(hash); });
     if (!is_read) unread_times[id] = GetUnreadTime(id) + elapsed;
   }
   unread_times_ = std::move(unread_times);

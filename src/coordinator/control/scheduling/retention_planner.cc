@@ -50,7 +50,7 @@ const StationState::RequestOrder::key_type* FindLastExcessRequest(const StationS
 
 bool HasReportedReader(const RequestEntry& entry, std::span<const CoordinatorView> views) {
   return std::ranges::any_of(views, [hash = HashRequestId(entry.record->id)](const auto& view) {
-    return view.read_request_hashes && view.MayHaveReader(hash);
+    return view.HasReader(hash);
   });
 }
 

@@ -19,8 +19,7 @@ inline std::string FormatModelFingerprint(const Digest& model_digest) {
   return FormatHex(ByteView(model_digest).first(8));
 }
 
-// The immutable part of a request, but for a former mask_version before its first token.
-// The caller has validated it against the model.
+// The immutable part of a request. The caller has validated it against the model.
 struct RequestSpec {
   std::string GetCacheScope() const { return "user " + user; }
 
@@ -55,14 +54,14 @@ enum class RequestState {
 // The committed state of a request.
 struct RequestRecord {
   bool IsFinished() const { return state > RequestState::kRunning; }
-  // Whether a coordinator of an earlier version has acknowledged it with a grammar.
-  bool HasFormerMask() const {
+  // Whether an earlier release has acknowledged it with a grammar, so that only that release runs
+  // it.
+  bool HasLegacyMask() const {
     return spec.parameters.mask_version < sampling::InferenceParameters::kMaskVersion;
   }
-  // No upgraded coordinator can continue such an answer, so a drain lets it finish.
-  bool HasFormerMaskTokens() const { return HasFormerMask() && !answer.empty(); }
+  // The upgrade of a drained station must be able to finish the requests with a legacy mask.
   bool IsHeldByDrain(const MaintenanceRecord& maintenance) const {
-    return maintenance.is_drained && !owner_id && !HasFormerMaskTokens();
+    return maintenance.is_drained && !owner_id && !HasLegacyMask();
   }
   bool IsHeldByModelChange(const MaintenanceRecord& maintenance) const {
     return maintenance.is_switching_model && model_digest == maintenance.model_digest && !owner_id;
@@ -168,8 +167,7 @@ struct StationStatus {
   LogCounters counters;
   std::map<Digest, uint32_t> active_request_counts;  // By model; none is 0.
   std::vector<std::string> held_request_ids;  // The queued ones that wait for maintenance to end.
-  // Those with HasFormerMask that have tokens, or can get one now.
-  uint32_t former_mask_request_count = 0;
+  uint32_t legacy_mask_request_count = 0;     // Of the active ones.
   uint32_t cluster_version = kClusterVersion4;
   MaintenanceRecord maintenance;
   bool is_coordinator_drained = false;  // This replica.
