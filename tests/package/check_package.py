@@ -6,13 +6,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from legacy_release import LEGACY_BINARY, LEGACY_PACKAGE, LEGACY_VERSION, UpgradeLoad
 from systemd_boards import REPOSITORY, SystemdBoard, create_cooperative, create_ssh_command
 
 from boards.board_network import (
     COORDINATOR_HOSTS,
+    SMALL_CODE,
     STATION,
     open_board_network,
     read_guide_commands,
+    read_guide_lines,
 )
 from health_support import get_state_ignoring_load
 from load_tool.errors import LoadToolError
@@ -23,12 +26,6 @@ from maintenance_load import run_checked_load
 [PACKAGE] = (REPOSITORY / "build/packages").glob("codedlm_*.deb")
 [FAULTY_DEVICE_PACKAGE] = (REPOSITORY / "build/packages").glob("codedlm-faulty-device_*.deb")
 VERSION = PACKAGE.name.split("_")[1]
-FIRST_PACKAGE = REPOSITORY / "build-released/3606959.deb"
-FIRST_BINARY = REPOSITORY / "build-released/3606959.root/usr/bin/codedlm"
-PREVIOUS_PACKAGES = {
-    "0.2.0": REPOSITORY / "build-released/b24739b.deb",
-    "0.3.0": REPOSITORY / "build-released/d6595d2.deb",
-}
 MAINTENANCE_GUIDE = REPOSITORY / "docs/guide/maintenance.md"
 RELEASES = ["bookworm", "trixie", "forky", "sid"]
 
@@ -83,30 +80,18 @@ def change_model_under_load(network, station):
     wait_for_ready_nodes(station)
 
 
-def run_upgrade(network, ssh_command=None):
-    """By default, logs in as the guide says, but without this machine's own SSH settings."""
+def run_upgrade(network):
+    """Logs in as the guide says, but without this machine's own SSH settings."""
     [command] = read_guide_commands("Upgrade", MAINTENANCE_GUIDE)
     command[1] = PACKAGE
     index = command.index("--ssh") + 1
     command[index] += " -F none -o IdentitiesOnly=yes -o UserKnownHostsFile=operator-known-hosts"
-    if ssh_command:
-        command[index] = shlex.join(ssh_command)
     run_timed_command(network, command)
     assert fetch_versions(network) == {VERSION}
 
 
 def fetch_versions(network):
     return {node["version"] for node in wait_for_ready_nodes(connect_station(network))}
-
-
-def relabel_package(directory, version):
-    """Returns a copy of PACKAGE that differs only in its version, which must be equally long."""
-    run_command("dpkg-deb", "--raw-extract", PACKAGE, directory)
-    for path in directory / "DEBIAN/control", directory / "usr/bin/codedlm":
-        pattern = rb"(?<![\d.])" + re.escape(VERSION.encode()) + rb"(?=[\0\n])"
-        path.write_bytes(re.sub(pattern, version.encode(), path.read_bytes()))
-    run_command("dpkg-deb", "-Znone", "--build", directory)
-    return directory.with_suffix(".deb")
 
 
 def set_up_station(network, ssh_command, release, package):
@@ -117,22 +102,11 @@ def set_up_station(network, ssh_command, release, package):
     serials = ",".join(board.serial for board in boards[:3])
     for command in read_guide_commands("Set up a station"):
         arguments = [re.sub(r"^\w{16},\w{16},\w{16}$", serials, word) for word in command]
-        if command[0] == "init" and package in PREVIOUS_PACKAGES.values():
+        if command[0] == "init" and package == LEGACY_PACKAGE:
             # With this timeout, a request that merely waits for the upgrade would be refused.
             arguments += ["--boards", 14, "--coordinator-option", "refusal_timeout_seconds=30"]
         network.run_codedlm(*arguments, input_text="yes\n")
     return boards
-
-
-def test_upgrade_with_the_same_protocol_breaks_no_stream(network, ssh_command):
-    former_version = re.sub(r"\d", "0", VERSION)
-    former_package = relabel_package(network.directory / "former", former_version)
-    set_up_station(network, ssh_command, "trixie", former_package)
-    assert fetch_versions(network) == {former_version}
-    replicas = connect_station(network).replicas
-    with run_checked_load(replicas, [network.model], reconnects=True) as load:
-        run_upgrade(network)
-    assert not any(answer.is_resumed for answer in load.answers)
 
 
 def check_stored_answers(station, answers):
@@ -154,21 +128,19 @@ def replace_two_coordinators(network, ssh_command, boards):
         run_timed_command(network, command, input_text="y\n")
 
 
-@pytest.mark.parametrize("version", PREVIOUS_PACKAGES)
-def test_previous_release_is_upgraded_recovered_and_renumbered(network, ssh_command, version):
-    package = PREVIOUS_PACKAGES[version]
-    network.program = package.with_suffix(".root") / "usr/bin/codedlm"
-    boards = set_up_station(network, ssh_command, "bookworm", package)
+def test_previous_release_is_upgraded_recovered_and_renumbered(network, ssh_command):
+    network.program = LEGACY_BINARY
+    boards = set_up_station(network, ssh_command, "bookworm", LEGACY_PACKAGE)
     network.program = get_binary_path()
     station = connect_station(network)
 
     boards[-1].run_script("mv .ssh/authorized_keys saved-key")
     with pytest.raises(LoadToolError, match=f"no board was changed.*SSH on {boards[-1].address}"):
         run_upgrade(network)
-    assert fetch_versions(network) == {version}
+    assert fetch_versions(network) == {LEGACY_VERSION}
     boards[-1].run_script("mv saved-key .ssh/authorized_keys")
     with run_checked_load(
-        station.replicas, [network.model], reconnects=True, client_count=25, has_grammars=True
+        station.replicas, [network.model], reconnects=True, client_count=25, load_class=UpgradeLoad
     ) as load:
         run_upgrade(network)
     check_stored_answers(station, load.answers)
@@ -197,47 +169,32 @@ def test_blank_boards_answer_and_change_their_model(network, ssh_command, releas
     boards[-1].run_script("codedlm-faulty-device --help")
 
 
-@pytest.fixture
-def released_boards(network, ssh_command):
-    """A station of version 0.1.0, installed as its guide says. The coordinators are first."""
+def test_manual_hosts_are_upgraded_by_a_stop_and_a_start(network, ssh_command):
+    """Runs the guide's steps for a release before 0.4.0, whose data tests/releases opens."""
     directory = network.directory / STATION
     hosts = ",".join(COORDINATOR_HOSTS)
-    run_command(FIRST_BINARY, "init", "--directory", directory, "--coordinator", hosts)
+    run_command(
+        LEGACY_BINARY, "init", "--directory", directory, "--coordinator", hosts, *SMALL_CODE
+    )
     names = {host: f"coordinator-{index}" for index, host in enumerate(COORDINATOR_HOSTS)}
-    names |= {f"192.168.1.{100 + index}": f"device-{index}" for index in range(14)}
+    names |= {f"192.168.1.{100 + index}": f"device-{index}" for index in range(4)}
 
     def install_node(board):
-        board.install_package(FIRST_PACKAGE)
-        if board.address in COORDINATOR_HOSTS:
-            board.copy_files(network.directory / "model")
-            board.run_script("mv model /var/lib/codedlm/ && chmod -R a+rX /var/lib/codedlm/model")
+        board.install_package(LEGACY_PACKAGE)
         board.copy_files(directory / names[board.address])
         board.run_script(f"codedlm-install-node {names[board.address]}")
 
-    boards = [SystemdBoard(network, ssh_command, "released", address) for address in names]
+    boards = [SystemdBoard(network, ssh_command, "bookworm", address) for address in names]
     prepare_boards(boards, install_node)
-    wait_for_ready_nodes(connect_station(network))
-    return boards
-
-
-def test_undrained_upgrade_in_another_order_gives_correct_answers(network, released_boards):
-    """Running answers move from a released owner to an upgraded standby."""
+    run_command(LEGACY_BINARY, "model", "install", network.model, "--directory", directory)
     station = connect_station(network)
-    coordinators, devices = released_boards[:3], released_boards[3:]
-    groups = [devices[:2], coordinators[2:], devices[2:], coordinators[1:2], coordinators[:1]]
-    with run_checked_load(station.replicas, [network.model], reconnects=True) as load:
-        for group in groups:
-            prepare_boards(group, lambda board: board.install_package(PACKAGE))
-            load.wait_for_answers(network.model)
-    wait_for_ready_nodes(station)
+    with run_checked_load(station.replicas, [network.model]) as load:
+        pass
 
-
-def test_released_station_is_upgraded_under_load(network, ssh_command, released_boards):
-    station = connect_station(network)
-    with run_checked_load(
-        station.replicas, [network.model], reconnects=True, client_count=25
-    ) as load:
-        run_upgrade(network, ssh_command)
-
-    change_model_under_load(network, station)
+    stop, _, start = read_guide_lines("From version 0.3.0 or earlier", "sudo", MAINTENANCE_GUIDE)
+    prepare_boards(boards, lambda board: board.run_script(stop))
+    prepare_boards(boards, lambda board: board.install_package(PACKAGE))
+    prepare_boards(boards, lambda board: board.run_script(start))
+    assert fetch_versions(network) == {VERSION}
     check_stored_answers(station, load.answers)
+    change_model_under_load(network, station)

@@ -43,7 +43,7 @@ class Answer:
 class MaintenanceLoad:
     """Without `reconnects`, any error status or broken connection fails the load."""
 
-    def __init__(self, replicas, reconnects, max_tokens, has_grammars):
+    def __init__(self, replicas, reconnects, max_tokens):
         self.answers = []  # The complete ones.
         self.token_times = []
         self.stop_event = threading.Event()
@@ -51,19 +51,18 @@ class MaintenanceLoad:
         self._replicas = replicas
         self._reconnects = reconnects
         self._max_tokens = max_tokens
-        self._has_grammars = has_grammars
         self._seeds = itertools.count(time.monotonic_ns() // 1000)
+
+    def make_body(self, client_index):
+        seed = next(self._seeds)
+        body = {"prompt": f"Field {seed}: " + "when to sow? " * 8, "seed": seed}
+        body |= {"max_tokens": self._max_tokens, "ignore_eos": True, "temperature": 0.7}
+        return body | {"return_token_ids": True, "stream": client_index % 2 == 0}
 
     def run_client(self, client_index):
         while not self.stop_event.is_set():
-            seed = next(self._seeds)
-            body = {"prompt": f"Field {seed}: " + "when to sow? " * 8, "seed": seed}
-            body |= {"max_tokens": self._max_tokens, "ignore_eos": True, "temperature": 0.7}
-            body |= {"return_token_ids": True, "stream": client_index % 2 == 0}
-            if self._has_grammars and client_index % 4 == 3:
-                # Every version of the mask rules gives the same tokens for a literal.
-                body |= {"token_grammar": json.dumps({"text": "maize" * 4}), "ignore_eos": False}
-            self.answers.append(self._fetch_answer(Answer(body), client_index))
+            answer = Answer(self.make_body(client_index))
+            self.answers.append(self._fetch_answer(answer, client_index))
 
     def _fetch_answer(self, answer, replica_index):
         deadline = time.monotonic() + ANSWER_TIMEOUT_S
@@ -87,7 +86,8 @@ class MaintenanceLoad:
             call = ("GET", f"/v1/requests/{answer.request_id}/stream", None)
             headers = {"Last-Event-ID": str(len(answer.token_ids))}
         else:
-            call = ("POST", "/v1/completions", answer.body)
+            path = "/v1/chat/completions" if "messages" in answer.body else "/v1/completions"
+            call = ("POST", path, answer.body)
             headers = {"Idempotency-Key": str(answer.body["seed"])} if self._reconnects else {}
         with replica.send_request(*call, headers, ANSWER_TIMEOUT_S) as response:
             check_response_status(response)
@@ -128,6 +128,9 @@ class MaintenanceLoad:
             answers = [answer for answer in self.answers if answer.fingerprint == fingerprint]
             expected = compute_reference_answers(directory, [answer.body for answer in answers])
             assert [answer.token_ids for answer in answers] == expected
+        self.print_summary()
+
+    def print_summary(self):
         pause_s = max(end - start for start, end in itertools.pairwise(sorted(self.token_times)))
         reconnected_count = sum(answer.reconnection_count > 0 for answer in self.answers)
         print(
@@ -138,10 +141,15 @@ class MaintenanceLoad:
 
 @contextmanager
 def run_checked_load(
-    replicas, model_directories, reconnects=False, client_count=6, max_tokens=60, has_grammars=False
+    replicas,
+    model_directories,
+    reconnects=False,
+    client_count=6,
+    max_tokens=60,
+    load_class=MaintenanceLoad,
 ):
     """Yields once the first model answers. On exit, waits for the last, and checks all answers."""
-    load = MaintenanceLoad(replicas, reconnects, max_tokens, has_grammars)
+    load = load_class(replicas, reconnects, max_tokens)
     with ThreadPoolExecutor(client_count) as pool:
         load.clients = [pool.submit(load.run_client, index) for index in range(client_count)]
         try:

@@ -1,0 +1,135 @@
+"""`codedlm upgrade` on local stations of release 0.4.0. scripts/test-package runs this."""
+
+import re
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from legacy_release import INTEGER_FORMAT, LEGACY_BINARY, UpgradeLoad
+
+from api_support import call_api, make_request, post_completion
+from load_tool.fleet import start_fleet
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command, start_station
+from maintenance_load import run_checked_load
+
+SMALL_STATION = ("--devices", 5, "-k", 2, "-f", 1)
+
+
+@pytest.fixture
+def use_legacy_binary(monkeypatch):
+    """Stations start with release 0.4.0 until the returned function is called."""
+    monkeypatch.setenv("CODEDLM_BINARY", str(LEGACY_BINARY))
+    return monkeypatch.undo
+
+
+def restart_node(station, node, program):
+    node.process.send_signal(signal.SIGTERM)
+    wait_until(lambda: not node.process.is_running(), f"{node.name} stops")
+    node.entry["command"][0] = str(program)
+    station.start_node(node)
+
+
+def upgrade_station(station, directory):
+    """The command's SSH program does nothing, so this function restarts each node that it names."""
+    version = run_command(get_binary_path(), "--version").split()[-1]
+    (directory / "package/DEBIAN").mkdir(parents=True, mode=0o755, exist_ok=True)
+    (directory / "package/DEBIAN/control").write_text(
+        f"Package: codedlm\nVersion: {version}\nArchitecture: all\n"
+        "Maintainer: none\nDescription: empty\n"
+    )
+    run_command("dpkg-deb", "--build", directory / "package")
+    command = [get_binary_path(), "upgrade", directory / "package.deb", "--ssh", "true"]
+    command += ["--directory", station.directory]
+    upgraded_names = []
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as upgrade:
+        try:
+            for line in upgrade.stderr:
+                print(line, end="")
+                if match := re.fullmatch(r"upgrading (\w+) (\d+)\n", line):
+                    node = getattr(station, f"{match[1]}s")[int(match[2])]
+                    restart_node(station, node, get_binary_path())
+                    upgraded_names.append(node.name)
+                else:
+                    assert not line.startswith("upgrading"), "expected one node at a time"
+        except BaseException:
+            upgrade.kill()
+            raise
+    assert upgrade.returncode == 0
+    assert sorted(upgraded_names) == sorted(node.name for node in station.nodes)
+    # Each node has ended once, and only for its upgrade.
+    assert sorted(station.list_crashed_nodes()) == sorted(upgraded_names)
+
+
+def wait_for_delegation(station):
+    wait_until(
+        lambda: station.replicas[0].fetch_json("/v1/status")["peers"][0]["delegated_requests"],
+        "the peer station runs a request",
+    )
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_loaded_peer_stations_are_upgraded_one_node_at_a_time(
+    tiny_model, tmp_path, use_legacy_binary, order
+):
+    """Station 0 is busier, so it delegates to the other release in one direction per order."""
+    options = {"reconnects": True, "load_class": UpgradeLoad}
+    with start_fleet(tiny_model, tmp_path, [SMALL_STATION] * 2) as stations:
+        use_legacy_binary()
+        with (
+            run_checked_load(
+                stations[0].replicas, [tiny_model], client_count=18, **options
+            ) as load,
+            run_checked_load(stations[1].replicas, [tiny_model], client_count=3, **options),
+        ):
+            wait_for_delegation(stations[0])
+            for index in order:
+                upgrade_station(stations[index], tmp_path)
+                wait_for_delegation(stations[0])
+                load.wait_for_answers(tiny_model)
+        assert [station.fetch_excluded_devices() for station in stations] == [[], []]
+        for answer in load.answers:
+            stored = stations[0].replicas[1].fetch_json(f"/v1/requests/{answer.request_id}")
+            assert stored["token_ids"] == answer.token_ids
+
+
+def test_drained_station_finishes_its_masked_requests(tiny_model, tmp_path, use_legacy_binary):
+    with (
+        start_station(tiny_model, tmp_path / "station", SMALL_STATION) as station,
+        ThreadPoolExecutor() as pool,
+    ):
+        use_legacy_binary()
+        replica = station.replicas[0]
+        run_command(get_binary_path(), "drain", "--station", "--directory", station.directory)
+        body = make_request(token_grammar='{"text": "maize"}', ignore_eos=False, stream=True)
+        with replica.send_request("POST", "/v1/completions", body) as response:
+            path = f"/v1/requests/{response.headers['X-Request-Id']}"
+            reader = pool.submit(response.read)
+            upgrade_station(station, tmp_path)
+            reader.exception()
+        assert replica.fetch_json("/v1/maintenance")["is_station_drained"]
+        request = replica.fetch_json(path)
+        assert (request["state"], request["text"]) == ("completed", "maize")
+
+
+def test_legacy_coordinator_that_returns_after_the_raise_serves_nothing(tiny_model, tmp_path):
+    with start_station(tiny_model, tmp_path / "station", SMALL_STATION) as station:
+        legacy_replica, replica, _ = station.replicas
+        restart_node(station, station.coordinators[0], LEGACY_BINARY)
+        wait_until(
+            lambda: (
+                "format version 2"
+                in str(replica.fetch_json("/v1/status")["coordinators"][0]["reason"])
+            ),
+            "it refuses the store",
+        )
+        assert post_completion(legacy_replica, make_request()).status == 503
+        assert call_api(legacy_replica, "POST", "/v1/keys", {"user": "late"}).status == 503
+        # Its etcd member still votes.
+        station.kill_nodes([station.coordinators[2]], with_store_members=True)
+        body = make_request(response_format=INTEGER_FORMAT, max_tokens=1)
+        wait_until(lambda: post_completion(replica, body).status != 503, "the station answers")
+        assert post_completion(replica, make_request()).status == 200
+        restart_node(station, station.coordinators[0], get_binary_path())
+        wait_until(lambda: station.has_joined(station.coordinators[0]), "it serves again")
