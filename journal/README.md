@@ -95,6 +95,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [health](health.md): the health of one station and of forty
 - [model-change](model-change.md): changing the model of a running station
 - [packages-and-upgrades](packages-and-upgrades.md): one package, and the order of an upgrade
+- [cluster-version](cluster-version.md): one stored version and migrations in place of capability checks
 
 ## Development, tests and measurements
 
