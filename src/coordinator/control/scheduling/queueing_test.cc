@@ -6,7 +6,6 @@
 
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/store_schema.h"
-#include "testing/fakes/recording_handler.h"
 
 namespace codedlm::coordinator {
 namespace {
