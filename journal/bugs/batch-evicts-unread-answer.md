@@ -40,3 +40,5 @@ since its own start. No fix was tried. `UpgradeTest.KnownIssueAbsentFormerCoordi
 `ExpiredIdempotencyKeyGetsANewIdAndLeavesNoIndexEntry`; `UpgradeTest.IdempotencyKeyResolvesToOneRequestAcrossAnUpgrade`.
 
 **Closed** by [keeping undelivered answers](../undelivered-answers.md).
+
+**Closed in 0.5.0** by the [cluster version](../cluster-version.md). A coordinator of 0.3.0 or earlier no longer runs beside newer ones, so the case of the missed idempotency index is gone with its test.

@@ -7,3 +7,5 @@
 - **Cost.** One more member.
 - **Still open.** A coordinator of 0.3.0 or earlier does not report that number, so during an upgrade its slow readers are still missed. No change of this version can add it there.
 - **Tests.** `test_coordinator_drain_waits_for_a_slow_reader_beside_a_held_request`. `test_held_request_does_not_end_the_drain_while_a_finished_answer_is_read` is expected to fail.
+
+**Closed in 0.5.0** by the [cluster version](../cluster-version.md). A rolling upgrade starts from 0.4.0, which reports the clients of held requests (`test_held_request_does_not_end_the_drain_while_another_answer_is_read`).

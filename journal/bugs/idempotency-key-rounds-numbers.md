@@ -31,3 +31,5 @@ would give a true repeat a 409, because both change between versions. For the se
 but the earlier one would still accept the other body. That was not tried.
 
 The test is `UpgradeTest.KnownIssueKeyFromBeforeAnUpgradeMatchesABodyWithARoundedNumber`.
+
+**Closed in 0.5.0** by the [cluster version](../cluster-version.md). Every new key has the exact digest (`NewIdempotencyKeyDistinguishesBodiesWhoseNumbersRoundAlike`). The changelog has an upgrade note on the keys of 0.3.0 and earlier.

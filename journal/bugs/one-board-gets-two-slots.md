@@ -21,3 +21,5 @@ doubly approved board then made a new key, which the other slot's certificate di
 
 **Test.** `RequestLogTest.ConcurrentApprovalsConflictOnlyIfTheyHaveTheSameKey`.
 `RequestLogTest.KnownIssueApprovalThroughAnEarlierVersionIsNotSerialized` is expected to fail.
+
+**Closed in 0.5.0** by the [cluster version](../cluster-version.md). A coordinator of 0.3.0 or earlier no longer runs beside newer ones, so the remaining case is gone with its test.

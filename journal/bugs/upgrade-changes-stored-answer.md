@@ -51,3 +51,5 @@ differed without the fix, and none with it.
 The same tester saw that the `reference` of 0.2.0 rejects the `mask_version` that a later version adds to a replay body. Without that member,
 it printed the same tokens as for its own body in all three formats. The member must stay, or a later `reference` would apply its own mask and silently print other
 tokens. The changelog of 0.3.0 gave that step, and [the manual](../../docs/reference/parameters.md#replaying-a-request) now does too.
+
+**Closed in 0.5.0** by the [cluster version](../cluster-version.md). The changelog has the remaining cases as an upgrade note on 0.3.0 and earlier. `tests/releases` requires the answers of 0.4.0 to keep every stream event.

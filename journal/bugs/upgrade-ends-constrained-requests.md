@@ -27,3 +27,5 @@ token. If that coordinator stays down, the refusal comes after an hour. A rewrit
 **Tests.** `UpgradeTest` and `UpgradeFromFirstMaskTest`, `test_last_former_coordinator_finishes_the_requests_of_its_mask_version`
 and `test_drain_of_the_last_former_coordinator_fails_while_answers_wait_for_its_return`.
 `KnownIssueStartedAnswerNeedsACoordinatorOfItsVersion` is expected to fail, and shows the case that remains.
+
+**Closed in 0.5.0** by the [cluster version](../cluster-version.md). No later release has masks, so this is a note on the one upgrade from 0.4.0. Its last coordinator finishes the masked requests, and a stranded one is refused explicitly (`StrandedRequestTest`).

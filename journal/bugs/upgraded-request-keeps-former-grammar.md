@@ -8,3 +8,5 @@ Of 10 such requests to the `tiny` preset, none had the tokens that either releas
 No fix was tried. The client's body is not stored, so a fix has to rebuild the grammar from the expressions of both former releases.
 
 **Test.** The expected failure is `KnownIssueUpgradedGrammarLacksTheSingleCall` in `src/model/request/delivered_answer_test.cc`.
+
+**Closed in 0.5.0** by the [cluster version](../cluster-version.md). No request changes its grammar. It finishes on its own release or is refused (`StrandedRequestTest`, `tests/releases`).
