@@ -32,6 +32,7 @@ Status CheckReadiness(const ApiContext& context, const coordinator::StationStatu
   }
   CODEDLM_RETURN_IF_ERROR(CheckStationModel(context.options.models->GetCurrentModel(), status));
   if (status.is_coordinator_drained) return {StatusCode::kUnavailable, coordinator::kDrainedReason};
+  if (!status.stream_error.empty()) return {StatusCode::kUnavailable, status.stream_error};
   if (status.pause_reason.empty()) return {};
   return {StatusCode::kUnavailable, status.pause_reason};
 }

@@ -51,6 +51,7 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
       std::move(options), loop, *instance->devices, *instance->cache_transport, workers);
   instance->bridge.emplace(loop, engine);
   engine.SetListener(*listener_);
+  engine.SetDemoted(is_demoted_);
   engine.SetWitnessHandler(on_witness_reply_);
   instance->thread = std::thread([&loop] {
     pthread_setname_np(pthread_self(), "engine");
@@ -85,6 +86,11 @@ void EngineHost::SetStandby(std::string request_id, std::optional<uint32_t> coor
 void EngineHost::SetSlotRecords(std::vector<coordinator::SlotRecord> records) {
   slot_records_ = records;
   if (instance_) instance_->bridge->SetSlotRecords(std::move(records));
+}
+
+void EngineHost::SetDemoted(bool is_demoted) {
+  is_demoted_ = is_demoted;
+  if (instance_) instance_->bridge->SetDemoted(is_demoted);
 }
 
 void EngineHost::SendWitnessRequest(uint64_t request_id, const std::string& record) {

@@ -27,6 +27,9 @@ class GeneratorBridge final : public coordinator::Generator {
   void SetSlotRecords(std::vector<coordinator::SlotRecord> records) override {
     loop_.PostTask([this, records] { target_.SetSlotRecords(records); });
   }
+  void SetDemoted(bool is_demoted) override {
+    loop_.PostTask([this, is_demoted] { target_.SetDemoted(is_demoted); });
+  }
 
  private:
   EventLoop& loop_;

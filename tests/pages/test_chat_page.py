@@ -19,7 +19,7 @@ from page_support import (
 )
 from playwright.sync_api import expect
 
-from station_checks import throttle_devices
+from station_checks import pause_store_member, throttle_devices
 
 pytestmark = pytest.mark.xdist_group("chat_page")
 
@@ -169,6 +169,23 @@ def test_answer_resumes_after_a_reload_and_after_its_coordinator_is_killed(page,
     signal_devices(station, signal.SIGCONT)
     assert_answer_is_complete(page, station.replicas[1], submission)
     expect(page.locator(".answer .badge")).to_contain_text("500 tokens")
+
+
+def test_answer_leaves_a_demoted_coordinator_and_the_station_page_names_it(page, launch_station):
+    station = launch_station()
+    open_page(page, station.replicas[0])
+    fix_answer_length(page, 500)
+    submission = ask_question(page, "Hello")
+    wait_for_text(page)
+    signal_devices(station, signal.SIGSTOP)
+    with pause_store_member(station.coordinators[0]):
+        signal_devices(station, signal.SIGCONT)
+        assert_answer_is_complete(page, station.replicas[1], submission)
+        expect(page.locator(".answer .badge")).to_contain_text("500 tokens")
+        open_page(page, station.replicas[1], "/station")
+        expect(page.locator("#coordinators .card").first).to_contain_text(
+            "demoted, because its replica of the store has fallen behind"
+        )
 
 
 def test_page_follows_the_answer_after_a_long_paste_until_the_user_scrolls_up(page, shared_station):

@@ -9,12 +9,12 @@ SMALL_STATION = ("--devices", 4, "-k", 2, "-f", 1, "--faulty-devices")
 
 
 def get_state_ignoring_load(node):
-    """Returns the state of a node of /v1/status, where a lack of CPU time counts as "ready".
+    """Returns the state of a node of /v1/status, where a demotion counts as "ready".
 
-    That impairment reflects the test machine's load, and outlasts it by up to 5 minutes.
+    A demotion can reflect the test machine's load, and outlast it by up to 5 minutes.
     """
-    is_starved = node["state"] == "impaired" and "has recently run less than" in node["reason"]
-    return "ready" if is_starved else node["state"]
+    is_demoted = node["state"] == "impaired" and "is demoted" in node["reason"]
+    return "ready" if is_demoted else node["state"]
 
 
 def run_client(station, *arguments):

@@ -8,6 +8,7 @@ import pytest
 
 from load_tool.checker import find_violations
 from load_tool.history import save_history
+from load_tool.processes import ProcessThrottle, find_children
 from load_tool.report import format_summary, summarize_history
 from load_tool.runner import RunOptions, run_workload
 from load_tool.traffic import start_traffic
@@ -62,6 +63,15 @@ def get_counter(traffic, name):
 
 def format_devices(device_ids):
     return "device:" + ",".join(map(str, device_ids))
+
+
+@contextmanager
+def pause_store_member(coordinator):
+    throttle = ProcessThrottle(list(find_children([coordinator.process])), cpu_fraction=0)
+    try:
+        yield
+    finally:
+        throttle.release_processes()
 
 
 def throttle_devices(station):

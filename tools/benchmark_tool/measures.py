@@ -7,6 +7,7 @@ from benchmark_tool import figures, lone_question, rooflines
 from benchmark_tool.lone_question import LONG_PROMPT_TOKEN_COUNT, QUESTION_TOKEN_COUNT
 from benchmark_tool.station_driver import SESSION_COUNT, StationDriver
 from load_tool import generators
+from load_tool.errors import LoadToolError
 from load_tool.history import ClientHistory
 from load_tool.report import summarize_history
 from load_tool.runner import RunOptions
@@ -152,6 +153,42 @@ def measure_slow_leader(driver: StationDriver, request_count: int) -> str:
     return _measure_leader_fault(driver, request_count, fault)
 
 
+def measure_paused_store(driver: StationDriver, request_count: int) -> str:
+    fault = generators.make_fault("pause_store_member", "coordinator:leader", LEADER_FAULT_FRACTION)
+    return _measure_leader_fault(driver, request_count, fault)
+
+
+def measure_one_way_link(driver: StationDriver, request_count: int) -> str:
+    """Runs `peak` while the leader's packets do not reach one follower."""
+    return _measure_leader_fault(
+        driver,
+        request_count,
+        generators.make_fault(
+            "partition",
+            "coordinator:leader",
+            LEADER_FAULT_FRACTION,
+            peers="coordinator:follower",
+            one_way=True,
+        ),
+        generators.make_fault("heal", "all", 1),
+    )
+
+
+def measure_slow_port(driver: StationDriver, request_count: int) -> str:
+    """Runs `peak` while the leader's port has a tenth of the station's link rate."""
+    rate = driver.station.cluster.get("link_mbit_per_s")
+    if rate is None:
+        raise LoadToolError("slow-port needs a variant with --link-mbit-per-s")
+    return _measure_leader_fault(
+        driver,
+        request_count,
+        generators.make_fault(
+            "throttle", "coordinator:leader", LEADER_FAULT_FRACTION, link_mbit_per_s=rate / 10
+        ),
+        generators.make_fault("throttle", "coordinator:all", 1, link_mbit_per_s=rate),
+    )
+
+
 def _measure_leader_fault(driver: StationDriver, request_count: int, *faults: JsonObject) -> str:
     has_faults = driver.options.has_faults
     driver.warm_up(has_faults=has_faults)
@@ -184,5 +221,8 @@ MEASURES: dict[str, tuple[Callable[[StationDriver, int], str], int]] = {
     "slow-device": (measure_slow_device, SESSION_COUNT),
     "leader-loss": (measure_leader_loss, SESSION_COUNT),
     "slow-leader": (measure_slow_leader, SESSION_COUNT),
+    "paused-store": (measure_paused_store, SESSION_COUNT),
+    "one-way-link": (measure_one_way_link, SESSION_COUNT),
+    "slow-port": (measure_slow_port, SESSION_COUNT),
     "rooflines": (measure_rooflines, 12),
 }

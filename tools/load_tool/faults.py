@@ -127,7 +127,10 @@ class FaultInjector:
             case "pause":
                 with_members = params.get("with_store_member", False)
                 station.signal_nodes(nodes, signal.SIGSTOP, with_store_members=with_members)
+            case "pause_store_member":
+                self._throttle_coordinators(nodes, 0)
             case "resume":
+                self._throttle_coordinators(nodes, 1)
                 station.signal_nodes(nodes, signal.SIGCONT, with_store_members=True)
             case "wipe_restart" | "restore_old_disk":
                 self._restart_on_other_disks(nodes, params)
@@ -175,11 +178,13 @@ class FaultInjector:
         self._start_stopped_nodes(nodes)
 
     def _throttle_coordinators(self, nodes: list[Node], cpu_fraction: float) -> None:
+        """A `cpu_fraction` of 0 pauses the etcd member only, and one of 1 ends either fault."""
         for node in nodes:
             if throttle := self._throttle_by_coordinator.pop(node, None):
                 throttle.release_processes()
             if cpu_fraction < 1:
-                processes = [node.process, *find_children([node.process])]
+                members = list(find_children([node.process]))
+                processes = [node.process, *members] if cpu_fraction > 0 else members
                 self._throttle_by_coordinator[node] = ProcessThrottle(processes, cpu_fraction)
 
     def _throttle_nodes(self, nodes: list[Node], params: JsonObject) -> None:

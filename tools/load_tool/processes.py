@@ -98,7 +98,10 @@ def find_children(parents: Iterable[Process]) -> dict[Process, Process]:
 
 
 class ProcessThrottle:
-    """Lets `processes` run for `cpu_fraction` of each period, by SIGSTOP and SIGCONT."""
+    """Lets `processes` run for `cpu_fraction` of each period, by SIGSTOP and SIGCONT.
+
+    A `cpu_fraction` of 0 repeats SIGSTOP, which outlasts a SIGCONT from another process.
+    """
 
     def __init__(self, processes: list[Process], cpu_fraction: float) -> None:
         self._is_released = threading.Event()
@@ -113,6 +116,8 @@ class ProcessThrottle:
         phases = ((signal.SIGSTOP, 1 - cpu_fraction), (signal.SIGCONT, cpu_fraction))
         while not self._is_released.is_set():
             for signal_number, fraction in phases:
-                for process in processes:
+                for process in processes if fraction > 0 else []:
                     process.send_signal(signal_number)
                 self._is_released.wait(fraction * THROTTLE_PERIOD_S)
+        for process in processes:
+            process.send_signal(signal.SIGCONT)

@@ -33,6 +33,7 @@ PARAMETERS_BY_ACTION = {
     "kill": (),
     "restart": (),
     "pause": ("with_store_member",),
+    "pause_store_member": (),
     "resume": (),
     "wipe_restart": ("new_identity",),
     "restore_old_disk": ("snapshot_at_fraction",),
@@ -280,8 +281,10 @@ def parse_fault(location: str, entry: Any) -> Fault:
     if action == "flip_bits":
         _check_choice(f"{location}: scope", params.get("scope", "cache"), BIT_FLIP_SCOPES)
         _check_type(f"{location}.count", params.get("count", 1), int)
-        if not all(term.startswith("coordinator:") for term in fault.target.split()):
-            raise LoadToolError(f"{location}: flip_bits is supported only on coordinators")
+    if action in ("flip_bits", "pause_store_member") and not all(
+        term.startswith("coordinator:") for term in fault.target.split()
+    ):
+        raise LoadToolError(f"{location}: {action} is supported only on coordinators")
     if fault.throttles_coordinators():
         _check_type(f"{location}.cpu_fraction", fraction := params["cpu_fraction"], float)
         if not 0 < fraction <= 1:

@@ -220,7 +220,7 @@ bool Engine::HasRunningPass() const {
 }
 
 uint32_t Engine::GetOfferedRowCount() const {
-  const bool is_available = options_.tuning.spreads_prompts && prompts_.IsIdle() &&
+  const bool is_available = options_.tuning.spreads_prompts && !is_demoted_ && prompts_.IsIdle() &&
                             devices_.HasQuorum(devices_.GetReadySlots()) &&
                             integrity_.DescribeImpairment().empty();
   return is_available ? PlanPasses(MakeSnapshot()).offered_row_count : 0;
@@ -334,6 +334,7 @@ GeneratorStatus Engine::MakeStatus() const {
       .decode_pass_time = duration_cast<std::chrono::microseconds>(decode_pass_time_),
       .resident_cache_bytes = cache_.GetResidentBytes(),
       .counters = counters_,
+      .round_totals = runner_.GetTotals(),
       .damage_counts = options_.damage->GetCounts()};
   for (const auto& session : sessions_.GetAdmittedSessions()) {
     status.session_block_count += session->sequence->GetBlocks().size();

@@ -69,6 +69,7 @@ class Engine final : public Generator, private DeviceObserver {
   void StopJob(std::string request_id) override;
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;
   void SetSlotRecords(std::vector<SlotRecord> records) override;
+  void SetDemoted(bool is_demoted) override { is_demoted_ = is_demoted; }
 
   // The store's witness messages share the engine's connections to the devices.
   void SetWitnessHandler(WitnessHandler handler) { on_witness_reply_ = std::move(handler); }
@@ -137,6 +138,7 @@ class Engine final : public Generator, private DeviceObserver {
   Duration excess_pause_time_{};
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;
+  bool is_demoted_ = false;
   PeriodicTimer timer_;
   CallbackGuard guard_;
 };

@@ -11,6 +11,7 @@
 
 #include "base/memory_damage.h"
 #include "coordinator/generator/device_records.h"
+#include "coordinator/generator/round_totals.h"
 #include "sampling/inference_parameters.h"
 #include "sampling/sampled_token.h"
 
@@ -137,6 +138,7 @@ struct GeneratorStatus {
   uint32_t session_block_count = 0;
   uint64_t resident_cache_bytes = 0;
   GeneratorCounters counters;
+  RoundTotals round_totals;      // Not sent in heartbeats.
   DamageCounts damage_counts{};  // Of the whole coordinator, since its process started.
   std::vector<PeerStationReport> peer_stations;
   // The jobs that run at peer stations, to which `pause_reason` does not apply.
@@ -176,6 +178,8 @@ class Generator {
   virtual void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) = 0;
   // No round runs before the first call.
   virtual void SetSlotRecords(std::vector<SlotRecord> records) = 0;
+  // A demoted coordinator computes no slices of other owners' prompts.
+  virtual void SetDemoted(bool is_demoted) = 0;
 };
 
 }  // namespace codedlm::coordinator

@@ -49,6 +49,11 @@ void RoundRunner::CancelAllTasks() {
   for (uint32_t lane = 0; lane <= last_lane_; ++lane) tasks_.CancelTasks(lane);
 }
 
+void RoundRunner::HandleTick() {
+  meter_.UpdateTotals();
+  ReviewAllRounds();
+}
+
 uint64_t RoundRunner::StartRound(RoundSpec spec) {
   const uint32_t row_count =
       std::reduce(spec.group_row_counts.begin(), spec.group_row_counts.end());
@@ -98,6 +103,7 @@ void RoundRunner::SendInput(Round& round) {
 
 void RoundRunner::CancelLane(uint32_t lane) {
   tasks_.CancelTasks(lane);
+  meter_.UpdateTotals();
   std::erase_if(active_rounds_,
                 [&](const auto& entry) { return entry.second->spec.request.lane() == lane; });
 }
@@ -171,6 +177,7 @@ void RoundRunner::StartCollecting(Round& round) {
   attempt.reply_delay = std::max(Duration::zero(), EstimateBacklog(round) - kSwitchQueueTime);
   const bool is_planned = round.sent_row_count > 0;
   SendInput(round);
+  meter_.UpdateTotals();
   round.state = RoundState::kCollecting;
   attempt.start_tick = devices_.GetTick();
   attempt.input_time = attempt.silence_time = loop_.GetTime();
@@ -338,6 +345,7 @@ void RoundRunner::EndExhaustedAttempt(const RoundPointer& round) {
 
 void RoundRunner::FailRound(const RoundPointer& round, coding::SlotMask failed_slots) {
   verifier_.RenewDecoders();
+  meter_.UpdateTotals();
   active_rounds_.erase(round->attempt.id);
   round->spec.on_failed(failed_slots);
 }
@@ -387,6 +395,7 @@ void RoundRunner::AcceptRound(const RoundPointer& round) {
     });
   }
   ++(round->spec.request.has_weights() ? counters_.weight_rounds : counters_.cache_rounds);
+  meter_.RecordAcceptance(*round);
   active_rounds_.erase(attempt.id);
   round->state = RoundState::kAccepted;
   TrimAcceptedRounds();

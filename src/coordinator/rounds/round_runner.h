@@ -10,6 +10,7 @@
 #include "base/task_runner.h"
 #include "coordinator/rounds/accuser.h"
 #include "coordinator/rounds/round_dispatcher.h"
+#include "coordinator/rounds/round_meter.h"
 #include "coordinator/rounds/round_verifier.h"
 
 namespace codedlm::coordinator {
@@ -44,12 +45,13 @@ class RoundRunner final : private DeviceObserver {
   void SetIdleLinkHandler(std::function<void(size_t byte_count)> handler) {
     on_idle_link_ = std::move(handler);
   }
-  void HandleTick() { ReviewAllRounds(); }
+  void HandleTick();
 
   // Returns the age in ticks of the oldest foreground round, or 0.
   uint64_t GetOldestRoundAge() const;
   Duration GetDeviceLatency(uint32_t slot) const { return timings_.GetLatency(slot); }
   const RoundCounters& GetCounters() const { return counters_; }
+  const RoundTotals& GetTotals() const { return meter_.GetTotals(); }  // As of the last tick.
   uint64_t GetWrongShareCount() const { return verifier_.GetWrongShareCount(); }
 
  private:
@@ -87,6 +89,7 @@ class RoundRunner final : private DeviceObserver {
   RoundTuning tuning_;
   DeviceTimings timings_;
   RoundsById active_rounds_;
+  RoundMeter meter_{loop_, active_rounds_};
   RoundDispatcher dispatcher_;
   RoundVerifier verifier_;
   std::function<void(size_t)> on_idle_link_;

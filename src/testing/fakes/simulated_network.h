@@ -47,6 +47,8 @@ class SimulatedNetwork {
   std::unique_ptr<Transport> CreateTransport(SimulatedLoop& loop, EndpointAddress address);
 
   void SetOptions(const NetworkOptions& options) { options_ = options; }
+  // Adds `delay` to each frame from or to `node`, as the queue of an overloaded port does.
+  void SetPortDelay(NodeId node, Duration delay) { port_delays_[node] = delay; }
   // Holds back what `source` sends to `destination`, until the link is unblocked or the connection
   // times out. No connection opens while either direction is blocked.
   void BlockLink(NodeId source, NodeId destination);
@@ -73,6 +75,7 @@ class SimulatedNetwork {
   EndpointId next_endpoint_id_ = 0;
   std::map<EndpointId, Endpoint*> endpoints_;  // Those that have a handler.
   std::map<std::pair<NodeId, NodeId>, TimePoint> blocked_since_;
+  std::map<NodeId, Duration> port_delays_;
   CallbackGuard guard_;
 };
 

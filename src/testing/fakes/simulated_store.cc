@@ -151,7 +151,8 @@ std::unique_ptr<store::KeyValueStore> SimulatedStore::CreateClient(SimulatedLoop
 }
 
 bool SimulatedStore::AreConnected(NodeId first, NodeId second) const {
-  return clients_[first] != nullptr && clients_[second] != nullptr &&
+  return clients_[first] != nullptr && clients_[second] != nullptr && !is_member_paused_[first] &&
+         !is_member_paused_[second] &&
          (first == second ||
           (!network_.IsLinkBlocked(first, second) && !network_.IsLinkBlocked(second, first)));
 }

@@ -41,6 +41,8 @@ class SimulatedStore {
   size_t CountKeys() const { return entries_.size(); }
   // Sets what CheckFreeSpace reports.
   void SetFull(bool is_full) { is_full_ = is_full; }
+  // A paused member neither votes nor answers its coordinator, which keeps running.
+  void SetMemberPaused(NodeId node, bool is_paused) { is_member_paused_.at(node) = is_paused; }
   int GetDivergenceCount() const { return divergence_count_; }
 
  private:
@@ -60,6 +62,7 @@ class SimulatedStore {
   const SimulatedNetwork& network_;
   const SimulatedStoreOptions options_;
   std::vector<Client*> clients_;  // By node; null while it is down.
+  std::vector<bool> is_member_paused_ = std::vector<bool>(clients_.size());  // By node.
   std::optional<NodeId> leader_;
   TimePoint election_time_;
   uint64_t term_ = 0;

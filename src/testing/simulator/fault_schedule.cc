@@ -42,6 +42,9 @@ class FaultGenerator {
       case Profile::kLongOutage:
         AddLongOutage();
         break;
+      case Profile::kSickCoordinator:
+        AddSickCoordinator();
+        break;
     }
     std::stable_sort(faults_.begin(), faults_.end(), [](const Fault& left, const Fault& right) {
       return left.start_time < right.start_time;
@@ -188,6 +191,25 @@ class FaultGenerator {
                             FaultKind::kPowerLoss, FaultKind::kBlockOutgoing});
     fault.peers = kCoordinatorNodes;
     faults_.push_back(fault);
+  }
+
+  void AddSickCoordinator() {
+    Fault fault{.start_time = 1500ms + random_.DrawTime(kActivePeriod / 2),
+                .kind = random_.DrawChoice({FaultKind::kPauseStoreMember, FaultKind::kSlowPort,
+                                            FaultKind::kBlockOutgoing, FaultKind::kBlockIncoming,
+                                            FaultKind::kPartition, FaultKind::kPause}),
+                .targets = random_.DrawSubset(kCoordinatorNodes, 1),
+                .port_delay = random_.DrawLogUniform(20ms, 600ms)};
+    fault.peers = random_.DrawChoice({random_.DrawSubset(kCoordinatorNodes & ~fault.targets, 1),
+                                      device_nodes_, kCoordinatorNodes | device_nodes_});
+    if (fault.kind != FaultKind::kPause && random_.DrawBoolean(0.7))
+      return faults_.push_back(fault);
+    // The fault flaps. Repeated short pauses stand for a lack of CPU time.
+    const bool is_pause = fault.kind == FaultKind::kPause;
+    fault.duration =
+        is_pause ? random_.DrawLogUniform(90ms, 900ms) : random_.DrawLogUniform(500ms, 4s);
+    const Duration period = *fault.duration + (is_pause ? *fault.duration / 9 : 3s);
+    for (; fault.start_time < 20s; fault.start_time += period) faults_.push_back(fault);
   }
 
   const coding::Code& code_;

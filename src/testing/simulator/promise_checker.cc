@@ -184,6 +184,23 @@ void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id,
   }
 }
 
+void PromiseChecker::CheckClientTokenGap(size_t index) {
+  const TimePoint time = scheduler_.GetTime();
+  const Duration gap =
+      time - std::exchange(requests_[index].client_token_time, time).value_or(time);
+  if (profile_ == Profile::kSickCoordinator && gap > kMaxClientTokenGap) {
+    ReportViolation("liveness", fmt::format("the client of request {} waited {} ms for a token",
+                                            index, gap / std::chrono::milliseconds(1)));
+  }
+}
+
+void PromiseChecker::RecordDemotion(uint32_t coordinator_id) {
+  ++demotion_count_;
+  if (profile_ != Profile::kDeviceFaults) return;
+  ReportViolation(
+      "P6", fmt::format("coordinator {} is demoted for a fault of the devices", coordinator_id));
+}
+
 void PromiseChecker::CheckCacheIsolation(size_t index, uint32_t cached_token_count) {
   // A later job of a request can find the blocks of an earlier one.
   if (requests_[index].job_count > 1) return;

@@ -38,6 +38,8 @@ class PromiseChecker {
   // Under Profile::kDeviceFaults, the longest that a running answer may wait for its next token.
   // Device faults last up to 8 s, or forever.
   static constexpr Duration kMaxTokenGap = std::chrono::milliseconds(150);
+  // Under Profile::kSickCoordinator, the longest that a client may wait for its next token.
+  static constexpr Duration kMaxClientTokenGap = kMaxTokenGap + std::chrono::seconds(3);
 
   // Messages give times from `start_time`.
   PromiseChecker(const Scheduler& scheduler, TimePoint start_time, const Scenario& scenario,
@@ -62,6 +64,8 @@ class PromiseChecker {
   // `exposed_count` is GetExposedTokenCount from before the read began.
   void CheckRead(size_t index, size_t exposed_count, const coordinator::RequestRecord& record);
   void CheckError(size_t index, const Status& status);
+  // Call when the client of a request receives tokens that it did not have.
+  void CheckClientTokenGap(size_t index);
   size_t GetExposedTokenCount(size_t index) const { return requests_[index].exposed_tokens.size(); }
   // Both from the engines' reports of the request's prefill.
   uint32_t GetFurthestPosition(size_t index) const { return requests_[index].furthest_position; }
@@ -76,6 +80,9 @@ class PromiseChecker {
   void RecordJob(uint32_t coordinator_id, const coordinator::InferenceJob& job);
   void CheckGeneratedToken(uint32_t coordinator_id, const coordinator::GeneratedToken& token,
                            QuorumAuditor& auditor);
+  // Under Profile::kDeviceFaults, no coordinator may be demoted.
+  void RecordDemotion(uint32_t coordinator_id);
+  uint64_t GetDemotionCount() const { return demotion_count_; }
   void CheckEngineStatus(uint32_t coordinator_id, const coordinator::GeneratorStatus& status);
   void CheckEvidence(const coding::Evidence& evidence, bool has_device_lied);
   // Each exclusion must have evidence, and `required_devices` must be among them.
@@ -96,6 +103,7 @@ class PromiseChecker {
     uint32_t furthest_position = 0;
     bool is_waiting_for_turn = false;
     std::vector<TokenId> exposed_tokens;
+    std::optional<TimePoint> client_token_time;
     std::optional<coordinator::RequestState> outcome;
   };
   struct JobHistory {
@@ -117,6 +125,7 @@ class PromiseChecker {
   DeviceSet accused_devices_;
   DeviceSet excluded_devices_;
   uint64_t resumed_job_count_ = 0;
+  uint64_t demotion_count_ = 0;
   uint64_t shared_token_count_ = 0;
   std::string violation_;
 };

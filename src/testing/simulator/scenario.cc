@@ -13,10 +13,10 @@ namespace {
 using namespace std::chrono_literals;
 
 // In the order of the enumerators.
-constexpr std::array<std::string_view, kProfileCount> kProfileNames = {
-    "device faults", "within budget",    "beyond budget",
-    "collusion",     "repair collusion", "long outage"};
-constexpr std::array<std::string_view, 14> kFaultNames = {"pause",
+constexpr std::array<std::string_view, kProfileCount + 1> kProfileNames = {
+    "device faults",    "within budget", "beyond budget",   "collusion",
+    "repair collusion", "long outage",   "sick coordinator"};
+constexpr std::array<std::string_view, 16> kFaultNames = {"pause",
                                                           "kill",
                                                           "power loss",
                                                           "partition",
@@ -29,7 +29,9 @@ constexpr std::array<std::string_view, 14> kFaultNames = {"pause",
                                                           "fill disk",
                                                           "throttle",
                                                           "lie",
-                                                          "flip a bit of"};
+                                                          "flip a bit of",
+                                                          "pause the store member of",
+                                                          "slow the port of"};
 constexpr std::array<std::string_view, 5> kClientNames = {
     "normal", "disconnect and resume", "cancel", "duplicate submit", "crash on acknowledgement"};
 
@@ -101,6 +103,22 @@ void DrawUsers(ScenarioRandom& random, Scenario& scenario) {
   scenario.shared_prefix.assign(prompt.begin(), prompt.begin() + std::min(length, prompt.size()));
 }
 
+// Long answers on every coordinator, and no other cause of a token gap than the sick coordinator.
+void ConvertToSickCoordinatorScenario(ScenarioRandom& random, Scenario& scenario) {
+  scenario.profile = Profile::kSickCoordinator;
+  scenario.device_block_count = kAmpleBlockCount;
+  scenario.max_jobs_per_owner = 32;
+  scenario.network = {.delay = {1ms, 3ms}};
+  scenario.store = {};
+  scenario.requests.assign(random.DrawInteger(4, 6), {});
+  for (PlannedRequest& request : scenario.requests) {
+    request.submit_time = random.DrawTime(500ms);
+    AppendRandomTokens(random, random.DrawInteger(1, kMaxQuestionLength), request.prompt);
+    request.max_token_count = random.DrawInteger(200, 300);
+    request.sampling.seed = random.DrawBits();
+  }
+}
+
 double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -122,6 +140,8 @@ std::string DescribeFault(const Fault& fault) {
                   kFaultNames[static_cast<size_t>(fault.kind)], FormatNodes(fault.targets));
   if (fault.kind >= FaultKind::kPartition && fault.kind <= FaultKind::kResetConnections) {
     text += ", peers " + FormatNodes(fault.peers);
+  } else if (fault.kind == FaultKind::kSlowPort) {
+    text += fmt::format(" by {} ms", fault.port_delay / 1ms);
   } else if (fault.kind == FaultKind::kLie) {
     const LieConfig& lie = fault.config.lie;
     text += fmt::format(", {} in {} with probability {}", GetLieModeName(lie.mode),
@@ -166,6 +186,8 @@ Scenario GenerateScenario(uint64_t seed) {
     scenario.store.compaction_fraction = random.DrawChoice({0.0, 0.05});
   }
   scenario.requests = DrawRequests(scenario.profile, random);
+  if (seed >= kFirstSickCoordinatorSeed && seed < kFirstBitFlipSeed)
+    ConvertToSickCoordinatorScenario(random, scenario);
   scenario.faults = GenerateFaults(scenario.profile, scenario.code, random);
   if (seed >= kFirstBitFlipSeed) {
     // The repair of a bit flip may stall an answer and recompute tokens.

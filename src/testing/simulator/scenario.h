@@ -35,10 +35,15 @@ enum class Profile {
   kRepairCollusion,
   // Fewer than a quorum of devices are correct for a long time. Every request must end.
   kLongOutage,
+  // One coordinator is slow or partly connected, and nothing else. No client waits long.
+  kSickCoordinator,
 };
+// Without kSickCoordinator, which has its own range of seeds.
 inline constexpr uint32_t kProfileCount = 6;
 
-constexpr bool IsWithinBudget(Profile profile) { return profile <= Profile::kWithinBudget; }
+constexpr bool IsWithinBudget(Profile profile) {
+  return profile <= Profile::kWithinBudget || profile == Profile::kSickCoordinator;
+}
 
 enum class FaultKind {
   // On coordinators or devices.
@@ -58,6 +63,8 @@ enum class FaultKind {
   kLie,
   // On coordinators.
   kFlipBit,
+  kPauseStoreMember,
+  kSlowPort,
 };
 
 // Nodes 0 to 2 are the coordinators; the devices follow by slot. Bit i stands for node i.
@@ -69,8 +76,9 @@ struct Fault {
   std::optional<Duration> duration;  // Without one, the fault lasts until the final healing.
   FaultKind kind = FaultKind::kPause;
   NodeMask targets = 0;
-  NodeMask peers = 0;  // For the network faults.
-  FaultConfig config;  // For kThrottle and kLie.
+  NodeMask peers = 0;     // For the network faults.
+  FaultConfig config;     // For kThrottle and kLie.
+  Duration port_delay{};  // For kSlowPort.
 };
 
 enum class ClientKind {
@@ -119,10 +127,12 @@ struct Scenario {
   std::vector<Fault> faults;
 };
 
+// From this seed until kFirstBitFlipSeed, the profile is kSickCoordinator.
+inline constexpr uint64_t kFirstSickCoordinatorSeed = 5'000'000'000;
 // From this seed on, a scenario also has bit flips in the coordinators' memory.
 inline constexpr uint64_t kFirstBitFlipSeed = 6'000'000'000;
 
-// The profile is `seed` modulo kProfileCount.
+// The profile of any other seed is `seed` modulo kProfileCount.
 Scenario GenerateScenario(uint64_t seed);
 
 std::string_view GetProfileName(Profile profile);

@@ -13,12 +13,14 @@ constexpr Duration kRetryDelay = 200ms;
 }  // namespace
 
 SimulatedClient::SimulatedClient(Scheduler& scheduler, SimulatedStation& station,
-                                 PromiseChecker& checker, size_t request_index, ClientKind kind)
+                                 PromiseChecker& checker, size_t request_index, ClientKind kind,
+                                 bool has_keep_alives)
     : scheduler_(scheduler),
       station_(station),
       checker_(checker),
       index_(request_index),
       kind_(kind),
+      has_keep_alives_(has_keep_alives),
       coordinator_id_(scheduler.GetRandom().DrawBelow(kSimulatedCoordinatorCount)) {}
 
 void SimulatedClient::StartAttempt() {
@@ -87,15 +89,19 @@ void SimulatedClient::OpenStream(uint32_t coordinator_id) {
           if (attempt == attempt_number_) HandleUpdate(update);
         });
   };
-  station_.GetCoordinator(coordinator_id).PostCall([this, subscribe](Api& api) {
-    api.log.GetRequest(
-        request_id_, [this, &api, subscribe, exposed_count = checker_.GetExposedTokenCount(index_)](
-                         Result<coordinator::SharedRequest> result) {
-          if (!result.IsOk()) return checker_.CheckError(index_, result.GetStatus());
+  station_.GetCoordinator(coordinator_id)
+      .PostCall([this, subscribe, attempt = attempt_number_](Api& api) {
+        api.log.GetRequest(request_id_, [this, &api, subscribe, attempt,
+                                         exposed_count = checker_.GetExposedTokenCount(index_)](
+                                            Result<coordinator::SharedRequest> result) {
+          if (!result.IsOk()) {
+            if (has_keep_alives_ && attempt == attempt_number_) ScheduleAttempt(kRetryDelay);
+            return checker_.CheckError(index_, result.GetStatus());
+          }
           checker_.CheckRead(index_, exposed_count, **result);
           subscribe(api, (*result)->answer.size());
         });
-  });
+      });
 }
 
 void SimulatedClient::CloseStream() {
@@ -111,6 +117,7 @@ void SimulatedClient::HandleUpdate(const coordinator::RequestUpdate& update) {
     ScheduleAttempt(kRetryDelay);
     return;
   }
+  if (update.request->answer.size() > token_count_) checker_.CheckClientTokenGap(index_);
   token_count_ = std::max(token_count_, update.request->answer.size());
   has_seen_pause_ |= !update.pause_reason.empty();
   is_finished_ = update.request->IsFinished();
@@ -120,6 +127,7 @@ void SimulatedClient::HandleUpdate(const coordinator::RequestUpdate& update) {
                           token_count_, update.request->answer.size()));
   }
   ScheduleAttempt(kResponseTimeout);
+  if (has_keep_alives_) ++timer_number_;
 
   if (3 * token_count_ < checker_.GetExpectedRequest(index_).answer.size()) return;
   if (kind_ == ClientKind::kCancel) CancelRequest();

@@ -14,8 +14,9 @@ namespace codedlm::testing {
 // replies to attempts that it has given up. It must outlive the scheduler's last event.
 class SimulatedClient {
  public:
+  // With `has_keep_alives`, a stream of a running coordinator never times out, as in the API.
   SimulatedClient(Scheduler& scheduler, SimulatedStation& station, PromiseChecker& checker,
-                  size_t request_index, ClientKind kind);
+                  size_t request_index, ClientKind kind, bool has_keep_alives);
 
   void StartAttempt();
   // Whether the stream has delivered the whole answer and its outcome.
@@ -42,6 +43,7 @@ class SimulatedClient {
   PromiseChecker& checker_;
   const size_t index_;
   ClientKind kind_;  // Becomes kNormal once the client has done what its kind says.
+  const bool has_keep_alives_;
   uint32_t coordinator_id_;
   uint64_t attempt_number_ = 0;
   uint64_t timer_number_ = 0;

@@ -85,6 +85,10 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     auditor_.SetSlotRecords(records);
     engine_.SetSlotRecords(std::move(records));
   }
+  void SetDemoted(bool is_demoted) override {
+    if (is_demoted) environment_.checker.RecordDemotion(machine_.id_);
+    engine_.SetDemoted(is_demoted);
+  }
 
   void OnTokens(std::vector<coordinator::GeneratedToken> tokens) override {
     for (const coordinator::GeneratedToken& token : tokens) {

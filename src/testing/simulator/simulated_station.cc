@@ -182,6 +182,12 @@ void SimulatedStation::ApplyActiveFaults() {
       IsNodeDown(id) ? coordinator.KillProcess() : coordinator.StartProcess();
     }
     coordinator.SetPaused(HasActiveFault(id, {FaultKind::kPause}));
+    store_.SetMemberPaused(id, HasActiveFault(id, {FaultKind::kPauseStoreMember}));
+    network_.SetPortDelay(id, {});
+    for (const Fault& fault : active_faults_) {
+      if (fault.kind == FaultKind::kSlowPort && HasNode(fault.targets, id))
+        network_.SetPortDelay(id, fault.port_delay);
+    }
   }
   for (uint32_t slot = 0; slot < devices_.size(); ++slot) UpdateDevice(slot);
 }

@@ -156,7 +156,8 @@ class Simulation {
 
   void AddClient(size_t request_index, ClientKind kind, Duration delay) {
     SimulatedClient& client =
-        clients_.emplace_back(scheduler_, station_, checker_, request_index, kind);
+        clients_.emplace_back(scheduler_, station_, checker_, request_index, kind,
+                              /*has_keep_alives=*/scenario_.profile == Profile::kSickCoordinator);
     scheduler_.ScheduleEvent(delay, [&client] { client.StartAttempt(); });
   }
 
@@ -289,6 +290,7 @@ class Simulation {
       counts["paused requests"] += client.HasSeenPause() ? 1 : 0;
       counts["checked tokens"] += checker_.GetExposedTokenCount(client.GetRequestIndex());
     }
+    counts["demotions"] = checker_.GetDemotionCount();
     counts["resumed answers"] = checker_.GetResumedJobCount();
     counts["tokens cached for other users"] = checker_.GetSharedTokenCount();
     counts["5-bit tokens"] = scenario_.weight_bits == 5 ? counts["checked tokens"] : 0;

@@ -125,6 +125,12 @@ TEST_F(SimulatorTest, BitFlipsChangeNoTokenAndExcludeNoDevice) {
   RunSeeds(seeds, {"resident_block", "open_block", "block_metadata", "job", "check_keys"});
 }
 
+TEST_F(SimulatorTest, SickCoordinatorAddsAtMostThreeSecondsToATokenGap) {
+  std::vector<uint64_t> seeds(kSeedsPerProfile / 3);
+  std::iota(seeds.begin(), seeds.end(), kFirstSickCoordinatorSeed);
+  RunSeeds(seeds, {"demotions", "resumed answers"});
+}
+
 TEST_F(SimulatorTest, SeedsReplayExactly) {
   const Simulator other_simulator;
   std::set<uint64_t> trace_hashes;

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kHandoverDelay = std::chrono::seconds(1);
 // After this much silence on a link, the other coordinators are asked to relay.
 constexpr Duration kRelayDelay = 3 * kHeartbeatInterval;
+// In which a process that wakes reads the heartbeats that have arrived meanwhile.
+constexpr Duration kInputDrainTime = std::chrono::milliseconds(10);
 constexpr Duration kGeneratorTimeout = std::chrono::seconds(30);
 // A peer that does not read gets no backlog of old heartbeats.
 constexpr size_t kMaxQueuedBytes = 16 << 10;
@@ -66,12 +68,13 @@ CoordinatorMonitor::CoordinatorMonitor(const RequestLogOptions& options, EventLo
       direct_links_(options.coordinator_count, kRelayDelay),
       views_(options.coordinator_count),
       generator_status_time_(loop.GetTime()),
-      stalls_(loop) {
+      lag_meter_(loop) {
   transport_.SetHandler(*this);
   SendHeartbeats();
 }
 
 void CoordinatorMonitor::SetGeneratorStatus(GeneratorStatus status) {
+  lag_meter_.RecordRoundTotals(status.round_totals);
   generator_status_ = std::move(status);
   generator_status_time_ = loop_.GetTime();
 }
@@ -113,6 +116,36 @@ bool CoordinatorMonitor::IsAssigner() const {
          loop_.GetTime() - last_send_time_ < kCoordinatorSilenceTimeout / 2;
 }
 
+Status CoordinatorMonitor::CheckStreamsAllowed() const {
+  if (!demotion_.ClosesStreams()) return {};
+  return {StatusCode::kUnavailable, DescribeDemotion(demotion_)};
+}
+
+void CoordinatorMonitor::ApplyDemotionRule() {
+  const TimePoint time = loop_.GetTime();
+  // While this process was stopped, it could not have received a confirmation.
+  const auto [current, recent_worst] =
+      lag_meter_.MeasureLag(std::min(mirror_.GetConfirmationDelay(), time - listening_since_));
+  reported_lag_ = recent_worst;
+  DemotionInput input{.time = time, .own = current, .hears_majority = HearsMajority()};
+  bool has_ready_follower = false;
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    const proto::Heartbeat& heartbeat = peers_[id].heartbeat;
+    if (id == options_.coordinator_id || !IsAlive(id) || !heartbeat.has_lag()) continue;
+    if (const CoordinatorReport report = MakeReport(heartbeat);
+        report.state == CoordinatorState::kReady && report.model_digest == options_.model_digest) {
+      input.ready_peers.push_back(DecodeLagSample(heartbeat.lag()));
+      has_ready_follower |= !report.is_leader;
+    } else if (report.is_leader) {
+      input.is_leader_suspect = true;
+    }
+  }
+  input.is_leader_suspect |= !has_ready_follower;
+  const Demotion previous = std::exchange(demotion_, UpdateDemotion(demotion_, input));
+  if (demotion_.cause == previous.cause) return;
+  spdlog::info("{}", demotion_.cause ? DescribeDemotion(demotion_) : "the demotion has ended");
+}
+
 proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   const TimePoint time = loop_.GetTime();
   proto::Heartbeat heartbeat;
@@ -128,11 +161,12 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   if (options_.read_board)
     *heartbeat.mutable_board() = protocol::EncodeBoardReadings(options_.read_board());
   *heartbeat.mutable_generator() = EncodeGeneratorStatus(generator_status_);
-  // Damaged memory needs a new board, so a temporary lack of CPU time must not hide it.
-  if (std::string reason = stalls_.DescribeImpairment();
-      generator_status_.impairment_reason.empty()) {
-    heartbeat.mutable_generator()->set_impairment_reason(std::move(reason));
-  }
+  *heartbeat.mutable_lag() = EncodeLagSample(reported_lag_);
+  // Damaged memory needs a new board, so a temporary demotion must not hide it.
+  if (generator_status_.impairment_reason.empty())
+    heartbeat.mutable_generator()->set_impairment_reason(DescribeDemotion(demotion_));
+  if (demotion_.ClosesStreams() && !heartbeat.store_error().empty())
+    heartbeat.mutable_store_error()->insert(0, DescribeDemotion(demotion_) + "; ");
   if (is_drained_) heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);
   const bool defers_assignment = !heartbeat.generator().impairment_reason().empty() &&
                                  std::ranges::any_of(views_, [](const auto& view) {
@@ -165,9 +199,17 @@ void CoordinatorMonitor::SendHeartbeats() {
   if (time - last_send_time_ >= kCoordinatorSilenceTimeout / 2) {
     listening_since_ = time;
     for (Peer& peer : peers_) peer.state_time = time;
+    // A process that rarely runs may stall again before its next tick, and so never be demoted.
+    if (last_send_time_ != TimePoint()) {
+      loop_.ScheduleTask(kInputDrainTime, guard_.WrapCallback([this] {
+        UpdateViews();
+        SendHeartbeats();
+      }));
+    }
   }
   last_send_time_ = time;
   CompareChecksums();
+  ApplyDemotionRule();
   Peer& self = peers_[options_.coordinator_id];
   self.heartbeat = MakeHeartbeat();
   self.heartbeat_time = time;
@@ -203,7 +245,8 @@ void CoordinatorMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
   if (view.IsAlive()) ReadPlanningFields(peer.heartbeat, view);
   view.max_cluster_version = std::max(peer.heartbeat.max_cluster_version(), kClusterVersion4);
   if (view.IsReady()) peer.last_ready_time = time;
-  if (!view.IsAlive() || view.IsImpaired()) peer.last_ready_time.reset();
+  if (!view.IsAlive() || !view.report.generator.impairment_reason.empty())
+    peer.last_ready_time.reset();
   if (view.report.state != views_[id].report.state) peer.state_time = time;
   view.is_usable = peer.last_ready_time && time - *peer.last_ready_time < kHandoverDelay;
   view.is_stable =

@@ -10,7 +10,7 @@
 #include "base/transport.h"
 #include "coordinator/control/heartbeats/coordinator_view.h"
 #include "coordinator/control/heartbeats/heartbeat.pb.h"
-#include "coordinator/control/heartbeats/stall_detector.h"
+#include "coordinator/control/heartbeats/lag_meter.h"
 #include "coordinator/control/state/log_options.h"
 #include "coordinator/control/state/mirror.h"
 
@@ -37,8 +37,10 @@ class CoordinatorMonitor final : public TransportHandler {
   const std::vector<CoordinatorView>& GetViews() const { return views_; }
   // Whether this coordinator has the lowest id among those that can assign requests.
   bool IsAssigner() const;
-  // Whether this coordinator has been listening, and hears no majority of the store's voters.
-  bool IsMajoritySilent() const { return HasListened() && !HearsMajority(); }
+  // This coordinator's own, as of the last heartbeat sent.
+  const Demotion& GetDemotion() const { return demotion_; }
+  // Returns kUnavailable while the demotion closes this coordinator's streams.
+  Status CheckStreamsAllowed() const;
 
   void OnConnected(const PeerIdentity& peer) override;
   void OnFrame(uint32_t peer_index, Frame frame) override;
@@ -62,6 +64,7 @@ class CoordinatorMonitor final : public TransportHandler {
   bool HasListened() const;
   bool HearsMajority() const;
   bool CanAssign() const;
+  void ApplyDemotionRule();
   proto::Heartbeat MakeHeartbeat();
   void SendFrame(uint32_t id, const std::string& header);
   void UpdateViews();
@@ -82,11 +85,14 @@ class CoordinatorMonitor final : public TransportHandler {
   GeneratorStatus generator_status_{.pause_reason = "the coordinator is starting"};
   TimePoint generator_status_time_;
   std::vector<uint32_t> read_request_hashes_;
-  StallDetector stalls_;
+  LagMeter lag_meter_;
+  LagSample reported_lag_;
+  Demotion demotion_;
   TimePoint last_send_time_;
   TimePoint listening_since_;  // The start of the process, or the end of its last stall.
   uint32_t differing_mask_ = 0;
   bool is_drained_ = false;
+  CallbackGuard guard_;
 };
 
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);

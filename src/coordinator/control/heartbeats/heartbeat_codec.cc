@@ -121,4 +121,21 @@ GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) 
   return status;
 }
 
+proto::HeartbeatLag EncodeLagSample(const LagSample& sample) {
+  proto::HeartbeatLag message;
+  message.set_replica_delay_nanoseconds(sample.replica_delay.count());
+  message.set_running_fraction(sample.running_fraction);
+  message.set_round_seconds_per_byte(sample.round_cost.seconds_per_byte);
+  message.set_interactive_latency_seconds(sample.round_cost.interactive_latency_seconds);
+  message.set_bulk_latency_seconds(sample.round_cost.bulk_latency_seconds);
+  return message;
+}
+
+LagSample DecodeLagSample(const proto::HeartbeatLag& message) {
+  return {Duration(message.replica_delay_nanoseconds()),
+          message.running_fraction(),
+          {message.round_seconds_per_byte(), message.interactive_latency_seconds(),
+           message.bulk_latency_seconds()}};
+}
+
 }  // namespace codedlm::coordinator

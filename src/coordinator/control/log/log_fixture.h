@@ -65,10 +65,12 @@ class FakeGenerator final : public Generator {
     standbys[request_id] = coordinator_id;
   }
   void SetSlotRecords(std::vector<SlotRecord> records) override { slots = std::move(records); }
+  void SetDemoted(bool value) override { is_demoted = value; }
 
   GeneratorListener* listener = nullptr;
   GeneratorStatus status;
   bool is_prefilling = false;
+  bool is_demoted = false;
   std::set<std::string> blocked_request_ids;  // These jobs get no token.
   Duration row_time{};                        // What each job adds to a pass.
   std::map<std::string, InferenceJob> jobs;
@@ -323,7 +325,14 @@ class RequestLogTest : public ::testing::Test {
     Stream& stream = streams_.emplace_back();
     stream.last_token_time = scheduler_.GetTime();
     EXPECT_TRUE(GetRequest(id, request_id).IsOk());
-    auto on_update = [this, &stream](const RequestUpdate& update) {
+    SubscribeStream(id, request_id, stream);
+    return stream;
+  }
+
+  void SubscribeStream(uint32_t id, const std::string& request_id, Stream& stream) {
+    auto on_update = [this, id, request_id, &stream](const RequestUpdate& update) {
+      if (resumes_streams_ && update.status.GetCode() == StatusCode::kUnavailable)
+        return ResumeStream((id + 1) % replicas_.size(), request_id, stream);
       EXPECT_FALSE(stream.outcome || !stream.status.IsOk()) << "an update follows the last one";
       stream.status = update.status;
       stream.pause_reason = update.pause_reason;
@@ -337,7 +346,15 @@ class RequestLogTest : public ::testing::Test {
       stream.last_token_time = scheduler_.GetTime();
     };
     stream.subscription = GetLog(id).SubscribeToRequest(request_id, on_update);
-    return stream;
+  }
+
+  void ResumeStream(uint32_t id, const std::string& request_id, Stream& stream) {
+    GetLog(id).GetRequest(request_id, [=, this, &stream](const Result<SharedRequest>& request) {
+      if (request.IsOk()) return SubscribeStream(id, request_id, stream);
+      scheduler_.ScheduleEvent(std::chrono::milliseconds(200), [=, this, &stream] {
+        ResumeStream((id + 1) % replicas_.size(), request_id, stream);
+      });
+    });
   }
 
   void ExpectFullAnswer(const Stream& stream, const RequestSpec& spec) {
@@ -371,6 +388,7 @@ class RequestLogTest : public ::testing::Test {
   std::deque<testing::SimulatedLoop> loops_;
   std::vector<std::optional<Replica>> replicas_;
   std::deque<Stream> streams_;
+  bool resumes_streams_ = false;  // Whether a closed stream continues on the next replica.
   uint64_t spec_count_ = 0;
 };
 

@@ -77,6 +77,9 @@ class ReplicatedRequestLog final : public RequestLog {
         mirror_.GetState().GetMaintenance().model_digest == kNoModel) {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, own.reason));
     }
+    if (Status status = peers_.CheckStreamsAllowed(); !status.IsOk()) {
+      return PostResult(std::move(on_done), std::move(status));
+    }
     if (peers_.IsDrained()) {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
     }
@@ -247,6 +250,7 @@ class ReplicatedRequestLog final : public RequestLog {
       status.unread_request_count += readers_.IsUnread(entry->record->id) ? 1 : 0;
     }
     status.is_coordinator_drained = peers_.IsDrained();
+    status.stream_error = peers_.CheckStreamsAllowed().GetMessage();
     status.open_answer_count = subscriptions_.GetSubscriberCount();
     // A drain does not wait for the cluster version, which may need this coordinator's restart.
     for (const auto& [id, request] : pending_submissions_)
@@ -313,7 +317,10 @@ class ReplicatedRequestLog final : public RequestLog {
       read_hashes.push_back(HashRequestId(ResolveRequestId(id)));
     peers_.SetReadRequests(std::move(read_hashes));
     peers_.SendHeartbeats();
-    mirror_.UpdateCutOff(peers_.IsMajoritySilent(), options_.cut_off_timeout);
+    const Demotion& demotion = peers_.GetDemotion();
+    mirror_.SetCutOff(demotion.is_cut_off);
+    if (std::exchange(is_demoted_, demotion.cause.has_value()) != demotion.cause.has_value())
+      generator_.SetDemoted(is_demoted_);
     upgrader_.RunTick();
     assigner_.RunTick();
     padder_.RunTick(peers_.IsAssigner());
@@ -489,6 +496,7 @@ class ReplicatedRequestLog final : public RequestLog {
   store::KeyValueStore& store_;
   Generator& generator_;
   LogCounters counters_;
+  bool is_demoted_ = false;  // As `generator_` knows it.
   uint64_t generated_id_count_ = 0;
   PendingSubmissions pending_submissions_;
   store::Revision loaded_revision_ = 0;                // Of the mirror, after its last load.

@@ -26,7 +26,7 @@ namespace codedlm::coordinator {
 using SharedRequest = std::shared_ptr<const RequestRecord>;
 
 struct RequestUpdate {
-  // kUnavailable if this replica has lost the store for store_timeout or cut_off_timeout, or
+  // kUnavailable if this replica lags behind the others or has lost the store, or
   // kNotFound if the request was deleted. Neither is an outcome: the client should reconnect to
   // another replica.
   Status status;

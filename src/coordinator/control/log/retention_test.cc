@@ -169,6 +169,8 @@ TEST_F(RetentionTest, ExpiredRequestStaysUntilALaggingReplicaHasStreamedIt) {
   options_.retention_period = std::chrono::seconds(1);
   StartStation();
   const RequestSpec spec = MakeSpec(50);
+  // Without a ready peer, a lagging replica is not demoted, and so keeps its stream.
+  for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).status.impairment_reason = "damage";
   const Stream& stream = OpenStream(2, SubmitRequest(0, spec));
   GetStore(2).holds_changes = true;
   RunFor(2.5);

@@ -73,14 +73,18 @@ void SubscriptionSet::SendUpdate(Subscriber& subscriber,
   if (subscriber.is_ended) return;
   const RequestEntry* entry = mirror_.GetState().FindRequest(subscriber.request_id);
   const Status access = mirror_.CheckFreshness(kMaxMirrorAge);
-  const bool has_lost_store =
-      mirror_.IsCutOff() || last_check_time_ - last_access_time_ > options_.store_timeout;
+  Status error = peers_.CheckStreamsAllowed();
+  // Without a peer that could serve the stream, it lasts through an outage of store_timeout.
+  if (error.IsOk() &&
+      (mirror_.IsCutOff() || last_check_time_ - last_access_time_ > options_.store_timeout)) {
+    error = access;
+  }
   // The state of a mirror that is not loaded may have half of a revision.
   const bool is_finished = mirror_.IsLoaded() && entry != nullptr && entry->record->IsFinished();
-  if (entry == nullptr || (has_lost_store && !access.IsOk() && !is_finished)) {
+  if (entry == nullptr || (!error.IsOk() && !is_finished)) {
     subscriber.is_ended = true;
     subscriber.listener(
-        {.status = entry == nullptr ? MakeUnknownRequestError(subscriber.request_id) : access});
+        {.status = entry == nullptr ? MakeUnknownRequestError(subscriber.request_id) : error});
     return;
   }
   if (!mirror_.IsLoaded()) return;

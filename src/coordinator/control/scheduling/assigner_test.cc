@@ -210,6 +210,7 @@ TEST_F(AssignerTest, BrokenLinkBetweenFollowersMovesNothing) {
 TEST_F(AssignerTest, FinishesEveryAnswerUnderDiskStallsAndCompactions) {
   store_options_.stall_fraction = 0.02;
   store_options_.compaction_fraction = 0.2;
+  resumes_streams_ = true;  // A replica that reloads through several stalls is demoted.
   StartStation();
   StartBurst({0, 1, 2}, 1);
   ExpectBurstAnswers(seconds(60));
@@ -362,18 +363,17 @@ TEST_F(AssignerTest, OverloadKeepsEveryOwnerFullAndServesALateUserFirst) {
 
 TEST_F(AssignerTest, LongPrefillAndStoreOutageAreNotRefused) {
   options_.refusal_timeout = seconds(5);
-  options_.store_timeout = options_.cut_off_timeout = seconds(60);
+  options_.store_timeout = seconds(60);
   StartStation();
   GetGenerator(0).is_prefilling = true;
   const RequestSpec spec = MakeSpec(300);
   const Stream& stream = OpenStream(1, SubmitRequest(0, spec));
   RunFor(30);
   GetGenerator(0).is_prefilling = false;
-  IsolateReplica(0);
-  IsolateReplica(1);
+  for (const uint32_t id : {0, 1}) store_->SetMemberPaused(id, true);
   RunFor(30);
   EXPECT_THAT(stream.pause_reason, HasSubstr("store is unavailable"));
-  network_.HealPartitions();
+  for (const uint32_t id : {0, 1}) store_->SetMemberPaused(id, false);
   ExpectFullAnswer(stream, spec);
 }
 

@@ -20,7 +20,7 @@ constexpr Duration kRotationInterval = seconds(10);
 constexpr Duration kMoveCooldown = seconds(10);
 constexpr Duration kMaxMoveCooldown = 64 * kMoveCooldown;
 // A coordinator must be ready for this long before it takes answers back, and four times as long
-// after each failure that follows within kReadyBackoffResetTime.
+// after each failure that follows within kReadyBackoffResetTime. A demotion has its own hold time.
 constexpr Duration kMinReadyAge = seconds(1);
 constexpr Duration kMaxReadyAge = seconds(30);
 constexpr Duration kReadyBackoffResetTime = seconds(120);
@@ -108,7 +108,8 @@ void OwnerBalancer::TrackReadiness(std::span<const CoordinatorView> views, Durat
     if (views[id].is_usable) {
       age += elapsed;
       if (age > kReadyBackoffResetTime) min_age = {};
-    } else if (std::exchange(age, {}) > Duration::zero()) {
+    } else if (std::exchange(age, {}) > Duration::zero() &&
+               views[id].report.generator.impairment_reason.empty()) {
       min_age = IncreaseBackoff(2 * min_age, kMinReadyAge, kMaxReadyAge);
     }
   }

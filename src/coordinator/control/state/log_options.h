@@ -95,9 +95,6 @@ struct RequestLogOptions {
   Duration commit_interval = std::chrono::milliseconds(100);
   // Calls that need the store fail with kUnavailable after this long.
   Duration store_timeout = std::chrono::seconds(10);
-  // Replaces store_timeout while no majority of the voters sends heartbeats. The others then
-  // probably work without this coordinator, so its clients should move there.
-  Duration cut_off_timeout = std::chrono::milliseconds(1500);
 };
 
 }  // namespace codedlm::coordinator

@@ -49,6 +49,10 @@ Status Mirror::CheckRecentAccess() const {
   return !is_cut_off_ && IsConfirmedWithin(timeout_) ? Status() : MakeUnavailableError();
 }
 
+Duration Mirror::GetConfirmationDelay() const {
+  return confirmed_time_ && unconfirmed_since_ ? loop_.GetTime() - *unconfirmed_since_ : Duration();
+}
+
 Status Mirror::MakeUnavailableError() const {
   std::string reason = store_.GetWaitReason();
   if (reason.empty()) reason = content_error_.GetMessage();
@@ -91,22 +95,21 @@ void Mirror::RunTick() {
 void Mirror::StartRead() {
   is_reading_ = true;
   read_start_time_ = loop_.GetTime();
-  const uint64_t read_number = ++read_count_;
-  const store::Revision minimum = is_loaded_ ? content_.revision : 0;
-  store_.ReadPosition(
-      guard_.WrapCallback([this, read_number, minimum](Result<store::StorePosition> result) {
-        HandleReadResult(read_number, minimum, result);
-      }));
+  if (!unconfirmed_since_) unconfirmed_since_ = read_start_time_;
+  const PositionRead read{++read_count_, read_start_time_, is_loaded_ ? content_.revision : 0};
+  store_.ReadPosition(guard_.WrapCallback(
+      [this, read](Result<store::StorePosition> result) { HandleReadResult(read, result); }));
 }
 
-void Mirror::HandleReadResult(uint64_t read_number, store::Revision minimum,
+void Mirror::HandleReadResult(const PositionRead& read,
                               const Result<store::StorePosition>& result) {
-  if (read_number == read_count_) is_reading_ = false;
+  if (read.number == read_count_) is_reading_ = false;
   if (!result.IsOk()) {
     return RefreshTerm();
   }
-  if (result->revision < minimum && is_loaded_) {
-    spdlog::error("the store went back from revision {} to {}", minimum, result->revision);
+  if (result->revision < read.min_revision && is_loaded_) {
+    spdlog::error("the store went back from revision {} to {}", read.min_revision,
+                  result->revision);
     is_loaded_ = false;
     StopFeed();
   }
@@ -114,16 +117,24 @@ void Mirror::HandleReadResult(uint64_t read_number, store::Revision minimum,
   read_revision_ = result->revision;
   bool needs_read = false;
   for (Waiter& waiter : waiters_) {
-    if (!waiter.revision && waiter.first_read_number <= read_number)
+    if (!waiter.revision && waiter.first_read_number <= read.number)
       waiter.revision = read_revision_;
     needs_read |= !waiter.revision;
   }
   const TimePoint time = loop_.GetTime();
-  waiters_.push_front({read_revision_, 0, time + timeout_, [this, time](const Status& status) {
-                         if (status.IsOk()) confirmed_time_ = std::max(confirmed_time_, {time});
-                       }});
+  waiters_.push_front(
+      {read_revision_, 0, time + timeout_, [this, read, time](const Status& status) {
+         if (status.IsOk()) RecordConfirmation(read, time);
+       }});
   if (needs_read && !is_reading_) StartRead();
   ReleaseWaiters();
+}
+
+void Mirror::RecordConfirmation(const PositionRead& read, TimePoint result_time) {
+  confirmed_time_ = std::max(confirmed_time_, {result_time});
+  if (read.number == read_count_) unconfirmed_since_.reset();
+  // Every read that remains unconfirmed has started after `read`.
+  if (unconfirmed_since_) unconfirmed_since_ = std::max(*unconfirmed_since_, read.start_time);
 }
 
 void Mirror::ReleaseWaiters() {

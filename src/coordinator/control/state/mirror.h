@@ -41,11 +41,11 @@ class Mirror {
   Status CheckFreshness(Duration max_age) const;
   // Returns kUnavailable if the store has been unreachable for so long that a wait is pointless.
   Status CheckRecentAccess() const;
-  // Call periodically. The mirror is cut off if its peers are silent and it has not been confirmed
-  // within `max_age`. Both checks above and the waits for a read then fail at once.
-  void UpdateCutOff(bool is_majority_silent, Duration max_age) {
-    is_cut_off_ = is_majority_silent && !IsConfirmedWithin(max_age);
-  }
+  // Returns for how long the mirror has waited for a read, or for the revision that it returned.
+  // It is zero until the first confirmation, because a coordinator that starts is not lagging.
+  Duration GetConfirmationDelay() const;
+  // While the mirror is cut off, both checks above and the waits for a read fail at once.
+  void SetCutOff(bool is_cut_off) { is_cut_off_ = is_cut_off; }
   bool IsCutOff() const { return is_cut_off_; }
 
   // `on_done` never runs from inside these calls.
@@ -99,6 +99,11 @@ class Mirror {
     std::optional<store::Revision> page_revision;  // The highest that a page has had.
     std::vector<store::KeyChange> changes;         // Those after content.revision.
   };
+  struct PositionRead {
+    uint64_t number = 0;
+    TimePoint start_time;
+    store::Revision min_revision = 0;  // Of its result, unless the store has gone back.
+  };
   struct Waiter {
     std::optional<store::Revision> revision;  // Until a read supplies it, nullopt.
     uint64_t first_read_number = 0;           // Earlier reads began before the wait.
@@ -108,8 +113,8 @@ class Mirror {
 
   void RunTick();
   void StartRead();
-  void HandleReadResult(uint64_t read_number, store::Revision minimum,
-                        const Result<store::StorePosition>& result);
+  void HandleReadResult(const PositionRead& read, const Result<store::StorePosition>& result);
+  void RecordConfirmation(const PositionRead& read, TimePoint result_time);
   void ReleaseWaiters();
   bool IsConfirmedWithin(Duration max_age) const;
   Status MakeUnavailableError() const;
@@ -151,6 +156,7 @@ class Mirror {
   store::Revision read_revision_ = 0;
   uint64_t term_ = 0;
   std::optional<TimePoint> confirmed_time_;
+  std::optional<TimePoint> unconfirmed_since_;  // Set while any read is not confirmed.
   bool is_cut_off_ = false;
   std::list<Waiter> waiters_;
 

@@ -1,0 +1,99 @@
+#include "coordinator/control/heartbeats/demotion_rule.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/liveness_detector.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+// Up to this ratio, the balancer gives a slower owner fewer answers instead.
+constexpr int kMaxLagRatio = 3;
+// Above the 1.6 s that an SD card stalls.
+constexpr Duration kReplicaDelayTolerance = std::chrono::milliseconds(1700);
+constexpr double kMinRunningFraction = 0.25;
+// A slow link or a CPU quota delays only a busy coordinator, which looks healthy once it is
+// demoted. So the hold time triples if it lags again within kHoldResetTime of its reinstatement.
+constexpr Duration kMinHoldTime = std::chrono::seconds(3);
+constexpr Duration kMaxHoldTime = std::chrono::seconds(300);
+constexpr Duration kHoldResetTime = std::chrono::seconds(30);
+
+bool ExceedsReference(double cost, double reference_cost) {
+  return reference_cost > 0 && cost > kMaxLagRatio * reference_cost;
+}
+
+// On equal hardware, larger or more concurrent rounds raise the latency but not the cost per byte,
+// and smaller or fewer ones do the opposite. So no difference in the workload raises both.
+bool HasSlowerRounds(const RoundCost& cost, const RoundCost& reference) {
+  const auto latency = cost.interactive_latency_seconds > 0
+                           ? &RoundCost::interactive_latency_seconds
+                           : &RoundCost::bulk_latency_seconds;
+  return ExceedsReference(cost.seconds_per_byte, reference.seconds_per_byte) &&
+         ExceedsReference(cost.*latency, reference.*latency);
+}
+
+std::optional<LagCause> FindLagBehindPeers(const DemotionInput& input) {
+  std::optional<LagCause> first_cause;
+  for (const LagSample& peer : input.ready_peers) {
+    const std::optional<LagCause> cause = FindLagCause(input.own, peer);
+    // Two coordinators that lag in different measures must not demote each other.
+    if (!cause || FindLagCause(peer, input.own)) continue;
+    first_cause = std::min(*cause, first_cause.value_or(*cause));
+  }
+  return first_cause;
+}
+
+void ExtendHold(Demotion& demotion, TimePoint time) {
+  if (time - demotion.end_time >= kHoldResetTime) demotion.hold_time = {};
+  if (time >= demotion.end_time || demotion.hold_time == Duration())
+    demotion.hold_time = std::clamp(3 * demotion.hold_time, kMinHoldTime, kMaxHoldTime);
+  demotion.end_time = time + demotion.hold_time;
+}
+
+}  // namespace
+
+std::optional<LagCause> FindLagCause(const LagSample& sample, const LagSample& reference) {
+  if (sample.replica_delay >
+      std::max(kReplicaDelayTolerance, kMaxLagRatio * reference.replica_delay)) {
+    return LagCause::kReplica;
+  }
+  if (sample.running_fraction <
+      std::min(kMinRunningFraction, reference.running_fraction / kMaxLagRatio)) {
+    return LagCause::kLoop;
+  }
+  if (HasSlowerRounds(sample.round_cost, reference.round_cost)) return LagCause::kRounds;
+  return std::nullopt;
+}
+
+Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input) {
+  const std::optional<LagCause> cause = FindLagBehindPeers(input);
+  demotion.is_cut_off =
+      cause == LagCause::kReplica ||
+      (!input.hears_majority && input.own.replica_delay >= kCoordinatorSilenceTimeout);
+  if (cause) {
+    if (!demotion.ClosesStreams()) demotion.cause = cause;
+    if (cause != LagCause::kReplica || !input.is_leader_suspect) ExtendHold(demotion, input.time);
+  } else if (input.hears_majority &&
+             (input.time >= demotion.end_time || input.ready_peers.empty())) {
+    demotion.cause.reset();
+    demotion.end_time = std::min(demotion.end_time, input.time);
+  }
+  return demotion;
+}
+
+std::string DescribeDemotion(const Demotion& demotion) {
+  if (!demotion.cause) return {};
+  // By LagCause.
+  const std::array<std::string, 3> causes = {
+      "its replica of the store has fallen behind the others; check its SD card and its cable",
+      fmt::format("it has recently run less than {:g}% of the time", 100 * kMinRunningFraction),
+      fmt::format("its rounds took over {} times as long as another's; check its cable and its "
+                  "switch port",
+                  kMaxLagRatio)};
+  return "the coordinator is demoted, because " + causes.at(static_cast<size_t>(*demotion.cause));
+}
+
+}  // namespace codedlm::coordinator

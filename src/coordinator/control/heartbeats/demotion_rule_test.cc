@@ -1,0 +1,159 @@
+#include "coordinator/control/heartbeats/demotion_rule.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/random.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickPeriod = 100ms;
+constexpr LagSample kHealthySample{.replica_delay = 5ms, .round_cost = {1e-8, 0.004, 0.05}};
+constexpr LagSample kStaleSample{.replica_delay = 1800ms, .round_cost = kHealthySample.round_cost};
+constexpr LagSample kStarvedSample{.running_fraction = 0.2};
+constexpr LagSample kSlowSample{.round_cost = {4e-8, 0.016, 0.2}};
+
+class DemotionRuleTest : public ::testing::Test {
+ protected:
+  void ApplySample(const LagSample& sample) {
+    input_.time += kTickPeriod;
+    input_.own = sample;
+    demotion_ = UpdateDemotion(demotion_, input_);
+  }
+
+  Duration MeasureHoldTime() {
+    const TimePoint start_time = input_.time;
+    while (demotion_.cause && input_.time - start_time < 1h) ApplySample(kHealthySample);
+    return input_.time - start_time;
+  }
+
+  DemotionInput input_{.time = TimePoint(1h), .ready_peers = {kHealthySample, kHealthySample}};
+  Demotion demotion_;
+};
+
+TEST(FindLagCauseTest, NamesTheMeasureThatLags) {
+  EXPECT_EQ(FindLagCause(kHealthySample, kHealthySample), std::nullopt);
+  EXPECT_EQ(FindLagCause(kStaleSample, kHealthySample), LagCause::kReplica);
+  EXPECT_EQ(FindLagCause(kStarvedSample, kHealthySample), LagCause::kLoop);
+  EXPECT_EQ(FindLagCause(kSlowSample, kHealthySample), LagCause::kRounds);
+}
+
+TEST(FindLagCauseTest, ToleratesADiskStallAndShortStallsOfTheLoop) {
+  EXPECT_EQ(FindLagCause({.replica_delay = 1600ms, .running_fraction = 0.3}, kHealthySample),
+            std::nullopt);
+}
+
+TEST(FindLagCauseTest, IgnoresALagThatThePeerShares) {
+  EXPECT_EQ(FindLagCause({.replica_delay = 5s}, {.replica_delay = 2s}), std::nullopt);
+  EXPECT_EQ(FindLagCause({.running_fraction = 0.1}, {.running_fraction = 0.25}), std::nullopt);
+  EXPECT_EQ(FindLagCause(kSlowSample, {.round_cost = {2e-8, 0.008, 0.1}}), std::nullopt);
+}
+
+TEST(FindLagCauseTest, IgnoresADifferenceOfTheWorkload) {
+  // Larger rounds, smaller rounds, and prompts that wait for the peer's answers.
+  EXPECT_EQ(FindLagCause({.round_cost = {1e-8, 0.1, 0}}, kHealthySample), std::nullopt);
+  EXPECT_EQ(FindLagCause({.round_cost = {1e-6, 0.004, 0}}, kHealthySample), std::nullopt);
+  EXPECT_EQ(FindLagCause({.round_cost = {1e-6, 0, 1}}, {.round_cost = {1e-8, 0.004, 0}}),
+            std::nullopt);
+  EXPECT_EQ(FindLagCause(kSlowSample, /*reference=*/{}), std::nullopt);
+  EXPECT_EQ(FindLagCause({.round_cost = {1e-7, 0, 1}}, kHealthySample), LagCause::kRounds);
+}
+
+TEST_F(DemotionRuleTest, HoldTimeTriplesWithEachRelapseAndResetsAfterAHealthyPeriod) {
+  for (const Duration expected : {3s, 9s, 27s, 81s, 243s, 300s, 300s}) {
+    ApplySample(kSlowSample);
+    ApplySample(kSlowSample);
+    EXPECT_EQ(MeasureHoldTime(), expected);
+  }
+  input_.time += 30s;
+  ApplySample(kSlowSample);
+  EXPECT_EQ(MeasureHoldTime(), 3s);
+}
+
+TEST_F(DemotionRuleTest, LaggingReplicaClosesTheStreamsForTheWholeHoldTime) {
+  ApplySample(kSlowSample);
+  EXPECT_FALSE(demotion_.ClosesStreams());
+  ApplySample(kStaleSample);
+  EXPECT_TRUE(demotion_.is_cut_off);
+  ApplySample(kSlowSample);
+  EXPECT_FALSE(demotion_.is_cut_off);
+  EXPECT_TRUE(demotion_.ClosesStreams());
+  MeasureHoldTime();
+  EXPECT_FALSE(demotion_.ClosesStreams());
+}
+
+TEST_F(DemotionRuleTest, ReplicaBehindASuspectLeaderIsDemotedOnlyWhileItLags) {
+  input_.is_leader_suspect = true;
+  ApplySample(kStaleSample);
+  EXPECT_TRUE(demotion_.ClosesStreams());
+  EXPECT_EQ(MeasureHoldTime(), kTickPeriod);
+  ApplySample(kSlowSample);
+  EXPECT_EQ(MeasureHoldTime(), 3s);
+}
+
+TEST_F(DemotionRuleTest, OneHealthyPeerSufficesBesideASecondSickOne) {
+  input_.ready_peers = {kSlowSample, kHealthySample};
+  ApplySample(kSlowSample);
+  EXPECT_EQ(demotion_.cause, LagCause::kRounds);
+}
+
+TEST_F(DemotionRuleTest, PeerThatLagsInAnotherMeasureDemotesNobody) {
+  input_.ready_peers = {{.running_fraction = 0.1, .round_cost = kHealthySample.round_cost}};
+  ApplySample(kSlowSample);
+  EXPECT_EQ(demotion_.cause, std::nullopt);
+}
+
+TEST_F(DemotionRuleTest, CoordinatorWithoutAReadyPeerIsReinstatedAndNotDemoted) {
+  ApplySample(kStaleSample);
+  input_.ready_peers.clear();
+  for (const LagSample& sample : {kStaleSample, kStarvedSample, kSlowSample}) {
+    ApplySample(sample);
+    EXPECT_EQ(demotion_.cause, std::nullopt);
+    EXPECT_FALSE(demotion_.is_cut_off);
+  }
+}
+
+TEST_F(DemotionRuleTest, SilentMajorityCutsOffWithoutStartingOrEndingADemotion) {
+  const DemotionInput isolated{
+      .time = input_.time + 1h, .own = {.replica_delay = 1s}, .hears_majority = false};
+  EXPECT_TRUE(UpdateDemotion({}, isolated).is_cut_off);
+  EXPECT_EQ(UpdateDemotion({}, isolated).cause, std::nullopt);
+  EXPECT_FALSE(UpdateDemotion({}, {.hears_majority = false}).is_cut_off);
+  ApplySample(kStaleSample);
+  EXPECT_EQ(UpdateDemotion(demotion_, isolated).cause, LagCause::kReplica);
+}
+
+// Each coordinator sees the others' previous heartbeats, so all can be demoted in one tick.
+TEST_F(DemotionRuleTest, NoSequenceOfSamplesKeepsAllCoordinatorsDemoted) {
+  constexpr std::array kSamples = {kHealthySample, kStaleSample, kStarvedSample, kSlowSample};
+  SplitMix64 random(1);
+  int demoted_tick_count = 0;
+  for (const size_t coordinator_count : {1, 2, 3, 5}) {
+    std::vector<std::pair<Demotion, LagSample>> heartbeats(coordinator_count);
+    const auto is_demoted = [](const auto& heartbeat) { return heartbeat.first.cause.has_value(); };
+    for (int tick = 0; tick < 5000; ++tick) {
+      const auto previous = heartbeats;
+      for (size_t id = 0; id < coordinator_count; ++id) {
+        DemotionInput input{.time = input_.time + tick * kTickPeriod,
+                            .own = kSamples.at(random.DrawBelow(kSamples.size()))};
+        for (size_t peer_id = 0; peer_id < coordinator_count; ++peer_id) {
+          if (peer_id != id && !is_demoted(previous[peer_id]))
+            input.ready_peers.push_back(previous[peer_id].second);
+        }
+        heartbeats[id] = {UpdateDemotion(previous[id].first, input), input.own};
+      }
+      demoted_tick_count += std::ranges::any_of(heartbeats, is_demoted) ? 1 : 0;
+      ASSERT_FALSE(std::ranges::all_of(previous, is_demoted) &&
+                   std::ranges::all_of(heartbeats, is_demoted));
+    }
+  }
+  EXPECT_GT(demoted_tick_count, 0);
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator

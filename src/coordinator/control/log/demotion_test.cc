@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+
+#include "coordinator/control/log/log_fixture.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+using ::testing::Each;
+using ::testing::HasSubstr;
+
+class DemotionTest : public RequestLogTest {
+ protected:
+  // Starts an answer for each coordinator, with a stream on that coordinator.
+  void StartAnswers() {
+    for (uint32_t id = 0; id < replicas_.size(); ++id) {
+      specs_.push_back(MakeSpec(6000));
+      request_ids_.push_back(SubmitRequest(id, specs_.back()));
+      OpenStream(id, request_ids_.back());
+    }
+    RunFor(2);
+    ASSERT_THAT(CountJobs(), Each(1));
+  }
+
+  CoordinatorReport GetReport(uint32_t id) {
+    return GetLog((id + 1) % replicas_.size()).GetStationStatus().coordinators[id];
+  }
+
+  // Runs for `tick_count` heartbeats, in which each coordinator has one interactive round open at a
+  // time, of the given latency. A latency of 0 stands for an idle coordinator.
+  void RunRounds(const std::vector<int>& latencies_ms, int tick_count) {
+    for (int tick = 0; tick < tick_count; ++tick) {
+      for (uint32_t id = 0; id < replicas_.size(); ++id) {
+        if (latencies_ms[id] == 0) continue;
+        RoundTotals& totals = GetGenerator(id).status.round_totals;
+        totals.interactive.open_time = totals.busy_time += std::chrono::milliseconds(100);
+        totals.interactive.accepted_count += 100 / latencies_ms[id];
+        totals.accepted_bytes = 1000 * totals.interactive.accepted_count;
+      }
+      RunFor(0.1);
+    }
+  }
+
+  std::vector<RequestSpec> specs_;
+  std::vector<std::string> request_ids_;
+};
+
+// One of the three is the assigner, and one is the leader.
+class DemotionOfEachCoordinatorTest : public DemotionTest,
+                                      public ::testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Ids, DemotionOfEachCoordinatorTest, ::testing::Values(0, 1, 2));
+
+TEST_P(DemotionOfEachCoordinatorTest, CoordinatorWithAPausedMemberLosesItsStreamsAndAnswers) {
+  const uint32_t id = GetParam();
+  StartStation();
+  StartAnswers();
+  store_->SetMemberPaused(id, true);
+  RunFor(2.7);
+  EXPECT_THAT(streams_[id].status.GetMessage(), HasSubstr("demoted"));
+  EXPECT_THAT(GetReport(id).reason, HasSubstr("demoted, because its replica"));
+  EXPECT_EQ(GetReport(id).owned_request_count, 0);
+  const PendingReply reply = StartSubmission(id, MakeSpec(1));
+  RunFor(0.01);
+  ASSERT_TRUE(reply->has_value());
+  EXPECT_EQ((*reply)->GetStatus().GetCode(), StatusCode::kUnavailable);
+
+  store_->SetMemberPaused(id, false);
+  RunFor(2);
+  EXPECT_EQ(GetReport(id).state, CoordinatorState::kImpaired);
+  EXPECT_THAT(GetLog(id).GetStationStatus().stream_error, HasSubstr("demoted"));
+  RunFor(6);
+  EXPECT_THAT(CountJobs(), Each(1));
+  ExpectFullAnswer(OpenStream(id, request_ids_[id]), specs_[id]);
+  for (const uint32_t other_id : {(id + 1) % 3, (id + 2) % 3})
+    ExpectFullAnswer(streams_[other_id], specs_[other_id]);
+}
+
+TEST_P(DemotionOfEachCoordinatorTest, SlowRoundsCostAnswersSlicesStandbysAndLeadership) {
+  const uint32_t id = GetParam();
+  StartStation();
+  StartAnswers();
+  std::vector<int> latencies_ms(3, 5);
+  RunRounds(latencies_ms, 30);
+  latencies_ms[id] = 50;
+  RunRounds(latencies_ms, 17);
+  EXPECT_THAT(GetReport(id).reason, HasSubstr("demoted, because its rounds"));
+  EXPECT_EQ(CountJobs()[id], 0);
+  EXPECT_TRUE(GetGenerator(id).is_demoted);
+  EXPECT_NE(store_->GetLeader(), id);
+  for (uint32_t owner_id = 0; owner_id < 3; ++owner_id) {
+    for (const auto& [request_id, standby_id] : GetGenerator(owner_id).standbys)
+      EXPECT_NE(standby_id, id);
+  }
+  ExpectFullAnswer(streams_[id], specs_[id]);
+  EXPECT_FALSE(GetGenerator(id).is_demoted);
+}
+
+TEST_F(DemotionTest, SlowdownOfAllCoordinatorsDemotesNone) {
+  StartStation();
+  StartAnswers();
+  RunRounds({2, 2, 2}, 30);
+  // Coordinator 2 becomes idle just before, so its last measurement is a fast one.
+  RunRounds({100, 100, 0}, 30);
+  RunRounds({100, 2, 2}, 5);
+  RunRounds({2, 2, 2}, 20);
+  EXPECT_EQ(CountStarts(), 3);
+}
+
+TEST_F(DemotionTest, OutageOfTheStoreDemotesNobodyAndClosesNoStream) {
+  StartStation();
+  StartAnswers();
+  for (uint32_t id = 0; id < 3; ++id) store_->SetMemberPaused(id, true);
+  RunFor(2.2);
+  for (uint32_t id = 0; id < 3; ++id) store_->SetMemberPaused(id, false);
+  for (uint32_t id = 0; id < 3; ++id) ExpectFullAnswer(streams_[id], specs_[id]);
+}
+
+TEST_F(DemotionTest, SecondOfTwoCoordinatorsIsReinstatedWhenTheFirstPauses) {
+  StartStation(2);
+  StartAnswers();
+  RunRounds({5, 50}, 30);
+  ASSERT_TRUE(GetGenerator(1).is_demoted);
+  GetGenerator(0).status.pause_reason = "no device is ready";
+  RunFor(0.4);
+  EXPECT_EQ(GetReport(1).state, CoordinatorState::kReady);
+  for (uint32_t id = 0; id < 2; ++id) ExpectFullAnswer(streams_[id], specs_[id]);
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "base/event_loop.h"
+#include "coordinator/generator/round_totals.h"
+#include "coordinator/rounds/round.h"
+
+namespace codedlm::coordinator {
+
+// Keeps the RoundTotals of `active_rounds`.
+class RoundMeter {
+ public:
+  RoundMeter(const EventLoop& loop, const RoundsById& active_rounds)
+      : loop_(loop), active_rounds_(active_rounds) {}
+
+  // Accounts for the time since the last call. Call it before a round opens or is removed.
+  void UpdateTotals();
+  // Call before `round` is removed.
+  void RecordAcceptance(const Round& round);
+  const RoundTotals& GetTotals() const { return totals_; }
+
+ private:
+  const EventLoop& loop_;
+  const RoundsById& active_rounds_;
+  RoundTotals totals_;
+  TimePoint update_time_;
+};
+
+}  // namespace codedlm::coordinator
