@@ -7,21 +7,24 @@
 #include "admin/registry_sync.h"
 #include "base/json.h"
 #include "client/terminal_text.h"
+#include "cooperative/legacy_revocations.h"
 #include "cooperative/member_key.h"
 
 namespace codedlm::admin {
 namespace {
 
-// Returns whether each loosely folded name that has or had a key has an active one.
+// Returns whether each member who has or had a key has an active one, by member id.
 Result<std::map<std::string, bool>> MapNamesToActivity(station::CooperativeRegistry& cooperative) {
   // The stations may know keys and revocations that a directory from a backup lacks.
   CODEDLM_RETURN_IF_ERROR(SynchronizeStations(cooperative).GetStatus());
   std::map<std::string, bool> names;
-  for (const auto& record : cooperative.GetRegistry().ListRecords(cooperative::kNameRecordPrefix)) {
-    names[cooperative::FoldNameLoosely(record.GetSubject())] = false;
+  for (const std::string_view prefix :
+       {cooperative::kMemberRevocationPrefix, cooperative::kLegacyNameRecordPrefix}) {
+    for (const auto& record : cooperative.GetRegistry().ListRecords(prefix))
+      names[cooperative::GetMemberId(cooperative::GetMemberName(record.GetSubject()))] = false;
   }
   for (const cooperative::RegistryRecord& key : cooperative.ListKeys()) {
-    names[cooperative::FoldNameLoosely(cooperative::GetMemberName(key.GetSubject()))] |=
+    names[cooperative::GetMemberId(cooperative::GetMemberName(key.GetSubject()))] |=
         !key.is_revoked;
   }
   return names;
@@ -42,16 +45,16 @@ Status CheckDelivery(const SyncReport& report) {
                    "when one is reachable");
 }
 
-// Saves the registry only once the output is open, and shows no key before the registry has it.
+// Saves the registry only once the output exists, and shows no key before the registry has it.
+// An interrupted command leaves that file empty, so an empty one may be replaced.
 Status SaveAndWriteKeys(station::CooperativeRegistry& cooperative,
                         const std::vector<std::string>& users,
                         const std::filesystem::path& output_file) {
-  std::optional<File> file;
   if (!output_file.empty()) {
-    if (std::filesystem::exists(output_file)) {
+    std::error_code error;
+    if (std::filesystem::exists(output_file) && std::filesystem::file_size(output_file, error) != 0)
       return MakeError(StatusCode::kConflict, "--output {} already exists", output_file.string());
-    }
-    CODEDLM_ASSIGN_OR_RETURN(file, File::OpenForWriting(output_file, 0600));
+    CODEDLM_RETURN_IF_ERROR(File::OpenForWriting(output_file, 0600).GetStatus());
   }
   CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
   std::string text = "name,key\n";
@@ -59,7 +62,8 @@ Status SaveAndWriteKeys(station::CooperativeRegistry& cooperative,
     text += fmt::format("\"{}\",{}\n", cooperative::GetMemberName(user), cooperative.GetKey(user));
   }
   // Excel reads a CSV file as UTF-8 only after a byte order mark.
-  if (file) return file->WriteBytes(0, ViewBytes("\ufeff" + text));
+  if (!output_file.empty())
+    return WriteFileAtomically(output_file, {ViewBytes("\ufeff" + text)}, 0600);
   fmt::print("{}", text);
   return {};
 }
@@ -89,7 +93,7 @@ Result<cooperative::KeySelector> RevokeTarget(station::CooperativeRegistry& coop
       return MakeError(StatusCode::kInvalidArgument,
                        "the key is incomplete, or belongs to another cooperative");
     }
-    CODEDLM_RETURN_IF_ERROR(cooperative.SignRevocation(cooperative::kKeyRecordPrefix, *user));
+    CODEDLM_RETURN_IF_ERROR(cooperative.RevokeKey(cooperative::kKeyRecordPrefix, *user));
     return cooperative::ParseKeySelector(*user);
   }
   // As a name, a station's secret would be sent to all stations.
@@ -99,11 +103,10 @@ Result<cooperative::KeySelector> RevokeTarget(station::CooperativeRegistry& coop
         "this is a key of a single station; pass --directory instead of --cooperative");
   }
   CODEDLM_ASSIGN_OR_RETURN(const auto selector, cooperative::ParseKeySelector(target));
-  for (const auto& [prefix, subject] :
-       {std::pair(cooperative::kNameRecordPrefix, selector.folded_name),
-        std::pair(cooperative::kIdRecordPrefix, selector.id)}) {
-    if (!subject.empty()) CODEDLM_RETURN_IF_ERROR(cooperative.SignRevocation(prefix, subject));
-  }
+  if (!selector.member_id.empty())
+    CODEDLM_RETURN_IF_ERROR(cooperative.RevokeMember(selector.member_id));
+  if (!selector.id.empty())
+    CODEDLM_RETURN_IF_ERROR(cooperative.RevokeKey(cooperative::kIdRecordPrefix, selector.id));
   return selector;
 }
 
@@ -114,28 +117,12 @@ std::vector<cooperative::RegistryRecord> ListSelectedKeys(
   return keys;
 }
 
-// Revokes each listed key by its own record, which depends on no clock, and which stations of
-// version 0.2.0 obey. Returns whether any lacked that.
-Result<bool> RevokeListedKeys(station::CooperativeRegistry& cooperative,
-                              const std::vector<cooperative::KeySelector>& selectors) {
-  bool has_revoked = false;
-  for (const cooperative::KeySelector& selector : selectors) {
-    for (const auto& key : ListSelectedKeys(cooperative.GetRegistry(), selector)) {
-      if (key.is_revoked) continue;
-      CODEDLM_RETURN_IF_ERROR(
-          cooperative.SignRevocation(cooperative::kKeyRecordPrefix, key.GetSubject()));
-      has_revoked = true;
-    }
-  }
-  return has_revoked;
-}
-
 }  // namespace
 
 Status CreateMemberKey(station::CooperativeRegistry& cooperative, const std::string& name) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string normalized_name, cooperative::ParseMemberName(name));
   CODEDLM_ASSIGN_OR_RETURN(auto known_names, MapNamesToActivity(cooperative));
-  if (known_names[cooperative::FoldNameLoosely(normalized_name)]) {
+  if (known_names[cooperative::GetMemberId(normalized_name)]) {
     return MakeError(StatusCode::kConflict,
                      "\"{}\" already has a key; revoke it first, or see `codedlm key export`",
                      normalized_name);
@@ -152,12 +139,12 @@ Status ImportMemberKeys(station::CooperativeRegistry& cooperative,
   CODEDLM_ASSIGN_OR_RETURN(const auto known_names, MapNamesToActivity(cooperative));
   std::vector<std::string> users;
   for (const auto& [line_number, name] : members) {
-    if (const auto known = known_names.find(cooperative::FoldNameLoosely(name));
+    if (const auto known = known_names.find(cooperative::GetMemberId(name));
         known == known_names.end()) {
       CODEDLM_ASSIGN_OR_RETURN(users.emplace_back(), cooperative.AddMember(name));
     } else {
       fmt::print(stderr, "Skipped \"{}\", {}.\n", name,
-                 known->second ? "who already has a key"
+                 known->second ? "who already has a key, which `codedlm key export` writes"
                                : "whose key was revoked; `codedlm key create` issues a new one");
     }
   }
@@ -168,6 +155,7 @@ Status ImportMemberKeys(station::CooperativeRegistry& cooperative,
 
 Status ExportMemberKeys(station::CooperativeRegistry& cooperative,
                         const std::filesystem::path& output_file) {
+  CODEDLM_RETURN_IF_ERROR(SynchronizeStations(cooperative).GetStatus());
   std::vector<std::string> users;
   for (const cooperative::RegistryRecord& record : cooperative.ListKeys()) {
     if (!record.is_revoked) users.push_back(record.GetSubject());
@@ -191,13 +179,7 @@ Status RevokeMemberKeys(station::CooperativeRegistry& cooperative,
   for (const std::string& target : targets) {
     CODEDLM_ASSIGN_OR_RETURN(selectors.emplace_back(), RevokeTarget(cooperative, target));
   }
-  CODEDLM_RETURN_IF_ERROR(RevokeListedKeys(cooperative, selectors).GetStatus());
-  SyncReport report;
-  // The stations may know keys that a directory from a backup lacks.
-  for (bool has_revoked = true; has_revoked;) {
-    CODEDLM_ASSIGN_OR_RETURN(report, SynchronizeStations(cooperative));
-    CODEDLM_ASSIGN_OR_RETURN(has_revoked, RevokeListedKeys(cooperative, selectors));
-  }
+  CODEDLM_ASSIGN_OR_RETURN(const SyncReport report, SynchronizeStations(cooperative));
   std::vector<std::string> unlisted_targets;
   for (size_t index = 0; index < targets.size(); ++index) {
     const auto keys = ListSelectedKeys(cooperative.GetRegistry(), selectors[index]);

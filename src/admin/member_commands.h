@@ -14,8 +14,8 @@ namespace codedlm::admin {
 
 Status CreateMemberKey(station::CooperativeRegistry& cooperative, const std::string& name);
 
-// These two write a CSV file of names and keys to `output_file`, which must not exist, or to
-// standard output if it is empty. An import skips the names that have, or ever had, a key.
+// These two write a CSV file of names and keys to `output_file`, which must be new or empty, or to
+// standard output without a path. An import skips the names that have, or ever had, a key.
 Status ImportMemberKeys(station::CooperativeRegistry& cooperative,
                         const std::vector<cooperative::ListedMember>& members,
                         const std::filesystem::path& output_file);

@@ -1,9 +1,6 @@
 #include "admin/registry_sync.h"
 
-#include <fmt/ranges.h>
-
 #include <future>
-#include <set>
 
 #include "base/base64.h"
 #include "client/station_client.h"
@@ -24,52 +21,39 @@ Result<Json> PostRegistryUpdate(client::StationClient& client,
   return client.FetchJson({"POST", "/v1/registry", {}, body});
 }
 
-Status PostRemovalRecords(const station::StationDirectory& station,
-                          const std::set<std::string>& signed_records,
-                          const std::vector<cooperative::RegistryRecord>& former_records) {
-  constexpr std::string_view kMissingRecordMessage =
-      "its directory has no record of the removal to send, so switch the station off";
-  if (signed_records.empty()) return MakeError(StatusCode::kNotFound, "{}", kMissingRecordMessage);
+Status DeliverRemoval(const station::StationDirectory& station,
+                      const cooperative::Registry& registry) {
   CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
                            client::StationClient::Create({station.GetPath()}));
-  std::vector<std::string> records(signed_records.begin(), signed_records.end());
-  // Versions up to 0.3.0 only store these.
-  for (const auto& record : former_records) records.push_back(record.signed_bytes);
-  CODEDLM_ASSIGN_OR_RETURN(const Json reply,
-                           PostRegistryUpdate(client, {.signed_records = records}));
-  const Json& is_removed = GetMember(reply, "is_station_removed");
-  if (is_removed == false) return MakeError(StatusCode::kNotFound, "{}", kMissingRecordMessage);
-  if (is_removed != true) {
-    return MakeError(StatusCode::kConflict, "its version ignores a removal; upgrade it");
+  // The station obeys only the removal of the name in its configuration, which may be a former one.
+  cooperative::RegistryUpdate update;
+  std::string marker_text;
+  for (const std::string_view prefix :
+       {cooperative::kFormerStationRecordPrefix, cooperative::kStationRecordPrefix}) {
+    for (const auto& record : station::ListMatchingRecords(station, registry, prefix, true)) {
+      update.signed_records.push_back(record.signed_bytes);
+      marker_text += record.name + '\n';
+    }
   }
-  return {};
+  CODEDLM_ASSIGN_OR_RETURN(const Json reply, PostRegistryUpdate(client, update));
+  if (GetMember(reply, "is_station_removed") != true)
+    return MakeError(StatusCode::kConflict, "it ignores its removal, so switch it off");
+  return WriteFileAtomically(station.GetPath() / kRemovalMarkerFileName, {ViewBytes(marker_text)});
 }
 
-// Sends the removals of all names that `station` has had, because it obeys only that of the name
-// in its configuration. `former_records` has one record for each of those names.
-Status DeliverRemoval(const station::StationDirectory& station,
-                      const std::set<std::string>& signed_records,
-                      const std::vector<cooperative::RegistryRecord>& former_records,
-                      bool resends_removals) {
-  // The marker lists what was confirmed, so it does not apply to a later removal of this station.
-  // After a single removal it is only the signed record, as in version 0.3.0.
-  std::set<std::string> marker_entries = signed_records;
-  if (former_records.size() > 1) {
-    for (const auto& record : former_records) marker_entries.insert(record.name);
-  }
-  const std::filesystem::path marker_file = station.GetPath() / kRemovalMarkerFileName;
-  const Result<Bytes> marker = ReadFile(marker_file);
-  const bool is_confirmed =
-      marker.IsOk() && std::ranges::all_of(marker_entries, [&](const std::string& entry) {
-        return ViewText(*marker).find(entry) != std::string_view::npos;
-      });
-  if (is_confirmed && !resends_removals) return {};
-  const Status status = PostRemovalRecords(station, signed_records, former_records);
-  // A station that has confirmed its removal may have been switched off or set up again since.
-  if (is_confirmed) return {};
-  CODEDLM_RETURN_IF_ERROR(status);
-  return WriteFileAtomically(marker_file,
-                             {ViewBytes(fmt::to_string(fmt::join(marker_entries, "\n")))});
+// The marker file has the name of each of `former_records` that the station has confirmed. Up to
+// version 0.4.0, it can instead have the signed record of kStationRecordPrefix.
+bool HasConfirmedRemovals(const station::StationDirectory& station,
+                          const std::vector<cooperative::RegistryRecord>& former_records) {
+  const Result<Bytes> marker = ReadFile(station.GetPath() / kRemovalMarkerFileName);
+  return marker.IsOk() && std::ranges::all_of(former_records, [&](const auto& record) {
+           const std::string subject = record.GetSubject();
+           // The protobuf tag of the serial follows the name.
+           const std::string legacy_entry = fmt::format(
+               "{}{}\x10", cooperative::kStationRecordPrefix, subject.substr(0, subject.find('#')));
+           const std::string_view text = ViewText(*marker);
+           return text.find(record.name) != text.npos || text.find(legacy_entry) != text.npos;
+         });
 }
 
 // Returns the signed records of the station that `registry` may lack.
@@ -94,14 +78,13 @@ Result<std::vector<std::string>> SynchronizeStation(const station::StationDirect
   if (merged_registry.ListUnsignedFormerStations().size() >
       registry.ListUnsignedFormerStations().size())
     return std::move(reply.signed_records);
-  const auto buckets =
-      registry.ListDifferingBuckets(reply.summary.value_or(cooperative::RegistrySummary()));
-  std::vector<std::string> records;
-  for (const std::vector<std::string>& bucket : buckets) {
-    records.insert(records.end(), bucket.begin(), bucket.end());
-    if (records.size() < kRecordsPerCall && &bucket != &buckets.back()) continue;
+  const std::vector<std::string> records = registry.ListBucketRecords(
+      registry.CompareSummary(reply.summary.value_or(cooperative::RegistrySummary())));
+  for (auto first = records.begin(); first != records.end();) {
+    const auto last = std::ranges::next(first, kRecordsPerCall, records.end());
     CODEDLM_RETURN_IF_ERROR(
-        PostRegistryUpdate(client, {.signed_records = std::exchange(records, {})}).GetStatus());
+        PostRegistryUpdate(client, {.signed_records = {first, last}}).GetStatus());
+    first = last;
   }
   return std::move(reply.signed_records);
 }
@@ -171,7 +154,7 @@ void ReportUnlistedStations(station::CooperativeRegistry& cooperative, SyncRepor
 void DeliverRemovals(station::CooperativeRegistry& cooperative, bool resends_removals,
                      SyncReport& report) {
   const cooperative::Registry& registry = cooperative.GetRegistry();
-  std::map<std::string, std::future<Status>> removals;
+  std::map<std::string, std::pair<bool, std::future<Status>>> removals;
   auto stations = cooperative.GetDirectory().ListStations();
   // ListStations omits a directory without station.toml, whose removal must be reported too.
   for (const auto& record : registry.ListRecords(cooperative::kStationRecordPrefix)) {
@@ -186,13 +169,21 @@ void DeliverRemovals(station::CooperativeRegistry& cooperative, bool resends_rem
     const auto active_records = station::ListMatchingRecords(
         station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false);
     if (!active_records.empty() && !station::WasStationRemoved(station, registry)) continue;
-    removals[name] = std::async(std::launch::async, DeliverRemoval, station,
-                                station::SaveRemovalRecords(station, registry), former_records,
-                                resends_removals);
+    const bool is_confirmed = HasConfirmedRemovals(station, former_records);
+    if (is_confirmed && !resends_removals) continue;
+    removals[name] = {is_confirmed,
+                      std::async(std::launch::async, DeliverRemoval, station, std::cref(registry))};
   }
   for (auto& [name, removal] : removals) {
-    const Status status = removal.get();
-    if (!status.IsOk()) report.removal_errors[name] = status.GetMessage();
+    auto& [is_confirmed, call] = removal;
+    const Status status = call.get();
+    if (status.IsOk()) continue;
+    // A station that has confirmed its removal is usually switched off afterwards.
+    if (is_confirmed) {
+      report.unreachable_removed_stations.push_back(name);
+    } else {
+      report.removal_errors[name] = status.GetMessage();
+    }
   }
 }
 
@@ -201,14 +192,11 @@ void DeliverRemovals(station::CooperativeRegistry& cooperative, bool resends_rem
 Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative,
                                        bool resends_removals) {
   CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
-  // A reply can replace the record of a removal with that of the station's successor.
-  cooperative.SaveAllRemovalRecords();
   SyncReport report;
   // A round confirms only the records that it sent, so those from its replies need another round.
   for (bool has_changed = true; has_changed;) {
     const cooperative::RegistrySummary sent_summary = cooperative.GetRegistry().GetSummary();
     report = RunSyncRound(cooperative, report.errors);
-    CODEDLM_RETURN_IF_ERROR(cooperative.RenewRevocations());
     CODEDLM_RETURN_IF_ERROR(cooperative.SaveChanges());
     has_changed = cooperative.GetRegistry().GetSummary() != sent_summary;
   }
@@ -238,6 +226,12 @@ std::string FormatSyncReport(const SyncReport& report) {
         "move "
         "stations/{0} out of the cooperative's directory if it is gone for good.\n",
         name, error);
+  }
+  for (const std::string& name : report.unreachable_removed_stations) {
+    text += fmt::format(
+        "The removed station {} did not confirm its removal again. If it was restored from a "
+        "backup, run `codedlm cooperative sync` on its network, or switch it off.\n",
+        name);
   }
   return client::ReplaceControlCharacters(text);
 }

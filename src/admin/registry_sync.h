@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "station/cooperative_registry.h"
 
@@ -14,6 +15,8 @@ struct SyncReport {
   std::map<std::string, std::string> unlisted_errors;
   // By the name of each removed station that has not confirmed that it refuses member keys.
   std::map<std::string, std::string> removal_errors;
+  // Those that have confirmed it earlier, but not in this synchronization.
+  std::vector<std::string> unreachable_removed_stations;
 };
 
 // Saves the registry, and exchanges records with all stations of the cooperative at once. A removed

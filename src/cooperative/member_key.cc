@@ -20,8 +20,7 @@ namespace {
 
 constexpr std::string_view kMemberKeyPurpose = "member key 1";
 constexpr size_t kRandomDigitCount = 8;
-// Version 0.3.0 reads the serial up to the first character that is not a hexadecimal digit.
-constexpr char kHistorySeparator = 'x';
+constexpr char kKeyIdSeparator = 'x';
 // The last two are the zero-width non-joiner and joiner, which Persian and Indic names need.
 constexpr std::u32string_view kNamePunctuation = U" .,'’ʼ_-+@()·\u200c\u200d";
 // The soft hyphen, the zero-width space, the direction marks, the word joiner and the BOM.
@@ -109,7 +108,7 @@ std::string FoldName(std::string_view name) {
   return MapUnicode(name, UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE | UTF8PROC_LUMP);
 }
 
-std::string FoldNameLoosely(std::string_view name) {
+std::string GetMemberId(std::string_view name) {
   std::string folded = FoldName(name);
   for (const char* variant : {"\u0131", "i\u0307"})
     boost::algorithm::replace_all(folded, variant, "i");
@@ -124,44 +123,39 @@ bool ContainsDigit(std::string_view text) {
   return false;
 }
 
-std::string DrawMemberUser(std::string_view name, uint32_t serial,
-                           const std::optional<RevocationHistory>& history) {
+std::string GenerateMemberUser(std::string_view name, uint32_t legacy_serial,
+                               const std::vector<uint32_t>& revocation_ids) {
   std::array<uint8_t, kRandomDigitCount / 2> random_bytes{};
   FillSecureRandom(random_bytes);
-  std::string user = fmt::format("{}#{}{:08x}", name, FormatHex(random_bytes), serial);
-  if (!history) return user;
-  user += fmt::format("{}{:x}", kHistorySeparator, history->count);
-  for (const uint32_t tag : history->tags) user += fmt::format("{}{:x}", kHistorySeparator, tag);
+  std::string user = fmt::format("{}#{}{:08x}", name, FormatHex(random_bytes), legacy_serial);
+  if (!revocation_ids.empty())
+    user += fmt::format("{}{:x}", kKeyIdSeparator, revocation_ids.size());
+  for (const uint32_t id : revocation_ids) user += fmt::format("{}{:x}", kKeyIdSeparator, id);
   return user;
 }
 
-uint32_t GetKeySerial(std::string_view user) {
+KeyIdFields ParseKeyId(std::string_view user) {
   const std::string_view id = GetKeyId(user);
-  uint32_t serial = 0;
-  std::from_chars(id.begin() + std::min(id.size(), kRandomDigitCount), id.end(), serial, 16);
-  return serial;
-}
-
-std::optional<RevocationHistory> ParseRevocationHistory(std::string_view user) {
-  const std::string_view id = GetKeyId(user);
-  std::vector<uint32_t> numbers;
-  const char* next = std::ranges::find(id, kHistorySeparator);
-  while (next != id.end())
-    next = std::from_chars(next + 1, id.end(), numbers.emplace_back(), 16).ptr;
-  if (numbers.empty()) return std::nullopt;
-  return RevocationHistory{numbers[0], {numbers.begin() + 1, numbers.end()}};
+  KeyIdFields fields;
+  const char* next = id.begin() + std::min(id.size(), kRandomDigitCount);
+  next = std::from_chars(next, id.end(), fields.legacy_serial, 16).ptr;
+  while (next != id.end()) {
+    uint32_t& number = fields.revocation_count ? fields.revocation_ids.emplace_back()
+                                               : fields.revocation_count.emplace();
+    next = std::from_chars(next + 1, id.end(), number, 16).ptr;
+  }
+  return fields;
 }
 
 bool KeySelector::MatchesUser(std::string_view user) const {
   return GetMemberName(user) != user &&
-         (GetKeyId(user) == id ||
-          FoldNameLoosely(GetMemberName(user)) == FoldNameLoosely(folded_name));
+         (GetKeyId(user) == id || GetMemberId(GetMemberName(user)) == member_id);
 }
 
 Result<KeySelector> ParseKeySelector(std::string_view text) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string user, NormalizeText(text));
   KeySelector selector{.id = FoldName(GetKeyId(user))};
-  const size_t digit_count = std::min(selector.id.size(), selector.id.find(kHistorySeparator));
+  const size_t digit_count = std::min(selector.id.size(), selector.id.find(kKeyIdSeparator));
   if ((selector.id.size() != kRandomDigitCount && digit_count != 2 * kRandomDigitCount) ||
       selector.id.find_first_not_of("0123456789abcdefx") != std::string::npos ||
       digit_count < kRandomDigitCount) {
@@ -169,7 +163,7 @@ Result<KeySelector> ParseKeySelector(std::string_view text) {
   }
   if (GetMemberName(user) == user) {
     CODEDLM_ASSIGN_OR_RETURN(const std::string name, ParseMemberName(user));
-    selector.folded_name = FoldName(name);
+    selector.member_id = GetMemberId(name);
   } else if (selector.id.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "{}: expected a whole id after '#', with at least 8 hexadecimal digits",

@@ -10,9 +10,12 @@
 #include "base/status.h"
 
 // A member key is an API key that the cooperative has signed, so any station can check it alone.
-// Its user is "NAME#ID". The ID has 8 random hexadecimal digits, and then 8 for the key's serial,
-// which keys of version 0.2.0 lack. If the name was revoked before, a RevocationHistory follows,
-// with an 'x' before each number. A station's own users never contain '#'.
+// Its user is "NAME#ID", and a station's own users never contain '#'. The key's ID has:
+//
+// - 8 random hexadecimal digits;
+// - 8 digits for the serial that legacy_revocations.h needs, which keys of version 0.2.0 lack;
+// - if the member was revoked before, the number of those revocations and then their ids, in
+//   hexadecimal and each after an 'x'. Keys of version 0.4.0 list only the last four.
 
 namespace codedlm::cooperative {
 
@@ -26,32 +29,35 @@ Result<std::string> NormalizeText(std::string_view text);
 Result<std::string> ParseMemberName(std::string_view text);
 // Returns a value that is equal for normalized names that differ only in case or character width.
 std::string FoldName(std::string_view name);
-// As FoldName, and also equates the dotted and the dotless i, whose capitals depend on the
-// language. It finds repeated names. The records of kNameRecordPrefix use FoldName.
-std::string FoldNameLoosely(std::string_view name);
+// Returns the permanent id of the member with the normalized `name`. It is a function of the name,
+// so copies of the registry agree on it without an exchange, and the keys of every version have
+// one. As FoldName, and also equates the dotted and the dotless i, whose capitals depend on the
+// language.
+std::string GetMemberId(std::string_view name);
 // Whether normalized `text` has a decimal digit of any script.
 bool ContainsDigit(std::string_view text);
 
-// The revocations of a key's name that its signer knew.
-struct RevocationHistory {
-  uint32_t count = 0;
-  std::vector<uint32_t> tags;  // Of the latest ones.
-};
-
-std::string DrawMemberUser(std::string_view name, uint32_t serial,
-                           const std::optional<RevocationHistory>& history = std::nullopt);
+// Returns the user of a new key, which the revocations with `revocation_ids` do not cover.
+std::string GenerateMemberUser(std::string_view name, uint32_t legacy_serial = 0,
+                               const std::vector<uint32_t>& revocation_ids = {});
 inline std::string_view GetMemberName(std::string_view user) {
   return user.substr(0, user.find('#'));
 }
 inline std::string_view GetKeyId(std::string_view user) { return user.substr(user.find('#') + 1); }
-uint32_t GetKeySerial(std::string_view user);  // 0 if the ID has none.
-std::optional<RevocationHistory> ParseRevocationHistory(std::string_view user);
+
+struct KeyIdFields {
+  uint32_t legacy_serial = 0;
+  std::optional<uint32_t> revocation_count;
+  std::vector<uint32_t> revocation_ids;
+};
+
+KeyIdFields ParseKeyId(std::string_view user);
 
 // The keys of a name, or the key with an ID. A text that can be either sets both members.
 struct KeySelector {
   bool MatchesUser(std::string_view user) const;
 
-  std::string folded_name;
+  std::string member_id;
   std::string id;
 };
 

@@ -3,33 +3,21 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 #include <fstream>
 #include <map>
+#include <set>
 #include <span>
 
 #include "base/file.h"
 #include "base/json.h"
 #include "base/utf8.h"
 #include "cooperative/csv_table.h"
+#include "cooperative/member_headers.h"
 #include "cooperative/member_key.h"
 
 namespace codedlm::cooperative {
 namespace {
-
-using namespace std::string_view_literals;
-
-// These headers only propose columns. FindColumnAmbiguity decides whether the proposal is certain.
-constexpr std::array kFullNameHeaders = {"fullname"sv, "nombrecompleto"sv, "nomecompleto"sv,
-                                         "nomcomplet"sv};
-// Each of these is the whole name in one list, and a part of it in another.
-constexpr std::array kNameHeaders = {"name"sv, "nombre"sv, "nombres"sv, "nome"sv, "nom"sv};
-constexpr std::array kGivenNameHeaders = {"firstname"sv, "givenname"sv, "prénom"sv};
-constexpr std::array kFamilyNameHeaders = {"lastname"sv, "familyname"sv, "surname"sv,
-                                           "apellido"sv, "apellidos"sv,  "sobrenome"sv};
-constexpr std::array kUserHeaders = {"user"sv, "username"sv, "usuario"sv};
-constexpr std::string_view kStationHeader = "station";
 
 struct LineRange {
   size_t first = 0;
@@ -39,21 +27,21 @@ struct LineRange {
 struct MemberTable {
   std::vector<CsvRow> title_rows;  // Above the header.
   CsvRow header;
-  std::vector<size_t> name_columns;
+  NameColumns name_columns;
   std::vector<CsvRow> rows;  // Without repetitions of the header.
   std::optional<size_t> unclosed_quote_line_number;
 };
 
 enum class CellType : uint8_t { kEmpty, kText, kEmailAddress, kNumber };
 
-CellType GetCellType(const std::string& cell) {
+std::string_view GetCell(const CsvRow& row, size_t column) {
+  return column < row.cells.size() ? std::string_view(row.cells[column]) : "";
+}
+
+CellType GetCellType(std::string_view cell) {
   if (cell.empty()) return CellType::kEmpty;
   if (cell.find('@') != std::string::npos) return CellType::kEmailAddress;
   return ContainsDigit(cell) ? CellType::kNumber : CellType::kText;
-}
-
-bool HaveSameCellTypes(const CsvRow& first, const CsvRow& second) {
-  return std::ranges::equal(first.cells, second.cells, {}, GetCellType, GetCellType);
 }
 
 Result<LineRange> ParseLineRange(const std::string& text) {
@@ -67,45 +55,17 @@ Result<LineRange> ParseLineRange(const std::string& text) {
                    AbbreviateJson(text));
 }
 
-std::string FoldHeader(std::string_view header) {
-  std::string folded = FoldName(header);
-  std::erase_if(folded, [](char byte) { return byte == ' ' || byte == '_' || byte == '-'; });
-  return folded;
-}
-
-// Returns the indexes of the columns that give a name, or none if `row` is not the header.
-std::vector<size_t> FindNameColumns(const CsvRow& row, const std::vector<std::string>& requested) {
-  std::vector<std::string> headers(row.cells.size());
-  std::ranges::transform(row.cells, headers.begin(), FoldHeader);
-  std::vector<size_t> columns;
-  const auto add_column = [&](const auto& candidates) {
-    const auto header = std::ranges::find_first_of(headers, candidates);
-    if (header == headers.end()) return false;
-    columns.push_back(header - headers.begin());
-    *header = "-";  // No folded header equals this, so a repeated --column selects the next one.
-    return true;
-  };
-  for (const std::string& header : requested) {
-    if (!add_column(std::array{header})) return {};
-  }
-  if (!requested.empty() || add_column(kFullNameHeaders)) return columns;
-  const bool has_given_name = add_column(kGivenNameHeaders);
-  if (!has_given_name) add_column(kNameHeaders);
-  if (!add_column(kFamilyNameHeaders) && has_given_name) add_column(kNameHeaders);
-  if (columns.empty()) add_column(kUserHeaders);
-  return columns;
-}
-
 // The header is the last candidate up to `first_line_number`, or the first one if that is 0. The
 // table has no `name_columns` if there is no candidate.
 MemberTable SplitMemberTable(CsvTable csv, const std::vector<std::string>& requested,
                              size_t first_line_number) {
   MemberTable table{.unclosed_quote_line_number = csv.unclosed_quote_line_number};
   for (const CsvRow& row : csv.rows) {
-    if (first_line_number > 0 ? row.line_number > first_line_number : !table.name_columns.empty()) {
+    if (first_line_number > 0 ? row.line_number > first_line_number
+                              : !table.name_columns.indices.empty()) {
       break;
     }
-    if (auto columns = FindNameColumns(row, requested); !columns.empty()) {
+    if (auto columns = FindNameColumns(row.cells, requested); !columns.indices.empty()) {
       table.header = row;
       table.name_columns = std::move(columns);
     }
@@ -123,7 +83,7 @@ MemberTable SplitMemberTable(CsvTable csv, const std::vector<std::string>& reque
 MemberTable FindMemberTable(std::string_view text, const std::vector<std::string>& requested,
                             size_t first_line_number) {
   const auto get_rank = [](const MemberTable& table) {
-    return std::tuple(table.name_columns.empty(), table.header.line_number,
+    return std::tuple(table.name_columns.indices.empty(), table.header.line_number,
                       -std::ssize(table.header.cells));
   };
   MemberTable best;
@@ -134,26 +94,37 @@ MemberTable FindMemberTable(std::string_view text, const std::vector<std::string
   return best;
 }
 
+bool HasSeveralWords(const ListedMember& member) {
+  return member.name.find(' ') != std::string::npos;
+}
+
+bool HaveMostNamesSeveralWords(std::span<const ListedMember> members) {
+  return 2 * std::ranges::count_if(members, HasSeveralWords) >= std::ssize(members);
+}
+
+bool IsNameColumn(const MemberTable& table, size_t column) {
+  return std::ranges::count(table.name_columns.indices, column) > 0;
+}
+
 // Returns why another column may be a part of the names, or an empty string.
-std::string FindColumnAmbiguity(const MemberTable& table, bool has_requested_columns) {
+std::string FindColumnAmbiguity(const MemberTable& table, std::span<const ListedMember> members) {
+  const NameColumns& names = table.name_columns;
   const std::vector<std::string>& headers = table.header.cells;
-  std::vector<bool> has_text(headers.size());
-  for (const CsvRow& row : table.rows) {
-    for (size_t column = 0; column < row.cells.size(); ++column) {
-      if (GetCellType(row.cells[column]) == CellType::kText) has_text[column] = true;
-    }
-  }
-  std::vector<std::string> name_headers;
-  for (const size_t column : table.name_columns) {
-    name_headers.push_back(FoldHeader(headers[column]));
-    has_text[column] = false;
-  }
-  const bool is_complete =
-      has_requested_columns || std::ranges::count(kFullNameHeaders, name_headers[0]) > 0;
+  const bool are_names_whole = !names.is_given_name && HaveMostNamesSeveralWords(members);
   for (size_t column = 0; column < headers.size(); ++column) {
-    const std::string header = FoldHeader(headers[column]);
-    if (!has_text[column] || header == kStationHeader) continue;
-    if (is_complete && std::ranges::count(name_headers, header) == 0) continue;
+    const ColumnKind kind = ClassifyHeader(headers[column]);
+    const auto has_same_header = [&](size_t name_column) {
+      return FoldHeader(headers[name_column]) == FoldHeader(headers[column]);
+    };
+    const auto has_text = [&](const CsvRow& row) {
+      return GetCellType(GetCell(row, column)) == CellType::kText;
+    };
+    const bool may_be_part =
+        names.is_full_name
+            ? std::ranges::any_of(names.indices, has_same_header)
+            : kind == ColumnKind::kNamePart || (kind == ColumnKind::kUnknown && !are_names_whole);
+    if (!may_be_part || IsNameColumn(table, column) || std::ranges::none_of(table.rows, has_text))
+      continue;
     return fmt::format(
         "the column {} may be a part of the names; pass --column HEADER for each part, in order",
         AbbreviateJson(headers[column]));
@@ -161,53 +132,93 @@ std::string FindColumnAmbiguity(const MemberTable& table, bool has_requested_col
   return {};
 }
 
-// Returns why the row with `index` may be a total, a heading, a note or a field of a form.
-std::string_view FindRowAmbiguity(const MemberTable& table, size_t index,
-                                  const std::vector<std::string>& requested) {
-  const CsvRow& row = table.rows[index];
-  if (!FindNameColumns(row, requested).empty()) return "may be the header";
-  if (index > 0 && row.follows_empty_row) return "follows an empty row";
-  if (!HaveSameCellTypes(row, table.rows[0])) {
-    return "has other types of cells than the first row";
-  }
-  for (size_t column = 0; column < row.cells.size(); ++column) {
-    const std::string& cell = row.cells[column];
-    if (std::ranges::count(table.name_columns, column) > 0) {
-      if (FoldName(cell).find("total") != std::string::npos) return "may be a total";
-    } else if (GetCellType(cell) == CellType::kNumber &&
-               (column > table.name_columns[0] || cell != std::to_string(index + 1))) {
-      return "has a number, so any row may be a total";
-    }
+std::string FormatLineAmbiguity(size_t line_number, std::string_view reason) {
+  return fmt::format("line {} {}; pass --lines FIRST-LAST for the lines that are members",
+                     line_number, reason);
+}
+
+// Returns why a cell of `column` may belong to a total or a note, or an empty string.
+std::string FindCellAmbiguity(const MemberTable& table, size_t column) {
+  const bool is_name = IsNameColumn(table, column);
+  const ColumnKind kind = ClassifyHeader(table.header.cells[column]);
+  if (!is_name && (kind == ColumnKind::kRemarks || kind == ColumnKind::kAttribute)) return {};
+  CellType column_type = CellType::kEmpty;
+  std::set<std::string_view> numbers;
+  for (const CsvRow& row : table.rows) {
+    const std::string_view cell = GetCell(row, column);
+    const CellType type = GetCellType(cell);
+    if (type == CellType::kEmpty) continue;
+    if (column_type == CellType::kEmpty) column_type = type;
+    if (type != column_type)
+      return FormatLineAmbiguity(row.line_number, "has other types of cells than the first row");
+    if (is_name || type != CellType::kNumber) continue;
+    const bool is_row_number =
+        column < table.name_columns.indices[0] && cell == std::to_string(numbers.size() + 1);
+    if (!numbers.insert(cell).second || (kind != ColumnKind::kMemberNumber && !is_row_number))
+      return FormatLineAmbiguity(row.line_number, "has a number, so any row may be a total");
   }
   return {};
 }
 
-// Returns why the rows below the header may not be exactly the members, or an empty string.
-std::string FindLineAmbiguity(const MemberTable& table, const std::vector<std::string>& requested) {
-  const auto format_ambiguity = [](const CsvRow& row, std::string_view reason) {
-    return fmt::format("line {} {}; pass --lines FIRST-LAST for the lines that are members",
-                       row.line_number, reason);
-  };
-  for (size_t index = 0; index < table.rows.size(); ++index) {
-    const std::string_view reason = FindRowAmbiguity(table, index, requested);
-    if (!reason.empty()) return format_ambiguity(table.rows[index], reason);
-  }
-  // In a single column, only its length sets a capitalized heading apart from the names.
-  const auto has_words = [](const CsvRow& row) {
-    return row.cells[0].find(' ') != std::string::npos;
-  };
-  if (table.header.cells.size() == 1 && std::ranges::any_of(table.rows, has_words)) {
-    for (const CsvRow& row : table.rows) {
-      if (!has_words(row) && FoldName(row.cells[0]) != row.cells[0]) {
-        return format_ambiguity(row, "has only one word, so it may be a heading");
-      }
+// Returns whether each row has a cell other than its name and its remarks.
+std::vector<bool> FindRowsWithAttributes(const MemberTable& table) {
+  std::vector<bool> has_attributes(table.rows.size());
+  for (size_t column = 0; column < table.header.cells.size(); ++column) {
+    if (IsNameColumn(table, column) ||
+        ClassifyHeader(table.header.cells[column]) == ColumnKind::kRemarks) {
+      continue;
+    }
+    for (size_t index = 0; index < table.rows.size(); ++index) {
+      if (!GetCell(table.rows[index], column).empty()) has_attributes[index] = true;
     }
   }
+  return has_attributes;
+}
+
+// Returns why the name in `row` may be a heading, a total or a note, or an empty string.
+std::string_view FindNameAmbiguity(const CsvRow& row, const ListedMember& member,
+                                   bool expects_several_words) {
+  const std::string last_word = member.name.substr(member.name.rfind(' ') + 1);
+  const bool has_capital = FoldName(last_word) != last_word;
+  if (expects_several_words && !HasSeveralWords(member) && has_capital)
+    return "has only one word, so it may be a heading or a total";
+  if (row.follows_empty_row && HasSeveralWords(member) && !has_capital &&
+      FoldName(member.name) != member.name) {
+    return "follows an empty row and ends in lower case, so it may be a note";
+  }
+  return {};
+}
+
+// Returns why the rows below the header may not be exactly `members`, or an empty string.
+std::string FindLineAmbiguity(const MemberTable& table, std::span<const ListedMember> members,
+                              const std::vector<std::string>& requested) {
+  const std::vector<bool> has_attributes = FindRowsWithAttributes(table);
+  const bool expects_attributes =
+      2 * std::ranges::count(has_attributes, true) >= std::ssize(members);
+  const bool expects_several_words = HaveMostNamesSeveralWords(members);
+  for (size_t index = 0; index < members.size(); ++index) {
+    const CsvRow& row = table.rows[index];
+    std::string_view reason;
+    if (!FindNameColumns(row.cells, requested).indices.empty()) {
+      reason = "may be the header";
+    } else if (ContainsGroupWord(members[index].name)) {
+      reason = "may be a total or a heading";
+    } else if (expects_attributes && !has_attributes[index]) {
+      reason = "lacks the other rows' cells, so it may be a heading";
+    } else if (!has_attributes[index] || index + 1 == members.size()) {
+      reason = FindNameAmbiguity(row, members[index], expects_several_words);
+    }
+    if (!reason.empty()) return FormatLineAmbiguity(row.line_number, reason);
+  }
+  for (size_t column = 0; column < table.header.cells.size(); ++column) {
+    if (std::string text = FindCellAmbiguity(table, column); !text.empty()) return text;
+  }
   // Sorting a sheet can move its header between the members.
-  if (!table.title_rows.empty() && !table.header.follows_empty_row &&
-      HaveSameCellTypes(table.title_rows.back(), table.rows[0]) &&
-      ParseMemberName(table.title_rows.back().cells.back()).IsOk()) {
-    return format_ambiguity(table.title_rows.back(), "may be a member above the header");
+  if (table.title_rows.empty() || table.header.follows_empty_row) return {};
+  const CsvRow& title = table.title_rows.back();
+  if (std::ranges::equal(title.cells, table.rows[0].cells, {}, GetCellType, GetCellType) &&
+      ParseMemberName(title.cells.back()).IsOk()) {
+    return FormatLineAmbiguity(title.line_number, "may be a member above the header");
   }
   return {};
 }
@@ -238,8 +249,8 @@ std::string FindLayoutAmbiguity(const MemberTable& table, const std::vector<std:
   for (const CsvRow& row : table.rows) {
     if (std::string text = FindQuoteAmbiguity(row, ranges); !text.empty()) return text;
     if (!SelectsLines(ranges, row.line_number, row.line_number)) {
-      const std::vector<size_t> columns = FindNameColumns(row, requested);
-      if (!columns.empty() && columns != table.name_columns)
+      const std::vector<size_t> columns = FindNameColumns(row.cells, requested).indices;
+      if (!columns.empty() && columns != table.name_columns.indices)
         other_header_line_number = row.line_number;
     } else if (other_header_line_number) {
       return fmt::format(
@@ -271,11 +282,11 @@ Result<std::string> ReadRowName(const CsvRow& row, const CsvRow& header,
 
 Result<std::vector<ListedMember>> ReadMembers(const MemberTable& table) {
   std::vector<ListedMember> members;
-  std::map<std::string, size_t> line_numbers;  // By folded name.
+  std::map<std::string, size_t> line_numbers;  // By member id.
   for (const CsvRow& row : table.rows) {
-    const Result<std::string> name = ReadRowName(row, table.header, table.name_columns);
+    const Result<std::string> name = ReadRowName(row, table.header, table.name_columns.indices);
     CODEDLM_RETURN_IF_ERROR(name.GetStatus().AddContext(fmt::format("line {}", row.line_number)));
-    const auto [first, is_new] = line_numbers.emplace(FoldNameLoosely(*name), row.line_number);
+    const auto [first, is_new] = line_numbers.emplace(GetMemberId(*name), row.line_number);
     if (!is_new) {
       return MakeError(
           StatusCode::kInvalidArgument,
@@ -306,7 +317,7 @@ Result<MemberList> ParseMemberList(std::string bytes, const MemberListOptions& o
   std::ranges::sort(ranges, {}, &LineRange::first);
   MemberTable table =
       FindMemberTable(SkipByteOrderMark(text), requested, ranges.empty() ? 0 : ranges[0].first);
-  if (table.name_columns.empty()) {
+  if (table.name_columns.indices.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "no row {}has {}",
                      ranges.empty() ? "" : fmt::format("above line {} ", ranges[0].first),
                      requested.empty()
@@ -323,8 +334,9 @@ Result<MemberList> ParseMemberList(std::string bytes, const MemberListOptions& o
   });
   MemberList list;
   CODEDLM_ASSIGN_OR_RETURN(list.members, ReadMembers(table));
-  list.ambiguities = {FindColumnAmbiguity(table, !requested.empty()),
-                      ranges.empty() ? FindLineAmbiguity(table, requested) : "", layout_ambiguity};
+  list.ambiguities = {FindColumnAmbiguity(table, list.members),
+                      ranges.empty() ? FindLineAmbiguity(table, list.members, requested) : "",
+                      layout_ambiguity};
   std::erase(list.ambiguities, "");
   return list;
 }

@@ -49,8 +49,28 @@ TEST(MemberListTest, ASingleColumnKeepsTheCommaOfAName) {
               ElementsAre("García, José", "Li, Na"));
 }
 
-TEST(MemberListTest, AnyOtherColumnOfTextMayBeAPartOfTheNames) {
+TEST(MemberListTest, EmptyRowsRemarksAndAttributesNeedNoOption) {
   for (const char* text : {
+           "Name\nRosa Quispe\n\nJuan Flores\n",
+           "Name;Village\nRosa Quispe;North\n;\nJuan Flores;Km 12\n",
+           "Name,Remarks\nRosa Quispe,paid 2026\n,\nJuan Flores,\n",
+           "Nombre;Apellido;Observaciones\nRosa;Quispe;\nJuan;Flores;nuevo socio\n",
+           "Name;No.\nRosa Quispe;17\nJuan Flores;4\n",
+           "Name;Bemerkung\nRosa Quispe;neu\nJuan Flores;Vorstand\n",
+           "Nom;Prenom;Village;Téléphone\nQuispe;Rosa;Nord;0612\nFlores;Juan;Sud;\n",
+           "Member no,Name,Village name,Notes\n998,Rosa Quispe,North,\n1004,Juan "
+           "Flores,South,new\n",
+       }) {
+    EXPECT_THAT(ReadCertainNames(text), ElementsAre("Rosa Quispe", "Juan Flores")) << text;
+  }
+}
+
+TEST(MemberListTest, AnotherColumnMayBeAPartOfTheNames) {
+  for (const char* text : {
+           "Nombre;Paterno;Materno\nAna María;Soto;Vega\n",
+           "Nombre;Apellido paterno;Apellido materno;Comunidad\nRosa;Quispe;Mamani;Norte\n",
+           "First name;Familie\nAna Maria;Soto\n",
+           "Name;Ukoo\nAna;Soto\n",
            "Nombre;Primer apellido;Segundo apellido\nAna;Soto;Vega\n",
            "First name,Middle name,Last name\nAna,,Soto\nLi,Na,Wang\n",
            "Vorname;Name\nAna;Soto\n",
@@ -76,6 +96,8 @@ TEST(MemberListTest, TotalsHeadingsNotesAndFormsNeedLinesInAnyLanguage) {
       {"Name;Station\nUpper valley\nAna;north\nLi;north\n", {"3-4"}},
       {"Name\nAna\nLi\n2 members\n", {"2-3"}},
       {"Name\nAna\nLi\nSubtotal\n", {"2-3"}},
+      {"Name;Village\nLos Andes;\nAna;north\nLi;north\n", {"3-4"}},
+      {"Name;Remarks\nSector Norte;\nAna;\nLi;new\n", {"3-4"}},
       {"Name\nAna\nLi\n\nSigned by the secretary\n", {"2-3"}},
       {"Full name,Eva Ruiz\nRole,Secretary\nStation,Name\nnorth,Ana\nsouth,Li\n", {"4-"}},
       {"Full name,Eva Ruiz\n\nStation,Full name\nnorth,Ana\nsouth,Li\n", {"4-"}},
@@ -87,6 +109,8 @@ TEST(MemberListTest, TotalsHeadingsNotesAndFormsNeedLinesInAnyLanguage) {
         << text;
   }
   EXPECT_THAT(GetAmbiguities("Name\nNorth\nAna Soto\n"), HasSubstr("line 2 has only one word"));
+  EXPECT_THAT(GetAmbiguities("Name;Phone\nAna Soto;0612\nGesamt;1\n"),
+              HasSubstr("line 3 has only one word"));
   for (const char* range : {"", "0", "-3", "3-2", "2-x", "2..3", "2-99999999999999999999x"}) {
     EXPECT_THAT(GetListError("name\nAna\n", {.line_ranges = {range}}),
                 HasSubstr("expected a range"))

@@ -8,6 +8,7 @@
 #include "base/digest.h"
 #include "base/file.h"
 #include "base/random.h"
+#include "cooperative/legacy_revocations.h"
 #include "cooperative/registry.pb.h"
 #include "cooperative/signature.h"
 
@@ -17,7 +18,6 @@ namespace {
 constexpr std::string_view kRecordPurpose = "registry record 1";
 // The file has this word, the record count, and each signed record in base64, on separate lines.
 constexpr std::string_view kRegistryFileFormat = "codedlm-registry-1";
-constexpr size_t kRevocationTagBytes = 3;
 
 uint64_t HashRegistryBytes(std::string_view bytes) {
   return DigestHash()(ComputeDigest(ViewBytes(bytes)));
@@ -30,7 +30,6 @@ std::string EncodeRecord(const RegistryRecord& record) {
   value.set_is_revoked(record.is_revoked);
   value.set_created_unix_seconds(record.created_unix_seconds);
   value.set_coordinator_ca(record.coordinator_ca);
-  value.set_first_ca_hash(record.first_ca_hash);
   for (const net::Endpoint& endpoint : record.coordinators) {
     proto::RegistryRecordValue::Address& address = *value.add_coordinators();
     address.set_host(endpoint.host);
@@ -52,7 +51,6 @@ Result<RegistryRecord> VerifyRecord(EVP_PKEY& public_key, std::string_view signe
       .is_revoked = value.is_revoked(),
       .created_unix_seconds = value.created_unix_seconds(),
       .coordinator_ca = value.coordinator_ca(),
-      .first_ca_hash = value.first_ca_hash(),
       .signed_bytes = std::string(signed_bytes),
       .bucket_index = HashRegistryBytes(value.name()) % std::tuple_size_v<RegistrySummary>};
   for (const proto::RegistryRecordValue::Address& address : value.coordinators()) {
@@ -66,38 +64,25 @@ std::string MakeFormerStationName(const RegistryRecord& station) {
                      HashRegistryBytes(station.coordinator_ca));
 }
 
-// Whether `winner` is of another station than `loser`, and its signer did not know `loser`. A
-// record inherits the creation time of the one that it replaces, and has a higher serial. A removed
-// station's successor has its own time, and that station's record among the former ones is revoked.
-bool IsDisplacedBy(const RegistryRecord& loser, const RegistryRecord& winner) {
-  const bool has_other_first_ca = loser.first_ca_hash != 0 && winner.first_ca_hash != 0 &&
-                                  loser.first_ca_hash != winner.first_ca_hash;
-  return !loser.signed_bytes.empty() && loser.coordinator_ca != winner.coordinator_ca &&
-         (loser.created_unix_seconds != winner.created_unix_seconds ||
-          loser.serial == winner.serial || has_other_first_ca);
-}
-
-uint32_t ParseRevocationTag(const RegistryRecord& record) {
-  const std::string_view text = GetKeyId(record.name);
-  uint32_t tag = 0;
-  std::from_chars(text.begin(), text.end(), tag, 16);
-  return tag;
-}
-
-bool IsInTagWindow(const RegistryRecord& record, const RevocationHistory& history) {
-  return record.serial + kRevocationTagWindow > history.count;
+std::optional<RegistrySummary> ConvertToSummary(
+    const google::protobuf::RepeatedField<uint64_t>& hashes) {
+  RegistrySummary summary{};
+  if (hashes.size() != std::ssize(summary)) return std::nullopt;
+  std::ranges::copy(hashes, summary.begin());
+  return summary;
 }
 
 }  // namespace
 
-std::string MakeHistoryPrefix(std::string_view name) {
-  return fmt::format("{}{}#", kHistoryRecordPrefix, FoldNameLoosely(name));
+std::string MakeMemberRevocationPrefix(std::string_view member_id) {
+  return fmt::format("{}{}#", kMemberRevocationPrefix, member_id);
 }
 
-std::array<std::string, 3> ListRevocationNames(std::string_view user) {
-  return {fmt::format("{}{}", kKeyRecordPrefix, user),
-          fmt::format("{}{}", kIdRecordPrefix, GetKeyId(user)),
-          fmt::format("{}{}", kNameRecordPrefix, FoldName(GetMemberName(user)))};
+uint32_t ParseRevocationId(const RegistryRecord& member_revocation) {
+  const std::string_view text = GetKeyId(member_revocation.name);
+  uint32_t id = 0;
+  std::from_chars(text.begin(), text.end(), id, 16);
+  return id;
 }
 
 Status Registry::MergeRecord(std::string_view signed_bytes) {
@@ -111,15 +96,20 @@ Status Registry::MergeRecord(std::string_view signed_bytes) {
                            std::tie(known.serial, known.is_revoked, known.signed_bytes);
   if (record.name.starts_with(kStationRecordPrefix)) {
     if (record.is_revoked) RememberFormerStation(record);
-    const RegistryRecord& loser = is_outdated ? record : known;
-    if (IsDisplacedBy(loser, is_outdated ? known : record)) RememberFormerStation(loser);
+    if (!known.signed_bytes.empty() && known.coordinator_ca != record.coordinator_ca)
+      RememberFormerStation(is_outdated ? record : known);
   }
   if (is_outdated) return {};
-  uint64_t& bucket_hash = summary_[record.bucket_index];
-  if (!known.signed_bytes.empty()) bucket_hash ^= HashRegistryBytes(known.signed_bytes);
-  bucket_hash ^= HashRegistryBytes(signed_bytes);
+  if (!known.signed_bytes.empty()) ToggleRecordHash(known);
+  ToggleRecordHash(record);
   known = std::move(record);
   return {};
+}
+
+void Registry::ToggleRecordHash(const RegistryRecord& record) {
+  const uint64_t hash = HashRegistryBytes(record.signed_bytes);
+  summary_[record.bucket_index] ^= hash;
+  if (record.HasPriority()) priority_summary_[record.bucket_index] ^= hash;
 }
 
 void Registry::RememberFormerStation(RegistryRecord station) {
@@ -128,7 +118,7 @@ void Registry::RememberFormerStation(RegistryRecord station) {
   if (!known.is_revoked) known = std::move(station);
 }
 
-bool Registry::HasSeenRemoval(const RegistryRecord& station) const {
+bool Registry::IsStationRemoved(const RegistryRecord& station) const {
   return std::ranges::any_of(std::array{&former_stations_, &records_}, [&](const auto* records) {
     const auto record = records->find(MakeFormerStationName(station));
     return record != records->end() && record->second.is_revoked;
@@ -164,49 +154,41 @@ Status Registry::SignRecord(EVP_PKEY& signing_key, RegistryRecord record, int64_
     return MakeError(StatusCode::kResourceExhausted,
                      "a cooperative has at most {} keys and stations", kMaxRegistryRecordCount);
   }
-  record.serial =
-      std::max<uint64_t>(unix_seconds, known == records_.end() ? 1 : known->second.serial + 1);
-  if (record.is_revoked && (is_former_station || record.name.starts_with(kKeyRecordPrefix) ||
-                            record.name.starts_with(kStationRecordPrefix)))
-    record.serial = DivideRoundingUp(record.serial, kRevocationSerialStep) * kRevocationSerialStep;
-  const bool is_new =
-      known == records_.end() ||
-      (known->second.is_revoked && known->second.coordinator_ca != record.coordinator_ca);
-  record.created_unix_seconds = is_new ? unix_seconds : known->second.created_unix_seconds;
-  if (record.name.starts_with(kStationRecordPrefix)) {
-    record.first_ca_hash =
-        is_new ? HashRegistryBytes(record.coordinator_ca) : known->second.first_ca_hash;
-  }
+  const uint64_t min_serial = known == records_.end() ? 1 : known->second.serial + 1;
+  record.serial = record.is_revoked
+                      ? DivideRoundingUp(min_serial, kRevocationSerialStep) * kRevocationSerialStep
+                      : std::max<uint64_t>(unix_seconds, min_serial);
+  const bool is_update =
+      known != records_.end() && known->second.coordinator_ca == record.coordinator_ca;
+  record.created_unix_seconds = is_update ? known->second.created_unix_seconds : unix_seconds;
   return MergeRecord(SignMessage(signing_key, kRecordPurpose, EncodeRecord(record)));
 }
 
-Status Registry::SignNameRevocation(EVP_PKEY& signing_key, std::string_view name,
-                                    int64_t unix_seconds) {
-  CODEDLM_RETURN_IF_ERROR(SignRecord(
-      signing_key, {.name = std::string(kNameRecordPrefix) + FoldName(name), .is_revoked = true},
-      unix_seconds));
-  const std::string prefix = MakeHistoryPrefix(name);
-  RegistryRecord record{.serial = ListRecords(prefix).size() + 1,
-                        .is_revoked = true,
-                        .created_unix_seconds = unix_seconds};
-  while (record.name.empty() || records_.contains(record.name)) {
-    std::array<uint8_t, kRevocationTagBytes> tag{};
-    FillSecureRandom(tag);
-    record.name = prefix + FormatHex(tag);
+Result<std::string> Registry::SignMemberKey(EVP_PKEY& signing_key, std::string_view name,
+                                            int64_t unix_seconds) {
+  std::vector<uint32_t> revocation_ids;
+  for (const RegistryRecord& record : ListRecords(MakeMemberRevocationPrefix(GetMemberId(name))))
+    revocation_ids.push_back(ParseRevocationId(record));
+  if (revocation_ids.size() > kMaxMemberRevocationCount) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the name \"{}\" was revoked more than {} times; use another form of it", name,
+                     kMaxMemberRevocationCount);
   }
-  return MergeRecord(SignMessage(signing_key, kRecordPurpose, EncodeRecord(record)));
+  std::string user = GenerateMemberUser(name, GetNextLegacySerial(*this, name), revocation_ids);
+  CODEDLM_RETURN_IF_ERROR(
+      SignRecord(signing_key, {.name = std::string(kKeyRecordPrefix) + user}, unix_seconds));
+  return user;
 }
 
-std::string Registry::DrawUser(std::string_view name) const {
-  const std::vector<RegistryRecord> records = ListRecords(MakeHistoryPrefix(name));
-  const RegistryRecord* revocation = FindRecord(kNameRecordPrefix, FoldName(name));
-  // The serial is not the time, so every revocation of the name covers a first key.
-  if (revocation == nullptr && records.empty()) return DrawMemberUser(name, 0);
-  RevocationHistory history{static_cast<uint32_t>(records.size())};
-  for (const RegistryRecord& record : records) {
-    if (IsInTagWindow(record, history)) history.tags.push_back(ParseRevocationTag(record));
-  }
-  return DrawMemberUser(name, revocation != nullptr ? revocation->serial + 1 : 0, history);
+// With a serial and a time beyond those of all keys, the rules of version 0.4.0 give the same
+// result for this record as IsKeyRevoked.
+Status Registry::SignMemberRevocation(EVP_PKEY& signing_key, std::string_view member_id) {
+  std::array<uint8_t, sizeof(uint32_t)> id{};
+  FillSecureRandom(id);
+  return SignRecord(
+      signing_key,
+      {.name = MakeMemberRevocationPrefix(member_id) + FormatHex(id), .is_revoked = true},
+      kRevocationSerialStep);
 }
 
 Status Registry::MergeFile(const std::filesystem::path& path) {
@@ -249,46 +231,42 @@ std::vector<RegistryRecord> Registry::ListRecords(std::string_view prefix) const
   return records;
 }
 
-bool Registry::HasMissedRevocation(std::string_view user) const {
-  const std::vector<RegistryRecord> records = ListRecords(MakeHistoryPrefix(GetMemberName(user)));
-  const std::optional<RevocationHistory> history = ParseRevocationHistory(user);
-  // The count also finds a revocation that precedes the window of the tags.
-  if (history && records.size() > history->count) return true;
-  return std::ranges::any_of(records, [&](const RegistryRecord& record) {
-    // The serial of a first key is 0, and that of a key of version 0.3.0 is a time.
-    if (!history) return GetKeySerial(user) <= record.created_unix_seconds;
-    return IsInTagWindow(record, *history) &&
-           std::ranges::count(history->tags, ParseRevocationTag(record)) == 0;
-  });
-}
-
 bool Registry::IsKeyRevoked(std::string_view user) const {
-  if (HasMissedRevocation(user)) return true;
-  return std::ranges::any_of(ListRevocationNames(user), [&](const std::string& name) {
-    const auto record = records_.find(name);
-    return record != records_.end() && record->second.is_revoked &&
-           (!name.starts_with(kNameRecordPrefix) || GetKeySerial(user) <= record->second.serial);
-  });
+  const auto is_revoked = [](const RegistryRecord* record) {
+    return record != nullptr && record->is_revoked;
+  };
+  const std::vector<uint32_t> known_ids = ParseKeyId(user).revocation_ids;
+  const auto covers_key = [&](const RegistryRecord& revocation) {
+    return !IsLegacyRecord(revocation) &&
+           std::ranges::count(known_ids, ParseRevocationId(revocation)) == 0;
+  };
+  const std::vector<RegistryRecord> member_revocations =
+      ListRecords(MakeMemberRevocationPrefix(GetMemberId(GetMemberName(user))));
+  return is_revoked(FindRecord(kKeyRecordPrefix, user)) ||
+         is_revoked(FindRecord(kIdRecordPrefix, GetKeyId(user))) ||
+         std::ranges::any_of(member_revocations, covers_key) ||
+         IsRevokedByLegacyRecords(*this, user, member_revocations);
 }
 
-std::vector<std::string> Registry::ListBucketRecords(size_t bucket_index) const {
+std::vector<std::string> Registry::ListBucketRecords(uint64_t bucket_mask,
+                                                     bool requires_priority) const {
   std::vector<std::string> signed_records;
-  for (const auto& [name, record] : records_) {
-    if (record.bucket_index == bucket_index) signed_records.push_back(record.signed_bytes);
+  for (const bool has_priority : {true, false}) {
+    for (const auto& [name, record] : records_) {
+      if ((bucket_mask >> record.bucket_index & 1) != 0 && record.HasPriority() == has_priority)
+        signed_records.push_back(record.signed_bytes);
+    }
+    if (requires_priority) break;
   }
   return signed_records;
 }
 
-std::vector<std::vector<std::string>> Registry::ListDifferingBuckets(
-    const RegistrySummary& other) const {
-  if (other == summary_) return {};
-  std::vector<std::vector<std::string>> buckets(summary_.size());
-  for (const auto& [name, record] : records_) {
-    const size_t index = record.bucket_index;
-    if (summary_[index] != other[index]) buckets[index].push_back(record.signed_bytes);
+uint64_t Registry::CompareSummary(const RegistrySummary& other) const {
+  uint64_t bucket_mask = 0;
+  for (size_t index = 0; index < other.size(); ++index) {
+    if (summary_[index] != other[index]) bucket_mask |= uint64_t{1} << index;
   }
-  std::erase_if(buckets, [](const auto& bucket) { return bucket.empty(); });
-  return buckets;
+  return bucket_mask;
 }
 
 std::string EncodeRegistryUpdate(const RegistryUpdate& update) {
@@ -297,25 +275,27 @@ std::string EncodeRegistryUpdate(const RegistryUpdate& update) {
     message.mutable_bucket_hashes()->Add(update.summary->begin(), update.summary->end());
   }
   for (const std::string& record : update.signed_records) message.add_signed_records(record);
-  if (update.requested_buckets) message.set_requested_buckets(*update.requested_buckets);
+  if (const auto& hashes = update.priority_summary)
+    message.mutable_priority_bucket_hashes()->Add(hashes->begin(), hashes->end());
+  message.set_requested_buckets(update.requested_buckets);
+  message.set_requested_priority_buckets(update.requested_priority_buckets);
   message.set_is_bucket_reply(update.is_bucket_reply);
   return message.SerializeAsString();
 }
 
 Result<RegistryUpdate> DecodeRegistryUpdate(const std::string& bytes) {
   proto::RegistryMessage message;
-  RegistrySummary summary{};
   if (!message.ParseFromString(bytes) ||
-      (!message.bucket_hashes().empty() && message.bucket_hashes_size() != std::ssize(summary))) {
+      (!message.bucket_hashes().empty() && !ConvertToSummary(message.bucket_hashes()))) {
     return MakeError(StatusCode::kInvalidArgument, "{} bytes are not a registry message",
                      bytes.size());
   }
-  std::ranges::copy(message.bucket_hashes(), summary.begin());
-  return RegistryUpdate{
-      message.bucket_hashes().empty() ? std::nullopt : std::optional(summary),
-      {message.signed_records().begin(), message.signed_records().end()},
-      message.has_requested_buckets() ? std::optional(message.requested_buckets()) : std::nullopt,
-      message.is_bucket_reply()};
+  return RegistryUpdate{ConvertToSummary(message.bucket_hashes()),
+                        {message.signed_records().begin(), message.signed_records().end()},
+                        message.requested_buckets(),
+                        message.is_bucket_reply(),
+                        ConvertToSummary(message.priority_bucket_hashes()),
+                        message.requested_priority_buckets()};
 }
 
 }  // namespace codedlm::cooperative

@@ -18,11 +18,12 @@ void CheckRegistryBytes(const std::shared_ptr<EVP_PKEY>& key, const std::string&
     CODEDLM_CHECK(DecodeRegistryUpdate(EncodeRegistryUpdate(*update))->summary == update->summary);
   }
   const bool is_merged = registry.MergeRecord(SignMessage(*key, "registry record 1", bytes)).IsOk();
-  CODEDLM_CHECK(registry.ListDifferingBuckets({}).size() == (is_merged ? 1 : 0));
+  CODEDLM_CHECK(registry.ListBucketRecords(~uint64_t{0}).size() == (is_merged ? 1 : 0));
 }
 
 void CheckMemberKeyText(EVP_PKEY& key, const std::string& text) {
   CODEDLM_CHECK(!VerifyMemberKey(key, std::string(kMemberKeyPrefix) + text));
+  CODEDLM_CHECK(ParseKeyId(text).revocation_ids.size() <= text.size());
   const std::string member_key = IssueMemberKey(key, text);
   CODEDLM_CHECK(VerifyMemberKey(key, member_key) == text);
   CODEDLM_CHECK(text.empty() || !VerifyMemberKey(key, member_key + text));

@@ -27,8 +27,11 @@ CooperativeDirectory::CooperativeDirectory(const fs::path& path)
 Result<CooperativeDirectory> CooperativeDirectory::Create(const fs::path& path,
                                                           const CooperativeOptions& options) {
   const CooperativeDirectory directory(path);
-  for (const fs::path& file : {directory.GetRootCaFile(), directory.GetRootKeyFile()}) {
-    if (fs::exists(file)) {
+  // Only an interrupted call leaves this file, and nothing has used the keys beside it.
+  const fs::path pending_root_file = directory.GetRootCaFile().string() + ".pending";
+  for (const fs::path& file :
+       {directory.GetRootCaFile(), directory.GetRootKeyFile(), directory.GetSigningKeyFile()}) {
+    if (fs::exists(file) && (file == directory.GetRootCaFile() || !fs::exists(pending_root_file))) {
       return MakeError(StatusCode::kConflict, "{} already exists; choose another directory",
                        file.string());
     }
@@ -39,13 +42,14 @@ Result<CooperativeDirectory> CooperativeDirectory::Create(const fs::path& path,
   CODEDLM_CHECK(signing_key != nullptr);
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(directory.GetRootKeyFile().parent_path()));
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory.GetStationsDirectory()));
+  CODEDLM_RETURN_IF_ERROR(WriteCertificate(*root.certificate, pending_root_file));
+  CODEDLM_RETURN_IF_ERROR(WritePrivateKey(*root.key, directory.GetRootKeyFile()));
   CODEDLM_RETURN_IF_ERROR(WritePrivateKey(*signing_key, directory.GetSigningKeyFile()));
   CODEDLM_RETURN_IF_ERROR(WritePublicKey(*signing_key, directory.GetPublicKeyFile()));
   CODEDLM_RETURN_IF_ERROR(
       WriteFileAtomically(directory.GetJoinFile(), {ViewBytes(FormatJoinFile(*root.certificate))}));
   // The root comes last, so a directory that has it is complete.
-  CODEDLM_RETURN_IF_ERROR(
-      WriteCertifiedKey(root, directory.GetRootCaFile(), directory.GetRootKeyFile()));
+  CODEDLM_RETURN_IF_ERROR(RenameDurably(pending_root_file, directory.GetRootCaFile()));
   return directory;
 }
 

@@ -5,20 +5,15 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/ip/address.hpp>
 #include <ctime>
-#include <fstream>
 #include <set>
 
-#include "base/base64.h"
+#include "cooperative/legacy_revocations.h"
 #include "cooperative/member_key.h"
 #include "station/certificates.h"
 #include "station/fleet_config.h"
 
 namespace codedlm::station {
 namespace {
-
-// The registry loses a removal's record when a new station takes the name, so this file keeps it.
-// Each line is one signed record in base64.
-constexpr std::string_view kRemovalRecordFileName = "removal-record";
 
 std::string NormalizeHost(const std::string& host) {
   return net::IsIpAddress(host) ? boost::asio::ip::make_address(host).to_string()
@@ -33,6 +28,10 @@ std::vector<net::Endpoint> ListFleetEndpoints(const StationSpec& spec) {
         {address.fleet_host.empty() ? address.host : address.fleet_host, address.fleet_port});
   }
   return endpoints;
+}
+
+Result<cooperative::Registry> ReadDirectoryRegistry(const CooperativeDirectory& directory) {
+  return ReadRegistry(directory.GetPublicKeyFile(), directory.GetRegistryFile());
 }
 
 }  // namespace
@@ -65,23 +64,24 @@ Result<CooperativeRegistry> CooperativeRegistry::Open(const CooperativeDirectory
     return MakeError(StatusCode::kInvalidArgument, "{} is not an Ed25519 key",
                      directory.GetSigningKeyFile().string());
   }
-  CODEDLM_ASSIGN_OR_RETURN(cooperative::Registry registry,
-                           ReadRegistry(directory.GetPublicKeyFile(), directory.GetRegistryFile()));
+  CODEDLM_ASSIGN_OR_RETURN(cooperative::Registry registry, ReadDirectoryRegistry(directory));
   return CooperativeRegistry(directory, std::move(lock), std::move(signing_key),
                              std::move(registry));
 }
 
 Status CooperativeRegistry::SaveChanges() {
+  for (const cooperative::RegistryRecord& key : ListKeys()) {
+    if (key.is_revoked)
+      CODEDLM_RETURN_IF_ERROR(RevokeKey(cooperative::kKeyRecordPrefix, key.GetSubject()));
+  }
+  for (const auto& station : registry_.ListRecords(cooperative::kStationRecordPrefix)) {
+    if (registry_.IsStationRemoved(station)) CODEDLM_RETURN_IF_ERROR(RemoveStation(station));
+  }
+  CODEDLM_RETURN_IF_ERROR(registry_.SignFormerStations(*signing_key_, std::time(nullptr)));
   if (saved_summary_ == registry_.GetSummary()) return {};
   CODEDLM_RETURN_IF_ERROR(registry_.WriteFile(directory_.GetRegistryFile()));
   saved_summary_ = registry_.GetSummary();
   return {};
-}
-
-void CooperativeRegistry::SaveAllRemovalRecords() const {
-  for (const auto& [name, station] : directory_.ListStations()) {
-    SaveRemovalRecords(station, registry_);
-  }
 }
 
 Status CooperativeRegistry::SignRecord(cooperative::RegistryRecord record) {
@@ -100,7 +100,7 @@ Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
   cooperative::RegistryRecord record{.name = std::string(cooperative::kStationRecordPrefix) + name,
                                      .coordinator_ca = FormatCertificate(*authority)};
   record.coordinators = ListFleetEndpoints(spec);
-  if (registry_.HasSeenRemoval(record))
+  if (registry_.IsStationRemoved(record))
     return MakeError(StatusCode::kConflict, "station {} was removed from the cooperative", name);
   size_t other_count = 0;
   for (const cooperative::RegistryRecord& known :
@@ -124,9 +124,6 @@ Status CooperativeRegistry::RegisterStation(const StationDirectory& station,
                        kMaxFleetStationCount);
     }
   }
-  // The new record may replace a removal.
-  SaveAllRemovalRecords();
-  CODEDLM_RETURN_IF_ERROR(registry_.SignFormerStations(*signing_key_, std::time(nullptr)));
   return SignRecord(std::move(record));
 }
 
@@ -152,26 +149,17 @@ std::vector<cooperative::RegistryRecord> CooperativeRegistry::ListKeys() const {
 }
 
 Result<std::string> CooperativeRegistry::AddMember(const std::string& name) {
-  std::string user = registry_.DrawUser(name);
-  CODEDLM_RETURN_IF_ERROR(SignRecord({.name = std::string(cooperative::kKeyRecordPrefix) + user}));
-  return user;
+  return registry_.SignMemberKey(*signing_key_, name, std::time(nullptr));
 }
 
-Status CooperativeRegistry::SignRevocation(std::string_view prefix, const std::string& subject) {
-  if (prefix == cooperative::kNameRecordPrefix)
-    return registry_.SignNameRevocation(*signing_key_, subject, std::time(nullptr));
+Status CooperativeRegistry::RevokeMember(const std::string& member_id) {
+  return registry_.SignMemberRevocation(*signing_key_, member_id);
+}
+
+Status CooperativeRegistry::RevokeKey(std::string_view prefix, const std::string& subject) {
+  const cooperative::RegistryRecord* known = registry_.FindRecord(prefix, subject);
+  if (known != nullptr && known->is_revoked && !cooperative::IsLegacyRecord(*known)) return {};
   return SignRecord({.name = std::string(prefix) + subject, .is_revoked = true});
-}
-
-Status CooperativeRegistry::RenewRevocations() {
-  for (cooperative::RegistryRecord& key : ListKeys()) {
-    if (key.is_revoked && key.serial < cooperative::kRevocationSerialStep)
-      CODEDLM_RETURN_IF_ERROR(SignRecord(std::move(key)));
-  }
-  for (const auto& station : registry_.ListRecords(cooperative::kStationRecordPrefix)) {
-    if (registry_.HasSeenRemoval(station)) CODEDLM_RETURN_IF_ERROR(RemoveStation(station));
-  }
-  return registry_.SignFormerStations(*signing_key_, std::time(nullptr));
 }
 
 std::string CooperativeRegistry::GetKey(const std::string& user) const {
@@ -194,41 +182,18 @@ std::vector<cooperative::RegistryRecord> ListMatchingRecords(const StationDirect
   return records;
 }
 
-std::set<std::string> SaveRemovalRecords(const StationDirectory& station,
-                                         const cooperative::Registry& registry) {
-  const std::filesystem::path record_file = station.GetPath() / kRemovalRecordFileName;
-  std::set<std::string> records;
-  std::ifstream lines(record_file);
-  for (std::string line; lines >> line;) {
-    if (const auto record = DecodeBase64(line)) records.insert(*record);
-  }
-  const size_t saved_count = records.size();
-  for (const cooperative::RegistryRecord& record : ListMatchingRecords(
-           station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/true)) {
-    records.insert(record.signed_bytes);
-  }
-  if (records.size() == saved_count) return records;
-  std::string text;
-  for (const std::string& record : records) text += EncodeBase64(record) + '\n';
-  // A directory that cannot be written must not prevent the delivery.
-  static_cast<void>(WriteFileAtomically(record_file, {ViewBytes(text)}));
-  return records;
-}
-
 bool WasStationRemoved(const StationDirectory& station, const cooperative::Registry& registry) {
   const auto authority = ReadCertificate(station.GetCaFile(net::NodeRole::kCoordinator));
   return authority.IsOk() &&
-         registry.HasSeenRemoval({.name = std::string(cooperative::kStationRecordPrefix) +
-                                          station.GetPath().filename().string(),
-                                  .coordinator_ca = FormatCertificate(**authority)});
+         registry.IsStationRemoved({.name = std::string(cooperative::kStationRecordPrefix) +
+                                            station.GetPath().filename().string(),
+                                    .coordinator_ca = FormatCertificate(**authority)});
 }
 
 Result<bool> HasFormerName(const StationDirectory& station) {
   const auto directory = CooperativeDirectory::FindForStation(station);
   if (!directory) return false;
-  CODEDLM_ASSIGN_OR_RETURN(
-      const cooperative::Registry registry,
-      ReadRegistry(directory->GetPublicKeyFile(), directory->GetRegistryFile()));
+  CODEDLM_ASSIGN_OR_RETURN(const cooperative::Registry registry, ReadDirectoryRegistry(*directory));
   for (const std::string_view prefix :
        {cooperative::kStationRecordPrefix, cooperative::kFormerStationRecordPrefix}) {
     for (const cooperative::RegistryRecord& record : registry.ListRecords(prefix)) {
@@ -247,9 +212,7 @@ Status CheckAddressesAreCurrent(const StationDirectory& station, const StationSp
   const auto directory = CooperativeDirectory::FindForStation(station);
   const std::vector<net::Endpoint> endpoints = ListFleetEndpoints(spec);
   if (!directory || endpoints != ListFleetEndpoints(enrolled_spec)) return {};
-  CODEDLM_ASSIGN_OR_RETURN(
-      const cooperative::Registry registry,
-      ReadRegistry(directory->GetPublicKeyFile(), directory->GetRegistryFile()));
+  CODEDLM_ASSIGN_OR_RETURN(const cooperative::Registry registry, ReadDirectoryRegistry(*directory));
   for (const cooperative::RegistryRecord& record : ListMatchingRecords(
            station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false)) {
     // `codedlm enroll --coordinator` changes the registry and only that coordinator's directory.
@@ -277,8 +240,7 @@ Status CheckAddressesAreCurrent(const StationDirectory& station, const StationSp
 
 Status CheckStationRegistered(const CooperativeDirectory& directory,
                               const StationDirectory& station) {
-  CODEDLM_ASSIGN_OR_RETURN(const cooperative::Registry registry,
-                           ReadRegistry(directory.GetPublicKeyFile(), directory.GetRegistryFile()));
+  CODEDLM_ASSIGN_OR_RETURN(const cooperative::Registry registry, ReadDirectoryRegistry(directory));
   const std::string name = station.GetPath().filename();
   const cooperative::RegistryRecord* record =
       registry.FindRecord(cooperative::kStationRecordPrefix, name);
@@ -287,14 +249,13 @@ Status CheckStationRegistered(const CooperativeDirectory& directory,
                      "the cooperative's registry does not list station {}; run codedlm enroll",
                      name);
   }
-  if (!record->is_revoked) return {};
+  if (!registry.IsStationRemoved(*record)) return {};
   return MakeError(StatusCode::kConflict, "station {} was removed from the cooperative", name);
 }
 
 Status CheckHostsUnused(const CooperativeDirectory& directory, const StationDirectory& station,
                         const StationSpec& spec) {
-  CODEDLM_ASSIGN_OR_RETURN(const cooperative::Registry registry,
-                           ReadRegistry(directory.GetPublicKeyFile(), directory.GetRegistryFile()));
+  CODEDLM_ASSIGN_OR_RETURN(const cooperative::Registry registry, ReadDirectoryRegistry(directory));
   std::set<std::string> hosts;
   for (const CoordinatorAddress& address : spec.coordinators) {
     if (!net::IsLoopbackHost(address.host)) hosts.insert(NormalizeHost(address.host));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <string>
 #include <vector>
 
@@ -23,11 +22,12 @@ class CooperativeRegistry {
 
   const CooperativeDirectory& GetDirectory() const { return directory_; }
   cooperative::Registry& GetRegistry() { return registry_; }
+  // First signs a record of its own for each listed key and each station that the merged records
+  // revoke or displace. That also migrates the revocations and removals of earlier versions, whose
+  // serials were times, to records that no copy can replace.
   Status SaveChanges();
-  // Calls SaveRemovalRecords for each station. A successor's record replaces that of a removal.
-  void SaveAllRemovalRecords() const;
 
-  // Adds `station`, or updates its CA and addresses. Fails if it was removed, or if another
+  // Adds `station`, or updates its addresses. Fails if it was removed, or if another
   // station has its name.
   Status RegisterStation(const StationDirectory& station, const StationSpec& spec);
   Status RemoveStation(const cooperative::RegistryRecord& station);
@@ -36,13 +36,9 @@ class CooperativeRegistry {
   std::vector<cooperative::RegistryRecord> ListKeys() const;
   // Returns the user of a new key.
   Result<std::string> AddMember(const std::string& name);
-  // `prefix` is kKeyRecordPrefix, kIdRecordPrefix or kNameRecordPrefix.
-  Status SignRevocation(std::string_view prefix, const std::string& subject);
-  // The revocations and removals of versions up to 0.3.0 have only a time as their serial. Signs
-  // each such revocation again, and each such removal that a stale copy has undone. Any other
-  // removal stays as it is, because a new station may have taken its name. Also revokes by its own
-  // record each key that only a name or an ID revokes, for stations of those versions.
-  Status RenewRevocations();
+  Status RevokeMember(const std::string& member_id);
+  // `prefix` is kKeyRecordPrefix or kIdRecordPrefix.
+  Status RevokeKey(std::string_view prefix, const std::string& subject);
   std::string GetKey(const std::string& user) const;
 
  private:
@@ -65,10 +61,6 @@ std::vector<cooperative::RegistryRecord> ListMatchingRecords(const StationDirect
                                                              const cooperative::Registry& registry,
                                                              std::string_view prefix,
                                                              bool is_revoked);
-
-// Adds the signed removals of `station` in `registry` to its saved ones, and returns all of them.
-std::set<std::string> SaveRemovalRecords(const StationDirectory& station,
-                                         const cooperative::Registry& registry);
 
 // Whether `station` was removed under its present name, even if another has had that name since.
 bool WasStationRemoved(const StationDirectory& station, const cooperative::Registry& registry);

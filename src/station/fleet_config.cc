@@ -100,7 +100,7 @@ std::vector<PeerStation> FleetMembership::ListPeers(const cooperative::Registry&
        current.ListRecords(cooperative::kStationRecordPrefix)) {
     const std::string name = record.GetSubject();
     std::erase_if(peers, [&](const PeerStation& peer) { return peer.name == name; });
-    if (name != fleet.station_name && !record.is_revoked &&
+    if (name != fleet.station_name && !current.IsStationRemoved(record) &&
         coordinator_id < record.coordinators.size()) {
       peers.push_back({name, record.coordinator_ca, record.coordinators[coordinator_id]});
     }

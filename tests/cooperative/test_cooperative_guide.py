@@ -73,7 +73,7 @@ class Cooperative:
         command = get_guide_blocks("Add a station")[0].replace("10.1.0", SUBNETS[site])
         self.run_script(
             command.replace("cooperative/stations/north", directory).replace(
-                "--boards 14", f"--boards {3 + DEVICE_COUNT} -f 0"
+                "--boards 14", f"--boards {3 + DEVICE_COUNT} -f 0 --allow-unsafe-layout"
             )
             + " --device-option data_directory=data"
             + f" thread_count=1 --coordinator-option model_directory={self._model}"

@@ -126,7 +126,7 @@ def test_ambiguous_list_needs_options_or_a_confirmation(cooperative, tmp_path):
     options = ("--column", "Vorname", "--column", "Name", "--lines", "2-3")
     keys = parse_keys(run_key_command(cooperative, "import", list_file, *options))
     assert list(keys) == ["Eva Huber", "Jan Maier"]
-    list_file.write_text("Name;Village\nLi Na;North\n")
+    list_file.write_text("Name;ha\nLi Na;4\n")
     confirmed = run_at_terminal(cooperative, "key", "import", list_file, answer="y")
     assert list(parse_keys(confirmed.stdout)) == ["Li Na"]
 
@@ -212,9 +212,6 @@ def test_renewal_fails_for_a_station_whose_directory_is_missing(cooperative):
         run_command(get_binary_path(), "cooperative", "renew", "--cooperative", cooperative)
 
 
-@pytest.mark.xfail(
-    reason="a heading cannot be told from a name", raises=AssertionError, strict=True
-)
 def test_heading_of_two_words_in_a_single_column_gets_no_key(cooperative):
     with suppress(LoadToolError):
         import_names(cooperative, ["Upper Valley", "Ana Ruiz", "Lower Valley", "Eva Huber"])
@@ -227,7 +224,7 @@ def test_revocation_finds_a_name_in_turkish_capitals(cooperative):
     assert not parse_keys(run_key_command(cooperative, "export"))
 
 
-def test_sync_revokes_a_concurrent_replacement_key_for_earlier_versions(cooperative, tmp_path):
+def test_sync_revokes_a_concurrent_replacement_key_by_its_own_record(cooperative, tmp_path):
     run_key_command(cooperative, "create", "Ana")
     laptop = shutil.copytree(cooperative, tmp_path / "laptop")
     run_key_command(cooperative, "revoke", "Ana")
@@ -245,7 +242,6 @@ def test_sync_revokes_a_concurrent_replacement_key_for_earlier_versions(cooperat
     write_registry(read_records(cooperative) + read_records(laptop))
     run_command(get_binary_path(), "cooperative", "sync", "--cooperative", cooperative)
     records = read_records(cooperative)
-    # Versions up to 0.3.0 ignore these records.
     write_registry([text for text in records if b"name-revocation/" not in b64decode(text)])
     assert run_key_command(cooperative, "list").count("revoked") == 2
 
@@ -326,7 +322,9 @@ def test_removed_station_refuses_members_once_a_command_reaches_it(cooperative, 
                 fetch_models(station, key)
             assert is_key_accepted(station, station.replicas[0].api_key)
             station.kill_nodes([coordinator])
-        run_command(*sync)  # The station has confirmed, so it is no longer needed.
+        # The station has confirmed, so it is no longer needed.
+        final_sync = subprocess.run(sync, capture_output=True, text=True, check=True)
+        assert "north did not confirm its removal again" in final_sync.stderr
 
 
 def test_renamed_station_gets_its_second_removal(cooperative, tiny_model):

@@ -169,7 +169,6 @@ def test_removal_is_delivered_after_another_copy_created_a_successor(
         laptop = shutil.copytree(office, tmp_path / "laptop", ignore=ignore)
         init_south(laptop)
         if is_successor_at_peer:
-            (office / "stations/south/removal-record").unlink()  # Version 0.3.0 writes none.
             assert "1 of 2 stations" in run_cooperative_command(laptop, "sync").stderr
         else:
             merge_registry(laptop, office)
@@ -213,25 +212,23 @@ def test_directory_without_a_record_is_reported(office):
     assert "Station south gets no revocations" in sync.stderr
 
 
-def test_removal_without_a_signed_record_is_reported(office):
+def test_undelivered_removal_is_reported_after_a_successor_took_the_name(office):
     init_south(office)
     assert run_cooperative_command(office, "remove", "south", "--yes").returncode == 1
-    removed = (office / "stations/south").rename(office / "stations/south-old")
+    (office / "stations/south").rename(office / "stations/south-old")
     init_south(office)
-    (removed / "removal-record").unlink()  # Version 0.3.0 writes none.
     sync = run_cooperative_command(office, "sync")
     assert sync.returncode == 1
-    assert re.search("south-old still accepts.*switch the station off", sync.stderr)
+    assert "south-old still accepts" in sync.stderr
 
 
-def test_successor_keeps_a_pending_removal_of_an_earlier_version(office, tiny_model, tmp_path):
+def test_successor_keeps_a_pending_removal(office, tiny_model, tmp_path):
     key = run_key_command(office, "create", "Ana")
     with start_station(tiny_model, office / "stations/south", ONE_COORDINATOR) as station:
         coordinator = station.coordinators[0]
         station.kill_nodes([coordinator])
         laptop = shutil.copytree(office, tmp_path / "laptop", ignore=shutil.ignore_patterns("data"))
         assert run_cooperative_command(laptop, "remove", "south", "--yes").returncode == 1
-        (laptop / "stations/south/removal-record").unlink()  # Version 0.3.0 writes none.
         (laptop / "stations/south").rename(laptop / "stations/south-old")
         init_south(laptop)
         shutil.rmtree(laptop / "stations/south")

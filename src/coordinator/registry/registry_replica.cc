@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "cooperative/legacy_revocations.h"
 #include "cooperative/member_key.h"
 
 namespace codedlm::coordinator {
@@ -41,22 +42,26 @@ RegistryReplica::RegistryReplica(cooperative::Registry initial, std::string stat
 std::optional<std::string> RegistryReplica::FindUser(std::string_view key) {
   std::optional<std::string> user = cooperative::VerifyMemberKey(registry_.GetPublicKey(), key);
   if (!user || (!has_read_store_ && !log_.CheckStoreAccess().IsOk())) return std::nullopt;
-  for (const std::string& name : cooperative::ListRevocationNames(*user)) MergeStoredRecord(name);
-  MergeStoredRecordsWithPrefix(cooperative::MakeHistoryPrefix(cooperative::GetMemberName(*user)));
+  const std::string_view name = cooperative::GetMemberName(*user);
+  for (const std::string& prefix :
+       {std::string(cooperative::kKeyRecordPrefix) + *user,
+        fmt::format("{}{}", cooperative::kIdRecordPrefix, cooperative::GetKeyId(*user)),
+        std::string(cooperative::kLegacyNameRecordPrefix) + cooperative::FoldName(name),
+        cooperative::MakeMemberRevocationPrefix(cooperative::GetMemberId(name))}) {
+    MergeStoredRecordsWithPrefix(prefix);
+  }
   return IsStationRemoved() || registry_.IsKeyRevoked(*user) ? std::nullopt : user;
 }
 
 bool RegistryReplica::IsStationRemoved() {
-  MergeStoredRecordsWithPrefix(std::string(cooperative::kFormerStationRecordPrefix) +
-                               station_name_ + '#');
-  return IsStationRemoved(station_name_) || registry_.HasSeenRemoval(own_record_);
+  return IsStationRemoved(station_name_) || registry_.IsStationRemoved(own_record_);
 }
 
 bool RegistryReplica::IsStationRemoved(const std::string& name) {
-  const std::string record_name = std::string(cooperative::kStationRecordPrefix) + name;
-  MergeStoredRecord(record_name);
-  const auto record = registry_.GetRecords().find(record_name);
-  return record != registry_.GetRecords().end() && record->second.is_revoked;
+  MergeStoredRecordsWithPrefix(fmt::format("{}{}#", cooperative::kFormerStationRecordPrefix, name));
+  MergeStoredRecordsWithPrefix(std::string(cooperative::kStationRecordPrefix) + name);
+  const auto* record = registry_.FindRecord(cooperative::kStationRecordPrefix, name);
+  return record != nullptr && registry_.IsStationRemoved(*record);
 }
 
 void RegistryReplica::ExchangeRecords(
@@ -68,17 +73,15 @@ void RegistryReplica::ExchangeRecords(
   auto send_reply = [this, summary = request.summary,
                      on_done = std::move(on_done)](const Status& status) {
     if (!status.IsOk()) return on_done(status);
-    cooperative::RegistryUpdate reply{registry_.GetSummary()};
-    for (const auto& bucket : registry_.ListDifferingBuckets(summary.value_or(*reply.summary))) {
-      reply.signed_records.insert(reply.signed_records.end(), bucket.begin(), bucket.end());
-    }
-    on_done(std::move(reply));
+    const uint64_t bucket_mask = summary ? registry_.CompareSummary(*summary) : 0;
+    on_done(cooperative::RegistryUpdate{registry_.GetSummary(),
+                                        registry_.ListBucketRecords(bucket_mask)});
   };
   // The reply to a differing summary confirms nothing, and a failure would keep the records away.
   const auto confirm_records = [this, send_reply, summary = request.summary,
                                 has_records =
                                     !request.signed_records.empty()](const Status& status) {
-    MergeStoredRecords();
+    MergeStoredRecordsWithPrefix("");
     const bool is_confirmation = has_records || summary == registry_.GetSummary();
     status.IsOk() && is_confirmation ? ProtectRecords(send_reply) : send_reply(status);
   };
@@ -90,7 +93,7 @@ void RegistryReplica::ExchangeRecords(
 }
 
 void RegistryReplica::RunTick() {
-  MergeStoredRecords();
+  MergeStoredRecordsWithPrefix("");
   if (log_.CheckStoreAccess().IsOk()) {
     has_read_store_ = true;
     CancelRevokedRequests();
@@ -100,29 +103,19 @@ void RegistryReplica::RunTick() {
       std::exchange(reported_summary_, registry_.GetSummary()) != registry_.GetSummary()) {
     on_changed_(registry_);
   }
-  RequestMissingBuckets();
+  RequestMissingBuckets(/*is_tick=*/true);
   for (auto& [index, peer] : peers_) UpdatePeer(index, peer);
-}
-
-void RegistryReplica::MergeStoredRecords() {
-  for (const auto& [name, entry] : log_.GetRegistryEntries()) {
-    if (std::exchange(stored_serials_[name], entry.serial) != entry.serial) MergeStoredRecord(name);
-  }
 }
 
 void RegistryReplica::MergeStoredRecordsWithPrefix(const std::string& prefix) {
   const RegistryEntries& entries = log_.GetRegistryEntries();
-  for (auto entry = entries.lower_bound(prefix);
-       entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
-    MergeStoredRecord(entry->first);
+  for (auto position = entries.lower_bound(prefix);
+       position != entries.end() && position->first.starts_with(prefix); ++position) {
+    const RegistryEntry& entry = position->second;
+    if (std::exchange(stored_serials_[entry.name], entry.serial) == entry.serial) continue;
+    // A station that has moved to another cooperative still stores the records of the former one.
+    static_cast<void>(registry_.MergeRecord(entry.signed_record));
   }
-}
-
-void RegistryReplica::MergeStoredRecord(const std::string& name) {
-  const auto entry = log_.GetRegistryEntries().find(name);
-  if (entry == log_.GetRegistryEntries().end()) return;
-  // A station that has moved to another cooperative still stores the records of the former one.
-  static_cast<void>(registry_.MergeRecord(entry->second.signed_record));
 }
 
 // The log cancels the requests of an entry's `revoked_user`, and the revocation of a name or an ID
@@ -177,68 +170,52 @@ void RegistryReplica::ProtectRecords(RequestLog::StatusCallback on_done) {
 bool RegistryReplica::IsMemberStation(uint32_t peer_index) const {
   const cooperative::RegistryRecord* station =
       registry_.FindRecord(cooperative::kStationRecordPrefix, peer_names_.at(peer_index));
-  return station != nullptr && !station->is_revoked;
+  return station != nullptr && !registry_.IsStationRemoved(*station);
 }
 
-// A peer disconnects from this station once it has that record, so it can request nothing later.
-bool RegistryReplica::HasOwnRemoval() const {
-  const auto* record = registry_.FindRecord(cooperative::kStationRecordPrefix, station_name_);
-  return record != nullptr && record->is_revoked;
-}
-
-// A removed station sends the removals last, because each can end a connection of the peer.
-void RegistryReplica::SendDifferingBuckets(uint32_t peer_index, Peer& peer) {
+// A peer disconnects from a removed station once it has the removal, so it can request nothing
+// later. The removals go last, because each can end a connection of the peer.
+void RegistryReplica::SendAllMissingRecords(uint32_t peer_index, Peer& peer) {
   const cooperative::RegistrySummary& summary = registry_.GetSummary();
-  // The peer's summary lags behind a slow link, but the buckets that were sent will arrive.
-  auto expected_summary = peer.received_summary.value_or(cooperative::RegistrySummary());
-  for (size_t index = 0; index < summary.size(); ++index) {
-    if (std::exchange(peer.sent_bucket_hashes[index], summary[index]) == summary[index])
-      expected_summary[index] = summary[index];
-  }
-  std::set<std::string> removals;
-  if (HasOwnRemoval()) {
-    for (const auto& station : registry_.ListRecords(cooperative::kStationRecordPrefix)) {
-      if (station.is_revoked) removals.insert(station.signed_bytes);
+  if (std::exchange(peer.sent_summaries.summary, summary) == summary) return;
+  const uint64_t bucket_mask = registry_.CompareSummary(
+      peer.buckets[kFullScope].received_summary.value_or(cooperative::RegistrySummary()));
+  cooperative::RegistryUpdate removals;
+  for (const auto& [name, record] : registry_.GetRecords()) {
+    if ((bucket_mask >> record.bucket_index & 1) == 0) continue;
+    if (record.is_revoked && (name.starts_with(cooperative::kStationRecordPrefix) ||
+                              name.starts_with(cooperative::kFormerStationRecordPrefix))) {
+      removals.signed_records.push_back(record.signed_bytes);
+    } else {
+      transport_.SendFrame(peer_index,
+                           {cooperative::EncodeRegistryUpdate({{}, {record.signed_bytes}})});
     }
   }
-  const auto send_records = [&](std::vector<std::string> records) {
-    if (records.empty()) return;
-    transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate({{}, std::move(records)})});
-  };
-  const auto is_removal = [&](const std::string& record) { return removals.contains(record); };
-  std::vector<std::string> deferred_records;
-  for (auto& bucket : registry_.ListDifferingBuckets(expected_summary)) {
-    std::ranges::copy_if(bucket, std::back_inserter(deferred_records), is_removal);
-    std::erase_if(bucket, is_removal);
-    send_records(std::move(bucket));
-  }
-  send_records(std::move(deferred_records));
+  transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate(removals)});
 }
 
 void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
   if (!IsMemberStation(peer_index)) return;
-  const cooperative::RegistrySummary& summary = registry_.GetSummary();
-  if (peer.received_summary && (!peer.uses_bucket_requests || HasOwnRemoval())) {
-    SendDifferingBuckets(peer_index, peer);
-  }
-  const bool is_deferred = peer.sent_summary && !bucket_request_times_.empty() &&
+  if (IsStationRemoved(station_name_)) return SendAllMissingRecords(peer_index, peer);
+  const bool is_deferred = peer.sent_summaries.priority_summary == registry_.GetPrioritySummary() &&
+                           !bucket_request_times_.empty() &&
                            loop_.GetTime() < peer.summary_send_time + kCatchUpSummaryInterval;
-  if (is_deferred || std::exchange(peer.sent_summary, summary) == summary) return;
+  if (is_deferred || peer.sent_summaries.summary == registry_.GetSummary()) return;
   peer.summary_send_time = loop_.GetTime();
-  transport_.SendFrame(
-      peer_index,
-      {cooperative::EncodeRegistryUpdate({.summary = summary, .requested_buckets = 0})});
+  peer.sent_summaries = {.summary = registry_.GetSummary(),
+                         .priority_summary = registry_.GetPrioritySummary()};
+  transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate(peer.sent_summaries)});
 }
 
-// Requests each unknown hash from one peer that has it, so an outdated bucket never delays a
-// current one. An overdue bucket is also requested from peers without a pending request, which
-// limits the duplicates if the slow link is this station's.
-void RegistryReplica::RequestMissingBuckets() {
-  known_bucket_hashes_.insert(registry_.GetSummary().begin(), registry_.GetSummary().end());
+// A peer that offers its priority records separately is asked for one full bucket in a tick, and
+// only while it has no pending request. A revocation thus waits behind at most one such bucket.
+void RegistryReplica::RequestMissingBuckets(bool is_tick) {
+  for (const auto* summary : {&registry_.GetSummary(), &registry_.GetPrioritySummary()})
+    known_bucket_hashes_.insert(summary->begin(), summary->end());
   std::map<uint64_t, size_t> request_counts;  // Of the pending requests, by unknown hash.
   std::vector<uint32_t> source_indices;
   for (const auto& [peer_index, peer] : peers_) {
-    if (!peer.uses_bucket_requests || !IsMemberStation(peer_index)) continue;
+    if (!IsMemberStation(peer_index)) continue;
     source_indices.push_back(peer_index);
     for (const uint64_t hash : peer.pending_hashes) {
       if (!known_bucket_hashes_.contains(hash)) ++request_counts[hash];
@@ -247,48 +224,73 @@ void RegistryReplica::RequestMissingBuckets() {
   std::ranges::stable_sort(source_indices, {}, [this](uint32_t peer_index) {
     return peers_.at(peer_index).pending_hashes.size();
   });
-  const TimePoint now = loop_.GetTime();
-  const auto is_request_due = [&](const Peer& peer, uint64_t hash) {
-    const auto count = request_counts.find(hash);
-    if (count == request_counts.end()) return peer.pending_hashes.size() < kMaxPendingBucketCount;
-    const int interval_count = std::bit_width(count->second);
-    return peer.pending_hashes.empty() &&
-           now >= bucket_request_times_[hash] + interval_count * kBucketRetryInterval;
-  };
   for (const uint32_t peer_index : source_indices) {
-    Peer& peer = peers_.at(peer_index);
-    uint64_t bucket_mask = 0;
-    for (size_t index = 0; index < peer.requested_hashes.size(); ++index) {
-      const uint64_t hash = (*peer.received_summary)[index];
-      if (peer.requested_hashes[index] == hash || known_bucket_hashes_.contains(hash) ||
-          !is_request_due(peer, hash)) {
-        continue;
-      }
-      peer.requested_hashes[index] = hash;
-      peer.pending_hashes.push_back(hash);
-      ++request_counts[hash];
-      bucket_request_times_.try_emplace(hash, now);
-      bucket_mask |= uint64_t{1} << index;
+    if (!peers_.at(peer_index).buckets[kPriorityScope].received_summary) {
+      RequestBuckets(peer_index, kFullScope, kMaxPendingBucketCount, request_counts);
+      continue;
     }
-    if (bucket_mask == 0) continue;
-    transport_.SendFrame(peer_index,
-                         {cooperative::EncodeRegistryUpdate({.requested_buckets = bucket_mask})});
+    RequestBuckets(peer_index, kPriorityScope, kMaxPendingBucketCount, request_counts);
+    if (is_tick) RequestBuckets(peer_index, kFullScope, 1, request_counts);
   }
   std::erase_if(bucket_request_times_,
                 [&](const auto& entry) { return !request_counts.contains(entry.first); });
 }
 
-void RegistryReplica::SendRequestedBuckets(uint32_t peer_index, Peer& peer, uint64_t bucket_mask) {
-  if (bucket_mask != 0 && IsMemberStation(peer_index) && HasOwnRemoval()) {
-    SendDifferingBuckets(peer_index, peer);
+// Requests each unknown hash from one peer that has it, so an outdated bucket never delays a
+// current one. An overdue bucket is also requested from peers without a pending request, which
+// limits the duplicates if the slow link is this station's.
+void RegistryReplica::RequestBuckets(uint32_t peer_index, Scope scope, size_t max_pending_count,
+                                     std::map<uint64_t, size_t>& request_counts) {
+  Peer& peer = peers_.at(peer_index);
+  PeerBuckets& buckets = peer.buckets[scope];
+  if (!buckets.received_summary) return;
+  const TimePoint now = loop_.GetTime();
+  const auto is_request_due = [&](uint64_t hash) {
+    const auto count = request_counts.find(hash);
+    if (count == request_counts.end()) return peer.pending_hashes.size() < max_pending_count;
+    const int interval_count = std::bit_width(count->second);
+    return peer.pending_hashes.empty() &&
+           now >= bucket_request_times_[hash] + interval_count * kBucketRetryInterval;
+  };
+  // Stations start at different full buckets, and so get most of them from each other. A request
+  // for several buckets must follow their indices, as the replies do.
+  const size_t bucket_count = buckets.requested_hashes.size();
+  const size_t first_index =
+      max_pending_count == 1 ? ComputeDigest(ViewBytes(station_name_))[0] : 0;
+  uint64_t bucket_mask = 0;
+  for (size_t offset = 0; offset < bucket_count; ++offset) {
+    const size_t index = (first_index + offset) % bucket_count;
+    const uint64_t hash = (*buckets.received_summary)[index];
+    if (buckets.requested_hashes[index] == hash || known_bucket_hashes_.contains(hash) ||
+        !is_request_due(hash)) {
+      continue;
+    }
+    buckets.requested_hashes[index] = hash;
+    peer.pending_hashes.push_back(hash);
+    ++request_counts[hash];
+    bucket_request_times_.try_emplace(hash, now);
+    bucket_mask |= uint64_t{1} << index;
   }
-  const cooperative::RegistrySummary& summary = registry_.GetSummary();
+  if (bucket_mask == 0) return;
+  cooperative::RegistryUpdate request;
+  (scope == kFullScope ? request.requested_buckets : request.requested_priority_buckets) =
+      bucket_mask;
+  transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate(request)});
+}
+
+void RegistryReplica::SendRequestedBuckets(uint32_t peer_index, Scope scope, uint64_t bucket_mask) {
+  if (bucket_mask == 0) return;
+  Peer& peer = peers_.at(peer_index);
+  const bool may_send_records = IsMemberStation(peer_index) && !IsStationRemoved(station_name_);
+  const cooperative::RegistrySummary& summary =
+      scope == kFullScope ? registry_.GetSummary() : registry_.GetPrioritySummary();
   for (; bucket_mask != 0; bucket_mask &= bucket_mask - 1) {
     const size_t index = std::countr_zero(bucket_mask);
     cooperative::RegistryUpdate reply{.is_bucket_reply = true};
-    if (IsMemberStation(peer_index) &&
-        std::exchange(peer.sent_bucket_hashes[index], summary[index]) != summary[index]) {
-      reply.signed_records = registry_.ListBucketRecords(index);
+    if (may_send_records &&
+        std::exchange(peer.buckets[scope].sent_hashes[index], summary[index]) != summary[index]) {
+      reply.signed_records =
+          registry_.ListBucketRecords(uint64_t{1} << index, scope == kPriorityScope);
     }
     transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate(reply)});
   }
@@ -304,11 +306,12 @@ void RegistryReplica::OnFrame(uint32_t peer_index, Frame frame) {
   // A peer from a fleet file may belong to another cooperative.
   if (!registry_.MergeRecords(update->signed_records).IsOk()) return;
   if (update->summary) {
-    peer.received_summary = update->summary;
-    peer.uses_bucket_requests = update->requested_buckets.has_value();
+    peer.buckets[kFullScope].received_summary = update->summary;
+    peer.buckets[kPriorityScope].received_summary = update->priority_summary;
   }
-  SendRequestedBuckets(peer_index, peer, update->requested_buckets.value_or(0));
-  if (is_expected_reply) RequestMissingBuckets();
+  SendRequestedBuckets(peer_index, kPriorityScope, update->requested_priority_buckets);
+  SendRequestedBuckets(peer_index, kFullScope, update->requested_buckets);
+  if (is_expected_reply) RequestMissingBuckets(/*is_tick=*/false);
 }
 
 }  // namespace codedlm::coordinator

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -43,30 +44,36 @@ class RegistryReplica final : private TransportHandler {
                        std::function<void(Result<cooperative::RegistryUpdate>)> on_done);
 
  private:
-  struct Peer {
-    std::optional<cooperative::RegistrySummary> sent_summary;
+  // The buckets of the records that have priority, or of all records.
+  enum Scope : uint8_t { kPriorityScope, kFullScope, kScopeCount };
+
+  struct PeerBuckets {
     std::optional<cooperative::RegistrySummary> received_summary;
-    cooperative::RegistrySummary sent_bucket_hashes{};  // Of the buckets as they were last sent.
-    TimePoint summary_send_time;
-    bool uses_bucket_requests = false;                // False up to version 0.3.0.
+    cooperative::RegistrySummary sent_hashes{};       // Of the buckets as they were last sent.
     cooperative::RegistrySummary requested_hashes{};  // Of the buckets as they were last requested.
+  };
+
+  struct Peer {
+    // A peer of version 0.4.0 sends no summary of kPriorityScope.
+    std::array<PeerBuckets, kScopeCount> buckets;
+    cooperative::RegistryUpdate sent_summaries;
+    TimePoint summary_send_time;
     std::deque<uint64_t> pending_hashes;  // Of the requested buckets without a reply, oldest first.
   };
 
   void RunTick();
-  void MergeStoredRecords();
   void MergeStoredRecordsWithPrefix(const std::string& prefix);
-  void MergeStoredRecord(const std::string& name);
   void CancelRevokedRequests();
   void CommitMissingRecords();
   void FinishCommit(const Status& status);
   void ProtectRecords(RequestLog::StatusCallback on_done);
   bool IsMemberStation(uint32_t peer_index) const;
-  bool HasOwnRemoval() const;
-  void SendDifferingBuckets(uint32_t peer_index, Peer& peer);
+  void SendAllMissingRecords(uint32_t peer_index, Peer& peer);
   void UpdatePeer(uint32_t peer_index, Peer& peer);
-  void RequestMissingBuckets();
-  void SendRequestedBuckets(uint32_t peer_index, Peer& peer, uint64_t bucket_mask);
+  void RequestMissingBuckets(bool is_tick);
+  void RequestBuckets(uint32_t peer_index, Scope scope, size_t max_pending_count,
+                      std::map<uint64_t, size_t>& request_counts);
+  void SendRequestedBuckets(uint32_t peer_index, Scope scope, uint64_t bucket_mask);
 
   void OnConnected(const PeerIdentity& peer) override { peers_[peer.index] = {}; }
   void OnFrame(uint32_t peer_index, Frame frame) override;

@@ -1,6 +1,5 @@
 #include "coordinator/registry/registry_replica.h"
 
-#include <gtest/gtest-spi.h>
 #include <openssl/evp.h>
 
 #include <deque>
@@ -87,10 +86,11 @@ TEST_F(RegistryReplicaTest, ARevocationCancelsOnlyTheRequestsOfItsKey) {
 }
 
 TEST_F(RegistryReplicaTest, ARevokedNameCancelsTheRequestsOfAKeyWithoutARecord) {
-  const RequestSpec later_spec = MakeSpec(300, cooperative::DrawMemberUser("José García", 2));
+  const RequestSpec later_spec =
+      MakeSpec(300, cooperative::GenerateMemberUser("José García", 0, {0xab}));
   const Stream& later_stream = OpenStream(1, SubmitRequest(1, later_spec));
   const Stream& stream = OpenStream(1, SubmitRequest(1, MakeSpec(300, kUser)));
-  ASSERT_TRUE(RevokeKey(0, "name/josé garcía").IsOk());
+  ASSERT_TRUE(RevokeKey(0, "name-revocation/josé garcía#ab").IsOk());
   ExpectFullAnswer(later_stream, later_spec);
   EXPECT_EQ(stream.outcome, RequestState::kCancelled);
   EXPECT_FALSE(registries_[2]->FindUser(key_));
@@ -147,15 +147,18 @@ TEST_F(RegistryReplicaTest, OnlyAStationOfTheCooperativeGetsRecordsAndGetsThemOn
   const RegistryReplica replica(registry, "north", loops_[0], counter, peer_names_, GetLog(0),
                                 [](const cooperative::Registry&) {});
   for (uint32_t index = 0; index < 2; ++index) counter.handler->OnConnected({.index = index});
-  // Behind a slow link, a peer sends new summaries while the records are still on their way.
-  for (uint64_t hash = 0; hash < 5; ++hash) {
-    for (uint32_t index = 0; index < 2; ++index)
-      counter.handler->OnFrame(index, {cooperative::EncodeRegistryUpdate({{{hash}}})});
+  const auto request_all_buckets = [&] {
+    for (uint32_t index = 0; index < 2; ++index) {
+      counter.handler->OnFrame(
+          index, {cooperative::EncodeRegistryUpdate({.requested_buckets = ~uint64_t{0}})});
+    }
     RunFor(1);
-  }
+  };
+  for (int repetition = 0; repetition < 5; ++repetition) request_all_buckets();
   EXPECT_EQ(counter.record_counts, (std::array<size_t, 2>{3, 0}));
   ASSERT_TRUE(RevokeKey(1, "key/Li#02").IsOk());
   RunFor(2);
+  request_all_buckets();
   EXPECT_EQ(counter.record_counts, (std::array<size_t, 2>{4, 0}));
 }
 
@@ -211,10 +214,10 @@ class RegistryCatchUpTest : public RegistryReplicaTest {
     }
   }
 
-  // A peer of version 0.3.0 neither sends nor reads `requested_buckets`.
+  // A peer of version 0.4.0 neither sends nor reads `priority_summary`.
   Frame ConvertFrame(uint32_t peer_index, const Frame& frame) const {
     cooperative::RegistryUpdate update = *cooperative::DecodeRegistryUpdate(frame.header);
-    if (peer_index < former_version_count_) update.requested_buckets.reset();
+    if (peer_index < legacy_peer_count_) update.priority_summary.reset();
     return {cooperative::EncodeRegistryUpdate(update)};
   }
 
@@ -225,6 +228,7 @@ class RegistryCatchUpTest : public RegistryReplicaTest {
       for (const auto& [index, frame] : std::exchange(transport_.messages, {})) {
         const auto update = cooperative::DecodeRegistryUpdate(frame.header);
         summary_ = update->summary.value_or(summary_);
+        priority_summary_ = update->priority_summary.value_or(priority_summary_);
         peer_transports_[index].handler->OnFrame(0, ConvertFrame(index, frame));
       }
       for (uint32_t index = 0; index < kPeerCount; ++index) {
@@ -250,12 +254,13 @@ class RegistryCatchUpTest : public RegistryReplicaTest {
   cooperative::Registry outdated_registry_{signing_key_};
   const std::vector<std::string> north_name_ = {"north"};
   std::vector<std::string> station_names_;
-  uint32_t former_version_count_ = 0;
+  uint32_t legacy_peer_count_ = 0;
   RegistryMessageRecorder transport_;
   std::array<RegistryMessageRecorder, kPeerCount> peer_transports_;
   std::unique_ptr<RegistryReplica> replica_;
   std::array<std::unique_ptr<RegistryReplica>, kPeerCount> peers_;
-  cooperative::RegistrySummary summary_{};  // These two have the latest summaries that were sent.
+  cooperative::RegistrySummary summary_{};  // These three have the latest summaries that were sent.
+  cooperative::RegistrySummary priority_summary_{};
   std::array<cooperative::RegistrySummary, kPeerCount> peer_summaries_{};
   size_t received_record_count_ = 0;
 };
@@ -271,6 +276,9 @@ TEST_F(RegistryCatchUpTest, EachRecordArrivesFromOnlyOnePeer) {
 TEST_F(RegistryCatchUpTest, StalledPeersDoNotBlockARevocation) {
   ConnectPeers(/*outdated_count=*/2);
   ExchangeFrames(10, /*stalled_count=*/kPeerCount - 1);
+  EXPECT_EQ(priority_summary_, current_registry_.GetPrioritySummary());
+  // The only peer that replies sends one of the 64 full buckets in each tick of 0.5 s.
+  ExchangeFrames(32, /*stalled_count=*/kPeerCount - 1);
   EXPECT_EQ(summary_, current_registry_.GetSummary());
 }
 
@@ -286,10 +294,10 @@ TEST_F(RegistryCatchUpTest, RemovedPeerSendsItsRemovalAfterAllOtherRecords) {
   const std::string& removal = current_registry_.GetRecords().at(record_name).signed_bytes;
   RegistryMessageRecorder& source = peer_transports_[0];
   peers_[0] = CreateReplica(current_registry_, station_names_[0], source, north_name_);
-  // A summary of version 0.3.0, one of this version, and a request that precedes its summary.
+  // A summary, and two requests that precede theirs.
   const std::vector<cooperative::RegistryUpdate> first_messages = {
       {.summary = cooperative::RegistrySummary()},
-      {.summary = cooperative::RegistrySummary(), .requested_buckets = 0},
+      {.requested_priority_buckets = ~uint64_t{0}},
       {.requested_buckets = ~uint64_t{0}}};
   for (const cooperative::RegistryUpdate& message : first_messages) {
     source.handler->OnConnected({.index = 0});
@@ -305,35 +313,105 @@ TEST_F(RegistryCatchUpTest, RemovedPeerSendsItsRemovalAfterAllOtherRecords) {
   }
 }
 
-TEST_F(RegistryCatchUpTest, KnownIssueSlowSourceSendsItsRecordsToEveryPeer) {
-  cooperative::Registry initial_registry{signing_key_};
-  for (const auto& record : current_registry_.ListRecords(cooperative::kStationRecordPrefix)) {
-    ASSERT_TRUE(initial_registry.MergeRecord(record.signed_bytes).IsOk());
-  }
-  // All stations are connected to each other, and only station 0 has the members.
-  for (uint32_t index = 0; index < kPeerCount; ++index) {
-    peers_[index] = CreateReplica(index == 0 ? current_registry_ : initial_registry,
-                                  station_names_[index], peer_transports_[index], station_names_);
-    for (uint32_t peer_index = 0; peer_index < kPeerCount; ++peer_index) {
-      if (peer_index != index) peer_transports_[index].handler->OnConnected({.index = peer_index});
+// All stations are connected to each other, and only station 0 has the members and the revocation.
+class RegistrySourceTest : public RegistryCatchUpTest {
+ protected:
+  // The other stations have the records of `current_registry_` that start with `shared_prefixes`.
+  void ConnectStations(const std::vector<std::string_view>& shared_prefixes) {
+    cooperative::Registry initial_registry{signing_key_};
+    for (const std::string_view prefix : shared_prefixes) {
+      for (const auto& record : current_registry_.ListRecords(prefix))
+        ASSERT_TRUE(initial_registry.MergeRecord(record.signed_bytes).IsOk());
+    }
+    for (uint32_t index = 0; index < kPeerCount; ++index) {
+      peers_[index] = CreateReplica(index == 0 ? current_registry_ : initial_registry,
+                                    station_names_[index], peer_transports_[index], station_names_);
+      for (uint32_t peer_index = 0; peer_index < kPeerCount; ++peer_index) {
+        if (peer_index != index)
+          peer_transports_[index].handler->OnConnected({.index = peer_index});
+      }
     }
   }
-  size_t sent_record_count = 0;
-  for (int step = 0; step < 50; ++step) {
+
+  // Runs for 0.1 s, in which station 0 sends at most `source_bytes` more, in one queue for all
+  // peers.
+  void RunStep(size_t source_bytes) {
     RunFor(0.1);
+    byte_budget_ = peer_transports_[0].messages.empty() ? 0 : byte_budget_ + source_bytes;
     for (uint32_t index = 0; index < kPeerCount; ++index) {
-      for (const auto& [peer_index, frame] : std::exchange(peer_transports_[index].messages, {})) {
+      for (auto& messages = peer_transports_[index].messages; !messages.empty();
+           messages.pop_front()) {
+        const auto& [peer_index, frame] = messages.front();
+        if (index == 0 && frame.header.size() > byte_budget_) break;
         const auto update = cooperative::DecodeRegistryUpdate(frame.header);
-        if (index == 0) sent_record_count += update->signed_records.size();
+        if (index == 0) {
+          byte_budget_ -= frame.header.size();
+          sent_record_count_ += update->signed_records.size();
+        }
+        peer_summaries_[index] = update->summary.value_or(peer_summaries_[index]);
+        std::ranges::copy(
+            update->signed_records,
+            std::inserter(received_records_[peer_index], received_records_[peer_index].end()));
         peer_transports_[peer_index].handler->OnFrame(index, frame);
       }
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent_record_count, 2 * kMemberCount), "sent_record_count");
+
+  // Returns the steps on a link of 256 kbit/s until every other station has the record `name`.
+  int CountStepsUntilDelivery(const std::string& name) {
+    const std::string& record = current_registry_.GetRecords().at(name).signed_bytes;
+    const auto has_record = [&](const std::set<std::string>& records) {
+      return records.contains(record);
+    };
+    int step_count = 0;
+    for (; step_count < 1000 &&
+           !std::all_of(received_records_.begin() + 1, received_records_.end(), has_record);
+         ++step_count) {
+      RunStep(kSlowLinkBytesPerStep);
+    }
+    return step_count;
+  }
+
+  static constexpr size_t kSlowLinkBytesPerStep = 3200;
+
+  size_t byte_budget_ = 0;
+  size_t sent_record_count_ = 0;
+  std::array<std::set<std::string>, kPeerCount> received_records_;
+};
+
+TEST_F(RegistrySourceTest, SourceDoesNotSendItsRecordsToEveryPeerAtOnce) {
+  ConnectStations({cooperative::kStationRecordPrefix});
+  for (int step = 0; step < 50; ++step) RunStep(1 << 30);
+  EXPECT_LE(sent_record_count_, 2 * kMemberCount);
 }
 
-TEST_F(RegistryCatchUpTest, PeersOfAFormerVersionExchangeRecordsWithoutRequests) {
-  former_version_count_ = kPeerCount;
+TEST_F(RegistrySourceTest, RevocationsOvertakeALargeImportOnASlowLink) {
+  for (size_t index = kMemberCount; index < 1000; ++index)
+    SignRecord({fmt::format("key/Member {}#01", index)});
+  for (size_t index = 0; index < 300; ++index)
+    SignRecord({.name = fmt::format("id/{:08x}", index), .is_revoked = true});
+  ConnectStations({cooperative::kStationRecordPrefix, cooperative::kIdRecordPrefix});
+  const int first_step_count = CountStepsUntilDelivery(fmt::format("key/{}", kUser));
+  EXPECT_LE(first_step_count, 30);
+
+  for (int step = 0; step < 20; ++step) RunStep(kSlowLinkBytesPerStep);
+  SignRecord({.name = "id/later", .is_revoked = true});
+  peers_[0]->ExchangeRecords({{}, {current_registry_.GetRecords().at("id/later").signed_bytes}},
+                             [](const auto&) {});
+  const int second_step_count = CountStepsUntilDelivery("id/later");
+  EXPECT_LE(second_step_count, 50);
+
+  int step_count = 0;
+  for (; step_count < 600 &&
+         std::ranges::count(peer_summaries_, current_registry_.GetSummary()) < kPeerCount;
+       ++step_count) {
+    RunStep(kSlowLinkBytesPerStep);
+  }
+  EXPECT_LT(step_count, 600) << "the members must arrive too";
+}
+
+TEST_F(RegistryCatchUpTest, PeersOfVersion040ExchangeRecordsWithoutPriorities) {
+  legacy_peer_count_ = kPeerCount;
   ConnectPeers(/*outdated_count=*/kPeerCount - 1);
   ExchangeFrames(6);
   ExpectConvergence();
