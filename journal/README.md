@@ -91,6 +91,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [station-recovery](station-recovery.md): two broken coordinators, new addresses, and the rollback of an update
 - [enrollment](enrollment.md): one image and one approval
 - [conditional-commands](conditional-commands.md): administrative writes that name a revision
+- [member-revocations](member-revocations.md): revocations without clocks that replicate first, and ordinary member lists
 - [member-keys](member-keys.md): one key for all stations
 - [health](health.md): the health of one station and of forty
 - [model-change](model-change.md): changing the model of a running station

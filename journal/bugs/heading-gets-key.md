@@ -11,3 +11,5 @@
   confirmation that always appears is not read. The surplus key goes only to the operator.
 - **Test.** `tests/cooperative/test_member_keys.py`, `test_heading_of_two_words_in_a_single_column_gets_no_key`, which is expected to fail.
   `MemberListTest.MembersMayShareANameWithTheFirst` guards against the attempt.
+
+Closed in 0.5.0 ([member-revocations](../member-revocations.md)): a name with a word for a group causes a question, and the test passes. A heading that is only a proper name, in a list of only names, is still read as a member; the guide states that limit.

@@ -23,3 +23,5 @@
 - **Test.** `RegistryTest.ARevocationOfANameCoversEveryConcurrentReplacementKey`, and in `tests/cooperative/test_member_keys.py`,
   `test_name_covers_a_replacement_key_from_a_copy_with_a_wrong_clock` and `test_sync_revokes_a_concurrent_replacement_key_for_earlier_versions`.
   `RegistryTest.KnownIssueKeyAfterManyOfflineRevocationsIsOrderedByClocks` is expected to fail.
+
+Closed in 0.5.0 ([member-revocations](../member-revocations.md)): a key lists all revocations of its member. `RegistryTest.ARevocationOfAMemberCoversEveryConcurrentReplacementKey` includes the former expected failure.

@@ -8,3 +8,5 @@
 - **Still open.** A restored station that they cannot reach is not reported. No fix was built: it is as silent as a removed station that is switched off,
   so a report would make every `cooperative sync` fail after a removal. `test_sync_reports_an_unreachable_station_that_has_lost_its_removal` is expected to fail.
 - **Test.** `test_confirmed_removal_is_resent_after_a_loss_of_the_store` in `tests/cooperative/test_cooperative_restarts.py`.
+
+Since 0.5.0 the commands name each removed station that they cannot reach, and still exit with 0. The case needs a rollback of the station's store and of its devices' witnesses.

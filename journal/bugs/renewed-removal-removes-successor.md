@@ -11,3 +11,5 @@
   only the highest serial of a name, and raising that of an old removal is what removed the successor.
 - **Tests.** `RegistryTest.ARemovalThatLosesIsRememberedOnlyForItsCa`. The tester's script, which needs version 0.3.0, passes.
   `RegistryTest.KnownIssueStaleCopyOutranksARemovalOfAnEarlierVersion` is expected to fail.
+
+Closed in 0.5.0 ([member-revocations](../member-revocations.md)): stations disconnect for any removal that they have merged, and a saved directory has a permanent record of it. `RegistryTest.StaleCopyDoesNotUndoARemovalOfAnEarlierVersion` passes.

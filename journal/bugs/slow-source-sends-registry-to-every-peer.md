@@ -10,3 +10,5 @@
   - Every peer also fetched the revocations that it already had. With 300 of those and an import of only 100 members, a new revocation took 29 to 34 s, against 8, 9, 17 and 37 s before.
     Revocations accumulate, so that case is the more likely one. A separate hash for each bucket's revocations would avoid it, and was not built.
 - **Test.** `RegistryCatchUpTest.KnownIssueSlowSourceSendsItsRecordsToEveryPeer`, which expects the failure.
+
+Closed in 0.5.0 ([member-revocations](../member-revocations.md)): revocations have a summary of their own, and members are paced. The tests are in `RegistrySourceTest`.

@@ -16,3 +16,5 @@
 - **Still open** for such records, which have no other evidence of their origin. `RegistryTest.KnownIssueSameCreationTimeHidesAStationOfVersion030` is expected to fail.
 - **Test.** `RegistryTest.OnlyAStationWhoseSuccessorDidNotKnowItIsDisplaced`, `RegistryTest.StationWithTheSameCreationTimeIsDisplaced`, and
   `tests/cooperative/test_station_names.py`.
+
+Closed in 0.5.0 ([member-revocations](../member-revocations.md)): any station that loses its name to another CA is recorded, without a comparison of times. `RegistryTest.StationOfVersion030WithTheSameCreationTimeIsDisplaced` passes.
