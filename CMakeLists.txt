@@ -40,6 +40,7 @@ set(modules
   kernels
   schema
   text/jinja text
+  answer
   sampling
   request
   model model/import

@@ -10,6 +10,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from load_tool.station import get_binary_path, run_command, start_station
+from page_model import PAGE_MODEL
 
 BROWSER_TIMEOUT_MS = 120_000
 FATAL_LOG_PATTERN = re.compile(r"\w+Sanitizer|runtime error:|check failed|terminate called", re.I)
@@ -66,14 +67,28 @@ def other_model(tmp_path_factory):
     return directory
 
 
-@pytest.fixture(scope="module")
-def shared_station(tiny_model, tmp_path_factory):
-    """One station on `tiny_model` for a module's tests, which must leave every node healthy."""
-    directory = tmp_path_factory.mktemp("station")
-    with start_checked_station(tiny_model, directory) as station:
+@pytest.fixture(scope="session")
+def page_model(tmp_path_factory):
+    return PAGE_MODEL.create_model(tmp_path_factory.mktemp("models"))
+
+
+def run_module_station(model_directory, tmp_path_factory):
+    with start_checked_station(model_directory, tmp_path_factory.mktemp("station")) as station:
         yield station
     for node in station.nodes:  # About 400 MB, mostly etcd's preallocated logs.
         shutil.rmtree(node.data_directory)
+
+
+@pytest.fixture(scope="module")
+def shared_station(tiny_model, tmp_path_factory):
+    """One station on `tiny_model` for a module's tests, which must leave every node healthy."""
+    yield from run_module_station(tiny_model, tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def page_station(page_model, tmp_path_factory):
+    """As `shared_station`, on `page_model`."""
+    yield from run_module_station(page_model, tmp_path_factory)
 
 
 @pytest.fixture

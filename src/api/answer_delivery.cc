@@ -133,7 +133,7 @@ class AnswerStream final : public SlicedWriter {
     }
     // A client that resumed after the last token still needs a finish reason.
     if (!has_started_chunk_) return StartChunk(formatter_.GetTokenCount());
-    if (sampling::DecodeResponseOptions(request_->spec.api_options).includes_stream_usage) {
+    if (answer::DecodeResponseOptions(request_->spec.api_options).includes_stream_usage) {
       WriteData(FormatJson(FormatUsageChunk(*model_, *request_)));
     }
     WriteData("[DONE]");

@@ -26,7 +26,7 @@ Json FormatEnvelope(const coordinator::ServedModel& model, const coordinator::Re
 
 Json FormatChunkEnvelope(const coordinator::ServedModel& model,
                          const coordinator::RequestRecord& record) {
-  const bool is_chat = sampling::DecodeResponseOptions(record.spec.api_options).is_chat;
+  const bool is_chat = answer::DecodeResponseOptions(record.spec.api_options).is_chat;
   return FormatEnvelope(model, record, is_chat ? "chat.completion.chunk" : "text_completion");
 }
 
@@ -56,7 +56,7 @@ Json FormatChunk(const coordinator::ServedModel& model, const coordinator::Reque
 
 Json FormatEmptyChunk(const coordinator::ServedModel& model,
                       const coordinator::RequestRecord& record) {
-  const auto response = sampling::DecodeResponseOptions(record.spec.api_options);
+  const auto response = answer::DecodeResponseOptions(record.spec.api_options);
   Json choice = {{"index", 0}, {"logprobs", nullptr}, {"finish_reason", nullptr}};
   (response.is_chat ? choice["delta"]["content"] : choice["text"]) = "";
   if (response.includes_token_ids) choice["token_ids"] = Json::array();
@@ -73,8 +73,7 @@ Json FormatUsageChunk(const coordinator::ServedModel& model,
 
 Json FormatCompletion(const coordinator::ServedModel& model,
                       const coordinator::RequestRecord& record) {
-  const sampling::ResponseOptions response =
-      sampling::DecodeResponseOptions(record.spec.api_options);
+  const answer::ResponseOptions response = answer::DecodeResponseOptions(record.spec.api_options);
   Json completion =
       FormatEnvelope(model, record, response.is_chat ? "chat.completion" : "text_completion");
   Json choice = ChoiceFormatter(model.codec, record).FormatMessage(record);
@@ -95,8 +94,10 @@ Json FormatRequestState(const coordinator::ServedModel& model,
   state["owner"] = FormatOptional(record.owner_id);
   state["token_ids"] = record.answer;
   ChoiceFormatter formatter(model.codec, record);
-  const sampling::AnswerDelta delta = formatter.SkipTokens(record, record.answer.size());
-  state["text"] = delta.content;
+  const answer::AnswerDelta delta = formatter.SkipTokens(record, record.answer.size());
+  const bool is_rejected = record.spec.parameters.IsValidated() &&
+                           record.state == coordinator::RequestState::kInvalidAnswer;
+  state["text"] = is_rejected ? formatter.GetWholeText() : delta.content;
   state.update(formatter.FormatChatMembers(record, delta, /*is_streamed=*/false));
   state["finish_reason"] = formatter.FormatFinishReason(record);
   state["model_digest"] = FormatHex(record.model_digest);

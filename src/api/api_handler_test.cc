@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "answer/response_options.h"
 #include "api/api_key.h"
 #include "api/status_history.h"
 #include "base/worker_pool.h"
-#include "sampling/response_options.h"
 #include "testing/fakes/simulated_loop.h"
 
 // Covers what a real station cannot be made to do on demand. tests/api/ covers the rest.
@@ -189,7 +189,7 @@ TEST_F(ApiHandlerTest, LogprobsAreFormattedOnlyAsFastAsTheClientReads) {
   });
   for (const bool is_streamed : {false, true}) {
     record_->spec.api_options =
-        sampling::EncodeResponseOptions({.is_chat = true, .is_streamed = is_streamed});
+        answer::EncodeResponseOptions({.is_chat = true, .is_streamed = is_streamed});
     client_->on_writable = nullptr;
     client_ = std::make_shared<RecordingResponder>();
     client_->capacity = 1000;

@@ -14,28 +14,37 @@ bool IsComplete(const coordinator::RequestRecord& record) {
          record.state == coordinator::RequestState::kLengthReached;
 }
 
+answer::AnswerParser CreateParser(const text::TextCodec& codec,
+                                  const sampling::InferenceParameters& parameters,
+                                  const answer::ResponseOptions& response) {
+  // A format that does not decode makes its answer invalid, so its split is of no consequence.
+  const Result<answer::AnswerFormat> format = answer::DecodeAnswerFormat(parameters.answer_format);
+  if (format.IsOk()) return {codec, parameters.GetStopOptions(), *format};
+  return {codec, parameters.GetStopOptions(), response};
+}
+
 }  // namespace
 
 ChoiceFormatter::ChoiceFormatter(const text::TextCodec& codec,
                                  const coordinator::RequestRecord& record)
     : codec_(codec),
-      response_(sampling::DecodeResponseOptions(record.spec.api_options)),
-      parser_(codec, record.spec.parameters, response_) {}
+      response_(answer::DecodeResponseOptions(record.spec.api_options)),
+      parser_(CreateParser(codec, record.spec.parameters, response_)) {}
 
 void ChoiceFormatter::ParseNextToken(const coordinator::RequestRecord& record,
-                                     sampling::AnswerDelta& delta) {
+                                     answer::AnswerDelta& delta) {
   const TokenId token = record.answer[token_count_++];
   const bool is_last = token_count_ == record.answer.size();
   parser_.ParseToken(token, is_last && IsComplete(record), delta);
   if (is_last && record.state == coordinator::RequestState::kInvalidAnswer)
-    parser_.ReleaseCallsAsText(delta);
+    parser_.DiscardHeldCalls(delta);
   character_count_ += std::ranges::count_if(codec_.GetTokenBytes(token),
                                             [](char byte) { return !IsContinuationByte(byte); });
 }
 
-sampling::AnswerDelta ChoiceFormatter::SkipTokens(const coordinator::RequestRecord& record,
-                                                  size_t end_index) {
-  sampling::AnswerDelta delta;
+answer::AnswerDelta ChoiceFormatter::SkipTokens(const coordinator::RequestRecord& record,
+                                                size_t end_index) {
+  answer::AnswerDelta delta;
   while (token_count_ < end_index) ParseNextToken(record, delta);
   return delta;
 }
@@ -47,8 +56,7 @@ Json ChoiceFormatter::FormatFinishReason(const coordinator::RequestRecord& recor
 }
 
 Json ChoiceFormatter::FormatChatMembers(const coordinator::RequestRecord& record,
-                                        const sampling::AnswerDelta& delta,
-                                        bool is_streamed) const {
+                                        const answer::AnswerDelta& delta, bool is_streamed) const {
   Json members = Json::object();
   if (!delta.reasoning.empty()) members["reasoning_content"] = delta.reasoning;
   size_t index = parser_.GetToolCallCount() - delta.tool_calls.size();
@@ -68,7 +76,7 @@ Json ChoiceFormatter::FormatChoice(const coordinator::RequestRecord& record, siz
                                    bool is_streamed) {
   const size_t first_index = token_count_;
   Json choice = {{"index", 0}, {"logprobs", nullptr}};
-  sampling::AnswerDelta delta;
+  answer::AnswerDelta delta;
   const bool has_logprobs = record.spec.parameters.top_logprob_count.has_value();
   while (token_count_ < end_index) {
     if (has_logprobs && !response_.is_chat) {

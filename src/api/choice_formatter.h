@@ -1,7 +1,7 @@
 #pragma once
 
+#include "answer/answer_parser.h"
 #include "coordinator/control/state/records.h"
-#include "sampling/answer_parser.h"
 
 namespace codedlm::api {
 
@@ -17,7 +17,7 @@ class ChoiceFormatter {
   // Of the tokens that have been formatted or skipped.
   size_t GetTokenCount() const { return token_count_; }
   // Advances to `end_index`, and returns what those tokens release.
-  sampling::AnswerDelta SkipTokens(const coordinator::RequestRecord& record, size_t end_index);
+  answer::AnswerDelta SkipTokens(const coordinator::RequestRecord& record, size_t end_index);
   // Returns a chunk's choice for the tokens up to `end_index`.
   Json FormatDelta(const coordinator::RequestRecord& record, size_t end_index) {
     return FormatChoice(record, end_index, /*is_streamed=*/true);
@@ -28,18 +28,20 @@ class ChoiceFormatter {
   }
   // Null until the last token of a complete answer has been formatted or skipped.
   Json FormatFinishReason(const coordinator::RequestRecord& record) const;
+  // Of a request with an answer_format: its opening, and all tokens after the reasoning.
+  std::string_view GetWholeText() const { return parser_.GetWholeText(); }
   // Returns the members "reasoning_content" and "tool_calls", each only if `delta` has any.
   // `delta` is the latest one.
-  Json FormatChatMembers(const coordinator::RequestRecord& record,
-                         const sampling::AnswerDelta& delta, bool is_streamed) const;
+  Json FormatChatMembers(const coordinator::RequestRecord& record, const answer::AnswerDelta& delta,
+                         bool is_streamed) const;
 
  private:
   Json FormatChoice(const coordinator::RequestRecord& record, size_t end_index, bool is_streamed);
-  void ParseNextToken(const coordinator::RequestRecord& record, sampling::AnswerDelta& delta);
+  void ParseNextToken(const coordinator::RequestRecord& record, answer::AnswerDelta& delta);
 
   const text::TextCodec& codec_;
-  sampling::ResponseOptions response_;
-  sampling::AnswerParser parser_;
+  answer::ResponseOptions response_;
+  answer::AnswerParser parser_;
   size_t token_count_ = 0;
   size_t character_count_ = 0;  // Of the tokens' texts, for "text_offset".
 };

@@ -76,10 +76,11 @@ Result<ParsedRequest> ParseRequest(const RouteCall& call, const text::TextCodec&
       .user = call.user,
       .prompt = std::move(request.prompt_tokens),
       .parameters = std::move(request.parameters),
-      .api_options = sampling::EncodeResponseOptions(request.response),
+      .api_options = answer::EncodeResponseOptions(request.response),
       // The client of such a call learns the request's id only with the answer.
       .is_bound_to_connection = !request.response.is_streamed &&
                                 net::GetHeader(call.request.headers, "idempotency-key").empty()};
+  if (spec.parameters.IsValidated()) spec.min_cluster_version = coordinator::kClusterVersion5;
   return ParsedRequest{std::move(spec), request.has_flexible_limit};
 }
 
@@ -131,7 +132,7 @@ Result<size_t> ParseLastEventId(const net::HttpRequest& request,
 Status CheckNewStreamOffset(const net::HttpRequest& request, const coordinator::RequestSpec& spec) {
   const std::string_view text = net::GetHeader(request.headers, "last-event-id");
   if (text.find_first_not_of('0') == std::string_view::npos ||
-      !sampling::DecodeResponseOptions(spec.api_options).is_streamed) {
+      !answer::DecodeResponseOptions(spec.api_options).is_streamed) {
     return {};
   }
   return MakeParameterError(
@@ -325,7 +326,7 @@ class RequestRoutes {
   }
 
   void DeliverAnswer(const RouteCall& call, const coordinator::SharedRequest& request) {
-    if (sampling::DecodeResponseOptions(request->spec.api_options).is_streamed) {
+    if (answer::DecodeResponseOptions(request->spec.api_options).is_streamed) {
       return StartStream(call, request);
     }
     if (!RejectOtherModel(call, *request)) SendWholeAnswer(context_, call, request);

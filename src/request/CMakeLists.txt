@@ -1,1 +1,1 @@
-codedlm_add_module(request DEPENDS codedlm_schema codedlm_sampling codedlm_text)
+codedlm_add_module(request DEPENDS codedlm_answer codedlm_schema codedlm_sampling codedlm_text)

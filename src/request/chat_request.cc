@@ -386,6 +386,7 @@ bool MaskOperatorVariables(const text::TextCodec& codec, const Json& default_val
 
 // Rewrites `messages` so that the template omits no part of them, and returns their prompt.
 Result<std::vector<TokenId>> EncodeWholeChat(const text::TextCodec& codec, const ToolOffer& offer,
+                                             const std::string& instructions,
                                              text::ChatOptions options, bool checks_separators,
                                              std::vector<text::ChatMessage>& messages) {
   const text::ChatFormat& format = codec.GetChatFormat();
@@ -398,18 +399,19 @@ Result<std::vector<TokenId>> EncodeWholeChat(const text::TextCodec& codec, const
   } else {
     options.tools = offer.tools;
   }
+  if (!instructions.empty()) AppendInstructions(instructions, format.HasSystemRole(), messages);
   CODEDLM_RETURN_IF_ERROR(MoveOmittedParts(format, options, messages));
   return codec.EncodeChat(messages, options, checks_separators);
 }
 
 }  // namespace
 
-Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const text::TextCodec& codec,
-                                      const ToolOffer& offer,
-                                      const RequestParserOptions& parser_options,
-                                      sampling::ResponseOptions& response) {
+Result<ChatPrompt> ReadChat(ParameterReader& reader, const text::TextCodec& codec,
+                            const ToolOffer& offer, const std::string& instructions,
+                            const RequestParserOptions& parser_options,
+                            answer::ResponseOptions& response) {
   const text::ChatFormat& format = codec.GetChatFormat();
-  text::ToolCallFormat call_format = format.GetToolCallFormat();
+  const text::ToolCallFormat call_format = format.GetToolCallFormat();
   text::ChatOptions options{.time = parser_options.time};
   CODEDLM_ASSIGN_OR_RETURN(options.ending, ReadEnding(reader));
   CODEDLM_ASSIGN_OR_RETURN(options.variables, ReadTemplateVariables(reader));
@@ -418,7 +420,6 @@ Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const text::TextC
   CODEDLM_ASSIGN_OR_RETURN(
       messages, OrderToolResults(std::move(messages), call_format == text::ToolCallFormat::kLlama));
   if (call_format == text::ToolCallFormat::kMistral) ConvertToMistralIds(messages);
-  if (call_format == text::ToolCallFormat::kNone) call_format = text::ToolCallFormat::kTagged;
 
   // The operator may write separators of turns, so the chat is checked with those masked.
   text::ChatMessage masked_message = messages.front();
@@ -430,26 +431,19 @@ Result<std::vector<TokenId>> ReadChat(ParameterReader& reader, const text::TextC
     std::vector<text::ChatMessage> masked_messages = messages;
     masked_messages.front() = std::move(masked_message);
     CODEDLM_RETURN_IF_ERROR(
-        EncodeWholeChat(codec, offer, masked_options, true, masked_messages).GetStatus());
+        EncodeWholeChat(codec, offer, instructions, masked_options, true, masked_messages)
+            .GetStatus());
   }
   CODEDLM_ASSIGN_OR_RETURN(
       std::vector<TokenId> prompt,
-      EncodeWholeChat(codec, offer, options, !has_operator_separator, messages));
+      EncodeWholeChat(codec, offer, instructions, options, !has_operator_separator, messages));
 
   response.continues_message = options.ending == Ending::kContinuation;
   if (format.HasReasoning()) {
     response.reasoning_start =
         LocateReasoning(codec, prompt, messages.back(), response.continues_message);
   }
-  if (!offer.functions.empty()) {
-    response.tool_call_format = call_format;
-    response.keeps_one_tool_call = !offer.allows_parallel_calls;
-  }
-  for (const ToolOffer::Function& function : offer.functions) {
-    response.function_names.push_back(function.name);
-    response.has_strict_functions |= function.is_strict;
-  }
-  return prompt;
+  return ChatPrompt{std::move(prompt), options.ending != Ending::kClosedTurn};
 }
 
 }  // namespace codedlm::request

@@ -2,17 +2,13 @@
 #include <gmock/gmock.h>
 #include <malloc.h>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <fstream>
 
 #include "base/parameter_error.h"
-#include "base/random.h"
 #include "request/completion_request.h"
 #include "request/inference_request.h"
 #include "request/system_prompt.h"
-#include "sampling/answer_parser.h"
-#include "schema/token_matcher.h"
-#include "text/test_codec.h"
+#include "request/test_answers.h"
 
 namespace codedlm::request {
 namespace {
@@ -20,49 +16,12 @@ namespace {
 using ::testing::AllOf;
 using ::testing::EndsWith;
 using ::testing::HasSubstr;
-using ::testing::MatchesRegex;
 using ::testing::Not;
 
-text::TextCodec CreateTemplateCodec(const std::string& chat_template) {
-  return text::CreateTestCodec({"<s>", "</s>", "[TOOL_CALLS]"}, {},
-                               {{"chat_template", chat_template}});
-}
-
-// Writes tool calls as `call`, an expression of the call `c`; without tools if that is empty.
-text::TextCodec CreateChatCodec(const std::string& call, const std::string& reply_start = "") {
-  const std::string tools = call.empty() ? "" : "{{ tools|tojson if tools }}";
-  const std::string calls =
-      call.empty()
-          ? ""
-          : "{% for c in m.tool_calls|map(attribute='function') %}{{ " + call + " }}{% endfor %}";
-  return CreateTemplateCodec(tools + "{% for m in messages %}[{{ m.role }}]{{ m.content|trim }}" +
-                             calls + "</s>{% endfor %}{% if add_generation_prompt %}[assistant]" +
-                             reply_start + "{% endif %}");
-}
-
-constexpr const char* kTaggedCall = "'<tool_call>' + c|tojson + '</tool_call>'";
-constexpr const char* kMistralCall = "'[TOOL_CALLS]' + [c]|tojson";
-constexpr const char* kLlamaCall = "{'name': c.name, 'parameters': c.arguments}|tojson";
 constexpr const char* kThinkingSwitch = "{{ '<think></think>' if enable_thinking is false }}";
 constexpr std::string_view kTools = R"("tools": [{"type": "function", "function": {"name": "now"}},
   {"type": "function", "function": {"name": "rain", "parameters": {"type": "object", "properties":
    {"z": {"enum": ["north"]}, "a": {"type": "boolean"}}, "required": ["z", "a"], "additionalProperties": false}}}])";
-
-Result<CompletionRequest> ParseChat(const text::TextCodec& codec, std::string_view members,
-                                    std::string_view defaults = {}) {
-  return ParseCompletionRequest(
-      fmt::format(R"({{"messages": [{{"role": "user", "content": "Q"}}], {}}})", members), codec,
-      {.request_defaults = defaults});
-}
-
-std::string RenderChat(const text::TextCodec& codec, std::string_view members,
-                       std::string_view defaults = {}) {
-  const Result<CompletionRequest> request = ParseChat(codec, members, defaults);
-  if (!request.IsOk()) return "error: " + request.GetStatus().GetMessage();
-  std::string text;
-  for (const TokenId token : request->prompt_tokens) text += codec.GetTokenSpelling(token);
-  return text;
-}
 
 TEST(ChatRequestTest, NumbersOfASchemaKeepTheirDigits) {
   const text::TextCodec codec = CreateChatCodec(kTaggedCall);
@@ -72,7 +31,8 @@ TEST(ChatRequestTest, NumbersOfASchemaKeepTheirDigits) {
         R"("tool_choice": "required", "tools": [{"function": {"name": "f", "parameters": )"
         R"({"properties": {"a": )" +
             schema + "}}}}]"}) {
-    EXPECT_THAT(ParseChat(codec, members)->parameters.grammar, HasSubstr(schema));
+    EXPECT_THAT(ParseChat(codec, members)->parameters.answer_format,
+                HasSubstr("[89014103211118510721,0.12345678901234567890]"));
   }
 }
 
@@ -111,37 +71,6 @@ TEST(ChatRequestTest, OversizedSchemaIsRefusedWithoutCopiesOfItsTree) {
   EXPECT_LT(request_bytes, 3 * tree_bytes);
 }
 
-TEST(ChatRequestTest, StrictFunctionConstrainsItsCallsButNotTheText) {
-  const std::string tools =
-      R"("tools": [{"function": {"name": "now"}}, {"function": {"name": "rain", "strict": true,
-      "parameters": {"properties": {"z": {"const": 1}}, "required": ["z"], "additionalProperties": false}}}])";
-  const std::vector<std::array<std::string, 3>> formats = {
-      {"", R"(<tool_call>[{"name": "NAME", "arguments": )", "}]</tool_call>"},
-      {kTaggedCall, "<tool_call>\n{\"name\": \"NAME\", \"arguments\": ", "}\n</tool_call>"},
-      {kMistralCall, R"([TOOL_CALLS][{"name": "NAME", "arguments": )", "}]"},
-      {kLlamaCall, R"({"name": "NAME", "parameters": )", "}"}};
-  for (const auto& format : formats) {
-    const text::TextCodec codec = CreateChatCodec(format[0], "{# </think> #}");
-    const std::string grammar = ParseChat(codec, tools)->parameters.grammar;
-    const auto is_allowed = [&](const std::string& text) {
-      const auto matcher = *schema::TokenMatcher::Create(grammar, codec.GetTokenVocabulary());
-      const std::vector<TokenId> tokens = *codec.EncodePrompt(text + "</s>");
-      return std::all_of(tokens.begin() + 1, tokens.end(),
-                         [&](TokenId token) { return matcher->AcceptToken(token); });
-    };
-    const auto format_call = [&](const char* name, int value) {
-      return fmt::format(R"({}{{"z": {}}}{})", boost::replace_all_copy(format[1], "NAME", name),
-                         value, format[2]);
-    };
-    EXPECT_TRUE(is_allowed(R"(a <b> {"name": "rain"})"));
-    EXPECT_TRUE(is_allowed("a " + format_call("rain", 1) + " b " + format_call("now", 2)));
-    EXPECT_TRUE(is_allowed("<think><tool_call> tags</think>" + format_call("rain", 1)));
-    EXPECT_FALSE(is_allowed("a " + format_call("rain", 2)));
-    EXPECT_FALSE(is_allowed(format_call("rain", 1) + format_call("rain", 2)));
-    EXPECT_FALSE(is_allowed("<think>" + format_call("rain", 2)));
-  }
-}
-
 TEST(ChatRequestTest, AllowedToolsRestrictTheOffer) {
   const text::TextCodec codec = CreateChatCodec(kTaggedCall);
   const auto format_members = [](const char* mode) {
@@ -150,9 +79,10 @@ TEST(ChatRequestTest, AllowedToolsRestrictTheOffer) {
         "tools": [{{"type": "function", "function": {{"name": "now"}}}}]}}}})",
         kTools, mode);
   };
-  EXPECT_THAT(RenderChat(codec, format_members("auto")),
-              AllOf(HasSubstr("now"), Not(HasSubstr("rain"))));
-  EXPECT_EQ(ParseChat(codec, format_members("auto"))->parameters.grammar, "");
+  for (const char* mode : {"auto", "required"}) {
+    EXPECT_THAT(RenderChat(codec, format_members(mode)),
+                AllOf(HasSubstr("now"), Not(HasSubstr("rain"))));
+  }
 }
 
 TEST(ChatRequestTest, TemplateWithoutToolsGetsThemAsText) {
@@ -239,6 +169,8 @@ TEST(ChatRequestTest, EndTokenWithoutAnEmbeddingIsIgnored) {
   const CompletionRequest request = *ParseCompletionRequest(
       R"({"prompt": "A", "response_format": {"type": "json_object", "schema": {"const": true}}})",
       codec);
+  EXPECT_EQ(RunScriptedModel(codec, request, "true").last_token.finish_reason,
+            sampling::FinishReason::kStop);
   // Version 0.3.0 stored every end token with a request.
   sampling::InferenceParameters stored_parameters = request.parameters;
   stored_parameters.stop_token_ids = {128009, 129, 130};

@@ -7,8 +7,8 @@
 
 #include "request/chat_request.h"
 #include "request/inference_request.h"
-#include "request/output_grammar.h"
 #include "request/parameter_reader.h"
+#include "request/structured_output.h"
 #include "request/system_prompt.h"
 #include "text/json_text.h"
 #include "text/text_search.h"
@@ -58,8 +58,8 @@ Result<std::vector<TokenId>> ReadPrompt(ParameterReader& reader, const text::Tex
   return MakeParameterError("prompt", "a string or an array of token ids", value);
 }
 
-Result<sampling::ResponseOptions> ReadResponseOptions(ParameterReader& reader, bool is_chat) {
-  sampling::ResponseOptions response{.is_chat = is_chat};
+Result<answer::ResponseOptions> ReadResponseOptions(ParameterReader& reader, bool is_chat) {
+  answer::ResponseOptions response{.is_chat = is_chat};
   CODEDLM_ASSIGN_OR_RETURN(response.is_streamed, reader.ReadFlag("stream"));
   CODEDLM_ASSIGN_OR_RETURN(response.includes_token_ids, reader.ReadFlag("return_token_ids"));
   const Json& options = reader.ReadValue("stream_options");
@@ -91,6 +91,16 @@ Result<std::optional<int64_t>> ReadMaxTokens(ParameterReader& reader) {
   return limit;
 }
 
+// Names the other parameters that the prompt shows to the model.
+std::string DescribePromptAdditions(const ParameterReader& reader, bool is_chat) {
+  std::string text;
+  for (const char* name : {"tools", "response_format"}) {
+    if (is_chat && reader.IsInBody(name))
+      text += fmt::format(" {} '{}'", text.empty() ? "with" : "and", name);
+  }
+  return text;
+}
+
 // Sets max_token_count. A limit is a ceiling, so it shrinks to what the context leaves, except with
 // ignore_eos, where it asks for an exact length.
 Status FitToContext(ParameterReader& reader, uint32_t context_length, CompletionRequest& request) {
@@ -106,8 +116,8 @@ Status FitToContext(ParameterReader& reader, uint32_t context_length, Completion
     return MakeError(StatusCode::kResourceExhausted,
                      "'{}'{} has {} tokens, but this model's maximum context length is {} tokens, "
                      "which must also hold the answer",
-                     prompt_name, request.response.function_names.empty() ? "" : " with 'tools'",
-                     prompt_size, context_length);
+                     prompt_name, DescribePromptAdditions(reader, is_chat), prompt_size,
+                     context_length);
   }
   if (ignores_end_tokens && limit > free_size) {
     return MakeError(StatusCode::kResourceExhausted,
@@ -119,6 +129,34 @@ Status FitToContext(ParameterReader& reader, uint32_t context_length, Completion
   request.parameters.max_token_count = static_cast<uint32_t>(
       limit == -1 ? free_size : std::min(limit.value_or(fallback), free_size));
   request.has_flexible_limit = limit != request.parameters.max_token_count;
+  return {};
+}
+
+// Sets prompt_tokens, answer_format, and the members of `response` that depend on the prompt.
+Status ReadPromptAndFormat(ParameterReader& reader, const text::TextCodec& codec,
+                           const RequestParserOptions& options, CompletionRequest& request) {
+  const bool is_chat = request.response.is_chat;
+  ToolOffer offer;
+  if (is_chat) {
+    CODEDLM_ASSIGN_OR_RETURN(offer, ReadToolOffer(reader, codec));
+  }
+  CODEDLM_ASSIGN_OR_RETURN(auto output, ReadStructuredOutput(reader, codec, offer, is_chat));
+  bool is_reply_started = true;
+  if (is_chat) {
+    CODEDLM_ASSIGN_OR_RETURN(ChatPrompt prompt,
+                             ReadChat(reader, codec, offer, output ? output->instructions : "",
+                                      options, request.response));
+    request.prompt_tokens = std::move(prompt.tokens);
+    is_reply_started = prompt.is_reply_started;
+  } else {
+    CODEDLM_ASSIGN_OR_RETURN(request.prompt_tokens, ReadPrompt(reader, codec));
+    CODEDLM_ASSIGN_OR_RETURN(request.response.reasoning_start, ReadReasoningStart(reader));
+    CODEDLM_ASSIGN_OR_RETURN(request.parameters.answer_format, ReadReplayedFormat(reader));
+  }
+  if (!output || request.prompt_tokens.empty()) return {};
+  CODEDLM_RETURN_IF_ERROR(PrefillOpening(codec, request.response, is_reply_started, output->format,
+                                         request.prompt_tokens));
+  request.parameters.answer_format = answer::EncodeAnswerFormat(output->format);
   return {};
 }
 
@@ -158,15 +196,9 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body,
   CODEDLM_ASSIGN_OR_RETURN(request.parameters,
                            ReadInferenceParameters(reader, codec, is_chat, options.default_seed));
   CODEDLM_ASSIGN_OR_RETURN(request.response, ReadResponseOptions(reader, is_chat));
-  ToolOffer offer;
+  CODEDLM_RETURN_IF_ERROR(ReadPromptAndFormat(reader, codec, options, request));
   bool searches_leading_whitespace = true;
-  if (is_chat) {
-    CODEDLM_ASSIGN_OR_RETURN(offer, ReadToolOffer(reader, codec));
-    CODEDLM_ASSIGN_OR_RETURN(request.prompt_tokens,
-                             ReadChat(reader, codec, offer, options, request.response));
-  } else {
-    CODEDLM_ASSIGN_OR_RETURN(request.prompt_tokens, ReadPrompt(reader, codec));
-    CODEDLM_ASSIGN_OR_RETURN(request.response.reasoning_start, ReadReasoningStart(reader));
+  if (!is_chat) {
     CODEDLM_ASSIGN_OR_RETURN(searches_leading_whitespace,
                              reader.ReadFlag("searches_leading_whitespace"));
   }
@@ -179,8 +211,6 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body,
           return text::SkipWhitespace(stop, 0) > 0;
         });
   }
-  CODEDLM_ASSIGN_OR_RETURN(request.parameters.grammar,
-                           ReadOutputGrammar(reader, codec, offer, request.response));
   CODEDLM_RETURN_IF_ERROR(FitToContext(reader, codec.GetContextLength(), request));
   CODEDLM_RETURN_IF_ERROR(reader.CheckUnreadParameters());
   return request;

@@ -7,9 +7,9 @@
 #include <string_view>
 #include <vector>
 
+#include "answer/response_options.h"
 #include "base/status.h"
 #include "sampling/inference_parameters.h"
-#include "sampling/response_options.h"
 #include "text/text_codec.h"
 
 namespace codedlm::request {
@@ -19,7 +19,7 @@ namespace codedlm::request {
 struct CompletionRequest {
   std::vector<TokenId> prompt_tokens;
   sampling::InferenceParameters parameters;
-  sampling::ResponseOptions response;
+  answer::ResponseOptions response;
   // Whether the client left max_token_count to the server, which may then lower it further.
   bool has_flexible_limit = false;
   // The members of the body that tell apart the end users of one API key, as a JSON object. Empty

@@ -60,7 +60,7 @@ TEST_F(CompletionRequestTest, UnpairedSurrogateDoesNotRoundTheNumbersOfASchema) 
   const Result<CompletionRequest> request = ParseMembers(
       R"("prompt": "\ud83c", "response_format": {"type": "json_object",
          "schema": {"const": 100000000000000000000001}})");
-  EXPECT_THAT(request->parameters.grammar, ::testing::HasSubstr("100000000000000000000001"));
+  EXPECT_THAT(request->parameters.answer_format, ::testing::HasSubstr("100000000000000000000001"));
 }
 
 TEST_F(CompletionRequestTest, UntidyRequestEqualsTheCleanOne) {

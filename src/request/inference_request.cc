@@ -214,12 +214,11 @@ Result<sampling::InferenceParameters> ReadInferenceParameters(ParameterReader& r
   CODEDLM_ASSIGN_OR_RETURN(parameters.stop_token_ids, ReadStopTokens(reader, codec));
   MatchSpecialTokens(codec, parameters);
   CODEDLM_ASSIGN_OR_RETURN(parameters.top_logprob_count, ReadTopLogprobCount(reader, is_chat));
-  if (const Json& version = reader.ReadValue("mask_version");
-      !version.is_null() && version != parameters.mask_version) {
+  if (reader.IsInBody("token_grammar")) {
     return MakeParameterError(
-        "mask_version",
-        fmt::format("{}, because other mask rules give other tokens", parameters.mask_version),
-        version);
+        "token_grammar",
+        "needs token masks, which version 0.5.0 removed; use response_format, "
+        "or replay the body with the release that wrote it");
   }
   return parameters;
 }
@@ -271,7 +270,10 @@ Json FormatReplayRequest(const text::TextCodec& codec, std::span<const TokenId> 
     body["reasoning_start"] = kReasoningStartNames[static_cast<size_t>(parameters.reasoning_start)];
   if (parameters.searches_leading_whitespace) body["searches_leading_whitespace"] = true;
   if (parameters.top_logprob_count) body["logprobs"] = *parameters.top_logprob_count;
-  if (!parameters.grammar.empty()) {
+  if (parameters.IsValidated())
+    body["answer_format"] =
+        Json::parse(parameters.answer_format, nullptr, /*allow_exceptions=*/false);
+  if (parameters.IsMasked()) {
     body["token_grammar"] = parameters.grammar;
     body["mask_version"] = parameters.mask_version;
   }

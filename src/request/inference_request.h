@@ -15,8 +15,8 @@ namespace codedlm::request {
 Result<std::vector<TokenId>> ParseTokenIds(std::string_view name, const Json& value,
                                            const text::TextCodec& codec);
 
-// Reads all parameters except max_token_count, reasoning_start and the grammar, which depend on the
-// prompt.
+// Reads all parameters except max_token_count, reasoning_start and answer_format, which depend on
+// the prompt.
 Result<sampling::InferenceParameters> ReadInferenceParameters(ParameterReader& reader,
                                                               const text::TextCodec& codec,
                                                               bool is_chat, uint64_t default_seed);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "schema/exact_json.h"
-
 namespace codedlm::request {
 namespace {
 
@@ -77,8 +75,8 @@ Result<OrderedJson> ParameterReader::ReadOrderedValue(std::string_view name) {
 const Json& ParameterReader::ReadExactValue(std::string_view name) {
   read_names_.insert(name);
   if (!exact_body_ && IsInBody(name)) {
-    exact_body_ =
-        schema::ParseExactJson(ReplaceUnpairedSurrogates(std::string(text_)), kMaxJsonDepth);
+    exact_body_ = schema::ParseExactJson(ReplaceUnpairedSurrogates(std::string(text_)),
+                                         kMaxJsonDepth, &member_info_);
   }
   return GetMember(exact_body_ ? *exact_body_ : body_, name);
 }

@@ -8,6 +8,7 @@
 #include "base/json.h"
 #include "base/parameter_error.h"
 #include "base/status.h"
+#include "schema/exact_json.h"
 
 namespace codedlm::request {
 
@@ -29,6 +30,8 @@ class ParameterReader {
   Result<OrderedJson> ReadOrderedValue(std::string_view name);
   // As ReadValue, with the digits of each number in `text` (exact_json.h), and without a default.
   const Json& ReadExactValue(std::string_view name);
+  // Describes the values that ReadExactValue has returned.
+  const schema::MemberInfo& GetMemberInfo() const { return member_info_; }
   Result<bool> ReadFlag(std::string_view name, bool fallback = false);
   Result<double> ReadNumber(std::string_view name, double minimum, double maximum, double fallback);
   Result<std::optional<int64_t>> ReadInteger(std::string_view name, int64_t minimum,
@@ -43,6 +46,7 @@ class ParameterReader {
   const Json* defaults_;
   std::optional<OrderedJson> ordered_body_;
   std::optional<Json> exact_body_;
+  schema::MemberInfo member_info_;
   std::set<std::string_view> read_names_;
 };
 

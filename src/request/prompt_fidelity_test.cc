@@ -133,8 +133,8 @@ TEST_F(PromptFidelityTest, NoSchemaIsIgnored) {
         fmt::format(R"({{"prompt": "Q", "response_format": {{{}}}}})", members), *codec_);
   };
   const std::string schema = R"("json_schema": {"schema": {"const":5}})";
-  EXPECT_THAT(parse_format(R"("type": "json_object", )" + schema)->parameters.grammar,
-              HasSubstr(R"({"const":5})"));
+  EXPECT_THAT(parse_format(R"("type": "json_object", )" + schema)->parameters.answer_format,
+              HasSubstr(R"({\"const\":5})"));
   EXPECT_FALSE(parse_format(R"("type": "text", )" + schema).IsOk());
   EXPECT_FALSE(parse_format(R"("type": "json_schema", "schema": {}, )" + schema).IsOk());
 }

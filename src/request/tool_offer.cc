@@ -3,16 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
 #include <utility>
 
+#include "answer/answer_format.h"
 #include "schema/exact_json.h"
 
 namespace codedlm::request {
 namespace {
 
-constexpr size_t kMaxToolCount = 128;
-constexpr size_t kMaxFunctionNameSize = 128;
+constexpr size_t kMaxToolCount = answer::AnswerFormat::kMaxFunctionCount;
 
 constexpr std::string_view kToolInstructions =
     "You can call functions to get what you need for an answer. These are the functions, with "
@@ -26,13 +25,7 @@ constexpr std::string_view kResultInstructions =
     "\nUse this to answer in plain text. Call another function only if you need more information.";
 
 bool IsValidFunctionName(const Json& name) {
-  if (!name.is_string()) return false;
-  const auto& text = name.get_ref<const std::string&>();
-  return !text.empty() && text.size() <= kMaxFunctionNameSize &&
-         std::ranges::all_of(text, [](uint8_t byte) {
-           return std::isalnum(byte) != 0 || byte == '_' || byte == '-' || byte == '.' ||
-                  byte == ':';
-         });
+  return name.is_string() && answer::IsValidFunctionName(name.get_ref<const std::string&>());
 }
 
 Status CheckTools(const Json& tools) {
@@ -47,10 +40,10 @@ Status CheckTools(const Json& tools) {
       return MakeParameterError(name + ".type", "\"function\"", type);
     const Json& function = GetMember(tools[index], "function");
     if (!IsValidFunctionName(GetMember(function, "name"))) {
-      return MakeParameterError(
-          name + ".function.name",
-          fmt::format("1 to {} letters, digits or characters of \"_-.:\"", kMaxFunctionNameSize),
-          GetMember(function, "name"));
+      return MakeParameterError(name + ".function.name",
+                                fmt::format("1 to {} letters, digits or characters of \"_-.:\"",
+                                            answer::kMaxFunctionNameSize),
+                                GetMember(function, "name"));
     }
     const Json& strict = GetMember(function, "strict");
     if (!strict.is_null() && !strict.is_boolean())
@@ -145,11 +138,11 @@ Result<ToolOffer> ReadToolOffer(ParameterReader& reader, const text::TextCodec& 
     OrderedJson& tool = ordered_tools[index];
     ToolOffer::Function function =
         CompleteFunction(tool["function"], reader.ReadExactValue("tools")[index]);
-    const bool is_permitted =
-        choice.names.empty() || std::ranges::count(choice.names, Json(function.name)) > 0;
-    if (is_permitted) offer.functions.push_back(std::move(function));
-    // Without a mask, only its absence from the prompt keeps the model from calling a function.
-    if (is_permitted || offer.is_call_required) offer.tools.push_back(std::move(tool));
+    // Only its absence from the prompt keeps the model from calling a function.
+    if (!choice.names.empty() && std::ranges::count(choice.names, Json(function.name)) == 0)
+      continue;
+    offer.functions.push_back(std::move(function));
+    offer.tools.push_back(std::move(tool));
   }
   const auto is_offered = [&](const Json& name) {
     return std::ranges::count(offer.functions, name.get<std::string>(),
@@ -183,7 +176,12 @@ void WriteToolsAsText(const OrderedJson& tools, bool has_system_role,
   if (follows_result) rewritten.back().content += kResultInstructions;
   messages = std::move(rewritten);
   if (tools.is_null()) return;
-  const std::string instructions = fmt::format(kToolInstructions, text::FormatSpacedValue(tools));
+  AppendInstructions(fmt::format(kToolInstructions, text::FormatSpacedValue(tools)),
+                     has_system_role, messages);
+}
+
+void AppendInstructions(const std::string& instructions, bool has_system_role,
+                        std::vector<text::ChatMessage>& messages) {
   text::ChatMessage& first = messages.front();
   if (first.role == "system") {
     first.content += "\n\n" + instructions;

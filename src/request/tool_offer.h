@@ -17,7 +17,7 @@ struct ToolOffer {
   };
 
   OrderedJson tools;  // What the prompt describes: OpenAI's array, or null for none.
-  // Those that tool_choice permits; empty exactly if `tools` is null.
+  // Those that tool_choice permits, which are those of `tools`.
   std::vector<Function> functions;
   bool is_call_required = false;
   bool allows_parallel_calls = true;
@@ -33,5 +33,9 @@ Result<ToolOffer> ReadToolOffer(ParameterReader& reader, const text::TextCodec& 
 // limit.
 void WriteToolsAsText(const OrderedJson& tools, bool has_system_role,
                       std::vector<text::ChatMessage>& messages);
+
+// Appends `instructions` to the system message, or else puts them at the start of `messages`.
+void AppendInstructions(const std::string& instructions, bool has_system_role,
+                        std::vector<text::ChatMessage>& messages);
 
 }  // namespace codedlm::request

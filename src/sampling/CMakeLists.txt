@@ -1,3 +1,2 @@
-codedlm_add_module(sampling
-  DEPENDS codedlm_schema codedlm_kernels codedlm_text
+codedlm_add_module(sampling DEPENDS codedlm_answer codedlm_kernels codedlm_text
   TEST_DEPENDS codedlm_request)

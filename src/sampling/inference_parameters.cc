@@ -3,21 +3,12 @@
 #include "sampling/inference_parameters.pb.h"
 
 namespace codedlm::sampling {
+namespace {
 
-std::string EncodeInferenceParameters(const InferenceParameters& parameters) {
-  const SamplingParameters& sampling = parameters.sampling;
-  proto::InferenceParameters message;
-  message.set_max_token_count(parameters.max_token_count);
-  message.mutable_stop_token_ids()->Add(parameters.stop_token_ids.begin(),
-                                        parameters.stop_token_ids.end());
-  for (const std::string& text : parameters.stop_strings) message.add_stop_strings(text);
+void EncodeSampling(const SamplingParameters& sampling, proto::InferenceParameters& message) {
   message.set_seed(sampling.seed);
   message.set_temperature(sampling.temperature);
   message.set_top_p(sampling.top_p);
-  if (parameters.spells_special_tokens) message.set_spells_special_tokens(true);
-  if (parameters.reasoning_start != text::ReasoningStart::kNone)
-    message.set_reasoning_start(static_cast<uint32_t>(parameters.reasoning_start));
-  if (parameters.searches_leading_whitespace) message.set_searches_leading_whitespace(true);
   if (sampling.top_k != 0) message.set_top_k(sampling.top_k);
   if (sampling.min_p != 0) message.set_min_p(sampling.min_p);
   if (sampling.repetition_penalty != SamplingParameters::kOne)
@@ -30,8 +21,24 @@ std::string EncodeInferenceParameters(const InferenceParameters& parameters) {
     entry.set_token(token);
     entry.set_bias(bias);
   }
+}
+
+}  // namespace
+
+std::string EncodeInferenceParameters(const InferenceParameters& parameters) {
+  proto::InferenceParameters message;
+  message.set_max_token_count(parameters.max_token_count);
+  message.mutable_stop_token_ids()->Add(parameters.stop_token_ids.begin(),
+                                        parameters.stop_token_ids.end());
+  for (const std::string& text : parameters.stop_strings) message.add_stop_strings(text);
+  EncodeSampling(parameters.sampling, message);
+  if (parameters.spells_special_tokens) message.set_spells_special_tokens(true);
+  if (parameters.reasoning_start != text::ReasoningStart::kNone)
+    message.set_reasoning_start(static_cast<uint32_t>(parameters.reasoning_start));
+  if (parameters.searches_leading_whitespace) message.set_searches_leading_whitespace(true);
   if (parameters.top_logprob_count) message.set_top_logprob_count(*parameters.top_logprob_count);
-  if (!parameters.grammar.empty()) {
+  if (parameters.IsValidated()) message.set_answer_format(parameters.answer_format);
+  if (parameters.IsMasked()) {
     message.set_grammar(parameters.grammar);
     if (parameters.mask_version != 1) message.set_mask_version(parameters.mask_version);
   }
@@ -64,11 +71,12 @@ Result<InferenceParameters> DecodeInferenceParameters(std::string_view bytes) {
       .spells_special_tokens = message.spells_special_tokens(),
       .reasoning_start = static_cast<text::ReasoningStart>(message.reasoning_start()),
       .searches_leading_whitespace = message.searches_leading_whitespace(),
+      .answer_format = message.answer_format(),
       .grammar = message.grammar()};
   for (const auto& entry : message.logit_bias())
     parameters.sampling.logit_bias[entry.token()] = entry.bias();
   if (message.has_top_logprob_count()) parameters.top_logprob_count = message.top_logprob_count();
-  if (!parameters.grammar.empty()) parameters.mask_version = message.mask_version();
+  if (parameters.IsMasked()) parameters.mask_version = message.mask_version();
   return parameters;
 }
 

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "answer/stop_options.h"
 #include "base/status.h"
 #include "sampling/sampling_parameters.h"
 #include "text/reasoning_start.h"
@@ -16,10 +17,19 @@ namespace codedlm::sampling {
 // request log, peer stations, the engine and the reference all hold this one type.
 struct InferenceParameters {
   static constexpr uint32_t kMaxTopLogprobCount = 20;
-  // Of the rules by which this program applies a grammar. Release 0.2.0 has version 1, and
-  // 0.3.0 has version 2.
-  static constexpr uint32_t kMaskVersion = 3;
+  // Releases 0.2.0, 0.3.0 and 0.4.0 apply token masks of the versions 1, 2 and 3, and give a masked
+  // job only to a node that reports the job's version. This one stands for no masks.
+  static constexpr uint32_t kMaskVersion = 4;
 
+  // Whether version 0.4.0 or earlier accepted the request with a grammar. This program delivers
+  // such an answer, but cannot generate a token of it.
+  bool IsMasked() const { return !grammar.empty(); }
+  // Whether the answer is validated at its end. Version 0.4.0 cannot decode such parameters.
+  bool IsValidated() const { return !answer_format.empty(); }
+  answer::StopOptions GetStopOptions() const {
+    return {stop_token_ids, stop_strings, spells_special_tokens, reasoning_start,
+            searches_leading_whitespace};
+  }
   // The size of each token's TokenLogprobs.
   size_t GetLogprobCount() const { return top_logprob_count ? *top_logprob_count + 1 : 0; }
 
@@ -36,7 +46,8 @@ struct InferenceParameters {
   bool searches_leading_whitespace = false;
   // If set, each token has its log-probability and those of this many most probable tokens.
   std::optional<uint32_t> top_logprob_count;
-  std::string grammar;  // See token_matcher.h; empty if the answer is unconstrained.
+  std::string answer_format;             // A result of answer::EncodeAnswerFormat, or empty.
+  std::string grammar;                   // See IsMasked. It is opaque to this program.
   uint32_t mask_version = kMaskVersion;  // Differs only with a grammar.
 
   bool operator==(const InferenceParameters&) const = default;

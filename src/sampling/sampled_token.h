@@ -12,7 +12,7 @@ namespace codedlm::sampling {
 enum class FinishReason {
   kStop,    // A stop token or a stop string.
   kLength,  // max_token_count.
-  kError,   // The answer cannot satisfy its grammar, and is not a result.
+  kError,   // The answer failed its validation, and is not a result.
 };
 
 struct TokenLogprob {

@@ -37,21 +37,6 @@ int64_t ComputeLogOfWeightSum(uint64_t sum) {
   return static_cast<int64_t>((log2 * kLnOf2) >> (kFractionBits + 16));
 }
 
-void ApplyMask(std::span<const uint64_t> mask, std::span<int32_t> logits) {
-  for (size_t begin = 0; begin < logits.size(); begin += 64) {
-    const size_t end = std::min(begin + 64, logits.size());
-    const uint64_t word = mask[begin / 64];
-    if (word == 0) {
-      std::fill(logits.data() + begin, logits.data() + end, Sampler::kMaskedLogit);
-      continue;
-    }
-    for (uint64_t masked = ~word; masked != 0; masked &= masked - 1) {
-      const size_t token = begin + std::countr_zero(masked);
-      if (token < end) logits[token] = Sampler::kMaskedLogit;
-    }
-  }
-}
-
 // Returns the largest threshold for which the weights at or above it hold `top_p` of the total.
 // A search over the bits of the threshold vectorizes, and a sort would not.
 uint32_t FindNucleusThreshold(std::span<const uint32_t> weights, uint32_t top_p) {
@@ -70,11 +55,10 @@ uint32_t FindNucleusThreshold(std::span<const uint32_t> weights, uint32_t top_p)
 std::span<const int32_t> Sampler::AdjustLogits(std::span<const int32_t> logits,
                                                const SamplingParameters& sampling,
                                                std::span<const TokenId> tokens,
-                                               size_t prompt_token_count,
-                                               std::span<const uint64_t> mask) {
+                                               size_t prompt_token_count) {
   const bool has_penalty = sampling.repetition_penalty != kOne || sampling.frequency_penalty != 0 ||
                            sampling.presence_penalty != 0;
-  if (!has_penalty && sampling.logit_bias.empty() && mask.empty()) return logits;
+  if (!has_penalty && sampling.logit_bias.empty()) return logits;
   adjusted_logits_.resize(logits.size());
   std::ranges::copy(logits, adjusted_logits_.begin());
   for (const auto& [token, bias] : sampling.logit_bias) {
@@ -82,7 +66,6 @@ std::span<const int32_t> Sampler::AdjustLogits(std::span<const int32_t> logits,
       adjusted_logits_[token] = SaturateLogit(int64_t{logits[token]} + bias);
   }
   if (has_penalty) ApplyPenalties(sampling, tokens, prompt_token_count);
-  if (!mask.empty()) ApplyMask(mask, adjusted_logits_);
   return adjusted_logits_;
 }
 
@@ -161,7 +144,7 @@ TokenId Sampler::SampleToken(std::span<const int32_t> logits, const SamplingPara
   kernels::ComputeSamplingWeights(logits, sampling.temperature, weights_);
   if (sampling.top_k > 0 || sampling.min_p > 0) {
     const int32_t min_logit =
-        sampling.top_k > 0 ? FindRankedLogit(logits, sampling.top_k) : kMaskedLogit;
+        sampling.top_k > 0 ? FindRankedLogit(logits, sampling.top_k) : INT32_MIN;
     const uint32_t min_weight = sampling.min_p << (kWeightFractionBits - 16);
     for (size_t token = 0; token < logits.size(); ++token) {
       const bool is_kept = static_cast<int>(logits[token] >= min_logit) +

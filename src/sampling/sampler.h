@@ -10,19 +10,14 @@
 namespace codedlm::sampling {
 
 // The integer sampler of docs/reference/arithmetic.md. It holds only scratch memory: each result is
-// a function of the arguments. All logits are narrow values, except that kMaskedLogit may stand for
-// some.
+// a function of the arguments. All logits are narrow values.
 class Sampler {
  public:
-  // So far below any narrow value that its weight is 0 at every temperature.
-  static constexpr int32_t kMaskedLogit = -(1 << 30) - (1 << 24);
-
-  // Returns `logits` after the biases, the penalties and `mask`, valid until the next call of this
-  // method. `tokens` is the prompt and the answer so far. An empty `mask` allows every token.
+  // Returns `logits` after the biases and the penalties, valid until the next call of this
+  // method. `tokens` is the prompt and the answer so far.
   std::span<const int32_t> AdjustLogits(std::span<const int32_t> logits,
                                         const SamplingParameters& sampling,
-                                        std::span<const TokenId> tokens, size_t prompt_token_count,
-                                        std::span<const uint64_t> mask = {});
+                                        std::span<const TokenId> tokens, size_t prompt_token_count);
 
   // `position` is that of the token to be generated.
   TokenId SampleToken(std::span<const int32_t> logits, const SamplingParameters& sampling,

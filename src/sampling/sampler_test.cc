@@ -82,23 +82,6 @@ TEST(SamplerTest, OnlyTheRepetitionPenaltyCountsThePrompt) {
       ElementsAre(600, -600, 589, 579, 595));
 }
 
-TEST(SamplerTest, MaskedTokenIsNeverSampledEvenAtTheExtremes) {
-  Sampler sampler;
-  const std::vector<uint64_t> mask = {0b10};
-  for (const int32_t logit : {-(1 << 30), 1 << 30}) {
-    for (const uint32_t temperature : {0U, 1U, 2 * kOne}) {
-      const SamplingParameters sampling{
-          .temperature = temperature, .top_k = 2, .logit_bias = {{0, 100 * kOne}}};
-      const std::vector<int32_t> logits = {1 << 30, logit, 0};
-      for (uint32_t position = 0; position < 20; ++position) {
-        EXPECT_EQ(sampler.SampleToken(sampler.AdjustLogits(logits, sampling, {}, 0, mask), sampling,
-                                      position),
-                  1);
-      }
-    }
-  }
-}
-
 TEST(SamplerTest, LogprobsMatchFloatingPoint) {
   std::vector<int32_t> logits(50000);
   double sum = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "answer/answer_validator.h"
 #include "sampling/sampler.h"
 #include "sampling/stop_rule.h"
 
@@ -46,12 +47,20 @@ SampledToken TokenSampler::SampleToken(std::span<const int32_t> logits,
                                        std::span<const TokenId> tokens) const {
   Sampler& sampler = GetThreadSampler();
   const SamplingParameters& sampling = parameters_.sampling;
-  const TokenId token =
-      sampler.SampleToken(sampler.AdjustLogits(logits, sampling, tokens, prompt_token_count_, {}),
-                          sampling, tokens.size());
-  SampledToken sampled{
-      token, FindFinishReason(codec_, parameters_, tokens.subspan(prompt_token_count_), token)};
-  if (!parameters_.grammar.empty()) {
+  const TokenId token = sampler.SampleToken(
+      sampler.AdjustLogits(logits, sampling, tokens, prompt_token_count_), sampling, tokens.size());
+  const std::span answer = tokens.subspan(prompt_token_count_);
+  SampledToken sampled{token, FindFinishReason(codec_, parameters_, answer, token)};
+  if (sampled.finish_reason && parameters_.IsValidated()) {
+    std::vector<TokenId> whole_answer(answer.begin(), answer.end());
+    whole_answer.push_back(token);
+    sampled.error =
+        answer::ValidateAnswer(codec_, parameters_.GetStopOptions(), parameters_.answer_format,
+                               whole_answer, sampled.finish_reason == FinishReason::kLength)
+            .GetMessage();
+    if (!sampled.error.empty()) sampled.finish_reason = FinishReason::kError;
+  }
+  if (parameters_.IsMasked()) {
     // The request log and the peer protocol end an answer only together with a token.
     sampled = {.token = codec_.GetEndTokens().empty() ? 0 : codec_.GetEndTokens().front(),
                .finish_reason = FinishReason::kError,
@@ -68,7 +77,8 @@ SampledToken TokenSampler::SampleToken(std::span<const int32_t> logits,
 Status CheckInferenceParameters(const text::TextCodec& codec,
                                 const InferenceParameters& parameters) {
   const bool is_valid =
-      parameters.max_token_count >= 1 && parameters.max_token_count < codec.GetContextLength() &&
+      !parameters.IsMasked() && parameters.max_token_count >= 1 &&
+      parameters.max_token_count < codec.GetContextLength() &&
       parameters.stop_token_ids.size() + parameters.stop_strings.size() <= kMaxStopCount &&
       std::ranges::all_of(parameters.stop_strings,
                           [](const std::string& stop) {

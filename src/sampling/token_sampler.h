@@ -18,7 +18,7 @@ class TokenSampler {
   TokenSampler(text::TextCodec codec, InferenceParameters parameters, uint32_t prompt_token_count);
 
   // `tokens` is the prompt and the unfinished answer, and `logits` follow its last token. An answer
-  // that breaks its grammar or a limit of the matcher ends with FinishReason::kError.
+  // that is not valid for its answer_format ends with FinishReason::kError.
   SampledToken SampleToken(std::span<const int32_t> logits, std::span<const TokenId> tokens) const;
 
   // Returns whether the sampler's copies of the constructor's arguments equal these.
@@ -32,7 +32,8 @@ class TokenSampler {
   uint32_t prompt_token_count_;
 };
 
-// Checks parameters from an untrusted source against the limits of the sampler.
+// Checks parameters from an untrusted source against the limits of the sampler. Compiling a schema
+// is slow, so an unusable answer_format passes, and makes the answer invalid.
 Status CheckInferenceParameters(const text::TextCodec& codec,
                                 const InferenceParameters& parameters);
 

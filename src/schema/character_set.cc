@@ -69,17 +69,6 @@ void CharacterSet::AssignFrom(char32_t first, bool is_member) {
   if (is_member != (boundaries_.size() % 2 == 1)) boundaries_.push_back(first);
 }
 
-CharacterSet CharacterSet::GetSlice(char32_t first, char32_t size) const {
-  CharacterSet slice;
-  slice.AssignFrom(0, Contains(first));
-  for (auto boundary = std::ranges::upper_bound(boundaries_, first);
-       boundary != boundaries_.end() && *boundary < first + size; ++boundary) {
-    slice.boundaries_.push_back(*boundary - first);
-  }
-  slice.AssignFrom(size, false);
-  return slice;
-}
-
 CharacterSet CharacterSet::operator~() const {
   CharacterSet complement = *this;
   std::vector<char32_t>& boundaries = complement.boundaries_;

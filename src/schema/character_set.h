@@ -27,8 +27,6 @@ class CharacterSet {
   const std::vector<char32_t>& GetBoundaries() const { return boundaries_; }
   // Sets the membership of `first` and all later characters. Calls come in ascending order.
   void AssignFrom(char32_t first, bool is_member);
-  // Returns the members from `first` to `first + size - 1`, each less `first`.
-  CharacterSet GetSlice(char32_t first, char32_t size) const;
 
   CharacterSet operator~() const;
   CharacterSet operator|(const CharacterSet& other) const;

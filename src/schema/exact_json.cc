@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cctype>
 #include <deque>
-#include <map>
 #include <vector>
 
 namespace codedlm::schema {
@@ -42,11 +41,11 @@ std::deque<std::string_view> ExtractNumbers(std::string_view text, std::string& 
 class ExactJsonBuilder final : public nlohmann::json_sax<ExactJson> {
  public:
   ExactJsonBuilder(ExactJson& root, std::deque<std::string_view> numbers, size_t max_depth,
-                   RepeatedNames* repeated_names)
+                   MemberInfo* members)
       : numbers_(std::move(numbers)),
         next_member_(&root),
         max_depth_(max_depth),
-        repeated_names_(repeated_names) {}
+        members_(members) {}
 
   bool null() override { return AddValue(nullptr); }
   bool boolean(bool value) override { return AddValue(value); }
@@ -59,18 +58,15 @@ class ExactJsonBuilder final : public nlohmann::json_sax<ExactJson> {
   bool start_array(size_t /*size*/) override { return AddValue(ExactJson::array()); }
   bool end_object() override { return end_array(); }
   bool end_array() override {
-    repetition_counts_.erase(open_values_.back());
     open_values_.pop_back();
     return true;
   }
   bool key(std::string& name) override {
     const bool is_repeated = open_values_.back()->contains(name);
     next_member_ = &(*open_values_.back())[name];
-    if (!is_repeated || repeated_names_ == nullptr) return true;
-    if (++repetition_counts_[open_values_.back()][name] > repeated_names_->selected_index) {
-      next_member_ = &skipped_values_.emplace_back();
-      repeated_names_->has_later_value = true;
-    }
+    if (members_ == nullptr) return true;
+    members_->indexes[next_member_] = member_count_++;
+    if (is_repeated && !members_->repeated_name) members_->repeated_name = name;
     return true;
   }
   bool parse_error(size_t /*offset*/, const std::string& /*token*/,
@@ -98,9 +94,8 @@ class ExactJsonBuilder final : public nlohmann::json_sax<ExactJson> {
   std::vector<ExactJson*> open_values_;
   ExactJson* next_member_;
   size_t max_depth_;
-  RepeatedNames* repeated_names_;
-  std::map<const ExactJson*, std::map<std::string, size_t>> repetition_counts_;  // By open object.
-  std::deque<ExactJson> skipped_values_;
+  MemberInfo* members_;
+  size_t member_count_ = 0;
 };
 
 void AppendValueText(const ExactJson& value, bool is_canonical, std::string& text) {
@@ -157,12 +152,12 @@ size_t FindValueSize(std::string_view text) {
 }
 
 std::optional<ExactJson> ParseExactJson(std::string_view text, size_t max_depth,
-                                        RepeatedNames* repeated_names) {
+                                        MemberInfo* members) {
   // The parser would take a NUL byte for the end of `text`.
   if (text.find('\0') != std::string_view::npos) return std::nullopt;
   std::optional<ExactJson> root(std::in_place);
   std::string parsed_text(text);
-  ExactJsonBuilder builder(*root, ExtractNumbers(text, parsed_text), max_depth, repeated_names);
+  ExactJsonBuilder builder(*root, ExtractNumbers(text, parsed_text), max_depth, members);
   if (!ExactJson::sax_parse(parsed_text, &builder)) root.reset();
   return root;
 }

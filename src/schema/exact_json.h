@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 
 namespace codedlm::schema {
 
@@ -18,16 +19,22 @@ inline constexpr int kMaxAnswerDepth = 256;
 // Returns the size of the JSON value that starts `text`, or npos if it might continue after `text`.
 size_t FindValueSize(std::string_view text);
 
-// Selects among the values of a name that an object repeats.
-struct RepeatedNames {
-  size_t selected_index = 0;     // A name with fewer values gets its last one.
-  bool has_later_value = false;  // Set by the parser if a name has a value after `selected_index`.
+// What a parsed value does not keep of its objects' members.
+struct MemberInfo {
+  // Returns the position in the text of the member whose value is `value`, or 0 if it is unknown.
+  size_t GetIndex(const ExactJson& value) const {
+    const auto entry = indexes.find(&value);
+    return entry == indexes.end() ? 0 : entry->second;
+  }
+
+  std::unordered_map<const ExactJson*, size_t> indexes;  // Moving the root keeps these addresses.
+  std::optional<std::string> repeated_name;              // The first that an object has twice.
 };
 
-// Returns nullopt unless `text` is JSON of at most `max_depth` levels. Without `repeated_names`,
-// the last value of a repeated name counts.
+// Returns nullopt unless `text` is JSON of at most `max_depth` levels. The last value of a repeated
+// name counts.
 std::optional<ExactJson> ParseExactJson(std::string_view text, size_t max_depth,
-                                        RepeatedNames* repeated_names = nullptr);
+                                        MemberInfo* members = nullptr);
 
 inline bool IsNumber(const ExactJson& value) { return value.is_binary(); }
 std::string_view GetNumberText(const ExactJson& number);

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxPatternSize = 4096;
 constexpr size_t kMaxPatternNodeCount = 16384;
 constexpr int kMaxGroupDepth = 32;
+constexpr uint32_t kUnlimitedCount = UINT32_MAX;
 
 // Returns the characters of \d, \w or \s.
 CharacterSet GetClassCharacters(char letter) {

@@ -3,8 +3,9 @@
 #include <string_view>
 #include <vector>
 
+#include "base/status.h"
 #include "schema/character_set.h"
-#include "schema/network.h"
+#include "schema/step_budget.h"
 
 namespace codedlm::schema {
 

@@ -136,6 +136,7 @@ class SchemaChecker {
          pending_schemas_.pop_front()) {
       CODEDLM_RETURN_IF_ERROR(CheckKeywords(*pending_schemas_.front(), 0));
     }
+    if (budget_.IsExceeded()) return StepBudget::MakeLimitError();
     return std::move(document_);
   }
 

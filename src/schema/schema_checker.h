@@ -7,7 +7,7 @@ namespace codedlm::schema {
 
 // Checks the keywords of `root` and of the subschemas that it uses, resolves their references and
 // compiles their patterns. An error names the keyword and its location. `root` must outlive the
-// document, which is unusable if `budget` is exceeded afterwards.
+// document.
 Result<SchemaDocument> CreateSchemaDocument(const Schema& root, StepBudget& budget);
 
 }  // namespace codedlm::schema

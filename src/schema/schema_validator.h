@@ -21,8 +21,6 @@ class SchemaValidator {
       : document_(document), budget_(budget) {}
 
   bool IsValid(const Schema& schema, const ExactJson& value);
-  // Ignores the keywords of `schema` that apply other schemas to `value` itself.
-  bool MeetsOwnKeywords(const Schema& schema, const ExactJson& value);
   // Returns the cause of the last result of false.
   const Violation& GetViolation() const { return violation_; }
 
@@ -33,6 +31,8 @@ class SchemaValidator {
                         std::string_view min_keyword, std::string_view max_keyword);
   std::string FormatValue(const ExactJson& value);
 
+  // Ignores the keywords of `schema` that apply other schemas to `value` itself.
+  bool MeetsOwnKeywords(const Schema& schema, const ExactJson& value);
   bool MeetsEnum(const Schema& schema, const ExactJson& value);
   bool MeetsNumberKeywords(const Schema& schema, const ExactJson& value);
   bool MeetsStringKeywords(const Schema& schema, const ExactJson& value);

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 
+#include "base/status.h"
+
 namespace codedlm::schema {
 
 // The steps that one search or insertion in a map counts as.
@@ -11,19 +13,21 @@ inline constexpr size_t kStepsPerLookup = 10;
 // stands for 5 to 10 ns, and for at most about 4 bytes that stay allocated.
 class StepBudget {
  public:
-  explicit StepBudget(size_t max_step_count) : max_step_count_(max_step_count) {}
+  static constexpr size_t kMaxStepCount = 20'000'000;
 
   // Returns false once the steps exceed the limit.
   bool ChargeSteps(size_t step_count) {
     step_count_ += step_count;
     return !IsExceeded();
   }
-  bool IsExceeded() const { return step_count_ > max_step_count_; }
-  size_t GetStepCount() const { return step_count_; }
-  size_t CountRemainingSteps() const { return IsExceeded() ? 0 : max_step_count_ - step_count_; }
+  bool IsExceeded() const { return step_count_ > kMaxStepCount; }
+  size_t CountRemainingSteps() const { return IsExceeded() ? 0 : kMaxStepCount - step_count_; }
+  static Status MakeLimitError() {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the schema is too complex: it needs more than {} steps", kMaxStepCount);
+  }
 
  private:
-  size_t max_step_count_;
   size_t step_count_ = 0;
 };
 

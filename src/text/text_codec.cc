@@ -5,7 +5,6 @@
 #include <cctype>
 
 #include "base/parameter_error.h"
-#include "schema/token_vocabulary.h"
 #include "text/bpe_tokenizer.h"
 #include "text/byte_tokenizer.h"
 #include "text/text_bundle.h"
@@ -82,7 +81,7 @@ Status TextCodec::LoadBundle(ByteView bytes) {
                            CreateBpeTokenizer(bundle.tokenizer, vocabulary_size_, is_turn_marker));
   leading_tokens_ = bundle.leading_tokens;
   end_tokens_ = bundle.end_tokens;
-  // The model cannot generate an id without an embedding, and a token mask has no bit for it.
+  // The model cannot generate an id without an embedding.
   std::erase_if(end_tokens_, [&](TokenId token) { return token >= vocabulary_size_; });
   std::map<TokenId, std::string> special_tokens = tokenizer_->ListSpecialTokens();
   for (const TokenId token : end_tokens_) {
@@ -116,33 +115,13 @@ void TextCodec::LoadTextMarkers() {
   }
 }
 
-std::shared_ptr<const schema::TokenVocabulary> TextCodec::GetTokenVocabulary(
-    size_t copy_index) const {
-  const std::lock_guard lock(lazy_vocabulary_->mutex);
-  std::shared_ptr<const schema::TokenVocabulary>& vocabulary =
-      lazy_vocabulary_->copies.at(copy_index);
-  if (vocabulary == nullptr) {
-    vocabulary = std::make_shared<schema::TokenVocabulary>(
-        vocabulary_size_, [this](TokenId token) { return GetTokenBytes(token); }, end_tokens_);
-  }
-  return vocabulary;
-}
-
-void TextCodec::DiscardTokenVocabularies() const {
-  const std::lock_guard lock(lazy_vocabulary_->mutex);
-  lazy_vocabulary_->copies = {};
-}
-
 std::string_view TextCodec::GetTokenSpelling(TokenId token) const {
   const auto special = special_tokens_->find(token);
   return special == special_tokens_->end() ? GetTokenBytes(token) : special->second;
 }
 
-std::optional<TokenId> TextCodec::FindSpecialToken(std::string_view name) const {
-  for (const auto& [token, token_name] : *special_tokens_) {
-    if (token_name == name) return token;
-  }
-  return std::nullopt;
+Result<std::vector<TokenId>> TextCodec::EncodeAnswerStart(std::string text) const {
+  return EncodeText(MarkedText::FromMarkup(std::move(text)), {});
 }
 
 Result<std::vector<TokenId>> TextCodec::EncodePrompt(std::string text) const {

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <array>
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,10 +14,6 @@
 #include "base/token_id.h"
 #include "text/chat_format.h"
 #include "text/tokenizer.h"
-
-namespace codedlm::schema {
-class TokenVocabulary;
-}  // namespace codedlm::schema
 
 namespace codedlm::text {
 
@@ -42,13 +36,15 @@ class TextCodec {
   std::string_view GetTokenSpelling(TokenId token) const;
   // The names of the special tokens, by id.
   const std::map<TokenId, std::string>& GetSpecialTokens() const { return *special_tokens_; }
-  std::optional<TokenId> FindSpecialToken(std::string_view name) const;
   bool AddsLeadingSpace() const { return tokenizer_->AddsLeadingSpace(); }
 
   // Encodes a completion prompt: the model's leading tokens, unless `text` starts with them, then
   // `text`. The caller writes the whole prompt, so names of special tokens in it become those
   // tokens.
   Result<std::vector<TokenId>> EncodePrompt(std::string text) const;
+  // Encodes `text` as the start of an answer, which follows a prompt's tokens. Names of special
+  // tokens in it become those tokens.
+  Result<std::vector<TokenId>> EncodeAnswerStart(std::string text) const;
   // Encodes `messages` as the model's chat template writes them. Message content stays text, and
   // with `checks_separators` is refused if it has a separator of turns that is only text too.
   Result<std::vector<TokenId>> EncodeChat(std::span<const ChatMessage> messages,
@@ -63,18 +59,8 @@ class TextCodec {
 
   // The request parameters that the model's generation_config.json recommends, or null.
   const Json& GetSamplingDefaults() const { return sampling_defaults_; }
-  // Returns one of two equal indexes that share no memory. The first call among all copies of the
-  // codec builds it, in about 0.1 s for 150,000 tokens.
-  std::shared_ptr<const schema::TokenVocabulary> GetTokenVocabulary(size_t copy_index = 0) const;
-  // Makes the next calls build the indexes again.
-  void DiscardTokenVocabularies() const;
 
  private:
-  struct LazyVocabulary {
-    std::mutex mutex;
-    std::array<std::shared_ptr<const schema::TokenVocabulary>, 2> copies;
-  };
-
   TextCodec(uint32_t vocabulary_size, uint32_t context_length)
       : vocabulary_size_(vocabulary_size), context_length_(context_length) {}
   Status LoadBundle(ByteView bytes);
@@ -93,7 +79,6 @@ class TextCodec {
   // The separators of turns that have no token which only the template can write.
   std::vector<std::string> text_markers_;
   Json sampling_defaults_;
-  std::shared_ptr<LazyVocabulary> lazy_vocabulary_ = std::make_shared<LazyVocabulary>();
 };
 
 // Packs the tokenizer, end tokens and chat template of a Hugging Face model directory into one

@@ -1,4 +1,4 @@
-"""Tools, schemas, penalties and log-probabilities, as clients of a real station see them."""
+"""Schemas, penalties and log-probabilities, as clients of a real station see them."""
 
 import gzip
 import json
@@ -14,17 +14,6 @@ from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 
 QUESTION = [{"role": "user", "content": "Rain?"}]
-SCHEMA = {
-    "type": "object",
-    "properties": {"field": {"enum": ["north", "south"]}, "daily": {"type": "boolean"}},
-    "required": ["field", "daily"],
-    "additionalProperties": False,
-}
-TOOLS = [{"type": "function", "function": {"name": "read_gauge", "parameters": SCHEMA}}]
-# Random weights would end a listed string early or continue it, which makes an answer invalid.
-CONTROL_CHARACTER_BIAS = {1: 100}
-# A UTF-8 lead byte needs one lookahead pass, whose second lead byte shows that it is not text.
-LEAD_BYTE_BIAS = {0xC4: 100}
 PENALTIES = {"top_k": 30, "min_p": 0.01, "repetition_penalty": 1.3, "frequency_penalty": 0.2}
 
 
@@ -42,54 +31,6 @@ def client(replica):
 def run_reference(model, body):
     command = (get_binary_path(), "reference", "--model", model)
     return json.loads(run_command(*command, input_text=json.dumps(body)))
-
-
-def test_streamed_tool_call_equals_the_whole_one_and_its_result_is_accepted(client):
-    request = {"model": "any", "messages": QUESTION, "tools": TOOLS, "seed": 1}
-    named_request = request | {
-        "tool_choice": {"type": "function", "function": {"name": "read_gauge"}},
-        "logit_bias": CONTROL_CHARACTER_BIAS,
-    }
-    [choice] = client.chat.completions.create(**named_request).choices
-    [call] = choice.message.tool_calls
-    assert (choice.finish_reason, choice.message.content) == ("tool_calls", None)
-    assert list(json.loads(call.function.arguments)) == ["field", "daily"]
-
-    with client.chat.completions.stream(**named_request) as stream:
-        [streamed] = stream.get_final_completion().choices
-    assert streamed.finish_reason == "tool_calls"
-    assert [entry.function.arguments for entry in streamed.message.tool_calls] == [
-        call.function.arguments
-    ]
-
-    result = {"role": "tool", "tool_call_id": call.id, "content": "12 mm"}
-    request["messages"] = [*QUESTION, choice.message, result]
-    [reply] = client.chat.completions.create(**request, max_tokens=5).choices
-    assert reply.message.content != "" and reply.message.tool_calls is None
-
-
-def test_whole_streamed_and_resumed_answers_pass_on_what_the_model_wrote(replica):
-    arguments = '{"serial":89014103211118510721, "dose": 2.50e-4}'
-    content = 'Größe: <tool_call>{"name": "read_gauge", "field": "north"}</tool_call>'
-    text = f'{content}\n<tool_call>{{"name": "read_gauge", "args": {arguments}}}</tool_call>'
-    body = {"messages": QUESTION, "tools": TOOLS, "logprobs": True, "seed": 1}
-    body["token_grammar"] = json.dumps({"text": text})
-    whole = call_api(replica, "POST", "/v1/chat/completions", body).body
-    [choice] = whole["choices"]
-    assert (choice["message"]["content"], choice["finish_reason"]) == (content, "tool_calls")
-    assert [call["function"]["arguments"] for call in choice["message"]["tool_calls"]] == [
-        arguments
-    ]
-    entries = choice["logprobs"]["content"]
-    assert b"".join(bytes(entry["bytes"]) for entry in entries) == content.encode()
-
-    chunks = resume_stream(replica, whole["id"], 0).choices
-    assert "".join(chunk["delta"]["content"] for chunk in chunks) == content
-    assert [entry for chunk in chunks for entry in chunk["logprobs"]["content"]] == entries
-    calls = [call for chunk in chunks for call in chunk["delta"].get("tool_calls", [])]
-    assert calls == [choice["message"]["tool_calls"][0] | {"index": 0}]
-    for offset in range(1, len(chunks), 9):
-        assert resume_stream(replica, whole["id"], offset).choices == chunks[offset:]
 
 
 def test_chat_logprobs_spell_the_answer_and_rank_the_greedy_token_first(client):
@@ -119,17 +60,18 @@ def test_untidy_base_urls_reach_the_route(replica):
         assert call_api(replica, "GET", path).body["object"] == "list"
 
 
-def test_constrained_and_penalized_answers_survive_a_kill_and_replay(launch_station, tiny_model):
+def test_validated_and_penalized_answers_survive_a_kill_and_replay(launch_station, tiny_model):
     station = launch_station("--coordinator-option", 'request_defaults={"presence_penalty": 0.5}')
-    schema = {"type": "array", "items": SCHEMA, "minItems": 20, "maxItems": 20}
     base = make_request(max_tokens=900, logprobs=2, stream=True, **PENALTIES)
-    response_format = {"type": "json_schema", "json_schema": {"schema": schema}}
-    bodies = [
-        base,
-        base
-        | {"response_format": response_format, "ignore_eos": False, "max_tokens": 4000}
-        | {"logit_bias": LEAD_BYTE_BIAS},
-    ]
+    # The penalty puts the digit below the end token after about 900 repetitions.
+    number_members = {
+        "response_format": {"type": "json_schema", "json_schema": {"schema": {"type": "integer"}}},
+        "logit_bias": {ord("7"): 100, 256: 50},
+        "frequency_penalty": 0.03,
+        "ignore_eos": False,
+        "max_tokens": 4000,
+    }
+    bodies = [base, base | number_members]
     for body in bodies:
         with station.replicas[0].send_request("POST", "/v1/completions", body) as response:
             events = (event for event in read_server_events(response) if event.data is not None)
@@ -153,4 +95,4 @@ def test_constrained_and_penalized_answers_survive_a_kill_and_replay(launch_stat
         assert record["model_digest"] == survivor.fetch_json("/v1/models")["data"][0]["digest"]
         station.start_node(owner)
         wait_until(partial(station.has_joined, owner), "the restarted coordinator")
-    assert len(json.loads(stream.text)) == 20
+    assert stream.text.isdigit() and stream.choices[-1]["finish_reason"] == "stop"

@@ -1,10 +1,11 @@
 """Browser steps that the tests of all pages share."""
 
-import json
 import re
 import string
 
 from playwright.sync_api import expect
+
+from page_model import PAGE_MODEL, PAGE_SCRIPTS
 
 LETTER_BIASES = {ord(letter): 100 for letter in string.ascii_lowercase}
 
@@ -32,9 +33,13 @@ def fix_answer_length(page, token_count):
     override_parameters(page, max_tokens=token_count, logit_bias=LETTER_BIASES)
 
 
+def make_answer_bias(text):
+    """Returns the `logit_bias` with which `page_model` writes `text` and stops."""
+    return PAGE_MODEL.make_bias(PAGE_SCRIPTS[text])
+
+
 def fix_answer_text(page, text):
-    """Makes the model write `text` and stop."""
-    override_parameters(page, token_grammar=json.dumps({"text": text}))
+    override_parameters(page, logit_bias=make_answer_bias(text))
 
 
 def fill_storage(page):

@@ -36,8 +36,8 @@ def signal_devices(station, signal_number):
     station.signal_nodes(station.devices, signal_number, with_store_members=False)
 
 
-def test_sign_in_rejects_a_wrong_key_and_sign_out_forgets_the_chat(page, shared_station):
-    replica = shared_station.replicas[0]
+def test_sign_in_rejects_a_wrong_key_and_sign_out_forgets_the_chat(page, page_station):
+    replica = page_station.replicas[0]
     fix_answer_length(page, 5)
     page.goto(replica.url)
     page.get_by_label("API key").fill("wrong")
@@ -56,8 +56,8 @@ def test_sign_in_rejects_a_wrong_key_and_sign_out_forgets_the_chat(page, shared_
     assert page.evaluate("localStorage.length") == 0
 
 
-def test_link_with_another_key_deletes_chats_only_on_request(page, shared_station):
-    replica = shared_station.replicas[0]
+def test_link_with_another_key_deletes_chats_only_on_request(page, page_station):
+    replica = page_station.replicas[0]
 
     def open_link(user):
         key = replica.fetch_json("/v1/keys", "POST", {"user": user})["key"]
@@ -94,8 +94,10 @@ def test_link_with_another_key_deletes_chats_only_on_request(page, shared_statio
 
 
 @pytest.mark.parametrize("failure_signal", [signal.SIGKILL, signal.SIGSTOP])
-def test_address_keeps_working_while_its_coordinator_is_down(page, launch_station, failure_signal):
-    station = launch_station("--no-restart")
+def test_address_keeps_working_while_its_coordinator_is_down(
+    page, launch_station, page_model, failure_signal
+):
+    station = launch_station("--no-restart", model=page_model)
     open_page(page, station.replicas[0])
     fix_answer_text(page, "In April")
     complete_turn(page, "Barley?")
@@ -114,8 +116,8 @@ def test_address_keeps_working_while_its_coordinator_is_down(page, launch_statio
     station.kill_nodes(station.coordinators[:1])
 
 
-def test_follow_up_sends_the_history_without_a_stopped_turn(page, shared_station):
-    replica = shared_station.replicas[1]
+def test_follow_up_sends_the_history_without_a_stopped_turn(page, page_station):
+    replica = page_station.replicas[1]
     open_page(page, replica)
     assert "key" not in page.url
     fix_answer_length(page, 10)
@@ -136,14 +138,14 @@ def test_follow_up_sends_the_history_without_a_stopped_turn(page, shared_station
     expect(page.locator(".turn")).to_have_count(0)
 
 
-def test_markup_in_a_question_an_answer_and_an_error_stays_text(page, shared_station):
+def test_markup_in_a_question_an_answer_and_an_error_stays_text(page, page_station):
     # Random weights do not write markup, so the test supplies the stream.
     events = (
         f'id: 1\ndata: {{"choices": [{{"delta": {{"content": "{MARKUP}"}}}}]}}\n\n'
         f'id: 1\nevent: error\ndata: {{"error": {{"message": "{MARKUP}"}}}}\n\n'
     )
     page.route("**/v1/chat/completions", lambda route: route.fulfill(body=events))
-    open_page(page, shared_station.replicas[0])
+    open_page(page, page_station.replicas[0])
     ask_question(page, MARKUP + "x" * 200)
     expect(page.locator(".answer .badge")).to_have_text("Incomplete: " + MARKUP)
     page.reload()
@@ -188,8 +190,8 @@ def test_answer_leaves_a_demoted_coordinator_and_the_station_page_names_it(page,
         )
 
 
-def test_page_follows_the_answer_after_a_long_paste_until_the_user_scrolls_up(page, shared_station):
-    open_page(page, shared_station.replicas[0])
+def test_page_follows_the_answer_after_a_long_paste_until_the_user_scrolls_up(page, page_station):
+    open_page(page, page_station.replicas[0])
     badge = page.locator(".answer .badge").last
     ask_question(page, "Too long for the context.\n" * 400)
     wait_for_outcome(page, "maximum context length")
@@ -217,9 +219,9 @@ def test_page_follows_the_answer_after_a_long_paste_until_the_user_scrolls_up(pa
     assert_no_horizontal_overflow(page)
 
 
-def test_answer_is_continued_copied_and_retried(page, shared_station):
+def test_answer_is_continued_copied_and_retried(page, page_station):
     page.context.grant_permissions(["clipboard-read", "clipboard-write"])
-    open_page(page, shared_station.replicas[0])
+    open_page(page, page_station.replicas[0])
     fix_answer_length(page, 20)
     complete_turn(page, "Hello")
     answer = page.locator(".answer-text")
@@ -243,7 +245,7 @@ def test_answer_is_continued_copied_and_retried(page, shared_station):
     expect(answer).to_have_text("Another answer")
 
 
-def test_reasoning_is_shown_apart_and_is_left_out_of_later_prompts(page, shared_station):
+def test_reasoning_is_shown_apart_and_is_left_out_of_later_prompts(page, page_station):
     # The preset's chat template has no reasoning, so the test supplies the stream.
     choices = [
         {"delta": {"content": "", "reasoning_content": MARKUP}},
@@ -254,7 +256,7 @@ def test_reasoning_is_shown_apart_and_is_left_out_of_later_prompts(page, shared_
         for count, choice in enumerate(choices, 1)
     )
     page.route("**/v1/chat/completions", lambda route: route.fulfill(body=events))
-    open_page(page, shared_station.replicas[0])
+    open_page(page, page_station.replicas[0])
     complete_turn(page, "first")
     expect(page.locator(".answer-text")).to_have_text("27.75")
     page.get_by_text("Reasoning").click()

@@ -11,6 +11,7 @@ from page_support import (
     fill_storage,
     fix_answer_length,
     fix_answer_text,
+    make_answer_bias,
     open_page,
     wait_for_outcome,
     wait_for_text,
@@ -24,9 +25,9 @@ pytestmark = pytest.mark.xdist_group("conversations")
 
 
 @pytest.fixture
-def replica(page, shared_station):
-    open_page(page, shared_station.replicas[0])
-    return shared_station.replicas[0]
+def replica(page, page_station):
+    open_page(page, page_station.replicas[0])
+    return page_station.replicas[0]
 
 
 def export_turns(page):
@@ -88,14 +89,14 @@ def test_two_tabs_keep_each_others_turns(page, replica):
     expect(page.locator(".answer-text")).to_have_text(["one", "two", "three"])
 
 
-def test_export_identifies_each_request_and_the_reference_replays_it(page, replica, tiny_model):
+def test_export_identifies_each_request_and_the_reference_replays_it(page, replica, page_model):
     fix_answer_length(page, 20)
     complete_turn(page, "Hello")
     click_button(page, "Continue")
     wait_for_outcome(page, "40 tokens")
     [turn] = export_turns(page)
     requests = turn["requests"]
-    replays = compute_reference_answers(tiny_model, [request["request"] for request in requests])
+    replays = compute_reference_answers(page_model, [request["request"] for request in requests])
     assert replays == [request["token_ids"] for request in requests]
     assert bytes(replays[0] + replays[1]).decode() == turn["answer"]
 
@@ -115,7 +116,7 @@ def test_export_identifies_each_request_and_the_reference_replays_it(page, repli
 def test_conversation_in_the_first_storage_format_is_migrated_and_resumed(page, replica):
     body = {
         "messages": [{"role": "user", "content": "Depth?"}],
-        "token_grammar": '{"text": "3 cm"}',
+        "logit_bias": make_answer_bias("3 cm"),
     }
     completion = replica.fetch_json("/v1/chat/completions", "POST", body)
     names = ["question", "answer", "idempotencyKey", "requestId", "tokenCount", "outcome"]

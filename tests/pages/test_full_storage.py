@@ -12,9 +12,9 @@ pytestmark = pytest.mark.xdist_group("full_storage")
 
 
 @pytest.fixture
-def replica(page, shared_station):
+def replica(page, page_station):
     """Signs in with a key that is shorter than the administrator's, and fills the storage."""
-    replica = shared_station.replicas[0]
+    replica = page_station.replicas[0]
     key = replica.fetch_json("/v1/keys", "POST", {"user": uuid.uuid4().hex})["key"]
     assert len(key) < len(replica.api_key)
     open_page(page, ApiClient(replica.url, key))

@@ -8,6 +8,7 @@ from page_support import (
     click_button,
     complete_turn,
     fix_answer_text,
+    make_answer_bias,
     open_page,
     override_parameters,
     wait_for_outcome,
@@ -22,9 +23,9 @@ RESPONSE_HEADERS = {"X-Request-Id": "r", "Access-Control-Expose-Headers": "*"}
 
 
 @pytest.fixture
-def replica(page, shared_station):
-    open_page(page, shared_station.replicas[0])
-    return shared_station.replicas[0]
+def replica(page, page_station):
+    open_page(page, page_station.replicas[0])
+    return page_station.replicas[0]
 
 
 def format_event(token_count, content, finish_reason=None):
@@ -33,15 +34,15 @@ def format_event(token_count, content, finish_reason=None):
 
 
 def test_continuation_writes_a_cut_character_again(page, replica):
-    override_parameters(page, token_grammar=json.dumps({"text": "a小麦"}), max_tokens=5)
+    override_parameters(page, logit_bias=make_answer_bias("A小麦"), max_tokens=5)
     complete_turn(page, "Wheat?")
-    expect(page.locator(".answer-text")).to_have_text("a小\ufffd")
+    expect(page.locator(".answer-text")).to_have_text("A小\ufffd")
     fix_answer_text(page, "麦")
     with page.expect_request("**/v1/chat/completions") as submission:
         click_button(page, "Continue")
-    assert submission.value.post_data_json["messages"][-1]["content"] == "a小"
+    assert submission.value.post_data_json["messages"][-1]["content"] == "A小"
     wait_for_outcome(page, "9 tokens")
-    expect(page.locator(".answer-text")).to_have_text("a小麦")
+    expect(page.locator(".answer-text")).to_have_text("A小麦")
 
 
 @pytest.mark.parametrize("finish_reason", ["stop", None])

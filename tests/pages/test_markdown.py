@@ -7,6 +7,8 @@ import pytest
 from page_support import assert_no_horizontal_overflow, complete_turn, fix_answer_text, open_page
 from playwright.sync_api import expect
 
+from page_model import TABLE_ANSWER
+
 pytestmark = pytest.mark.xdist_group("markdown")
 
 LINK = '<a href="https://a.example/b" target="_blank" rel="noreferrer">https://a.example/b</a>'
@@ -77,8 +79,8 @@ def render_texts(page, texts):
 
 
 @pytest.fixture(autouse=True)
-def open_chat_page(page, shared_station):
-    open_page(page, shared_station.replicas[0])
+def open_chat_page(page, page_station):
+    open_page(page, page_station.replicas[0])
 
 
 def test_constructs_become_elements_and_quantities_and_html_stay_text(page):
@@ -115,8 +117,7 @@ def test_random_markup_loses_no_digit_and_streams_to_the_same_elements(page):
 
 
 def test_streamed_table_and_code_fit_a_phone(page):
-    row = "|" + "Application|" * 6
-    fix_answer_text(page, f"## Plan\n{row}\n|{'-|' * 6}\n{row}\n```\n{'x' * 90}\n```")
+    fix_answer_text(page, TABLE_ANSWER)
     complete_turn(page, "**Plan?**")
     expect(page.locator(".question")).to_have_text("**Plan?**")
     expect(page.get_by_role("heading", name="Plan")).to_be_visible()

@@ -9,8 +9,8 @@ from promise_check.record import Json
 
 PREFIX_COUNT = 4
 FOLLOW_UP_PROBABILITY = 0.25
-# A request has each of these with this probability. The penalties and the mask depend on the
-# answer so far, so a new owner must restore their state.
+# A request has each of these with this probability. The penalties and the validation depend on
+# the answer so far, so a new owner must restore their state.
 OPTIONAL_PARAMETER_PROBABILITY = 0.15
 OPTIONAL_PARAMETERS: list[Json] = [
     {"top_k": 20},
@@ -19,7 +19,14 @@ OPTIONAL_PARAMETERS: list[Json] = [
     {"frequency_penalty": 0.5, "presence_penalty": -0.25},
     {"logit_bias": {"100": 4, "101": -100}},
     {"logprobs": 2},
-    {"response_format": {"type": "json_object"}, "ignore_eos": False, "stop": None},
+    # Random weights write no JSON, so the biases make a preset write digits and then its end token.
+    {
+        "response_format": {"type": "json_object", "schema": {"type": "integer"}},
+        "logit_bias": {"55": 100, "256": 50},
+        "frequency_penalty": 0.5,
+        "ignore_eos": False,
+        "stop": None,
+    },
 ]
 
 

@@ -457,12 +457,13 @@ TEST_F(FleetGeneratorTest, ImpairedCoordinatorReturnsItsHostedJobsAndTakesNoOthe
   ExpectFullAnswers(0);
 }
 
-TEST_F(FleetGeneratorTest, HostLeavesTheCompilationOfAGrammarToItsEngine) {
+TEST_F(FleetGeneratorTest, HostLeavesAnAnswerFormatToItsEngineAndDeclinesAMaskedJob) {
   ScriptStation1();
   InferenceJob job{"", {1}, 1, {.max_token_count = 999}};
-  job.parameters.grammar = "only a compiler can reject this";
+  job.parameters.answer_format = "only the validation can reject this";
   SendScriptedMessage(MakeStartMessage(job, 1, options_, 0));
   EXPECT_EQ(CountEngineJobs()[0], 1);
+  job.parameters.grammar = R"({"json":{}})";
   --job.parameters.mask_version;
   SendScriptedMessage(MakeStartMessage(job, 2, options_, 0));
   EXPECT_EQ(CountEngineJobs()[0], 1);
@@ -479,7 +480,7 @@ TEST_F(FleetGeneratorTest, JobOfAnotherMaskVersionBlocksNoPeer) {
   for (uint32_t index = 1; index < kStationCount; ++index) {
     EXPECT_EQ(GetStatus(0).peer_stations[index].state, PeerStationState::kReady);
   }
-  ++job.parameters.mask_version;
+  job.parameters = {.max_token_count = 999, .answer_format = "{}"};
   job.parameters.top_logprob_count = 0;
   stations_[0]->fleet.StartJob(job);
   scheduler_.RunFor(seconds(1));

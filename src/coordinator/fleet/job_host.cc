@@ -7,18 +7,6 @@
 #include "sampling/token_sampler.h"
 
 namespace codedlm::coordinator {
-namespace {
-
-// Compiling a grammar would stall the control loop. The sampler compiles it in a compute task, and
-// ends the answer with an error if it is invalid.
-bool AreParametersSupported(const text::TextCodec& codec,
-                            sampling::InferenceParameters parameters) {
-  const bool has_grammar = !std::exchange(parameters.grammar, {}).empty();
-  return (!has_grammar || parameters.mask_version == sampling::InferenceParameters::kMaskVersion) &&
-         sampling::CheckInferenceParameters(codec, parameters).IsOk();
-}
-
-}  // namespace
 
 uint32_t JobHost::CountJobs(uint32_t peer_index) const {
   return std::count_if(jobs_.begin(), jobs_.end(),
@@ -37,7 +25,8 @@ std::optional<InferenceJob> JobHost::ReadJob(const proto::FleetJob& message) con
   const text::TextCodec& codec = options_.codec;
   Result<sampling::InferenceParameters> parameters =
       sampling::DecodeInferenceParameters(message.parameters());
-  if (!parameters.IsOk() || !AreParametersSupported(codec, *parameters)) return {};
+  if (!parameters.IsOk() || !sampling::CheckInferenceParameters(codec, *parameters).IsOk())
+    return {};
   InferenceJob job{.tokens = {message.tokens().begin(), message.tokens().end()},
                    .prompt_token_count = message.prompt_token_count(),
                    .parameters = *std::move(parameters)};

@@ -78,7 +78,7 @@ class PlacementPlanner {
     return load.placed_job_count < limits.free_job_count &&
            load.placed_block_count + CountJobBlocks(*jobs_[job]) <= limits.free_block_count &&
            jobs_[job]->GetMaxTotalTokenCount() <= limits.max_total_token_count &&
-           (parameters.grammar.empty() || !limits.mask_version ||
+           ((!parameters.IsMasked() && !parameters.IsValidated()) || !limits.mask_version ||
             parameters.mask_version == *limits.mask_version);
   }
 

@@ -34,7 +34,8 @@ struct PlacementTarget {
   uint32_t max_total_token_count = 0;
   const PromptHistory* prompts = nullptr;
   uint32_t free_block_count = UINT32_MAX;
-  std::optional<uint32_t> mask_version;  // If set, it runs no constrained job of another version.
+  // If set, it runs no masked or validated job of another version.
+  std::optional<uint32_t> mask_version;
 };
 
 // Returns an index into `targets` for each job, or nullopt if none has room for it. Approximately

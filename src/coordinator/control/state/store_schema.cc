@@ -4,11 +4,11 @@
 #include <array>
 #include <utility>
 
+#include "answer/response_options.h"
 #include "coordinator/control/state/stored_command.pb.h"
 #include "coordinator/control/state/stored_maintenance.pb.h"
 #include "coordinator/control/state/stored_records.pb.h"
 #include "coordinator/control/state/stored_spec.pb.h"
-#include "sampling/response_options.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -146,7 +146,7 @@ store::Transaction::Put EncodeSpec(const RequestRecord& request) {
   if (spec.is_bound_to_connection) value.set_is_bound_to_connection(true);
   value.set_model_digest(std::string(ViewText(request.model_digest)));
   if (sampling::HasExtendedParameters(spec.parameters)) {
-    if (sampling::DecodeResponseOptions(spec.api_options).holds_tool_calls)
+    if (answer::DecodeResponseOptions(spec.api_options).holds_tool_calls)
       value.set_holds_tool_calls(true);
     value.set_extended_model_digest(value.model_digest());
     value.set_model_digest(std::string(ViewText(ComputeDigest(request.model_digest))));

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "answer/response_options.h"
 #include "coordinator/control/state/stored_spec.pb.h"
-#include "sampling/response_options.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -36,7 +36,7 @@ TEST(StoreSchemaTest, HeldToolCallsAreAnUnknownParameterForAnEarlierVersion) {
         .id = "id",
         .spec = {.parameters = {.max_token_count = 1, .grammar = R"({"json":{}})"},
                  .api_options =
-                     sampling::EncodeResponseOptions({.holds_tool_calls = holds_tool_calls})},
+                     answer::EncodeResponseOptions({.holds_tool_calls = holds_tool_calls})},
         .model_digest = {1}};
     const store::Transaction::Put put = EncodeSpec(request);
     proto::SpecValue value;

@@ -1,0 +1,1 @@
+codedlm_add_module(answer DEPENDS codedlm_schema codedlm_text)

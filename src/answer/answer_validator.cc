@@ -1,0 +1,122 @@
+#include "answer/answer_validator.h"
+
+#include <algorithm>
+#include <map>
+
+#include "answer/answer_parser.h"
+#include "answer/call_remnant.h"
+#include "base/utf8.h"
+#include "schema/compiled_schema.h"
+
+namespace codedlm::answer {
+namespace {
+
+// Compiles each schema once. All values of one answer share its budgets.
+class ValueValidator {
+ public:
+  // `schema_text` must outlive this object.
+  Status ValidateValue(std::string_view schema_text, std::string_view text) {
+    auto entry = schemas_.find(schema_text);
+    if (entry == schemas_.end()) {
+      CODEDLM_ASSIGN_OR_RETURN(schema::CompiledSchema schema,
+                               schema::CompiledSchema::Compile(schema_text, compilation_budget_));
+      entry = schemas_.emplace(schema_text, std::move(schema)).first;
+    }
+    return entry->second.ValidateText(text, validation_budget_);
+  }
+
+  // A request may offer one name with several schemas.
+  Status ValidateCall(const AnswerFormat& format, const text::ToolCall& call) {
+    Status status;
+    for (const AnswerFormat::Function& function : format.functions) {
+      if (function.name != call.name) continue;
+      status = ValidateValue(function.schema, call.arguments);
+      if (status.IsOk()) break;
+    }
+    return status.AddContext(fmt::format("the call of {} is not valid for its schema", call.name));
+  }
+
+ private:
+  std::map<std::string_view, schema::CompiledSchema> schemas_;
+  schema::StepBudget compilation_budget_;
+  schema::StepBudget validation_budget_;
+};
+
+Status CheckNoCallRemnant(const AnswerFormat& format, std::string_view text, bool is_truncated) {
+  const std::optional<size_t> offset = FindCallRemnant(format, text, 0, text.size());
+  if (!offset) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the answer {}has a tool call that is incomplete, malformed or of a function "
+                   "that the request does not offer: {}",
+                   is_truncated ? "reached max_tokens, and " : "",
+                   schema::AbbreviateText(text.substr(*offset)));
+}
+
+// Checks that the model's calls are exactly those of `answer`, and that their number is permitted.
+Status CheckCallStructure(const AnswerFormat& format, const AnswerParser& parser,
+                          const AnswerDelta& answer, bool is_truncated) {
+  const std::string_view withheld_text = parser.GetWithheldText();
+  CODEDLM_RETURN_IF_ERROR(
+      CheckNoCallRemnant(format, answer.content + std::string(withheld_text), is_truncated));
+  // A turn that ends in its reasoning has its calls there.
+  if (parser.IsInReasoning() && !is_truncated)
+    CODEDLM_RETURN_IF_ERROR(CheckNoCallRemnant(format, answer.reasoning, is_truncated));
+  if (!withheld_text.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "the answer {}has text that is no tool call: {}",
+                     is_truncated ? "reached max_tokens, and " : "",
+                     schema::AbbreviateText(withheld_text));
+  }
+  if (format.is_call_required && answer.tool_calls.empty() && !is_truncated) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the answer has no tool call, and 'tool_choice' requires one");
+  }
+  if (!format.allows_parallel_calls && answer.tool_calls.size() > 1) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the answer has {} tool calls, and 'parallel_tool_calls' or 'tool_choice' "
+                     "permits one",
+                     answer.tool_calls.size());
+  }
+  return {};
+}
+
+// The decoder replaces invalid UTF-8 with U+FFFD, which the model did not write.
+bool HasReplacedBytes(const text::TextCodec& codec, std::span<const TokenId> tokens,
+                      std::string_view value) {
+  if (value.find("\ufffd") == std::string_view::npos) return false;
+  std::string bytes;
+  for (const TokenId token : tokens) bytes += codec.GetTokenBytes(token);
+  return !IsValidUtf8(bytes);
+}
+
+}  // namespace
+
+Status ValidateAnswer(const text::TextCodec& codec, const StopOptions& stop,
+                      std::string_view format_text, std::span<const TokenId> tokens,
+                      bool is_truncated) {
+  CODEDLM_ASSIGN_OR_RETURN(const AnswerFormat format, DecodeAnswerFormat(format_text));
+  AnswerParser parser(codec, stop, format);
+  AnswerDelta answer;
+  for (size_t index = 0; index < tokens.size(); ++index)
+    parser.ParseToken(tokens[index], index + 1 == tokens.size(), answer);
+  CODEDLM_RETURN_IF_ERROR(CheckCallStructure(format, parser, answer, is_truncated));
+
+  ValueValidator validator;
+  std::string values;
+  for (const text::ToolCall& call : answer.tool_calls) {
+    CODEDLM_RETURN_IF_ERROR(validator.ValidateCall(format, call));
+    values += call.arguments;
+  }
+  const bool has_only_calls = !answer.tool_calls.empty() && answer.content.empty();
+  if (!format.content_schema.empty() && !is_truncated && !has_only_calls) {
+    Status status = validator.ValidateValue(format.content_schema, answer.content);
+    if (status.IsOk() && !parser.IsJsonClosed())
+      status = MakeError(StatusCode::kInvalidArgument, "its outer object is not closed");
+    CODEDLM_RETURN_IF_ERROR(status.AddContext("the answer is not valid for its schema"));
+    values += answer.content;
+  }
+  if (HasReplacedBytes(codec, tokens, values))
+    return MakeError(StatusCode::kInvalidArgument, "the answer's JSON is not valid UTF-8");
+  return {};
+}
+
+}  // namespace codedlm::answer
