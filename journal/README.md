@@ -22,6 +22,8 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [step-ranges](step-ranges.md): 16-bit lanes chosen from the actual inputs, and prefetching shards
 - [model-import](model-import.md): quantizing trained models
 - [five-bit-import](five-bit-import.md): calibration, and the trade between traffic and quality
+- [import-completeness](import-completeness.md): adapters, ambiguous weights and failed conversions
+- [query-key-biases](query-key-biases.md): large biases in 8-bit queries and keys
 - [wavefront-accuracy](wavefront-accuracy.md): activation steps that are known before the whole row is
 - [model-memory](model-memory.md): keeping embeddings and source matrices out of memory
 - [text](text.md): tokenizers and chat templates

@@ -91,6 +91,10 @@ CommandRegistration::Action DefineImport(CLI::App& command) {
                   "Fail if the 8-bit model's KL divergence from the float model exceeds these nats")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command
+      .add_option("--max-context", options->max_context_length,
+                  "Limit the model's context to this many tokens; default: the source's context")
+      ->check(CLI::Range(2U, model::ModelConfig::kMaxContextLength));
   command.add_option("--name", options->name, "Model name in the API; default: from the source");
   command.add_option("--output", options->output_directory, "Model directory to write")->required();
   return [options] { return RunImport(*options); };

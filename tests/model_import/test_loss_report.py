@@ -43,3 +43,42 @@ def test_inaccurate_conversion_fails_and_keeps_the_previous_model(tmp_path, bits
     assert re.search(r"KL divergence of [\d.]+ nats .* above --max-divergence 0.1", result.stderr)
     assert [path.read_bytes() for path in output.iterdir()] == [previous]
     assert import_with_float_loss(source, bits, "--max-divergence=10")[0] > 0.1
+
+
+def write_biased_checkpoint(directory, changes, key_channel=7):
+    """The slowest RoPE pair, channels 7 and 15, has only a bias of 300 in the queries and keys."""
+
+    def add_biases(tensors):
+        for name, value in tensors.items():
+            if name.endswith(("q_proj.weight", "k_proj.weight", "q_proj.bias", "k_proj.bias")):
+                value[7::8] = 0
+            if name.endswith("q_proj.bias"):
+                value[7::16] = 300
+            if name.endswith("k_proj.bias"):
+                value[key_channel::16] = 300
+            if "o_proj" in name:
+                value *= 10
+
+    return write_checkpoint(directory, CASES["qwen2"] | changes, add_biases)
+
+
+@pytest.mark.parametrize("key_channel", [7, 15])
+def test_key_bias_that_the_softmax_cancels_costs_no_accuracy(tmp_path, key_channel):
+    source = write_biased_checkpoint(tmp_path / "s", {"rope_theta": 1e9}, key_channel)
+    assert import_with_float_loss(source, 8)[0] < 0.005
+
+
+def test_key_bias_is_kept_if_it_matters_anywhere_in_the_context(tmp_path):
+    """The comparison's 256 positions would not show that its removal changes long prompts."""
+    changes = {"rope_theta": 1e7, "max_position_embeddings": 32768}
+    source = write_biased_checkpoint(tmp_path / "s", changes)
+    result = run_import(source, tmp_path / "output", "--weight-bits=8")
+    assert result.returncode == 1
+    assert "a lower --max-context may help" in result.stderr
+    assert import_with_float_loss(source, 8, "--max-context=1024")[0] < 0.005
+
+
+def test_key_bias_at_a_right_angle_to_the_query_bias_is_kept(tmp_path):
+    """It changes the scores in proportion to the distance, and not to its square."""
+    source = write_biased_checkpoint(tmp_path / "s", {"rope_theta": 1e7}, key_channel=15)
+    assert import_with_float_loss(source, 8, "--max-divergence=10")[0] > 0.1

@@ -1,5 +1,6 @@
 #include "model/import/importer.h"
 
+#include <algorithm>
 #include <limits>
 #include <optional>
 
@@ -156,8 +157,10 @@ class Importer {
         StatusCode::kInvalidArgument,
         "the 8-bit model has a KL divergence of {:.4f} nats from the float model, above "
         "--max-divergence {}; this model does not fit the 8-bit activations, which "
-        "every --weight-bits uses",
-        divergence, options_.max_divergence);
+        "every --weight-bits uses{}",
+        divergence, options_.max_divergence,
+        config_.model.has_qkv_bias ? ". With large key biases, a lower --max-context may help"
+                                   : "");
   }
 
   Status MeasureLoss(BatchRunner& runner) {
@@ -213,6 +216,7 @@ Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
   CODEDLM_RETURN_IF_ERROR(CheckGenerationConfig(options.source_directory));
   CODEDLM_ASSIGN_OR_RETURN(SourceConfig config,
                            ReadSourceConfig(options.source_directory, options.weight_bits));
+  config.model.context_length = std::min(config.model.context_length, options.max_context_length);
   CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint,
                            OpenCheckpoint(options.source_directory, files, config));
   CODEDLM_ASSIGN_OR_RETURN(Bytes bundle, text::ImportTextBundle(options.source_directory));

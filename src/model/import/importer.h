@@ -21,6 +21,7 @@ struct ImportOptions {
   uint32_t weight_bits = 5;  // 4, 5 or 8.
   // The import fails if the 8-bit model's KL divergence from the float model exceeds this, in nats.
   double max_divergence = kMaxExpectedDivergence;
+  uint32_t max_context_length = UINT32_MAX;  // Lowers the context length of the source.
   // A text file. Empty lets the model sample its own calibration text.
   std::filesystem::path calibration_path;
   // Optional. Receives lines for the user: progress and warnings.

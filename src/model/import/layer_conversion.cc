@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "kernels/fixed_point.h"
+#include "model/import/key_bias.h"
 
 namespace codedlm::model {
 namespace {
@@ -199,8 +200,13 @@ Status ConvertFeedForward(const ModelConfig& model, const SourceLayer& layer,
 
 }  // namespace
 
-Result<ConvertedLayer> ConvertLayer(const SourceConfig& config, const SourceLayer& layer,
+Result<ConvertedLayer> ConvertLayer(const SourceConfig& config, SourceLayer layer,
                                     const LayerGains& gains, SplitMix64& random, ThreadPool& pool) {
+  if (config.model.has_qkv_bias) {
+    CODEDLM_ASSIGN_OR_RETURN(const Factors query_deviations,
+                             ComputeRowNorms(layer.query, layer.attention_norm, pool));
+    layer.key_bias = RemoveConstantKeyBias(config, layer, query_deviations);
+  }
   ConvertedLayer converted;
   CODEDLM_RETURN_IF_ERROR(ConvertAttention(config, layer, gains, random, pool, converted));
   CODEDLM_RETURN_IF_ERROR(ConvertFeedForward(config.model, layer, gains, random, pool, converted));

@@ -24,7 +24,7 @@ struct ConvertedLayer {
 // that follow from the weights. Heads that share a KV head have equal gains.
 using LayerGains = std::array<std::vector<float>, ModelConfig::kMatricesPerLayer>;
 
-Result<ConvertedLayer> ConvertLayer(const SourceConfig& config, const SourceLayer& layer,
+Result<ConvertedLayer> ConvertLayer(const SourceConfig& config, SourceLayer layer,
                                     const LayerGains& gains, SplitMix64& random, ThreadPool& pool);
 
 // Returns the stored form of the RMSNorm `weights` before `matrix`, and sets the column factors of
