@@ -57,9 +57,9 @@ set(modules
     coordinator/control/heartbeats coordinator/control/scheduling coordinator/control/log
     coordinator/provisioning coordinator/engine coordinator/fleet coordinator/health
     coordinator/models coordinator/registry coordinator/sizing
-  api/pages api
   client
   admin
+  api/pages api
   proxy
   coordinator_node
   cli

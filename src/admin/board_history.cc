@@ -66,6 +66,15 @@ BoardHistory FetchBoardHistory(const client::StationClient* client,
   return history;
 }
 
+uint32_t GetIssuedGeneration(const Json& boards, const station::NodeName& node) {
+  for (const Json& entry : boards.at("nodes")) {
+    if (entry.at("role") == net::GetRoleName(node.role) && entry.at("id") == node.id) {
+      return entry.at("issued_generation");
+    }
+  }
+  return 0;
+}
+
 std::string FormatAdmissions(const Json& admissions) {
   std::vector<std::vector<std::string>> rows = {
       {"NODE", "GENERATION", "ACTION", "SERIAL", "TIME", "OUTCOME", "REASON"}};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/station_client.h"
+#include "station/station_directory.h"
 
 namespace codedlm::admin {
 
@@ -21,6 +22,10 @@ struct BoardHistory {
 BoardHistory FetchBoardHistory(const client::StationClient* client,
                                const std::filesystem::path& directory,
                                const std::vector<std::string>& serials);
+
+// Returns the highest generation that the station knows a certificate of `node` to have. `boards`
+// is the body of GET /v1/boards.
+uint32_t GetIssuedGeneration(const Json& boards, const station::NodeName& node);
 
 // Returns the table of `codedlm board history` for the "admissions" of a response.
 std::string FormatAdmissions(const Json& admissions);

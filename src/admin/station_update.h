@@ -7,13 +7,14 @@ namespace codedlm::admin {
 struct UpdateOptions {
   bool is_all_at_once = false;
   bool replaces_api_key = false;
-  Duration timeout{};                        // That of WaitForCompletion, for each step.
+  uint32_t timeout_seconds = station::kDefaultRolloutTimeoutSeconds;  // As in SpecRecord.
   std::vector<std::string> board_addresses;  // As for StationInstaller::StartServer.
 };
 
-// Checks station.toml, gives the boards their changed files, and waits until their nodes serve
-// again. If they do not, the boards get their former files back. A second call continues an
-// interrupted one, or one whose rollback did not reach every board. Returns a report.
+// Writes station.toml as the next generation of the station's spec, and waits for the rollout,
+// which the coordinators run. It keeps no state, so a repeated call only waits again. Without the
+// store, and for new addresses or a new name, this computer gives the boards their files. Returns
+// a report.
 Result<std::string> UpdateStation(const station::StationDirectory& directory,
                                   const UpdateOptions& options);
 

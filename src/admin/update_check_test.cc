@@ -2,33 +2,27 @@
 
 #include <gmock/gmock.h>
 
-#include "base/temporary_directory.h"
-
 namespace codedlm::admin {
 namespace {
 
 using ::testing::HasSubstr;
 
-// A station of three coordinators that do not answer, so no check calls one.
 class UpdateCheckTest : public ::testing::Test {
  protected:
   UpdateCheckTest() {
     change_.spec = {{4, 2, 1}, {{.host = "10.0.0.1"}, {.host = "10.0.0.2"}, {.host = "10.0.0.3"}}};
-    change_.spec.coordinator_options =
-        toml::table{{"data_directory", "/a"}, {"model_directory", "/m"}};
+    change_.spec.coordinator_options = toml::table{{"data_directory", "/a"}};
     change_.spec.device_options = toml::table{{"data_directory", "/b"}};
-    change_.former_spec = change_.spec;
+    change_.previous_spec = change_.spec;
   }
 
-  std::string DescribeRefusal() {
-    return CheckStationChange(directory_, change_, /*is_all_at_once=*/true, client_).GetMessage();
+  std::string DescribeRefusal() const { return CheckStationChange(change_).GetMessage(); }
+  void AddBoard(net::NodeRole role, uint32_t id, const std::string& data_directory) {
+    change_.boards.push_back(
+        {.nodes = {{.name = {role, id}}}, .coordinator_data_directory = data_directory});
   }
 
-  const TemporaryDirectory temporary_directory_;
-  const station::StationDirectory directory_{temporary_directory_.GetPath()};
-  client::StationClient client_ =
-      *client::StationClient::Create({.urls = {"https://127.0.0.1:1"}, .api_key = "a"});
-  StationChange change_;
+  StationChange change_{.is_all_at_once = true};
 };
 
 TEST_F(UpdateCheckTest, NumberOfVotersIsFixed) {
@@ -36,7 +30,7 @@ TEST_F(UpdateCheckTest, NumberOfVotersIsFixed) {
   EXPECT_EQ(DescribeRefusal(), "");
   change_.spec.coordinators.resize(2);
   EXPECT_THAT(DescribeRefusal(), HasSubstr("voters would change from 3 to 1"));
-  std::swap(change_.spec, change_.former_spec);
+  std::swap(change_.spec, change_.previous_spec);
   EXPECT_THAT(DescribeRefusal(), HasSubstr("voters would change from 1 to 3"));
 }
 
@@ -46,53 +40,30 @@ TEST_F(UpdateCheckTest, CoordinatorsDoNotChangeTheirDataDirectoryTogether) {
   EXPECT_EQ(DescribeRefusal(), "");
   change_.spec.coordinator_options.insert_or_assign("data_directory", "/d");
   EXPECT_THAT(DescribeRefusal(), HasSubstr("empty store"));
-}
-
-TEST_F(UpdateCheckTest, UnverifiedSpecNeedsTheDataDirectoryThatAVoterReports) {
-  const auto describe_refusal = [this](bool is_former_spec_verified) -> std::string {
-    return CheckReportedStoreDirectories(change_,
-                                         [&](const auto&) { return is_former_spec_verified; })
-        .GetMessage();
-  };
-  change_.spec.coordinators.push_back({.host = "10.0.0.4"});
-  change_.boards = {
-      {.nodes = {{.name = {net::NodeRole::kDevice, 0}}}, .coordinator_data_directory = "/d"},
-      {.nodes = {{.name = {net::NodeRole::kCoordinator, 3}}}, .coordinator_data_directory = "/d"}};
-  EXPECT_EQ(describe_refusal(false), "");
-  change_.boards.push_back({.nodes = {{.name = {net::NodeRole::kCoordinator, 1}}}});
-  EXPECT_EQ(describe_refusal(true), "");
-  EXPECT_THAT(describe_refusal(false), HasSubstr("do not report their data_directory"));
-  change_.boards.push_back(
-      {.nodes = {{.name = {net::NodeRole::kCoordinator, 0}}}, .coordinator_data_directory = "/a/"});
-  EXPECT_EQ(describe_refusal(true), "");
-  EXPECT_THAT(describe_refusal(false), HasSubstr("do not report their data_directory"));
-  change_.boards.back().coordinator_data_directory = "/d";
-  EXPECT_THAT(describe_refusal(true), HasSubstr(R"(coordinator 0 has data_directory = "/d")"));
-  change_.boards[2].coordinator_data_directory = "/a";
-  EXPECT_THAT(describe_refusal(true), HasSubstr("the voters have different values"));
-  change_.boards.back().coordinator_data_directory = "/a/";
-  EXPECT_EQ(describe_refusal(false), "");
-}
-
-TEST_F(UpdateCheckTest, CoordinatorWithTheEnrolledFilesDoesNotVerifyOtherVoters) {
-  change_.spec.coordinators.push_back({.host = "10.0.0.4"});
-  for (uint32_t id = 0; id < 4; ++id) {
-    change_.boards.push_back({.nodes = {{.name = {net::NodeRole::kCoordinator, id}}}});
-  }
-  for (uint32_t id = 0; id < 4; ++id) {
-    const auto has_id = [id](const auto& board) { return board.nodes[0].name.id == id; };
-    EXPECT_FALSE(CheckReportedStoreDirectories(change_, has_id).IsOk()) << id;
-    EXPECT_EQ(CheckReportedStoreDirectories(change_, std::not_fn(has_id)).IsOk(), id == 3) << id;
-  }
-}
-
-TEST_F(UpdateCheckTest, BoardOfAnEarlierVersionGetsNoFilesWithARelativeDirectory) {
-  change_.boards = {{.serial = "old", .nodes = {{.name = {net::NodeRole::kDevice, 0}}}}};
+  change_.is_all_at_once = false;
   EXPECT_EQ(DescribeRefusal(), "");
-  change_.spec.device_options.insert_or_assign("data_directory", "data");
-  change_.former_spec = change_.spec;
-  EXPECT_THAT(DescribeRefusal(), HasSubstr("board old has version 0.3.0 or earlier"));
-  change_.boards[0].keeps_relative_directories = true;
+}
+
+TEST_F(UpdateCheckTest, UnfinishedMoveOfAVoterIsNotFinishedOrUndoneAllAtOnce) {
+  change_.spec.coordinators.push_back({.host = "10.0.0.4"});
+  AddBoard(net::NodeRole::kDevice, 0, "");
+  AddBoard(net::NodeRole::kCoordinator, 3, "/d");
+  AddBoard(net::NodeRole::kCoordinator, 0, "/a/");
+  EXPECT_EQ(DescribeRefusal(), "");
+  AddBoard(net::NodeRole::kCoordinator, 1, "/d");
+  EXPECT_THAT(DescribeRefusal(), HasSubstr(R"(a voter has data_directory = "/d")"));
+}
+
+TEST_F(UpdateCheckTest, NewCodeNeedsEveryCoordinatorAndEnoughDevices) {
+  change_.spec.device_count = 5;
+  for (uint32_t id = 0; id < 3; ++id) {
+    EXPECT_THAT(DescribeRefusal(), HasSubstr(fmt::format("runs coordinator {}", id)));
+    AddBoard(net::NodeRole::kCoordinator, id, "/a");
+  }
+  for (uint32_t id = 0; id < 3; ++id) {
+    EXPECT_THAT(DescribeRefusal(), HasSubstr(fmt::format("3 devices, but {} run", id)));
+    AddBoard(net::NodeRole::kDevice, id, "");
+  }
   EXPECT_EQ(DescribeRefusal(), "");
 }
 

@@ -10,12 +10,6 @@
 namespace codedlm::api {
 namespace {
 
-std::string_view GetBearerToken(const net::HttpRequest& request) {
-  constexpr std::string_view kScheme = "Bearer ";
-  const std::string_view value = net::GetHeader(request.headers, "authorization");
-  return boost::algorithm::istarts_with(value, kScheme) ? value.substr(kScheme.size()) : "";
-}
-
 // Clients append OpenAI's paths to a base URL that users write with or without "/v1" and a final
 // "/".
 std::string NormalizePath(const std::string& path) {
@@ -48,10 +42,15 @@ net::HttpResponse MakeUnroutedResponse(const net::HttpRequest& request,
 
 }  // namespace
 
+std::string_view GetBearerToken(const net::HttpRequest& request) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view value = net::GetHeader(request.headers, "authorization");
+  return boost::algorithm::istarts_with(value, kScheme) ? value.substr(kScheme.size()) : "";
+}
+
 ApiHandler::ApiHandler(EventLoop& loop, TaskRunner& worker, coordinator::RequestLog& log,
                        ApiOptions options)
-    : context_{loop, log, std::move(options), {loop, worker}},
-      administrator_key_digest_(ComputeKeyDigest(context_.options.config.api_key)) {
+    : context_{loop, log, std::move(options), {loop, worker}} {
   context_.find_key_refusal = [this](const net::HttpRequest& request) {
     return FindRefusal(request, /*has_body=*/false, {});
   };
@@ -74,12 +73,13 @@ void ApiHandler::CheckHeaders(const net::HttpRequest& request, bool has_body,
          fmt::format("{} sent more than {} requests per second", client, kRequestsPerSecond)}));
   }
   const std::string_view key = GetBearerToken(request);
-  if (user == kAdministratorUser ||
-      (!key.starts_with(kUserKeyPrefix) && !key.starts_with(cooperative::kMemberKeyPrefix))) {
-    return on_checked(FindRefusal(request, has_body, {}));
-  }
   // A read may use a mirror that is not current, but a write must not trust that mirror's keys.
   const bool is_write = user && (request.method == "POST" || request.method == "DELETE");
+  const bool needs_store =
+      user == kAdministratorUser
+          ? is_write && !context_.log.CheckStoreAccess().IsOk() && !WorksWithoutStore(request)
+          : key.starts_with(kUserKeyPrefix) || key.starts_with(cooperative::kMemberKeyPrefix);
+  if (!needs_store) return on_checked(FindRefusal(request, has_body, {}));
   if (const Status access = context_.log.CheckStoreAccess(); !access.IsOk() && !is_write) {
     return on_checked(FindRefusal(request, has_body, access));
   }
@@ -116,6 +116,12 @@ void ApiHandler::HandleRequest(net::HttpRequest request,
   });
 }
 
+bool ApiHandler::WorksWithoutStore(const net::HttpRequest& request) const {
+  const auto resolution = ResolveRequest(request);
+  const auto* dispatch = std::get_if<Dispatch>(&resolution);
+  return dispatch == nullptr || dispatch->route->works_without_store;
+}
+
 bool ApiHandler::TryTrackResponse(const std::string& user,
                                   const std::shared_ptr<net::HttpResponder>& responder) {
   if (user.empty() || user == kAdministratorUser) return true;
@@ -134,13 +140,12 @@ net::HttpResponse ApiHandler::MakeProtocolError(unsigned status, std::string mes
 std::optional<std::string> ApiHandler::FindUser(const net::HttpRequest& request) const {
   const std::string_view key = GetBearerToken(request);
   if (key.empty()) return std::nullopt;
-  // The time that a comparison of digests takes reveals nothing about a key.
-  const Digest digest = ComputeKeyDigest(key);
-  if (digest == administrator_key_digest_) return std::string(kAdministratorUser);
+  if (context_.options.is_administrator_key(key)) return std::string(kAdministratorUser);
   if (key.starts_with(cooperative::kMemberKeyPrefix) && context_.options.registry != nullptr) {
     return context_.options.registry->FindUser(key);
   }
-  const std::optional<coordinator::ApiKeyRecord> record = context_.log.FindApiKey(digest);
+  const std::optional<coordinator::ApiKeyRecord> record =
+      context_.log.FindApiKey(ComputeKeyDigest(key));
   if (!record || record->is_revoked) return std::nullopt;
   return record->user;
 }

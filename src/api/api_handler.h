@@ -47,6 +47,7 @@ class ApiHandler final : public net::HttpHandler {
   std::optional<std::string> FindUser(const net::HttpRequest& request) const;
   // Returns the route if the request may use it, and otherwise the response.
   std::variant<Dispatch, net::HttpResponse> ResolveRequest(const net::HttpRequest& request) const;
+  bool WorksWithoutStore(const net::HttpRequest& request) const;
   // `store_status` tells whether the mirror's API keys are current.
   std::optional<net::HttpResponse> FindRefusal(const net::HttpRequest& request, bool has_body,
                                                const Status& store_status) const;
@@ -56,7 +57,6 @@ class ApiHandler final : public net::HttpHandler {
                         const std::shared_ptr<net::HttpResponder>& responder);
 
   ApiContext context_;
-  Digest administrator_key_digest_;
   std::vector<Route> routes_;
   RateLimiter rate_limiter_{kRequestsPerSecond, kRequestBurstSize};
   std::map<std::string, std::vector<std::weak_ptr<net::HttpResponder>>>

@@ -49,6 +49,8 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(void, UpdateNodeRecord,
               (coordinator::NodeKey, coordinator::NodeRecordUpdate, StatusCallback), (override));
   MOCK_METHOD(coordinator::NodeRecord, GetNodeRecord, (coordinator::NodeKey), (const, override));
+  MOCK_METHOD(void, UpdateSpec, (coordinator::SpecUpdate, StatusCallback), (override));
+  MOCK_METHOD(const std::string&, GetSpecText, (), (const, override));
   MOCK_METHOD(void, SynchronizeMirror, (StatusCallback), (override));
   MOCK_METHOD(Status, CheckStoreAccess, (), (const, override));
   MOCK_METHOD(coordinator::StationStatus, GetStationStatus, (), (const, override));
@@ -149,7 +151,10 @@ class ApiHandlerTest : public ::testing::Test {
   SingleModelCatalog models_{
       {.codec = *text::TextCodec::Load({}, 512, 100), .check_memory_fit = CheckMemoryFit}};
   WorkerPool worker_{loop_, 0};
-  ApiHandler handler_{loop_, worker_, log_, {.config = {.api_key = "secret"}, .models = &models_}};
+  ApiHandler handler_{
+      loop_, worker_, log_, {.models = &models_, .is_administrator_key = [](std::string_view key) {
+                               return key == "secret";
+                             }}};
   std::shared_ptr<coordinator::RequestRecord> record_ =
       std::make_shared<coordinator::RequestRecord>(
           coordinator::RequestRecord{.id = "id", .state = coordinator::RequestState::kRunning});

@@ -31,6 +31,8 @@ struct ApiOptions {
   std::function<Status(const model::ModelConfig&)> check_model_fit;
   // Returns why this coordinator could not start with such a coordinator.toml.
   std::function<Status(const std::string& text)> check_config;
+  // As SpecReplica::IsAdministratorKey. ApiServer sets it.
+  std::function<bool(std::string_view key)> is_administrator_key;
   // As EtcdStore::AcceptLoss.
   std::function<Result<std::string>()> accept_store_loss;
   // As EtcdStore::IsReplaced.

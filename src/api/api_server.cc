@@ -3,6 +3,7 @@
 #include "api/api_handler.h"
 #include "api/board_service.h"
 #include "api/https_certificate.h"
+#include "api/rollout_controller.h"
 #include "net/asio_event_loop.h"
 
 namespace codedlm::api {
@@ -20,25 +21,32 @@ Result<std::unique_ptr<ApiServer>> ApiServer::Start(net::AsioEventLoop& loop,
           {"access-control-expose-headers", "x-model-digest, x-request-id, retry-after"},
           {"cache-control", "no-store"},
           {"x-content-type-options", "nosniff"}}};
-  std::unique_ptr<ApiServer> server(new ApiServer(loop, log, options));
+  CODEDLM_ASSIGN_OR_RETURN(auto spec, SpecReplica::Create(loop, log, options));
+  options.is_administrator_key = std::bind_front(&SpecReplica::IsAdministratorKey, spec.get());
+  std::unique_ptr<ApiServer> server(new ApiServer(loop, log, options, std::move(spec)));
   if (config.use_https) {
     CODEDLM_ASSIGN_OR_RETURN(http_options.tls_context, server->certificate_->CreateServerContext());
   }
-  CODEDLM_RETURN_IF_ERROR(server->boards_->StartEnrollmentServer(loop));
+  CODEDLM_RETURN_IF_ERROR(server->boards_->StartEnrollmentServer(
+      loop, std::bind_front(&RolloutController::ExtendReply, server->rollout_.get())));
   server->handler_ = std::make_unique<ApiHandler>(loop, server->worker_, log, std::move(options));
   server->handler_->AddRoutes(server->certificate_->MakeRoutes());
   server->handler_->AddRoutes(MakeBoardRoutes(*server->boards_, log));
+  server->handler_->AddRoutes(MakeSpecRoutes(*server->spec_, *server->rollout_, log));
   CODEDLM_ASSIGN_OR_RETURN(
       server->http_server_,
       net::HttpServer::Start(loop, std::move(http_options), *server->handler_));
   return server;
 }
 
-ApiServer::ApiServer(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options)
+ApiServer::ApiServer(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options,
+                     std::unique_ptr<SpecReplica> spec)
     : worker_(loop, 1),
       certificate_(std::make_unique<HttpsCertificate>(loop, log, options.config)),
-      boards_(
-          std::make_unique<BoardService>(log, options.config, options.is_coordinator_replaced)) {}
+      spec_(std::move(spec)),
+      boards_(std::make_unique<BoardService>(log, options.config, *spec_,
+                                             options.is_coordinator_replaced)),
+      rollout_(std::make_unique<RolloutController>(loop, log, options, *spec_, *boards_)) {}
 
 ApiServer::~ApiServer() = default;
 

@@ -12,6 +12,8 @@ namespace codedlm::api {
 class ApiHandler;
 class BoardService;
 class HttpsCertificate;
+class RolloutController;
+class SpecReplica;
 
 // A coordinator's HTTP interface (docs/reference/api.md). Use and destroy it on the thread of its
 // loop.
@@ -26,11 +28,14 @@ class ApiServer {
   std::optional<int64_t> GetCertificateExpiry() const;  // In Unix seconds.
 
  private:
-  ApiServer(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options);
+  ApiServer(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options,
+            std::unique_ptr<SpecReplica> spec);
 
   WorkerPool worker_;  // Its work uses no other member.
   std::unique_ptr<HttpsCertificate> certificate_;
+  std::unique_ptr<SpecReplica> spec_;
   std::unique_ptr<BoardService> boards_;
+  std::unique_ptr<RolloutController> rollout_;
   std::unique_ptr<ApiHandler> handler_;
   std::unique_ptr<net::HttpServer> http_server_;
 };

@@ -267,9 +267,7 @@ std::vector<Route> MakeBoardRoutes(const BoardService& service, coordinator::Req
                                        "this coordinator has not read the store since its start")));
   };
   const auto send_spec = [&service](const RouteCall& call) {
-    const Result<std::string> text = service.ReadSpecText();
-    call.responder->SendResponse(text.IsOk() ? MakeJsonResponse({{"station_toml", *text}})
-                                             : MakeErrorResponse(text.GetStatus()));
+    call.responder->SendResponse(MakeJsonResponse({{"station_toml", service.GetRunningToml()}}));
   };
   const auto record_generation = [&log](const RouteCall& call) {
     const Status status = RecordIssuedGeneration(log, call);

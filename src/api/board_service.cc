@@ -1,7 +1,5 @@
 #include "api/board_service.h"
 
-#include "api/api_key.h"
-#include "base/file.h"
 #include "station/config_parser.h"
 #include "station/cooperative_certificates.h"
 
@@ -29,7 +27,8 @@ std::vector<coordinator::AdmissionRecord> FindRepeatedApproval(const AdmissionPo
 
 }  // namespace
 
-Status BoardService::StartEnrollmentServer(net::AsioEventLoop& loop) {
+Status BoardService::StartEnrollmentServer(net::AsioEventLoop& loop, ReplyExtension extend_reply) {
+  extend_reply_ = std::move(extend_reply);
   if (!config_.has_https_chain) return {};
   CODEDLM_ASSIGN_OR_RETURN(const auto certificate,
                            station::ReadCertificate(config_.credentials.certificate_file));
@@ -43,9 +42,8 @@ Status BoardService::StartEnrollmentServer(net::AsioEventLoop& loop) {
   return {};
 }
 
-Result<std::string> BoardService::ReadSpecText() const {
-  CODEDLM_ASSIGN_OR_RETURN(const Bytes text, ReadFile(config_.directory / station::kSpecFileName));
-  return std::string(ViewText(text));
+std::vector<station::ReportingBoard> BoardService::ListBoards() const {
+  return server_ ? server_->ListBoards() : std::vector<station::ReportingBoard>();
 }
 
 std::vector<station::ReportingBoard> BoardService::ListPendingBoards() const {
@@ -78,11 +76,8 @@ Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
                             board.key_fingerprint, request.reason));
     admissions[0].certificate = request.certificates.certificate;
     admissions[0].https_chain = request.certificates.https_chain;
-    admissions[0].api_key_digest = FormatHex(ComputeKeyDigest(config_.api_key));
     CODEDLM_RETURN_IF_ERROR(CheckCoordinatorCertificates(admissions[0]));
-    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec,
-                             station::StationDirectory(config_.directory).ReadSpec());
-    if (id >= spec.shared_board_count) return admissions;
+    if (id >= config_.shared_board_count) return admissions;
   }
   CODEDLM_ASSIGN_OR_RETURN(admissions.emplace_back(),
                            PlanDeviceApproval(policy, board, id, request.reason));
@@ -140,24 +135,59 @@ void BoardService::RecordSetup(const station::ReportingBoard& board,
       guard_.WrapCallback([this, name](const Status&) { nodes_being_recorded_.erase(name); }));
 }
 
+// A replaced coordinator holds the address that its successor, and so the store, may need.
+Result<proto::EnrollmentReply> BoardService::MakeReplyWithoutStore(
+    const station::ReportingBoard& board, proto::EnrollmentReply reply,
+    const Status& access) const {
+  for (const station::ReportedNode& node : board.nodes) {
+    if (node.name.role != net::NodeRole::kCoordinator) continue;
+    const bool is_configured = node.name.id < config_.coordinators.size();
+    if (is_configured && !is_coordinator_replaced_(node.name.id, node.generation)) continue;
+    reply.set_is_coordinator_replaced(is_configured);
+    reply.set_is_coordinator_unconfigured(!is_configured);
+    reply.set_message(fmt::format("this board is {} as {}",
+                                  is_configured ? "replaced" : "not configured",
+                                  station::FormatNodeName(node.name)));
+    return reply;
+  }
+  return access;
+}
+
+std::string_view BoardService::CheckReportedNode(const AdmissionPolicy& policy,
+                                                 const station::ReportingBoard& board,
+                                                 const station::ReportedNode& node,
+                                                 proto::EnrollmentReply& reply) {
+  const bool is_device = node.name.role == net::NodeRole::kDevice;
+  if (!policy.HasNode(node.name)) {
+    if (!is_device) reply.set_is_coordinator_unconfigured(true);
+    return "not configured";
+  }
+  if (policy.IsReplaced(node.name, node.generation)) {
+    is_device ? reply.set_is_device_replaced(true) : reply.set_is_coordinator_replaced(true);
+    if (is_device) return "replaced";
+    const coordinator::CoordinatorState state = policy.status.coordinators[node.name.id].state;
+    reply.set_is_successor_serving(state == coordinator::CoordinatorState::kReady ||
+                                   state == coordinator::CoordinatorState::kImpaired);
+    return "replaced";
+  }
+  if (policy.FindAdmission(node.name, node.generation) == nullptr) {
+    // A device's generation enters the store when it connects, and the record must not precede
+    // it. A coordinator records its own, because the board of an abandoned approval reports too.
+    if (node.generation <= policy.GetGeneration(node.name) ||
+        (!is_device && board.key_fingerprint == own_key_fingerprint_)) {
+      RecordSetup(board, node);
+    }
+    reply.set_is_settled(false);
+  }
+  return is_device && policy.status.slots[node.name.id].is_excluded ? "excluded" : "in use";
+}
+
 Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingBoard& board) {
   proto::EnrollmentReply reply;
   if (config_.id < store::GetVoterCount(config_.coordinators.size()))
     reply.set_voter_id(config_.id);
   if (const Status access = log_.CheckStoreAccess(); !access.IsOk()) {
-    // A replaced coordinator holds the address that its successor, and so the store, may need.
-    for (const station::ReportedNode& node : board.nodes) {
-      if (node.name.role != net::NodeRole::kCoordinator) continue;
-      const bool is_configured = node.name.id < config_.coordinators.size();
-      if (is_configured && !is_coordinator_replaced_(node.name.id, node.generation)) continue;
-      reply.set_is_coordinator_replaced(is_configured);
-      reply.set_is_coordinator_unconfigured(!is_configured);
-      reply.set_message(fmt::format("this board is {} as {}",
-                                    is_configured ? "replaced" : "not configured",
-                                    station::FormatNodeName(node.name)));
-      return reply;
-    }
-    return access;
+    return MakeReplyWithoutStore(board, std::move(reply), access);
   }
   const AdmissionPolicy policy = GetPolicy();
   reply.set_is_settled(!board.nodes.empty());
@@ -167,49 +197,20 @@ Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingB
                           station::FormatNodeName(node));
   };
   for (const station::ReportedNode& node : board.nodes) {
-    const bool is_device = node.name.role == net::NodeRole::kDevice;
-    if (!policy.HasNode(node.name)) {
-      add_state(node.name, "not configured");
-      if (!is_device) reply.set_is_coordinator_unconfigured(true);
-    } else if (policy.IsReplaced(node.name, node.generation)) {
-      add_state(node.name, "replaced");
-      is_device ? reply.set_is_device_replaced(true) : reply.set_is_coordinator_replaced(true);
-      if (is_device) continue;
-      const coordinator::CoordinatorState state = policy.status.coordinators[node.name.id].state;
-      reply.set_is_successor_serving(state == coordinator::CoordinatorState::kReady ||
-                                     state == coordinator::CoordinatorState::kImpaired);
-    } else {
-      const bool is_excluded = is_device && policy.status.slots[node.name.id].is_excluded;
-      add_state(node.name, is_excluded ? "excluded" : "in use");
-      if (policy.FindAdmission(node.name, node.generation) != nullptr) continue;
-      // A device's generation enters the store when it connects, and the record must not precede
-      // it. A coordinator records its own, because the board of an abandoned approval reports too.
-      if (node.generation <= policy.GetGeneration(node.name) ||
-          (!is_device && board.key_fingerprint == own_key_fingerprint_)) {
-        RecordSetup(board, node);
-      }
-      reply.set_is_settled(false);
-    }
+    add_state(node.name, CheckReportedNode(policy, board, node, reply));
   }
   for (const coordinator::AdmissionRecord& approval : policy.ListApprovals(board.key_fingerprint)) {
     const station::NodeName node = GetAdmittedNode(approval);
     if (std::ranges::count(board.nodes, node, &station::ReportedNode::name) > 0) continue;
-    // The board would copy this coordinator's key, which may be a replaced one.
-    if (!approval.api_key_digest.empty() &&
-        approval.api_key_digest != FormatHex(ComputeKeyDigest(config_.api_key))) {
-      return MakeError(
-          StatusCode::kConflict,
-          "this coordinator has another administrator's key than the approval of {}; if "
-          "the key has changed since then, write this board's image and approve it again",
-          station::FormatNodeName(node));
-    }
     add_state(node, "approved");
     CODEDLM_ASSIGN_OR_RETURN(*reply.add_nodes_to_install(),
-                             station::MakeNodeFiles(config_.directory, node,
+                             station::MakeNodeFiles(config_.directory, spec_.GetRecord(), node,
                                                     {approval.certificate, approval.https_chain}));
   }
-  if (states.empty()) states = "pending as " + board.GetId();
-  reply.set_message("this board is " + states);
+  reply.set_message("this board is " + (states.empty() ? "pending as " + board.GetId() : states));
+  if (!reply.is_device_replaced() && !reply.is_coordinator_replaced()) {
+    CODEDLM_RETURN_IF_ERROR(extend_reply_(board, reply));
+  }
   return reply;
 }
 

@@ -9,6 +9,7 @@
 
 #include "api/admission_policy.h"
 #include "api/route.h"
+#include "api/spec_replica.h"
 #include "station/boards/enrollment_server.h"
 
 namespace codedlm::api {
@@ -27,15 +28,23 @@ class BoardService {
   // Answers without the store.
   using ReplacementCheck = std::function<bool(uint32_t coordinator_id, uint32_t generation)>;
 
-  BoardService(coordinator::RequestLog& log, const station::CoordinatorConfig& config,
-               ReplacementCheck is_coordinator_replaced)
-      : log_(log), config_(config), is_coordinator_replaced_(std::move(is_coordinator_replaced)) {}
+  // Completes the reply of a coordinator that has the store.
+  using ReplyExtension =
+      std::function<Status(const station::ReportingBoard&, proto::EnrollmentReply&)>;
 
-  Status StartEnrollmentServer(net::AsioEventLoop& loop);
+  BoardService(coordinator::RequestLog& log, const station::CoordinatorConfig& config,
+               SpecReplica& spec, ReplacementCheck is_coordinator_replaced)
+      : log_(log),
+        config_(config),
+        spec_(spec),
+        is_coordinator_replaced_(std::move(is_coordinator_replaced)) {}
+
+  Status StartEnrollmentServer(net::AsioEventLoop& loop, ReplyExtension extend_reply);
 
   bool AcceptsBoards() const { return server_ != nullptr; }
   // Returns the station.toml from which this coordinator's files were made.
-  Result<std::string> ReadSpecText() const;
+  const std::string& GetRunningToml() const { return spec_.GetRunningContent().station_toml; }
+  std::vector<station::ReportingBoard> ListBoards() const;
   // The remaining methods read the mirror, which the caller synchronizes.
   AdmissionPolicy GetPolicy() const { return {log_.GetStationStatus(), log_.GetAdmissions()}; }
   std::vector<station::ReportingBoard> ListPendingBoards() const;
@@ -52,11 +61,21 @@ class BoardService {
                                                           const std::string& reason) const;
   Status CheckCoordinatorCertificates(const coordinator::AdmissionRecord& admission) const;
   Result<proto::EnrollmentReply> MakeReply(const station::ReportingBoard& board);
+  Result<proto::EnrollmentReply> MakeReplyWithoutStore(const station::ReportingBoard& board,
+                                                       proto::EnrollmentReply reply,
+                                                       const Status& access) const;
+  // Sets the node's flags in `reply`, and returns its state for the board's log.
+  std::string_view CheckReportedNode(const AdmissionPolicy& policy,
+                                     const station::ReportingBoard& board,
+                                     const station::ReportedNode& node,
+                                     proto::EnrollmentReply& reply);
   void RecordSetup(const station::ReportingBoard& board, const station::ReportedNode& node);
 
   coordinator::RequestLog& log_;
   const station::CoordinatorConfig config_;
+  SpecReplica& spec_;
   ReplacementCheck is_coordinator_replaced_;
+  ReplyExtension extend_reply_;
   std::unique_ptr<station::EnrollmentServer> server_;
   std::string own_key_fingerprint_;
   std::set<std::string> nodes_being_recorded_;

@@ -14,7 +14,8 @@ namespace codedlm::api {
 
 // The certificate with which a coordinator serves its API: the configured one, or else the
 // cooperative's, or else the node's. The cooperative's expires, and is renewed without a restart.
-// A renewal is kept in the data directory, and in the store in case that directory is lost.
+// A renewal counts once the store has it. The copy in GetSpecCacheDirectory serves until the store
+// is reachable, and restores a store that has lost it.
 class HttpsCertificate {
  public:
   // `log` must outlive this object.
@@ -29,15 +30,13 @@ class HttpsCertificate {
   std::vector<Route> MakeRoutes();
 
  private:
-  Result<net::OpenSslPointer<X509>> VerifyChain(std::string_view pem_chain) const;
-  Status UseChainFile(const std::filesystem::path& path);
-  Status SaveRenewal(const std::string& pem_chain);
-  // Whether `stored_chain` takes precedence over the data directory's renewal.
-  bool ShouldRestoreRenewal(const std::string& stored_chain) const;
-  // Copies the renewal to the store, or from it.
+  Status VerifyChain(std::string_view pem_chain) const;
+  Status UseChain(std::string_view pem_chain);
+  void LoadRenewal();
+  // Copies the later of the two renewals to the store, or from it.
   void SynchronizeRenewal();
   Result<Json> DescribeCertificate() const;
-  Result<Json> RenewCertificate(const std::string& request_body);
+  Status RenewCertificate(const RouteCall& call);
 
   coordinator::RequestLog& log_;
   const station::CoordinatorConfig config_;
@@ -46,10 +45,9 @@ class HttpsCertificate {
   std::filesystem::path renewal_file_;
   std::string installed_chain_digest_;  // In hex.
   std::optional<int64_t> expiry_unix_seconds_;
-  std::string renewed_chain_;  // Empty while the installed chain is in use.
-  std::string restore_error_;  // The last one that was logged.
+  std::string renewed_chain_;   // Empty while the installed chain is in use.
+  uint32_t renewal_count_ = 0;  // As in NodeRecord.
   bool is_writing_record_ = false;
-  bool has_unstored_renewal_ = false;  // From a request to this process, not from a file.
   CallbackGuard guard_;
   PeriodicTimer timer_;
 };

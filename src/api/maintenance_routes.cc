@@ -210,6 +210,7 @@ void AddMaintenanceRoutes(ApiContext& context, std::vector<Route>& routes) {
                            ? SetCoordinatorDrain(api_context, call, *revision)
                            : SetStationDrain(api_context, call);
               });
+    routes.back().works_without_store = true;  // The station's drain fails by itself.
   }
 }
 

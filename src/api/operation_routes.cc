@@ -19,6 +19,7 @@ void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes) {
          call.responder->SendResponse(loss.IsOk() ? MakeJsonResponse({{"accepted_loss", *loss}})
                                                   : MakeErrorResponse(loss.GetStatus()));
        }});
+  routes.back().works_without_store = true;
 }
 
 }  // namespace codedlm::api

@@ -14,7 +14,7 @@
 
 namespace codedlm::api {
 
-// The user of the key in the coordinators' configuration.
+// The user of the key in the station's spec.
 inline constexpr std::string_view kAdministratorUser = "admin";
 
 // What all routes of one server use.
@@ -46,7 +46,12 @@ struct Route {
   std::function<void(RouteCall)> handle;  // Runs as a task of UserScheduler::RunOnLoop.
   // Bounds the time for parsing a JSON body on the loop.
   size_t max_body_bytes = 64 << 10;
+  // Whether the administrator's last known key may write through it while the store is unavailable.
+  bool works_without_store = false;
 };
+
+// Returns the API key of `request`, or an empty string.
+std::string_view GetBearerToken(const net::HttpRequest& request);
 
 // Each function appends one group of routes. `context` must outlive them.
 void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes);

@@ -2,19 +2,15 @@
 #include <memory>
 
 #include "admin/board_history.h"
-#include "admin/directory_code.h"
-#include "admin/directory_key.h"
 #include "admin/drain.h"
-#include "admin/issued_generations.h"
 #include "admin/progress_wait.h"
-#include "admin/update_check.h"
+#include "admin/spec_client.h"
 #include "cli/board_addresses_option.h"
 #include "cli/client_command.h"
 #include "cli/confirmation.h"
 #include "station/boards/enrollment_protocol.h"
 #include "station/boards/station_installer.h"
 #include "station/certificates.h"
-#include "station/cooperative_registry.h"
 
 namespace codedlm::cli {
 namespace {
@@ -96,18 +92,6 @@ Result<std::string> DescribeEviction(client::StationClient& client,
   return std::string();
 }
 
-// A new coordinator copies the administrator's key from whichever coordinator replies first.
-Status CheckCoordinatorsShareKey(client::StationClient client) {
-  client.SetAlternativeKeys({});
-  const std::vector<Status> replies = admin::ProbeCoordinators(client);
-  const auto refusal = std::ranges::find_if(replies, admin::IsKeyRefusal);
-  if (refusal == replies.end()) return {};
-  return MakeError(StatusCode::kConflict,
-                   "no board was approved: a coordinator refuses the key ({}), and could give the "
-                   "board a replaced one; run `codedlm station update --all-at-once` first",
-                   refusal->GetMessage());
-}
-
 // A new coordinator gets its configuration from the station, but its certificate from `directory`.
 Status CheckCoordinatorHost(client::StationClient client,
                             const station::StationDirectory& directory,
@@ -123,14 +107,14 @@ Status CheckCoordinatorHost(client::StationClient client,
   if (url.endpoint.host == host) return {};
   return MakeError(StatusCode::kConflict,
                    "no board was approved: the station has host = {} for coordinator {}, but this "
-                   "directory has enrolled {}. Use its current copy, or write the station's value "
-                   "into {} and run `codedlm enroll`",
-                   url.endpoint.host, name.id, host, directory.GetSpecFile().string());
+                   "directory has enrolled {}. Use its current copy, or run `codedlm station "
+                   "export`",
+                   url.endpoint.host, name.id, host);
 }
 
 // `boards` is the body of GET /v1/boards.
 Status ApproveThroughStation(client::StationClient& client, const ApprovalArguments& arguments,
-                             Json boards) {
+                             const Json& boards) {
   if (arguments.replaces_api_key) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the station's store runs, so omit --new-api-key; `codedlm station update "
@@ -152,15 +136,9 @@ Status ApproveThroughStation(client::StationClient& client, const ApprovalArgume
                            station::FindBoard(pending_boards, arguments.board_name));
   CODEDLM_ASSIGN_OR_RETURN(const std::string eviction, DescribeEviction(client, arguments));
   CODEDLM_RETURN_IF_ERROR(ConfirmApproval(client, arguments, board.serial, eviction));
-  // `codedlm replace` may have issued certificates while the station could not be reached.
-  if (!arguments.directory.empty()) {
-    CODEDLM_RETURN_IF_ERROR(admin::ReportIssuedGenerations(
-        client, station::StationDirectory(arguments.directory), boards));
-  }
   if (arguments.device_id) body["device"] = *arguments.device_id;
   if (arguments.coordinator_id) {
     const station::NodeName name{net::NodeRole::kCoordinator, *arguments.coordinator_id};
-    CODEDLM_RETURN_IF_ERROR(CheckCoordinatorsShareKey(client));
     CODEDLM_RETURN_IF_ERROR(
         CheckCoordinatorHost(client, station::StationDirectory(arguments.directory), name));
     const uint32_t generation = admin::GetIssuedGeneration(boards, name);
@@ -183,7 +161,7 @@ Status WaitForRecovery(client::StationClient& client, station::StationInstaller&
     CODEDLM_RETURN_IF_ERROR(installer.CheckInstalledBoards());
     CODEDLM_ASSIGN_OR_RETURN(const Json status, admin::FetchBestStatus(client));
     if (!node.IsInContact(status)) return fmt::format("waiting for {} to start", node.GetName());
-    // Version 0.2.0 reports a missing model in place of a missing store. The route needs the store.
+    // This route needs the store.
     if (node.GetState(status) != "recovering" &&
         client.FetchJsonOnce({.path = "/v1/boards"}).IsOk()) {
       fmt::print("The store runs again. New coordinators now copy the model.\n");
@@ -218,22 +196,11 @@ Status ApproveWithoutStore(client::StationClient& client, const ApprovalArgument
               "the station's store does not answer, so this computer must approve the board"));
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadEnrolledSpec());
   CODEDLM_RETURN_IF_ERROR(station.CheckNodeExists(spec, name));
-  CODEDLM_RETURN_IF_ERROR(
-      station::CheckAddressesAreCurrent(station, spec, spec).AddContext("no board was approved"));
-  if (const Status check = admin::CheckDefaultKeyFile(spec);
-      arguments.replaces_api_key && !check.IsOk()) {
-    return MakeError(check.GetCode(), "no board was approved: {}, and run `codedlm enroll`",
-                     check.GetMessage());
-  }
   std::vector<station::ReportingBoard> boards = installer.DiscoverBoards();
   const admin::StatusNode node{true, name.id};
   if (status.IsOk() && node.IsInContact(*status)) {
     return MakeError(StatusCode::kConflict, "{} is running; name a coordinator that is broken",
                      node.GetName());
-  }
-  if (status.IsOk()) {
-    CODEDLM_RETURN_IF_ERROR(
-        admin::CheckDirectoryCode(station, spec, *status).AddContext("no board was approved"));
   }
   std::erase_if(boards, [](const station::ReportingBoard& board) { return !board.nodes.empty(); });
   CODEDLM_ASSIGN_OR_RETURN(const auto board, station::FindBoard(boards, arguments.board_name));
@@ -253,12 +220,9 @@ Status ApproveWithoutStore(client::StationClient& client, const ApprovalArgument
                             "ends its exclusion if it has one.\n",
                             name.id)
               : "")));
-  if (arguments.replaces_api_key) {
-    CODEDLM_ASSIGN_OR_RETURN(std::vector<std::string> keys, admin::ReplaceDirectoryKey(station));
-    client.SetAlternativeKeys(std::move(keys));
-  } else {
-    CODEDLM_RETURN_IF_ERROR(admin::VerifyDirectoryKey(station).AddContext("no board was approved"));
-  }
+  CODEDLM_RETURN_IF_ERROR(admin::PrepareCoordinatorFiles(station, arguments.replaces_api_key)
+                              .AddContext("no board was approved"));
+  client.SignCalls(station);
   // The stored generation cannot be read, and a lower one would make the station reject the board.
   const auto generation = static_cast<uint32_t>(std::time(nullptr));
   CODEDLM_RETURN_IF_ERROR(installer.InstallPlan(

@@ -63,7 +63,7 @@ Result<std::string> RenewHttpsCertificate(const station::StationDirectory& stati
                            station.CertifyHttpsKey(*X509_get0_pubkey(node[0].get()), address.host));
   CODEDLM_ASSIGN_OR_RETURN(
       const Json renewed,
-      client.FetchJson({"POST", kPath, {}, FormatJson({{"https_chain", chain}})}));
+      client.SendCommand({"POST", kPath, {}, FormatJson({{"https_chain", chain}})}));
   return "valid until " + client::FormatUnixTime(renewed.at("expires"));
 }
 

@@ -3,10 +3,8 @@
 #include <ctime>
 #include <memory>
 
-#include "admin/directory_code.h"
-#include "admin/directory_key.h"
-#include "admin/drain.h"
-#include "admin/issued_generations.h"
+#include "admin/board_history.h"
+#include "admin/spec_client.h"
 #include "admin/update_check.h"
 #include "cli/layout_options.h"
 #include "client/station_client.h"
@@ -101,117 +99,72 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
   };
 }
 
+// A station that does not answer later ignores the files of an outdated directory.
 Status CheckEditedSpec(const station::StationDirectory& directory) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
-  const Result<station::StationSpec> enrolled_spec = directory.ReadEnrolledSpec();
-  if (!enrolled_spec.IsOk()) return {};
-  CODEDLM_RETURN_IF_ERROR(admin::CheckVoterCount(*enrolled_spec, spec));
-  return station::CheckAddressesAreCurrent(directory, *enrolled_spec, spec);
-}
-
-// Without `station setup`, the operator changes the key by editing it, and the hosts get it only
-// after `enroll`. Other errors do not count, because `enroll` restores the files that a probe
-// needs.
-Status CheckKeyIsNotReplaced(const NodeSelection& selection) {
-  const station::StationDirectory directory(selection.directory);
-  if ((selection.node && selection.node->role == net::NodeRole::kDevice) ||
-      !std::filesystem::exists(directory.GetFirstBoardsFile())) {
-    return {};
-  }
-  const Result<bool> has_answer = admin::ProbeDirectoryKey(directory);
-  if (has_answer.GetStatus().GetCode() == StatusCode::kPermissionDenied)
-    return has_answer.GetStatus();
-  // With a damaged CA file of coordinator 0, no coordinator seems to answer.
-  if (has_answer.IsOk() && *has_answer) return {};
-  const Status status = admin::ProbeAuthorityKey(directory).GetStatus();
-  if (status.GetCode() != StatusCode::kPermissionDenied) return {};
-  return MakeError(
-      StatusCode::kPermissionDenied,
-      "{}. If no copy has the present key, run this command disconnected from the "
-      "station's network, and then `codedlm station update --new-api-key --all-at-once`",
-      status.GetMessage());
+  CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec enrolled_spec, directory.ReadEnrolledSpec());
+  CODEDLM_RETURN_IF_ERROR(admin::CheckVoterCount(enrolled_spec, spec));
+  CODEDLM_RETURN_IF_ERROR(station::CheckAddressesAreCurrent(directory, enrolled_spec, spec));
+  const Result<std::optional<admin::SpecReply>> reply = admin::FetchSpec(directory);
+  if (!reply.IsOk() || !*reply) return {};
+  return admin::CheckDirectoryIsCurrent(directory, (*reply)->record);
 }
 
 CommandRegistration::Action DefineEnroll(CLI::App& command) {
   return [selection = DefineNodeSelection(command, /*is_node_required=*/false)] {
-    CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(station::StationDirectory(selection->directory)));
-    CODEDLM_RETURN_IF_ERROR(CheckKeyIsNotReplaced(*selection));
-    return PrintReport(
-        station::EnrollNodes(station::StationDirectory(selection->directory), selection->node));
+    const station::StationDirectory directory(selection->directory);
+    CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(directory));
+    return PrintReport(station::EnrollNodes(directory, selection->node));
   };
 }
 
-// Returns the body of GET /v1/boards. Version 0.1.0 lacks that route, and has only the devices'
-// generations. `best_status` is the result of FetchBestStatus, which selects the coordinator.
-Result<Json> FetchNodeGenerations(client::StationClient& client, const Result<Json>& best_status) {
-  CODEDLM_RETURN_IF_ERROR(best_status.GetStatus());
-  Result<Json> boards = client.FetchJson({.path = "/v1/boards"});
-  if (boards.IsOk() || boards.GetStatus().GetCode() != StatusCode::kNotFound) return boards;
-  // This route waits until the coordinator's mirror of the store is current.
-  CODEDLM_RETURN_IF_ERROR(client.FetchJson({.path = "/v1/keys"}).GetStatus());
-  CODEDLM_ASSIGN_OR_RETURN(Json status, client.FetchJson({.path = "/v1/status"}));
-  for (Json& device : status.at("devices")) device["role"] = "device";
-  return Json{{"nodes", status.at("devices")}};
-}
-
-// While the store runs, a key that only one new coordinator gets would replace nothing. Also checks
-// the code of `spec`, so that this refusal precedes the change of the key.
-Status CheckStoreIsDown(const station::StationDirectory& directory,
-                        const station::StationSpec& spec) {
+// Records the node's next generation in the store before any certificate has it, so that no
+// approval can take it.
+Result<uint32_t> ReserveGeneration(const station::StationDirectory& directory,
+                                   const station::NodeName& node) {
   CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
                            client::StationClient::Create({directory.GetPath()}));
-  const Result<Json> status = admin::FetchBestStatus(client);
-  if (status.IsOk()) CODEDLM_RETURN_IF_ERROR(admin::CheckDirectoryCode(directory, spec, *status));
-  const Status reply = FetchNodeGenerations(client, status).GetStatus();
-  if (reply.GetCode() == StatusCode::kUnavailable) return {};
-  return MakeError(StatusCode::kInvalidArgument,
-                   "{}, so omit --new-api-key; `codedlm station update --new-api-key` replaces the "
-                   "key",
-                   reply.IsOk() ? "the station's store runs"
-                                : fmt::format("a coordinator answers ({})", reply.GetMessage()));
+  client.SignCalls(directory);
+  CODEDLM_ASSIGN_OR_RETURN(const Json boards, client.FetchJson({.path = "/v1/boards"}));
+  CODEDLM_ASSIGN_OR_RETURN(const uint32_t own_generation, directory.ReadIssuedGeneration(node));
+  const uint32_t generation =
+      std::max(own_generation, admin::GetIssuedGeneration(boards, node)) + 1;
+  const Json body = {{std::string(net::GetRoleName(node.role)), node.id},
+                     {"generation", generation}};
+  CODEDLM_RETURN_IF_ERROR(
+      client.FetchJson({"POST", "/v1/boards/generations", {}, FormatJson(body)}).GetStatus());
+  return generation;
 }
 
 Status ReplaceSelectedNode(const NodeSelection& selection) {
   const station::StationDirectory directory(selection.directory);
-  CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(directory));
   const station::NodeName& node = *selection.node;
-  if (selection.replaces_api_key) {
-    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
-    CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, node));
-    CODEDLM_RETURN_IF_ERROR(directory.CheckCooperativeMembership());
-    CODEDLM_RETURN_IF_ERROR(admin::CheckDefaultKeyFile(spec));
-    CODEDLM_RETURN_IF_ERROR(CheckStoreIsDown(directory, spec));
-    CODEDLM_RETURN_IF_ERROR(admin::ReplaceDirectoryKey(directory).GetStatus());
-  } else if (node.role == net::NodeRole::kCoordinator) {
-    CODEDLM_RETURN_IF_ERROR(admin::VerifyDirectoryKey(directory));
+  const bool is_coordinator = node.role == net::NodeRole::kCoordinator;
+  CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadEnrolledSpec());
+  CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, node));
+  if (is_coordinator) {
+    CODEDLM_RETURN_IF_ERROR(admin::PrepareCoordinatorFiles(directory, selection.replaces_api_key));
   }
-  Result<client::StationClient> client = client::StationClient::Create({selection.directory});
-  const Result<Json> status = client.IsOk() ? admin::FetchBestStatus(*client) : client.GetStatus();
-  if (status.IsOk() && node.role == net::NodeRole::kCoordinator) {
-    CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
-    CODEDLM_RETURN_IF_ERROR(admin::CheckDirectoryCode(directory, spec, *status));
+  const Result<uint32_t> generation = ReserveGeneration(directory, node);
+  if (generation.IsOk()) {
+    return PrintReport(station::EnrollReplacement(directory, node, *generation - 1));
   }
-  Result<Json> boards = client.IsOk() ? FetchNodeGenerations(*client, status) : status;
-  // The voters refuse a coordinator whose generation is below that of an approved board, so this
-  // uses the time, as an approval without the store does.
-  const bool uses_time = !boards.IsOk() && node.role == net::NodeRole::kCoordinator &&
-                         directory.CheckCooperativeMembership().IsOk();
-  uint32_t stored_generation = uses_time ? static_cast<uint32_t>(std::time(nullptr)) : 0;
-  if (boards.IsOk()) stored_generation = admin::GetIssuedGeneration(*boards, node);
-  CODEDLM_RETURN_IF_ERROR(
-      PrintReport(station::EnrollReplacement(directory, node, stored_generation)));
-  if (boards.IsOk()) {
-    return admin::ReportIssuedGenerations(*client, directory, *boards)
-        .AddContext("the station has not recorded the new generation, so repeat this command");
+  if (directory.CheckCooperativeMembership().IsOk()) {
+    if (!is_coordinator) {
+      return generation.GetStatus().AddContext(
+          "the station must record the device's new generation, or an approval could repeat it");
+    }
+    // The voters refuse a coordinator whose generation is below that of an approved board, so this
+    // uses the time, as an approval without the store does.
+    return PrintReport(
+        station::EnrollReplacement(directory, node, static_cast<uint32_t>(std::time(nullptr))));
   }
-  if (!uses_time) {
-    fmt::print(
-        stderr,
-        "warning: the generation comes from this directory alone. If the station has already "
-        "used it, the new board logs that it is revoked or excluded; then repeat this command "
-        "where the station can be reached. The station was not asked: {}\n",
-        boards.GetStatus().GetMessage());
-  }
+  CODEDLM_RETURN_IF_ERROR(PrintReport(station::EnrollReplacement(directory, node)));
+  fmt::print(stderr,
+             "warning: the generation comes from this directory alone. If the station has already "
+             "used it, the new board logs that it is revoked or excluded; then repeat this command "
+             "where the station can be reached. The station was not asked: {}\n",
+             generation.GetStatus().GetMessage());
   return {};
 }
 
@@ -219,8 +172,8 @@ CommandRegistration::Action DefineReplace(CLI::App& command) {
   const auto selection = DefineNodeSelection(command, /*is_node_required=*/true);
   command
       .add_flag("--new-api-key", selection->replaces_api_key,
-                "Replace the administrator's key of a cooperative's station, which is required if "
-                "no coordinator answers")
+                "Replace the administrator's key, which a cooperative's station requires if no "
+                "coordinator answers")
       ->needs("--coordinator");
   return [selection] { return ReplaceSelectedNode(*selection); };
 }

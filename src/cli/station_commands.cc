@@ -2,10 +2,9 @@
 #include <memory>
 
 #include "admin/board_history.h"
-#include "admin/directory_key.h"
 #include "admin/progress_wait.h"
+#include "admin/spec_client.h"
 #include "admin/station_update.h"
-#include "admin/update_check.h"
 #include "base/file.h"
 #include "cli/board_addresses_option.h"
 #include "cli/confirmation.h"
@@ -96,12 +95,13 @@ Status SetUpStation(const InstallerArguments& arguments) {
   Status conflict(StatusCode::kConflict,
                   "this station is already set up; swap boards with `codedlm board approve`");
   if (!is_resumed && std::filesystem::exists(record_file)) return conflict;
+  CODEDLM_ASSIGN_OR_RETURN(const auto reply, admin::FetchSpec(station));
+  if (reply && !is_resumed) return conflict;
+  if (reply) CODEDLM_RETURN_IF_ERROR(admin::CheckDirectoryIsCurrent(station, reply->record));
   CODEDLM_RETURN_IF_ERROR(station::EnrollNodes(station, std::nullopt).GetStatus());
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadSpec());
   CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
                            client::StationClient::Create({arguments.directory}));
-  CODEDLM_ASSIGN_OR_RETURN(const bool is_running, admin::ProbeDirectoryKey(station));
-  if (!is_resumed && is_running) return conflict;
   CODEDLM_ASSIGN_OR_RETURN(
       const station::SetupPlan plan,
       is_resumed ? ResumeSetupPlan(spec, arguments.selection, plan_file, installer)
@@ -150,7 +150,7 @@ CommandRegistration::Action DefineStationUpdate(CLI::App& command) {
                    "Replace the administrator's API key");
   return [arguments, options]() -> Status {
     const station::StationDirectory station(arguments->directory);
-    options->timeout = std::chrono::seconds(arguments->timeout_seconds);
+    options->timeout_seconds = std::max(1U, arguments->timeout_seconds);
     options->board_addresses = arguments->board_addresses;
     CODEDLM_ASSIGN_OR_RETURN(const std::string report, admin::UpdateStation(station, *options));
     fmt::print("{}\n", report);
@@ -158,11 +158,27 @@ CommandRegistration::Action DefineStationUpdate(CLI::App& command) {
   };
 }
 
+CommandRegistration::Action DefineStationExport(CLI::App& command) {
+  const auto directory = std::make_shared<std::filesystem::path>();
+  command.add_option("--directory", *directory, "The station's directory")
+      ->envname("CODEDLM_DIRECTORY")
+      ->required();
+  return [directory]() -> Status {
+    CODEDLM_ASSIGN_OR_RETURN(const std::string report,
+                             admin::ExportSpec(station::StationDirectory(*directory)));
+    fmt::print("{}\n", report);
+    return {};
+  };
+}
+
+const CommandRegistration kStationExport("station export",
+                                         "Write the station's present spec into its directory",
+                                         DefineStationExport);
 const CommandRegistration kStationSetup(
     "station setup", "Approve all blank boards of a new station, from a computer on its LAN",
     DefineStationSetup);
 const CommandRegistration kStationUpdate(
-    "station update", "Apply station.toml to the boards, from a computer on their LAN",
+    "station update", "Make station.toml the station's spec, and wait for the boards",
     DefineStationUpdate);
 
 }  // namespace

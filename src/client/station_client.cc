@@ -7,6 +7,8 @@
 #include "base/file.h"
 #include "base/utf8.h"
 #include "client/failover_call.h"
+#include "station/config_parser.h"
+#include "station/operator_token.h"
 #include "station/station_directory.h"
 
 namespace codedlm::client {
@@ -35,6 +37,22 @@ std::vector<std::string> ListCoordinatorUrls(const Json& station) {
     urls.push_back(GetText(coordinator, "url"));
   }
   return urls;
+}
+
+std::vector<net::ServerUrl> ListApiUrls(const station::CoordinatorConfig& config) {
+  std::vector<net::ServerUrl> urls;
+  for (const station::CoordinatorAddress& address : config.coordinators) {
+    urls.push_back({config.use_https, {address.host, address.api_port}});
+  }
+  return urls;
+}
+
+// Reads the body only if the response is an error.
+Status ReadErrorResponse(net::HttpCall& call, const net::ServerUrl& url) {
+  net::HttpResponse response = call.GetResponse();
+  if (response.status == 200) return {};
+  CODEDLM_ASSIGN_OR_RETURN(response.body, call.ReadBody(kMaxJsonBytes));
+  return ConvertErrorResponse(response, url);
 }
 
 // A coordinator of version 0.4.0, as in a rolling upgrade, has no route for the revision.
@@ -74,7 +92,9 @@ Result<StationClient> StationClient::Create(const StationLocation& location) {
   if (!location.api_key_file.empty()) {
     CODEDLM_ASSIGN_OR_RETURN(client.api_key_, ReadKeyFile(location.api_key_file));
   }
-  if (!location.api_key.empty() || !location.api_key_file.empty()) client.alternative_keys_.clear();
+  if (location.api_key.empty() && location.api_key_file.empty()) {
+    client.signing_directory_ = location.directory;
+  }
   client.has_directory_ca_ = location.ca_file.empty();
   if (!location.ca_file.empty()) client.ca_file_ = location.ca_file;
   if (client.urls_.empty()) {
@@ -90,6 +110,47 @@ Result<StationClient> StationClient::Create(const StationLocation& location) {
   }
   client.discovers_urls_ = client.urls_.size() == 1;
   return client;
+}
+
+Result<StationClient> StationClient::CreateForOperator(const station::StationDirectory& directory,
+                                                       const station::StationSpec& spec) {
+  StationClient client;
+  client.has_directory_ca_ = true;
+  client.SignCalls(directory);
+  if (std::filesystem::exists(directory.GetPath() / "cluster.json")) {
+    CODEDLM_RETURN_IF_ERROR(client.ReadStationDirectory(directory.GetPath()));
+    return client;
+  }
+  const station::NodeName node{net::NodeRole::kCoordinator, 0};
+  const std::filesystem::path path = directory.GetConfigFile(node);
+  CODEDLM_ASSIGN_OR_RETURN(const std::string text, directory.FormatNodeConfig(spec, node));
+  CODEDLM_ASSIGN_OR_RETURN(const toml::table table, station::ParseToml(text, path));
+  CODEDLM_ASSIGN_OR_RETURN(const station::CoordinatorConfig config,
+                           ParseCoordinatorConfig(table, path, station::FileAccess::kNone));
+  client.urls_ = ListApiUrls(config);
+  if (config.https_certificate_file == config.credentials.certificate_file) {
+    client.ca_file_ = directory.GetCaFile(node.role);
+  }
+  return client;
+}
+
+void StationClient::SignCalls(const station::StationDirectory& directory) {
+  signing_directory_ = directory.GetPath();
+  signs_with_store_ = true;
+}
+
+Result<std::string> StationClient::SignToken(const net::ServerUrl& url) const {
+  CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, {.path = station::kSpecRevisionPath}));
+  CODEDLM_RETURN_IF_ERROR(ReadErrorResponse(*call, url));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string body, call->ReadBody(kMaxJsonBytes));
+  CODEDLM_ASSIGN_OR_RETURN(const Json reply, ParseJsonObject(body));
+  if (!signs_with_store_ && GetMember(reply, "has_store") != false) {
+    return MakeError(StatusCode::kPermissionDenied, "the coordinator has the present key");
+  }
+  CODEDLM_ASSIGN_OR_RETURN(
+      const station::CertifiedKey authority,
+      station::StationDirectory(signing_directory_).ReadAuthority(net::NodeRole::kCoordinator));
+  return station::SignOperatorToken(*authority.key, GetText(reply, "revision"));
 }
 
 Status StationClient::ReadStationDirectory(const std::filesystem::path& directory) {
@@ -111,11 +172,8 @@ Status StationClient::ReadStationDirectory(const std::filesystem::path& director
   CODEDLM_ASSIGN_OR_RETURN(
       const station::CoordinatorConfig config,
       station::LoadCoordinatorConfig(station.GetConfigFile({net::NodeRole::kCoordinator, 0})));
-  for (const station::CoordinatorAddress& address : config.coordinators) {
-    urls_.push_back({config.use_https, {address.host, address.api_port}});
-  }
+  urls_ = ListApiUrls(config);
   api_key_ = config.api_key;
-  CODEDLM_ASSIGN_OR_RETURN(alternative_keys_, station.ReadUpdateKeys());
   if (config.https_certificate_file == config.credentials.certificate_file) {
     ca_file_ = config.credentials.coordinator_ca_file;
   }
@@ -138,16 +196,19 @@ Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(net::HttpRequest
 Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(const net::ServerUrl& url,
                                                                 net::HttpRequest request) const {
   request = AuthorizeRequest(std::move(request));
-  std::vector<std::string> keys = alternative_keys_;
-  std::erase(keys, api_key_);
-  for (;; keys.pop_back()) {
+  Status refusal;
+  if (!api_key_.empty()) {
     CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, request));
-    net::HttpResponse response = call->GetResponse();
-    if (response.status == 200) return call;
-    CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxJsonBytes));
-    if (keys.empty() || response.status != 401) return ConvertErrorResponse(response, url);
-    request.headers["authorization"] = "Bearer " + keys.back();
+    refusal = ReadErrorResponse(*call, url);
+    if (refusal.IsOk()) return call;
+    if (call->GetResponse().status != 401 || signing_directory_.empty()) return refusal;
   }
+  const Result<std::string> token = SignToken(url);
+  if (!token.IsOk()) return refusal.IsOk() ? token.GetStatus() : refusal;
+  request.headers["authorization"] = "Bearer " + *token;
+  CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, request));
+  CODEDLM_RETURN_IF_ERROR(ReadErrorResponse(*call, url));
+  return call;
 }
 
 Result<std::unique_ptr<net::HttpCall>> StationClient::StartRawCall(

@@ -8,6 +8,11 @@
 #include "base/json.h"
 #include "net/http/http_client.h"
 
+namespace codedlm::station {
+class StationDirectory;
+struct StationSpec;
+}  // namespace codedlm::station
+
 namespace codedlm::client {
 
 // How a user names a station: by `directory`, or by `urls` and a key. The other members override
@@ -26,10 +31,14 @@ struct StationLocation {
 class StationClient {
  public:
   static Result<StationClient> Create(const StationLocation& location);
+  // Has the coordinators of `spec` and no API key, and signs its calls.
+  static Result<StationClient> CreateForOperator(const station::StationDirectory& directory,
+                                                 const station::StationSpec& spec);
 
-  // StartCall tries these, last first, if a coordinator does not accept the client's own key. With
-  // a station's directory and no explicit key, they are those of an unfinished `station update`.
-  void SetAlternativeKeys(std::vector<std::string> keys) { alternative_keys_ = std::move(keys); }
+  // If a coordinator refuses the API key, StartCall sends an operator token from `directory`.
+  // Without this call, a client with a station's directory and no explicit key does that only if
+  // the coordinator lacks the store, and so may have missed a change of the key.
+  void SignCalls(const station::StationDirectory& directory);
 
   // Calls the current coordinator. Returns only a successful response.
   Result<std::unique_ptr<net::HttpCall>> StartCall(net::HttpRequest request) const;
@@ -43,8 +52,8 @@ class StationClient {
   net::HttpRequest AuthorizeRequest(net::HttpRequest request) const;
   Result<Json> FetchJsonOnce(
       const net::HttpRequest& request) const;  // From the current coordinator.
-  // Calls each coordinator in turn until one is available and accepts the key, because one with
-  // outdated files refuses the administrator's. If none does, returns the first refusal, if any.
+  // Calls each coordinator in turn until one is available and accepts the key, because one that
+  // lags may refuse a new key. If none does, returns the first refusal, if any.
   Result<Json> FetchJson(const net::HttpRequest& request);
   // As FetchJson, for an administrative write. All attempts name the store's revision from before
   // the first one, so the write is applied at most once, and never after a later command.
@@ -64,13 +73,15 @@ class StationClient {
  private:
   StationClient() = default;
   Status ReadStationDirectory(const std::filesystem::path& directory);
+  Result<std::string> SignToken(const net::ServerUrl& url) const;
   Status SetUrls(const std::vector<std::string>& urls);
 
   std::vector<net::ServerUrl> urls_;
   size_t url_index_ = 0;
   bool discovers_urls_ = false;
   std::string api_key_;
-  std::vector<std::string> alternative_keys_;
+  std::filesystem::path signing_directory_;  // Empty if no call may be signed.
+  bool signs_with_store_ = false;
   std::filesystem::path ca_file_;
   // The operator must still reach a station whose certificates have expired, and its directory's CA
   // has also issued node certificates that never expire.

@@ -1,5 +1,7 @@
 #include "coordinator_node/changer_options.h"
 
+#include <fmt/ranges.h>
+
 #include <atomic>
 
 #include "coordinator_node/node_options.h"
@@ -43,7 +45,13 @@ coordinator::ModelChanger::Options MakeChangerOptions(const station::Coordinator
           .set_model_confirmed =
               [is_confirmed, &own_record](bool value) {
                 *is_confirmed = value && !own_record.IsCodeOutdated();
-              }};
+              },
+          .load_options =
+              fmt::format("{} {} {} {} {} {} {}\n{}\n{}\n{}\n", config.coordinators.size(),
+                          config.device_count, config.data_shard_count, config.max_faulty_count,
+                          config.memory_bytes, config.device_memory_bytes,
+                          config.resident_cache_bytes.value_or(UINT64_MAX), config.system_prompt,
+                          config.request_defaults, fmt::join(config.shared_prefixes, "\n"))};
 }
 
 }  // namespace codedlm::coordinator_node

@@ -96,12 +96,13 @@ class LocalStation {
     CODEDLM_RETURN_IF_ERROR(CheckModel(options_.model_directory));
     CODEDLM_RETURN_IF_ERROR(directory_.WriteSpec(spec_));
     nodes_ = spec_.ListNodes();
-    for (const station::NodeName& node : nodes_) CODEDLM_RETURN_IF_ERROR(PrepareNode(node));
+    CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord record, directory_.RecordEdits());
+    for (const station::NodeName& node : nodes_) CODEDLM_RETURN_IF_ERROR(PrepareNode(record, node));
     return {};
   }
 
-  Status PrepareNode(const station::NodeName& node) {
-    CODEDLM_RETURN_IF_ERROR(directory_.EnrollNode(spec_, node).GetStatus());
+  Status PrepareNode(const station::SpecRecord& record, const station::NodeName& node) {
+    CODEDLM_RETURN_IF_ERROR(directory_.EnrollNode(record, node).GetStatus());
     const fs::path config_file = directory_.GetConfigFile(node);
     if (node.role == net::NodeRole::kDevice) {
       CODEDLM_ASSIGN_OR_RETURN(const station::DeviceConfig config,

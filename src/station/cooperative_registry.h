@@ -65,8 +65,8 @@ std::vector<cooperative::RegistryRecord> ListMatchingRecords(const StationDirect
 // Whether `station` was removed under its present name, even if another has had that name since.
 bool WasStationRemoved(const StationDirectory& station, const cooperative::Registry& registry);
 
-// No program reads this file. A coordinator takes its name from the registry at its start, but the
-// digest of its files omits the registry, so only this file makes an update restart it.
+// Has SpecContent::station_name. A coordinator takes its name from the registry at its start, so
+// this file only shows whether it needs a restart.
 inline constexpr std::string_view kStationNameFileName = "station-name";
 
 // Whether the cooperative's registry has the CA of `station` under another name.

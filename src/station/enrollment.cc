@@ -58,9 +58,11 @@ Result<std::string> InitializeStation(const StationDirectory& directory, InitOpt
 
 Result<std::string> EnrollNodes(const StationDirectory& directory, std::optional<NodeName> node) {
   CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, directory.ReadSpec());
+  if (node) CODEDLM_RETURN_IF_ERROR(directory.CheckNodeExists(spec, *node));
+  CODEDLM_ASSIGN_OR_RETURN(const SpecRecord record, directory.RecordEdits());
   std::string report;
   for (const NodeName& name : node ? std::vector{*node} : spec.ListNodes()) {
-    CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation, directory.EnrollNode(spec, name));
+    CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation, directory.EnrollNode(record, name));
     report += fmt::format("Wrote {} (generation {}).\n", directory.GetNodeDirectory(name).string(),
                           generation);
     if (const NodeName board = spec.GetBoard(name); board.role != name.role) {
@@ -73,9 +75,10 @@ Result<std::string> EnrollNodes(const StationDirectory& directory, std::optional
 
 Result<std::string> EnrollReplacement(const StationDirectory& directory, const NodeName& node,
                                       uint32_t stored_generation) {
-  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, directory.ReadSpec());
+  CODEDLM_ASSIGN_OR_RETURN(const SpecRecord record, directory.ReadRecord());
+  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, directory.ReadEnrolledSpec());
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation,
-                           directory.ReplaceNode(spec, node, stored_generation));
+                           directory.ReplaceNode(record, node, stored_generation));
   const std::string consequence =
       node.role == net::NodeRole::kDevice
           ? "When the new board connects, the old one is revoked and the slot's exclusion ends."

@@ -26,8 +26,9 @@ Result<std::string> InitializeStation(const StationDirectory& directory, InitOpt
 // Rewrites the directory of `node`, or of every node, from station.toml.
 Result<std::string> EnrollNodes(const StationDirectory& directory, std::optional<NodeName> node);
 
-// Issues the next generation of `node`. `stored_generation` is that of a device according to the
-// station's store, which is ahead of a directory that was restored from a backup.
+// Issues the next generation of `node`, without later edits of station.toml. `stored_generation` is
+// that of a device according to the station's store, which is ahead of a directory that was
+// restored from a backup.
 Result<std::string> EnrollReplacement(const StationDirectory& directory, const NodeName& node,
                                       uint32_t stored_generation = 0);
 

@@ -46,10 +46,10 @@ TEST_F(EnrollmentTest, EachNodeGetsOnlyItsOwnSecretsAndALoadableConfiguration) {
   ASSERT_TRUE(InitializeStation(station, options).IsOk());
   EXPECT_THAT(ListFiles(kDevice), ::testing::UnorderedElementsAre("device.toml", "certificate.pem",
                                                                   "key.pem", "coordinator-ca.pem"));
-  EXPECT_THAT(ListFiles(kCoordinator),
-              ::testing::UnorderedElementsAre("coordinator.toml", "certificate.pem", "key.pem",
-                                              "coordinator-ca.pem", "device-ca.pem",
-                                              "station-secret", "api-key", "station.toml"));
+  EXPECT_THAT(ListFiles(kCoordinator), ::testing::UnorderedElementsAre(
+                                           "coordinator.toml", "certificate.pem", "key.pem",
+                                           "coordinator-ca.pem", "device-ca.pem", "station-secret",
+                                           "api-key", "station.toml", "spec.json", "station-name"));
   for (const auto& entry : fs::recursive_directory_iterator(station.GetPath())) {
     const std::string name = entry.path().filename();
     if (entry.is_directory() || name.find("key") != std::string::npos || name == "station-secret") {

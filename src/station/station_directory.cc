@@ -1,7 +1,5 @@
 #include "station/station_directory.h"
 
-#include <sstream>
-
 #include "base/file.h"
 #include "base/random.h"
 #include "station/certificates.h"
@@ -178,15 +176,9 @@ Status ApplyOptionAssignments(const std::vector<std::string>& assignments, toml:
 }
 
 StationDirectory::StationDirectory(const fs::path& path)
-    : path_((fs::weakly_canonical(fs::absolute(path)) / "").parent_path()),
-      spec_file_(path_ / kSpecFileName) {}
+    : path_((fs::weakly_canonical(fs::absolute(path)) / "").parent_path()) {}
 
-StationDirectory::StationDirectory(const fs::path& path, const fs::path& spec_file)
-    : StationDirectory(path) {
-  spec_file_ = fs::absolute(spec_file);
-}
-
-fs::path StationDirectory::GetSpecFile() const { return spec_file_; }
+fs::path StationDirectory::GetSpecFile() const { return path_ / kSpecFileName; }
 
 fs::path StationDirectory::GetApiKeyFile() const {
   return GetAuthorityDirectory() / kApiKeyFileName;
@@ -251,30 +243,102 @@ Status StationDirectory::CreateAuthorityDirectory() const {
         WriteCertifiedKey(CreateAuthority(role), GetCaFile(role), GetCaKeyFile(role)));
   }
   CODEDLM_RETURN_IF_ERROR(WriteRandomSecret(GetAuthorityDirectory() / kStationSecretFileName, ""));
-  return WriteNewApiKey();
-}
-
-Status StationDirectory::WriteNewApiKey() const {
   return WriteRandomSecret(GetApiKeyFile(), "sk-");
 }
 
-Result<std::vector<std::string>> StationDirectory::ReadUpdateKeys() const {
-  std::vector<std::string> keys;
-  std::error_code error;
-  if (!fs::exists(GetUpdateKeysFile(), error)) return keys;
-  CODEDLM_ASSIGN_OR_RETURN(const std::string text, ReadSecretFile(GetUpdateKeysFile()));
-  std::istringstream stream(text);
-  for (std::string key; stream >> key;) keys.push_back(key);
-  return keys;
+Result<std::string> StationDirectory::WritePendingApiKey() const {
+  CODEDLM_RETURN_IF_ERROR(WriteRandomSecret(GetPendingApiKeyFile(), "sk-"));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string key, ReadSecretFile(GetPendingApiKeyFile()));
+  return FormatKeyDigest(key);
 }
 
-Result<uint32_t> StationDirectory::EnrollNode(const StationSpec& spec, const NodeName& node) const {
-  return WriteNodeDirectory(spec, node, std::nullopt);
+Result<bool> StationDirectory::PromotePendingApiKey(const std::string& digest) const {
+  const Result<std::string> key = ReadSecretFile(GetPendingApiKeyFile());
+  if (!key.IsOk() || FormatKeyDigest(*key) != digest) return false;
+  CODEDLM_RETURN_IF_ERROR(RenameDurably(GetPendingApiKeyFile(), GetApiKeyFile()));
+  return true;
 }
 
-Result<uint32_t> StationDirectory::ReplaceNode(const StationSpec& spec, const NodeName& node,
+Result<SpecRecord> StationDirectory::ReadRecord() const {
+  if (fs::exists(path_ / kSpecRecordFileName)) return ReadSpecRecord(path_ / kSpecRecordFileName);
+  // A directory of version 0.4.0 or earlier gets the same generation 1 as its coordinators.
+  if (fs::exists(GetTemplateDirectory() / kSpecFileName)) {
+    return ReadInstalledSpec(GetTemplateDirectory());
+  }
+  CODEDLM_ASSIGN_OR_RETURN(SpecContent content, ReadEditedContent());
+  return MakeNextSpec({}, std::move(content));
+}
+
+Result<StationSpec> StationDirectory::ReadEnrolledSpec() const {
+  CODEDLM_ASSIGN_OR_RETURN(const SpecRecord record, ReadRecord());
+  return ParseSpecText(record.content.station_toml);
+}
+
+Result<SpecContent> StationDirectory::ReadEditedContent() const {
+  CODEDLM_RETURN_IF_ERROR(ReadSpec().GetStatus());
+  CODEDLM_ASSIGN_OR_RETURN(const Bytes text, ReadFile(GetSpecFile()));
+  CODEDLM_ASSIGN_OR_RETURN(const bool is_renamed, HasFormerName(*this));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string key, ReadSecretFile(GetApiKeyFile()));
+  return SpecContent{std::string(ViewText(text)), is_renamed ? path_.filename().string() : "",
+                     FormatKeyDigest(key)};
+}
+
+Result<SpecRecord> StationDirectory::RecordEdits() const {
+  CODEDLM_ASSIGN_OR_RETURN(SpecRecord record, ReadRecord());
+  CODEDLM_RETURN_IF_ERROR(PromotePendingApiKey(record.content.api_key_digest).GetStatus());
+  CODEDLM_ASSIGN_OR_RETURN(const SpecContent content, ReadEditedContent());
+  // Outside a cooperative, the operator may also change the key by editing its file.
+  if (content.api_key_digest != record.content.api_key_digest &&
+      (CheckCooperativeMembership().IsOk() ||
+       record.retired_key_digests.contains(content.api_key_digest))) {
+    return MakeError(StatusCode::kConflict,
+                     "{} is not the station's present key. Restore that file from the current "
+                     "copy of this directory, or run `codedlm station update --new-api-key`",
+                     GetApiKeyFile().string());
+  }
+  if (content != record.content) {
+    CODEDLM_ASSIGN_OR_RETURN(record, MakeNextSpec(record, content));
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, ReadSpec());
+  CODEDLM_RETURN_IF_ERROR(UpdateStationRecord(*this, spec));
+  CODEDLM_RETURN_IF_ERROR(SaveRecord(record));
+  return record;
+}
+
+Status StationDirectory::SaveRecord(const SpecRecord& record) const {
+  return UpdateFile(path_ / kSpecRecordFileName, ViewBytes(FormatSpecCopy(record)), 0600);
+}
+
+Status StationDirectory::ExportRecord(SpecRecord record) const {
+  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, ParseSpecText(record.content.station_toml));
+  // The station cannot know a key that was replaced before its first generation.
+  CODEDLM_ASSIGN_OR_RETURN(const std::string key, ReadSecretFile(GetApiKeyFile()));
+  if (FormatKeyDigest(key) != record.content.api_key_digest) {
+    record.retired_key_digests.insert(FormatKeyDigest(key));
+  }
+  CODEDLM_RETURN_IF_ERROR(SaveRecord(record));
+  CODEDLM_RETURN_IF_ERROR(PromotePendingApiKey(record.content.api_key_digest).GetStatus());
+  CODEDLM_RETURN_IF_ERROR(UpdateStationRecord(*this, spec));
+  for (const NodeName& node : spec.ListNodes()) {
+    CODEDLM_RETURN_IF_ERROR(EnrollNode(record, node).GetStatus());
+  }
+  return {};
+}
+
+Result<uint32_t> StationDirectory::EnrollNode(const SpecRecord& record,
+                                              const NodeName& node) const {
+  return WriteNodeDirectory(record, node, std::nullopt);
+}
+
+Result<uint32_t> StationDirectory::ReplaceNode(const SpecRecord& record, const NodeName& node,
                                                uint32_t stored_generation) const {
-  return WriteNodeDirectory(spec, node, stored_generation);
+  return WriteNodeDirectory(record, node, stored_generation);
+}
+
+std::map<std::string, std::string> FormatSpecFiles(const SpecRecord& record) {
+  return {{kSpecFileName, record.content.station_toml},
+          {std::string(kStationNameFileName), record.content.station_name + "\n"},
+          {kSpecRecordFileName, FormatSpecCopy(record)}};
 }
 
 Result<uint32_t> ReadNodeGeneration(const fs::path& certificate_file, const NodeName& node) {
@@ -292,9 +356,9 @@ Result<uint32_t> StationDirectory::ReadIssuedGeneration(const NodeName& node) co
 }
 
 std::vector<fs::path> StationDirectory::ListCoordinatorFiles() const {
-  std::vector<fs::path> files = {
-      GetCaFile(net::NodeRole::kCoordinator), GetCaFile(net::NodeRole::kDevice),
-      GetAuthorityDirectory() / kStationSecretFileName, GetApiKeyFile(), GetSpecFile()};
+  std::vector<fs::path> files = {GetCaFile(net::NodeRole::kCoordinator),
+                                 GetCaFile(net::NodeRole::kDevice),
+                                 GetAuthorityDirectory() / kStationSecretFileName, GetApiKeyFile()};
   if (const auto cooperative = CooperativeDirectory::FindForStation(*this)) {
     files.push_back(cooperative->GetPublicKeyFile());
     files.push_back(cooperative->GetRegistryFile());
@@ -305,12 +369,12 @@ std::vector<fs::path> StationDirectory::ListCoordinatorFiles() const {
 }
 
 Result<uint32_t> StationDirectory::WriteNodeDirectory(
-    const StationSpec& spec, const NodeName& node,
+    const SpecRecord& record, const NodeName& node,
     std::optional<uint32_t> replaced_generation) const {
+  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, ParseSpecText(record.content.station_toml));
   const bool is_device = node.role == net::NodeRole::kDevice;
   CODEDLM_RETURN_IF_ERROR(CheckNodeExists(spec, node));
   CODEDLM_ASSIGN_OR_RETURN(const std::string config, FormatNodeConfig(spec, node));
-  if (!is_device) CODEDLM_RETURN_IF_ERROR(UpdateStationRecord(*this, spec));
   const fs::path directory = GetNodeDirectory(node);
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
   const std::vector<fs::path> sources =
@@ -321,10 +385,8 @@ Result<uint32_t> StationDirectory::WriteNodeDirectory(
     CODEDLM_RETURN_IF_ERROR(UpdateFile(directory / source.filename(), content, mode));
   }
   CODEDLM_RETURN_IF_ERROR(UpdateFile(GetConfigFile(node), ViewBytes(config), 0644));
-  CODEDLM_ASSIGN_OR_RETURN(const bool is_renamed, is_device ? false : HasFormerName(*this));
-  if (is_renamed) {
-    CODEDLM_RETURN_IF_ERROR(UpdateFile(directory / kStationNameFileName,
-                                       ViewBytes(path_.filename().string() + "\n"), 0644));
+  for (const auto& [name, content] : FormatSpecFiles(record)) {
+    if (!is_device) CODEDLM_RETURN_IF_ERROR(UpdateFile(directory / name, ViewBytes(content), 0600));
   }
   const std::string host = is_device ? "" : spec.coordinators[node.id].host;
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation,

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from health_support import get_state_ignoring_load
-from load_tool.api_client import CONNECTION_ERRORS
+from load_tool.api_client import CONNECTION_ERRORS, HttpStatusError
 from load_tool.checker import compute_reference_answers
 from load_tool.processes import wait_until
 from load_tool.station import Station, get_binary_path, run_command
@@ -23,6 +23,10 @@ GUIDE = Path(__file__).parents[2] / "docs/guide/deployment.md"
 SMALL_CODE = ("--devices", 4, "-k", 2, "-f", 1)
 STATION = "cooperative/stations/north"
 COORDINATOR_HOSTS = ["192.168.1.10", "192.168.1.11", "192.168.1.12"]
+BACKUP = "backup/stations/north"
+ONE_DEVICE = ("--devices", 1, "-k", 1, "-f", 0)
+UPDATE = ("station", "update")
+APPROVAL = ("board", "approve", "spare", "--yes", "--coordinator")
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
@@ -85,6 +89,23 @@ class Board:
             self._process.kill()
             self._process.wait()
 
+    def cut_power(self):
+        """Stops the board, and removes the coordinator's address that its agent has added."""
+        self.switch_off()
+        script = f"address flush dev eth0\naddress add {self.address}/24 dev eth0\n"
+        run_command(*self._prefix, "ip", "-batch", "-", input_text=script)
+
+    def block_reports(self):
+        """The agent then reaches no enrollment server, and so keeps its files."""
+        chain = "chain output { type filter hook output priority 0; tcp dport 7400 reject; }"
+        self.run_program("nft", f"table ip reports {{ {chain}; }}")
+
+    def unblock_reports(self):
+        self.run_program("nft", "delete", "table", "ip", "reports")
+
+    def read_config(self, role):
+        return (self.directory / role / f"{role}.toml").read_text()
+
     def set_link(self, state):
         run_command("ip", "link", "set", self.port, state)
 
@@ -94,10 +115,8 @@ class Board:
 
     def change_address(self, address):
         """As a reboot in a network with another DHCP range."""
-        self.switch_off()
-        script = f"address flush dev eth0\naddress add {address}/24 dev eth0\n"
-        run_command(*self._prefix, "ip", "-batch", "-", input_text=script)
         self.address = address
+        self.cut_power()
         self.switch_on()
 
     def write_blank_image(self):
@@ -146,7 +165,7 @@ class BoardNetwork:
     def create_station(self, *init_arguments, coordinator_count=3):
         self.run_codedlm("cooperative", "init", "--directory", "cooperative")
         self.run_on_station(
-            *("init", "--coordinator", ",".join(COORDINATOR_HOSTS[:coordinator_count])),
+            *("init", "--coordinator", ",".join(self.coordinator_hosts[:coordinator_count])),
             "--allow-unsafe-layout",
             *("--coordinator-option", f"model_directory={self.model}", *init_arguments),
         )
@@ -163,8 +182,40 @@ class BoardNetwork:
         self.wait_for_states()
         return boards[:3], boards[3:]
 
-    def edit_spec(self, old_text, new_text):
-        path = self.directory / STATION / "station.toml"
+    def set_up_minimal_station(self, coordinator_count):
+        """Returns the coordinators' boards. The device's board is the last of `boards`."""
+        self.create_station(*ONE_DEVICE, coordinator_count=coordinator_count)
+        serials = "abcd"[:coordinator_count]
+        boards = [self.add_board(serial).switch_on() for serial in serials]
+        self.add_board("device").switch_on()
+        self.run_on_station("station", "setup", "--yes", "--coordinator-boards", ",".join(serials))
+        self.wait_for_states()
+        return boards
+
+    def install_node(self, host, role, node_id, station=STATION):
+        """Starts a node from its directory, as on a manually installed host."""
+        source = self.directory / station / f"{role}-{node_id}"
+        shutil.copytree(source, host.directory, dirs_exist_ok=True)
+        host.start_program(get_binary_path(), role, "--config", host.directory / f"{role}.toml")
+
+    def back_up_cooperative(self):
+        shutil.copytree(self.directory / "cooperative", self.directory / "backup")
+
+    def read_api_key(self, station=STATION):
+        return (self.directory / station / "authority/api-key").read_text().strip()
+
+    def check_key_is_refused(self, key, coordinator_id):
+        with pytest.raises(HttpStatusError, match="HTTP 401"):
+            self.connect_client(coordinator_id, key=key).fetch_json("/v1/keys")
+
+    def fetch_spec(self, coordinator_id=0):
+        return self.connect_client(coordinator_id).fetch_json("/v1/spec")["spec"]
+
+    def add_option(self, role, line, station=STATION):
+        self.edit_spec(f"[{role}_options]\n", f"[{role}_options]\n{line}\n", station)
+
+    def edit_spec(self, old_text, new_text, station=STATION):
+        path = self.directory / station / "station.toml"
         assert old_text in path.read_text()
         path.write_text(path.read_text().replace(old_text, new_text))
 
@@ -177,9 +228,9 @@ class BoardNetwork:
         self.wait_for_states()
         return devices
 
-    def connect_client(self, coordinator_id=0, ca_file="cooperative/root-ca.pem"):
+    def connect_client(self, coordinator_id=0, ca_file="cooperative/root-ca.pem", key=None):
         """By default, the client trusts only what a phone trusts."""
-        key = (self.directory / STATION / "authority/api-key").read_text().strip()
+        key = key or self.read_api_key()
         url = f"https://{self.coordinator_hosts[coordinator_id]}:8443"
         return Station([url], key, self.directory / ca_file).replicas[0]
 

@@ -227,11 +227,11 @@ def test_boards_with_two_roles_join_and_are_updated_without_broadcast(network):
     key = network.run_codedlm("key", "create", "José García", "--cooperative", "cooperative")
     spare = network.connect_client(2)
     assert ApiClient(spare.url, key.strip(), spare.tls_context).fetch_json("/v1/models")["data"]
-    assert "Boards updated: 0" in network.run_on_station("station", "update", *addresses)
+    assert "has generation 1 " in network.run_on_station("station", "update", *addresses)
     network.edit_spec(
         "[coordinator_options]\n", "[coordinator_options]\nnotice = 'Frost tonight'\n"
     )
-    assert "Boards updated: 3" in network.run_on_station("station", "update", *addresses)
+    assert "has generation 2 " in network.run_on_station("station", "update", *addresses)
     for coordinator_id in range(3):
         status = network.connect_client(coordinator_id).fetch_json("/v1/status")
         assert status["notice"] == "Frost tonight"
@@ -264,7 +264,7 @@ def test_an_interrupted_setup_continues_and_an_update_adds_a_slot(network):
     ):
         network.run_on_station(*update)
     network.edit_spec("data_shard_count = 2", "data_shard_count = 1")
-    assert "Approve a board for device 1" in network.run_on_station(*update)
+    assert "device-1 does not run" in network.run_on_station(*update)
     network.add_board("c").switch_on().wait_for_log("this board is pending")
     network.run_on_station("board", "approve", "c", "--device", 1)
     network.wait_for_states()

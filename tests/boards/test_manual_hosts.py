@@ -1,12 +1,10 @@
 """Hosts that the operator installs from a node's directory, in a station of a cooperative."""
 
 import shutil
-from contextlib import suppress
 
 import pytest
-from board_network import COORDINATOR_HOSTS, STATION, requires_root
+from board_network import BACKUP, COORDINATOR_HOSTS, ONE_DEVICE, STATION, UPDATE, requires_root
 from test_certificates import fetch_expiry_time
-from test_replaced_coordinator import cut_power
 
 from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
@@ -15,20 +13,13 @@ from load_tool.station import get_binary_path, run_command
 
 pytestmark = requires_root
 
-ONE_DEVICE = ("--devices", 1, "-k", 1, "-f", 0)
 RELATIVE_DATA = ("--coordinator-option", "data_directory=data")
 RELATIVE_DEVICE_DATA = ("--device-option", "data_directory=data")
 
 
-def install_node(network, host, role, node_id):
-    source = network.directory / STATION / f"{role}-{node_id}"
-    shutil.copytree(source, host.directory, dirs_exist_ok=True)
-    host.start_program(get_binary_path(), role, "--config", host.directory / f"{role}.toml")
-
-
 def check_manual_device_is_refused(network):
     host = network.add_board("manual")
-    install_node(network, host, "device", 0)
+    network.install_node(host, "device", 0)
     wait_until(
         lambda: any(text in host.read_log() for text in ("revoked", "serving slot")),
         "the coordinator accepts or refuses the host",
@@ -41,16 +32,16 @@ def test_replacement_of_a_coordinator_outranks_an_approved_board(network):
     first_board = [network.add_board(serial).switch_on() for serial in "abc"][1]
     network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a,b")
     for serial in ("spare-1", "spare-2"):
-        cut_power(network.boards[-1] if serial == "spare-2" else first_board)
+        (network.boards[-1] if serial == "spare-2" else first_board).cut_power()
         network.add_board(serial).switch_on()
         network.wait_for_states({"coordinator-1": "unavailable"})
         network.wait_for_pending(serial)
         network.run_on_station("board", "approve", serial, "--coordinator", 1, "--yes")
         network.wait_for_states()
-    cut_power(network.boards[-1])
+    network.boards[-1].cut_power()
     network.wait_for_states({"coordinator-1": "unavailable"})
     assert "(generation 3)" in network.run_on_station("replace", "--coordinator", 1)
-    install_node(network, network.add_board("manual", COORDINATOR_HOSTS[1]), "coordinator", 1)
+    network.install_node(network.add_board("manual", COORDINATOR_HOSTS[1]), "coordinator", 1)
     network.wait_for_states()
 
 
@@ -60,8 +51,8 @@ def test_renewed_certificate_outlasts_the_data_directory(network):
     run_command("faketime", "-f", "-300d", get_binary_path(), "enroll", "--directory", station)
     hosts = [network.add_board("manual", address) for address in COORDINATOR_HOSTS]
     for node_id, host in enumerate(hosts):
-        install_node(network, host, "coordinator", node_id)
-    install_node(network, network.add_board("manual"), "device", 0)
+        network.install_node(host, "coordinator", node_id)
+    network.install_node(network.add_board("manual"), "device", 0)
     hosts[0].wait_for_log("serves the API")
     network.wait_for_states()
     client = network.connect_client()
@@ -69,35 +60,34 @@ def test_renewed_certificate_outlasts_the_data_directory(network):
     network.run_codedlm("cooperative", "renew", "--cooperative", "cooperative")
     expiry_time = fetch_expiry_time(client)
     assert expiry_time > installed_expiry_time
-    network.check_answer()  # Coordinator 0 commits this request no earlier than its renewal.
 
     hosts[0].switch_off()
-    (hosts[0].directory / "data").rename(hosts[0].directory / "lost-data")
-    install_node(network, hosts[0], "coordinator", 0)
+    for name in ("data", "spec-cache"):
+        shutil.rmtree(hosts[0].directory / name)
+    network.install_node(hosts[0], "coordinator", 0)
     network.wait_for_states()
     wait_until(lambda: fetch_expiry_time(client) == expiry_time, "the renewal is restored")
 
     # A newly installed chain takes precedence over the stored renewal of the former one.
     run_command("faketime", "-f", "-100d", get_binary_path(), "enroll", "--directory", station)
-    install_node(network, hosts[0], "coordinator", 0)
+    network.install_node(hosts[0], "coordinator", 0)
     network.wait_for_states()
     network.check_answer()
     assert installed_expiry_time < fetch_expiry_time(client) < expiry_time
 
 
-@pytest.mark.xfail(reason="the store is lost too", raises=AssertionError, strict=True)
 def test_renewed_certificate_outlasts_the_data_directory_of_the_only_coordinator(network):
     network.create_station(*ONE_DEVICE, *RELATIVE_DATA, coordinator_count=1)
     station = network.directory / STATION
     run_command("faketime", "-f", "-300d", get_binary_path(), "enroll", "--directory", station)
     host = network.add_board("manual", COORDINATOR_HOSTS[0])
-    install_node(network, host, "coordinator", 0)
-    host.wait_for_log("serves the API")
+    network.install_node(host, "coordinator", 0)
+    wait_until(lambda: any(host.directory.glob("spec-cache/*")), "the store has the spec")
     network.run_codedlm("cooperative", "renew", "--cooperative", "cooperative")
     expiry_time = fetch_expiry_time(network.connect_client())
     host.switch_off()
     (host.directory / "data").rename(host.directory / "lost-data")
-    install_node(network, host, "coordinator", 0)
+    network.install_node(host, "coordinator", 0)
     wait_until(lambda: host.read_log().count("serves the API") == 2, "the coordinator restarts")
     assert fetch_expiry_time(network.connect_client()) == expiry_time
 
@@ -107,8 +97,8 @@ def start_manual_station(network):
     network.create_station(*ONE_DEVICE, *RELATIVE_DATA, *RELATIVE_DEVICE_DATA)
     hosts = [network.add_board("manual", address) for address in COORDINATOR_HOSTS]
     for node_id, host in enumerate(hosts):
-        install_node(network, host, "coordinator", node_id)
-    install_node(network, network.add_board("manual"), "device", 0)
+        network.install_node(host, "coordinator", node_id)
+    network.install_node(network.add_board("manual"), "device", 0)
     for host in hosts:
         host.wait_for_log("serves the API")
     network.wait_for_states()
@@ -122,17 +112,15 @@ def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
     def renew_certificates(clock_offset):
         arguments = ("cooperative", "renew", "--cooperative", network.directory / "cooperative")
         run_command("faketime", "-f", clock_offset, get_binary_path(), *arguments)
-        expiry_time = fetch_expiry_time(client)
-        network.check_answer()  # Coordinator 0 commits this request no earlier than its renewal.
-        return expiry_time
+        return fetch_expiry_time(client)
 
     def restart_coordinator():
-        install_node(network, hosts[0], "coordinator", 0)
+        network.install_node(hosts[0], "coordinator", 0)
         network.wait_for_states()
         network.check_answer()
 
     renew_certificates("-300d")
-    [renewal_file] = (hosts[0].directory / "data").glob("https-chain-*.pem")
+    [renewal_file] = (hosts[0].directory / "spec-cache").glob("https-chain-*.pem")
     backup_chain = renewal_file.read_text()
     expiry_time = renew_certificates("-1d")
     latest_chain = renewal_file.read_text()
@@ -148,38 +136,13 @@ def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
     restart_coordinator()
     assert fetch_expiry_time(client) == corrected_expiry_time
 
-
-@pytest.mark.xfail(
-    reason="the stored chain expires later", raises=pytest.fail.Exception, strict=True
-)
-def test_renewal_without_the_store_outlasts_a_restart(network):
-    hosts = start_manual_station(network)
-    client = network.connect_client()
-    arguments = ("cooperative", "renew", "--cooperative", network.directory / "cooperative")
-    run_command("faketime", "-f", "-1d", get_binary_path(), *arguments)
-    stored_expiry_time = fetch_expiry_time(client)
-    network.check_answer()  # Coordinator 0 commits this request no earlier than its renewal.
+    # Without the store, the command fails and no coordinator serves a chain that could be lost.
     for host in hosts[1:]:
-        host.break_down()
-    with suppress(LoadToolError):  # It reaches only coordinator 0.
-        run_command("faketime", "-f", "-100d", get_binary_path(), *arguments)
-    assert fetch_expiry_time(client) < stored_expiry_time
-    hosts[0].break_down()
-    # Their election discards a write that only the log of coordinator 0 has.
-    for node_id in (1, 2):
-        hosts[node_id].set_link("up")
-        install_node(network, hosts[node_id], "coordinator", node_id)
-    network.wait_for_states({"coordinator-0": "unavailable"}, network.connect_client(1))
-    hosts[0].set_link("up")
-    install_node(network, hosts[0], "coordinator", 0)
-    network.wait_for_states()
-    with suppress(LoadToolError):
-        wait_until(
-            lambda: fetch_expiry_time(client) == stored_expiry_time,
-            "the stored chain returns",
-            timeout_s=30,
-        )
-        pytest.fail("coordinator 0 serves the chain from before its last renewal")
+        host.switch_off()
+    wait_until(lambda: not client.fetch_json("/v1/spec")["has_store"], "the store is unavailable")
+    with pytest.raises(LoadToolError, match="3 of 3 certificates were not renewed"):
+        renew_certificates("-200d")
+    assert fetch_expiry_time(client) == corrected_expiry_time
 
 
 def test_no_generation_of_a_coordinator_is_issued_twice(network):
@@ -188,7 +151,7 @@ def test_no_generation_of_a_coordinator_is_issued_twice(network):
     network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a,b")
     station = network.directory / STATION
     backup = shutil.copytree(station, network.directory / "backup")
-    cut_power(boards[1])
+    boards[1].cut_power()
     network.wait_for_states({"coordinator-1": "unavailable"})
     for generation in (1, 2):
         report = network.run_on_station("replace", "--coordinator", 1)
@@ -205,54 +168,84 @@ def test_no_generation_of_a_coordinator_is_issued_twice(network):
             network.connect_client().fetch_json("/v1/boards/generations", "POST", body)
 
 
-@pytest.mark.parametrize(
-    ("is_station_reachable", "uses_directory"),
-    [
-        (True, False),
-        (False, True),
-        (False, False),
-    ],
-)
-def test_approval_revokes_the_certificate_of_an_earlier_replace(
-    network, is_station_reachable, uses_directory
-):
+def test_replacement_of_a_device_needs_the_store_and_an_approval_revokes_it(network):
     network.create_station(*ONE_DEVICE, *RELATIVE_DEVICE_DATA, coordinator_count=1)
     coordinator, device = (network.add_board(serial).switch_on() for serial in "ab")
     network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
     device.switch_off()
-    if not is_station_reachable:
-        coordinator.switch_off()
-    network.run_on_station("replace", "--device", 0)
-    if not is_station_reachable:
-        coordinator.switch_on()
+    coordinator.switch_off()
+    certificate_file = network.directory / STATION / "device-0/certificate.pem"
+    certificate = certificate_file.read_text()
+    with pytest.raises(LoadToolError, match="the station must record the device's new generation"):
+        network.run_on_station("replace", "--device", 0)
+    assert certificate_file.read_text() == certificate
+
+    coordinator.switch_on()
     network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})
+    for _ in range(2):
+        network.run_on_station("replace", "--device", 0)
     spare = network.add_board("spare").switch_on()
     network.wait_for_pending("spare")
-    if not uses_directory:  # As the station page does.
-        network.connect_client().fetch_json("/v1/boards/spare/approve", "POST", {"device": 0})
-    else:
-        network.run_on_station("board", "approve", "spare", "--device", 0, "--yes")
+    # As the station page does.
+    network.connect_client().fetch_json("/v1/boards/spare/approve", "POST", {"device": 0})
     network.wait_for_states()
     spare.switch_off()
     network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})
     check_manual_device_is_refused(network)
 
 
-@pytest.mark.xfail(
-    reason="the station does not know the issued generations", raises=AssertionError, strict=True
-)
-def test_page_approval_revokes_the_certificate_of_a_second_offline_replace(network):
-    network.create_station(*ONE_DEVICE, *RELATIVE_DEVICE_DATA, coordinator_count=1)
-    coordinator, device = (network.add_board(serial).switch_on() for serial in "ab")
-    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
-    device.switch_off()
-    coordinator.switch_off()
-    for _ in range(2):
-        network.run_on_station("replace", "--device", 0)
-    coordinator.switch_on()
-    network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})
-    network.add_board("spare").switch_on()
-    network.wait_for_pending("spare")
-    network.connect_client().fetch_json("/v1/boards/spare/approve", "POST", {"device": 0})
+def test_hosts_get_a_key_from_the_store_and_options_from_their_directories(network):
+    hosts = start_manual_station(network)
+    network.back_up_cooperative()
+    previous_key = network.read_api_key()
+    network.run_on_station(*UPDATE, "--new-api-key")
+    for node_id, host in enumerate(hosts):
+        network.check_key_is_refused(previous_key, node_id)
+        assert host.read_log().count("serves the API") == 1
+
+    network.add_option("coordinator", "notice = 'Frost'")
+    network.run_on_station("enroll")
+    network.install_node(hosts[0], "coordinator", 0)
     network.wait_for_states()
-    check_manual_device_is_refused(network)
+    wait_until(lambda: "Frost" in network.fetch_spec(1)["content"]["station_toml"], "it is stored")
+    with pytest.raises(LoadToolError, match="coordinator-1, which lacks the change"):
+        network.run_on_station(*UPDATE)
+    for node_id in (1, 2):
+        network.install_node(hosts[node_id], "coordinator", node_id)
+    network.wait_for_states()
+    assert "has generation 3 " in network.run_on_station(*UPDATE)
+
+    # `enroll` in a backup cannot ask the station, and its files then change nothing in the store.
+    spec = network.fetch_spec()
+    for host in hosts:
+        host.switch_off()
+    for count in range(1, 4):
+        network.add_option("coordinator", f"# Edit {count}", BACKUP)
+        network.run_codedlm("enroll", "--directory", BACKUP)
+    for node_id, host in enumerate(hosts):
+        shutil.rmtree(host.directory / "spec-cache")
+        network.install_node(host, "coordinator", node_id, BACKUP)
+    network.wait_for_states()
+    for node_id in range(3):
+        network.check_key_is_refused(previous_key, node_id)
+        assert network.fetch_spec(node_id) == spec
+
+
+def test_files_without_a_record_give_the_first_generation_of_most_voters(network):
+    """Up to version 0.4.0 there is no spec.json, and a coordinator can have a replaced key."""
+    network.create_station(*ONE_DEVICE, *RELATIVE_DATA, *RELATIVE_DEVICE_DATA)
+    station = network.directory / STATION
+    for path in list(station.rglob("spec.json")):
+        path.unlink()
+    replaced_key = "sk-" + "0" * 64
+    (station / "coordinator-1/api-key").write_text(replaced_key)
+    hosts = [network.add_board("manual", address) for address in COORDINATOR_HOSTS]
+    for node_id in (1, 2, 0):
+        network.install_node(hosts[node_id], "coordinator", node_id)
+        hosts[node_id].wait_for_log("serves the API")
+    network.install_node(network.add_board("manual"), "device", 0)
+    network.wait_for_states(client=network.connect_client(1))
+    network.check_key_is_refused(replaced_key, 1)
+    network.add_option("coordinator", "notice = 'Frost'")
+    network.run_on_station("enroll")  # This fails unless the directory has the station's revision.
+    assert network.fetch_spec(1)["generation"] == 1

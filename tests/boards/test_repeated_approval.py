@@ -7,8 +7,6 @@ from contextlib import closing
 
 import pytest
 from board_network import COORDINATOR_HOSTS, requires_root
-from test_replaced_coordinator import cut_power
-from test_update_record import set_up_two_boards
 
 from load_tool.api_client import HttpStatusError
 from load_tool.processes import find_children, find_process, wait_until
@@ -17,7 +15,7 @@ pytestmark = requires_root
 
 
 def test_repeated_approval_returns_the_first_one(network):
-    set_up_two_boards(network)[1].switch_off()
+    (*network.set_up_minimal_station(1), network.boards[-1])[1].switch_off()
     spare = network.add_board("spare").switch_on()
     [board] = network.wait_for_pending("spare")
     network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})
@@ -105,7 +103,7 @@ def test_both_nodes_of_a_shared_board_are_approved_at_once(network):
     network.wait_for_states()
     network.check_answer()
     # With a voter and two devices down, a commit is not confirmed until one of them returns.
-    cut_power(boards[1])
+    boards[1].cut_power()
     boards[3].switch_off()
     spare = network.add_board("spare").switch_on()
     network.wait_for_states(dict.fromkeys(("coordinator-1", "device-1", "device-3"), "unavailable"))

@@ -4,9 +4,8 @@ import signal
 import subprocess
 
 import pytest
-from board_network import COORDINATOR_HOSTS, STATION, requires_root
+from board_network import BACKUP, COORDINATOR_HOSTS, STATION, UPDATE, requires_root
 
-from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
@@ -14,84 +13,46 @@ from maintenance_load import run_checked_load
 
 pytestmark = requires_root
 
-UPDATE = ("station", "update")
-COORDINATOR_OPTIONS = "[coordinator_options]\n"
-DEVICE_OPTIONS = "[device_options]\n"
+ALL_AT_ONCE = (*UPDATE, "--all-at-once")
+BROKEN_DEVICE_OPTION = "memory_bytes = 900000000000000"
+BROKEN_COORDINATOR_OPTION = "etcd_executable = 'absent'"
 
 
 def read_board_configs(network):
-    paths = sorted(network.directory.glob("board-*/*/*.toml"))
-    assert len(paths) == 11  # Each coordinator also has station.toml.
-    return [path.read_text() for path in paths]
+    return [path.read_text() for path in sorted(network.directory.glob("board-*/[cd]*/*.toml"))]
 
 
-def check_failed_update(network, old_text, new_text, options, expected_error):
+def check_failed_update(network, command, expected_error):
+    """Afterwards restores station.toml to the station's spec."""
     configs = read_board_configs(network)
-    network.edit_spec(old_text, new_text)
+    assert len(configs) >= len(network.connect_client().fetch_json("/v1/spec")["nodes"])
     with pytest.raises(LoadToolError, match=expected_error):
-        network.run_on_station(*UPDATE, *options)
+        network.run_on_station(*command)
     assert read_board_configs(network) == configs
-    report = network.run_on_station("status")
-    assert "unavailable" not in report and "drained" not in report
-    network.edit_spec(new_text, old_text)
+    network.wait_for_states()
+    assert "drained" not in network.run_on_station("status")
+    assert "previous station.toml" in network.run_on_station("station", "export")
 
 
-def interrupt_update(network, options, board):
-    """Kills the command once `board` has new files."""
-    # The digest covers all files of the node, including api-key, and changes atomically with them.
-    [digest_file] = board.directory.glob("*/.digest")
-    former_digest = digest_file.read_text()
-    command = [get_binary_path(), *UPDATE, *options, "--directory", network.directory / STATION]
-    with subprocess.Popen(command) as process:
+def interrupt_update(network, command, has_reached_step):
+    arguments = [get_binary_path(), *command, "--directory", network.directory / STATION]
+    with subprocess.Popen(arguments) as process:
         try:
-            wait_until(
-                lambda: process.poll() is not None or digest_file.read_text() != former_digest,
-                f"{board.serial} has new files",
-            )
+            wait_until(lambda: process.poll() is not None or has_reached_step(), "the step")
         finally:
             process.kill()
     assert process.returncode == -signal.SIGKILL
-    assert (network.directory / STATION / "unfinished-update").exists()
-
-
-def test_interrupted_change_of_the_key_and_of_the_addresses_continues(network):
-    coordinators, _ = network.set_up_redundant_station()
-    request_id = network.check_answer()
-    former_client = network.connect_client(2)
-    interrupt_update(network, ["--new-api-key"], coordinators[0])
-    network.run_on_station(*UPDATE, "--new-api-key", "--timeout-seconds", 60)
-    with pytest.raises(HttpStatusError, match="HTTP 401"):
-        former_client.fetch_json("/v1/status")
-
-    network.edit_spec("192.168.1.1", "192.168.1.21")
-    interrupt_update(network, ["--all-at-once"], coordinators[0])
-    network.run_on_station(*UPDATE, "--all-at-once", "--timeout-seconds", 60)
-    network.coordinator_hosts = [f"192.168.1.21{index}" for index in range(3)]
-    for client in map(network.connect_client, range(3)):
-        assert client.fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
-        network.check_answer(client)
-
-
-@pytest.mark.parametrize("options", [[], ["--all-at-once"]])
-def test_interrupted_update_that_breaks_nodes_is_rolled_back(network, options):
-    _, devices = network.set_up_redundant_station()
-    configs = read_board_configs(network)
-    network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}memory_bytes = 900000000000000\n")
-    interrupt_update(network, options, devices[0])
-    with pytest.raises(LoadToolError, match=r"was rolled back.*device exited"):
-        network.run_on_station(*UPDATE, *options, "--timeout-seconds", 60)
-    assert read_board_configs(network) == configs
-    network.check_answer()
 
 
 def test_invalid_change_reaches_no_board(network):
-    _, devices = network.set_up_redundant_station()
+    network.set_up_minimal_station(3)
+    options = "[coordinator_options]\n"
     for old_text, new_text, expected_error in (
-        ("data_shard_count = 2", "data_shard_count = 3", "n, k or f needs --all-at-once"),
+        ("device_count = 1", "device_count = 2", "n, k or f needs --all-at-once"),
         ("192.168.1.11", "192.168.1.21", "host or ports needs --all-at-once"),
-        ("192.168.1.11", devices[0].address, "which another board has now"),
+        ("192.168.1.11", network.boards[-1].address, "which another board has now"),
         *(
-            (COORDINATOR_OPTIONS, f"{COORDINATOR_OPTIONS}{line}\n", expected_error)
+            (options, f"{options}{line}\n", expected_error)
             for line, expected_error in (
                 ("""request_defaults = '{"temprature": 0.2}'""", "request_defaults.*temprature"),
                 ("memory_bytes = 900000000000000", "physical memory"),
@@ -99,87 +60,175 @@ def test_invalid_change_reaches_no_board(network):
             )
         ),
     ):
-        check_failed_update(
-            network, old_text, new_text, (), f"no board was changed.*{expected_error}"
-        )
+        network.edit_spec(old_text, new_text)
+        check_failed_update(network, UPDATE, f"no board was changed.*{expected_error}")
+    network.edit_spec("codedlm/coordinator", "codedlm/moved")
+    check_failed_update(network, ALL_AT_ONCE, "no board was changed.*outdated or empty store")
+    assert network.fetch_spec()["generation"] == 1
     assert not any("exited" in board.read_log() for board in network.boards)
 
+    client = network.connect_client(1)
+    client.fetch_json("/v1/maintenance/drains/coordinator", "POST")
+    network.run_on_station(*ALL_AT_ONCE, "--new-api-key")
+    assert network.connect_client(1).fetch_json("/v1/maintenance")["is_coordinator_drained"]
+    network.run_on_station("resume")
 
-def test_rolling_update_that_breaks_a_node_is_rolled_back_under_load(network):
-    network.set_up_redundant_station()
+    network.add_option("device", "thread_count = 1")
+    command = (*UPDATE, "--timeout-seconds", 20)
+    check_failed_update(network, command, "rolled back.*without a node to spare")
+
+
+@pytest.mark.starts_first
+def test_station_finishes_an_interrupted_rollout_and_rolls_back_a_broken_one_under_load(network):
+    coordinators, devices = network.set_up_redundant_station()
     clients = [network.connect_client(index) for index in range(3)]
-    broken_options = f"{DEVICE_OPTIONS}memory_bytes = 900000000000000\n"
     with run_checked_load(clients, [network.model], reconnects=True, client_count=2):
-        check_failed_update(
-            network, DEVICE_OPTIONS, broken_options, (), "was rolled back.*device exited"
-        )
+        network.add_option("device", "thread_count = 1")
+        network.edit_spec("codedlm/coordinator", "codedlm/moved")
+        interrupt_update(network, UPDATE, lambda: network.fetch_spec(2)["generation"] == 2)
+        network.back_up_cooperative()
+        for board in devices:
+            wait_until(
+                lambda board=board: "thread_count = 1" in board.read_config("device"),
+                f"{board.serial} has the change",
+            )
+        assert "has generation 2 " in network.run_on_station(*UPDATE)
+        assert all((board.directory / "data/moved/store").exists() for board in coordinators)
+
+        network.add_option("device", BROKEN_DEVICE_OPTION)
+        check_failed_update(network, UPDATE, "was rolled back.*device exited")
+
+    # A copy from during the first update has no state that could undo it.
+    assert "has generation 4 " in network.run_codedlm(*UPDATE, "--directory", BACKUP)
+    assert "thread_count = 1" in devices[0].read_config("device")
 
 
-def test_update_that_stops_all_coordinators_is_rolled_back_with_its_key(network):
-    network.set_up_redundant_station()
-    client = network.connect_client()
-    broken_options = f"{COORDINATOR_OPTIONS}etcd_executable = 'absent'\n"
-    for options in (("--new-api-key",), ("--new-api-key", "--all-at-once")):
-        check_failed_update(
-            network, COORDINATOR_OPTIONS, broken_options, options, "was rolled back.*exited"
-        )
-        network.check_answer(client)
+def test_boards_revert_a_spec_that_stops_the_store_but_keep_its_key(network):
+    coordinators = network.set_up_minimal_station(3)
+    previous_key = network.read_api_key()
+    configs = read_board_configs(network)
+    network.add_option("coordinator", BROKEN_COORDINATOR_OPTION)
+    interrupt_update(
+        network,
+        (*ALL_AT_ONCE, "--new-api-key"),
+        lambda: all("absent" in board.read_config("coordinator") for board in coordinators[:2]),
+    )
+    coordinators[0].switch_on()  # A power loss during the trial.
+    wait_until(lambda: read_board_configs(network) == configs, "the boards have reverted")
+    network.wait_for_states()
+    wait_until(lambda: "exited" in network.fetch_spec()["rollback_reason"], "the rollback")
+    network.check_answer()  # The drain ends without the command.
+    for coordinator_id in range(3):
+        network.check_key_is_refused(previous_key, coordinator_id)
+    check_failed_update(network, UPDATE, "was rolled back.*coordinator exited")
+
+
+def test_board_that_missed_a_change_pulls_it_when_it_reports_again(network):
+    _, devices = network.set_up_redundant_station()
+    devices[3].block_reports()
+    devices[4].switch_off()
+    network.wait_for_states({"device-4": "unavailable"})
+    wait_until(
+        lambda: not network.connect_client().fetch_json("/v1/spec")["nodes"][6]["has_board"],
+        "the last report of device 3 has expired",
+    )
+    network.add_option("device", "thread_count = 1")
+    with pytest.raises(LoadToolError, match=r"(?s)device-3, which lacks.*device-4 does not run"):
+        network.run_on_station(*ALL_AT_ONCE)
+    devices[3].unblock_reports()
+    devices[4].switch_on()
+    wait_until(
+        lambda: all("thread_count = 1" in board.read_config("device") for board in devices),
+        "all boards have the change",
+    )
+    network.wait_for_states()
     network.check_answer()
 
 
-def test_key_changes_although_a_device_is_down(network):
-    _, devices = network.set_up_redundant_station()
-    devices[4].break_down()
-    network.wait_for_states({"device-4": "unavailable"})
-    former_clients = [network.connect_client(index) for index in range(3)]
-    assert "device 4, which this change does not" in network.run_on_station(
-        *UPDATE, "--new-api-key"
-    )
-    for index, former_client in enumerate(former_clients):
-        network.check_answer(network.connect_client(index))
-        with pytest.raises(HttpStatusError, match="HTTP 401"):
-            former_client.fetch_json("/v1/status")
-
-    network.edit_spec(DEVICE_OPTIONS, f"{DEVICE_OPTIONS}thread_count = 2\n")
-    with pytest.raises(LoadToolError, match="no board with the join file runs device 4"):
-        network.run_on_station(*UPDATE, "--all-at-once")
-    devices[4].set_link("up")
-    devices[4].switch_on()
-    assert "Boards updated: 1." in network.run_on_station(*UPDATE)
-    network.wait_for_states()
-
-
-def test_addresses_change_and_a_taken_one_is_rolled_back(network):
-    coordinators, _ = network.set_up_redundant_station()
+@pytest.mark.starts_first
+def test_addresses_change_despite_an_interruption_and_a_taken_one_is_rolled_back(network):
+    coordinators = network.set_up_minimal_station(3)
     request_id = network.check_answer()
     printer = network.add_board("printer", "192.168.1.211")
-    check_failed_update(
-        network, "192.168.1.1", "192.168.1.21", ["--all-at-once"], "rolled back.*another machine"
-    )
-    printer.set_link("down")
     network.edit_spec("192.168.1.1", "192.168.1.21")
-    assert "Boards updated: 8." in network.run_on_station(*UPDATE, "--all-at-once")
+    check_failed_update(network, ALL_AT_ONCE, "rolled back.*another machine")
+    printer.set_link("down")
+
+    network.edit_spec("192.168.1.1", "192.168.1.21")
+    interrupt_update(
+        network,
+        ALL_AT_ONCE,
+        lambda: any("192.168.1.210" in board.read_config("coordinator") for board in coordinators),
+    )
+    network.run_on_station(*ALL_AT_ONCE)
     network.coordinator_hosts = [f"192.168.1.21{index}" for index in range(3)]
     for index, board in enumerate(coordinators):
         assert board.list_addresses() == {board.address, network.coordinator_hosts[index]}
         client = network.connect_client(index)
         assert client.fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
         network.check_answer(client)
-    assert not (network.directory / STATION / "unfinished-update").exists()
 
 
 def test_station_follows_its_boards_into_another_subnet(network):
-    network.set_up_redundant_station()
+    network.set_up_minimal_station(3)
     request_id = network.check_answer()
     script = "address flush dev switch\naddress add 10.9.0.2/24 dev switch\n"
     run_command("ip", "-batch", "-", input_text=script)
     for board in network.boards:
         board.change_address(board.address.replace("192.168.1.", "10.9.0."))
     network.edit_spec("192.168.1.", "10.9.0.")
-    network.run_on_station(*UPDATE, "--all-at-once")
+    with pytest.raises(LoadToolError, match=r"no coordinator has the store, so .* --all-at-once"):
+        network.run_on_station(*UPDATE)
+    network.run_on_station(*ALL_AT_ONCE)
     network.coordinator_hosts = [
         host.replace("192.168.1.", "10.9.0.") for host in COORDINATOR_HOSTS
     ]
     network.wait_for_states()
     assert network.connect_client(1).fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
     network.check_answer()
+
+
+def test_enrolled_edit_is_rolled_back_or_applied_without_the_store(network):
+    [coordinator] = network.set_up_minimal_station(1)
+    network.back_up_cooperative()
+    network.add_option("coordinator", "notice = 'Frost'")
+    network.run_on_station(*ALL_AT_ONCE)
+    config_file = coordinator.directory / "coordinator/coordinator.toml"
+    coordinator.switch_off()
+    config_file.write_text(f"{BROKEN_COORDINATOR_OPTION}\n{config_file.read_text()}")
+    coordinator.switch_on().wait_for_log("exited")
+
+    network.add_option("coordinator", "thread_count = 1", BACKUP)
+    with pytest.raises(LoadToolError, match="this directory is outdated"):
+        network.run_codedlm(*ALL_AT_ONCE, "--directory", BACKUP)
+    with pytest.raises(LoadToolError, match="gives none of them new files"):
+        network.run_on_station(*ALL_AT_ONCE, "--new-api-key")
+
+    network.edit_spec("Frost", "Hail")
+    network.add_option("device", BROKEN_DEVICE_OPTION)
+    network.run_on_station("enroll")
+    with pytest.raises(LoadToolError, match=r"was rolled back.*device exited"):
+        network.run_on_station(*ALL_AT_ONCE)
+    network.wait_for_states()
+    assert network.connect_client().fetch_json("/v1/status")["notice"] == "Frost"
+    network.check_answer()
+
+
+def test_update_delivers_a_new_name_also_to_a_coordinator_that_was_off(network):
+    _, non_voter = network.set_up_minimal_station(2)
+    cooperative = ("--cooperative", "cooperative")
+    output = network.run_codedlm("key", "create", "Ana", *cooperative)
+    key = next(word for word in output.split() if word.startswith("cdlm-"))
+    administrator_client = network.connect_client(1)
+    non_voter.switch_off()
+    network.run_codedlm("cooperative", "remove", "north", "--yes", *cooperative)
+    renamed = (network.directory / STATION).rename(network.directory / "cooperative/stations/east")
+    for command in (("enroll",), ALL_AT_ONCE):
+        network.run_codedlm(*command, "--directory", renamed)
+    non_voter.switch_on()
+    name_file = non_voter.directory / "coordinator/station-name"
+    wait_until(lambda: name_file.read_text() == "east\n", "coordinator 1 has the name")
+    network.wait_for_states(client=administrator_client)
+    network.run_codedlm("cooperative", "sync", *cooperative)
+    for coordinator_id in range(2):
+        assert network.connect_client(coordinator_id, key=key).fetch_json("/v1/models")["data"]

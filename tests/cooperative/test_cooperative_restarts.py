@@ -185,7 +185,9 @@ def test_revocation_skips_a_coordinator_with_another_administrator_key(cooperati
         key = run_cooperative_command(cooperative, "key", "create", "Ana")
         north.kill_nodes(north.coordinators[:1])
         former_key = "sk-" + "0" * 64
-        (north.directory / "coordinator-0/api-key").write_text(former_key)
+        (north.directory / "coordinator-0/other-key").write_text(former_key)
+        config_file = north.directory / "coordinator-0/coordinator.toml"
+        config_file.write_text(f"api_key_file = 'other-key'\n{config_file.read_text()}")
         north.start_node(north.coordinators[0])
 
         def has_store(client):

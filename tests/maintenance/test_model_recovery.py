@@ -83,9 +83,6 @@ def test_new_coordinator_ignores_a_former_model_that_its_options_reject(
     check_answer(station.replicas[2], tiny_model)
 
 
-@pytest.mark.xfail(
-    reason="the model is loaded before the store is read", raises=AssertionError, strict=True
-)
 def test_coordinator_that_missed_an_installation_accepts_options_for_the_new_model(
     launch_station, small_model, tiny_model, tmp_path
 ):

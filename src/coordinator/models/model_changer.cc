@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/models/disk_task.h"
+#include "model/model_file.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -66,17 +67,25 @@ ModelChanger::ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, T
 Status ModelChanger::StartCurrentModel(RequestLog::StatusCallback on_deferred_error) {
   if (const std::optional<ModelLocation> location = options_.library.FindCurrentModel()) {
     spdlog::info("loading the model in {}", location->model_directory.string());
-    if (Status status = StartEngine(options_.load_model(*location)); !status.IsOk()) {
+    const Status status = StartEngine(options_.load_model(*location));
+    if (status.IsOk()) {
+      const Status saved = options_.library.SetLoadedOptions(options_.load_options);
+      if (!saved.IsOk()) spdlog::warn("{}", saved.GetMessage());
+    } else if (status.GetCode() == StatusCode::kCorruption &&
+               options_.library.DeleteModel(*location)) {
+      spdlog::error("deleted an installed model: {}", status.GetMessage());
+    } else {
       std::error_code error;
-      if (status.GetCode() == StatusCode::kCorruption && options_.library.DeleteModel(*location)) {
-        spdlog::error("deleted an installed model: {}", status.GetMessage());
-      } else if (std::filesystem::exists(location->GetWeightKeyPath(), error) || error) {
-        return status;
-      } else {
-        spdlog::error("cannot use that model; exiting unless the store names an installed one: {}",
-                      status.GetMessage());
-        report_deferred_error_ = std::bind_front(std::move(on_deferred_error), status);
+      if (std::filesystem::exists(location->GetWeightKeyPath(), error) || error) {
+        // With the same options, the cause is the program, and `upgrade` must not see it start.
+        const auto file = model::ModelFileReader::Open(location->model_directory);
+        if (!file.IsOk() || !options_.library.HasOtherLoadedOptions(options_.load_options))
+          return status;
+        rejected_digest_ = file->GetDigest();
       }
+      spdlog::error("cannot use that model; exiting unless the store names another one: {}",
+                    status.GetMessage());
+      report_deferred_error_ = std::bind_front(std::move(on_deferred_error), status);
     }
   }
   if (!engine_model_) {
@@ -141,16 +150,21 @@ size_t ModelChanger::CountUnreplicatedModels() const {
                                [&](const Digest& digest) { return digests.contains(digest); });
 }
 
+// Returns whether the error remains.
+bool ModelChanger::ResolveDeferredError(const MaintenanceRecord& record) {
+  if (record.model_digest != kNoModel && record.model_digest != rejected_digest_) {
+    report_deferred_error_ = nullptr;
+  }
+  if (report_deferred_error_ && log_.CheckStoreAccess().IsOk()) report_deferred_error_();
+  return HasDeferredError();
+}
+
 void ModelChanger::RunTick() {
   text_bundles_.RunTick(known_models_, exchange_.GetCoordinatorProgress(),
                         [this] { return ListUsedDigests(); });
   const std::optional<MaintenanceRecord> record = log_.GetMaintenanceRecord();
   if (!record || is_replacing_engine_) return;
-  if (report_deferred_error_ && record->model_digest == kNoModel) {
-    if (log_.CheckStoreAccess().IsOk()) report_deferred_error_();
-    return;
-  }
-  report_deferred_error_ = nullptr;
+  if (ResolveDeferredError(*record)) return;
   const Digest station_digest = FindStationDigest(*record);
   const SharedModel prepared = preparer_.GetPreparedModel();
   UpdateModelConfirmation(station_digest);

@@ -24,6 +24,7 @@ class ModelChanger final : public ModelCatalog {
     std::function<void()> stop_engine;
     // Whether the store permits the devices to hold the engine's model. False at first.
     std::function<void(bool)> set_model_confirmed;
+    std::string load_options;  // Identifies the configuration for which `load_model` can fail.
   };
 
   // Becomes the handler of `peers`. `disk` has one worker, which must end before this object.
@@ -32,9 +33,10 @@ class ModelChanger final : public ModelCatalog {
   ~ModelChanger() override { options_.stop_engine(); }
 
   // Starts the engine, if the disk has a model. Blocks; call it before the loop runs.
-  // An unusable model that this disk has never loaded may precede an installation. Its error goes
-  // to `on_deferred_error`, and only once the store shows that no model has been installed.
+  // A model that this disk has not loaded with these options may precede an installation. If it is
+  // unusable, the error goes to `on_deferred_error` once the store shows that none has followed.
   Status StartCurrentModel(RequestLog::StatusCallback on_deferred_error);
+  bool HasDeferredError() const { return report_deferred_error_ != nullptr; }
 
   SharedModel GetCurrentModel() const override;
   SharedModel FindModel(const Digest& digest) const override;
@@ -47,6 +49,7 @@ class ModelChanger final : public ModelCatalog {
   size_t CountUnreplicatedModels() const;
 
  private:
+  bool ResolveDeferredError(const MaintenanceRecord& record);
   void RunTick();
   Digest GetEngineDigest() const { return engine_model_ ? engine_model_->digest : kNoModel; }
   Digest FindStationDigest(const MaintenanceRecord& record) const;
@@ -75,6 +78,7 @@ class ModelChanger final : public ModelCatalog {
   bool is_updating_record_ = false;
   bool is_replacing_engine_ = false;
   std::function<void()> report_deferred_error_;  // See StartCurrentModel.
+  Digest rejected_digest_ = kNoModel;            // That model, if other options have loaded it.
   CallbackGuard guard_;
   PeriodicTimer timer_;
   PeriodicTimer deletion_timer_;

@@ -117,6 +117,17 @@ Status ModelLibrary::SetCurrentModel(const Digest& digest) const {
   return WriteFileAtomically(directory_ / kCurrentFileName, {ViewBytes(FormatHex(digest))});
 }
 
+bool ModelLibrary::HasOtherLoadedOptions(const std::string& options) const {
+  const Result<Bytes> text = ReadFile(directory_ / "options");
+  return text.IsOk() && ViewText(*text) != options;
+}
+
+Status ModelLibrary::SetLoadedOptions(const std::string& options) const {
+  if (fs::exists(directory_ / "options") && !HasOtherLoadedOptions(options)) return {};
+  CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory_));
+  return WriteFileAtomically(directory_ / "options", {ViewBytes(options)});
+}
+
 std::optional<ModelLocation> ModelLibrary::FindModel(const Digest& digest) const {
   if (std::optional<ModelLocation> location = FindInstalledModel(digest)) return location;
   const auto file = model::ModelFileReader::Open(configured_location_.model_directory);

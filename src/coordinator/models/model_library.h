@@ -27,6 +27,7 @@ struct FileFragment {
 // data_directory/models:
 //
 //   current                   the digest of the model that the engine last ran, in hexadecimal
+//   options                   the options with which a start last loaded a model
 //   partial/DIGEST/model.bin  a prefix of a model file, unchecked
 //   weights/DIGEST/           a model directory, which is also its cache directory
 //   text/DIGEST/model.bin     a model file with only the text bundle, for the model's answers
@@ -45,6 +46,9 @@ class ModelLibrary {
   // Returns the model to start with, or nullopt if the disk has none.
   std::optional<ModelLocation> FindCurrentModel() const;
   Status SetCurrentModel(const Digest& digest) const;
+  // Whether SetLoadedOptions has saved another text than `options`.
+  bool HasOtherLoadedOptions(const std::string& options) const;
+  Status SetLoadedOptions(const std::string& options) const;
   std::optional<ModelLocation> FindModel(const Digest& digest) const;
   // As FindModel, but ignores model_directory, which the operator may change at any time.
   std::optional<ModelLocation> FindInstalledModel(const Digest& digest) const;

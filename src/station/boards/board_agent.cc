@@ -9,11 +9,13 @@
 #include "net/http/http_client.h"
 #include "station/boards/announcements.h"
 #include "station/boards/board_directory.h"
+#include "station/boards/config_trial.h"
 #include "station/boards/enrollment_protocol.h"
 #include "station/boards/host_addresses.h"
 #include "station/boards/join_file.h"
 #include "station/config_parser.h"
 #include "station/node_supervisor.h"
+#include "station/spec_record.h"
 
 namespace codedlm::station {
 namespace {
@@ -74,11 +76,13 @@ class BoardAgent {
              std::vector<std::string> join_addresses)
       : loop_(loop),
         directory_(std::move(directory)),
+        trial_(directory_, loop.GetTime()),
         join_addresses_(std::move(join_addresses)),
         announcements_(loop) {}
 
   Status StartAgent() {
     CODEDLM_RETURN_IF_ERROR(announcements_.BindPort());
+    CODEDLM_RETURN_IF_ERROR(trial_.FinishRevert());
     return LoadNodes();
   }
 
@@ -93,6 +97,9 @@ class BoardAgent {
     }
     report_.set_is_coordinator_replaced(now < suspension_end_time_);
     report_.set_error(address_error_.empty() ? exit_error_ : address_error_);
+    const std::string failure = trial_.FindFailure(report_.error(), now);
+    if (!failure.empty()) return RevertFiles(failure);
+    trial_.UpdateReport(now, report_);
     return supervisor_->StartDueNodes(now).GetStatus();
   }
 
@@ -102,11 +109,29 @@ class BoardAgent {
     TimePoint report_time;
     std::future<Result<proto::EnrollmentReply>> reply;
     bool is_reply_stale = false;  // The board's nodes have changed since the report.
+    bool needs_spec = false;
     std::string last_message;
   };
 
+  Status RevertFiles(const std::string& reason) {
+    spdlog::warn("reverting to the previous configuration: {}", reason);
+    supervisor_.reset();
+    CODEDLM_RETURN_IF_ERROR(trial_.RevertFiles(reason));
+    return LoadNodes();
+  }
+
+  proto::BoardReport MakeReport(const Server& server) const {
+    proto::BoardReport report = report_;
+    if (!server.needs_spec || coordinator_host_.empty()) return report;
+    const Result<SpecRecord> record =
+        ReadLocalSpec(directory_.GetConfigFile(net::NodeRole::kCoordinator).parent_path());
+    if (record.IsOk()) report.set_spec_record(FormatSpecCopy(*record));
+    return report;
+  }
+
   Status LoadNodes() {
     CODEDLM_ASSIGN_OR_RETURN(report_, directory_.MakeReport());
+    trial_.UpdateReport(loop_.GetTime(), report_);
     fixed_hosts_ = {join_addresses_.begin(), join_addresses_.end()};
     const std::string former_host = std::exchange(coordinator_host_, "");
     needs_voter_quorum_ = false;
@@ -119,7 +144,11 @@ class BoardAgent {
       CODEDLM_RETURN_IF_ERROR(ReadStationHosts(role));
     }
     if (former_host != coordinator_host_) CODEDLM_RETURN_IF_ERROR(RemoveHostAddress(former_host));
-    for (auto& [host, server] : servers_) server.is_reply_stale = true;
+    // A coordinator with an outdated report would plan to restart this board again.
+    for (auto& [host, server] : servers_) {
+      server.is_reply_stale = true;
+      server.report_time = {};
+    }
     if (report_.nodes().empty()) {
       spdlog::info("board {} is blank, and searches for a station", report_.serial());
     }
@@ -190,8 +219,8 @@ class BoardAgent {
   Status PollServer(const std::string& host, Server& server, TimePoint now) {
     if (!server.reply.valid()) {
       if (now < server.report_time) return {};
-      server.reply =
-          std::async(std::launch::async, SendReport, host, directory_.GetCredentials(), report_);
+      server.reply = std::async(std::launch::async, SendReport, host, directory_.GetCredentials(),
+                                MakeReport(server));
       server.is_reply_stale = false;
     }
     if (server.reply.wait_for(Duration()) != std::future_status::ready) return {};
@@ -202,6 +231,7 @@ class BoardAgent {
                                       !reply->is_coordinator_unconfigured()
                                 : reply.GetStatus().GetCode() == StatusCode::kPermissionDenied;
     server.report_time = now + (is_settled ? kSettledReportPeriod : kReportPeriod);
+    server.needs_spec = reply.IsOk() && reply->needs_spec();
     const Status status = reply.IsOk() ? CheckReply(*reply) : reply.GetStatus();
     LogChange(host, status.IsOk() ? reply->message() : status.GetMessage(), server.last_message);
     return status.IsOk() ? ApplyReply(*reply, now) : Status();
@@ -235,12 +265,18 @@ class BoardAgent {
           (reply.is_coordinator_unconfigured() || (is_unconfigured_ && needs_voter_quorum_)) &&
           configuring_voter_ids_.size() < kConfiguringVoterQuorum);
     }
+    if (reply.is_confirmed()) trial_.ConfirmFiles();
+    return ChangeNodes(reply, now);
+  }
+
+  Status ChangeNodes(const proto::EnrollmentReply& reply, TimePoint now) {
     const bool removes_coordinator =
         reply.is_coordinator_replaced() && reply.is_successor_serving() && now >= erasure_time_;
     if (reply.nodes_to_install().empty() && !reply.is_device_replaced() && !removes_coordinator) {
       return {};
     }
     supervisor_.reset();
+    CODEDLM_RETURN_IF_ERROR(trial_.BeginTrial(reply, loop_.GetTime()));
     if (reply.is_device_replaced()) {
       CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kDevice));
     }
@@ -258,6 +294,7 @@ class BoardAgent {
   net::AsioEventLoop& loop_;
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   BoardDirectory directory_;
+  ConfigTrial trial_;
   std::vector<std::string> join_addresses_;
   AnnouncementReceiver announcements_;
   proto::BoardReport report_;

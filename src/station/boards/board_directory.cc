@@ -135,7 +135,6 @@ net::TlsCredentials BoardDirectory::GetCredentials() const {
 Result<proto::BoardReport> BoardDirectory::MakeReport() const {
   proto::BoardReport report;
   report.set_serial(serial_);
-  report.set_keeps_relative_directories(true);
   for (const net::NodeRole role : ListRoles()) {
     const fs::path directory = GetNodeDirectory(role);
     proto::BoardReport::InstalledNode& node = *report.add_nodes();
@@ -146,6 +145,8 @@ Result<proto::BoardReport> BoardDirectory::MakeReport() const {
     if (role == net::NodeRole::kDevice) continue;
     CODEDLM_ASSIGN_OR_RETURN(*node.mutable_https_chain(),
                              ReadNodeFile(directory / kHttpsChainFileName));
+    CODEDLM_ASSIGN_OR_RETURN(const SpecContent content, ReadInstalledContent(directory));
+    report.set_coordinator_config_digest(ComputeConfigDigest(content));
     // RelocateConfig changes the value in the node's own configuration.
     if (const Result<toml::table> spec = ReadTomlFile(directory / kSpecFileName); spec.IsOk()) {
       report.set_coordinator_data_directory(
@@ -224,6 +225,36 @@ Status BoardDirectory::RemoveNode(net::NodeRole role) const {
   CODEDLM_RETURN_IF_ERROR(RenameDurably(GetNodeDirectory(role), GetRemovedDirectory(role)));
   CODEDLM_RETURN_IF_ERROR(EraseRemovedNodes());
   return ListRoles().empty() ? CreateKey() : Status();
+}
+
+Result<std::vector<proto::NodeFiles>> BoardDirectory::ReadConfigFiles() const {
+  std::vector<proto::NodeFiles> nodes;
+  for (const net::NodeRole role : ListRoles()) {
+    proto::NodeFiles& files = nodes.emplace_back();
+    files.set_is_coordinator(role == net::NodeRole::kCoordinator);
+    std::vector<std::string> names = {GetConfigFile(role).filename(), kFilesDigestFileName};
+    if (files.is_coordinator()) {
+      names.insert(names.end(), {kSpecFileName, kCertificateFileName, kHttpsChainFileName});
+    }
+    for (const std::string& name : names) {
+      proto::NodeFiles::File& file = *files.add_files();
+      file.set_name(name);
+      CODEDLM_ASSIGN_OR_RETURN(*file.mutable_content(),
+                               ReadNodeFile(GetNodeDirectory(role) / name));
+    }
+  }
+  return nodes;
+}
+
+Status BoardDirectory::RestoreConfigFiles(const proto::NodeFiles& files) const {
+  const fs::path directory = GetNodeDirectory(files.is_coordinator() ? net::NodeRole::kCoordinator
+                                                                     : net::NodeRole::kDevice);
+  if (!fs::exists(directory)) return {};  // The node has been replaced.
+  for (const proto::NodeFiles::File& file : files.files()) {
+    CODEDLM_RETURN_IF_ERROR(
+        WriteFileAtomically(directory / file.name(), {ViewBytes(file.content())}, 0600));
+  }
+  return {};
 }
 
 bool BoardDirectory::HasUnconfiguredMarker() const {

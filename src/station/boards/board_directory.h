@@ -16,6 +16,7 @@ namespace codedlm::station {
 //   coordinator/, device/      the directories of the nodes that a station has given it
 //   removed-ROLE/              the directory of a removed node, until its data is erased
 //   unconfigured               present while the voters' configuration lacks the coordinator
+//   trial                      a ConfigTrial, from a change of files until their confirmation
 //   data/                      what a node's configuration has under /var/lib/codedlm
 class BoardDirectory {
  public:
@@ -36,6 +37,12 @@ class BoardDirectory {
   // data. A removed node's data is erased, because a coordinator's has secrets and users' requests.
   Status InstallNode(const proto::NodeFiles& files) const;
   Status RemoveNode(net::NodeRole role) const;
+
+  // Returns the files of the installed nodes that a spec determines, which include no key.
+  Result<std::vector<proto::NodeFiles>> ReadConfigFiles() const;
+  // Writes such files back. Repeat it after a power loss. The node must not be running.
+  Status RestoreConfigFiles(const proto::NodeFiles& files) const;
+  std::filesystem::path GetTrialFile() const { return path_ / "trial"; }
 
   bool HasUnconfiguredMarker() const;
   Status SetUnconfiguredMarker(bool is_present) const;

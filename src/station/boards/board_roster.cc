@@ -3,6 +3,27 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 namespace codedlm::station {
+namespace {
+
+// Removes the boards that have coordinator `id` with a generation below `stored_generation`. A
+// higher one is from an approval without the store, which was abandoned if the stored one reports.
+void RemoveOtherGenerations(uint32_t id, uint32_t stored_generation,
+                            std::vector<ReportingBoard>& boards) {
+  const auto get_generation = [id](const ReportingBoard& board) {
+    const auto node = std::ranges::find(board.nodes, NodeName{net::NodeRole::kCoordinator, id},
+                                        &ReportedNode::name);
+    return node == board.nodes.end() ? std::nullopt : std::optional(node->generation);
+  };
+  const bool has_stored_board = std::ranges::any_of(boards, [&](const ReportingBoard& board) {
+    return get_generation(board) == stored_generation;
+  });
+  std::erase_if(boards, [&](const ReportingBoard& board) {
+    const uint32_t generation = get_generation(board).value_or(stored_generation);
+    return generation < stored_generation || (generation > stored_generation && has_stored_board);
+  });
+}
+
+}  // namespace
 
 Status BoardRoster::AddBoard(const ReportingBoard& board) {
   std::erase_if(boards_, [&](const ReportingBoard& other) {
@@ -46,6 +67,42 @@ Result<ReportingBoard> FindBoard(const std::vector<ReportingBoard>& boards, std:
                    "{} pending boards claim to be {}, at {} and {}; disconnect the false one, or "
                    "name the id that the true one writes to its log",
                    matches.size(), name, matches[0].address, matches[1].address);
+}
+
+std::vector<ReportingBoard> SelectMemberBoards(
+    const StationSpec& spec, const std::map<uint32_t, uint32_t>& coordinator_generations,
+    std::vector<ReportingBoard> boards) {
+  std::erase_if(boards, std::mem_fn(&ReportingBoard::is_coordinator_replaced));
+  for (const auto& [id, generation] : coordinator_generations) {
+    RemoveOtherGenerations(id, generation, boards);
+  }
+  const std::vector<NodeName> names = spec.ListNodes();
+  for (ReportingBoard& board : boards) {
+    std::erase_if(board.nodes,
+                  [&](const auto& node) { return std::ranges::count(names, node.name) == 0; });
+  }
+  std::vector<ReportingBoard> members;
+  for (const NodeName& name : names) {
+    std::map<uint32_t, const ReportingBoard*> holders;  // By generation.
+    for (const ReportingBoard& board : boards) {
+      for (const ReportedNode& node : board.nodes) {
+        if (node.name == name) holders[node.generation] = &board;
+      }
+    }
+    if (!holders.empty() && holders.rbegin()->second->nodes[0].name == name) {
+      members.push_back(*holders.rbegin()->second);
+    }
+  }
+  return members;
+}
+
+bool HasSpecFiles(const std::filesystem::path& coordinator_directory, const SpecRecord& record,
+                  const ReportingBoard& board, const ReportedNode& node) {
+  if (node.name.role == net::NodeRole::kCoordinator) {
+    return board.coordinator_config_digest == ComputeConfigDigest(record.content);
+  }
+  const auto files = MakeNodeFiles(coordinator_directory, record, node.name, node.certificates);
+  return files.IsOk() && ComputeFilesDigest(*files) == node.files_digest;
 }
 
 }  // namespace codedlm::station

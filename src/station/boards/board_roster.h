@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -29,10 +30,15 @@ struct ReportingBoard {
   std::string key_fingerprint;
   std::vector<ReportedNode> nodes;  // Empty for a blank board.
   TimePoint report_time;
-  std::string error;                        // As in BoardReport. Printable ASCII.
-  bool keeps_relative_directories = false;  // As in BoardReport.
-  bool is_coordinator_replaced = false;     // As in BoardReport.
-  std::string coordinator_data_directory;   // As in BoardReport.
+  // The remaining members are as in BoardReport. The error and the reason are printable ASCII.
+  std::string error;
+  bool is_coordinator_replaced = false;
+  std::string coordinator_data_directory;
+  std::string coordinator_config_digest;
+  std::string spec_record;
+  bool is_starting = false;
+  std::string rejected_revision;
+  std::string rejection_reason;
 };
 
 // The boards that have recently reported to one enrollment server.
@@ -53,5 +59,17 @@ class BoardRoster {
 bool HasBoardName(const ReportingBoard& board, std::string_view name);
 // Fails unless exactly one of `boards` has `name`.
 Result<ReportingBoard> FindBoard(const std::vector<ReportingBoard>& boards, std::string_view name);
+
+// Returns the board with the latest generation of each node of `spec`, in the order of the nodes.
+// The board of a replaced coordinator counts as absent. `coordinator_generations` has the store's
+// generations by id, as far as they are known. The returned boards omit nodes that `spec` lacks.
+std::vector<ReportingBoard> SelectMemberBoards(
+    const StationSpec& spec, const std::map<uint32_t, uint32_t>& coordinator_generations,
+    std::vector<ReportingBoard> boards);
+
+// Whether `node` of `board` has the configuration of `record`.
+// `coordinator_directory` is as for MakeNodeFiles.
+bool HasSpecFiles(const std::filesystem::path& coordinator_directory, const SpecRecord& record,
+                  const ReportingBoard& board, const ReportedNode& node);
 
 }  // namespace codedlm::station

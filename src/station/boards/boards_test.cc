@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "base/temporary_directory.h"
 #include "station/boards/board_directory.h"
+#include "station/boards/config_trial.h"
 #include "station/boards/join_file.h"
 #include "station/boards/setup_plan.h"
 #include "station/cooperative_directory.h"
@@ -134,7 +135,8 @@ class BoardDirectoryTest : public ::testing::Test {
     return *ReadCertificate(OpenBoard(serial).GetCredentials().certificate_file);
   }
   proto::NodeFiles MakeFiles(const NodeName& node, const std::string& serial) const {
-    return *MakeNodeFiles(station_.GetNodeDirectory({net::NodeRole::kCoordinator, 0}), node,
+    return *MakeNodeFiles(station_.GetNodeDirectory({net::NodeRole::kCoordinator, 0}),
+                          *station_.ReadRecord(), node,
                           *CertifyBoard(station_, node, 0, *ReadBoardCertificate(serial), serial));
   }
   void SetDataDirectory(const std::string& directory) const {
@@ -178,10 +180,11 @@ TEST_F(BoardDirectoryTest, DeviceGetsNoSecretAndCoordinatorNoOtherNodeKey) {
   };
   EXPECT_THAT(list_names({net::NodeRole::kDevice, 3}),
               ElementsAre("certificate.pem", "coordinator-ca.pem", "device.toml"));
-  EXPECT_THAT(list_names({net::NodeRole::kCoordinator, 1}),
-              ElementsAre("api-key", "certificate.pem", "cooperative-key.pem", "coordinator-ca.pem",
-                          "coordinator.toml", "device-ca-key.pem", "device-ca.pem",
-                          "https-chain.pem", "registry", "station-secret", "station.toml"));
+  EXPECT_THAT(
+      list_names({net::NodeRole::kCoordinator, 1}),
+      ElementsAre("api-key", "certificate.pem", "cooperative-key.pem", "coordinator-ca.pem",
+                  "coordinator.toml", "device-ca-key.pem", "device-ca.pem", "https-chain.pem",
+                  "registry", "spec.json", "station-name", "station-secret", "station.toml"));
 }
 
 TEST_F(BoardDirectoryTest, KeyChangesOnlyForAClonedOrReplacedBoard) {
@@ -247,6 +250,63 @@ TEST_F(BoardDirectoryTest, StartErasesOnlyTheDataOfAFormerCoordinator) {
   EXPECT_EQ(CountCoordinatorFiles(), 0);
   EXPECT_FALSE(fs::exists(path_ / "board/removed-coordinator"));
   EXPECT_TRUE(fs::exists(path_ / "disk/photos"));
+}
+
+class ConfigTrialTest : public BoardDirectoryTest {
+ protected:
+  ConfigTrialTest() { CODEDLM_CHECK(board_.InstallNode(MakeFiles(kCoordinator, "a")).IsOk()); }
+
+  // Installs a spec with another data_directory and another key.
+  void InstallNextSpec(ConfigTrial& trial, const std::string& data_directory) const {
+    SetDataDirectory(data_directory);
+    SpecContent content = station_.ReadRecord()->content;
+    content.api_key_digest = *station_.WritePendingApiKey();
+    CODEDLM_CHECK(station_.ExportRecord(*MakeNextSpec(*station_.ReadRecord(), content)).IsOk());
+    proto::EnrollmentReply reply;
+    reply.set_spec_revision(station_.ReadRecord()->revision);
+    reply.set_trial_seconds(60);
+    CODEDLM_CHECK(trial.BeginTrial(reply, {}).IsOk() &&
+                  board_.InstallNode(MakeFiles(kCoordinator, "a")).IsOk());
+  }
+  std::string GetDataDirectory() const { return board_.MakeReport()->coordinator_data_directory(); }
+
+  static constexpr TimePoint kTimeoutTime = TimePoint() + std::chrono::seconds(60);
+  const BoardDirectory board_ = OpenBoard("a");
+};
+
+TEST_F(ConfigTrialTest, BoardRevertsToItsLastConfirmedConfigurationButKeepsTheLatestKey) {
+  ConfigTrial trial(board_, {});
+  InstallNextSpec(trial, "confirmed");
+  trial.ConfirmFiles();
+  EXPECT_EQ(trial.FindFailure("error", kTimeoutTime), "");
+  InstallNextSpec(trial, "first");
+  InstallNextSpec(trial, "second");
+
+  ConfigTrial rebooted_trial(board_, {});
+  EXPECT_EQ(rebooted_trial.FindFailure("error", {}), "");
+  EXPECT_EQ(rebooted_trial.FindFailure("", kTimeoutTime - Duration(1)), "");
+  EXPECT_EQ(rebooted_trial.FindFailure("error", kTimeoutTime - Duration(1)), "error");
+  EXPECT_THAT(rebooted_trial.FindFailure("", kTimeoutTime), HasSubstr("not reached the store"));
+  ASSERT_TRUE(rebooted_trial.RevertFiles("error").IsOk());
+  EXPECT_EQ(GetDataDirectory(), "confirmed");
+  EXPECT_EQ(*ReadLocalSpec(path_ / "board/coordinator"), *station_.ReadRecord());
+  proto::BoardReport report;
+  ConfigTrial(board_, {}).UpdateReport({}, report);
+  EXPECT_EQ(report.rejected_revision(), station_.ReadRecord()->revision);
+  EXPECT_EQ(ConfigTrial(board_, {}).FindFailure("error", kTimeoutTime), "");
+}
+
+TEST_F(ConfigTrialTest, InterruptedRevertContinuesAtTheNextStart) {
+  const std::string first_directory = GetDataDirectory();
+  ConfigTrial trial(board_, {});
+  InstallNextSpec(trial, "other");
+  const fs::path obstacle = path_ / "board/coordinator/station.toml";
+  fs::remove(obstacle);
+  fs::create_directory(obstacle);
+  ASSERT_FALSE(trial.RevertFiles("error").IsOk());
+  fs::remove(obstacle);
+  ASSERT_TRUE(ConfigTrial(board_, {}).FinishRevert().IsOk());
+  EXPECT_EQ(GetDataDirectory(), first_directory);
 }
 
 TEST_F(BoardDirectoryTest, RefusesPathsAndAnotherBoardsCoordinatorFiles) {

@@ -11,6 +11,13 @@ namespace {
 
 constexpr int kMaxReportedNodeCount = 2;
 
+std::string SanitizeReportText(const std::string& text) {
+  std::string line = text.substr(0, 300);
+  std::ranges::replace_if(
+      line, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
+  return line;
+}
+
 class HttpEnrollmentServer final : public EnrollmentServer, private net::HttpHandler {
  public:
   HttpEnrollmentServer(net::AsioEventLoop& loop, EnrollmentServerOptions options)
@@ -24,7 +31,7 @@ class HttpEnrollmentServer final : public EnrollmentServer, private net::HttpHan
     CODEDLM_ASSIGN_OR_RETURN(device_ca_, ReadCertificate(directory / kDeviceCaFileName));
     net::HttpServerOptions http{
         .endpoint = {options_.listen_address, kEnrollmentPort},
-        .limits = {.max_connection_count = 128, .max_body_bytes = 16 << 10}};
+        .limits = {.max_connection_count = 128, .max_body_bytes = options_.max_report_bytes}};
     CODEDLM_ASSIGN_OR_RETURN(
         http.tls_context,
         net::CreateHttpsServerContext(directory / kHttpsChainFileName, directory / kKeyFileName));
@@ -81,12 +88,14 @@ class HttpEnrollmentServer final : public EnrollmentServer, private net::HttpHan
                          .certificate = request.client_certificate,
                          .key_fingerprint = GetKeyFingerprint(*request.client_certificate),
                          .report_time = loop_.GetTime(),
-                         .error = report.error().substr(0, 300),
-                         .keeps_relative_directories = report.keeps_relative_directories(),
+                         .error = SanitizeReportText(report.error()),
                          .is_coordinator_replaced = report.is_coordinator_replaced(),
-                         .coordinator_data_directory = report.coordinator_data_directory()};
-    std::ranges::replace_if(
-        board.error, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
+                         .coordinator_data_directory = report.coordinator_data_directory(),
+                         .coordinator_config_digest = report.coordinator_config_digest(),
+                         .spec_record = report.spec_record(),
+                         .is_starting = report.is_starting(),
+                         .rejected_revision = report.rejected_revision(),
+                         .rejection_reason = SanitizeReportText(report.rejection_reason())};
     for (const proto::BoardReport::InstalledNode& node : report.nodes()) {
       CODEDLM_ASSIGN_OR_RETURN(board.nodes.emplace_back(), VerifyNode(node, board));
     }

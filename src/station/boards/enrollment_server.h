@@ -21,6 +21,7 @@ struct EnrollmentServerOptions {
   // As for Announcer.
   std::string station_host;
   std::vector<std::string> board_addresses;
+  size_t max_report_bytes = 16 << 10;
   std::function<Result<proto::EnrollmentReply>(const ReportingBoard&)> make_reply;
 };
 

@@ -9,11 +9,13 @@
 namespace codedlm::station {
 
 Result<proto::NodeFiles> MakeNodeFiles(const std::filesystem::path& coordinator_directory,
-                                       const NodeName& node, const NodeCertificates& certificates) {
+                                       const SpecRecord& record, const NodeName& node,
+                                       const NodeCertificates& certificates) {
   const bool is_coordinator = node.role == net::NodeRole::kCoordinator;
   const StationDirectory source(coordinator_directory);
-  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, source.ReadSpec());
+  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, ParseSpecText(record.content.station_toml));
   std::map<std::string, std::string> contents;  // By name.
+  if (is_coordinator) contents = FormatSpecFiles(record);
   contents[kCertificateFileName] = certificates.certificate;
   if (is_coordinator) contents[kHttpsChainFileName] = certificates.https_chain;
   CODEDLM_ASSIGN_OR_RETURN(contents[source.GetConfigFile(node).filename()],
@@ -38,12 +40,7 @@ Result<proto::NodeFiles> MakeNodeFiles(const std::filesystem::path& coordinator_
 }
 
 std::string ComputeFilesDigest(const proto::NodeFiles& files) {
-  proto::NodeFiles compared_files = files;
-  for (proto::NodeFiles::File& file : *compared_files.mutable_files()) {
-    // A running coordinator learns new records without a restart.
-    if (file.name() == kRegistryFileName) file.clear_content();
-  }
-  return FormatHex(ComputeDigest(ViewBytes(compared_files.SerializeAsString())));
+  return FormatHex(ComputeDigest(ViewBytes(files.SerializeAsString())));
 }
 
 Result<NodeCertificates> CertifyBoard(const StationDirectory& station, const NodeName& node,

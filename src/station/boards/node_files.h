@@ -14,10 +14,11 @@ struct NodeCertificates {
   std::string https_chain;
 };
 
-// Returns the files of `node`. `coordinator_directory`, which is that of any coordinator of a
-// cooperative's station, has all that does not depend on the board's key.
+// Returns the files of `node` for `record`. `coordinator_directory`, which is that of any
+// coordinator of a cooperative's station, has the CAs and the secrets.
 Result<proto::NodeFiles> MakeNodeFiles(const std::filesystem::path& coordinator_directory,
-                                       const NodeName& node, const NodeCertificates& certificates);
+                                       const SpecRecord& record, const NodeName& node,
+                                       const NodeCertificates& certificates);
 
 std::string ComputeFilesDigest(const proto::NodeFiles& files);
 

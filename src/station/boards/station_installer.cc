@@ -13,32 +13,6 @@ namespace {
 constexpr Duration kDiscoveryDuration = std::chrono::seconds(3);
 constexpr Duration kInstallerCheckPeriod = std::chrono::milliseconds(250);
 
-// Removes the boards that have coordinator `id` with a generation below `stored_generation`. A
-// higher one is from an approval without the store, which was abandoned if the stored one reports.
-void RemoveOtherGenerations(uint32_t id, uint32_t stored_generation,
-                            std::vector<ReportingBoard>& boards) {
-  const auto get_generation = [id](const ReportingBoard& board) {
-    const auto node = std::ranges::find(board.nodes, NodeName{net::NodeRole::kCoordinator, id},
-                                        &ReportedNode::name);
-    return node == board.nodes.end() ? std::nullopt : std::optional(node->generation);
-  };
-  const bool has_stored_board = std::ranges::any_of(boards, [&](const ReportingBoard& board) {
-    return get_generation(board) == stored_generation;
-  });
-  std::erase_if(boards, [&](const ReportingBoard& board) {
-    const uint32_t generation = get_generation(board).value_or(stored_generation);
-    return generation < stored_generation || (generation > stored_generation && has_stored_board);
-  });
-}
-
-// A coordinator without a [[coordinators]] table stays on its board, suspended, and gets no files.
-void OmitUnconfiguredCoordinator(const StationSpec& spec, ReportingBoard& board) {
-  std::erase_if(board.nodes, [&](const ReportedNode& node) {
-    return node.name.role == net::NodeRole::kCoordinator &&
-           node.name.id >= spec.coordinators.size();
-  });
-}
-
 }  // namespace
 
 Status StationInstaller::StartServer(std::vector<std::string> board_addresses) {
@@ -57,7 +31,8 @@ Status StationInstaller::StartServer(std::vector<std::string> board_addresses) {
   }
   EnrollmentServerOptions options{.coordinator_directory = station_.GetTemplateDirectory(),
                                   .station_host = spec.coordinators[0].host,
-                                  .board_addresses = std::move(board_addresses)};
+                                  .board_addresses = std::move(board_addresses),
+                                  .max_report_bytes = kMaxSpecRecordBytes};
   options.make_reply = [this](const ReportingBoard& board) {
     Result<proto::EnrollmentReply> reply = MakeReply(board);
     if (!reply.IsOk()) spdlog::warn("board {}: {}", board.serial, reply.GetStatus().GetMessage());
@@ -128,77 +103,6 @@ Status StationInstaller::InstallPlan(const SetupPlan& plan,
     awaited_boards_[plan[index].key_fingerprint] = {plan[index].serial, board_names[index],
                                                     plan[index].generation};
   }
-  return WaitForInstallations();
-}
-
-std::vector<ReportingBoard> StationInstaller::FindMemberBoards(
-    const StationSpec& spec, const std::map<uint32_t, uint32_t>& coordinator_generations,
-    std::vector<NodeName>& missing_nodes) {
-  awaited_boards_.clear();
-  std::vector<ReportingBoard> boards = DiscoverBoards();
-  std::erase_if(boards, std::mem_fn(&ReportingBoard::is_coordinator_replaced));
-  for (const auto& [id, generation] : coordinator_generations) {
-    RemoveOtherGenerations(id, generation, boards);
-  }
-  for (ReportingBoard& board : boards) OmitUnconfiguredCoordinator(spec, board);
-  std::vector<ReportingBoard> members;
-  for (const NodeName& name : spec.ListNodes()) {
-    std::map<uint32_t, const ReportingBoard*> holders;  // By generation.
-    for (const ReportingBoard& board : boards) {
-      for (const ReportedNode& node : board.nodes) {
-        if (node.name == name) holders[node.generation] = &board;
-      }
-    }
-    if (holders.empty()) {
-      missing_nodes.push_back(name);
-    } else if (const ReportingBoard& latest = *holders.rbegin()->second;
-               latest.nodes[0].name == name) {
-      members.push_back(latest);
-    }
-  }
-  return members;
-}
-
-Result<std::vector<proto::NodeFiles>> StationInstaller::ListChangedFiles(
-    const ReportingBoard& board) const {
-  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, station_.ReadEnrolledSpec());
-  std::vector<proto::NodeFiles> changed;
-  for (const ReportedNode& node : board.nodes) {
-    if (node.name.role == net::NodeRole::kCoordinator) {
-      CODEDLM_RETURN_IF_ERROR(station_.CheckNodeExists(spec, node.name));
-    }
-    NodeCertificates certificates = node.certificates;
-    CODEDLM_ASSIGN_OR_RETURN(const auto chain, ParseCertificates(certificates.certificate));
-    if (node.name.role == net::NodeRole::kCoordinator &&
-        !ListsHost(*chain[0], spec.coordinators.at(node.name.id).host)) {
-      CODEDLM_ASSIGN_OR_RETURN(
-          certificates, CertifyBoard(station_, node.name, node.generation, *board.certificate,
-                                     node.approved_serial));
-    }
-    CODEDLM_ASSIGN_OR_RETURN(proto::NodeFiles files, MakeNodeFiles(station_.GetTemplateDirectory(),
-                                                                   node.name, certificates));
-    if (ComputeFilesDigest(files) == node.files_digest) continue;
-    // The reported chain may have expired, and its renewal is only in the former data_directory.
-    if (node.name.role == net::NodeRole::kCoordinator) {
-      CODEDLM_ASSIGN_OR_RETURN(certificates.https_chain,
-                               station_.CertifyHttpsKey(*X509_get0_pubkey(board.certificate.get()),
-                                                        spec.coordinators[node.name.id].host));
-      CODEDLM_ASSIGN_OR_RETURN(
-          files, MakeNodeFiles(station_.GetTemplateDirectory(), node.name, certificates));
-    }
-    changed.push_back(std::move(files));
-  }
-  return changed;
-}
-
-Status StationInstaller::UpdateBoards(const std::vector<ReportingBoard>& boards) {
-  awaited_boards_.clear();
-  for (const ReportingBoard& board : boards)
-    awaited_boards_[board.key_fingerprint] = {board.serial};
-  return WaitForInstallations();
-}
-
-Status StationInstaller::WaitForInstallations() {
   return WaitUntil([this] {
     std::string serials;
     for (const auto& [fingerprint, board] : awaited_boards_) {
@@ -208,6 +112,44 @@ Status StationInstaller::WaitForInstallations() {
     return MakeError(StatusCode::kUnavailable, "these boards have not confirmed their files:{}",
                      serials);
   });
+}
+
+std::vector<ReportingBoard> StationInstaller::ListMemberBoards(const StationSpec& spec) const {
+  return SelectMemberBoards(spec, {}, server_->ListBoards());
+}
+
+Result<std::vector<proto::NodeFiles>> StationInstaller::MakeChangedFiles(
+    const SpecRecord& record, const ReportingBoard& board) const {
+  std::vector<proto::NodeFiles> files;
+  for (const ReportedNode& node : board.nodes) {
+    if (HasSpecFiles(station_.GetTemplateDirectory(), record, board, node)) continue;
+    NodeCertificates certificates = node.certificates;
+    if (node.name.role == net::NodeRole::kCoordinator) {  // Its host may have changed.
+      CODEDLM_ASSIGN_OR_RETURN(
+          certificates, CertifyBoard(station_, node.name, node.generation, *board.certificate,
+                                     node.approved_serial));
+    }
+    CODEDLM_ASSIGN_OR_RETURN(files.emplace_back(), MakeNodeFiles(station_.GetTemplateDirectory(),
+                                                                 record, node.name, certificates));
+  }
+  return files;
+}
+
+Result<std::vector<proto::NodeFiles>> StationInstaller::MakeReleasedFiles(
+    const ReportingBoard& board) const {
+  const SpecRecord& record = *rollout_record_;
+  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, ParseSpecText(record.content.station_toml));
+  const auto is_released = [&](const ReportedNode& node) {
+    return record.rollout.released_boards.contains(FormatNodeName(node.name));
+  };
+  for (const ReportingBoard& member : ListMemberBoards(spec)) {
+    if (member.key_fingerprint == board.key_fingerprint &&
+        member.rejected_revision != record.revision &&
+        std::ranges::any_of(member.nodes, is_released)) {
+      return MakeChangedFiles(record, member);
+    }
+  }
+  return std::vector<proto::NodeFiles>();
 }
 
 Status StationInstaller::CheckInstalledBoards() {
@@ -227,7 +169,8 @@ Status StationInstaller::CheckInstalledBoards() {
 Result<std::vector<proto::NodeFiles>> StationInstaller::MakePlannedFiles(
     const ReportingBoard& board, const AwaitedBoard& planned) const {
   CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, station_.ReadEnrolledSpec());
-  CODEDLM_ASSIGN_OR_RETURN(std::vector<proto::NodeFiles> files, ListChangedFiles(board));
+  CODEDLM_ASSIGN_OR_RETURN(const SpecRecord record, station_.ReadRecord());
+  CODEDLM_ASSIGN_OR_RETURN(std::vector<proto::NodeFiles> files, MakeChangedFiles(record, board));
   for (const NodeName& node : spec.ListNodes()) {
     // A power loss can leave a board with one of its two nodes.
     if (spec.GetBoard(node) != planned.board_name ||
@@ -236,8 +179,8 @@ Result<std::vector<proto::NodeFiles>> StationInstaller::MakePlannedFiles(
     CODEDLM_ASSIGN_OR_RETURN(
         const NodeCertificates certificates,
         CertifyBoard(station_, node, planned.generation, *board.certificate, planned.serial));
-    CODEDLM_ASSIGN_OR_RETURN(files.emplace_back(),
-                             MakeNodeFiles(station_.GetTemplateDirectory(), node, certificates));
+    CODEDLM_ASSIGN_OR_RETURN(files.emplace_back(), MakeNodeFiles(station_.GetTemplateDirectory(),
+                                                                 record, node, certificates));
   }
   return files;
 }
@@ -245,16 +188,17 @@ Result<std::vector<proto::NodeFiles>> StationInstaller::MakePlannedFiles(
 Result<proto::EnrollmentReply> StationInstaller::MakeReply(const ReportingBoard& board) {
   proto::EnrollmentReply reply;
   reply.set_message(fmt::format("the operator's computer sees this board as {}", board.GetId()));
-  const auto awaited = awaited_boards_.find(board.key_fingerprint);
-  if (awaited == awaited_boards_.end() || awaited->second.has_installed) return reply;
-  const std::optional<NodeName>& board_name = awaited->second.board_name;
-  CODEDLM_ASSIGN_OR_RETURN(const StationSpec spec, station_.ReadEnrolledSpec());
-  ReportingBoard member = board;
-  OmitUnconfiguredCoordinator(spec, member);
-  CODEDLM_ASSIGN_OR_RETURN(
-      const std::vector<proto::NodeFiles> files,
-      board_name ? MakePlannedFiles(board, awaited->second) : ListChangedFiles(member));
-  awaited->second.has_installed = files.empty();
+  reply.set_needs_spec(true);
+  std::vector<proto::NodeFiles> files;
+  if (rollout_record_) {
+    CODEDLM_ASSIGN_OR_RETURN(files, MakeReleasedFiles(board));
+    reply.set_spec_revision(rollout_record_->revision);
+    reply.set_trial_seconds(rollout_record_->timeout_seconds);
+  } else if (const auto awaited = awaited_boards_.find(board.key_fingerprint);
+             awaited != awaited_boards_.end() && !awaited->second.has_installed) {
+    CODEDLM_ASSIGN_OR_RETURN(files, MakePlannedFiles(board, awaited->second));
+    awaited->second.has_installed = files.empty();
+  }
   reply.mutable_nodes_to_install()->Add(files.begin(), files.end());
   return reply;
 }

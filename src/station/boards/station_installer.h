@@ -13,9 +13,9 @@
 
 namespace codedlm::station {
 
-// The enrollment server on the operator's computer. It gives boards the files that were last
-// enrolled in the station's directory. It answers boards only while one of its methods runs, and
-// each method gives up after `timeout`.
+// The enrollment server on the operator's computer, for set-up and recovery. It gives boards the
+// files of the record in the station's directory. It answers boards only while one of its methods
+// runs, and each method gives up after `timeout`.
 class StationInstaller {
  public:
   StationInstaller(StationDirectory station, Duration timeout)
@@ -33,17 +33,10 @@ class StationInstaller {
   // have installed them.
   Status InstallPlan(const SetupPlan& plan, const std::vector<NodeName>& board_names);
 
-  // Returns the board with the latest generation of each node of `spec`, in the order of the nodes.
-  // Nodes whose boards do not report are added to `missing_nodes`. The board of a replaced
-  // coordinator counts as absent. `coordinator_generations` has the store's generations by id, as
-  // far as they are known. The returned boards omit a coordinator that `spec` lacks.
-  std::vector<ReportingBoard> FindMemberBoards(
-      const StationSpec& spec, const std::map<uint32_t, uint32_t>& coordinator_generations,
-      std::vector<NodeName>& missing_nodes);
-  // Returns the files of `board` that differ from what the station's directory says.
-  Result<std::vector<proto::NodeFiles>> ListChangedFiles(const ReportingBoard& board) const;
-  // Waits until each of `boards` has installed its changed files, which restarts its nodes.
-  Status UpdateBoards(const std::vector<ReportingBoard>& boards);
+  // Returns SelectMemberBoards of the latest reports.
+  std::vector<ReportingBoard> ListMemberBoards(const StationSpec& spec) const;
+  // From now on, the boards that the rollout of `record` has released get its files.
+  void ServeRollout(SpecRecord record) { rollout_record_ = std::move(record); }
   // Returns the error of a board that has installed files, and reports that its nodes cannot run.
   Status CheckInstalledBoards();
 
@@ -54,7 +47,7 @@ class StationInstaller {
  private:
   struct AwaitedBoard {
     std::string serial;
-    std::optional<NodeName> board_name;  // These two are for a board of a plan.
+    NodeName board_name;
     uint32_t generation = 0;
     bool has_installed = false;
   };
@@ -62,12 +55,15 @@ class StationInstaller {
   Result<proto::EnrollmentReply> MakeReply(const ReportingBoard& board);
   Result<std::vector<proto::NodeFiles>> MakePlannedFiles(const ReportingBoard& board,
                                                          const AwaitedBoard& planned) const;
-  Status WaitForInstallations();
+  Result<std::vector<proto::NodeFiles>> MakeChangedFiles(const SpecRecord& record,
+                                                         const ReportingBoard& board) const;
+  Result<std::vector<proto::NodeFiles>> MakeReleasedFiles(const ReportingBoard& board) const;
 
   StationDirectory station_;
   Duration timeout_;
-  // The boards of the latest InstallPlan or UpdateBoards, by key fingerprint.
+  // The boards of the latest InstallPlan, by key fingerprint.
   std::map<std::string, AwaitedBoard> awaited_boards_;
+  std::optional<SpecRecord> rollout_record_;
   net::AsioEventLoop loop_;
   std::unique_ptr<EnrollmentServer> server_;
 };

@@ -224,11 +224,14 @@ class ReplicatedRequestLog final : public RequestLog {
   }
 
   void UpdateNodeRecord(NodeKey node, NodeRecordUpdate update, StatusCallback on_done) override {
-    Mutation mutation = MakeNodeUpdate(node, std::move(update));
-    mutation.deadline = loop_.GetTime() + options_.store_timeout;
-    mutation.on_done = std::move(on_done);
-    writes_.AddMutation(std::move(mutation));
+    CommitUnprotectedMutation(MakeNodeUpdate(node, std::move(update)), std::move(on_done));
   }
+
+  void UpdateSpec(SpecUpdate update, StatusCallback on_done) override {
+    CommitUnprotectedMutation(MakeSpecUpdate(std::move(update)), std::move(on_done));
+  }
+
+  const std::string& GetSpecText() const override { return mirror_.GetState().GetSpecText(); }
 
   NodeRecord GetNodeRecord(NodeKey node) const override {
     return mirror_.GetState().GetNodeRecord(node);
@@ -427,6 +430,12 @@ class ReplicatedRequestLog final : public RequestLog {
   }
 
   // Reports success only when the change is committed, and protected against a rollback.
+  void CommitUnprotectedMutation(Mutation mutation, StatusCallback on_done) {
+    mutation.deadline = loop_.GetTime() + options_.store_timeout;
+    mutation.on_done = std::move(on_done);
+    writes_.AddMutation(std::move(mutation));
+  }
+
   void CommitMutation(Mutation mutation, StatusCallback on_done) {
     if (!mutation.deadline) mutation.deadline = loop_.GetTime() + options_.store_timeout;
     mutation.on_done = [this, on_done = std::move(on_done)](const Status& status) {

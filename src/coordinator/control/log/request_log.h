@@ -16,6 +16,7 @@
 #include "coordinator/control/state/node_record.h"
 #include "coordinator/control/state/records.h"
 #include "coordinator/control/state/registry_entry.h"
+#include "coordinator/control/state/spec_update.h"
 #include "coordinator/generator/generator.h"
 #include "store/key_value_store.h"
 
@@ -119,6 +120,10 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   // device, and each record must have another source from which it is written again.
   virtual void UpdateNodeRecord(NodeKey node, NodeRecordUpdate update, StatusCallback on_done) = 0;
   virtual NodeRecord GetNodeRecord(NodeKey node) const = 0;  // Reads the mirror, which may lag.
+
+  // As UpdateNodeRecord, it is not protected against a rollback.
+  virtual void UpdateSpec(SpecUpdate update, StatusCallback on_done) = 0;
+  virtual const std::string& GetSpecText() const = 0;  // Reads the mirror, which may lag.
 
   // Waits until the mirror has everything committed before the call. Concurrent calls share a read.
   virtual void SynchronizeMirror(StatusCallback on_done) = 0;

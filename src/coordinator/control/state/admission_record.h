@@ -22,8 +22,6 @@ struct AdmissionRecord {
   // What an approved board collects from any coordinator, as PEM. Only a coordinator has a chain.
   std::string certificate;
   std::string https_chain;
-  // Of the administrator's key that approved a coordinator. Empty up to version 0.3.0.
-  std::string api_key_digest;
 };
 
 }  // namespace codedlm::coordinator

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/control/state/migrations.h"
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -249,6 +251,20 @@ Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update) {
     update(record);
     if (record == state.GetMaintenance()) return Status();
     return PlanPut(state, EncodeMaintenance(record), transaction);
+  };
+  return {.subject = kMaintenanceKey, .plan = std::move(plan)};
+}
+
+Mutation MakeSpecUpdate(SpecUpdate update) {
+  auto plan = [update = std::move(update)](const StationState& state,
+                                           store::Transaction& transaction) -> PlanResult {
+    CODEDLM_RETURN_IF_ERROR(RequireClusterVersion(state, kClusterVersion5));
+    std::string text = state.GetSpecText();
+    MaintenanceRecord record = state.GetMaintenance();
+    CODEDLM_RETURN_IF_ERROR(update(text, record));
+    if (text == state.GetSpecText()) return Status();
+    if (record != state.GetMaintenance()) PlanPut(state, EncodeMaintenance(record), transaction);
+    return PlanPut(state, EncodeStationSpec(text), transaction);
   };
   return {.subject = kMaintenanceKey, .plan = std::move(plan)};
 }

@@ -5,6 +5,7 @@
 #include "coordinator/control/state/maintenance_control.h"
 #include "coordinator/control/state/records.h"
 #include "coordinator/control/state/registry_entry.h"
+#include "coordinator/control/state/spec_update.h"
 #include "coordinator/control/state/write_queue.h"
 
 namespace codedlm::coordinator {
@@ -44,5 +45,7 @@ Mutation MakeRegistryUpdate(const RegistryEntry& entry);
 
 Status MakeUnknownRequestError(const std::string& id);
 Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update);
+// Fails with kUnavailable while coordinators of version 0.4.0 may run, which ignore the spec.
+Mutation MakeSpecUpdate(SpecUpdate update);
 
 }  // namespace codedlm::coordinator

@@ -26,6 +26,10 @@ struct NodeRecord {
   // A coordinator's latest HTTPS renewal as PEM, and the hex SHA-256 of the chain that it renews.
   std::string renewed_https_chain;
   std::string installed_chain_digest;
+  uint32_t renewal_count = 0;  // Orders the renewals of one installed chain.
+  // Of a coordinator's own SpecRecord, and ComputeConfigDigest of the files that it runs.
+  std::string spec_revision;
+  std::string config_digest;
 };
 
 // Must be idempotent: it is applied to the latest record until it changes nothing.

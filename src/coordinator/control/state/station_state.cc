@@ -64,6 +64,10 @@ Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
     CODEDLM_ASSIGN_OR_RETURN(cluster_version_, DecodeClusterVersion(change));
     return {};
   }
+  if (key->kind == KeyKind::kStationSpec) {
+    CODEDLM_ASSIGN_OR_RETURN(spec_text_, DecodeStationSpec(change));
+    return {};
+  }
   if (key->kind == KeyKind::kMaintenance) {
     CODEDLM_ASSIGN_OR_RETURN(maintenance_, DecodeMaintenance(change));
     return {};

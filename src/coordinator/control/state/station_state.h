@@ -107,6 +107,7 @@ class StationState {
   bool IsUserRevoked(const std::string& user) const;
   const MaintenanceRecord& GetMaintenance() const { return maintenance_; }
   const CommandRecord* FindLastCommand(const std::string& command_key) const;
+  const std::string& GetSpecText() const { return spec_text_; }  // Empty before the first write.
   // For the keys that are not part of a request.
   store::Revision GetKeyRevision(const std::string& key) const;
 
@@ -136,6 +137,7 @@ class StationState {
   std::set<std::string> revoked_members_;
   MaintenanceRecord maintenance_;
   RetentionClock retention_clock_;
+  std::string spec_text_;
   std::map<std::string, store::Revision> key_revisions_;
 };
 

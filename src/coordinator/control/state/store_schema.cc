@@ -79,6 +79,7 @@ std::optional<ParsedKey> ParseKey(std::string_view key) {
   if (key.starts_with("command/")) return ParsedKey{KeyKind::kCommand};
   if (key.starts_with("registry/")) return ParsedKey{KeyKind::kRegistry};
   if (key == kRetentionClockKey) return ParsedKey{KeyKind::kRetentionClock};
+  if (key == kStationSpecKey) return ParsedKey{KeyKind::kStationSpec};
   if (key == kMaintenanceKey) return ParsedKey{KeyKind::kMaintenance};
   if (!key.starts_with(kRequestPrefix)) return std::nullopt;
   key.remove_prefix(kRequestPrefix.size());
@@ -329,7 +330,6 @@ store::Transaction::Put EncodeAdmission(const AdmissionRecord& admission) {
   value.set_key_fingerprint(admission.key_fingerprint);
   value.set_certificate(admission.certificate);
   value.set_https_chain(admission.https_chain);
-  value.set_api_key_digest(admission.api_key_digest);
   return EncodeValue(
       fmt::format("admission/{}/{}/{}", admission.is_coordinator ? "coordinator" : "device",
                   admission.node_id, admission.generation),
@@ -348,8 +348,7 @@ Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change) {
                          .created_unix_seconds = value.created_unix_seconds(),
                          .key_fingerprint = value.key_fingerprint(),
                          .certificate = value.certificate(),
-                         .https_chain = value.https_chain(),
-                         .api_key_digest = value.api_key_digest()};
+                         .https_chain = value.https_chain()};
 }
 
 store::Transaction::Put EncodeNode(const NodeKey& node, const NodeRecord& record) {
@@ -361,6 +360,9 @@ store::Transaction::Put EncodeNode(const NodeKey& node, const NodeRecord& record
   value.set_data_shard_count(record.data_shard_count);
   value.set_renewed_https_chain(record.renewed_https_chain);
   value.set_installed_chain_digest(record.installed_chain_digest);
+  value.set_renewal_count(record.renewal_count);
+  value.set_spec_revision(record.spec_revision);
+  value.set_config_digest(record.config_digest);
   return EncodeValue(
       fmt::format("node/{}/{}", node.is_coordinator ? "coordinator" : "device", node.id), value);
 }
@@ -370,7 +372,8 @@ Result<std::pair<NodeKey, NodeRecord>> DecodeNode(const store::KeyChange& change
   return std::pair(
       NodeKey{value.is_coordinator(), value.node_id()},
       NodeRecord{value.issued_generation(), value.device_count(), value.data_shard_count(),
-                 value.renewed_https_chain(), value.installed_chain_digest()});
+                 value.renewed_https_chain(), value.installed_chain_digest(), value.renewal_count(),
+                 value.spec_revision(), value.config_digest()});
 }
 
 store::Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion) {
@@ -440,6 +443,17 @@ store::Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry) {
 Result<RegistryEntry> DecodeRegistryEntry(const store::KeyChange& change) {
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::RegistryEntryValue>(change));
   return RegistryEntry{value.name(), value.serial(), value.revoked_user(), value.signed_record()};
+}
+
+store::Transaction::Put EncodeStationSpec(const std::string& text) {
+  proto::StationSpecValue value;
+  value.set_json(text);
+  return EncodeValue(kStationSpecKey, value);
+}
+
+Result<std::string> DecodeStationSpec(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::StationSpecValue>(change));
+  return value.json();
 }
 
 store::Transaction::Put EncodeMaintenance(const MaintenanceRecord& record) {

@@ -33,6 +33,7 @@
 //   api_key/USER             ApiKeyValue
 //   registry/NAME            RegistryEntryValue
 //   command/RESOURCE         CommandValue
+//   station_spec             StationSpecValue
 //   maintenance              MaintenanceValue
 
 namespace codedlm::coordinator {
@@ -42,6 +43,7 @@ inline constexpr char kStoreFormatVersion = 1;
 inline constexpr const char* kClusterVersionKey = "_cluster_version";
 inline constexpr const char* kMaintenanceKey = "maintenance";
 inline constexpr const char* kRetentionClockKey = "retention_clock";
+inline constexpr const char* kStationSpecKey = "station_spec";
 inline constexpr size_t kTokensPerRecord = 128;
 
 // Each commit rewrites a token record, and etcd keeps recent values in memory, so token records
@@ -66,6 +68,7 @@ enum class KeyKind {
   kApiKey,
   kRegistry,
   kCommand,
+  kStationSpec,
   kMaintenance
 };
 
@@ -135,6 +138,7 @@ store::Transaction::Put EncodeExclusion(const ExclusionRecord& exclusion);
 store::Transaction::Put EncodeApiKey(const ApiKeyRecord& api_key);
 store::Transaction::Put EncodeCommand(std::string_view resource, const CommandRecord& command);
 store::Transaction::Put EncodeRegistryEntry(const RegistryEntry& entry);
+store::Transaction::Put EncodeStationSpec(const std::string& text);
 store::Transaction::Put EncodeMaintenance(const MaintenanceRecord& record);
 
 struct SlotGeneration {
@@ -161,6 +165,7 @@ Result<ExclusionRecord> DecodeExclusion(const store::KeyChange& change);
 Result<ApiKeyRecord> DecodeApiKey(const store::KeyChange& change);
 Result<CommandRecord> DecodeCommand(const store::KeyChange& change);
 Result<RegistryEntry> DecodeRegistryEntry(const store::KeyChange& change);
+Result<std::string> DecodeStationSpec(const store::KeyChange& change);
 Result<MaintenanceRecord> DecodeMaintenance(const store::KeyChange& change);
 
 }  // namespace codedlm::coordinator

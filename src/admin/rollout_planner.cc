@@ -1,0 +1,216 @@
+#include "admin/rollout_planner.h"
+
+#include <fmt/ranges.h>
+
+#include "store/key_value_store.h"
+
+namespace codedlm::admin {
+namespace {
+
+std::string FormatRolloutName(StatusNode node) {
+  return fmt::format("{}-{}", node.is_coordinator ? "coordinator" : "device", node.id);
+}
+
+// The status of a coordinator with an earlier configuration lacks the nodes that the spec adds.
+bool IsListed(const Json& status, StatusNode node) {
+  return node.id < status.at(node.GetListName()).size();
+}
+
+bool HasStoreAccess(const Json& status, StatusNode node) {
+  return node.is_coordinator && IsListed(status, node) && node.IsInContact(status) &&
+         node.GetState(status) != "recovering";
+}
+
+std::string FindBoardObstacle(const Json& status, const RolloutBoard& board) {
+  StatusNodes nodes = board.nodes;
+  std::erase_if(nodes, [&](StatusNode node) { return !IsListed(status, node); });
+  return FindRestartObstacle(status, nodes);
+}
+
+class RolloutPlanner {
+ public:
+  RolloutPlanner(const station::SpecRecord& record, const RolloutView& view)
+      : view_(view), status_(view.status), record_(record), rollout_(record_.rollout) {}
+
+  RolloutStep PlanStep() {
+    for (const RolloutBoard& board : view_.boards) {
+      if (board.rejection_reason.empty() || rollout_.previous_toml.empty()) continue;
+      return PlanRollback(
+          fmt::format("the board of {} reports: {}", board.GetName(), board.rejection_reason));
+    }
+    const std::string awaited = AdvanceRollout();
+    if (awaited.empty()) rollout_ = {.owns_station_drain = rollout_.owns_station_drain};
+    if (!awaited.empty() && view_.has_timed_out) {
+      if (!rollout_.previous_toml.empty()) {
+        return PlanRollback(
+            fmt::format("no progress for {} s: {}", record_.timeout_seconds, awaited));
+      }
+      // The margin still protects the station while the remaining boards get their turns.
+      rollout_ = {.owns_station_drain = rollout_.owns_station_drain};
+    }
+    // Without a serving coordinator, the end of the drain would refuse the waiting requests.
+    if (!rollout_.is_all_at_once && HasServingCoordinator()) rollout_.owns_station_drain = false;
+    if (!view_.is_station_drained && !starts_drain_) rollout_.owns_station_drain = false;
+    return {record_, awaited};
+  }
+
+ private:
+  RolloutStep PlanRollback(std::string reason) {
+    rollout_.draining_board.clear();
+    return {station::MakeRollbackSpec(record_, std::move(reason)), "starting a rollback"};
+  }
+
+  bool IsServing(StatusNode node) const {
+    return IsListed(status_, node) && node.IsServing(status_);
+  }
+
+  bool HasServingCoordinator() const {
+    return std::ranges::any_of(ListStatusNodes(status_), [this](StatusNode node) {
+      return node.is_coordinator && IsServing(node);
+    });
+  }
+
+  // A node that served at its release must serve again, and a voter must have the store. Any other
+  // coordinator stays suspended until the voters' configurations have it.
+  bool HasRecovered(StatusNode node) const {
+    if (!IsListed(status_, node)) return true;
+    const bool must_serve = rollout_.serving_nodes.contains(FormatRolloutName(node));
+    const bool is_voter = node.id < store::GetVoterCount(status_.at("coordinators").size());
+    if (node.is_coordinator && (must_serve || is_voter) &&
+        !(view_.updated_coordinator_ids.contains(node.id) && HasStoreAccess(status_, node))) {
+      return false;
+    }
+    const std::string state = node.GetState(status_);
+    return !must_serve || state == "ready" || state == "impaired" || state == "excluded";
+  }
+
+  // A released board that has stopped reporting stays pending only while one of its nodes runs.
+  bool IsPending(const std::string& name) const {
+    const auto board = std::ranges::find_if(view_.boards, [&](const RolloutBoard& candidate) {
+      return candidate.IsReleased({.released_boards = {name}});
+    });
+    if (board == view_.boards.end()) {
+      return !view_.are_all_boards_known ||
+             std::ranges::any_of(ListStatusNodes(status_), [&](StatusNode node) {
+               return FormatRolloutName(node) == name && node.IsInContact(status_);
+             });
+    }
+    return board->rejection_reason.empty() &&
+           (board->is_outdated || board->is_starting ||
+            !std::ranges::all_of(board->nodes,
+                                 std::bind_front(&RolloutPlanner::HasRecovered, this)));
+  }
+
+  std::string DescribePendingBoards() const {
+    std::set<std::string> names = rollout_.released_boards;
+    std::erase_if(names, [this](const std::string& name) { return !IsPending(name); });
+    if (names.empty()) return {};
+    uint64_t shard_count = 0;
+    for (const Json& device : status_.at("devices"))
+      shard_count += device.value("loaded_shards", 0);
+    return fmt::format("waiting for {}; the devices have {} shards", fmt::join(names, ", "),
+                       shard_count);
+  }
+
+  // A board that does not serve costs no margin, and its repair can add some.
+  std::vector<RolloutBoard> ListOutdatedBoards() const {
+    std::vector<RolloutBoard> boards = view_.boards;
+    std::erase_if(boards, [](const RolloutBoard& board) {
+      return !board.is_outdated || !board.rejection_reason.empty();
+    });
+    std::ranges::stable_sort(boards, {}, [this](const RolloutBoard& board) {
+      return std::tuple(board.GetName() != rollout_.draining_board, !board.nodes[0].is_coordinator,
+                        IsServing(board.nodes[0]));
+    });
+    return boards;
+  }
+
+  void ReleaseBoard(const RolloutBoard& board) {
+    if (!rollout_.released_boards.insert(board.GetName()).second) return;
+    for (const StatusNode node : board.nodes) {
+      if (IsServing(node)) rollout_.serving_nodes.insert(FormatRolloutName(node));
+    }
+  }
+
+  // This function and the next two return what the rollout waits for.
+  std::string AdvanceRollout() {
+    const std::vector<RolloutBoard> boards = ListOutdatedBoards();
+    rollout_.draining_board.clear();
+    if (rollout_.is_all_at_once && !boards.empty()) return ReleaseAllBoards(boards);
+    if (std::string pending = DescribePendingBoards(); !pending.empty()) return pending;
+    rollout_.released_boards.clear();
+    rollout_.serving_nodes.clear();
+    if (!boards.empty()) return ReleaseNextBoard(boards);
+    const bool is_settled = view_.are_all_boards_known &&
+                            std::ranges::none_of(view_.boards, &RolloutBoard::is_starting);
+    return is_settled ? "" : "waiting for the boards' reports";
+  }
+
+  // Requests that wait in a drained station are not refused, however long the restart takes.
+  std::string ReleaseAllBoards(const std::vector<RolloutBoard>& boards) {
+    if (!view_.is_station_drained || !std::ranges::all_of(boards, [this](const auto& board) {
+          return board.IsReleased(rollout_);
+        })) {
+      if (!view_.is_station_drained) {
+        starts_drain_ = !rollout_.owns_station_drain;  // Otherwise the operator has resumed it.
+        rollout_.owns_station_drain = true;
+        return "draining the station";
+      }
+      const Json& running_count = status_.at("requests").at("running");
+      if (running_count != 0 && status_.at("health") != "paused") {
+        return fmt::format("draining the station: {} requests run", running_count.dump());
+      }
+    }
+    for (const RolloutBoard& board : boards) ReleaseBoard(board);
+    return DescribePendingBoards();
+  }
+
+  std::string ReleaseNextBoard(const std::vector<RolloutBoard>& boards) {
+    const auto board = std::ranges::find_if(boards, [this](const RolloutBoard& candidate) {
+      return FindBoardObstacle(status_, candidate).empty();
+    });
+    if (board == boards.end()) {
+      return FindBoardObstacle(status_, boards[0]) +
+             "; a station without a node to spare needs --all-at-once";
+    }
+    // Only the coordinator itself knows when no client waits on it.
+    const StatusNode node = board->nodes[0];
+    if (HasStoreAccess(status_, node) &&
+        !(status_.at("coordinator_id") == node.id && view_.is_idle)) {
+      rollout_.draining_board = board->GetName();
+      return fmt::format("draining {}, which owns {} requests", node.GetName(),
+                         node.GetEntry(status_).value("owned_requests", 0));
+    }
+    ReleaseBoard(*board);
+    return DescribePendingBoards();
+  }
+
+  const RolloutView& view_;
+  const Json& status_;
+  station::SpecRecord record_;
+  station::RolloutState& rollout_;  // That of `record_`.
+  bool starts_drain_ = false;
+};
+
+}  // namespace
+
+std::string RolloutBoard::GetName() const { return FormatRolloutName(nodes[0]); }
+
+bool RolloutBoard::IsReleased(const station::RolloutState& rollout) const {
+  return std::ranges::any_of(nodes, [&](StatusNode node) {
+    return rollout.released_boards.contains(FormatRolloutName(node));
+  });
+}
+
+RolloutStep PlanRollout(const station::SpecRecord& record, const RolloutView& view) {
+  return RolloutPlanner(record, view).PlanStep();
+}
+
+bool MayInstallFiles(const station::RolloutState& rollout, const RolloutBoard& board,
+                     const Json& status, bool is_station_drained) {
+  return board.is_outdated && board.rejection_reason.empty() && board.IsReleased(rollout) &&
+         ((rollout.is_all_at_once && is_station_drained) ||
+          FindBoardObstacle(status, board).empty());
+}
+
+}  // namespace codedlm::admin

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "admin/restart_check.h"
+#include "station/spec_record.h"
+
+namespace codedlm::admin {
+
+// A board that reports, compared with the spec.
+struct RolloutBoard {
+  std::string GetName() const;  // As in RolloutState.
+  // A board's name changes if the spec adds or removes its coordinator, so any node's name counts.
+  bool IsReleased(const station::RolloutState& rollout) const;
+
+  StatusNodes nodes;  // Not empty. A coordinator is the first.
+  bool is_outdated = false;
+  bool is_starting = false;      // As in BoardReport.
+  std::string rejection_reason;  // Not empty if it has reverted the spec's revision.
+};
+
+// What one coordinator observes.
+struct RolloutView {
+  Json status;  // Its body of GET /v1/status.
+  std::vector<RolloutBoard> boards;
+  bool are_all_boards_known = true;  // Every running board has had the time to report.
+  // The coordinators that have had the store with the spec's configuration.
+  std::set<size_t> updated_coordinator_ids;
+  bool is_station_drained = false;
+  bool is_idle = false;  // This coordinator is drained, and has nothing more to hand over.
+  // The step and its `awaited` text have not changed for the spec's timeout_seconds.
+  bool has_timed_out = false;
+};
+
+struct RolloutStep {
+  // What the store must have next. A change of `rollout.owns_station_drain` starts or ends the
+  // station's drain in the same transaction.
+  station::SpecRecord record;
+  std::string awaited;  // For the operator. Empty once every board has the spec or has rejected it.
+};
+
+// Returns the next step towards `record`. Every coordinator may call it, and commits the result
+// only if the store still has `record`. Unless the rollout is all at once, at most one board is
+// released, and only if the station can spare it. A failure gives a generation that rolls back.
+RolloutStep PlanRollout(const station::SpecRecord& record, const RolloutView& view);
+
+// Whether `board` gets its files now. Another node may have failed since its release.
+bool MayInstallFiles(const station::RolloutState& rollout, const RolloutBoard& board,
+                     const Json& status, bool is_station_drained);
+
+}  // namespace codedlm::admin

@@ -1,0 +1,283 @@
+#include "api/rollout_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/update_check.h"
+#include "api/json_response.h"
+#include "api/status_format.h"
+#include "coordinator/models/model_changer.h"
+
+namespace codedlm::api {
+namespace {
+
+constexpr Duration kRolloutTickInterval = std::chrono::milliseconds(250);
+// A settled board reports every 10 s.
+constexpr Duration kRosterFillDuration = std::chrono::seconds(12);
+
+admin::StatusNode ConvertNodeName(const station::NodeName& name) {
+  return {name.role == net::NodeRole::kCoordinator, name.id};
+}
+
+}  // namespace
+
+RolloutController::RolloutController(EventLoop& loop, coordinator::RequestLog& log,
+                                     ApiOptions options, SpecReplica& spec,
+                                     const BoardService& boards)
+    : loop_(loop),
+      log_(log),
+      options_(std::move(options)),
+      spec_(spec),
+      boards_(boards),
+      start_time_(loop.GetTime()),
+      progress_time_(start_time_),
+      timer_(loop, kRolloutTickInterval, [this] { RunTick(); }) {}
+
+Json RolloutController::FormatOwnStatus() const {
+  return FormatStatus(options_, boards_.GetPolicy(), {});
+}
+
+std::vector<station::ReportingBoard> RolloutController::ListMemberBoards(
+    const station::StationSpec& spec) const {
+  std::vector<station::ReportingBoard> boards = boards_.ListBoards();
+  if (boards.empty()) return boards;
+  // A coordinator's board of version 0.4.0 does not report its configuration.
+  std::erase_if(boards, [](const station::ReportingBoard& board) {
+    return !board.coordinator_data_directory.empty() && board.coordinator_config_digest.empty();
+  });
+  const AdmissionPolicy policy = boards_.GetPolicy();
+  std::map<uint32_t, uint32_t> generations;
+  for (uint32_t id = 0; id < policy.status.coordinators.size(); ++id) {
+    generations[id] = policy.GetGeneration({net::NodeRole::kCoordinator, id});
+  }
+  return station::SelectMemberBoards(spec, generations, std::move(boards));
+}
+
+const station::StationSpec& RolloutController::GetParsedSpec() {
+  const station::SpecRecord& record = spec_.GetRecord();
+  if (std::exchange(parsed_revision_, record.revision) != record.revision) {
+    const Result<station::StationSpec> spec = station::ParseSpecText(record.content.station_toml);
+    parsed_spec_ = spec.IsOk() ? *spec : station::StationSpec{{.device_count = 0}};
+  }
+  return parsed_spec_;
+}
+
+bool RolloutController::HasSpecFiles(const station::ReportingBoard& board,
+                                     const station::ReportedNode& node) {
+  const station::SpecRecord& record = spec_.GetRecord();
+  const std::string input = fmt::format("{} {} {} {}", record.revision, board.key_fingerprint,
+                                        node.files_digest, board.coordinator_config_digest);
+  FilesCheck& check = files_checks_[station::FormatNodeName(node.name)];
+  if (check.input != input) {
+    check = {input, station::HasSpecFiles(options_.config.directory, record, board, node)};
+  }
+  return check.is_current;
+}
+
+admin::RolloutBoard RolloutController::CompareBoard(const station::ReportingBoard& board) {
+  admin::RolloutBoard result{.is_starting = board.is_starting};
+  for (const station::ReportedNode& node : board.nodes) {
+    result.nodes.push_back(ConvertNodeName(node.name));
+    result.is_outdated |= !HasSpecFiles(board, node);
+  }
+  if (board.rejected_revision == spec_.GetRecord().revision) {
+    result.rejection_reason = board.rejection_reason;
+  }
+  return result;
+}
+
+// Leaves `status` and `has_timed_out` to the caller.
+admin::RolloutView RolloutController::ObserveStation() {
+  const station::StationSpec& spec = GetParsedSpec();
+  admin::RolloutView view;
+  for (const station::ReportingBoard& board : ListMemberBoards(spec)) {
+    view.boards.push_back(CompareBoard(board));
+  }
+  view.are_all_boards_known = !boards_.AcceptsBoards() ||
+                              view.boards.size() >= spec.ListBoards().size() ||
+                              loop_.GetTime() - start_time_ >= kRosterFillDuration;
+  const std::string digest = station::ComputeConfigDigest(spec_.GetRecord().content);
+  for (uint32_t id = 0; id < spec.coordinators.size(); ++id) {
+    if (log_.GetNodeRecord({true, id}).config_digest == digest) {
+      view.updated_coordinator_ids.insert(id);
+    }
+  }
+  const coordinator::StationStatus status = log_.GetStationStatus();
+  view.is_station_drained = status.maintenance.is_drained;
+  // Held requests wait for the end of the station's drain, which permits any restart.
+  view.is_idle =
+      status.is_coordinator_drained &&
+      status.coordinators[status.coordinator_id].owned_request_count == 0 &&
+      status.open_answer_count == (view.is_station_drained ? status.open_held_answer_count : 0) &&
+      options_.model_changer->CountUnreplicatedModels() == 0;
+  return view;
+}
+
+// A drain from before the rollout is the operator's, and stays.
+void RolloutController::UpdateOwnDrain(const station::SpecRecord& record) {
+  const std::string name =
+      station::FormatNodeName({net::NodeRole::kCoordinator, options_.config.id});
+  const bool needs_drain =
+      record.rollout.draining_board == name ||
+      (owns_coordinator_drain_ && record.rollout.released_boards.contains(name) &&
+       station::ComputeConfigDigest(record.content) !=
+           station::ComputeConfigDigest(spec_.GetRunningContent()));
+  if (needs_drain && !log_.GetStationStatus().is_coordinator_drained) {
+    owns_coordinator_drain_ = true;
+    log_.SetCoordinatorDrained(true);
+  } else if (!needs_drain && std::exchange(owns_coordinator_drain_, false)) {
+    log_.SetCoordinatorDrained(false);
+  }
+}
+
+void RolloutController::RunTick() {
+  if (!spec_.IsStored()) {
+    progress_time_ = loop_.GetTime();
+    return;
+  }
+  const station::SpecRecord record = spec_.GetRecord();
+  UpdateOwnDrain(record);
+  if (is_writing_) return;
+  admin::RolloutStep step{record};
+  const bool is_running = record.rollout != station::RolloutState();
+  if (is_running || boards_.AcceptsBoards()) {
+    admin::RolloutView view = ObserveStation();
+    if (is_running || std::ranges::any_of(view.boards, &admin::RolloutBoard::is_outdated)) {
+      view.status = FormatOwnStatus();
+      step = admin::PlanRollout(record, view);
+      view.has_timed_out =
+          step.record == last_step_.record && step.awaited == last_step_.awaited &&
+          loop_.GetTime() - progress_time_ >= std::chrono::seconds(record.timeout_seconds);
+      if (view.has_timed_out) step = admin::PlanRollout(record, view);
+    }
+  }
+  if (step.record != last_step_.record || step.awaited != last_step_.awaited) {
+    last_step_ = step;
+    progress_time_ = loop_.GetTime();
+  }
+  if (step.record == record) return;
+  spdlog::info("rollout of generation {}: {}", step.record.generation,
+               step.awaited.empty() ? "complete" : step.awaited);
+  is_writing_ = true;
+  log_.UpdateSpec(spec_.ConvertUpdate([record, next = step.record](const auto& latest) {
+    return latest == record ? next : latest;
+  }),
+                  guard_.WrapCallback([this](const Status&) { is_writing_ = false; }));
+}
+
+bool RolloutController::AreNodesWorking(const station::ReportingBoard& board) const {
+  const coordinator::StationStatus status = log_.GetStationStatus();
+  return !board.is_starting && std::ranges::all_of(board.nodes, [&](const auto& node) {
+    const uint32_t id = node.name.id;
+    if (node.name.role == net::NodeRole::kDevice) {
+      // A shared board must not depend on the model for the confirmation of its coordinator.
+      return board.nodes.size() > 1 ||
+             (id < status.devices.size() &&
+              status.devices[id].state != coordinator::DeviceState::kUnavailable);
+    }
+    return id < status.coordinators.size() &&
+           status.coordinators[id].state != coordinator::CoordinatorState::kUnavailable &&
+           status.coordinators[id].state != coordinator::CoordinatorState::kRecovering &&
+           log_.GetNodeRecord({true, id}).config_digest == board.coordinator_config_digest;
+  });
+}
+
+// Otherwise the operator's computer supplies them. For new addresses it supplies those of all
+// coordinators, because the first restarts can stop the store before the last board has its files.
+bool RolloutController::CanMakeCoordinatorFiles(const station::ReportedNode& node) {
+  const station::StationSpec& spec = GetParsedSpec();
+  const auto chain = station::ParseCertificates(node.certificates.certificate);
+  return spec_.GetRunningContent().station_name == spec_.GetRecord().content.station_name &&
+         !admin::ChangesAddresses({.coordinators = options_.config.coordinators}, spec) &&
+         chain.IsOk() && station::ListsHost(*chain->front(), spec.coordinators[node.name.id].host);
+}
+
+Status RolloutController::ExtendReply(const station::ReportingBoard& reporting_board,
+                                      proto::EnrollmentReply& reply) {
+  const std::vector<station::ReportingBoard> members = ListMemberBoards(GetParsedSpec());
+  const auto board = std::ranges::find(members, reporting_board.key_fingerprint,
+                                       &station::ReportingBoard::key_fingerprint);
+  if (board == members.end() || !spec_.IsStored()) return {};
+  const station::SpecRecord& record = spec_.GetRecord();
+  const admin::RolloutBoard state = CompareBoard(*board);
+  const bool needs_files = state.is_outdated && state.rejection_reason.empty();
+  reply.set_is_confirmed(AreNodesWorking(*board));
+  if (needs_files || board->is_starting || record.rollout != station::RolloutState()) {
+    reply.set_is_settled(false);
+  }
+  if (!needs_files || !reply.nodes_to_install().empty() ||
+      !admin::MayInstallFiles(record.rollout, state, FormatOwnStatus(),
+                              log_.GetStationStatus().maintenance.is_drained)) {
+    return {};
+  }
+  for (const station::ReportedNode& node : board->nodes) {
+    if (HasSpecFiles(*board, node)) continue;
+    if (node.name.role == net::NodeRole::kCoordinator && !CanMakeCoordinatorFiles(node)) return {};
+    CODEDLM_ASSIGN_OR_RETURN(
+        *reply.add_nodes_to_install(),
+        station::MakeNodeFiles(options_.config.directory, record, node.name, node.certificates));
+  }
+  reply.set_spec_revision(record.revision);
+  reply.set_trial_seconds(record.timeout_seconds);
+  return {};
+}
+
+Result<station::SpecRecord> RolloutController::PlanChange(const station::SpecRecord& parent,
+                                                          station::SpecContent content,
+                                                          bool is_all_at_once) const {
+  admin::StationChange change{.is_all_at_once = is_all_at_once || parent.rollout.is_all_at_once,
+                              .status = FormatOwnStatus()};
+  CODEDLM_ASSIGN_OR_RETURN(change.previous_spec,
+                           station::ParseSpecText(parent.content.station_toml));
+  CODEDLM_ASSIGN_OR_RETURN(change.spec, station::ParseSpecText(content.station_toml));
+  change.boards = ListMemberBoards(change.spec);
+  CODEDLM_RETURN_IF_ERROR(admin::CheckStationChange(change));
+  if (content.station_toml != parent.content.station_toml) {
+    CODEDLM_ASSIGN_OR_RETURN(const std::string config,
+                             station::StationDirectory(options_.config.directory)
+                                 .FormatNodeConfig(change.spec, {net::NodeRole::kCoordinator, 0}));
+    if (const Status status = options_.check_config(config); !status.IsOk()) {
+      return Status(StatusCode::kInvalidArgument, status.GetMessage());
+    }
+  }
+  CODEDLM_ASSIGN_OR_RETURN(station::SpecRecord record,
+                           station::MakeNextSpec(parent, std::move(content)));
+  record.rollout.is_all_at_once = change.is_all_at_once;
+  return record;
+}
+
+Json RolloutController::DescribeSpec() {
+  const station::SpecRecord& record = spec_.GetRecord();
+  Json body = {{"coordinator_id", options_.config.id},
+               {"has_store", log_.CheckStoreAccess().IsOk()},
+               {"spec", station::FormatSpecRecord(record)}};
+  if (body["has_store"] == false) return body;
+  admin::RolloutView view = ObserveStation();
+  view.status = FormatOwnStatus();
+  const admin::RolloutStep step = admin::PlanRollout(record, view);
+  const bool is_committed = spec_.IsStored() && step.record == record;
+  body["awaited"] = FormatOptionalText(
+      step.awaited.empty() && !is_committed ? "waiting for a write to the store" : step.awaited);
+  body["is_station_drained"] = view.is_station_drained;
+  body["nodes"] = Json::array();
+  for (const station::NodeName& name : GetParsedSpec().ListNodes()) {
+    const admin::StatusNode node = ConvertNodeName(name);
+    const auto board = std::ranges::find_if(view.boards, [&](const admin::RolloutBoard& entry) {
+      return std::ranges::count(entry.nodes, node) > 0;
+    });
+    const bool has_board = board != view.boards.end();
+    const bool is_current =
+        has_board ? !board->is_outdated
+                  : node.is_coordinator && view.updated_coordinator_ids.contains(node.id);
+    const char* const other_state = has_board || node.is_coordinator ? "outdated" : "unknown";
+    body["nodes"].push_back(
+        {{"node", station::FormatNodeName(name)},
+         {"config", is_current ? "current" : other_state},
+         {"has_board", has_board},
+         {"is_in_contact",
+          node.id < view.status.at(node.GetListName()).size() && node.IsInContact(view.status)},
+         {"error", FormatOptionalText(has_board ? board->rejection_reason : "")}});
+  }
+  return body;
+}
+
+}  // namespace codedlm::api

@@ -1,0 +1,131 @@
+#include "api/spec_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/update_check.h"
+#include "coordinator/models/model_changer.h"
+#include "station/operator_token.h"
+
+namespace codedlm::api {
+namespace {
+
+constexpr Duration kSpecCheckInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+SpecReplica::SpecReplica(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options)
+    : log_(log),
+      config_(options.config),
+      model_changer_(*options.model_changer),
+      timer_(loop, kSpecCheckInterval, [this] { RunTick(); }) {}
+
+Result<std::unique_ptr<SpecReplica>> SpecReplica::Create(EventLoop& loop,
+                                                         coordinator::RequestLog& log,
+                                                         const ApiOptions& options) {
+  const station::CoordinatorConfig& config = options.config;
+  std::unique_ptr<SpecReplica> replica(new SpecReplica(loop, log, options));
+  CODEDLM_ASSIGN_OR_RETURN(replica->authority_,
+                           station::ReadCertificate(config.credentials.coordinator_ca_file));
+  CODEDLM_ASSIGN_OR_RETURN(replica->running_content_,
+                           station::ReadInstalledContent(config.directory));
+  CODEDLM_ASSIGN_OR_RETURN(replica->local_record_, station::ReadLocalSpec(config.directory));
+  replica->record_ = replica->local_record_;
+  return replica;
+}
+
+station::SpecRecord SpecReplica::MergeLocalRecord(const station::SpecRecord& stored) const {
+  station::SpecRecord record = station::FastForwardSpec(stored, local_record_);
+  if (record.revision == stored.revision || !config_.has_https_chain) return record;
+  // `codedlm enroll` can record a change that the station's boards cannot take one at a time.
+  const auto previous = station::ParseSpecText(stored.content.station_toml);
+  const auto spec = station::ParseSpecText(record.content.station_toml);
+  record.rollout.is_all_at_once |=
+      previous.IsOk() && spec.IsOk() &&
+      (admin::ChangesCode(*previous, *spec) || admin::ChangesAddresses(*previous, *spec));
+  return record;
+}
+
+const station::SpecRecord& SpecReplica::GetRecord() {
+  if (log_.GetSpecText() == stored_text_) return record_;
+  stored_text_ = log_.GetSpecText();
+  const Result<station::SpecRecord> stored = station::ParseSpecRecord(stored_text_);
+  stored_revision_ = stored.IsOk() ? stored->revision : "";
+  record_ = stored.IsOk() ? MergeLocalRecord(*stored) : local_record_;
+  return record_;
+}
+
+bool SpecReplica::IsStored() {
+  const std::string& revision = GetRecord().revision;
+  return revision == stored_revision_ && log_.CheckStoreAccess().IsOk();
+}
+
+coordinator::SpecUpdate SpecReplica::ConvertUpdate(Update update) const {
+  return [this, update = std::move(update)](std::string& text,
+                                            coordinator::MaintenanceRecord& maintenance) -> Status {
+    CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord stored,
+                             text.empty() ? local_record_ : station::ParseSpecRecord(text));
+    CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord record, update(MergeLocalRecord(stored)));
+    if (record.rollout.owns_station_drain != stored.rollout.owns_station_drain) {
+      maintenance.is_drained = record.rollout.owns_station_drain;
+    }
+    text = FormatJson(station::FormatSpecRecord(record));
+    return {};
+  };
+}
+
+bool SpecReplica::IsOperatorToken(std::string_view key) {
+  return key.starts_with(station::kOperatorTokenPrefix) &&
+         station::VerifyOperatorToken(*authority_, GetRecord().revision, key);
+}
+
+bool SpecReplica::IsAdministratorKey(std::string_view key) {
+  // The option api_key_file can name a file that the operator maintains outside the spec.
+  const std::string configured_digest = station::FormatKeyDigest(config_.api_key);
+  const std::string& digest = configured_digest == running_content_.api_key_digest
+                                  ? GetRecord().content.api_key_digest
+                                  : configured_digest;
+  // The time that a comparison of digests takes reveals nothing about a key.
+  return station::FormatKeyDigest(key) == digest || IsOperatorToken(key);
+}
+
+// Up to version 0.4.0, a coordinator can have missed a change of the key or of station.toml.
+bool SpecReplica::IsSharedByMostVoters() const {
+  const uint32_t voter_count = store::GetVoterCount(config_.coordinators.size());
+  uint32_t count = 0;
+  for (uint32_t id = 0; id < voter_count; ++id) {
+    count += log_.GetNodeRecord({true, id}).spec_revision == local_record_.revision ? 1 : 0;
+  }
+  return count > voter_count / 2;
+}
+
+void SpecReplica::RunTick() {
+  if (!log_.CheckStoreAccess().IsOk()) return;
+  if (IsStored() && std::exchange(cached_revision_, record_.revision) != record_.revision) {
+    local_record_ = record_;
+    local_record_.rollout = {};
+    const Status status = station::SaveCachedSpec(config_.directory, local_record_);
+    if (!status.IsOk()) spdlog::warn("cannot save a copy of the spec: {}", status.GetMessage());
+  }
+  // A process that is about to exit must not confirm its configuration.
+  if (is_writing_ || model_changer_.HasDeferredError()) return;
+  const auto on_done = guard_.WrapCallback([this](const Status&) { is_writing_ = false; });
+  const auto report = [revision = local_record_.revision,
+                       digest = station::ComputeConfigDigest(running_content_)](auto& node) {
+    node.spec_revision = revision;
+    node.config_digest = digest;
+  };
+  coordinator::NodeRecord node = log_.GetNodeRecord({true, config_.id});
+  report(node);
+  if (node != log_.GetNodeRecord({true, config_.id})) {
+    is_writing_ = true;
+    log_.UpdateNodeRecord({true, config_.id}, report, on_done);
+  } else if (!IsStored() && log_.GetClusterVersion() >= coordinator::kClusterVersion5 &&
+             !local_record_.content.station_toml.empty() &&
+             (local_record_.generation > 1 || IsSharedByMostVoters())) {
+    is_writing_ = true;
+    log_.UpdateSpec(ConvertUpdate([](const station::SpecRecord& record) { return record; }),
+                    on_done);
+  }
+}
+
+}  // namespace codedlm::api
