@@ -11,3 +11,5 @@
   `test_update_after_an_added_coordinator_remembers_an_unrecorded_board` is expected to fail.
 - **Cost.** None.
 - **Test.** `test_update_that_adds_a_coordinator_remembers_an_unrecorded_board` in `tests/boards/test_update_unverified_nodes.py`.
+
+**Closed in 0.5.0.** Nothing records missed boards: each pulls [the spec](../station-spec.md) when it reports. Test: `test_board_that_missed_a_change_pulls_it_when_it_reports_again`.

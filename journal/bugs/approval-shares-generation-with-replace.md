@@ -24,3 +24,5 @@ offline: the station sees the same certificate if the second `replace` followed 
 
 **Tests.** `test_approval_revokes_the_certificate_of_an_earlier_replace`, `test_no_generation_of_a_coordinator_is_issued_twice`, and
 `RequestLogTest.ApprovalRevokesOtherKeysOfItsGenerationAlsoAfterAReinstatement`.
+
+**Closed in 0.5.0.** In a cooperative, `replace --device` records the generation in the store before it issues a certificate. Test: `test_replacement_of_a_device_needs_the_store_and_an_approval_revokes_it`.

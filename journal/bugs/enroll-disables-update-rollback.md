@@ -17,3 +17,5 @@ and a refusal would block the repair of coordinators that cannot start. Adding t
 [stop the update](enroll-hides-move-on-former-version.md).
 
 **Test.** `test_update_compares_station_toml_with_the_boards` in `tests/boards/test_update_record.py`.
+
+**Closed in 0.5.0.** A rollback restores the station's [spec](../station-spec.md), which without the store comes from the boards. Test: `test_enrolled_edit_is_rolled_back_or_applied_without_the_store`.

@@ -21,3 +21,5 @@ next start still exits. Start it with the former options until it has the new mo
 **Tests.** `test_new_coordinator_ignores_a_former_model_that_its_options_reject` fails without the fix.
 `test_options_that_reject_the_only_model_stop_the_coordinator` checks the deferred exit.
 `test_coordinator_that_missed_an_installation_accepts_options_for_the_new_model` is expected to fail.
+
+**Closed in 0.5.0.** The disk records the options with which it last loaded a model, and with other options the error is deferred too. A new version with the same options still exits at once. `test_coordinator_that_missed_an_installation_accepts_options_for_the_new_model` passes.

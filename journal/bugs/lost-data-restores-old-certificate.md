@@ -19,3 +19,5 @@ tried. That station needs another `renew`, and its health says so. This case is 
 `test_renewed_certificate_outlasts_the_data_directory_of_the_only_coordinator` is expected to fail.
 
 **Test.** `test_renewed_certificate_outlasts_the_data_directory`. Its first form had a single coordinator, and so no place for a second copy. It now has three.
+
+**Closed in 0.5.0.** The renewal's copy is beside the configuration file, where the service may now write. `test_renewed_certificate_outlasts_the_data_directory_of_the_only_coordinator` passes.

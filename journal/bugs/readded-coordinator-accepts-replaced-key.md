@@ -32,3 +32,5 @@ implemented, because none is both small and safe:
 
 **Test.** `test_running_board_gets_the_present_key_before_its_coordinator_returns` and `test_update_fails_until_the_former_board_has_the_present_key`
 in `tests/boards/test_update_readded_node.py`. `test_former_board_refuses_the_replaced_key_before_an_update_reaches_it` is expected to fail.
+
+**Closed in 0.5.0.** A coordinator takes the key from [the spec](../station-spec.md). Without the store, it accepts the key of its copy only for reads, its own drain and `accept-loss`. Test: `test_coordinator_that_missed_a_key_change_or_has_an_old_card_refuses_the_replaced_key`.

@@ -10,3 +10,5 @@
 - **Still open.** A renewal that expires earlier than the stored one is lost if the coordinator restarts before it has reached the store. Its file then looks
   like a restored one. No fix was tried; the file would have to name the renewal that it replaces. `test_renewal_without_the_store_outlasts_a_restart` is expected to fail.
 - **Test.** `test_restored_renewal_yields_to_a_later_one_in_the_store`.
+
+**Closed in 0.5.0.** A renewal succeeds only once the store has it, and a count orders renewals. Test: `test_restored_renewal_yields_to_a_later_one_in_the_store`.

@@ -33,3 +33,5 @@ had while it was current, and both commands must work without a station.
 
 **Test.** `tests/boards/test_outdated_directory.py`, and in `tests/boards/test_update_keys.py`, `test_backup_without_coordinator_files_can_replace_the_key` and
 `test_enroll_writes_no_replaced_key`, whose case without a coordinator is expected to fail.
+
+**Closed in 0.5.0.** The key is in [the spec](../station-spec.md), and files from an outdated directory change nothing. Test: `test_hosts_get_a_key_from_the_store_and_options_from_their_directories`.

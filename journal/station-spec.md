@@ -1,0 +1,33 @@
+# One versioned spec in the store
+
+**Problem.** The operator's directory was a second source of truth. `station update` ran a distributed transaction from a laptop, with a log
+(`unfinished-update/`) that a backup could revert, and each coordinator took the administrator's key from its own files. Ten known issues of 0.4.0 had this
+cause: three losses, four returns of a replaced key or certificate, and three of availability. Each earlier fix had added an inference about which copy was
+current, and `station_update.cc` had grown from 245 to 955 lines.
+
+**Choice.** [station-spec.md](../docs/design/station-spec.md) describes it. One record in the store has a revision, the coordinators run a pure planner, and
+boards pull. The design review estimated that about 700 lines would replace 1,442 and half of `update_check`.
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| How do `enroll`, `up` and a recovery write without a store? | The higher generation wins; the files name one expected generation; the files have their ancestry | Ancestry, as in a fast-forward of Git. With the first, an old copy that is enrolled three times overtakes the station. With the second, two offline edits in a row never apply |
+| What is a revision? | A random id; a digest of the content and the parent | The digest. A directory and the coordinators of 0.4.0 then derive the same generation 1 without a message, and the command and the station make the same rollback |
+| Is the first spec a numbered migration? | | No. A migration is a pure function of the store, and the spec comes from files. It is a conditional write that waits for cluster version 5. It needs most voters to agree, because one of 0.4.0 can have missed a key change |
+| Who may write it? | The API key; a signature | A signature with the CA key. `etcd_executable` names a program, and a stolen API key could also replace itself and lock the operator out |
+| Who runs the rollout? | The command; an elected coordinator; every coordinator | Every one, with a conditional write of each step. That needs no election, and survives the restart of the planner's own board |
+| Which key does a coordinator without the store accept? | None but a signature; its copy's, for everything; its copy's, for reads | For reads, as with users' keys. The first would take the station page and `/metrics` away exactly when they are needed |
+| Are the model, admissions and HTTPS chains part of the record? | | No. They were in the store already, each with one writer. The model's record fences every submission. In the spec, each yearly renewal and each board swap would make every copy of the directory outdated |
+| How are two renewals ordered? | By expiry, as in 0.4.0; by a count | A count, and a renewal succeeds only once it is committed. Expiry failed after the correction of a clock |
+| Do manual hosts pull their options? | | No. Their files belong to whatever tool installs them, their services cannot write them, and a station outside a cooperative has no enrollment server. They follow the key and the certificate, and coordinators report what they run |
+| Offline `replace --device` | Keep it; refuse it | Refused in a cooperative, where an approval can take the same generation. Elsewhere there are no approvals, so it stays |
+
+**Failures and wrong guesses.**
+
+- The planner's property test found that `--all-at-once` skipped the drain if it superseded a rolling update with a released board. The first rule was "drain unless
+  a board is released". Now a board skips the margin check only while the station is drained.
+- A repeated command first wrote a new generation whenever a board was outdated, which is true throughout a rollout. It now writes one only for a board that has reverted.
+- Confirming all boards at the end of a rollout was rejected on paper. After a move of `data_directory` and a long outage, all three voters would revert to their outdated stores.
+- A rollback target in the operator's copy was rejected on paper, because a backup would revive it, as it did `unfinished-update/`. Copies omit the rollout.
+- A board's name changes when its coordinator is removed, so a release matches any of its nodes.
+
+**Cost.** An update starts with the boards' next report, up to 10 s later, where the command's discovery took 6 s. A key change restarts nothing.
