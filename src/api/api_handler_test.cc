@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <sstream>
+
 #include "answer/response_options.h"
 #include "api/api_key.h"
 #include "api/status_history.h"
@@ -273,6 +275,33 @@ TEST_F(ApiHandlerTest, ProgressFollowsTheStateCommentWhenItChanges) {
 : running
 : progress {"done_tokens":0,"phase":"recomputing","total_tokens":120}
 )");
+}
+
+TEST_F(ApiHandlerTest, LongWaitHasEmptyChunksBetweenItsComments) {
+  record_->spec.api_options = answer::EncodeResponseOptions({.is_chat = true, .is_streamed = true});
+  const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;
+  scheduler_.RunFor(std::chrono::minutes(10));
+  size_t comment_count = 0;
+  size_t chunk_count = 0;
+  std::istringstream lines(stream);
+  for (std::string line; std::getline(lines, line);) {
+    ASSERT_LE(comment_count += line.starts_with(':') ? 1 : 0, 60);
+    if (!line.starts_with("data: ")) continue;
+    EXPECT_THAT(line, HasSubstr(R"({"delta":{"content":""},"finish_reason":null,)"));
+    comment_count = 0;
+    ++chunk_count;
+  }
+  EXPECT_GE(chunk_count, 7);
+  EXPECT_THAT(stream, Not(HasSubstr("id: 1")));
+}
+
+TEST_F(ApiHandlerTest, StreamEscapesUnicodeLineSeparators) {
+  const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;
+  for (const uint8_t byte : std::string_view("\u0085\u2028\u2029")) record_->answer.push_back(byte);
+  SendUpdate({.request = record_, .pause_reason = "a\u2028\vb"});
+  for (const char* text : {R"("\u0085")", R"("\u2028")", R"("\u2029")", R"(paused: a\u2028 b)"}) {
+    EXPECT_THAT(stream, HasSubstr(text));
+  }
 }
 
 TEST_F(ApiHandlerTest, RefusalNeverReleasesHeldText) {

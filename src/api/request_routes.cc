@@ -68,12 +68,21 @@ std::optional<BodyDigests> ComputeBodyDigests(const std::string& body) {
   return BodyDigests{ComputeDigest(ViewBytes(digests)), *former};
 }
 
+// Open WebUI can name its user only in a header.
+std::string ComputeCachePartition(const net::HttpRequest& request, const std::string& end_user) {
+  const std::string_view header = net::GetHeader(request.headers, "x-openwebui-user-id");
+  if (end_user.empty() && header.empty()) return "";
+  const std::array digests = {ComputeDigest(ViewBytes(end_user)), ComputeDigest(ViewBytes(header))};
+  return FormatHex(ComputeDigest(ViewBytes(digests)));
+}
+
 Result<ParsedRequest> ParseRequest(const RouteCall& call, const text::TextCodec& codec,
                                    const request::RequestParserOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(request::CompletionRequest request,
                            request::ParseCompletionRequest(call.request.body, codec, options));
   coordinator::RequestSpec spec{
       .user = call.user,
+      .cache_partition = ComputeCachePartition(call.request, request.end_user),
       .prompt = std::move(request.prompt_tokens),
       .parameters = std::move(request.parameters),
       .api_options = answer::EncodeResponseOptions(request.response),

@@ -9,8 +9,8 @@ DECLARED_PREFIX = "Label of the product. " * 10
 PRIVATE_TEXT = "Our orchard has fire blight. " * 10
 
 
-def count_cached_tokens(client, path, **body):
-    reply = call_api(client, "POST", path, body | {"max_tokens": 1})
+def count_cached_tokens(client, path, headers=None, **body):
+    reply = call_api(client, "POST", path, body | {"max_tokens": 1}, headers)
     assert reply.status == 200, reply.body
     return reply.body["usage"]["prompt_tokens_details"]["cached_tokens"]
 
@@ -35,3 +35,24 @@ def test_users_share_only_the_operators_prefixes(launch_station):
         count_cached_tokens(alice, path, **body)
         assert shared_count // 64 * 64 <= count_cached_tokens(bob, path, **body) < shared_count + 32
         assert count_cached_tokens(alice, path, **body) > shared_count + len(PRIVATE_TEXT) - 64
+
+
+def test_end_users_of_one_key_have_separate_caches(shared_station):
+    client = shared_station.replicas[0]
+    for identity in [
+        {},
+        {"user": "alice"},
+        {"user": "bob"},
+        {"safety_identifier": "alice"},
+        {"cache_salt": "alice"},
+        {"user": "alice", "cache_salt": "alice"},
+        {"headers": {"X-OpenWebUI-User-Id": "alice"}},
+        {"headers": {"X-OpenWebUI-User-Id": "bob"}},
+        {"headers": {"X-OpenWebUI-User-Id": "bob"}, "user": "alice"},
+    ]:
+        first_count, second_count = (
+            count_cached_tokens(client, "/v1/completions", prompt=PRIVATE_TEXT, **identity)
+            for _ in range(2)
+        )
+        assert first_count == 0, identity
+        assert second_count > len(PRIVATE_TEXT) - 64, identity

@@ -28,6 +28,7 @@ def open_webui_url(replica, tmp_path):
     environment = os.environ | {
         "OPENAI_API_BASE_URL": f"{replica.url}/v1",
         "OPENAI_API_KEY": replica.api_key,
+        "ENABLE_FORWARD_USER_INFO_HEADERS": "true",
         "DATA_DIR": str(tmp_path),
         "WEBUI_AUTH": "false",
         # With these it contacts no other server, and needs no local embedding model.
@@ -70,3 +71,11 @@ def test_open_webui_holds_a_chat(open_webui_url, replica, page):
     texts = [record["text"] for record in records]
     for answer in answers.all_inner_texts():
         assert answer.split() in [text.split() for text in texts]
+
+    # A caller with the same key finds nothing of the user's chat in the cache.
+    chat = max(
+        records, key=lambda record: record["usage"]["prompt_tokens_details"]["cached_tokens"]
+    )
+    assert chat["usage"]["prompt_tokens_details"]["cached_tokens"] > 0
+    replay = replica.fetch_json("/v1/completions", "POST", chat["request"])
+    assert replay["usage"]["prompt_tokens_details"]["cached_tokens"] == 0

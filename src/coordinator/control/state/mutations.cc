@@ -26,15 +26,17 @@ bool HasPut(const std::vector<store::Transaction::Put>& puts, const std::string&
 }
 
 // The condition on the record makes a drain final: no request for a former model can follow it.
-PlanResult PlanSpec(const StationState& state, const Digest& model_digest,
-                    const store::Transaction::Put& put, store::Transaction& transaction) {
+PlanResult PlanSpec(const StationState& state, RequestRecord request,
+                    store::Transaction& transaction) {
   const Digest& station_digest = state.GetMaintenance().model_digest;
-  if (station_digest != kNoModel && station_digest != model_digest) {
+  if (station_digest != kNoModel && station_digest != request.model_digest) {
     return MakeError(StatusCode::kNotFound, "the station has changed to model {}",
                      FormatModelFingerprint(station_digest));
   }
   transaction.conditions.push_back({kMaintenanceKey, state.GetKeyRevision(kMaintenanceKey)});
-  return PlanPut(state, put, transaction);
+  // Version 0.4.0 would take the field for damage.
+  if (state.GetClusterVersion() < kClusterVersion5) request.spec.cache_partition.clear();
+  return PlanPut(state, EncodeSpec(request), transaction);
 }
 
 // Returns the digest of `submission` that the request `id` stores. A request whose id is its
@@ -63,13 +65,12 @@ Mutation MakeSubmission(const RequestRecord& request, const std::string& submiss
                             .former_body_digest = request.spec.former_body_digest};
   RequestRecord stored = request;
   stored.spec.body_digest = SelectBodyDigest(request.id, submission_id, digests);
-  auto plan = [submission_id, id = request.id, digests, model_digest = request.model_digest,
-               min_cluster_version = request.spec.min_cluster_version, put = EncodeSpec(stored)](
+  auto plan = [submission_id, id = request.id, digests, stored = std::move(stored)](
                   const StationState& state, store::Transaction& transaction) -> PlanResult {
     if (const RequestEntry* entry = state.FindSubmission(submission_id))
       return CheckRepeatedBody(*entry->record, submission_id, digests);
-    if (state.GetClusterVersion() < min_cluster_version) return std::nullopt;
-    if (PlanResult error = PlanSpec(state, model_digest, put, transaction)) return error;
+    if (state.GetClusterVersion() < stored.spec.min_cluster_version) return std::nullopt;
+    if (PlanResult error = PlanSpec(state, stored, transaction)) return error;
     if (state.GetClusterVersion() >= kClusterVersion5)
       transaction.puts.push_back(EncodeUndelivered(id));
     // Another replica may store the same idempotency key, with or without an index entry.

@@ -13,10 +13,10 @@ uint64_t ComputeRecordChecksum(const RequestRecord& record) {
                               record.cached_prompt_token_count};
   uint64_t checksum = 0;
   for (const ByteView bytes :
-       {ViewBytes(record.id), ViewBytes(spec.user), ByteView(spec.body_digest),
-        ViewBytes(spec.prompt), ViewBytes(parameters), ViewBytes(spec.api_options),
-        ByteView(record.model_digest), ViewBytes(record.answer), ViewBytes(record.logprobs),
-        ViewBytes(scalars)}) {
+       {ViewBytes(record.id), ViewBytes(spec.user), ViewBytes(spec.cache_partition),
+        ByteView(spec.body_digest), ViewBytes(spec.prompt), ViewBytes(parameters),
+        ViewBytes(spec.api_options), ByteView(record.model_digest), ViewBytes(record.answer),
+        ViewBytes(record.logprobs), ViewBytes(scalars)}) {
     checksum = kernels::ComputeChecksum(bytes, checksum);
   }
   return checksum;

@@ -21,9 +21,12 @@ inline std::string FormatModelFingerprint(const Digest& model_digest) {
 
 // The immutable part of a request. The caller has validated it against the model.
 struct RequestSpec {
-  std::string GetCacheScope() const { return "user " + user; }
+  std::string GetCacheScope() const { return cache_partition + "user " + user; }
 
   std::string user;  // Scopes idempotency keys, queue limits and fairness.
+  // Empty, or a hexadecimal digest that separates the caches of the end users of one key. It is
+  // stored only from cluster version 5.
+  std::string cache_partition;
   // Identifies the client's body; a repeated idempotency key must come with the same digest.
   Digest body_digest{};
   // For a submission: the body's digest in version 0.3.0 and earlier. The default is body_digest.

@@ -140,6 +140,7 @@ store::Transaction::Put EncodeSpec(const RequestRecord& request) {
   const RequestSpec& spec = request.spec;
   proto::SpecValue value;
   value.set_user(spec.user);
+  if (!spec.cache_partition.empty()) value.set_cache_partition(spec.cache_partition);
   value.set_body_digest(std::string(ViewText(spec.body_digest)));
   value.mutable_prompt()->Add(spec.prompt.begin(), spec.prompt.end());
   *value.mutable_unknown_fields() = sampling::EncodeInferenceParameters(spec.parameters);
@@ -168,6 +169,7 @@ Status DecodeSpec(const store::KeyChange& change, RequestRecord& request) {
   if (!body_digest || !model_digest) return MakeDamageError(change);
   RequestSpec& spec = request.spec;
   spec.user = value.user();
+  spec.cache_partition = value.cache_partition();
   spec.body_digest = *body_digest;
   spec.prompt.assign(value.prompt().begin(), value.prompt().end());
   if (parameters.IsOk()) spec.parameters = *std::move(parameters);
