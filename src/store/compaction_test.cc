@@ -89,21 +89,24 @@ TEST_F(CompactionTest, ComparisonThatLosesItsRevisionUsesAPeersLatestChecksum) {
   std::vector<std::unique_ptr<EtcdClient>> clients;
   clients.push_back(ConnectMember(0));
   for (const bool is_damaged : {false, true}) {
-    proto::MemberState own;
+    ScriptedTransport transport;
+    MemberExchange exchange(loop_, transport, 0, 3, [] {});
+    proto::MemberState& own = exchange.GetOwnState();
     own.set_marker(1);
     *own.mutable_content_digest() = OverwriteCounter();
-    const proto::MemberState former_peer = own;
     proto::MemberState peer = own;
     proto::ContentDigest& digest = *peer.mutable_content_digest() = OverwriteCounter();
     if (is_damaged) digest.set_checksum(digest.checksum() + 1);
     CompactHistory(0, digest.revision());
 
-    VoterStates voters = {&own, &former_peer, nullptr};
+    transport.DeliverState(1, own);
+    const auto deliver_latest_state = [&] { transport.DeliverState(1, peer); };
+    const PeriodicTimer peer_timer(loop_, std::chrono::milliseconds(50), deliver_latest_state);
     std::optional<ContentCheck> check;
     const auto status = AwaitResult<Status>([&](auto on_done) {
-      check.emplace(
-          loop_, clients, [&] { return voters; }, 0, on_done);
-      voters[1] = &peer;
+      check.emplace(MemberContext{coordinators_[0].options, loop_, clients, exchange}, on_done);
+      // This follows the check's first look at the states.
+      loop_.ScheduleTask(Duration(), deliver_latest_state);
     });
     EXPECT_EQ(status.GetCode(), is_damaged ? StatusCode::kCorruption : StatusCode::kOk);
   }

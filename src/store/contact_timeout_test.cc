@@ -40,21 +40,6 @@ class JumpingClockLoop final : public EventLoop {
   Duration jump_duration_{};
 };
 
-class ScriptedTransport final : public Transport {
- public:
-  void DeliverState(uint32_t id, const proto::MemberState& state) {
-    handler_->OnFrame(id, {.header = state.SerializeAsString()});
-  }
-
-  void SetHandler(TransportHandler& handler) override { handler_ = &handler; }
-  void SendFrame(uint32_t /*peer_index*/, Frame /*frame*/) override {}
-  size_t GetQueuedBytes(uint32_t /*peer_index*/) const override { return 0; }
-  void CloseConnection(uint32_t /*peer_index*/) override {}
-
- private:
-  TransportHandler* handler_ = nullptr;
-};
-
 class ContactTimeoutTest : public RecoveryTest {
  protected:
   void SetUp() override {
@@ -109,7 +94,7 @@ TEST_F(ContactTimeoutTest, RevisionCheckVerifiesTheMember) {
   for (uint32_t read_count = 0; read_count < kMaxClockReadCount; ++read_count) {
     DeliverStates(/*join_token=*/0);
     RevisionCheck check(
-        0, clock_, clients_, exchange_, [] {}, [](Marker) { ADD_FAILURE() << "a loss"; });
+        {options_, clock_, clients_, exchange_}, [] {}, [](Marker) { ADD_FAILURE() << "a loss"; });
     check.CheckRevision();
     clock_.ScheduleJump(read_count, milliseconds(200));
     ASSERT_TRUE(RetryUntilSuccess([&] {
@@ -123,7 +108,7 @@ TEST_F(ContactTimeoutTest, AdmitterAddsALearner) {
   for (uint32_t read_count = 0; read_count < kMaxClockReadCount; ++read_count) {
     const uint64_t join_token = read_count + 1;
     options_.coordinators[1].peer_port = network_.ReserveEndpoint().port;
-    MemberAdmitter admitter(options_, clock_, clients_, exchange_, [] {});
+    MemberAdmitter admitter({options_, clock_, clients_, exchange_}, [] {});
     DeliverStates(join_token);
     admitter.AdmitMembers();
     RunCallbackWithTimeout(read_count);
@@ -147,7 +132,7 @@ TEST_F(ContactTimeoutTest, AdmitterKeepsAVoterWhileTheThirdMemberIsUnreachable) 
   std::swap(options_.coordinators[0], options_.coordinators[1]);  // The member is now voter 1's.
   clients_[2] = *EtcdClient::Create(loop_, options_.credentials, {network_.ReserveEndpoint()});
   for (uint32_t read_count = 0; read_count < kMaxClockReadCount; ++read_count) {
-    MemberAdmitter admitter(options_, clock_, clients_, exchange_, [] {});
+    MemberAdmitter admitter({options_, clock_, clients_, exchange_}, [] {});
     DeliverStates(/*join_token=*/1);
     admitter.AdmitMembers();
     RunCallbackWithTimeout(read_count);

@@ -1,5 +1,6 @@
 #include "store/content_check.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "store/content_hash.h"
@@ -9,31 +10,31 @@ namespace codedlm::store {
 namespace {
 
 constexpr Duration kPageRetryDelay = std::chrono::milliseconds(100);
+// After this time, a peer's published checksum has the revision that this member has just read.
+constexpr Duration kPeerChecksumDelay = std::chrono::milliseconds(200);
 constexpr Duration kDatabaseComparisonRetryDelay = std::chrono::seconds(2);
 
 }  // namespace
 
-ContentCheck::ContentCheck(EventLoop& loop,
-                           const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
-                           StateReader read_states, uint32_t own_id, ResultHandler on_done)
-    : loop_(loop),
-      voter_clients_(voter_clients),
-      read_states_(std::move(read_states)),
-      own_id_(own_id),
-      on_done_(std::move(on_done)) {
-  const proto::MemberState& own = *read_states_()[own_id];
+ContentCheck::ContentCheck(const MemberContext& context, ResultHandler on_done)
+    : MemberContext(context), on_done_(std::move(on_done)) {
+  start_revision_ = GetMarkerRevision(state_.applied_marker());
   // After an upgrade, a peer's first checksum may describe data that nothing has verified.
-  if (own.has_legacy_marker() && voter_clients.size() > 1) {
+  if (state_.has_legacy_marker() && voter_clients_.size() > 1) {
     StartDatabaseComparison();
     return;
   }
-  if (own.has_content_digest()) references_.push_back({own.content_digest(), /*is_own=*/true});
-  AddPeerReferences();
-  loop_.PostTask(guard_.WrapCallback([this] { CompareNextReference(); }));
+  if (state_.has_content_digest())
+    references_.push_back({state_.content_digest(), /*is_own=*/true});
+  const bool is_covered = state_.content_digest().revision() >= start_revision_;
+  loop_.ScheduleTask(is_covered ? Duration() : kPeerChecksumDelay, guard_.WrapCallback([this] {
+    AddPeerReferences();
+    CompareNextReference();
+  }));
 }
 
 void ContentCheck::AddPeerReferences() {
-  const VoterStates voters = read_states_();
+  const VoterStates voters = exchange_.GetVoterStates();
   for (uint32_t id = 0; id < voters.size(); ++id) {
     if (id != own_id_ && voters[id] != nullptr && voters[id]->has_content_digest() &&
         HasIntactData(*voters[id]) &&
@@ -41,20 +42,22 @@ void ContentCheck::AddPeerReferences() {
       references_.push_back({voters[id]->content_digest()});
     }
   }
+  std::ranges::stable_sort(references_, std::greater(),
+                           [](const Reference& reference) { return reference.digest.revision(); });
 }
 
 void ContentCheck::CompareNextReference() {
   // Only once, because the member would never serve if each read outlasted etcd's history.
   if (references_.empty() && status_.IsOk() && !std::exchange(has_retried_, true))
     AddPeerReferences();
-  if (references_.empty()) return status_.IsOk() ? CheckLaterEntries() : on_done_(status_);
+  if (references_.empty()) return status_.IsOk() ? CheckLaterEntries(1) : on_done_(status_);
   const Reference reference = references_.front();
   references_.pop_front();
   proto::ContentDigest empty_digest = reference.digest;
   empty_digest.clear_checksum();
   ReadDigest(own_id_, empty_digest, "", [this, reference](const Result<proto::ContentDigest>& own) {
     if (!own.IsOk()) return CompareNextReference();
-    if (own->checksum() == reference.digest.checksum()) return CheckLaterEntries();
+    if (own->checksum() == reference.digest.checksum()) return CheckLaterEntries(own->revision());
     status_ =
         MakeError(StatusCode::kCorruption, "its content at revision {} differs from {} checksum",
                   reference.digest.revision(), reference.is_own ? "its own" : "a peer's");
@@ -63,10 +66,13 @@ void ContentCheck::CompareNextReference() {
   });
 }
 
-void ContentCheck::CheckLaterEntries() {
-  const VoterStates voters = read_states_();
+void ContentCheck::CheckLaterEntries(Revision checked_revision) {
+  const VoterStates voters = exchange_.GetVoterStates();
   const bool is_voter_absent = CountVotersInContact(voters) < voter_clients_.size();
-  if (is_voter_absent && CountIntactVoters(voters) == 2) return StartDatabaseComparison();
+  const bool has_intact_peer = CountIntactVoters(voters) >= 2;
+  if (checked_revision < start_revision_ ? is_voter_absent || has_intact_peer
+                                         : is_voter_absent && has_intact_peer)
+    return StartDatabaseComparison();
   on_done_({});
 }
 
@@ -79,7 +85,7 @@ void ContentCheck::StartDatabaseComparison() {
 }
 
 void ContentCheck::CompareNextDatabase(DatabaseComparison comparison) {
-  const VoterStates voters = read_states_();
+  const VoterStates voters = exchange_.GetVoterStates();
   const Revision revision = comparison.own_digest.revision();
   while (comparison.next_peer_id < voters.size()) {
     const uint32_t id = comparison.next_peer_id++;
@@ -100,16 +106,24 @@ void ContentCheck::CompareNextDatabase(DatabaseComparison comparison) {
     empty_digest.set_revision(revision);
     return ReadDigest(id, empty_digest, "", on_digest);
   }
+  ConcludeComparison(comparison);
+}
+
+void ContentCheck::ConcludeComparison(const DatabaseComparison& comparison) {
+  const VoterStates voters = exchange_.GetVoterStates();
   const std::vector<uint64_t>& checksums = comparison.differing_checksums;
   if (checksums.size() == 2 && checksums[0] == checksums[1]) {
     dispute_.clear();
     return on_done_(MakeError(StatusCode::kCorruption,
-                              "its content at revision {} differs from both peers'", revision));
+                              "its content at revision {} differs from both peers'",
+                              comparison.own_digest.revision()));
   }
   // Damage that was found after CheckLaterEntries explains the difference.
   const bool has_damaged_voter = std::ranges::any_of(
       voters, [](const auto* state) { return state != nullptr && state->is_damaged(); });
-  if (has_damaged_voter && CountIntactVoters(voters) < 2 && !voters[own_id_]->has_legacy_marker()) {
+  const bool is_alone = CountVotersInContact(voters) == voters.size() && dispute_.empty();
+  if ((has_damaged_voter || is_alone) && CountIntactVoters(voters) < 2 &&
+      !voters[own_id_]->has_legacy_marker()) {
     dispute_.clear();
     return on_done_({});
   }

@@ -436,7 +436,7 @@ TEST_F(DivergedLogTest, SecondRollbackWithoutDevicesWaitsForThem) {
 
 // A read cannot tell whether n - k + 1 devices had that record, and so whether it confirmed a
 // write.
-TEST_F(DivergedLogTest, KnownIssueUnconfirmedRecordOfALostHistoryReportsALoss) {
+TEST_F(DivergedLogTest, LimitUnconfirmedRecordOfALostHistoryReportsALoss) {
   ASSERT_NO_FATAL_FAILURE(ForkHistory({.has_unconfirmed_record = true}));
   StopAll();
   WipeDisk(0);  // As the replacement of its forked member does.

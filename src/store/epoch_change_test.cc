@@ -107,7 +107,7 @@ TEST_F(EpochChangeTest, SoleSurvivorWhoseLogProvesOnlyAnEarlierWriteReportsTheLo
 }
 
 // The survivor's log has the confirmed write, but ends before the entry that names its revision.
-TEST_F(EpochChangeTest, KnownIssueSoleSurvivorThatStoppedBeforeTheProtectionReportsALoss) {
+TEST_F(EpochChangeTest, LimitSoleSurvivorThatStoppedBeforeTheProtectionReportsALoss) {
   StartCluster(3);
   WaitForAllMarkers();
   Revision revision = 0;
@@ -210,7 +210,7 @@ TEST_F(EpochChangeTest, SoleSurvivorWithoutDevicesWaitsAndKeepsWhatTheOldDisksCo
 }
 
 // Neither the two replaced disks nor any device has learned of the new epoch.
-TEST_F(EpochChangeTest, KnownIssueReplacedDisksConfirmAWriteAfterAcceptLossWithoutDevices) {
+TEST_F(EpochChangeTest, LimitReplacedDisksConfirmAWriteAfterAcceptLossWithoutDevices) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(3));
   ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
   const uint32_t device_count = std::exchange(online_device_count_, 0);

@@ -32,43 +32,46 @@ struct EtcdMember {
 };
 
 // Calls etcd's JSON gateway, using only what versions 3.4 to 3.6 share. The four data methods have
-// the contracts of KeyValueStore. After a failure, later calls go to the next server.
+// the contracts of KeyValueStore. After a failure, later calls go to the next server. The simulator
+// overrides the virtual methods.
 class EtcdClient {
  public:
   template <typename T>
   using Callback = KeyValueStore::Callback<T>;
   using StatusCallback = std::function<void(Status)>;
 
+  virtual ~EtcdClient() = default;
   static Result<std::unique_ptr<EtcdClient>> Create(net::AsioEventLoop& loop,
                                                     const net::TlsCredentials& credentials,
                                                     const std::vector<net::Endpoint>& servers);
 
   // Directs later calls to a server for whose index `is_usable` is true. Returns false if none is.
-  bool SelectServer(const std::function<bool(size_t)>& is_usable);
+  virtual bool SelectServer(const std::function<bool(size_t)>& is_usable);
   size_t GetServerIndex() const { return server_index_; }
 
-  void CommitTransaction(const Transaction& transaction, Callback<StorePosition> on_done);
-  void ReadPosition(Callback<StorePosition> on_done);
-  void ReadRange(const std::string& first_key, Revision revision, Callback<RangePage> on_done);
-  void WatchChanges(Revision first_revision, Callback<std::vector<KeyChange>> on_changes);
+  virtual void CommitTransaction(const Transaction& transaction, Callback<StorePosition> on_done);
+  virtual void ReadPosition(Callback<StorePosition> on_done);
+  virtual void ReadRange(const std::string& first_key, Revision revision,
+                         Callback<RangePage> on_done);
+  virtual void WatchChanges(Revision first_revision, Callback<std::vector<KeyChange>> on_changes);
 
   // Commits a log entry that changes no key. A read through this client must have reached the
   // revision of `proven_marker`, unless that is 0. Every log with the entry then has that revision.
   void CommitEmptyWrite(Marker proven_marker, Callback<StorePosition> on_done);
 
   // These two answer from the server's own state, without a quorum.
-  void GetMemberStatus(Callback<EtcdMemberStatus> on_done);
-  void ListMembers(Callback<std::vector<EtcdMember>> on_done);
+  virtual void GetMemberStatus(Callback<EtcdMemberStatus> on_done);
+  virtual void ListMembers(Callback<std::vector<EtcdMember>> on_done);
   // Returns all members, including the new one.
-  void AddLearner(const std::string& peer_url, Callback<std::vector<EtcdMember>> on_done);
+  virtual void AddLearner(const std::string& peer_url, Callback<std::vector<EtcdMember>> on_done);
   // Fails until the learner has nearly caught up.
-  void PromoteLearner(uint64_t member_id, StatusCallback on_done);
-  void RemoveMember(uint64_t member_id, StatusCallback on_done);
+  virtual void PromoteLearner(uint64_t member_id, StatusCallback on_done);
+  virtual void RemoveMember(uint64_t member_id, StatusCallback on_done);
   void UpdatePeerUrl(uint64_t member_id, const std::string& peer_url, StatusCallback on_done);
   // Fails unless the server is the leader.
-  void TransferLeadership(uint64_t member_id, StatusCallback on_done);
+  virtual void TransferLeadership(uint64_t member_id, StatusCallback on_done);
   // Discards the revisions below `revision` on all members.
-  void CompactHistory(Revision revision, StatusCallback on_done);
+  virtual void CompactHistory(Revision revision, StatusCallback on_done);
   // Blocks the server while it rewrites its database.
   void DefragmentDatabase(StatusCallback on_done);
   void ClearSpaceAlarm(uint64_t member_id, StatusCallback on_done);

@@ -49,6 +49,7 @@ bool ApplyLogRecord(const proto::EtcdLogRecord& record, LogSummary& summary) {
       proto::EtcdIdentity identity;
       if (!identity.ParseFromString(record.data())) return false;
       summary.member_id = identity.member_id();
+      summary.cluster_id = identity.cluster_id();
       return true;
     }
     case proto::EtcdLogRecord::ENTRY: {
@@ -132,11 +133,7 @@ void ScanLogFile(std::istream& file, LogSummary& summary) {
   }
 }
 
-LogSummary ScanLog(const std::filesystem::path& log_directory) {
-  return ResumeLogScan(log_directory, {});
-}
-
-LogSummary ResumeLogScan(const std::filesystem::path& log_directory, LogSummary summary) {
+LogSummary ScanLog(const std::filesystem::path& log_directory, LogSummary summary) {
   const std::vector<std::filesystem::path> paths = ListLogFiles(log_directory);
   size_t file_count = paths.end() - std::ranges::find(paths, summary.end_file);
   if (file_count == 0) {

@@ -28,6 +28,7 @@ using LogTerms = std::map<uint64_t, LogTerm>;
 // The state of a log after its last valid record.
 struct LogSummary {
   uint64_t member_id = 0;
+  uint64_t cluster_id = 0;
   uint64_t last_term = 0;
   uint64_t last_index = 0;
   LogTerms terms;
@@ -48,11 +49,9 @@ std::optional<proto::EtcdLogRecord> ReadLogRecord(std::istream& file);
 // Adds the records of `file` to `summary`, up to the first one that is invalid.
 void ScanLogFile(std::istream& file, LogSummary& summary);
 
-// Scans the last two files in `log_directory`. It blocks. An unreadable log has no entries.
-LogSummary ScanLog(const std::filesystem::path& log_directory);
-
-// Adds the records that were appended since `summary` was scanned. The member may run. It blocks.
-LogSummary ResumeLogScan(const std::filesystem::path& log_directory, LogSummary summary);
+// Adds the records that were appended since `summary` was scanned, or else those of the last two
+// files in `log_directory`. The member may run. It blocks. An unreadable log has no entries.
+LogSummary ScanLog(const std::filesystem::path& log_directory, LogSummary summary = {});
 
 // Raises the stored commit index to the last entry, because --force-new-cluster drops the entries
 // above it. etcd syncs that index only with a later entry, so those can include applied ones. The

@@ -38,7 +38,7 @@ TEST_F(EtcdLogTest, ScanContinuesInTheNextFileAndEtcdAcceptsTheCommittedTail) {
   EXPECT_TRUE(log.end_file.filename().string().starts_with("0000000000000001-"));
   EXPECT_EQ(log.member_id, status.member_id);
   EXPECT_GE(log.last_index, status.applied_index);
-  const LogSummary resumed_log = ResumeLogScan(GetLogDirectory(), early_log);
+  const LogSummary resumed_log = ScanLog(GetLogDirectory(), early_log);
   EXPECT_EQ(resumed_log.last_index, log.last_index);
   EXPECT_EQ(resumed_log.crc, log.crc);
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/child_process.h"
+#include "base/file.h"
 #include "net/endpoint.h"
 #include "store/key_value_store.h"
 
@@ -80,15 +81,9 @@ std::optional<uint32_t> FindMemberOwner(const EtcdOptions& options, const VoterS
   return addressed_id ? addressed_id : named_id;
 }
 
-EtcdProcess::EtcdProcess(const EtcdOptions& options, std::filesystem::path data_directory,
-                         std::filesystem::path log_file)
-    : options_(options),
-      data_directory_(std::move(data_directory)),
-      log_file_(std::move(log_file)) {}
-
 EtcdProcess::~EtcdProcess() {
   if (!IsStarted()) return;
-  StopProcess();
+  kill(pid_, SIGKILL);
   while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
   }
 }
@@ -104,7 +99,7 @@ std::vector<std::string> EtcdProcess::BuildArguments(const EtcdLaunch& launch) c
   std::vector<std::string> arguments = {
       options_.executable,
       "--name=" + MakeMemberName(options_.coordinator_id),
-      "--data-dir=" + data_directory_.string(),
+      "--data-dir=" + directory_.GetDataDirectory().string(),
       "--listen-client-urls=" + MakeUrl(options_.listen_address, address.client_port),
       "--advertise-client-urls=" + MakeUrl(address.host, address.client_port),
       "--listen-peer-urls=" + MakeUrl(options_.listen_address, address.peer_port),
@@ -135,14 +130,20 @@ std::vector<std::string> EtcdProcess::BuildArguments(const EtcdLaunch& launch) c
     arguments.push_back(prefix + "trusted-ca-file=" + credentials.coordinator_ca_file.string());
     arguments.push_back(prefix + "client-cert-auth=true");
   }
+  if (launch.only_peer) {
+    arguments.push_back("--peer-cert-allowed-cn=" +
+                        net::FormatCommonName(net::NodeRole::kCoordinator, *launch.only_peer));
+  }
   return arguments;
 }
 
 Status EtcdProcess::StartProcess(const EtcdLaunch& launch) {
   CODEDLM_CHECK(!IsStarted());
   is_suspended_ = false;
+  CODEDLM_RETURN_IF_ERROR(CreateDirectories(options_.directory));
   CODEDLM_ASSIGN_OR_RETURN(
-      pid_, codedlm::StartProcess(BuildArguments(launch), log_file_, BuildEnvironment()));
+      pid_,
+      codedlm::StartProcess(BuildArguments(launch), directory_.GetLogFile(), BuildEnvironment()));
   return {};
 }
 
@@ -161,7 +162,25 @@ std::optional<std::string> EtcdProcess::PollExit() {
   if (!IsStarted() || waitpid(pid_, &wait_status, WNOHANG) == 0) return std::nullopt;
   pid_ = 0;
   if (std::exchange(is_stopping_, false)) return std::nullopt;
-  return fmt::format("etcd {}; see {}", DescribeExit(wait_status), log_file_.string());
+  return fmt::format("etcd {}; see {}", DescribeExit(wait_status),
+                     directory_.GetLogFile().string());
+}
+
+EventLoop::Task EtcdProcess::MakeExtentInitializer() const {
+  return [extents = extents_, pid = pid_] { extents->InitializeNextExtent(pid); };
+}
+
+std::function<uint64_t()> EtcdProcess::MakeProgressReader() const {
+  return std::bind_front(MeasureDiskProgress, pid_,
+                         directory_.GetDataDirectory() / "member" / "snap");
+}
+
+std::function<std::vector<EtcdMember>()> EtcdProcess::MakeMemberReader() const {
+  return [options = options_] {
+    const uint16_t port = options.coordinators[options.coordinator_id].peer_port;
+    const auto members = FetchStoredMembers(options.credentials, {GetLocalHost(options), port});
+    return members.IsOk() ? *members : std::vector<EtcdMember>();
+  };
 }
 
 }  // namespace codedlm::store

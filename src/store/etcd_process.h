@@ -2,13 +2,13 @@
 
 #include <sys/types.h>
 
-#include <filesystem>
 #include <optional>
 #include <string>
 
-#include "base/status.h"
 #include "store/etcd_client.h"
 #include "store/etcd_options.h"
+#include "store/log_inspection.h"
+#include "store/member_directory.h"
 #include "store/member_exchange.h"
 
 namespace codedlm::store {
@@ -30,38 +30,48 @@ struct EtcdLaunch {
   bool creates_cluster = false;
   // Removes all other members from the cluster, and takes a snapshot after every write.
   bool forces_new_cluster = false;
+  std::optional<PeerIdentity> only_peer;  // etcd refuses the certificates of all other peers.
 };
 
-// This coordinator's etcd process, which the kernel kills when the starting thread ends.
+// This coordinator's etcd process, which the kernel kills when the starting thread ends. The
+// simulator overrides the virtual methods.
 class EtcdProcess {
  public:
-  // `options.executable` must be a path. etcd's output is appended to `log_file`.
-  EtcdProcess(const EtcdOptions& options, std::filesystem::path data_directory,
-              std::filesystem::path log_file);
+  // `options.executable` must be a path.
+  explicit EtcdProcess(EtcdOptions options) : options_(std::move(options)) {}
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   // Kills the process and waits for it.
-  ~EtcdProcess();
+  virtual ~EtcdProcess();
 
-  // True from StartProcess until PollExit has seen the exit.
-  bool IsStarted() const { return pid_ != 0; }
-  pid_t GetProcessId() const { return pid_; }
+  // True from StopProcess until PollExit has seen the exit.
   bool IsStopping() const { return is_stopping_; }
 
-  Status StartProcess(const EtcdLaunch& launch);
+  virtual Status StartProcess(const EtcdLaunch& launch);
   // Sends SIGKILL, which etcd must survive anyway, and does not wait.
-  void StopProcess();
+  virtual void StopProcess();
   // Sends SIGSTOP or SIGCONT if `is_suspended` has changed.
-  void SetSuspended(bool is_suspended);
+  virtual void SetSuspended(bool is_suspended);
   // Returns a description if the process has exited without StopProcess.
-  std::optional<std::string> PollExit();
+  virtual std::optional<std::string> PollExit();
+
+  virtual std::optional<LogPosition> FindBlockedLogCall() const {
+    return store::FindBlockedLogCall(pid_);
+  }
+  // These return blocking functions for the background thread, which may outlive this object. They
+  // call InitializeNextExtent, MeasureDiskProgress and FetchStoredMembers; a failure gives no
+  // member.
+  virtual EventLoop::Task MakeExtentInitializer() const;
+  virtual std::function<uint64_t()> MakeProgressReader() const;
+  virtual std::function<std::vector<EtcdMember>()> MakeMemberReader() const;
 
  private:
+  bool IsStarted() const { return pid_ != 0; }
   std::vector<std::string> BuildArguments(const EtcdLaunch& launch) const;
 
-  const EtcdOptions& options_;
-  std::filesystem::path data_directory_;
-  std::filesystem::path log_file_;
+  const EtcdOptions options_;
+  const MemberDirectory directory_{options_.directory};
+  std::shared_ptr<LogExtentInitializer> extents_ = std::make_shared<LogExtentInitializer>();
   pid_t pid_ = 0;
   bool is_stopping_ = false;
   bool is_suspended_ = false;

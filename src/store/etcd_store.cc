@@ -24,8 +24,6 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 constexpr Duration kMinWatchMoveInterval = std::chrono::seconds(5);
 constexpr Duration kIdleProbeInterval = std::chrono::seconds(30);
 constexpr Duration kFailedProbeInterval = std::chrono::milliseconds(300);
-// A longer gap between two ticks is a pause, in which another leader can have been elected.
-constexpr Duration kMaxStoreTickGap = std::chrono::milliseconds(450);
 
 // The status of the operation that started last, among those that have completed.
 struct LatestOutcome {
@@ -50,14 +48,15 @@ net::Endpoint GetServerEndpoint(const EtcdOptions& options, uint32_t voter_id) {
           voter.client_port};
 }
 
-// A voter has one client for each voter's member. Any other coordinator has one for all of them.
+// Returns one client for each voter's member. A non-voter has one more, for all of them.
 Result<std::vector<std::unique_ptr<EtcdClient>>> CreateClients(const EtcdOptions& options,
                                                                net::AsioEventLoop& loop) {
   const uint32_t voter_count = GetVoterCount(options.coordinators.size());
-  std::vector<std::vector<net::Endpoint>> server_lists(IsVoter(options) ? voter_count : 1);
+  std::vector<std::vector<net::Endpoint>> server_lists(voter_count + (IsVoter(options) ? 0 : 1));
   for (uint32_t offset = 0; offset < voter_count; ++offset) {
     const uint32_t id = (options.coordinator_id + offset) % voter_count;
-    server_lists[IsVoter(options) ? id : 0].push_back(GetServerEndpoint(options, id));
+    server_lists[id].push_back(GetServerEndpoint(options, id));
+    if (!IsVoter(options)) server_lists.back().push_back(GetServerEndpoint(options, id));
   }
   std::vector<std::unique_ptr<EtcdClient>> clients;
   for (const std::vector<net::Endpoint>& servers : server_lists) {
@@ -70,12 +69,15 @@ Result<std::vector<std::unique_ptr<EtcdClient>>> CreateClients(const EtcdOptions
 class SupervisedEtcdStore final : public EtcdStore {
  public:
   SupervisedEtcdStore(EtcdOptions options, EventLoop& loop,
-                      std::vector<std::unique_ptr<EtcdClient>> clients, Transport& control_peers,
+                      std::vector<std::unique_ptr<EtcdClient>> clients,
+                      const std::shared_ptr<const MemberDirectory>& directory,
+                      std::unique_ptr<EtcdProcess> process, Transport& control_peers,
                       WitnessSender send_witness_request)
       : options_(std::move(options)),
         loop_(loop),
         clients_(std::move(clients)),
-        client_(clients_[IsVoter(options_) ? options_.coordinator_id : 0].get()),
+        process_(std::move(process)),
+        client_(clients_[IsVoter(options_) ? options_.coordinator_id : clients_.size() - 1].get()),
         exchange_(loop, control_peers, options_.coordinator_id, options_.coordinators.size(),
                   [this] { OnStateReceived(); }),
         witnesses_(options_, loop, std::move(send_witness_request),
@@ -85,7 +87,6 @@ class SupervisedEtcdStore final : public EtcdStore {
             [this](Callback<StorePosition> on_done) { ReadPosition(std::move(on_done)); },
             [this] { OnMarkerRequested(); }),
         timer_(loop, kTickInterval, [this] {
-          DetectPause();
           ProbeWrites();
           UpdateRequestedMarker();
           UpdateAccess();
@@ -93,10 +94,10 @@ class SupervisedEtcdStore final : public EtcdStore {
           if (admitter_) admitter_->AdmitMembers();
         }) {
     if (!IsVoter(options_)) return;
-    supervisor_.emplace(options_, loop, clients_, exchange_, witnesses_,
-                        [this] { protector_.ReleaseWaiters(); });
-    maintenance_.emplace(options_, loop, *client_, exchange_);
-    admitter_.emplace(options_, loop, clients_, exchange_, [this] { supervisor_->CheckContent(); });
+    const MemberContext context{options_, loop, clients_, exchange_, directory};
+    supervisor_.emplace(context, *process_, witnesses_, [this] { protector_.ReleaseWaiters(); });
+    maintenance_.emplace(context);
+    admitter_.emplace(context, [this] { supervisor_->CheckContent(); });
   }
 
   void CommitTransaction(Transaction transaction, Callback<StorePosition> on_done) override {
@@ -110,21 +111,13 @@ class SupervisedEtcdStore final : public EtcdStore {
           on_done(position);
         });
   }
-  // Before 3.4.42, a deposed etcd leader can answer a read from its own state after a pause. A peer
-  // in contact then has a higher marker. If that cannot be ruled out, the log confirms the read.
   void ReadPosition(Callback<StorePosition> on_done) override {
     if (!CheckAccess(on_done)) return;
-    DetectPause();
-    const VoterStates voters = exchange_.GetVoterStates();
-    const bool are_markers_current =
-        CountVotersInContact(voters) > voters.size() / 2 && loop_.GetTime() >= pause_end_time_;
-    client_->ReadPosition([=, this, marker = FindHighestMarker(voters),
+    client_->ReadPosition([this, term = read_term_,
                            on_done = std::move(on_done)](const Result<StorePosition>& position) {
-      if (!position.IsOk() ||
-          (are_markers_current && position->revision >= GetMarkerRevision(marker))) {
-        return on_done(position);
-      }
-      client_->CommitEmptyWrite(/*proven_marker=*/0, on_done);
+      if (!position.IsOk()) return on_done(position);
+      read_term_ = position->term;
+      ConfirmRead(*position, term, on_done);
     });
   }
   void ReadRange(std::string first_key, Revision revision, Callback<RangePage> on_done) override {
@@ -234,18 +227,43 @@ class SupervisedEtcdStore final : public EtcdStore {
     return false;
   }
 
-  // After a pause, the peers' states that are still queued look current for a moment.
-  void DetectPause() {
-    const TimePoint time = loop_.GetTime();
-    if (time - std::exchange(tick_time_, time) > kMaxStoreTickGap)
-      pause_end_time_ = time + kMaxStoreTickGap;
+  // Before 3.4.42, a deposed etcd leader can answer a read from its own state after a pause. If a
+  // majority of the members is still in `term`, which was known before the read, no other leader
+  // has committed anything. Otherwise a write that changes nothing gives the position.
+  void ConfirmRead(StorePosition position, uint64_t term, const Callback<StorePosition>& on_done) {
+    struct Tally {
+      size_t missing_count = 0;
+      size_t pending_count = 1;
+    };
+    const VoterStates voters = exchange_.GetVoterStates();
+    const auto tally = std::make_shared<Tally>(voters.size() / 2 + 1);
+    // nullopt is a member that does not answer.
+    const auto add_reply = [=, this](std::optional<uint64_t> member_term) {
+      if (tally->missing_count == 0) return;
+      if (member_term == term && --tally->missing_count == 0) return on_done(position);
+      if (--tally->pending_count > 0 && member_term.value_or(term) == term) return;
+      tally->missing_count = 0;
+      client_->CommitEmptyWrite(/*proven_marker=*/0, on_done);
+    };
+    for (uint32_t id = 0; id < voters.size(); ++id) {
+      if (id == options_.coordinator_id || voters[id] == nullptr || !IsVoting(*voters[id]))
+        continue;
+      ++tally->pending_count;
+      clients_[id]->GetMemberStatus([add_reply](const Result<EtcdMemberStatus>& status) {
+        add_reply(status.IsOk() && !status->is_learner ? std::optional(status->term)
+                                                       : std::nullopt);
+      });
+    }
+    add_reply(IsVoter(options_) || position.term != term ? std::optional(position.term)
+                                                         : std::nullopt);
   }
 
   // The transaction takes the path of a submission, but its condition never holds.
   void ProbeWrites() {
     const bool has_failed = !commits_.status.IsOk() || !protections_.status.IsOk();
-    if (tick_time_ - probe_time_ < (has_failed ? kFailedProbeInterval : kIdleProbeInterval)) return;
-    probe_time_ = tick_time_;
+    if (loop_.GetTime() - probe_time_ < (has_failed ? kFailedProbeInterval : kIdleProbeInterval))
+      return;
+    probe_time_ = loop_.GetTime();
     const std::string key = std::string(kEmptyWritePrefix) + "probe";
     CommitTransaction({.conditions = {{key, 1}}, .puts = {{key, ""}}},
                       [this](const auto& position) {
@@ -342,6 +360,7 @@ class SupervisedEtcdStore final : public EtcdStore {
   const EtcdOptions options_;
   EventLoop& loop_;
   std::vector<std::unique_ptr<EtcdClient>> clients_;
+  std::unique_ptr<EtcdProcess> process_;
   // A voter uses its own member only, so that its mirror and its marker describe its own disk.
   EtcdClient* client_;
   MemberExchange exchange_;
@@ -355,9 +374,8 @@ class SupervisedEtcdStore final : public EtcdStore {
   std::array<uint64_t, GetVoterCount(3)> incarnation_ids_{};  // The same.
   LatestOutcome commits_;
   LatestOutcome protections_;
-  TimePoint tick_time_ = loop_.GetTime();
-  TimePoint probe_time_ = tick_time_;
-  TimePoint pause_end_time_;
+  TimePoint probe_time_ = loop_.GetTime();
+  uint64_t read_term_ = 0;
   uint32_t epoch_ = 0;
   bool is_damaged_ = false;
   Callback<std::vector<KeyChange>> on_changes_;  // Empty once the watch has ended.
@@ -385,9 +403,18 @@ Result<std::unique_ptr<EtcdStore>> EtcdStore::Create(EtcdOptions options, net::A
     CODEDLM_RETURN_IF_ERROR(CreateDirectories(options.directory));
   }
   CODEDLM_ASSIGN_OR_RETURN(auto clients, CreateClients(options, loop));
-  return std::unique_ptr<EtcdStore>(
-      std::make_unique<SupervisedEtcdStore>(std::move(options), loop, std::move(clients),
-                                            control_peers, std::move(send_witness_request)));
+  return Create(
+      options, loop, std::move(clients), std::make_shared<MemberDirectory>(options.directory),
+      std::make_unique<EtcdProcess>(options), control_peers, std::move(send_witness_request));
+}
+
+std::unique_ptr<EtcdStore> EtcdStore::Create(
+    const EtcdOptions& options, EventLoop& loop, std::vector<std::unique_ptr<EtcdClient>> clients,
+    const std::shared_ptr<const MemberDirectory>& directory, std::unique_ptr<EtcdProcess> process,
+    Transport& control_peers, WitnessSender send_witness_request) {
+  return std::make_unique<SupervisedEtcdStore>(options, loop, std::move(clients), directory,
+                                               std::move(process), control_peers,
+                                               std::move(send_witness_request));
 }
 
 }  // namespace codedlm::store

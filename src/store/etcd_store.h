@@ -12,6 +12,10 @@
 
 namespace codedlm::store {
 
+class EtcdClient;
+class EtcdProcess;
+class MemberDirectory;
+
 // The production store. It supervises this coordinator's etcd member, if it has one: the member is
 // restarted when it exits, ends with this process, and votes only when its disk is known to be
 // safe.
@@ -22,6 +26,13 @@ class EtcdStore : public KeyValueStore {
   static Result<std::unique_ptr<EtcdStore>> Create(EtcdOptions options, net::AsioEventLoop& loop,
                                                    Transport& control_peers,
                                                    WitnessSender send_witness_request);
+  // For the simulator. A voter has one client for each voter's member.
+  static std::unique_ptr<EtcdStore> Create(const EtcdOptions& options, EventLoop& loop,
+                                           std::vector<std::unique_ptr<EtcdClient>> clients,
+                                           const std::shared_ptr<const MemberDirectory>& directory,
+                                           std::unique_ptr<EtcdProcess> process,
+                                           Transport& control_peers,
+                                           WitnessSender send_witness_request);
 
   // Delivers a device's WitnessReply, which is untrusted.
   virtual void OnWitnessReply(uint32_t slot, uint64_t request_id,

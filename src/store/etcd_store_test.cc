@@ -158,7 +158,7 @@ TEST_F(EtcdClusterTest, MemberDiesWithItsKilledCoordinator) {
   ASSERT_EQ(prctl(PR_SET_CHILD_SUBREAPER, 1), 0);
   const pid_t coordinator_pid = fork();
   if (coordinator_pid == 0) {
-    EtcdProcess process(options, directory_.GetPath() / "etcd", directory_.GetPath() / "log");
+    EtcdProcess process(options);
     if (process.StartProcess({.creates_cluster = true}).IsOk()) pause();
     _exit(1);
   }

@@ -1,10 +1,14 @@
 #include "store/log_inspection.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <string>
+#include <utility>
 
 #include "base/file.h"
 
@@ -25,6 +29,21 @@ bool IsThreadSuspended(const std::filesystem::path& thread) {
   std::string fields;
   std::getline(std::ifstream(thread / "stat"), fields);
   return fields.find(") T ") != std::string::npos;
+}
+
+constexpr uint64_t kLogExtentBytes = 256 << 10;
+
+void MarkExtentDirty(const std::filesystem::path& path, uint64_t offset) {
+  const int descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC);
+  if (descriptor < 0) return;
+  void* pages = mmap(nullptr, kLogExtentBytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor,
+                     static_cast<off_t>(offset));
+  close(descriptor);
+  if (pages == MAP_FAILED) return;
+  madvise(pages, kLogExtentBytes, MADV_RANDOM);  // Prevents readahead.
+  // Unlike a store instruction, this raises no SIGBUS beyond the end of the file.
+  madvise(pages, kLogExtentBytes, MADV_POPULATE_WRITE);
+  munmap(pages, kLogExtentBytes);
 }
 
 }  // namespace
@@ -64,6 +83,13 @@ uint64_t MeasureDiskProgress(pid_t pid, const std::filesystem::path& snapshot_di
     if (label == "read_bytes:") byte_count += value;
   }
   return byte_count;
+}
+
+void LogExtentInitializer::InitializeNextExtent(pid_t pid) {
+  const std::optional<LogPosition> end = FindLogEnd(pid);
+  if (!end) return;
+  const LogPosition extent{end->path, RoundUp(end->offset, kLogExtentBytes)};
+  if (std::exchange(last_extent_, extent) != extent) MarkExtentDirty(extent.path, extent.offset);
 }
 
 }  // namespace codedlm::store

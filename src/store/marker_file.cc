@@ -3,12 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <memory>
 #include <tuple>
 #include <utility>
 
 #include "store/start_policy.h"
-#include "store/station_mac.h"
+#include "store/witness_client.h"
 
 namespace codedlm::store {
 namespace {
@@ -43,19 +42,15 @@ bool AdvanceMarkerToLog(const LogSummary& log, proto::StoredMarker& marker) {
 
 }  // namespace
 
-MarkerFile::MarkerFile(const EtcdOptions& options, EventLoop& loop, MemberExchange& exchange)
-    : loop_(loop),
-      exchange_(exchange),
-      directory_(options.directory),
-      station_id_(ComputeStationId(options.station_secret)) {}
+MarkerFile::MarkerFile(const MemberContext& context)
+    : MemberContext(context), station_id_(ComputeStationId(options_.station_secret)) {}
 
 bool MarkerFile::LoadMarker() {
-  const proto::StoredMarker marker = directory_.ReadStoredMarker();
+  const proto::StoredMarker marker = directory_->ReadStoredMarker();
   if (!marker.station_id().empty() && marker.station_id() != station_id_) return false;
   PublishMarker(marker);
-  if (marker.is_damaged()) exchange_.GetOwnState().set_is_damaged(true);
-  if (marker.has_content_digest())
-    *exchange_.GetOwnState().mutable_content_digest() = marker.content_digest();
+  if (marker.is_damaged()) state_.set_is_damaged(true);
+  if (marker.has_content_digest()) *state_.mutable_content_digest() = marker.content_digest();
   return true;
 }
 
@@ -63,75 +58,73 @@ void MarkerFile::RaiseMarker(const LogSummary& log) {
   proto::StoredMarker raised = published_marker_;
   if (loop_.GetTime() < next_raise_time_ || !AdvanceMarkerToLog(log, raised)) return;
   next_raise_time_ = loop_.GetTime() + kRaiseRetryDelay;
-  auto stored = std::make_shared<proto::StoredMarker>();
-  // The file is read again, because another write may be queued.
-  auto write_marker = [directory = directory_, stored, log] {
-    proto::StoredMarker marker = directory.ReadStoredMarker();
-    if (!AdvanceMarkerToLog(log, marker)) return;
-    const Status status = directory.WriteMarker(marker);
-    if (!status.IsOk()) return spdlog::warn("{}", status.GetMessage());
-    *stored = marker;
-  };
-  loop_.RunInBackground(write_marker, guard_.WrapCallback([this, stored] {
-    const Marker marker = exchange_.GetOwnState().marker();
-    if (marker == 0 || marker > stored->marker() ||
-        GetMarkerEpoch(marker) != GetMarkerEpoch(stored->marker())) {
-      return;
-    }
-    spdlog::info("store: this disk's log has revision {} in term {}, which its marker lacked",
-                 GetMarkerRevision(stored->marker()), stored->committed_entry().term());
-    PublishMarker(*stored);
-    exchange_.PublishState();
-  }));
+  UpdateFile([log](auto& marker) { return AdvanceMarkerToLog(log, marker); },
+             [this](const proto::StoredMarker& stored) {
+               if (state_.marker() == 0 || state_.marker() > stored.marker() ||
+                   GetMarkerEpoch(state_.marker()) != GetMarkerEpoch(stored.marker())) {
+                 return;
+               }
+               spdlog::info(
+                   "store: this disk's log has revision {} in term {}, which its marker lacked",
+                   GetMarkerRevision(stored.marker()), stored.committed_entry().term());
+               PublishMarker(stored);
+               exchange_.PublishState();
+             });
 }
 
-void MarkerFile::SaveDamage() {
-  loop_.RunInBackground(
-      [directory = directory_] {
-        proto::StoredMarker marker = directory.ReadStoredMarker();
-        if (marker.marker() == 0) return;
-        marker.set_is_damaged(true);
-        const Status status = directory.WriteMarker(marker);
-        if (!status.IsOk()) spdlog::warn("{}", status.GetMessage());
-      },
-      [] {});
+void MarkerFile::ReportDamage() {
+  state_.set_is_damaged(true);
+  const auto set_damage = [](proto::StoredMarker& marker) {
+    marker.set_is_damaged(true);
+    return marker.marker() != 0;
+  };
+  UpdateFile(set_damage, [](const auto&) {});
+}
+
+void MarkerFile::UpdateFile(std::function<bool(proto::StoredMarker&)> change,
+                            std::function<void(const proto::StoredMarker&)> on_done) {
+  const auto update_file = [change = std::move(change)](const MemberDirectory& disk) {
+    proto::StoredMarker marker = disk.ReadStoredMarker();
+    if (!change(marker)) return proto::StoredMarker();
+    const Status status = disk.WriteMarker(marker);
+    if (!status.IsOk()) spdlog::warn("{}", status.GetMessage());
+    return status.IsOk() ? marker : proto::StoredMarker();
+  };
+  RunOnDisk(update_file, guard_, std::move(on_done));
 }
 
 void MarkerFile::ClearMarker() {
   PublishMarker({});
-  exchange_.GetOwnState().clear_content_digest();
+  state_.clear_content_digest();
 }
 
 bool MarkerFile::IsDigestOverdue() const {
-  return exchange_.GetOwnState().content_digest().revision() != digest_revision_ &&
-         (digest_revision_ == 0 || loop_.GetTime() - write_time_ > kDigestSaveInterval);
+  const Revision saved_revision = published_marker_.content_digest().revision();
+  return state_.content_digest().revision() != saved_revision &&
+         (saved_revision == 0 || loop_.GetTime() - write_time_ > kDigestSaveInterval);
 }
 
 void MarkerFile::WriteMarker(proto::StoredMarker marker, const CallbackGuard& guard,
                              std::function<void(const Status&)> on_done) {
   marker.set_station_id(station_id_);
-  auto status = std::make_shared<Status>();
-  loop_.RunInBackground(
-      [directory = directory_, status, marker] { *status = directory.WriteMarker(marker); },
-      guard.WrapCallback([this, status, marker, on_done = std::move(on_done)] {
-        if (status->IsOk()) {
-          PublishMarker(marker);
-          exchange_.PublishState();
-        }
-        on_done(*status);
-      }));
+  RunOnDisk([marker](const auto& disk) { return disk.WriteMarker(marker); }, guard,
+            [this, marker, on_done = std::move(on_done)](const Status& status) {
+              if (status.IsOk()) {
+                PublishMarker(marker);
+                exchange_.PublishState();
+              }
+              on_done(status);
+            });
 }
 
 void MarkerFile::PublishMarker(const proto::StoredMarker& marker) {
-  proto::MemberState& state = exchange_.GetOwnState();
-  state.set_marker(marker.marker());
-  state.set_has_legacy_marker(marker.marker() > 0 && marker.station_id().empty());
-  state.set_needs_new_cluster(marker.needs_new_cluster());
-  state.set_rejects_legacy_markers(marker.rejects_legacy_markers());
-  *state.mutable_committed_entry() = marker.committed_entry();
-  *state.mutable_term_starts() = marker.term_starts();
+  state_.set_marker(marker.marker());
+  state_.set_has_legacy_marker(marker.marker() > 0 && marker.station_id().empty());
+  state_.set_needs_new_cluster(marker.needs_new_cluster());
+  state_.set_rejects_legacy_markers(marker.rejects_legacy_markers());
+  *state_.mutable_committed_entry() = marker.committed_entry();
+  *state_.mutable_term_starts() = marker.term_starts();
   published_marker_ = marker;
-  digest_revision_ = marker.content_digest().revision();
   write_time_ = loop_.GetTime();
 }
 

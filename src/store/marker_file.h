@@ -3,18 +3,14 @@
 #include <functional>
 #include <string>
 
-#include "base/event_loop.h"
-#include "store/etcd_log.h"
-#include "store/etcd_options.h"
-#include "store/member_directory.h"
-#include "store/member_exchange.h"
+#include "store/member_context.h"
 
 namespace codedlm::store {
 
 // Keeps the marker file, and the fields of the own state that repeat its content.
-class MarkerFile {
+class MarkerFile : private MemberContext {
  public:
-  MarkerFile(const EtcdOptions& options, EventLoop& loop, MemberExchange& exchange);
+  explicit MarkerFile(const MemberContext& context);
 
   // Blocks. Returns false, and publishes nothing, if the file names another station.
   bool LoadMarker();
@@ -26,23 +22,22 @@ class MarkerFile {
 
   // Raises the marker's revision and terms to those that `log` proves, if it is of the same epoch.
   void RaiseMarker(const LogSummary& log);
-  // Adds is_damaged to the file, if there is one.
-  void SaveDamage();
+  // Sets is_damaged in the own state, and in the file if there is one.
+  void ReportDamage();
 
-  uint64_t GetLogIndex() const { return published_marker_.log_index(); }
+  const proto::StoredMarker& GetMarker() const { return published_marker_; }
   // Whether the own state's content_digest has been newer than the file's for a while. The saved
   // one is useful only until etcd compacts its revision.
   bool IsDigestOverdue() const;
 
  private:
+  // Reads the file again, because a write may be queued. `on_done` gets 0 unless it has changed.
+  void UpdateFile(std::function<bool(proto::StoredMarker&)> change,
+                  std::function<void(const proto::StoredMarker&)> on_done);
   void PublishMarker(const proto::StoredMarker& marker);
 
-  EventLoop& loop_;
-  MemberExchange& exchange_;
-  MemberDirectory directory_;
   std::string station_id_;
   proto::StoredMarker published_marker_;
-  Revision digest_revision_ = 0;
   TimePoint write_time_;
   TimePoint next_raise_time_;
   CallbackGuard guard_;

@@ -17,19 +17,19 @@ constexpr Duration kAbsentLearnerTimeout = std::chrono::seconds(10);
 
 bool MemberAdmitter::IsJoining(const proto::MemberState& state) const {
   const uint64_t token = state.join_token();
-  return token != 0 && token != exchange_.GetOwnState().admission().join_token();
+  return token != 0 && token != state_.admission().join_token();
 }
 
 std::optional<uint32_t> MemberAdmitter::FindJoiningVoter(const VoterStates& voters) const {
   for (uint32_t id = 0; id < voters.size(); ++id) {
-    if (id != options_.coordinator_id && voters[id] != nullptr && IsJoining(*voters[id])) return id;
+    if (id != own_id_ && voters[id] != nullptr && IsJoining(*voters[id])) return id;
   }
   return std::nullopt;
 }
 
 void MemberAdmitter::AdmitMembers() {
-  if (!exchange_.GetOwnState().is_leader()) {
-    exchange_.GetOwnState().clear_admission();
+  if (!state_.is_leader()) {
+    state_.clear_admission();
     has_checked_urls_ = false;
   }
   const VoterStates voters = exchange_.GetVoterStates();
@@ -42,8 +42,7 @@ void MemberAdmitter::AdmitMembers() {
     on_copy_damaged_();
   }
   // A new member copies the leader's database.
-  if (is_busy_ || !exchange_.GetOwnState().is_leader() || !IsServing(exchange_.GetOwnState()))
-    return;
+  if (is_busy_ || !state_.is_leader() || !IsServing(state_)) return;
   const bool has_learner = std::any_of(voters.begin(), voters.end(), [](const auto* state) {
     return state != nullptr && state->is_learner();
   });
@@ -98,7 +97,7 @@ void MemberAdmitter::ChangeMembers(const std::vector<EtcdMember>& members) {
 // quorum.
 void MemberAdmitter::RemoveVoter(const VoterStates& voters, uint32_t coordinator_id,
                                  uint64_t member_id) {
-  const uint32_t third_id = (0 + 1 + 2) - options_.coordinator_id - coordinator_id;
+  const uint32_t third_id = (0 + 1 + 2) - own_id_ - coordinator_id;
   if (voters[third_id] == nullptr || !IsVoting(*voters[third_id])) return;
   is_busy_ = true;
   voter_clients_[third_id]->CommitEmptyWrite(
@@ -128,7 +127,7 @@ void MemberAdmitter::AddLearner(uint32_t coordinator_id, uint64_t join_token) {
       list += (list.empty() ? "" : ",") + (id ? MakeMemberName(*id) : member.name) + "=" +
               member.peer_url;
     }
-    proto::Admission& admission = *exchange_.GetOwnState().mutable_admission();
+    proto::Admission& admission = *state_.mutable_admission();
     admission.set_join_token(join_token);
     admission.set_members(list);
     exchange_.PublishState();

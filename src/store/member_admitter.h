@@ -1,14 +1,10 @@
 #pragma once
 
 #include <array>
-#include <memory>
 #include <optional>
 #include <utility>
-#include <vector>
 
-#include "store/etcd_client.h"
-#include "store/etcd_options.h"
-#include "store/member_exchange.h"
+#include "store/member_context.h"
 
 namespace codedlm::store {
 
@@ -16,19 +12,12 @@ namespace codedlm::store {
 // an admission, and promotes the learner once it has caught up. It also corrects the peer URL of a
 // member whose coordinator has moved. It keeps no state that a new leader would need, and makes one
 // change at a time.
-class MemberAdmitter {
+class MemberAdmitter : private MemberContext {
  public:
-  // `voter_clients[id]` calls the member of voter `id` only. `on_copy_damaged` runs if a member
-  // that this leader has admitted turns out damaged, and so suggests damage to the leader's data.
-  MemberAdmitter(const EtcdOptions& options, const EventLoop& loop,
-                 const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
-                 MemberExchange& exchange, EventLoop::Task on_copy_damaged)
-      : options_(options),
-        loop_(loop),
-        voter_clients_(voter_clients),
-        client_(*voter_clients[options.coordinator_id]),
-        exchange_(exchange),
-        on_copy_damaged_(std::move(on_copy_damaged)) {}
+  // `on_copy_damaged` runs if a member that this leader has admitted turns out damaged, which
+  // suggests damage to the leader's data.
+  MemberAdmitter(const MemberContext& context, EventLoop::Task on_copy_damaged)
+      : MemberContext(context), on_copy_damaged_(std::move(on_copy_damaged)) {}
 
   // Call periodically.
   void AdmitMembers();
@@ -41,11 +30,6 @@ class MemberAdmitter {
   void RemoveVoter(const VoterStates& voters, uint32_t coordinator_id, uint64_t member_id);
   void AddLearner(uint32_t coordinator_id, uint64_t join_token);
 
-  const EtcdOptions& options_;
-  const EventLoop& loop_;
-  const std::vector<std::unique_ptr<EtcdClient>>& voter_clients_;
-  EtcdClient& client_;
-  MemberExchange& exchange_;
   EventLoop::Task on_copy_damaged_;
   std::optional<uint32_t> admitted_id_;  // The latest voter that has copied this member.
   uint64_t admitted_token_ = 0;  // That voter publishes it while it still has its former data.

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "base/child_process.h"
 #include "base/digest.h"
 #include "base/file.h"
 
@@ -18,6 +19,8 @@ constexpr std::string_view kTrustMagic = "codedlm state 1";
 constexpr std::string_view kEpochMagic = "codedlm epoch 1";
 constexpr std::string_view kStationMagic = "codedlm station 1";
 constexpr std::string_view kOwnerMagic = "codedlm owner 1";
+constexpr std::string_view kBackupName = "marker.previous";
+constexpr uint64_t kMaxLogFileBytes = 4 << 20;
 
 // The magic text, the payload, and the digest of both.
 Bytes EncodeFile(std::string_view magic, ByteView payload) {
@@ -68,17 +71,12 @@ Status RemoveTree(const fs::path& path) {
 
 }  // namespace
 
-fs::path MemberDirectory::FindWriteAheadLog(std::error_code& error) const {
-  for (fs::directory_iterator entry(GetWriteAheadLogDirectory(), error);
-       entry != fs::directory_iterator(); entry.increment(error)) {
-    if (entry->path().extension() == ".wal") return entry->path();
-  }
-  return {};
-}
-
 bool MemberDirectory::HasData() const {
   std::error_code error;
-  if (!FindWriteAheadLog(error).empty()) return true;
+  for (fs::directory_iterator entry(GetWriteAheadLogDirectory(), error);
+       entry != fs::directory_iterator(); entry.increment(error)) {
+    if (entry->path().extension() == ".wal") return true;
+  }
   // Data that cannot be read is damaged, not absent, and must never be replaced by a new cluster.
   return error && error != std::errc::no_such_file_or_directory;
 }
@@ -88,26 +86,33 @@ proto::StoredMarker MemberDirectory::ReadStoredMarker() const {
   const fs::path path = GetDataDirectory() / "marker";
   auto marker = ReadMessageFile<proto::StoredMarker>(path, kMarkerMagic);
   if (marker.marker() != 0) return marker;
-  marker.set_marker(ReadLegacyMarker());
-  marker.set_station_id(ReadStationId());
+  const std::optional<int64_t> legacy_marker = ReadIntegerFile(path, kLegacyMarkerMagic);
+  if (!legacy_marker) {
+    marker = ReadMessageFile<proto::StoredMarker>(GetDataDirectory() / kBackupName, kMarkerMagic);
+    marker.set_is_backup(true);
+    return marker;
+  }
+  marker.set_marker(*legacy_marker);
+  // Version 0.4.0 wrote this file, and an earlier version may have run on the disk since.
+  marker.set_station_id(
+      ReadFilePayload(GetDataDirectory() / "station", kStationMagic).value_or(""));
   return marker;
 }
 
-Marker MemberDirectory::ReadLegacyMarker() const {
-  return ReadIntegerFile(GetDataDirectory() / "marker", kLegacyMarkerMagic).value_or(0);
+bool IsMarkerAdvance(const proto::StoredMarker& current, const proto::StoredMarker& next) {
+  return current.marker() != 0 && !current.needs_new_cluster() && !next.needs_new_cluster() &&
+         !next.is_damaged();
 }
 
 Status MemberDirectory::WriteMarker(const proto::StoredMarker& marker) const {
-  if (marker.station_id() != ReadStationId()) {
-    CODEDLM_RETURN_IF_ERROR(
-        WriteFileAtomically(GetDataDirectory() / "station",
-                            {EncodeFile(kStationMagic, ViewBytes(marker.station_id()))}));
-  }
-  return WriteMessageFile(GetDataDirectory() / "marker", kMarkerMagic, marker);
-}
-
-std::string MemberDirectory::ReadStationId() const {
-  return ReadFilePayload(GetDataDirectory() / "station", kStationMagic).value_or("");
+  const fs::path path = GetDataDirectory() / "marker";
+  const fs::path backup_path = GetDataDirectory() / kBackupName;
+  const auto current = ReadMessageFile<proto::StoredMarker>(path, kMarkerMagic);
+  std::error_code error;
+  const bool is_advance = IsMarkerAdvance(current, marker) && fs::remove(backup_path, error);
+  if (is_advance) fs::create_hard_link(path, backup_path, error);
+  CODEDLM_RETURN_IF_ERROR(WriteMessageFile(path, kMarkerMagic, marker));
+  return is_advance && !error ? Status() : WriteMessageFile(backup_path, kMarkerMagic, marker);
 }
 
 proto::StoredTrust MemberDirectory::ReadTrust() const {
@@ -124,14 +129,6 @@ uint32_t MemberDirectory::ReadEpoch() const {
 
 Status MemberDirectory::WriteEpoch(uint32_t epoch) const {
   return WriteFileAtomically(GetDataDirectory() / "epoch", {EncodeIntegerFile(kEpochMagic, epoch)});
-}
-
-std::optional<proto::EtcdIdentity> MemberDirectory::ReadIdentity() const {
-  std::error_code error;
-  const Result<File> file = File::OpenForReading(FindWriteAheadLog(error));
-  Bytes header(kEtcdLogHeaderBytes);
-  if (!file.IsOk() || !file->ReadBytes(0, header).IsOk()) return std::nullopt;
-  return ParseEtcdIdentity(header);
 }
 
 std::optional<uint32_t> MemberDirectory::ReadOwner() const {
@@ -151,6 +148,10 @@ Status MemberDirectory::DiscardData() const {
   if (!fs::exists(GetDataDirectory(), error)) return {};
   CODEDLM_RETURN_IF_ERROR(RenameDurably(GetDataDirectory(), discarded));
   return RemoveTree(discarded);
+}
+
+void MemberDirectory::RotateLogFile() const {
+  codedlm::RotateLogFile(GetLogFile(), kMaxLogFileBytes);
 }
 
 uint64_t MemberDirectory::GetFreeBytes() const {

@@ -6,17 +6,17 @@
 #include <utility>
 
 #include "base/status.h"
-#include "store/etcd_identity.h"
-#include "store/marker.h"
+#include "store/etcd_log.h"
 #include "store/stored_member.pb.h"
 
 namespace codedlm::store {
 
-// The files of one etcd member. Every method blocks, and any thread may call it.
+// The files of one etcd member. Every method blocks, and any thread may call it. The simulator
+// overrides the virtual methods.
 //
 //   etcd/member/   etcd's own data
-//   etcd/marker    a revision that this data is known to contain
-//   etcd/station   the marker's station_id, which outlasts a downgrade to a marker of version 1
+//   etcd/marker    the durable revision, which this data is known to contain
+//   etcd/marker.previous   the one before it, which counts if that file is damaged
 //   etcd/epoch     the lowest epoch in which this data may run
 //   etcd/owner     the coordinator whose member this data is
 //   state          lost revisions and replaced boards; it outlasts the data
@@ -24,46 +24,44 @@ namespace codedlm::store {
 class MemberDirectory {
  public:
   explicit MemberDirectory(std::filesystem::path root) : root_(std::move(root)) {}
+  virtual ~MemberDirectory() = default;
 
   std::filesystem::path GetDataDirectory() const { return root_ / "etcd"; }
   std::filesystem::path GetWriteAheadLogDirectory() const {
     return GetDataDirectory() / "member" / "wal";
   }
-  std::filesystem::path GetSnapshotDirectory() const {
-    return GetDataDirectory() / "member" / "snap";
-  }
   std::filesystem::path GetLogFile() const { return root_ / "etcd.log"; }
 
   // Whether etcd would resume as an existing member, which it decides by its write-ahead log.
-  bool HasData() const;
+  virtual bool HasData() const;
   // Returns 0 if there is no data, or the marker is missing or damaged.
   Marker ReadMarker() const { return ReadStoredMarker().marker(); }
-  // Returns 0 unless the file has format version 1, which only versions up to 0.3.0 write.
-  Marker ReadLegacyMarker() const;
-  proto::StoredMarker ReadStoredMarker() const;
-  Status WriteMarker(const proto::StoredMarker& marker) const;
+  virtual proto::StoredMarker ReadStoredMarker() const;
+  virtual Status WriteMarker(const proto::StoredMarker& marker) const;
   // Returns an empty message if the file is missing or damaged.
-  proto::StoredTrust ReadTrust() const;
-  Status WriteTrust(const proto::StoredTrust& trust) const;
+  virtual proto::StoredTrust ReadTrust() const;
+  virtual Status WriteTrust(const proto::StoredTrust& trust) const;
   // Returns 0 as ReadMarker does.
-  uint32_t ReadEpoch() const;
-  Status WriteEpoch(uint32_t epoch) const;
-  // These two return nullopt if there is no data, or the file is missing or damaged.
-  std::optional<proto::EtcdIdentity> ReadIdentity() const;
-  std::optional<uint32_t> ReadOwner() const;
-  Status WriteOwner(uint32_t coordinator_id) const;
+  virtual uint32_t ReadEpoch() const;
+  virtual Status WriteEpoch(uint32_t epoch) const;
+  // Returns nullopt if there is no data, or the file is missing or damaged.
+  virtual std::optional<uint32_t> ReadOwner() const;
+  virtual Status WriteOwner(uint32_t coordinator_id) const;
   // Leaves either all of the data and the marker, or none, even after a power loss.
-  Status DiscardData() const;
-
-  uint64_t GetFreeBytes() const;
+  virtual Status DiscardData() const;
+  virtual LogSummary ScanLog(const LogSummary& previous) const {
+    return store::ScanLog(GetWriteAheadLogDirectory(), previous);
+  }
+  virtual Status CommitLogTail() const { return store::CommitLogTail(GetWriteAheadLogDirectory()); }
+  virtual uint64_t GetFreeBytes() const;
+  virtual void RotateLogFile() const;
 
  private:
-  // Returns any one file of the write-ahead log, or an empty path.
-  std::filesystem::path FindWriteAheadLog(std::error_code& error) const;
-  // Returns an empty string if the file is missing or damaged.
-  std::string ReadStationId() const;
-
   std::filesystem::path root_;
 };
+
+// Whether `current` suffices as the backup of `next`, which then costs a link and no further sync.
+// The log proves a revision that the backup lacks, but no epoch and no damage.
+bool IsMarkerAdvance(const proto::StoredMarker& current, const proto::StoredMarker& next);
 
 }  // namespace codedlm::store

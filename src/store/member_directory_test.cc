@@ -22,16 +22,43 @@ class MemberDirectoryTest : public ::testing::Test {
     ASSERT_EQ(directory_.ReadMarker(), 42);
   }
 
+  void DamageFile(const std::string& name) {
+    std::fstream(directory_.GetDataDirectory() / name, std::ios::in | std::ios::out).seekp(17)
+        << 'x';
+  }
+
   TemporaryDirectory root_;
   MemberDirectory directory_{root_.GetPath()};
 };
 
-TEST_F(MemberDirectoryTest, DamagedMarkerProvesNothing) {
+TEST_F(MemberDirectoryTest, DamagedMarkerYieldsThePreviousOneAndTwoProveNothing) {
   CreateData();
-  std::fstream(directory_.GetDataDirectory() / "marker", std::ios::in | std::ios::out).seekp(17)
-      << 'x';
+  proto::StoredMarker marker;
+  marker.set_marker(43);
+  ASSERT_TRUE(directory_.WriteMarker(marker).IsOk());
+  DamageFile("marker");
+  EXPECT_EQ(directory_.ReadMarker(), 42);
+  EXPECT_TRUE(directory_.ReadStoredMarker().is_backup());
+  DamageFile("marker.previous");
   EXPECT_EQ(directory_.ReadMarker(), 0);
   EXPECT_TRUE(directory_.HasData());
+}
+
+TEST_F(MemberDirectoryTest, DamagedMarkerForgetsNoEpochAndNoDamage) {
+  CreateData();
+  proto::StoredMarker marker;
+  marker.set_marker(MakeMarker(1, 42));
+  marker.set_needs_new_cluster(true);
+  for (const bool is_damaged : {false, true}) {
+    ASSERT_TRUE(directory_.WriteMarker(marker).IsOk());
+    marker.clear_needs_new_cluster();
+    marker.set_is_damaged(is_damaged);
+    ASSERT_TRUE(directory_.WriteMarker(marker).IsOk());
+    DamageFile("marker");
+    EXPECT_EQ(directory_.ReadMarker(), marker.marker());
+    EXPECT_FALSE(directory_.ReadStoredMarker().needs_new_cluster());
+    EXPECT_EQ(directory_.ReadStoredMarker().is_damaged(), is_damaged);
+  }
 }
 
 TEST_F(MemberDirectoryTest, MarkerWithoutDataProvesNothing) {

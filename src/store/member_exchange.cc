@@ -9,8 +9,7 @@ namespace codedlm::store {
 namespace {
 
 constexpr Duration kPublishInterval = std::chrono::milliseconds(100);
-// At most etcd's election timeout: an untrusted member must stop before it can vote without the
-// peer that made it safe to start.
+// Below etcd's election timeout, so a voter has lost contact before a leader is elected without it.
 constexpr Duration kContactTimeout = std::chrono::milliseconds(450);
 // A peer that does not read gets no backlog of old states.
 constexpr size_t kMaxQueuedBytes = 16 << 10;
@@ -55,13 +54,8 @@ VoterStates MemberExchange::GetVoterStates() const {
   return states;
 }
 
-std::vector<const proto::MemberState*> MemberExchange::GetSilentVoterStates() const {
-  std::vector<const proto::MemberState*> states;
-  for (uint32_t id = 0; id < GetVoterCount(states_.size()); ++id) {
-    if (connected_peers_.contains(id) && !liveness_.IsAlive(id, loop_.GetTime()))
-      states.push_back(&states_[id]);
-  }
-  return states;
+std::optional<PeerIdentity> MemberExchange::FindPeerIdentity(std::optional<uint32_t> id) const {
+  return id ? std::optional(peer_identities_.at(*id)) : std::nullopt;
 }
 
 std::vector<uint64_t> MemberExchange::GetIncarnationIds() const {
@@ -94,12 +88,12 @@ void MemberExchange::UpdateConfirmedMarkers(int64_t own_marker) {
 
 bool MemberExchange::FollowsConfirmation(const proto::MemberState& state, int64_t marker) const {
   const int index = static_cast<int>(coordinator_id_);
-  return index >= state.confirmed_markers_size() || state.confirmed_markers(index) >= marker;
+  return index < state.confirmed_markers_size() && state.confirmed_markers(index) >= marker;
 }
 
 void MemberExchange::SetGenerations(std::vector<uint32_t> generations) {
   generations_ = std::move(generations);
-  for (const auto& [id, peer] : connected_peers_) {
+  for (const auto& [id, peer] : peer_identities_) {
     if (IsReplaced(peer)) transport_.CloseConnection(id);
   }
 }
@@ -113,7 +107,7 @@ bool MemberExchange::IsPeerAllowed(const PeerIdentity& peer) {
 }
 
 void MemberExchange::OnConnected(const PeerIdentity& peer) {
-  connected_peers_[peer.index] = peer;
+  peer_identities_[peer.index] = peer;
   PublishState();
 }
 
@@ -126,7 +120,6 @@ void MemberExchange::OnFrame(uint32_t peer_index, Frame frame) {
 }
 
 void MemberExchange::OnDisconnected(uint32_t peer_index) {
-  connected_peers_.erase(peer_index);
   liveness_.RecordDisconnection(peer_index);
 }
 

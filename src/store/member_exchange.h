@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -26,16 +27,15 @@ class MemberExchange final : private TransportHandler {
   // Includes the own state if this coordinator votes. Valid until the next loop task. Contact can
   // time out between two calls, so never index one result with what another has shown.
   VoterStates GetVoterStates() const;
-  // The latest states of the voters that are connected but out of contact, as paused ones are.
-  std::vector<const proto::MemberState*> GetSilentVoterStates() const;
+  // Returns nullopt for nullopt. Otherwise coordinator `id` must have been in contact.
+  std::optional<PeerIdentity> FindPeerIdentity(std::optional<uint32_t> id) const;
   // By voter id, from the latest state, even if that voter is out of contact.
   std::vector<uint64_t> GetIncarnationIds() const;
   // The highest among all coordinators in contact, including this one.
   int64_t GetRequestedMarker() const;
   // Sets confirmed_markers from `own_marker` and the peers' states, and publishes any change.
   void UpdateConfirmedMarkers(int64_t own_marker);
-  // Whether `state` was sent after the devices had confirmed `marker` to this coordinator. True for
-  // a version up to 0.3.0, which sends no confirmed_markers.
+  // Whether `state` was sent after the devices had confirmed `marker` to this coordinator.
   bool FollowsConfirmation(const proto::MemberState& state, int64_t marker) const;
 
   // By coordinator id. A peer whose certificate has a lower generation is refused.
@@ -58,7 +58,7 @@ class MemberExchange final : private TransportHandler {
   proto::MemberState own_state_;
   std::vector<proto::MemberState> states_;  // By id; current while the peer is alive.
   std::vector<uint32_t> generations_;
-  std::map<uint32_t, PeerIdentity> connected_peers_;  // By id.
+  std::map<uint32_t, PeerIdentity> peer_identities_;  // By id, from the latest connection.
   LivenessDetector liveness_;
   PeriodicTimer timer_;
 };

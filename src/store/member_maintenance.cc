@@ -3,33 +3,25 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <memory>
 #include <utility>
 
-#include "base/child_process.h"
 #include "store/start_policy.h"
 
 namespace codedlm::store {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
-constexpr uint64_t kMaxLogBytes = 4 << 20;
 constexpr Duration kDefragmentationInterval = std::chrono::minutes(1);
 // An alarm has stopped all writes, so a pause costs nothing.
 constexpr Duration kAlarmDefragmentationInterval = std::chrono::seconds(5);
 
 }  // namespace
 
-MemberMaintenance::MemberMaintenance(const EtcdOptions& options, EventLoop& loop,
-                                     EtcdClient& client, MemberExchange& exchange)
-    : options_(options),
-      loop_(loop),
-      client_(client),
-      exchange_(exchange),
-      directory_(options.directory),
-      free_bytes_(directory_.GetFreeBytes()),
-      defragmentation_time_(loop.GetTime()),
-      timer_(loop, kCheckInterval, [this] {
+MemberMaintenance::MemberMaintenance(const MemberContext& context)
+    : MemberContext(context),
+      free_bytes_(directory_->GetFreeBytes()),
+      defragmentation_time_(loop_.GetTime()),
+      timer_(loop_, kCheckInterval, [this] {
         CheckDisk();
         CompactHistory();
       }) {
@@ -38,26 +30,25 @@ MemberMaintenance::MemberMaintenance(const EtcdOptions& options, EventLoop& loop
 
 void MemberMaintenance::CheckDisk() {
   if (std::exchange(is_checking_disk_, true)) return;
-  auto free_bytes = std::make_shared<uint64_t>();
-  auto measure = [directory = directory_, free_bytes] {
-    RotateLogFile(directory.GetLogFile(), kMaxLogBytes);
-    *free_bytes = directory.GetFreeBytes();
+  const auto measure = [](const MemberDirectory& disk) {
+    disk.RotateLogFile();
+    return disk.GetFreeBytes();
   };
-  loop_.RunInBackground(measure, guard_.WrapCallback([this, free_bytes] {
+  RunOnDisk(measure, guard_, [this](uint64_t free_bytes) {
     is_checking_disk_ = false;
-    free_bytes_ = *free_bytes;
+    free_bytes_ = free_bytes;
     PublishSpace();
-    if (!exchange_.GetOwnState().is_running()) return;
+    if (!state_.is_running()) return;
     client_.GetMemberStatus(guard_.WrapCallback([this](const Result<EtcdMemberStatus>& status) {
       if (status.IsOk()) CheckDatabase(*status);
     }));
-  }));
+  });
 }
 
 // etcd's own periodic compaction could remove the revision of the only checksum, before a
 // ContentCheck has finished. Here, the first voter that has passed that check compacts for all.
 void MemberMaintenance::CompactHistory() {
-  if (!IsServing(exchange_.GetOwnState())) {
+  if (!IsServing(state_)) {
     sampled_revision_ = compacted_revision_ = 0;
     return;
   }
@@ -65,11 +56,9 @@ void MemberMaintenance::CompactHistory() {
   if (sampled_revision_ != 0 && time - sample_time_ < options_.history_retention) return;
   const Revision revision = std::exchange(sampled_revision_, 0);
   const VoterStates voters = exchange_.GetVoterStates();
-  // Versions up to 0.3.0 compact only while their member leads.
   const bool is_first =
-      std::none_of(voters.begin(), voters.begin() + options_.coordinator_id, [](const auto* state) {
-        return state != nullptr && state->supports_epoch_votes() && IsServing(*state) &&
-               state->voting_member_id() != 0;
+      std::none_of(voters.begin(), voters.begin() + own_id_, [](const auto* state) {
+        return state != nullptr && IsServing(*state) && state->voting_member_id() != 0;
       });
   if (is_first && revision > compacted_revision_) {
     client_.CompactHistory(revision, guard_.WrapCallback([this, revision](const Status& status) {
@@ -118,11 +107,11 @@ void MemberMaintenance::CheckDatabase(const EtcdMemberStatus& status) {
 
 void MemberMaintenance::PublishSpace() {
   const bool lacks_space = is_database_full_ || free_bytes_ < options_.reserved_disk_bytes;
-  if (lacks_space && !exchange_.GetOwnState().lacks_space()) {
+  if (lacks_space && !state_.lacks_space()) {
     spdlog::warn("the store in {} lacks space: {} bytes are free on its disk",
                  options_.directory.string(), free_bytes_);
   }
-  exchange_.GetOwnState().set_lacks_space(lacks_space);
+  state_.set_lacks_space(lacks_space);
 }
 
 }  // namespace codedlm::store

@@ -1,19 +1,14 @@
 #pragma once
 
-#include "base/event_loop.h"
-#include "store/etcd_client.h"
-#include "store/etcd_options.h"
-#include "store/member_directory.h"
-#include "store/member_exchange.h"
+#include "store/member_context.h"
 
 namespace codedlm::store {
 
 // Bounds the disk use of this coordinator's member, and publishes whether it lacks space. It
 // compacts the history, rotates the member's log, defragments it, and clears its space alarm.
-class MemberMaintenance {
+class MemberMaintenance : private MemberContext {
  public:
-  MemberMaintenance(const EtcdOptions& options, EventLoop& loop, EtcdClient& client,
-                    MemberExchange& exchange);
+  explicit MemberMaintenance(const MemberContext& context);
 
  private:
   void CheckDisk();
@@ -21,11 +16,6 @@ class MemberMaintenance {
   void CheckDatabase(const EtcdMemberStatus& status);
   void PublishSpace();
 
-  const EtcdOptions& options_;
-  EventLoop& loop_;
-  EtcdClient& client_;
-  MemberExchange& exchange_;
-  MemberDirectory directory_;
   uint64_t free_bytes_;
   bool is_database_full_ = false;
   bool is_checking_disk_ = false;

@@ -1,37 +1,22 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
-#include "base/event_loop.h"
 #include "store/election_hold.h"
-#include "store/epoch_change.h"
-#include "store/etcd_client.h"
-#include "store/etcd_log.h"
-#include "store/etcd_options.h"
 #include "store/etcd_process.h"
-#include "store/log_extents.h"
 #include "store/marker_file.h"
-#include "store/member_directory.h"
-#include "store/member_exchange.h"
-#include "store/member_trust.h"
+#include "store/member_context.h"
+#include "store/member_decision.h"
 #include "store/member_verifier.h"
-#include "store/owner_check.h"
-#include "store/witness_client.h"
 
 namespace codedlm::store {
 
-// Runs this coordinator's etcd member as start_policy.h allows, and keeps its marker. It discards
-// the member's data only after a leader has removed that member from a working cluster.
-class MemberSupervisor {
+// Observes this coordinator's etcd member and its disk, and executes DecideMemberAction.
+class MemberSupervisor : private MemberContext {
  public:
-  // `voter_clients[id]` calls the member of voter `id` only. `on_marker_changed` runs after a
-  // write.
-  MemberSupervisor(const EtcdOptions& options, EventLoop& loop,
-                   const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
-                   MemberExchange& exchange, WitnessClient& witnesses,
+  // `on_marker_changed` runs after a write.
+  MemberSupervisor(const MemberContext& context, EtcdProcess& process, WitnessClient& witnesses,
                    EventLoop::Task on_marker_changed);
 
   // Sets is_forked before the next tick if the log contradicts both peers, whose markers would
@@ -49,87 +34,59 @@ class MemberSupervisor {
   std::string GetWaitReason() const;
 
  private:
-  void LoadData();
   void RunTick();
-  void ExcludeOwnPause();
+  // These update the snapshot and the own state.
+  void CheckOwner();
+  void UpdateTimers();
+  void ObserveHistory();
+  void CompareLogs(const VoterStates& voters);
   void HandleExit(const std::string& description);
-  // Returns why this disk's data must never run again; empty if it may.
-  std::string_view FindObsoleteReason(const VoterStates& voters);
-  // Whether this disk names no station, and has made two disks of another etcd cluster obsolete.
-  bool SupersedesOtherCluster(const VoterStates& voters) const;
-  void MarkDataObsolete(std::string_view reason);
-  void ScanMemberLog();
-  bool IsLogComplete() const { return log_ && log_->last_index >= marker_file_.GetLogIndex(); }
-  void ClearFailures();
-  void SetWaitReason(const std::string& reason);
-  void SuperviseRunningMember(const VoterStates& voters);
-  void YieldLeadership(const VoterStates& voters);
-  // Returns the wait reason.
-  std::string SuperviseStoppedMember(const VoterStates& voters);
-  std::string JoinCluster(const VoterStates& voters);
-  void DiscardDataAndStart(const EtcdLaunch& launch);
-  void ForceNewCluster();
-  void StartMember(const EtcdLaunch& launch);
-  void StopMember(std::string_view reason);
-  void UpdateElectionHold();
-  void InitializeLogExtent();
+  void MonitorMember();
   void MeasureProgress();
+  void ReadStoredMembers();
   void ProbeMember();
 
-  const EtcdOptions& options_;
-  EventLoop& loop_;
-  const std::vector<std::unique_ptr<EtcdClient>>& voter_clients_;
-  EtcdClient& client_;
-  MemberExchange& exchange_;
+  void ExecuteAction(const MemberAction& action);
+  void ExecuteEpochAction(const MemberAction& action);
+  // As RunOnDisk, but no tick runs until `on_done` has.
+  template <typename Work, typename Callback>
+  void AccessDisk(Work work, Callback on_done);
+  void LoadData();
+  void MarkDataObsolete(const std::string& reason, uint32_t superseding_epoch = 0);
+  void SetSupersedingEpoch(uint32_t epoch);
+  void ClearFailures();
+  void ScanMemberLog();
+  void DiscardDataAndStart(const EtcdLaunch& launch);
+  void StartMember(const EtcdLaunch& launch);
+  void StopMember();
+  void RecordEpochWrite(const Status& status);
+  void WriteSourceMarker(Marker marker);
+
+  EtcdProcess& process_;
+  WitnessClient& witnesses_;
   EventLoop::Task on_marker_changed_;
-  proto::MemberState& state_;
-  MemberDirectory directory_;
-  EtcdProcess process_;
+  MemberSnapshot snapshot_;  // Its `voters` are valid only during a tick.
   LogStallDetector stalls_;
-  // Used on the background thread.
-  std::shared_ptr<LogExtentInitializer> extents_ = std::make_shared<LogExtentInitializer>();
-  TimePoint next_extent_time_;
   MemberTrust trust_;
-  OwnerCheck owner_check_;
   MarkerFile marker_file_;
-  EpochChange epoch_change_;
   LogSummary latest_log_;                   // From the latest scan, which `verifier_` resumes.
   std::optional<MemberVerifier> verifier_;  // While the member runs.
 
-  std::optional<LogSummary> log_;  // From the scan of a stopped member until its start.
-  TimePoint scan_time_;
-  uint64_t scanned_index_ = 0;  // The log's last index at that time.
+  uint64_t scanned_index_ = 0;  // The log's last index at the latest scan of a stopped member.
   uint64_t member_id_ = 0;
-  std::string obsolete_reason_;
-  uint32_t superseding_epoch_ = 0;  // Nonzero if only this epoch makes the data obsolete.
-  TimePoint tick_time_;
-
-  uint32_t failure_count_ = 0;  // Consecutive exits.
-  std::string last_failure_;
-  std::string wait_reason_;
-  bool needs_operator_ = false;  // The running member's wait_reason_ outlasts a successful probe.
-  // Until this time, the member stays stopped unless it can be replaced.
-  TimePoint replacement_deadline_;
-  // When the member started, or last ran with a leader or without blocking a lagging voter.
-  TimePoint nonblocking_time_;
-  // Until this time, the member stays stopped if it would block a lagging voter.
-  TimePoint catch_up_deadline_;
-  TimePoint earliest_start_time_;
-  TimePoint start_time_;
-  // When the member last knew its leader, had none to follow, or made progress.
-  TimePoint healthy_time_;
-  TimePoint progress_sample_time_;
   uint64_t member_progress_ = 0;
-  TimePoint attached_time_;  // When this was last not a stranded learner.
-  bool is_forced_ = false;   // The latest process forced a new cluster, and admits no member.
-  TimePoint forced_write_time_;
-  bool is_accessing_data_ = false;  // On the background thread, while the member is stopped.
-
-  bool is_probing_ = false;
+  std::string wait_reason_;
+  bool is_forced_ = false;  // The latest process forced a new cluster, and admits no member.
+  bool is_accessing_disk_ = false;
+  TimePoint start_time_;
+  TimePoint progress_sample_time_;
+  TimePoint next_extent_time_;
+  TimePoint next_url_check_time_;
   TimePoint next_transfer_time_;
   TimePoint next_probe_time_;
 
   std::optional<CallbackGuard> process_guard_;  // For calls to the current process.
+  std::optional<CallbackGuard> owner_guard_;    // Exists during the call of CheckOwner.
   CallbackGuard guard_;
   PeriodicTimer timer_;
 };

@@ -230,8 +230,42 @@ TEST_F(MemberSupervisorTest, DamageAfterTheSavedChecksumIsNotServedWhileAVoterIs
   ExpectContents(ElementsAre(Key("revoked"), Key("uncovered")));
 }
 
+TEST_F(MemberSupervisorTest, DamageAfterTheSavedChecksumIsNotServedBesideTwoVoters) {
+  StartClusterWithChecksums(3);
+  SaveKey(0, "uncovered");
+  FlushDatabase(0);
+  const uint64_t member_id = ReadMemberId(0);
+  StopCoordinator(0);
+  OverwriteDatabase(0, "uncovered", "corrupted");
+  StartCoordinator(0);
+  EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("revoked"), Key("uncovered")));
+  EXPECT_NE(ReadMemberId(0), member_id);
+}
+
+TEST_F(MemberSupervisorTest, OnlyVoterAcknowledgesOnlyWhatItsSavedChecksumCovers) {
+  StartClusterWithChecksums(1);
+  const KeyChange entry{"latest", "latest", 3};
+  ASSERT_EQ(CommitTransaction(GetStore(0), {{{entry.key, 0}}, {{entry.key, entry.key}}}),
+            entry.revision);
+  std::optional<Status> status;
+  GetStore(0).ProtectRevision(entry.revision, [&](const Status& result) { status = result; });
+  testing::RunLoopFor(loop_, std::chrono::seconds(1));  // Several attempts to advance the marker.
+  ASSERT_FALSE(status);
+  GetStore(0).RecordChecksum(entry.revision,
+                             HashEntry(HashKey("revoked"), {"revoked", "revoked", 2}) +
+                                 HashEntry(HashKey(entry.key), entry));
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return status.has_value(); }));
+  ASSERT_TRUE(status->IsOk());
+  FlushDatabase(0);
+  StopCoordinator(0);
+  OverwriteDatabase(0, "latest", "hidden");
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForReason(0, "store accept-loss"));
+  ExpectNoAccess(0);
+}
+
 // A marker of format 1 has no checksum, and a single voter has no peer to compare with.
-TEST_F(MemberSupervisorTest, KnownIssueOnlyDatabaseServesDamageThatNoChecksumCovers) {
+TEST_F(MemberSupervisorTest, LimitOnlyDatabaseServesDamageThatNoChecksumCovers) {
   ASSERT_NO_FATAL_FAILURE(StartClusterWithChecksums(1));
   StopCoordinator(0);
   ASSERT_NO_FATAL_FAILURE(WriteLegacyMarker(0, /*epoch=*/0));
@@ -312,7 +346,7 @@ TEST_F(MemberSupervisorTest, LogThatEndsBeforeItsMarkerDoesNotVote) {
 }
 
 // A marker of format 1 has no log index.
-TEST_F(MemberSupervisorTest, KnownIssueTruncatedLogVotesAtTheFirstStartAfterAnUpgrade) {
+TEST_F(MemberSupervisorTest, LimitTruncatedLogVotesAtTheFirstStartAfterAnUpgrade) {
   ASSERT_NO_FATAL_FAILURE(TruncateLogBeforeLastWrite());
   for (const uint32_t id : {0, 1}) {
     ASSERT_NO_FATAL_FAILURE(WriteLegacyMarker(id, /*epoch=*/0));
@@ -354,7 +388,7 @@ TEST_F(MemberSupervisorTest, UnresponsiveMemberRestartsOnlyOnceItsFilesStopGrowi
   SignalMember(id, SIGSTOP);
   {
     // etcd receives a leader's database into such a file.
-    std::ofstream copy(MemberDirectory(GetDisk(id)).GetSnapshotDirectory() / "tmp1");
+    std::ofstream copy(MemberDirectory(GetDisk(id)).GetDataDirectory() / "member/snap" / "tmp1");
     const PeriodicTimer receiver(loop_, std::chrono::milliseconds(50),
                                  [&] { copy << 'x' << std::flush; });
     testing::RunLoopFor(loop_, 2 * kStuckTimeout);

@@ -3,11 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <memory>
 #include <utility>
 
 #include "store/start_policy.h"
-#include "store/station_mac.h"
 
 namespace codedlm::store {
 namespace {
@@ -55,34 +53,43 @@ std::string DescribePossibleLoss(const EtcdOptions& options, const proto::StoreL
   return remedy + ", or continue with 'codedlm store accept-loss'";
 }
 
-MemberTrust::MemberTrust(const EtcdOptions& options, EventLoop& loop, MemberExchange& exchange,
-                         WitnessClient& witnesses)
-    : options_(options),
-      loop_(loop),
-      exchange_(exchange),
+std::string DescribeCatchUpWait(const EtcdOptions& options, const VoterStates& voters,
+                                const TrustStatus& trust) {
+  const proto::MemberState& own = *voters[options.coordinator_id];
+  if (trust.unchecked_record) {
+    return fmt::format(
+        "the store started at revision {} without its devices, which know revision {}; waiting for "
+        "all three voting coordinators to tell whether that is a loss",
+        GetMarkerRevision(own.unchecked_marker()), GetMarkerRevision(*trust.unchecked_record));
+  }
+  if (!trust.required_marker) {
+    return fmt::format(
+        "waiting for all three voting coordinators, or for {} devices, to confirm "
+        "that this disk is current",
+        options.data_shard_count + options.max_faulty_count);
+  }
+  return fmt::format(
+      "this disk has revision {}; waiting for a coordinator that has revision {}, or for all three "
+      "voting coordinators to establish its loss",
+      GetMarkerRevision(FindEffectiveMarker(voters, own)),
+      GetMarkerRevision(*trust.required_marker));
+}
+
+MemberTrust::MemberTrust(const MemberContext& context, WitnessClient& witnesses)
+    : MemberContext(context),
       witnesses_(witnesses),
-      state_(exchange.GetOwnState()),
-      start_time_(loop.GetTime()),
-      directory_(options.directory),
-      trust_(directory_.ReadTrust()) {
+      start_time_(loop_.GetTime()),
+      trust_(directory_->ReadTrust()) {
   state_.set_awaits_witnesses(true);
-  const std::string station_id = ComputeStationId(options.station_secret);
+  const std::string station_id = ComputeStationId(options_.station_secret);
   if (trust_.station_id() != station_id) trust_.Clear();
   trust_.set_station_id(station_id);
   written_bytes_ = trust_.SerializeAsString();
-  // A version up to 0.3.0 has run since the check began, and has written device records above
-  // check_marker. The check is forgotten, not completed, so that a peer's pending one still counts.
-  if (trust_.is_check_pending() && trust_.unchecked_record() == 0 &&
-      directory_.ReadLegacyMarker() > trust_.check_marker()) {
-    trust_.clear_check_number();
-    trust_.clear_check_marker();
-    trust_.clear_is_check_pending();
-  }
   exchange_.SetGenerations({trust_.generations().begin(), trust_.generations().end()});
   PublishTrust();
 }
 
-void MemberTrust::UpdateTrust(const VoterStates& voters) {
+TrustStatus MemberTrust::UpdateTrust(const VoterStates& voters) {
   const std::vector<uint32_t>& generations = exchange_.GetGenerations();
   trust_.mutable_generations()->Assign(generations.begin(), generations.end());
   AdoptPeerReports(voters);
@@ -101,12 +108,13 @@ void MemberTrust::UpdateTrust(const VoterStates& voters) {
                           FindLogMarker(voters, state_) >= *required_marker_);
   }
   PublishTrust();
+  return {required_marker_, FindUncheckedRecord(voters), witnesses_.HasReadQuorum(),
+          FindStartBlocker()};
 }
 
 void MemberTrust::UpdateDeviceRecords(const VoterStates& voters) {
   // The other voters may have confirmed writes without this one since it read the devices.
-  const bool had_only_data =
-      std::exchange(has_only_data_, HasOnlyData(voters, options_.coordinator_id));
+  const bool had_only_data = std::exchange(has_only_data_, HasOnlyData(voters, own_id_));
   const bool had_undecided_fork = std::exchange(
       has_undecided_fork_, HasUndecidedFork(voters) || HasForkWithoutTrustedVoter(voters));
   if ((has_only_data_ && !had_only_data) || (has_undecided_fork_ && !had_undecided_fork)) {
@@ -154,16 +162,8 @@ void MemberTrust::AdoptCheck(const proto::MemberState& peer) {
     const bool is_pending = peer.has_unchecked_marker();
     StartCheck(peer.check_number(), is_pending ? peer.unchecked_marker() : peer.checked_marker());
   }
-  // Versions up to 0.3.0 send no check_number, and identify a check by its marker.
-  const bool is_legacy = peer.check_number() == 0;
-  if (is_legacy && peer.has_unchecked_marker() && !trust_.is_check_pending() &&
-      (trust_.check_number() == 0 || peer.unchecked_marker() > trust_.check_marker())) {
-    StartCheck(trust_.check_number() + 1, peer.unchecked_marker());
-  }
-  if (peer.has_checked_marker() && (is_legacy ? peer.checked_marker() >= trust_.check_marker()
-                                              : peer.check_number() == trust_.check_number())) {
+  if (peer.has_checked_marker() && peer.check_number() == trust_.check_number())
     trust_.set_is_check_pending(false);
-  }
 }
 
 void MemberTrust::StartCheck(uint64_t check_number, Marker marker) {
@@ -198,8 +198,7 @@ void MemberTrust::CheckLateWitnesses(const VoterStates& voters) {
 }
 
 void MemberTrust::UpdateRequiredMarker(const VoterStates& voters) {
-  const uint32_t own_id = options_.coordinator_id;
-  std::optional<Marker> marker = FindRequiredMarker(voters, own_id, witnesses_.HasReadQuorum());
+  std::optional<Marker> marker = FindRequiredMarker(voters, own_id_, witnesses_.HasReadQuorum());
   if (required_marker_ && GetMarkerEpoch(*required_marker_) < FindValidEpoch(voters))
     required_marker_.reset();
   const bool has_stopped_waiting = std::ranges::any_of(voters, [&](const auto* voter) {
@@ -208,7 +207,7 @@ void MemberTrust::UpdateRequiredMarker(const VoterStates& voters) {
   });
   if (!marker && CountVotersInContact(voters) == voters.size() && !FindLoss(voters) &&
       (has_stopped_waiting || IsLossAccepted(voters))) {
-    marker = std::max(*FindRequiredMarker(voters, own_id, /*has_read_quorum=*/true),
+    marker = std::max(*FindRequiredMarker(voters, own_id_, /*has_read_quorum=*/true),
                       FindHighestMarker(voters));
     if (!required_marker_ && !trust_.is_check_pending() &&
         GetMarkerEpoch(*marker) >= trust_.loss_epoch()) {
@@ -219,12 +218,10 @@ void MemberTrust::UpdateRequiredMarker(const VoterStates& voters) {
   }
   // The highest marker may be from unprotected writes that the other two voters have lost. They can
   // then never reach it, and its disk can be replaced only when both vote.
-  const auto running_count = std::ranges::count_if(
-      voters, [](const auto* voter) { return voter != nullptr && voter->is_running(); });
-  if (running_count > 1 && !catch_up_time_) catch_up_time_ = loop_.GetTime();
+  if (CountRunningVoters(voters) > 1 && !catch_up_time_) catch_up_time_ = loop_.GetTime();
   if (marker && catch_up_time_ && loop_.GetTime() - *catch_up_time_ > options_.stuck_timeout &&
       witnesses_.HasReadQuorum() && CountVotersInContact(voters) == voters.size()) {
-    marker = std::min(*marker, FindMajorityMarker(voters, own_id));
+    marker = std::min(*marker, FindMajorityMarker(voters, own_id_));
   }
   // Each result is sufficient by itself, and keeping the lowest avoids chasing a busy cluster.
   if (marker) required_marker_ = std::min(*marker, required_marker_.value_or(*marker));
@@ -234,8 +231,12 @@ bool MemberTrust::IsTrustSaved() const {
   return !is_saving_ && trust_.SerializeAsString() == written_bytes_;
 }
 
-bool MemberTrust::IsCheckSaved() const {
-  return !trust_.is_check_pending() || (IsTrustSaved() && save_status_.IsOk());
+std::string MemberTrust::FindStartBlocker() const {
+  if (NeedsDevicesForFork()) return DescribeUndecidedFork(options_);
+  // A restart must remember that the store has started without its devices.
+  if (!trust_.is_check_pending() || (IsTrustSaved() && save_status_.IsOk())) return {};
+  return save_status_.IsOk() ? "recording that the store starts without its devices"
+                             : save_status_.GetMessage();
 }
 
 void MemberTrust::PublishTrust() {
@@ -260,65 +261,15 @@ void MemberTrust::PublishTrust() {
   }
   is_saving_ = true;
   written_bytes_ = trust_.SerializeAsString();
-  auto status = std::make_shared<Status>();
-  loop_.RunInBackground(
-      [directory = directory_, trust = trust_, status] { *status = directory.WriteTrust(trust); },
-      guard_.WrapCallback([this, status] {
-        is_saving_ = false;
-        if (!status->IsOk() && save_status_.IsOk()) spdlog::warn("{}", status->GetMessage());
-        save_status_ = *status;
-        save_retry_time_ = loop_.GetTime() + kTrustSaveRetryDelay;
-        PublishTrust();
-        exchange_.PublishState();
-      }));
-}
-
-bool MemberTrust::MustYieldToSilentPeer() const {
-  // A trusted peer is ignored, because its latest marker becomes outdated while its member follows.
-  // An untrusted one may have started its member after its latest state, unless this member ran.
-  return std::ranges::any_of(exchange_.GetSilentVoterStates(), [&](const auto* peer) {
-    return peer->has_data() && !peer->is_trusted() && (peer->is_running() || !state_.is_running());
-  });
-}
-
-bool MemberTrust::MayRun(const VoterStates& voters) const {
-  // The survivor of an accepted loss first writes its marker.
-  if (state_.accepted_epoch() != 0 && FindHighestMarker(voters) > 0 && !state_.is_running())
-    return false;
-  if ((!IsCheckSaved() || NeedsDevicesForFork()) && !state_.is_running()) return false;
-  if (!state_.is_trusted() && FindUncheckedRecord(voters)) return false;
-  // Only a peer can tell that a log has forked, or that a marker of version 1 is another station's.
-  if (!state_.is_running() && CountVotersInContact(voters) <= voters.size() / 2) return false;
-  return state_.is_trusted() || (required_marker_ && !MustYieldToSilentPeer() &&
-                                 MayCatchUp(voters, options_.coordinator_id, *required_marker_));
-}
-
-std::string MemberTrust::DescribeWait() const {
-  if (state_.accepted_epoch() != 0)
-    return "waiting for all three voting coordinators, to continue from the newest disk";
-  if (NeedsDevicesForFork()) return DescribeUndecidedFork(options_);
-  if (!save_status_.IsOk()) return save_status_.GetMessage();
-  if (!IsCheckSaved()) return "recording that the store starts without its devices";
-  if (trust_.is_check_pending() && trust_.unchecked_record() != 0) {
-    return fmt::format(
-        "the store started at revision {} without its devices, which know revision {}; waiting for "
-        "all three voting coordinators to tell whether that is a loss",
-        GetMarkerRevision(trust_.check_marker()), GetMarkerRevision(trust_.unchecked_record()));
-  }
-  if (state_.is_trusted()) return "waiting for a second voting coordinator";
-  if (MustYieldToSilentPeer())
-    return "another lagging voter is connected but silent; resume or stop its coordinator";
-  if (!required_marker_) {
-    return fmt::format(
-        "waiting for all three voting coordinators, or for {} devices, to confirm "
-        "that this disk is current",
-        options_.data_shard_count + options_.max_faulty_count);
-  }
-  return fmt::format(
-      "this disk has revision {}; waiting for a coordinator that has revision {}, or for all three "
-      "voting coordinators to establish its loss",
-      GetMarkerRevision(FindEffectiveMarker(exchange_.GetVoterStates(), state_)),
-      GetMarkerRevision(*required_marker_));
+  RunOnDisk([trust = trust_](const auto& disk) { return disk.WriteTrust(trust); }, guard_,
+            [this](const Status& status) {
+              is_saving_ = false;
+              if (!status.IsOk() && save_status_.IsOk()) spdlog::warn("{}", status.GetMessage());
+              save_status_ = status;
+              save_retry_time_ = loop_.GetTime() + kTrustSaveRetryDelay;
+              PublishTrust();
+              exchange_.PublishState();
+            });
 }
 
 void MemberTrust::ReportFork(Marker kept_marker, Marker lost_marker) {

@@ -3,37 +3,32 @@
 #include <optional>
 #include <string>
 
-#include "base/event_loop.h"
-#include "store/etcd_options.h"
-#include "store/marker.h"
-#include "store/member_directory.h"
-#include "store/member_exchange.h"
+#include "store/member_context.h"
 #include "store/witness_client.h"
 
 namespace codedlm::store {
 
+struct TrustStatus {
+  std::optional<Marker> required_marker;  // The member is up to date once it has reached this.
+  // A witnessed revision above that of a start without devices, which may be a loss.
+  std::optional<Marker> unchecked_record;
+  bool has_read_quorum = false;
+  std::string start_blocker;  // Why no member may start, however current; empty if one may.
+};
+
 // Decides whether this voter's disk holds every protected revision, and detects revisions that no
 // disk holds. It keeps is_trusted, and the fields about witnesses and losses, in the own state.
 // What restricts the store is also saved, so that a restart does not end the restriction.
-class MemberTrust {
+class MemberTrust : private MemberContext {
  public:
-  MemberTrust(const EtcdOptions& options, EventLoop& loop, MemberExchange& exchange,
-              WitnessClient& witnesses);
+  MemberTrust(const MemberContext& context, WitnessClient& witnesses);
 
   // Call periodically.
-  void UpdateTrust(const VoterStates& voters);
-  // The marker that this member must reach to be trusted; nullopt until it is known.
-  std::optional<Marker> GetRequiredMarker() const { return required_marker_; }
+  TrustStatus UpdateTrust(const VoterStates& voters);
   // The marker that this member needs the others to reach before it can run; 0 if none.
   Marker GetRequestedMarker() const {
     return state_.is_trusted() ? 0 : required_marker_.value_or(0);
   }
-  // Whether the member may run, as a trusted one or to catch up.
-  bool MayRun(const VoterStates& voters) const;
-  // Whether a restart would remember that the store has started without its devices, if it has.
-  bool IsCheckSaved() const;
-  // Why MayRun is false.
-  std::string DescribeWait() const;
 
   // Reports that the store runs on a history that forked at `kept_marker`. All members then stop.
   void ReportFork(Marker kept_marker, Marker lost_marker);
@@ -47,8 +42,7 @@ class MemberTrust {
   void UpdateDeviceRecords(const VoterStates& voters);
   // Whether there is an undecided fork, and too few devices have answered since it became known.
   bool NeedsDevicesForFork() const { return has_undecided_fork_ && !witnesses_.HasReadQuorum(); }
-  // Whether a paused coordinator may have a lagging member, which it could not stop for this one.
-  bool MustYieldToSilentPeer() const;
+  std::string FindStartBlocker() const;
   void AdoptPeerReports(const VoterStates& voters);
   void CheckLateWitnesses(const VoterStates& voters);
   void UpdateRequiredMarker(const VoterStates& voters);
@@ -60,11 +54,7 @@ class MemberTrust {
   void PublishTrust();
   bool IsTrustSaved() const;
 
-  const EtcdOptions& options_;
-  EventLoop& loop_;
-  MemberExchange& exchange_;
   WitnessClient& witnesses_;
-  proto::MemberState& state_;
   TimePoint start_time_;  // Of the latest read of the devices.
   bool has_only_data_ = false;
   bool has_undecided_fork_ = false;
@@ -72,7 +62,6 @@ class MemberTrust {
   std::optional<TimePoint>
       catch_up_time_;  // When this voter, untrusted, first saw two members run.
 
-  MemberDirectory directory_;
   proto::StoredTrust trust_;
   std::string written_bytes_;  // `trust_` at the latest attempt to save it.
   bool is_saving_ = false;
@@ -83,6 +72,9 @@ class MemberTrust {
 
 // Says which revisions are lost and what they may have held.
 std::string DescribeLoss(const proto::StoreLoss& loss);
+// Says why a member that is not up to date may not run.
+std::string DescribeCatchUpWait(const EtcdOptions& options, const VoterStates& voters,
+                                const TrustStatus& trust);
 // Says why the store waits, for a result of FindPossibleLoss, and how it can continue.
 std::string DescribePossibleLoss(const EtcdOptions& options, const proto::StoreLoss& loss);
 

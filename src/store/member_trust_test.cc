@@ -48,6 +48,19 @@ class MemberTrustTest : public RecoveryTest {
     for (uint32_t id = 0; id < 3; ++id) RestoreDisk(id);
   }
 
+  void ExpectDamagedMarkersToLoseNothing(uint32_t voter_count) {
+    ASSERT_NO_FATAL_FAILURE(StartCluster(voter_count));
+    ASSERT_NO_FATAL_FAILURE(SaveKey(0, "a"));
+    ASSERT_NO_FATAL_FAILURE(WaitForDeviceRecords());
+    for (uint32_t id = 0; id < voter_count; ++id) {
+      StopCoordinator(id);
+      std::ofstream(GetDisk(id) / "etcd/marker", std::ios::app) << 'x';
+    }
+    for (uint32_t id = 0; id < voter_count; ++id) StartCoordinator(id);
+    ASSERT_FALSE(WaitForAccessOrLoss(0));
+    EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("a")));
+  }
+
   // Restarts the coordinators once each has saved the loss, and expects it again without devices.
   void ExpectLossAfterRestart() {
     for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForReason(id, "store accept-loss"));
@@ -90,7 +103,7 @@ TEST_F(MemberTrustTest, LegacyDiskOfAnotherEtcdClusterDoesNotReplaceTwoLegacyDis
 }
 
 // No marker names a station yet, so the foreign disk's epoch makes the other two obsolete.
-TEST_F(MemberTrustTest, KnownIssueForeignDiskReplacesTheStoreAtTheFirstStartAfterAnUpgrade) {
+TEST_F(MemberTrustTest, LimitForeignDiskReplacesTheStoreAtTheFirstStartAfterAnUpgrade) {
   ASSERT_NO_FATAL_FAILURE(InstallForeignDisk());
   for (uint32_t id = 0; id < 3; ++id)
     ASSERT_NO_FATAL_FAILURE(WriteLegacyMarker(id, /*epoch=*/id == 1 ? 1 : 0));
@@ -140,17 +153,6 @@ TEST_F(MemberTrustTest, TwoLegacyDisksServeWithoutTheThird) {
   for (const uint32_t id : {0, 1}) EXPECT_THAT(ReadContents(GetStore(id)), ElementsAre(Key("a")));
 }
 
-TEST_F(MemberTrustTest, DowngradedVoterIsUpgradedWhileAnotherIsDown) {
-  StartCluster(3);
-  SaveKey(0, "a");
-  WaitForAllMarkers();
-  for (const uint32_t id : {0, 2}) StopCoordinator(id);
-  DowngradeMarker(0, /*epoch=*/0);
-  StartCoordinator(0);
-  ASSERT_TRUE(WaitForAccess(0));
-  SaveKey(0, "b");
-}
-
 TEST_F(MemberTrustTest, VoterThatMissedADowngradeDoesNotReplaceTheCurrentDisks) {
   StartCluster(3);
   SaveKey(0, "old");
@@ -174,18 +176,12 @@ TEST_F(MemberTrustTest, DowngradedDiskOfAnotherStationIsNamedAsSuch) {
   EXPECT_TRUE(WaitForReason(0, "belongs to another station"));
 }
 
-// Without its marker, nothing gives the revision of the only disk or verifies its content.
-TEST_F(MemberTrustTest, KnownIssueOnlyVoterWithADamagedMarkerReportsALoss) {
-  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
-  ASSERT_NO_FATAL_FAILURE(SaveKey(0, "a"));
-  ASSERT_NO_FATAL_FAILURE(WaitForDeviceRecords());
-  StopCoordinator(0);
-  std::ofstream(GetDisk(0) / "etcd/marker", std::ios::app) << 'x';
-  StartCoordinator(0);
-  const bool is_loss_reported = WaitForAccessOrLoss(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_reported), "is_loss_reported");
-  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
-  EXPECT_THAT(ReadContents(GetStore(0)), ElementsAre(Key("a")));
+TEST_F(MemberTrustTest, OnlyVoterWithADamagedMarkerKeepsItsStore) {
+  ExpectDamagedMarkersToLoseNothing(1);
+}
+
+TEST_F(MemberTrustTest, ThreeVotersWithDamagedMarkersKeepTheirStore) {
+  ExpectDamagedMarkersToLoseNothing(3);
 }
 
 TEST_F(MemberTrustTest, ReportedLossOutlastsARestartWithoutDevices) {
@@ -207,7 +203,7 @@ TEST_F(MemberTrustTest, UncheckedStartAndItsForkOutlastRestarts) {
 }
 
 // While the devices are silent, the restored disks cannot be told from current ones.
-TEST_F(MemberTrustTest, KnownIssueRestoredBackupServesUntilADeviceAnswers) {
+TEST_F(MemberTrustTest, LimitRestoredBackupServesUntilADeviceAnswers) {
   RestoreBackup();
   online_device_count_ = 0;
   StartAll();
@@ -242,7 +238,7 @@ TEST_F(MemberTrustTest, VisibleWritesOnTwoDisksOutlastARollback) {
 }
 
 // Tokens and refusals are delivered like this write, although no device can record them.
-TEST_F(MemberTrustTest, KnownIssueUnprotectedWriteOnTwoDisksVanishes) {
+TEST_F(MemberTrustTest, LimitUnprotectedWriteOnTwoDisksVanishes) {
   StartCluster(3);
   SaveKey(0, "old");
   WaitForAllMarkers();
@@ -305,86 +301,6 @@ TEST_F(MemberTrustTest, LateCheckContinuesUntilAReadQuorumHasAnswered) {
   for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
   online_device_count_ = 8;
   for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForReason(id, "store accept-loss"));
-}
-
-TEST_F(MemberTrustTest, RecordsWrittenDuringADowngradeAreNoLoss) {
-  const uint32_t device_count = std::exchange(online_device_count_, 0);
-  StartCluster(3);
-  SaveKey(0, "old");
-  const proto::StoredTrust pending_trust = MemberDirectory(GetDisk(0)).ReadTrust();
-  ASSERT_TRUE(pending_trust.is_check_pending());
-  online_device_count_ = device_count;
-  SaveKey(0, "new");
-  WaitForAllMarkers();
-  WaitForDeviceRecords();
-  StopAll();
-  // Versions up to 0.3.0 write markers and device records, but never the state file.
-  for (uint32_t id = 0; id < 3; ++id) {
-    DowngradeMarker(id, 0);
-    ASSERT_TRUE(MemberDirectory(GetDisk(id)).WriteTrust(pending_trust).IsOk());
-  }
-  StartAll();
-  for (uint32_t id = 0; id < 3; ++id)
-    ASSERT_TRUE(WaitForAccess(id)) << GetStore(id).GetWaitReason();
-  ExpectContents(ElementsAre(Key("new"), Key("old")));
-}
-
-TEST_F(MemberTrustTest, KnownIssuePendingCheckOfAVoterThatMissedADowngradeReportsALoss) {
-  const uint32_t device_count = std::exchange(online_device_count_, 0);
-  StartCluster(3);
-  SaveKey(0, "old");
-  WaitForAllMarkers();
-  proto::StoredTrust pending_trust;
-  ASSERT_TRUE(RetryUntilSuccess([&] {
-    pending_trust = MemberDirectory(GetDisk(2)).ReadTrust();
-    return pending_trust.is_check_pending();
-  }));
-  StopCoordinator(2);
-  online_device_count_ = device_count;
-  SaveKey(0, "new");
-  WaitForDeviceRecords();
-  StopAll();
-  for (const uint32_t id : {0, 1}) {
-    DowngradeMarker(id, 0);
-    ASSERT_TRUE(MemberDirectory(GetDisk(id)).WriteTrust(pending_trust).IsOk());
-  }
-  StartAll();
-  bool is_loss_reported = false;
-  ASSERT_TRUE(RetryUntilSuccess([&] {
-    is_loss_reported = GetStore(2).GetWaitReason().find("store accept-loss") != std::string::npos;
-    return is_loss_reported || ReadPosition(GetStore(2)).IsOk();
-  }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_reported), "is_loss_reported");
-  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(2).AcceptLoss().IsOk(); }));
-  ExpectContents(ElementsAre(Key("new"), Key("old")));
-}
-
-// The markers, state files and records are as in the test above, but here a write is lost.
-TEST_F(MemberTrustTest, PendingCheckOfAVoterThatMissedADowngradeReportsARealLoss) {
-  RestoreBackup();
-  const uint32_t device_count = std::exchange(online_device_count_, 0);
-  StartAll();
-  for (const char* key : {"a", "b"}) SaveKey(0, key);
-  StopAll();
-  for (const uint32_t id : {0, 1}) DowngradeMarker(id, 0);
-  online_device_count_ = device_count;
-  StartAll();
-  ExpectLossReport();
-}
-
-TEST_F(MemberTrustTest, DowngradeOfOneVoterKeepsThePendingCheck) {
-  SaveKeyAfterBackup();
-  for (uint32_t id = 0; id < 3; ++id) RestoreDisk(id);
-  const uint32_t device_count = std::exchange(online_device_count_, 0);
-  StartAll();
-  for (const char* key : {"a", "b"}) SaveKey(0, key);
-  WaitForAllMarkers();
-  StopCoordinator(0);
-  DowngradeMarker(0, 0);
-  StartCoordinator(0);
-  ASSERT_TRUE(WaitForAccess(0));
-  online_device_count_ = device_count;
-  ExpectLossReport();
 }
 
 }  // namespace

@@ -16,24 +16,16 @@ constexpr Duration kLogTailScanInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
-MemberVerifier::MemberVerifier(const EtcdOptions& options, EventLoop& loop,
-                               const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
-                               MemberExchange& exchange, MemberTrust& trust,
+MemberVerifier::MemberVerifier(const MemberContext& context, MemberTrust& trust,
                                MarkerFile& marker_file, LogSummary& log,
                                EventLoop::Task on_marker_changed)
-    : own_id_(options.coordinator_id),
-      loop_(loop),
-      voter_clients_(voter_clients),
-      client_(*voter_clients[own_id_]),
-      exchange_(exchange),
+    : MemberContext(context),
       trust_(trust),
       marker_file_(marker_file),
-      log_directory_(MemberDirectory(options.directory).GetWriteAheadLogDirectory()),
       log_(log),
       on_marker_changed_(std::move(on_marker_changed)),
-      state_(exchange.GetOwnState()),
       revision_check_(
-          own_id_, loop, voter_clients, exchange, [this] { CheckContent(); },
+          context, [this] { CheckContent(); },
           [this](Marker kept_marker) { HandleLoss(kept_marker); }) {}
 
 void MemberVerifier::VerifyMember() {
@@ -45,26 +37,22 @@ void MemberVerifier::VerifyMember() {
 }
 
 void MemberVerifier::ScanLogTail(EventLoop::Task on_done) {
-  auto log = std::make_shared<LogSummary>(log_);
-  loop_.RunInBackground([path = log_directory_, log] { *log = ResumeLogScan(path, *log); },
-                        guard_.WrapCallback([this, log, on_done = std::move(on_done)] {
-                          log_ = std::move(*log);
-                          on_done();
-                        }));
+  RunOnDisk([log = log_](const auto& disk) { return disk.ScanLog(log); }, guard_,
+            [this, on_done = std::move(on_done)](const LogSummary& log) {
+              log_ = log;
+              on_done();
+            });
 }
 
 void MemberVerifier::CheckContent() {
-  content_check_.emplace(
-      loop_, voter_clients_, [this] { return exchange_.GetVoterStates(); }, own_id_,
-      [this](const Status& status) {
-        if (!status.IsOk()) {
-          spdlog::error("this replica of the store must be copied again: {}", status.GetMessage());
-          state_.set_is_damaged(true);
-          marker_file_.SaveDamage();
-        }
-        is_content_verified_ = status.IsOk();
-        PublishVerification();
-      });
+  content_check_.emplace(static_cast<const MemberContext&>(*this), [this](const Status& status) {
+    if (!status.IsOk()) {
+      spdlog::error("this replica of the store must be copied again: {}", status.GetMessage());
+      marker_file_.ReportDamage();
+    }
+    is_content_verified_ = status.IsOk();
+    PublishVerification();
+  });
 }
 
 void MemberVerifier::PublishVerification() {
@@ -80,6 +68,21 @@ void MemberVerifier::HandleLoss(Marker kept_marker) {
   trust_.ReportFork(kept_marker, state_.marker());
 }
 
+// A marker of version 1 gets this station's id only once the member is trusted.
+bool MemberVerifier::IsFileOutdated(const VoterStates& voters) const {
+  const bool lacks_term = state_.raft_term() > state_.committed_entry().term();
+  return state_.needs_new_cluster() || marker_file_.IsDigestOverdue() ||
+         ((lacks_term || state_.has_legacy_marker()) && state_.is_trusted()) ||
+         (!state_.rejects_legacy_markers() && HaveAllCurrentMarkers(voters));
+}
+
+// A single voter has no peer to compare with, so its checksum must cover what it acknowledges.
+Marker MemberVerifier::LimitMarkerByChecksum(Marker marker) const {
+  if (voter_clients_.size() > 1 || !state_.has_content_digest()) return marker;
+  const Marker covered = MakeMarker(GetMarkerEpoch(marker), state_.content_digest().revision());
+  return std::max(state_.marker(), std::min(marker, covered));
+}
+
 void MemberVerifier::UpdateMarker() {
   const VoterStates voters = exchange_.GetVoterStates();
   // A new member takes its epoch from the voters in contact, so it waits for one with a marker.
@@ -91,13 +94,10 @@ void MemberVerifier::UpdateMarker() {
   const uint32_t epoch = FindMemberEpoch(voters, own_id_);
   const Marker requested = std::max({exchange_.GetRequestedMarker(), trust_.GetRequestedMarker(),
                                      state_.marker(), MakeMarker(epoch, 1)});
-  // A marker of version 1 gets this station's id only once the member is trusted.
-  const bool is_file_outdated =
-      state_.needs_new_cluster() || marker_file_.IsDigestOverdue() ||
-      (state_.raft_term() > state_.committed_entry().term() && state_.is_trusted()) ||
-      (state_.has_legacy_marker() && state_.is_trusted()) ||
-      (!state_.rejects_legacy_markers() && HaveAllCurrentMarkers(voters));
-  if (state_.marker() == requested && !is_file_outdated) return;
+  const bool is_file_outdated = IsFileOutdated(voters);
+  const bool is_current = state_.marker() == requested && !is_file_outdated;
+  is_write_failing_ &= !is_current;
+  if (is_current) return;
   if (requested <= attempted_marker_ && loop_.GetTime() < marker_retry_time_) return;
   is_updating_marker_ = true;
   attempted_marker_ = requested;
@@ -108,10 +108,11 @@ void MemberVerifier::UpdateMarker() {
   auto on_applied = [=, this](const Result<StorePosition>& position) {
     marker_retry_time_ = loop_.GetTime() + kMarkerRetryDelay;
     is_updating_marker_ = false;
-    if (!position.IsOk()) return;
+    is_write_failing_ = !position.IsOk();
+    if (is_write_failing_) return;
     const Marker applied = MakeMarker(epoch, position->revision);
     if (applied < state_.marker()) return revision_check_.RestartCheck();
-    const Marker marker = std::min(applied, requested);
+    const Marker marker = LimitMarkerByChecksum(std::min(applied, requested));
     if (marker != state_.marker() || is_file_outdated) WriteMarker(marker, term);
   };
   // The entry names a revision that precedes it, for a voter whose marker does not follow in time.

@@ -16,6 +16,21 @@
 
 namespace codedlm::store {
 
+class ScriptedTransport final : public Transport {
+ public:
+  void DeliverState(uint32_t id, const proto::MemberState& state) {
+    handler_->OnFrame(id, {.header = state.SerializeAsString()});
+  }
+
+  void SetHandler(TransportHandler& handler) override { handler_ = &handler; }
+  void SendFrame(uint32_t /*peer_index*/, Frame /*frame*/) override {}
+  size_t GetQueuedBytes(uint32_t /*peer_index*/) const override { return 0; }
+  void CloseConnection(uint32_t /*peer_index*/) override {}
+
+ private:
+  TransportHandler* handler_ = nullptr;
+};
+
 // Three voters whose disks, addresses and etcd processes a test can change.
 class RecoveryTest : public EtcdClusterTest {
  protected:
@@ -139,7 +154,7 @@ class RecoveryTest : public EtcdClusterTest {
     SaveDisk(0);
     StartCoordinator(0);
     SaveKey(0, "b");
-    const uint64_t original_id = MemberDirectory(GetDisk(0)).ReadIdentity()->member_id();
+    const uint64_t original_id = ReadMemberId(0);
     StopCoordinator(1);
     WipeDisk(1);
     std::filesystem::rename(GetDisk(0).string() + ".old", GetDisk(1));
@@ -147,8 +162,8 @@ class RecoveryTest : public EtcdClusterTest {
     StartCoordinator(1);
     ExpectContents(::testing::ElementsAre(::testing::Key("a"), ::testing::Key("b")));
     ExpectVotingMember(1);
-    EXPECT_EQ(MemberDirectory(GetDisk(0)).ReadIdentity()->member_id(), original_id);
-    EXPECT_NE(MemberDirectory(GetDisk(1)).ReadIdentity()->member_id(), original_id);
+    EXPECT_EQ(ReadMemberId(0), original_id);
+    EXPECT_NE(ReadMemberId(1), original_id);
   }
 
   // Restarts all coordinators, the first `moved_count` of them with another peer port.
@@ -228,17 +243,20 @@ class RecoveryTest : public EtcdClusterTest {
   }
 
   // Returns 0 while the disk has no data.
-  uint64_t ReadMemberId(uint32_t id) {
-    return MemberDirectory(GetDisk(id)).ReadIdentity().value_or(proto::EtcdIdentity()).member_id();
-  }
+  uint64_t ReadMemberId(uint32_t id) { return MemberDirectory(GetDisk(id)).ScanLog({}).member_id; }
 
-  // Versions up to 0.3.0 replace the marker, and ignore the files of later versions.
+  // Gives the disk the files that a version up to 0.3.0 leaves if it has run after version 0.4.0.
   void DowngradeMarker(uint32_t id, uint32_t epoch) {
-    const Marker marker = MakeMarker(epoch, MemberDirectory(GetDisk(id)).ReadMarker());
-    Bytes bytes = CopyBytes(ViewBytes(std::string_view("codedlm marker 1")));
-    AppendBytes(bytes, ViewBytes(std::span(&marker, 1)));
-    ASSERT_TRUE(
-        WriteFileAtomically(GetDisk(id) / "etcd/marker", {bytes, ComputeDigest(bytes)}).IsOk());
+    const proto::StoredMarker stored = MemberDirectory(GetDisk(id)).ReadStoredMarker();
+    const Marker marker = MakeMarker(epoch, stored.marker());
+    const auto write_file = [&](const char* name, std::string_view magic, ByteView payload) {
+      Bytes bytes = CopyBytes(ViewBytes(magic));
+      AppendBytes(bytes, payload);
+      ASSERT_TRUE(WriteFileAtomically(GetDisk(id) / name, {bytes, ComputeDigest(bytes)}).IsOk());
+    };
+    write_file("etcd/marker", "codedlm marker 1", ViewBytes(std::span(&marker, 1)));
+    write_file("etcd/station", "codedlm station 1", ViewBytes(stored.station_id()));
+    std::filesystem::remove(GetDisk(id) / "etcd/marker.previous");
   }
 
   // Gives the disk the files of versions up to 0.3.0.

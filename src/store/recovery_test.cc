@@ -26,10 +26,7 @@ TEST_F(RecoveryTest, UnsupervisedEtcdLosesAnAcknowledgedWriteAfterARollback) {
   for (const uint32_t id : {1, 2}) {
     EtcdOptions& options = coordinators_[id].options;
     options.executable = *FindExecutable("etcd");
-    const MemberDirectory disk(options.directory);
-    ASSERT_TRUE(processes.emplace_back(options, disk.GetDataDirectory(), disk.GetLogFile())
-                    .StartProcess({})
-                    .IsOk());
+    ASSERT_TRUE(processes.emplace_back(options).StartProcess({}).IsOk());
   }
   const EtcdOptions& options = coordinators_[1].options;
   const auto client = *EtcdClient::Create(loop_, options.credentials,
@@ -320,30 +317,27 @@ class FilteringTransport final : public Transport, private TransportHandler {
   std::optional<Frame> repeated_frame_;
 };
 
-TEST_F(RecoveryTest, LaggingMemberWaitsUntilASilentLaggingPeerDisconnects) {
+// The member of voter 2 runs without a coordinator, as it does while that one is paused.
+TEST_F(RecoveryTest, RolledBackMemberElectsNoLaggingOneWhileTheCurrentOneStalls) {
   SaveKeyWithoutCoordinator2();
   RestoreDisk(1);
-  // Each lagging voter receives only the first state of the other, as if that one were then paused.
-  std::array<uint32_t, 3> state_counts{};
-  for (const uint32_t id : {1, 2}) {
-    coordinators_[id].wrap_transport = [&](std::unique_ptr<Transport> transport) {
-      return std::make_unique<FilteringTransport>(
-          std::move(transport), [&](uint32_t peer_id, const proto::MemberState&) {
-            return peer_id == 0 || state_counts[peer_id]++ == 0;
-          });
-    };
-    StartCoordinator(id);
-  }
-  ASSERT_TRUE(
-      testing::RunLoopUntil(loop_, [&] { return state_counts[1] > 0 && state_counts[2] > 0; }));
-  testing::RunLoopFor(loop_, std::chrono::seconds(1));  // Longer than the contact timeout.
+  StartCoordinator(1);
   StartCoordinator(0);
   ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return FindMemberProcess(0) != 0; }));
-  ExpectNoAccess(2);
-  for (const uint32_t id : {1, 2}) ASSERT_EQ(FindMemberProcess(id), 0);
-  ASSERT_TRUE(WaitForReason(2, "connected but silent"));
-  StopCoordinator(1);
-  EXPECT_THAT(ReadContents(GetStore(2)), ElementsAre(Key("new"), Key("old")));
+  SignalMember(0, SIGSTOP);
+  ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return FindMemberProcess(1) != 0; }));
+  EtcdOptions options = coordinators_[2].options;
+  options.executable = *FindExecutable("etcd");
+  EtcdProcess process(options);
+  ASSERT_TRUE(process.StartProcess({}).IsOk());
+  // Both members run, and the rolled-back one refuses the other's certificate.
+  const auto client = ConnectMember(2);
+  ASSERT_TRUE(RetryUntilSuccess([&] { return !process.MakeMemberReader()().empty(); }));
+  testing::RunLoopFor(loop_, std::chrono::seconds(3));  // Longer than an election.
+  EXPECT_FALSE(ReadPosition(*client).IsOk());
+  SignalMember(0, SIGCONT);
+  EXPECT_THAT(ReadContents(GetStore(1)), ElementsAre(Key("new"), Key("old")));
+  EXPECT_THAT(ReadContents(*client), ElementsAre(Key("new"), Key("old")));
 }
 
 TEST_F(RecoveryTest, NonVoterContinuesItsWatchWhileAnyVoterIsSilent) {

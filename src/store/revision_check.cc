@@ -16,23 +16,16 @@ constexpr Duration kUnsettledRoundInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-RevisionCheck::RevisionCheck(uint32_t own_id, EventLoop& loop,
-                             const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
-                             MemberExchange& exchange, EventLoop::Task on_verified,
+RevisionCheck::RevisionCheck(const MemberContext& context, EventLoop::Task on_verified,
                              LossHandler on_loss)
-    : own_id_(own_id),
-      loop_(loop),
-      voter_clients_(voter_clients),
-      exchange_(exchange),
-      state_(exchange.GetOwnState()),
-      on_verified_(std::move(on_verified)),
-      on_loss_(std::move(on_loss)) {}
+    : MemberContext(context), on_verified_(std::move(on_verified)), on_loss_(std::move(on_loss)) {}
 
 void RevisionCheck::CheckRevision() {
   if (round_) return;
   const VoterStates voters = exchange_.GetVoterStates();
-  const bool is_settled = std::ranges::all_of(
-      voters, [](const auto* state) { return state == nullptr || IsServing(*state); });
+  const bool is_settled = !was_anomalous_ && std::ranges::all_of(voters, [](const auto* state) {
+    return state == nullptr || IsServing(*state);
+  });
   if (loop_.GetTime() - round_end_time_ <
       (is_settled ? kSettledRoundInterval : kUnsettledRoundInterval)) {
     return;
@@ -42,7 +35,8 @@ void RevisionCheck::CheckRevision() {
   round.own_marker = state_.marker();
   round.epoch = FindMemberEpoch(voters, own_id_);
   auto on_position = [this](const Result<StorePosition>& position) {
-    if (!position.IsOk()) return round_.reset();
+    is_read_failing_ = !position.IsOk();
+    if (is_read_failing_) return round_.reset();
     round_->own_revision = position->revision;
     const VoterStates states = exchange_.GetVoterStates();
     for (uint32_t id = 0; id < states.size(); ++id) {
@@ -106,7 +100,11 @@ void RevisionCheck::EvaluateRound() {
   for (const PeerResult& result : results) {
     if (result.is_serving) state_.set_applied_marker(MakeMarker(epoch, result.revision));
   }
-  if (state_.is_damaged()) return;
+  // etcd before 3.4.42 can answer a stale read after a pause, so one round proves nothing.
+  const bool is_anomalous =
+      revision < marker_revision ||
+      (!results.empty() && std::ranges::none_of(results, &PeerResult::is_consistent));
+  if ((!std::exchange(was_anomalous_, is_anomalous) && is_anomalous) || state_.is_damaged()) return;
   if (revision < marker_revision) {
     is_verified_ = false;
     dispute_ = fmt::format("this disk has revision {}, but its marker has revision {}", revision,
@@ -116,19 +114,21 @@ void RevisionCheck::EvaluateRound() {
     if (has_all_results) on_loss_(MakeMarker(epoch, revision));
     return;
   }
-  if (results.empty() || std::ranges::any_of(results, &PeerResult::is_consistent)) {
-    // A failed read does not refute an earlier contradiction.
-    if (results.empty() && !dispute_.empty() && !has_all_results) return;
-    dispute_.clear();
-    state_.set_applied_marker(MakeMarker(epoch, revision));
-    if (!std::exchange(is_verified_, true)) on_verified_();
-    return;
-  }
+  if (!is_anomalous)
+    return AcceptRevision(MakeMarker(epoch, revision), !results.empty() || has_all_results);
   const std::string description = fmt::format(
       "this disk has revision {}, but another has revision {}", revision, results[0].revision);
   if (std::ranges::count_if(results, &PeerResult::is_serving) == 2)
     return ReportDamage(description);
   if (!is_verified_) dispute_ = description;
+}
+
+void RevisionCheck::AcceptRevision(Marker marker, bool was_compared) {
+  // A failed read does not refute an earlier contradiction.
+  if (!was_compared && !dispute_.empty()) return;
+  dispute_.clear();
+  state_.set_applied_marker(marker);
+  if (!std::exchange(is_verified_, true)) on_verified_();
 }
 
 void RevisionCheck::ReportDamage(const std::string& description) {

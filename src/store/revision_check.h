@@ -1,15 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
-#include "base/event_loop.h"
-#include "store/etcd_client.h"
-#include "store/marker.h"
-#include "store/member_exchange.h"
+#include "store/member_context.h"
 
 namespace codedlm::store {
 
@@ -17,16 +12,13 @@ namespace codedlm::store {
 // so a damaged database can be at any revision. Three linearizable reads, from this member, from a
 // peer and from this member again, return ascending revisions unless one of the two is damaged.
 // It keeps applied_marker in the own state, and sets is_damaged. Create one for each etcd process.
-class RevisionCheck {
+class RevisionCheck : private MemberContext {
  public:
   // Receives the member's actual marker, if no voter has the revision of its marker file.
   using LossHandler = std::function<void(Marker kept_marker)>;
 
-  // `voter_clients[id]` calls the member of voter `id` only. `on_verified` runs when IsVerified
-  // becomes true.
-  RevisionCheck(uint32_t own_id, EventLoop& loop,
-                const std::vector<std::unique_ptr<EtcdClient>>& voter_clients,
-                MemberExchange& exchange, EventLoop::Task on_verified, LossHandler on_loss);
+  // `on_verified` runs when IsVerified becomes true.
+  RevisionCheck(const MemberContext& context, EventLoop::Task on_verified, LossHandler on_loss);
 
   // Call periodically. It starts a round of reads when one is due.
   void CheckRevision();
@@ -35,6 +27,7 @@ class RevisionCheck {
 
   // Whether the member has reached its marker, and no peer contradicts it unless another agrees.
   bool IsVerified() const { return is_verified_; }
+  bool IsReadFailing() const { return is_read_failing_; }
   // Why the reads could not verify the member; empty if they did, or have not completed.
   const std::string& GetDispute() const { return dispute_; }
 
@@ -59,16 +52,14 @@ class RevisionCheck {
   // `result` is nullopt if a read has failed.
   void AddResult(const std::optional<PeerResult>& result);
   void EvaluateRound();
+  void AcceptRevision(Marker marker, bool was_compared);
   void ReportDamage(const std::string& description);
 
-  uint32_t own_id_;
-  EventLoop& loop_;
-  const std::vector<std::unique_ptr<EtcdClient>>& voter_clients_;
-  MemberExchange& exchange_;
-  proto::MemberState& state_;
   EventLoop::Task on_verified_;
   LossHandler on_loss_;
   bool is_verified_ = false;
+  bool is_read_failing_ = false;  // The first read of the latest round.
+  bool was_anomalous_ = false;    // The previous round.
   std::string dispute_;
   TimePoint round_end_time_;
   std::unique_ptr<Round> round_;

@@ -21,7 +21,10 @@ class RevisionProtectorTest : public ::testing::Test {
     for (uint32_t id = 0; id < 3; ++id) {
       testing::SimulatedLoop& loop = id == 0 ? loop_ : peer_loops_.emplace_back(scheduler_, id);
       transports_.push_back(network_.CreateTransport(loop, {"peers", "peers", {.index = id}}));
-      exchanges_.emplace_back(loop, *transports_.back(), id, 3, [] {})
+      const auto on_state = [this, id] {
+        id == 0 ? protector_->ReleaseWaiters() : exchanges_[id].UpdateConfirmedMarkers(0);
+      };
+      exchanges_.emplace_back(loop, *transports_.back(), id, 3, on_state)
           .GetOwnState()
           .set_is_running(true);
     }
@@ -53,6 +56,7 @@ class RevisionProtectorTest : public ::testing::Test {
   void RollBackSecondVoter() {
     ProtectRevision(5);
     for (const uint32_t id : {0, 1}) SetMarker(id, 5);
+    if (witnesses_.GetWrittenMarker() == 0) AnswerPositionRead(StorePosition{5});  // For a term.
     write_request_id_ = request_id_;
     exchanges_[1].GetOwnState().set_incarnation_id(1);
     SetMarker(1, 4);
@@ -60,10 +64,6 @@ class RevisionProtectorTest : public ::testing::Test {
 
   // Revision 7 waits through an election. Then only voters 0 and 1 have it, with term 3.
   void ProtectRevisionAcrossElection() {
-    for (MemberExchange& exchange : exchanges_) {
-      exchange.GetOwnState().set_supports_epoch_votes(true);
-      exchange.GetOwnState().set_rejects_legacy_markers(true);
-    }
     on_position_ = nullptr;
     ProtectRevision(7);
     SetTerm(2, 2);
@@ -88,6 +88,7 @@ class RevisionProtectorTest : public ::testing::Test {
                      const std::vector<std::string>& records = {}) {
     for (uint32_t slot = first_slot; slot < end_slot; ++slot)
       witnesses_.OnReply(slot, request_id_, records);
+    scheduler_.RunFor(std::chrono::milliseconds(1));  // The peers echo the confirmation.
   }
 
   // Returns the record that a coordinator with `station_secret` writes.
@@ -193,8 +194,6 @@ TEST_F(RevisionProtectorTest, LateRecordConfirmsNoWriteUntilASecondVoterHasItAga
 
 // Voter 1 may have been rolled back since it sent the state that keeps it in contact.
 TEST_F(RevisionProtectorTest, StateThatPrecedesTheDevicesReplyConfirmsNoWrite) {
-  const PeriodicTimer echo_timer(peer_loops_[0], std::chrono::milliseconds(10),
-                                 [this] { exchanges_[1].UpdateConfirmedMarkers(0); });
   ProtectRevision(5);
   for (const uint32_t id : {0, 1}) SetMarker(id, 5);
   network_.PartitionNodes(0, 1);
@@ -350,7 +349,7 @@ TEST_F(RevisionProtectorTest, TimesOutWithoutTheThirdVoterAndTheDevices) {
 
 // A peer station could run the request, but a write on two disks leaves no trace if one of them is
 // rolled back and the other fails.
-TEST_F(RevisionProtectorTest, KnownIssueNoAcknowledgementWithoutAVoterAndMostDevices) {
+TEST_F(RevisionProtectorTest, LimitNoAcknowledgementWithoutAVoterAndMostDevices) {
   ProtectRevision(5);
   for (const uint32_t id : {0, 1}) SetMarker(id, 5);
   AnswerRequest(0, 6);
@@ -383,7 +382,7 @@ TEST_F(RevisionProtectorTest, ProtectsVisibleRevisionsOnceASecondAfterABurst) {
   std::set<std::string> records;
   for (Revision revision = 1; revision <= 1000; ++revision) {
     protector_->RecordVisibleRevision(revision);
-    scheduler_.RunFor(std::chrono::milliseconds(100));
+    scheduler_.RunFor(std::chrono::milliseconds(99));
     AnswerRequest(0, 14);
     records.insert(record_);
     const Revision max_lag = revision <= 30 ? 0 : 10;
@@ -401,7 +400,7 @@ TEST_F(RevisionProtectorTest, ReadIgnoresForgedRecordsAndFindsTheOneHonestWitnes
   AnswerRequest(9, 10,
                 {MakeRecord(3, options_.station_secret), MakeRecord(7, options_.station_secret)});
   EXPECT_TRUE(witnesses_.HasReadQuorum());
-  EXPECT_EQ(witnesses_.GetHighestMarker(), 7);
+  EXPECT_EQ(witnesses_.FindHighestRecord(0, 0), 7);
   EXPECT_TRUE(witnesses_.GetHighestRecord().has_short_form());
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -10,6 +9,18 @@ namespace codedlm::store {
 namespace {
 
 constexpr int kMaxTermStartCount = 64;
+
+// The voter with the highest rank is the recovery source.
+struct RecoveryRank {
+  auto operator<=>(const RecoveryRank&) const = default;
+
+  bool has_marker = false;
+  uint32_t epoch = 0;
+  bool is_intact = false;
+  bool is_unrefuted = false;
+  Marker fork_preference = 0;  // Of two forked disks, the one with the lower marker wins.
+  std::pair<uint64_t, uint64_t> log_end;  // The last term and index, as in a Raft election.
+};
 
 // Returns the highest value of `field` among the voters in contact.
 template <typename Value>
@@ -176,6 +187,11 @@ size_t CountVotersInContact(const VoterStates& voters) {
   return voters.size() - std::ranges::count(voters, nullptr);
 }
 
+size_t CountRunningVoters(const VoterStates& voters) {
+  return std::ranges::count_if(
+      voters, [](const auto* state) { return state != nullptr && state->is_running(); });
+}
+
 Marker FindHighestMarker(const VoterStates& voters) {
   return FindMaximum(voters, &proto::MemberState::marker);
 }
@@ -272,7 +288,7 @@ bool IsSoleSurvivor(const VoterStates& voters, uint32_t own_id) {
          FindEffectiveMarker(voters, *voters[own_id]) >= FindWitnessedMarker(voters);
 }
 
-bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id) {
+bool IsLearnerWithoutQuorum(const VoterStates& voters, uint32_t own_id) {
   if (CountVotersInContact(voters) < voters.size() || HasLeader(voters)) return false;
   const auto marked_count =
       std::ranges::count_if(voters, [](const auto* state) { return state->marker() > 0; });
@@ -280,20 +296,17 @@ bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id) {
          !FindLoss(voters) && !FindMaximum(voters, &proto::MemberState::is_failing);
 }
 
-bool IsNewMemberBlockingCatchUp(const VoterStates& voters, uint32_t own_id) {
-  if (CountVotersInContact(voters) < voters.size()) return false;
+bool IsQuorumLost(const VoterStates& voters, uint32_t own_id) {
   const proto::MemberState& own = *voters[own_id];
-  if (own.marker() > 0 || !own.is_trusted() || own.is_learner() || own.is_starting_learner())
-    return false;
-  const auto is_current = [](const auto* state) { return state->marker() > 0 && IsVoting(*state); };
-  const auto is_lagging = [](const auto* state) {
-    return state->marker() > 0 && !state->is_trusted() && !state->is_failing() &&
-           !state->is_forked();
+  const auto is_starting = [](const auto* state) {
+    return state->needs_new_cluster() && HasIntactData(*state);
   };
-  return std::ranges::any_of(voters, is_current) && std::ranges::any_of(voters, is_lagging);
+  if (!FindPossibleLoss(voters) || std::ranges::any_of(voters, is_starting)) return false;
+  return !HasOnlyData(voters, own_id) || !HasIntactData(own) ||
+         (own.is_running() && IsSoleSurvivor(voters, own_id));
 }
 
-bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id) {
+bool IsRecoverySource(const VoterStates& voters, uint32_t own_id) {
   const Marker highest_marker = FindHighestMarker(voters);
   const uint32_t epoch = FindEpoch(voters);
   if (CountVotersInContact(voters) < voters.size() || highest_marker == 0 ||
@@ -312,10 +325,13 @@ bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id) {
   const auto get_rank = [&](const proto::MemberState* state) {
     const bool is_refuted =
         (refuted_mask >> (std::ranges::find(voters, state) - voters.begin())) & 1;
-    return std::tuple(state->marker() > 0, GetMarkerEpoch(state->marker()),
-                      HasIntactData(*state) && !is_refuted, !is_refuted,
-                      has_fork ? -state->marker() : 0, state->epoch_vote().log_term(),
-                      state->epoch_vote().log_index());
+    return RecoveryRank{
+        .has_marker = state->marker() > 0,
+        .epoch = GetMarkerEpoch(state->marker()),
+        .is_intact = HasIntactData(*state) && !is_refuted,
+        .is_unrefuted = !is_refuted,
+        .fork_preference = has_fork ? -state->marker() : 0,
+        .log_end = {state->epoch_vote().log_term(), state->epoch_vote().log_index()}};
   };
   return have_all_voted &&
          std::ranges::max_element(voters, {}, get_rank) - voters.begin() == own_id;
@@ -344,24 +360,15 @@ bool MayAbandonFailingVoters(const VoterStates& voters) {
 
 bool MayStartEpoch(const VoterStates& voters, uint32_t own_id) {
   const proto::MemberState& own = *voters[own_id];
-  // An earlier version would choose the survivor by its marker, and would not save the epoch.
-  const bool can_all_vote = std::ranges::all_of(voters, [](const auto* state) {
-    return state != nullptr && (state->marker() == 0 || state->supports_epoch_votes());
-  });
-  return can_all_vote && HasIntactCopyOfAll(voters) && own.is_trusted() && HasIntactData(own) &&
+  return CountVotersInContact(voters) == voters.size() && HasIntactCopyOfAll(voters) &&
+         own.is_trusted() && HasIntactData(own) &&
          GetMarkerEpoch(own.marker()) == FindEpoch(voters);
 }
 
 bool HaveAllCurrentMarkers(const VoterStates& voters) {
   return std::ranges::all_of(voters, [](const auto* state) {
-    return state != nullptr && state->marker() > 0 && state->supports_epoch_votes() &&
-           !state->has_legacy_marker();
+    return state != nullptr && state->marker() > 0 && !state->has_legacy_marker();
   });
-}
-
-bool HasAllMarkers(const VoterStates& voters) {
-  return std::ranges::all_of(
-      voters, [](const auto* state) { return state != nullptr && !state->is_failing(); });
 }
 
 std::optional<Marker> FindRequiredMarker(const VoterStates& voters, uint32_t own_id,
@@ -398,8 +405,12 @@ std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters) {
   proto::StoreLoss loss;
   loss.set_kept_marker(FindHighestEffectiveMarker(voters));
   loss.set_lost_marker(FindWitnessedMarker(voters));
+  const auto lacks_marker = [](const auto* state) {
+    return state == nullptr || state->is_failing();
+  };
   // In a working cluster, a device can be ahead of the markers that were last published.
-  if (!HasAllMarkers(voters) || HasLeader(voters) || loss.kept_marker() >= loss.lost_marker())
+  if (std::ranges::any_of(voters, lacks_marker) || HasLeader(voters) ||
+      loss.kept_marker() >= loss.lost_marker())
     return std::nullopt;
   return loss;
 }
@@ -416,7 +427,7 @@ std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters) {
   }
   proto::StoreLoss loss = CompareIntactMarkers(voters);
   if (HasForkWithoutMajority(voters) && CountIntactVoters(voters) == 2) {
-    // As in IsChosenSurvivor. The higher marker is from another history, so it is no known loss.
+    // As in IsRecoverySource. The higher marker is from another history, so it is no known loss.
     for (const proto::MemberState* state : voters) {
       if (state->marker() > 0) loss.set_kept_marker(std::min(loss.kept_marker(), state->marker()));
     }
@@ -468,14 +479,10 @@ bool HaveSameHistory(const proto::MemberState& first, const proto::MemberState& 
 
 std::optional<proto::TermStart> FindRecordedTermStart(const VoterStates& voters,
                                                       const VoterStates& holders) {
-  const bool has_earlier_version = std::ranges::any_of(
-      voters, [](const auto* state) { return state != nullptr && !state->supports_epoch_votes(); });
-  if (has_earlier_version || holders.size() == voters.size()) return std::nullopt;
+  if (holders.size() == voters.size()) return std::nullopt;
   for (const proto::MemberState* state : holders) {
     const auto& starts = state->term_starts();
-    if (!state->rejects_legacy_markers() || starts.empty() ||
-        starts.rbegin()->term() != GetMarkerTerm(*state))
-      continue;
+    if (starts.empty() || starts.rbegin()->term() != GetMarkerTerm(*state)) continue;
     proto::TermStart start = *starts.rbegin();
     // A record with a checksum claims that the term's second entry is committed. A marker that was
     // raised from the log can have committed only the first.
@@ -492,9 +499,7 @@ bool ContradictsDeviceRecord(const VoterStates& voters, uint32_t id) {
   const Marker marker = FindWitnessedMarker(voters);
   if (own.marker() < marker || GetMarkerEpoch(own.marker()) != GetMarkerEpoch(marker)) return false;
   // The record can be a late one from a history that a running majority has replaced.
-  const bool is_majority_running = std::ranges::count_if(voters, [](const auto* state) {
-                                     return state != nullptr && state->is_running();
-                                   }) > 1;
+  const bool is_majority_running = CountRunningVoters(voters) > 1;
   bool is_contradicted = false;
   for (const proto::MemberState* state : voters) {
     if (state == nullptr) continue;
@@ -623,35 +628,21 @@ bool HasUnreportedFork(const VoterStates& voters) {
   return false;
 }
 
-bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_marker) {
-  bool has_current_peer = false;
+std::optional<CatchUpPlan> PlanCatchUp(const VoterStates& voters, uint32_t own_id,
+                                       Marker required_marker) {
+  std::optional<uint32_t> source_id;
+  size_t current_count = 0;
   for (uint32_t id = 0; id < voters.size(); ++id) {
     const proto::MemberState* state = voters[id];
-    if (id == own_id || state == nullptr || ContradictsDeviceRecord(voters, id)) continue;
-    // A peer that is catching up has a higher required marker than this member's.
-    const bool is_catching_up =
-        state->is_running() && !state->is_trusted() &&
-        std::ranges::any_of(voters, [&](const auto* other) {
-          return other != nullptr && FindLogMarker(voters, *other) > FindLogMarker(voters, *state);
-        });
-    if (FindLogMarker(voters, *state) >= required_marker && !is_catching_up) {
-      has_current_peer |= state->is_running();
+    if (id == own_id || state == nullptr || FindLogMarker(voters, *state) < required_marker ||
+        ContradictsDeviceRecord(voters, id)) {
       continue;
     }
-    // Two lagging members could elect each other, so they catch up one at a time, the
-    // higher marker first and then the lower id. IsVoting would miss a promoted learner that has
-    // neither a marker nor a leader. A failing member has no priority, so it yields to any running
-    // peer. No member starts beside it either, because it could get that vote before it stops.
-    const bool must_yield = state->is_trusted() || voters[own_id]->is_failing() ||
-                            (state->is_failing() && !voters[own_id]->is_running());
-    const bool is_running =
-        state->is_running() && must_yield && !state->is_learner() && !state->is_starting_learner();
-    const bool has_priority =
-        std::pair(state->marker(), own_id) > std::pair(voters[own_id]->marker(), id) &&
-        state->has_data() && !state->is_failing();
-    if (is_running || has_priority) return false;
+    ++current_count;
+    if (state->is_running() && state->is_trusted()) source_id = id;
   }
-  return has_current_peer;
+  if (!source_id) return std::nullopt;
+  return CatchUpPlan{current_count == 2 ? std::nullopt : source_id};
 }
 
 }  // namespace codedlm::store

@@ -15,6 +15,7 @@
 namespace codedlm::store {
 
 size_t CountVotersInContact(const VoterStates& voters);
+size_t CountRunningVoters(const VoterStates& voters);
 
 // These two consider the voters in contact. The epoch includes one that has only been accepted.
 Marker FindHighestMarker(const VoterStates& voters);
@@ -67,17 +68,17 @@ bool HasOnlyData(const VoterStates& voters, uint32_t own_id);
 bool IsSoleSurvivor(const VoterStates& voters, uint32_t own_id);
 
 // Whether this voter has data without a marker, as a learner does, in a cluster that has lost its
-// quorum and has only one voter with a marker. That voter must become the sole survivor.
-bool IsStrandedLearner(const VoterStates& voters, uint32_t own_id);
+// quorum and has only one voter with a marker. That voter must become the recovery source.
+bool IsLearnerWithoutQuorum(const VoterStates& voters, uint32_t own_id);
 
-// Whether this member has no marker and may have been promoted, so that MayCatchUp is false for a
-// lagging voter while it runs, although the third voter is trusted and runs.
-bool IsNewMemberBlockingCatchUp(const VoterStates& voters, uint32_t own_id);
+// Whether no quorum can form with the disks as they are, and no recovery source is starting. A sole
+// survivor counts only while its member runs.
+bool IsQuorumLost(const VoterStates& voters, uint32_t own_id);
 
 // Whether this voter must carry its data into the epoch that has just been started. Of the intact
 // disks it has the most up-to-date log, which includes every committed entry that any of them has.
 // If the devices have refuted neither of two forked logs, it has the lower marker.
-bool IsChosenSurvivor(const VoterStates& voters, uint32_t own_id);
+bool IsRecoverySource(const VoterStates& voters, uint32_t own_id);
 
 // Whether another voter has saved that epoch. Once the survivor has a marker of it, no quorum of
 // the earlier epoch can then form, even after a restart.
@@ -95,9 +96,6 @@ bool MayStartEpoch(const VoterStates& voters, uint32_t own_id);
 
 // Whether every voter is in contact, and has a marker that names this station.
 bool HaveAllCurrentMarkers(const VoterStates& voters);
-
-// Whether every voter is in contact, and none is failing.
-bool HasAllMarkers(const VoterStates& voters);
 
 // Returns a marker that includes every protected write, or nullopt if none is known yet. That takes
 // this voter's read quorum of devices, or two other voters that are trusted. A member whose marker
@@ -126,11 +124,11 @@ bool MayWriteWitnesses(const VoterStates& voters);
 void AppendTermStarts(const LogSummary& log, proto::StoredMarker& marker);
 
 // Whether both markers were written under the same leader, so that their revisions are of one
-// history. A marker of a version up to 0.3.0 has no term, and matches every other.
+// history. A marker of format version 1 has no term, and matches every other.
 bool HaveSameHistory(const proto::MemberState& first, const proto::MemberState& second);
 
 // Returns the term start for the record of a revision that only `holders` have. There is none if
-// all voters have it, or if a voter may run a version up to 0.3.0, which would ignore that record.
+// all voters have it.
 std::optional<proto::TermStart> FindRecordedTermStart(const VoterStates& voters,
                                                       const VoterStates& holders);
 // Whether the marker of voter `id` has reached the devices' highest record in another history than
@@ -165,8 +163,15 @@ std::optional<uint32_t> FindOutvotedRecordHolder(const VoterStates& voters);
 // Whether the devices' record refutes a disk whose voter does not yet report it as failing.
 bool HasUnreportedFork(const VoterStates& voters);
 
-// Whether a member below `required_marker` may run now, to catch up. It may while every majority
-// that it can be part of has a member at that revision, which wins or blocks each election.
-bool MayCatchUp(const VoterStates& voters, uint32_t own_id, Marker required_marker);
+struct CatchUpPlan {
+  // If set, the member's etcd refuses every other peer, in both directions.
+  std::optional<uint32_t> only_peer_id;
+};
+
+// Returns how a member below `required_marker` may run; nullopt if no trusted member with that
+// revision runs. It may reach only peers that have the revision, because its disk may have
+// forgotten a write. Every majority with it then has a member that wins or blocks each election.
+std::optional<CatchUpPlan> PlanCatchUp(const VoterStates& voters, uint32_t own_id,
+                                       Marker required_marker);
 
 }  // namespace codedlm::store

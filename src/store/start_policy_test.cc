@@ -103,21 +103,21 @@ TEST_F(StartPolicyTest, LossNeedsEveryVoterAndEndsWithTheNextEpoch) {
   EXPECT_EQ(FindLoss(voters_)->kept_marker(), 7);
   EXPECT_EQ(FindLoss(voters_)->lost_marker(), 100);
   EXPECT_FALSE(FindLoss({&states_[0], &states_[1], nullptr}));
-  EXPECT_FALSE(IsChosenSurvivor(voters_, 0));
+  EXPECT_FALSE(IsRecoverySource(voters_, 0));
   states_[1].set_accepted_epoch(1);
   EXPECT_TRUE(FindLoss(voters_));  // Only the administrator's epoch ends a loss.
   states_[1].set_loss_epoch(1);
   EXPECT_FALSE(FindLoss(voters_));
   states_[0].mutable_epoch_vote()->set_epoch(1);
-  EXPECT_FALSE(IsChosenSurvivor(voters_, 0));  // After a restart, 0 and 2 could form a quorum.
+  EXPECT_FALSE(IsRecoverySource(voters_, 0));  // After a restart, 0 and 2 could form a quorum.
   states_[2].set_saved_epoch(1);
   states_[2].mutable_epoch_vote()->set_epoch(1);
-  EXPECT_TRUE(IsChosenSurvivor(voters_, 0));
-  EXPECT_FALSE(IsChosenSurvivor(voters_, 2));
+  EXPECT_TRUE(IsRecoverySource(voters_, 0));
+  EXPECT_FALSE(IsRecoverySource(voters_, 2));
   states_[1].set_accepted_epoch(0);
   states_[0].set_marker(MakeMarker(1, 7));
   EXPECT_FALSE(FindLoss(voters_));
-  EXPECT_FALSE(IsChosenSurvivor(voters_, 0));
+  EXPECT_FALSE(IsRecoverySource(voters_, 0));
 }
 
 TEST_F(StartPolicyTest, SurvivorIsTheIntactDiskWithTheMostUpToDateLog) {
@@ -129,22 +129,13 @@ TEST_F(StartPolicyTest, SurvivorIsTheIntactDiskWithTheMostUpToDateLog) {
     states_[id].mutable_epoch_vote()->set_log_term(log_ends[id].first);
     states_[id].mutable_epoch_vote()->set_log_index(log_ends[id].second);
   }
-  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(IsChosenSurvivor(voters_, id), id == 2);
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(IsRecoverySource(voters_, id), id == 2);
   states_[2].set_is_failing(true);
-  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(IsChosenSurvivor(voters_, id), id == 1);
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(IsRecoverySource(voters_, id), id == 1);
   // A revision that only the failing disk has may have been confirmed.
   states_[2].set_marker(8);
-  for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(IsChosenSurvivor(voters_, id));
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(IsRecoverySource(voters_, id));
   EXPECT_EQ(FindPossibleLoss(voters_)->lost_marker(), 8);
-}
-
-TEST_F(StartPolicyTest, VoterOfAnEarlierVersionBlocksAnEpoch) {
-  SetMarkers({7, 7, 7});
-  states_[0].set_is_trusted(true);
-  for (const size_t id : {0, 1}) states_[id].set_supports_epoch_votes(true);
-  EXPECT_FALSE(MayStartEpoch(voters_, 0));
-  states_[2].set_supports_epoch_votes(true);
-  EXPECT_TRUE(MayStartEpoch(voters_, 0));
 }
 
 TEST_F(StartPolicyTest, FailingVotersAreAbandonedOnlyWithFreeSpaceAndNoHigherMarker) {
@@ -158,63 +149,23 @@ TEST_F(StartPolicyTest, FailingVotersAreAbandonedOnlyWithFreeSpaceAndNoHigherMar
   EXPECT_FALSE(MayAbandonFailingVoters(voters_));
 }
 
-TEST_F(StartPolicyTest, ExactlyOneOfTwoLaggingMembersCatchesUpBesideACurrentOne) {
-  for (const Revision first : {4, 5, 6}) {
-    SetMarkers({9, first, 5});
-    states_[0].set_is_running(false);
-    EXPECT_FALSE(MayCatchUp(voters_, 1, 9) || MayCatchUp(voters_, 2, 9));
-    states_[0].set_is_running(true);
-    EXPECT_EQ(MayCatchUp(voters_, 1, 9), first >= 5);
-    EXPECT_EQ(MayCatchUp(voters_, 2, 9), first < 5);
-  }
-  states_[1].set_is_failing(true);
-  EXPECT_TRUE(MayCatchUp(voters_, 2, 9));
-}
-
-TEST_F(StartPolicyTest, NewMemberBlocksALaggingOneOnlyIfItMayHaveBeenPromoted) {
-  SetMarkers({9, 5, 0});
-  for (const size_t id : {0, 2}) {
-    states_[id].set_has_data(true);
-    states_[id].set_is_running(true);
-    states_[id].set_is_trusted(true);
-  }
-  EXPECT_FALSE(MayCatchUp(voters_, 1, 9));
-  states_[2].set_is_starting_learner(true);
-  EXPECT_TRUE(MayCatchUp(voters_, 1, 9));
-  states_[0].set_is_running(false);
-  EXPECT_FALSE(MayCatchUp(voters_, 1, 9));
-}
-
-TEST_F(StartPolicyTest, NewMemberStopsOnlyForALaggingVoterThatCanThenRun) {
-  SetMarkers({9, 5, 0});
-  for (const size_t id : {0, 2}) {
-    states_[id].set_is_running(true);
-    states_[id].set_is_trusted(true);
-  }
-  for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(IsNewMemberBlockingCatchUp(voters_, id), id == 2);
-  const auto is_blocking_with = [&](size_t id, auto set_field, bool value) {
-    (states_[id].*set_field)(value);
-    const bool is_blocking = IsNewMemberBlockingCatchUp(voters_, 2);
-    (states_[id].*set_field)(!value);
-    return is_blocking;
-  };
-  EXPECT_FALSE(is_blocking_with(0, &proto::MemberState::set_is_running, false));
-  EXPECT_FALSE(is_blocking_with(1, &proto::MemberState::set_is_trusted, true));
-  EXPECT_FALSE(is_blocking_with(1, &proto::MemberState::set_is_failing, true));
-  EXPECT_FALSE(is_blocking_with(1, &proto::MemberState::set_is_forked, true));
-  EXPECT_FALSE(is_blocking_with(2, &proto::MemberState::set_is_learner, true));
-  EXPECT_FALSE(is_blocking_with(2, &proto::MemberState::set_is_starting_learner, true));
-  EXPECT_TRUE(is_blocking_with(2, &proto::MemberState::set_is_running, false));
-}
-
-TEST_F(StartPolicyTest, MembersWithDifferentRequiredMarkersCatchUpInTurn) {
-  SetMarkers({10, 2, 6});
-  for (proto::MemberState& state : states_) state.set_is_running(true);
+TEST_F(StartPolicyTest, LaggingMemberReachesOnlyPeersWithTheRequiredRevision) {
+  SetMarkers({9, 7, 5});
   states_[0].set_is_trusted(true);
-  EXPECT_TRUE(MayCatchUp(voters_, 2, 10));
-  EXPECT_FALSE(MayCatchUp(voters_, 1, 6));
-  states_[2].set_is_trusted(true);
-  EXPECT_TRUE(MayCatchUp(voters_, 1, 6));
+  EXPECT_FALSE(PlanCatchUp(voters_, 2, 9)) << "the current member does not run";
+  states_[0].set_is_running(true);
+  // No state of the other lagging voter matters, and neither does its silence.
+  for (uint32_t flags = 0; flags < 32; ++flags) {
+    states_[1].set_is_running(flags & 1);
+    states_[1].set_is_trusted(flags & 2);
+    states_[1].set_is_failing(flags & 4);
+    states_[1].set_is_leader(flags & 8);
+    voters_[1] = (flags & 16) != 0 ? nullptr : &states_[1];
+    EXPECT_EQ(PlanCatchUp(voters_, 2, 9).value_or(CatchUpPlan()).only_peer_id, 0) << flags;
+  }
+  voters_[1] = &states_[1];
+  states_[1].set_marker(9);
+  EXPECT_EQ(PlanCatchUp(voters_, 2, 9).value_or(CatchUpPlan{0}).only_peer_id, std::nullopt);
 }
 
 TEST_F(StartPolicyTest, LogWithALaterTermMustHaveEachCommittedEntry) {
@@ -328,7 +279,8 @@ TEST_F(StartPolicyTest, MarkerMustBeOfTheHistoryThatTheDevicesName) {
   EXPECT_FALSE(ContradictsDeviceRecord(voters_, 0)) << "the pending check reports that record";
   states_[1].set_unchecked_marker(9);
   states_[0].set_is_running(true);
-  EXPECT_FALSE(MayCatchUp(voters_, 1, 7));
+  states_[0].set_is_trusted(true);
+  EXPECT_FALSE(PlanCatchUp(voters_, 1, 7));
   states_[1].set_is_running(true);
   EXPECT_FALSE(ContradictsDeviceRecord(voters_, 0)) << "a late record stops no running majority";
 }
@@ -345,7 +297,7 @@ TEST_F(StartPolicyTest, ShortForkAtExactlyTheRecordedRevisionCountsAsLagging) {
   states_[0].set_is_trusted(true);
   states_[0].set_applied_marker(8);
   states_[0].set_raft_term(2);
-  EXPECT_FALSE(MayCatchUp(voters_, 1, 7));
+  EXPECT_FALSE(PlanCatchUp(voters_, 1, 7));
   SetMarkers({7, 0, 0});
   EXPECT_FALSE(IsSoleSurvivor(voters_, 0));
   EXPECT_FALSE(MayAbandonFailingVoters(voters_));
@@ -354,7 +306,7 @@ TEST_F(StartPolicyTest, ShortForkAtExactlyTheRecordedRevisionCountsAsLagging) {
 }
 
 // Its revision 7 is the recorded one, but the disk of a short fork looks the same.
-TEST_F(StartPolicyTest, KnownIssueSoleSurvivorThatMissedAnElectionReportsALoss) {
+TEST_F(StartPolicyTest, LimitSoleSurvivorThatMissedAnElectionReportsALoss) {
   SetDeviceRecord();
   SetMarkers({7, 0, 0});
   SetTerms(0, {{1, {1}}, {4, {2}}}, 39);
@@ -408,17 +360,13 @@ TEST_F(StartPolicyTest, RecordedTermDecidesBetweenTwoForksBelowTheRecordedRevisi
   for (const uint32_t id : {0, 1}) EXPECT_EQ(IsForkRefutedByDevices(voters_, id), id == 0);
 }
 
-TEST_F(StartPolicyTest, RecordNamesATermOnlyIfAVoterLacksItAndNoneHasAnEarlierVersion) {
+TEST_F(StartPolicyTest, RecordNamesATermOnlyIfAVoterLacksIt) {
   for (size_t id = 0; id < 3; ++id) {
     SetTerms(id, {{1, {1}}, {4, {2}}}, 39);
-    states_[id].set_supports_epoch_votes(true);
-    states_[id].set_rejects_legacy_markers(true);
   }
   const VoterStates holders = {voters_[0], voters_[1]};
   EXPECT_EQ(FindRecordedTermStart(voters_, holders).value_or(proto::TermStart()).term(), 2);
   EXPECT_FALSE(FindRecordedTermStart(voters_, voters_));
-  states_[2].set_supports_epoch_votes(false);
-  EXPECT_FALSE(FindRecordedTermStart(voters_, holders));
 }
 
 TEST_F(StartPolicyTest, ElectionThatDropsAnUncommittedSecondEntryContradictsNoRecord) {
@@ -427,52 +375,12 @@ TEST_F(StartPolicyTest, ElectionThatDropsAnUncommittedSecondEntryContradictsNoRe
   for (const uint64_t commit_index : {40, 41}) {
     for (size_t id = 0; id < 3; ++id) {
       SetTerms(id, {{1, {2}}, {40, {4, 7}}}, commit_index);
-      states_[id].set_supports_epoch_votes(true);
-      states_[id].set_rejects_legacy_markers(true);
     }
     *states_[1].mutable_witness_record()->mutable_term_start() =
         FindRecordedTermStart(voters_, {voters_[0], voters_[1]}).value_or(proto::TermStart());
     SetTerms(1, {{1, {2}}, {40, {4}}, {41, {5, 8}}}, 60);
     EXPECT_EQ(ContradictsDeviceRecord(voters_, 1), commit_index == 41) << commit_index;
   }
-}
-
-TEST_F(StartPolicyTest, FailingMemberDoesNotRunBesideAnotherLaggingOne) {
-  SetMarkers({9, 7, 5});
-  states_[0].set_is_running(true);
-  states_[0].set_is_trusted(true);
-  states_[1].set_is_failing(true);
-  EXPECT_TRUE(MayCatchUp(voters_, 1, 9));
-  EXPECT_TRUE(MayCatchUp(voters_, 2, 9));
-  states_[1].set_is_running(true);
-  EXPECT_FALSE(MayCatchUp(voters_, 2, 9));
-  states_[2].set_is_running(true);  // Both have started at once.
-  EXPECT_TRUE(MayCatchUp(voters_, 2, 9));
-  EXPECT_FALSE(MayCatchUp(voters_, 1, 9));
-  states_[2].set_marker(9);
-  EXPECT_TRUE(MayCatchUp(voters_, 1, 9));
-}
-
-// The etcd of a paused coordinator still votes. That voter looks like one that is down, unless it
-// has reported an untrusted disk on a connection that is still open.
-TEST_F(StartPolicyTest, KnownIssueLaggingMemberStartsBesideThatOfAPausedCoordinator) {
-  SetMarkers({9, 7, 5});
-  for (const size_t id : {0, 1}) states_[id].set_is_running(true);
-  states_[0].set_is_trusted(true);
-  ASSERT_FALSE(MayCatchUp(voters_, 2, 9));
-  voters_[1] = nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(MayCatchUp(voters_, 2, 9)), "MayCatchUp");
-}
-
-TEST_F(StartPolicyTest, RunningMemberThatLagsBlocksARestartedOne) {
-  SetMarkers({9, 7, 5});
-  for (const size_t id : {0, 2}) {
-    states_[id].set_is_running(true);
-    states_[id].set_is_trusted(true);
-  }
-  EXPECT_FALSE(MayCatchUp(voters_, 1, 9));
-  states_[2].set_marker(9);
-  EXPECT_TRUE(MayCatchUp(voters_, 1, 9));
 }
 
 }  // namespace

@@ -1,13 +1,12 @@
 #include "store/witness_client.h"
 
 #include <openssl/crypto.h>
+#include <openssl/hmac.h>
 
 #include <algorithm>
 #include <bit>
 #include <cstring>
 #include <utility>
-
-#include "store/station_mac.h"
 
 namespace codedlm::store {
 namespace {
@@ -26,6 +25,14 @@ struct EncodedTermStart {
   uint32_t checksum = 0;
 };
 
+// Returns the HMAC-SHA-256 of `message`. Each use of the secret has its own prefix of `message`.
+Digest ComputeStationMac(const Digest& station_secret, std::string_view message) {
+  Digest tag;
+  CODEDLM_CHECK(HMAC(EVP_sha256(), station_secret.data(), station_secret.size(),
+                     ViewBytes(message).data(), message.size(), tag.data(), nullptr) != nullptr);
+  return tag;
+}
+
 // Returns nullopt unless `record` has that field.
 std::optional<proto::TermStart> DecodeTermStart(const std::string& record) {
   constexpr size_t kOffset = kRecordMagic.size() + sizeof(Marker);
@@ -40,6 +47,10 @@ std::optional<proto::TermStart> DecodeTermStart(const std::string& record) {
 }
 
 }  // namespace
+
+std::string ComputeStationId(const Digest& station_secret) {
+  return std::string(ViewText(ComputeStationMac(station_secret, "store station id 1")));
+}
 
 WitnessClient::WitnessClient(const EtcdOptions& options, EventLoop& loop,
                              WitnessSender send_request, EventLoop::Task on_confirmed)

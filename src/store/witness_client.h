@@ -13,6 +13,9 @@
 
 namespace codedlm::store {
 
+// Returns a value that identifies the station in its files, and does not reveal the secret.
+std::string ComputeStationId(const Digest& station_secret);
+
 // Sends a WitnessRequest with these fields to every connected device.
 using WitnessSender = std::function<void(uint64_t request_id, std::string record)>;
 
@@ -30,7 +33,7 @@ class WitnessClient {
 
   // Replaces this coordinator's record. `marker` must be on the disks of a majority of the
   // voters. A value below an earlier one is ignored, unless ResetMarker has been called since.
-  // `term_start` names the marker's history. Versions up to 0.3.0 ignore a record that has one.
+  // `term_start` names the marker's history.
   void WriteMarker(Marker marker, const std::optional<proto::TermStart>& term_start = {});
   // Omits the term start from later writes of the current record.
   void ClearTermStart() { written_term_start_.reset(); }
@@ -47,10 +50,8 @@ class WitnessClient {
 
   // Whether k + f devices have answered since this client was created, or since RestartRead.
   bool HasReadQuorum() const;
-  // The highest record in the answers up to the read quorum, or 0. With that quorum, it includes
-  // every marker that any coordinator had confirmed when that read started.
-  Marker GetHighestMarker() const { return FindHighestRecord(0, 0); }
-  // The same, after RebaseMarker has been applied to each record.
+  // The highest record in the answers up to the read quorum, after RebaseMarker, or 0. With that
+  // quorum, it includes every marker that any coordinator had confirmed when that read started.
   Marker FindHighestRecord(uint32_t base_epoch, uint32_t last_epoch) const;
   // The highest record of any epoch in those answers.
   const proto::WitnessRecord& GetHighestRecord() const { return highest_record_; }

@@ -1,4 +1,4 @@
-#include "store/log_extents.h"
+#include "store/log_inspection.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
