@@ -35,7 +35,7 @@ struct MemberTable {
 enum class CellType : uint8_t { kEmpty, kText, kEmailAddress, kNumber };
 
 std::string_view GetCell(const CsvRow& row, size_t column) {
-  return column < row.cells.size() ? std::string_view(row.cells[column]) : "";
+  return column < row.cells.size() ? std::string_view{row.cells[column]} : "";
 }
 
 CellType GetCellType(std::string_view cell) {
