@@ -49,6 +49,20 @@ void DeviceTimings::RecordTimeout(uint32_t slot, TimePoint now) {
   if (coding::HasSlot(GetSilentSlots(now) | GetDemotedSlots(now), slot)) return;
   Device& device = devices_[slot];
   device.timeout_time = now;
+  CountTimeout(device, now);
+}
+
+void DeviceTimings::RecordMissedRound(uint32_t slot, TimePoint now) {
+  if (coding::HasSlot(GetSilentSlots(now) | GetDemotedSlots(now), slot)) return;
+  Device& device = devices_[slot];
+  // A device whose probe period has ended without a reply is known to be stalled.
+  if (device.timeout_time) return RecordTimeout(slot, now);
+  device.timeout_time = now;
+  device.is_timeout_counted = false;
+}
+
+void DeviceTimings::CountTimeout(Device& device, TimePoint now) {
+  device.is_timeout_counted = true;
   if (++device.timeout_count < 2) return;
   device.demotion_end_time =
       now + ComputeBackoff(device.timeout_count - 2, kDemotionPeriod, kMaxDemotionPeriod);
@@ -59,6 +73,8 @@ void DeviceTimings::RecordReply(uint32_t slot, TimePoint now) {
   Device& device = devices_[slot];
   const Duration silence = now - std::exchange(device.reply_time, now);
   const std::optional<TimePoint> timeout_time = std::exchange(device.timeout_time, {});
+  if (timeout_time && !device.is_timeout_counted && now - *timeout_time >= silence_limit_)
+    CountTimeout(device, now);
   // The silence was about to end, so waiting would have been cheaper. With the decay in
   // RecordRound, this happens in about one round in 60.
   if (timeout_time && silence > silence_limit_ && now - *timeout_time < silence_limit_) {

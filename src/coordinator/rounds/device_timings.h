@@ -32,6 +32,9 @@ class DeviceTimings {
   // Records that a device is late in a round. It is avoided until its next reply, or for longer if
   // that keeps happening.
   void RecordTimeout(uint32_t slot, TimePoint now);
+  // Records that a round has ended without a device's spare share. One device is always last, so
+  // this counts as a timeout only if the device then stays silent for the silence limit.
+  void RecordMissedRound(uint32_t slot, TimePoint now);
   // Records any reply, keep-alives included.
   void RecordReply(uint32_t slot, TimePoint now);
   // Records that a device was in time for a whole round, and had sent its shares after `latency`.
@@ -48,11 +51,14 @@ class DeviceTimings {
   struct Device {
     TimePoint reply_time;
     std::optional<TimePoint> timeout_time;  // Set until its next reply.
+    bool is_timeout_counted = true;
     TimePoint demotion_end_time;
     uint32_t timeout_count = 0;  // Since its last timely round.
     double relative_cost = 1;
     Duration latency{};
   };
+
+  static void CountTimeout(Device& device, TimePoint now);
 
   std::vector<Device> devices_;
   Duration silence_limit_ = kMinSilenceLimit;

@@ -26,6 +26,19 @@ TEST(DeviceTimingsTest, LateReplyEndsTheFirstTimeoutButNotADemotion) {
   }
 }
 
+TEST(DeviceTimingsTest, MissedRoundsDemoteOnlyADeviceThatStaysSilent) {
+  DeviceTimings timings(4);
+  TimePoint time = kTimeoutTime;
+  for (int round = 0; round < 2; ++round) {
+    for (const uint32_t slot : {1, 2}) timings.RecordMissedRound(slot, time);
+    EXPECT_EQ(timings.GetSilentSlots(time), coding::MakeSlotMask(1) | coding::MakeSlotMask(2));
+    timings.RecordReply(1, time + timings.GetSilenceLimit() / 2);
+    time += 20ms;
+    timings.RecordReply(2, time);
+  }
+  EXPECT_EQ(timings.GetDemotedSlots(time), coding::MakeSlotMask(2));
+}
+
 TEST(DeviceTimingsTest, SlowDeviceHasAHighCostButNotOneThatStalledOnce) {
   DeviceTimings timings(4);
   for (int round = 100; round > 0; --round) {

@@ -390,7 +390,7 @@ void RoundRunner::AcceptRound(const RoundPointer& round) {
       if (!coding::HasSlot(attempt.replies.GetPendingSlots(), slot)) {
         timings_.RecordCompletion(slot, attempt.latencies[slot], *attempt.median_latency);
       } else if (timings_.GetLastReplyTime(slot) < attempt.input_time) {
-        timings_.RecordTimeout(slot, loop_.GetTime());  // A spare share has hidden its stall.
+        timings_.RecordMissedRound(slot, loop_.GetTime());  // A spare share may hide its stall.
       }
     });
   }

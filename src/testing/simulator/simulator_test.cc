@@ -1,7 +1,6 @@
 #include "testing/simulator/simulator.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include <numeric>
@@ -67,9 +66,11 @@ TEST_F(SimulatorTest, ColludersCannotCorruptRepairs) {
   RunProfile(Profile::kRepairCollusion, {"wrong shares", "repaired block shares"});
 }
 
-// The seed has this schedule only while the nodes exchange the same messages.
-TEST_F(SimulatorTest, KnownIssueTwoSlowDevicesAndALiarDelayAToken) {
-  EXPECT_NONFATAL_FAILURE(RunSeeds({151'017'498}, {}), "P6 at");
+// Only one spare device is healthy. The further seeds vary the delays of the same scenario.
+TEST_F(SimulatorTest, TwoSlowDevicesAndALiarDelayNoToken) {
+  Scenario scenario = GenerateScenario(151'017'498);
+  for (const uint64_t end_seed = scenario.seed + 5; scenario.seed < end_seed; ++scenario.seed)
+    EXPECT_EQ(simulator_.RunScenario(scenario).violation, "") << scenario.seed;
 }
 
 TEST_F(SimulatorTest, LongOutageEndsInRefusal) {
