@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/start_policy.h"
+
 namespace codedlm::store {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr Duration kMaxLogStall = std::chrono::seconds(2);
 constexpr float kAveragedSampleCount = 600;  // 30 s.
 constexpr float kMaxLeaderStallFraction = 0.15F;
 constexpr float kMaxLeaderStallRatio = 4;
+// etcd abandons a transfer after its election timeout.
+constexpr Duration kTransferTimeout = std::chrono::milliseconds(600);
+constexpr Duration kMaxForcedElectionTime = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -49,6 +54,18 @@ bool ShouldHoldElection(const VoterStates& voters, uint32_t own_id) {
   if (stalled_leader == nullptr || has_working_leader) return false;
   return running_count <= majority_count ||
          stalled_leader->log_stall_fraction() <= tolerated_fraction;
+}
+
+bool ShouldForceElection(const VoterStates& voters, uint32_t own_id, Duration transfer_age,
+                         bool is_forcing) {
+  if (transfer_age < kTransferTimeout || transfer_age > kTransferTimeout + kMaxForcedElectionTime)
+    return false;
+  const proto::MemberState* own = voters[own_id];
+  return std::ranges::all_of(voters, [&](const proto::MemberState* voter) {
+    if (voter == own) return is_forcing || own->is_leader();
+    // A voter that becomes silent meanwhile is probably behind the bad link.
+    return voter == nullptr ? is_forcing : IsServing(*voter) && !voter->is_leader();
+  });
 }
 
 }  // namespace codedlm::store

@@ -31,4 +31,11 @@ class LogStallDetector {
 // leader that stalls far more than a majority of the voters is left to be replaced.
 bool ShouldHoldElection(const VoterStates& voters, uint32_t own_id);
 
+// Returns whether the member of `own_id` must be suspended because it still leads at
+// `transfer_age` after the start of a leadership transfer. A transfer needs a working link to the
+// successor, whereas an election needs only the other voters, which must all be serving.
+// `is_forcing` is the previous result.
+bool ShouldForceElection(const VoterStates& voters, uint32_t own_id, Duration transfer_age,
+                         bool is_forcing);
+
 }  // namespace codedlm::store

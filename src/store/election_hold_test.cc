@@ -38,6 +38,24 @@ TEST(ElectionHoldTest, SuspendsOnlyWhileAStallPreventsCommits) {
   EXPECT_EQ(ListHolds("L"), "0");
 }
 
+TEST(ElectionHoldTest, ForcesAnElectionAfterAFailedTransferOnlyIfTheOthersCanElect) {
+  using std::chrono::milliseconds;
+  proto::MemberState follower;
+  follower.set_is_trusted(true);
+  proto::MemberState leader = follower;
+  leader.set_is_leader(true);
+  const proto::MemberState successor = leader;
+  const proto::MemberState untrusted;
+  const VoterStates voters = {&leader, &follower, &follower};
+  EXPECT_FALSE(ShouldForceElection(voters, 0, milliseconds(500), false));
+  EXPECT_TRUE(ShouldForceElection(voters, 0, milliseconds(700), false));
+  EXPECT_FALSE(ShouldForceElection(voters, 0, milliseconds(2700), true));
+  EXPECT_FALSE(ShouldForceElection({&leader, &successor, &follower}, 0, milliseconds(700), true));
+  EXPECT_FALSE(ShouldForceElection({&leader, &untrusted, &follower}, 0, milliseconds(700), false));
+  EXPECT_FALSE(ShouldForceElection({&leader, nullptr, &follower}, 0, milliseconds(700), false));
+  EXPECT_TRUE(ShouldForceElection({&leader, nullptr, &follower}, 0, milliseconds(700), true));
+}
+
 TEST(ElectionHoldTest, ReplacesALeaderOnlyIfTheOtherDisksAreBetter) {
   EXPECT_EQ(ListHolds("Lff", 0.5, 0.05), "000");
   EXPECT_EQ(ListHolds("Lff", 0.5, 0.25), "011");

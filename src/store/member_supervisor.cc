@@ -447,7 +447,10 @@ void MemberSupervisor::MonitorMember() {
     state_.set_is_log_stalled(is_stalled);
     exchange_.PublishState();
   }
-  process_.SetSuspended(ShouldHoldElection(snapshot_.voters, own_id_));
+  const Duration transfer_age = snapshot_.time - next_transfer_time_ + kTransferRetryDelay;
+  is_forcing_election_ =
+      ShouldForceElection(snapshot_.voters, own_id_, transfer_age, is_forcing_election_);
+  process_.SetSuspended(is_forcing_election_ || ShouldHoldElection(snapshot_.voters, own_id_));
   if (snapshot_.time >= next_extent_time_) {
     next_extent_time_ = TimePoint::max();
     loop_.RunInBackground(process_.MakeExtentInitializer(), guard_.WrapCallback([this] {

@@ -83,6 +83,7 @@ class MemberSupervisor : private MemberContext {
   TimePoint next_extent_time_;
   TimePoint next_url_check_time_;
   TimePoint next_transfer_time_;
+  bool is_forcing_election_ = false;
   TimePoint next_probe_time_;
 
   std::optional<CallbackGuard> process_guard_;  // For calls to the current process.
