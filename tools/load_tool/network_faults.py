@@ -52,10 +52,12 @@ class NetworkFaults:
         """Limits both directions of the node's link."""
         burst_bytes = max(int(mbit_per_s * 125), 16384)  # 1 ms of traffic.
         for namespace, interface in list_link_ends(self._station, node):
-            run_command(
-                *("tc", "-netns", namespace, "qdisc", "replace", "dev", interface, "root", "tbf"),
-                *("rate", f"{mbit_per_s}mbit", "burst", burst_bytes, "latency", "50ms"),
-            )
+            replace = ("tc", "-netns", namespace, "qdisc", "replace", "dev", interface, "root")
+            # A tbf that is changed in place keeps its queue, in which one packet larger than the
+            # new burst blocks the link for good.
+            run_command(*replace, "pfifo")
+            rate = f"{mbit_per_s}mbit"
+            run_command(*replace, "tbf", "rate", rate, "burst", burst_bytes, "latency", "50ms")
 
     def _install_rules(self) -> None:
         # Packets are dropped at the receiver: a drop at the sender would fail its system call.
