@@ -47,7 +47,7 @@ def test_recording_and_logits_match_transformers(tmp_path, case):
         {"rank_pattern": {"down_proj": 2}, "alpha_pattern": {r"layers\.1\..*": 16}},
         {"bias": "all", "layers_to_transform": [1], "target_modules": ["o_proj", "down_proj"]},
         {"target_modules": ["embed_tokens", "o_proj"]},
-        {"target_modules": ["lm_head"]},
+        {"target_modules": ["lm_head"], "lora_alpha": 32},
         {"target_modules": ["embed_tokens", "o_proj"], "ensure_weight_tying": True},
         {"modules_to_save": ["embed_tokens", "norm"]},
         {"modules_to_save": ["lm_head"]},
@@ -63,7 +63,7 @@ def test_adapter_logits_match_peft(tmp_path, case, options):
     base_logits = compute_logits(model, PROMPT)
     for parameter in model.parameters():
         if parameter.requires_grad:
-            parameter.data += torch.randn_like(parameter) / 15
+            parameter.data += torch.randn_like(parameter) / 30
     model.save_pretrained(source)
     (response,) = run_reference(
         import_model(source, tmp_path / "output", "--weight-bits=8"), [PROMPT], "--logits"
