@@ -130,6 +130,19 @@ def test_special_token_text_in_a_message_stays_text(family, tmp_path):
     assert content in injected["text"]
 
 
+def test_qwen_follow_up_without_thinking_differs_before_the_previous_answer(tmp_path):
+    """The cache then reuses no position of that answer, as docs/design/cache.md says."""
+    tokenizer = save_tokenizer(tmp_path, "qwen", TEMPLATES["qwen"])
+    chat = make_chat(("user", "When?"), ("assistant", "In May."), ("user", "Why?"))
+    bodies = [{"messages": messages, "enable_thinking": False} for messages in (chat[:1], chat)]
+    first, follow_up = (output["token_ids"] for output in tokenize_requests(tmp_path, bodies))
+    common_count = next(index for index, token in enumerate(first) if token != follow_up[index])
+    assert tokenizer.decode(first[:common_count]).endswith(
+        "When?<|im_end|>\n<|im_start|>assistant\n"
+    )
+    assert tokenizer.decode(first[common_count:]) == "<think>"
+
+
 def test_template_file_with_byte_order_mark_and_crlf_gives_the_same_tokens(tmp_path):
     save_tokenizer(tmp_path, "smollm2", TEMPLATES["smollm2"])
     bodies = [{"messages": CHATS[0]}]
