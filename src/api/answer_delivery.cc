@@ -7,6 +7,7 @@
 #include "api/choice_formatter.h"
 #include "api/request_summary.h"
 #include "base/json_lines.h"
+#include "net/http/gated_responder.h"
 
 namespace codedlm::api {
 namespace {
@@ -33,7 +34,7 @@ class SlicedWriter {
   SlicedWriter(ApiContext& context, const RouteCall& call, coordinator::SharedRequest request)
       : context_(context),
         user_(call.user),
-        responder_(call.responder),
+        responder_(net::MakeGatedResponder(call.responder, context.options.gate)),
         model_(context.options.models->FindModel(request->model_digest)),
         request_(std::move(request)) {}
   virtual ~SlicedWriter() = default;
@@ -312,7 +313,8 @@ void SendRequestState(ApiContext& context, const RouteCall& call,
         state["progress"] = FormatProgress(progress);
         return MakeJsonResponse(state);
       },
-      std::bind_front(&net::HttpResponder::SendResponse, call.responder));
+      std::bind_front(&net::HttpResponder::SendResponse,
+                      net::MakeGatedResponder(call.responder, context.options.gate)));
 }
 
 }  // namespace codedlm::api

@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "base/check_gate.h"
 #include "base/digest.h"
 #include "coordinator/health/health_summary.h"
 #include "coordinator/models/model_catalog.h"
@@ -39,6 +40,7 @@ struct ApiOptions {
   std::function<bool(uint32_t id, uint32_t generation)> is_coordinator_replaced;
   // As HealthExchange::ListMembers.
   std::function<std::vector<coordinator::FleetMember>()> list_fleet_members;
+  CheckGate gate = RunUnchecked;  // For the text of answers.
 };
 
 }  // namespace codedlm::api

@@ -183,6 +183,9 @@ std::string FormatMetrics(const coordinator::StationStatus& status,
   for (size_t id = 0; id < status.coordinators.size(); ++id) {
     const coordinator::CoordinatorReport& report = status.coordinators[id];
     AddBoardMetrics(metrics, fmt::format("coordinator-{}", id), report.board, report.silence_time);
+    metrics.AddCounter("self_check_failures", "Failed checks of a coordinator's code or cores.",
+                       report.self_check_failure_count,
+                       {{"node", fmt::format("coordinator-{}", id)}});
   }
   for (size_t slot = 0; slot < status.devices.size(); ++slot) {
     AddDeviceMetrics(metrics, status.devices[slot], std::to_string(slot));

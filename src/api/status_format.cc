@@ -84,6 +84,7 @@ Json FormatCoordinator(const station::CoordinatorConfig& config,
                {"cache_blocks", generator.session_block_count},
                {"resident_cache_bytes", generator.resident_cache_bytes},
                {"memory_damage", FormatDamageCounts(generator.damage_counts)},
+               {"self_check_failures", coordinator.self_check_failure_count},
                {"generated_tokens", generator.counters.generated_tokens},
                {"prefilled_tokens", generator.counters.prefilled_tokens},
                {"wrong_shares", generator.counters.wrong_shares}};

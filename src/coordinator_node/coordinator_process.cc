@@ -22,6 +22,7 @@
 #include "station/station_directory.h"
 #include "station/transports.h"
 #include "store/etcd_store.h"
+#include "store/gated_store.h"
 
 namespace codedlm::coordinator_node {
 namespace {
@@ -76,13 +77,14 @@ BoardReadings ReadCoordinatorBoard(const BoardMonitor& board, const api::ApiServ
   return readings;
 }
 
-}  // namespace
-
-Status RunCoordinator(const station::CoordinatorConfig& config) {
+Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode& self_check) {
   CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
+  CODEDLM_RETURN_IF_ERROR(self_check.RunInitialChecks());
 
   net::AsioEventLoop control_loop;
+  const auto periodic_checks = self_check.StartChecks([&] { control_loop.StopLoop(); });
+  const CheckGate gate = self_check.MakeGate(control_loop);
   CODEDLM_ASSIGN_OR_RETURN(const auto control_peers,
                            station::ConnectCoordinatorMesh(
                                control_loop, config, &station::CoordinatorAddress::control_port));
@@ -90,7 +92,7 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
   const HeapTrimmer trimmer(control_loop, config.memory_bytes - kHeapReserveBytes);
   CrashReportFiles crash_reports(control_loop, config.data_directory / "crashes",
                                  {.max_resident_bytes = config.memory_bytes});
-  EngineHost engine(config, control_loop);
+  EngineHost engine(config, control_loop, self_check);
   CODEDLM_ASSIGN_OR_RETURN(
       const auto store,
       store::EtcdStore::Create(MakeEtcdOptions(config), control_loop,
@@ -100,22 +102,26 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
   const auto damage = std::make_shared<DamageCounter>();
   CODEDLM_ASSIGN_OR_RETURN(
       const auto fleet,
-      FleetNode::Create(config, MakeFleetOptions(config, damage), control_loop, engine));
+      FleetNode::Create(config, MakeFleetOptions(config, damage), control_loop, engine, gate));
   coordinator::FleetGenerator* const fleet_generator = fleet ? &fleet->GetGenerator() : nullptr;
   coordinator::Generator& generator =
       fleet ? static_cast<coordinator::Generator&>(*fleet_generator) : engine;
   coordinator::RequestLogOptions log_options = MakeRequestLogOptions(config);
   log_options.damage = damage;
+  log_options.self_check_failures = self_check.GetFailureCounts();
   log_options.crash_reports = &crash_reports;
   const BoardMonitor board(
       {config.data_directory, !net::IsLoopbackHost(config.GetOwnAddress().host)});
   const api::ApiServer* running_api = nullptr;
   log_options.read_board = [&] { return ReadCoordinatorBoard(board, running_api); };
-  const std::unique_ptr<coordinator::RequestLog> log = coordinator::RequestLog::Create(
-      std::move(log_options), control_loop, *store, channels.GetChannel(kLogChannel), generator);
-  EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop,
-                              channels.GetChannel(kEvidenceChannel), config.coordinators.size(),
-                              [&] { return ListEvidenceFiles(*log); });
+  store::GatedStore gated_store(*store, self_check.MakeGate(control_loop, /*is_urgent=*/true));
+  const std::unique_ptr<coordinator::RequestLog> log =
+      coordinator::RequestLog::Create(std::move(log_options), control_loop, gated_store,
+                                      channels.GetChannel(kLogChannel), generator);
+  GatedTransport evidence_channel(channels.GetChannel(kEvidenceChannel), gate,
+                                  [](const Frame&) { return FrameGating::kChecked; });
+  EvidenceReplicator evidence(GetEvidenceDirectory(config), control_loop, evidence_channel,
+                              config.coordinators.size(), [&] { return ListEvidenceFiles(*log); });
   ListenerBridge listener(
       control_loop, fleet ? static_cast<coordinator::GeneratorListener&>(*fleet_generator) : *log,
       evidence);
@@ -149,6 +155,7 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
                               .models = &*models,
                               .model_changer = &*models,
                               .evidence_directory = GetEvidenceDirectory(config)};
+  api_options.gate = gate;
   api_options.recheck_evidence = std::bind_front(&EvidenceReplicator::RecheckFile, &evidence);
   api_options.check_model_fit = [&](const model::ModelConfig& model) {
     return PlanStationMemory(config, model).GetStatus();
@@ -171,8 +178,17 @@ Status RunCoordinator(const station::CoordinatorConfig& config) {
   spdlog::info("coordinator {} serves the API on port {}", config.id, api->GetPort());
   control_loop.StopOnTerminationSignals();
   control_loop.RunLoop();
+  self_check.WaitForFailureAnnouncement();
   control_loop.JoinBackgroundThread();
   return exit_status;
+}
+
+}  // namespace
+
+Status RunCoordinator(const station::CoordinatorConfig& config) {
+  SelfCheckNode self_check(config);
+  const Status status = ServeUntilStopped(config, self_check);
+  return self_check.NeedsRestart() ? self_check.RestartProgram() : status;
 }
 
 }  // namespace codedlm::coordinator_node

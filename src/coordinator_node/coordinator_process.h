@@ -7,7 +7,8 @@ namespace codedlm::coordinator_node {
 
 // Serves as the configured coordinator until SIGINT or SIGTERM. The calling thread runs the store,
 // the request log and the API; a second thread runs the engine, so that a long computation delays
-// neither heartbeats nor clients.
+// neither heartbeats nor clients. After a failed self-check, the process executes its program
+// again.
 Status RunCoordinator(const station::CoordinatorConfig& config);
 
 }  // namespace codedlm::coordinator_node

@@ -21,9 +21,11 @@ struct EngineHost::Instance {
   std::thread thread;
 };
 
-EngineHost::EngineHost(const station::CoordinatorConfig& config, net::AsioEventLoop& control_loop)
+EngineHost::EngineHost(const station::CoordinatorConfig& config, net::AsioEventLoop& control_loop,
+                       SelfCheckNode& self_check)
     : config_(config),
       control_loop_(control_loop),
+      self_check_(self_check),
       status_timer_(control_loop, std::chrono::milliseconds(100), [this] {
         if (!instance_) listener_->OnStatus({.pause_reason = pause_reason_});
       }) {}
@@ -47,6 +49,7 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
       station::ConnectCoordinatorMesh(loop, config_, &station::CoordinatorAddress::cache_port));
   WorkerPool& workers =
       instance->workers.emplace(loop, config_.thread_count - 1, RecordCrashesOfThisThread);
+  options.self_check = self_check_.MakeEngineOptions(loop);
   coordinator::Engine& engine = instance->engine.emplace(
       std::move(options), loop, *instance->devices, *instance->cache_transport, workers);
   instance->bridge.emplace(loop, engine);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "coordinator/engine/engine.h"
+#include "coordinator_node/self_check_node.h"
 #include "coordinator_node/witness_listener.h"
 #include "station/config.h"
 
@@ -13,7 +14,8 @@ namespace codedlm::coordinator_node {
 // have an effect.
 class EngineHost final : public coordinator::Generator {
  public:
-  EngineHost(const station::CoordinatorConfig& config, net::AsioEventLoop& control_loop);
+  EngineHost(const station::CoordinatorConfig& config, net::AsioEventLoop& control_loop,
+             SelfCheckNode& self_check);
   ~EngineHost() override;
 
   // Call before StartEngine. Both are called on either thread, until StopEngine returns.
@@ -34,6 +36,7 @@ class EngineHost final : public coordinator::Generator {
 
   const station::CoordinatorConfig& config_;
   net::AsioEventLoop& control_loop_;
+  SelfCheckNode& self_check_;
   coordinator::GeneratorListener* listener_ = nullptr;
   coordinator::Engine::WitnessHandler on_witness_reply_;
   std::unique_ptr<Instance> instance_;

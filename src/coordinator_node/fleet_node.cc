@@ -12,12 +12,19 @@ enum FleetChannel : uint8_t {
   kFleetChannelCount
 };
 
+FrameGating ClassifyJobFrame(const Frame& frame) {
+  proto::FleetMessage message;
+  const bool is_offer = message.ParseFromString(frame.header) && message.has_offer();
+  return is_offer ? FrameGating::kOrdered : FrameGating::kChecked;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<FleetNode>> FleetNode::Create(const station::CoordinatorConfig& config,
                                                      coordinator::FleetOptions options,
                                                      net::AsioEventLoop& loop,
-                                                     coordinator::Generator& engine) {
+                                                     coordinator::Generator& engine,
+                                                     CheckGate gate) {
   CODEDLM_ASSIGN_OR_RETURN(station::FleetMembership membership,
                            station::LoadFleetMembership(config));
   if (!membership.registry && membership.fleet.peers.empty()) return std::unique_ptr<FleetNode>();
@@ -35,18 +42,19 @@ Result<std::unique_ptr<FleetNode>> FleetNode::Create(const station::CoordinatorC
                            station::PeerStationLinks::Create(loop, config, fleet));
   options.peer_names = links.GetPeerNames();
   return std::make_unique<FleetNode>(std::move(membership), std::move(links), std::move(options),
-                                     loop, engine);
+                                     loop, engine, std::move(gate));
 }
 
 FleetNode::FleetNode(station::FleetMembership membership, station::PeerStationLinks links,
                      coordinator::FleetOptions options, EventLoop& loop,
-                     coordinator::Generator& engine)
+                     coordinator::Generator& engine, CheckGate gate)
     : loop_(loop),
       membership_(std::move(membership)),
       links_(std::move(links)),
       channels_(links_.GetTransport(),
                 membership_.registry ? kFleetChannelCount : kRegistryChannel),
-      generator_(std::move(options), loop, channels_.GetChannel(kJobChannel), engine) {}
+      job_channel_(channels_.GetChannel(kJobChannel), std::move(gate), ClassifyJobFrame),
+      generator_(std::move(options), loop, job_channel_, engine) {}
 
 void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::HealthExchange& health) {
   generator_.SetListener(log);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/gated_transport.h"
 #include "coordinator/fleet/fleet_generator.h"
 #include "coordinator/health/health_exchange.h"
 #include "coordinator/registry/registry_replica.h"
@@ -15,13 +16,14 @@ namespace codedlm::coordinator_node {
 class FleetNode {
  public:
   // Returns null for a coordinator with neither a cooperative nor peers in a fleet file. `options`
-  // lacks the peers.
+  // lacks the peers. Jobs and their tokens wait for `gate`.
   static Result<std::unique_ptr<FleetNode>> Create(const station::CoordinatorConfig& config,
                                                    coordinator::FleetOptions options,
                                                    net::AsioEventLoop& loop,
-                                                   coordinator::Generator& engine);
+                                                   coordinator::Generator& engine, CheckGate gate);
   FleetNode(station::FleetMembership membership, station::PeerStationLinks links,
-            coordinator::FleetOptions options, EventLoop& loop, coordinator::Generator& engine);
+            coordinator::FleetOptions options, EventLoop& loop, coordinator::Generator& engine,
+            CheckGate gate);
 
   coordinator::FleetGenerator& GetGenerator() { return generator_; }
   // Call before the loop runs.
@@ -34,6 +36,7 @@ class FleetNode {
   station::FleetMembership membership_;
   station::PeerStationLinks links_;
   net::TransportMultiplexer channels_;
+  GatedTransport job_channel_;
   coordinator::FleetGenerator generator_;
   std::unique_ptr<coordinator::RegistryReplica> registry_;
 };

@@ -1,5 +1,7 @@
 #include "coordinator/cache/block_cache.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -75,11 +77,14 @@ uint32_t& BlockPin::GetPinCount() const {
 
 BlockCache::BlockCache(DevicePool& devices, const model::Model& model,
                        const coding::StationSecret& secret, const MemoryPlan& plan,
-                       std::vector<std::vector<TokenId>> shared_prefixes, DamageCounter& damage)
+                       std::vector<std::vector<TokenId>> shared_prefixes, DamageCounter& damage,
+                       uint32_t coordinator_id, SelfCheckOptions self_check)
     : devices_(devices),
       plan_(plan),
       layout_(model.GetConfig()),
       damage_(damage),
+      coordinator_id_(coordinator_id),
+      self_check_(std::move(self_check)),
       namer_(devices.GetCode(), model.GetDigest(), secret, std::move(shared_prefixes)),
       sealer_(devices.GetCode(), model.GetConfig(), secret, damage),
       block_limit_(plan.block_capacity / plan.coordinator_count) {
@@ -91,7 +96,8 @@ CacheBlock* BlockCache::FindBlock(const Digest& name) {
   return entry == blocks_.end() ? nullptr : &entry->second;
 }
 
-CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes metadata) {
+CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes metadata,
+                                 Provenance provenance) {
   const auto [entry, is_new] = blocks_.try_emplace(name);
   CacheBlock& block = entry->second;
   if (is_new) {
@@ -100,6 +106,7 @@ CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes
              .storage_name = storage_name,
              .index = index,
              .metadata = std::move(metadata),
+             .provenance = std::move(provenance),
              .retain_tick = devices_.GetTick(),
              .release_order = ++release_count_};
     blocks_by_storage_name_[block.storage_name] = &block;
@@ -113,17 +120,19 @@ CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes
 }
 
 bool BlockCache::AgreesWithKnownBlock(const Digest& name, const BlockSeal& seal) {
+  PurgeRevokedBlocks();
   CacheBlock* block = FindBlock(name);
   if (block == nullptr || !VerifyMetadata(*block) || *block->metadata == seal.metadata) return true;
-  RetireBlock(*block, "differs from a second computation");
+  RetireDamagedBlock(*block, "differs from a second computation");
   return false;
 }
 
 CacheBlock& BlockCache::AddSealedBlock(const Digest& name, uint32_t index, Bytes values,
-                                       BlockSeal seal) {
+                                       BlockSeal seal, Provenance provenance) {
   // The devices may need the memory of a session that has just ended.
   SendPinChanges();
-  CacheBlock& block = AddBlock(name, index, MakeSharedBytes(std::move(seal.metadata)));
+  CacheBlock& block =
+      AddBlock(name, index, MakeSharedBytes(std::move(seal.metadata)), std::move(provenance));
   MakeResident(block, MakeSharedBytes(std::move(values)));
   WriteShares(block, std::move(seal.shares), devices_.GetReadySlots() & ~block.stored_slots);
   return block;
@@ -149,7 +158,7 @@ bool BlockCache::VerifyMetadata(CacheBlock& block) {
       block.storage_name == BlockMetadataLayout::ComputeStorageName(block.name, *block.metadata)) {
     return true;
   }
-  RetireBlock(block, "has damaged metadata");
+  RetireDamagedBlock(block, "has damaged metadata");
   return false;
 }
 
@@ -169,17 +178,29 @@ coding::SlotMask BlockCache::WriteShares(CacheBlock& block, std::vector<Bytes> s
                                          coding::SlotMask slots) {
   slots = devices_.SelectUncongestedSlots(slots);
   if (slots == 0 || block.is_retired) return 0;
-  coding::ForEachSlot(slots, [&](uint32_t slot) {
-    writer_.QueueShare(block.storage_name, slot,
-                       GetMetadataLayout().GetShareChecksums(*block.metadata, slot).back(),
-                       std::move(shares[slot]));
-  });
   const bool is_repeated = (block.written_slots & slots) != 0;
   if (is_repeated) ++block.rewrite_count;
   block.written_slots |= slots;
   block.failed_slots &= ~slots;
   block.write_tick = devices_.GetTick();
+  self_check_.urgent_gate(
+      guard_.WrapCallback([this, storage_name = block.storage_name, slots,
+                           held_shares = std::make_shared<std::vector<Bytes>>(std::move(shares))] {
+        QueueShares(storage_name, *held_shares, slots);
+      }));
   return slots;
+}
+
+// The block may have been removed, and devices may have disconnected, while the gate was closed.
+void BlockCache::QueueShares(const Digest& storage_name, std::vector<Bytes>& shares,
+                             coding::SlotMask slots) {
+  const CacheBlock* block = FindByStorageName(storage_name);
+  if (block == nullptr) return;
+  coding::ForEachSlot(slots & block->written_slots, [&](uint32_t slot) {
+    writer_.QueueShare(storage_name, slot,
+                       GetMetadataLayout().GetShareChecksums(*block->metadata, slot).back(),
+                       std::move(shares[slot]));
+  });
 }
 
 coding::SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
@@ -191,7 +212,7 @@ coding::SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
 }
 
 bool BlockCache::IsLost(const CacheBlock& block) const {
-  if (block.is_retired) return true;
+  if (block.is_retired || IsRevoked(block.provenance)) return true;
   if (block.values != nullptr || IsStored(block)) return false;
   const coding::SlotMask lacking_slots =
       devices_.GetSynchronizedSlots(block.retain_tick) & ~block.stored_slots;
@@ -204,6 +225,7 @@ void BlockCache::SetLimits(uint32_t block_limit, uint32_t open_block_count) {
 }
 
 void BlockCache::EvictBlocks() {
+  PurgeRevokedBlocks();
   std::erase_if(retired_blocks_, [](const auto& node) { return !IsPinned(node.mapped()); });
   if (blocks_.size() > block_limit_) {
     std::vector<CacheBlock*> unpinned;
@@ -369,11 +391,28 @@ std::map<Digest, CacheBlock>::node_type BlockCache::RemoveBlock(CacheBlock& bloc
   return ExtractEntry(blocks_, block.name, block);
 }
 
-void BlockCache::RetireBlock(CacheBlock& block, std::string_view cause) {
-  damage_.ReportDamage(DamageKind::kBlockMetadata,
-                       fmt::format("cache block {} {}, and is computed again", block.index, cause));
+void BlockCache::RetireBlock(CacheBlock& block) {
   block.is_retired = true;
   retired_blocks_.push_back(RemoveBlock(block));
+}
+
+void BlockCache::RetireDamagedBlock(CacheBlock& block, std::string_view cause) {
+  damage_.ReportDamage(DamageKind::kBlockMetadata,
+                       fmt::format("cache block {} {}, and is computed again", block.index, cause));
+  RetireBlock(block);
+}
+
+void BlockCache::PurgeRevokedBlocks() {
+  const std::vector<uint32_t> failure_counts = GetFailureCounts().ListCounts();
+  if (std::exchange(purged_failure_counts_, failure_counts) == failure_counts) return;
+  std::vector<CacheBlock*> revoked_blocks;
+  for (auto& [name, block] : blocks_) {
+    if (IsRevoked(block.provenance)) revoked_blocks.push_back(&block);
+  }
+  for (CacheBlock* block : revoked_blocks) RetireBlock(*block);
+  if (revoked_blocks.empty()) return;
+  spdlog::warn("{} cache blocks are purged, because a producer has failed its self-check",
+               revoked_blocks.size());
 }
 
 }  // namespace codedlm::coordinator

@@ -11,6 +11,8 @@
 #include "coordinator/cache/block_namer.h"
 #include "coordinator/cache/block_sealer.h"
 #include "coordinator/cache/memory_plan.h"
+#include "coordinator/cache/provenance.h"
+#include "coordinator/cache/self_check_options.h"
 #include "coordinator/cache/share_writer.h"
 #include "coordinator/rounds/device_pool.h"
 #include "model/kv_block.h"
@@ -30,7 +32,9 @@ struct CacheBlock {
   uint32_t index = 0;     // Its first position divided by kBlockPositions.
   SharedBytes metadata;   // See BlockMetadataLayout.
   SharedBytes values;     // All layers, or null if the block is not resident.
-  // The metadata failed its check. The cache no longer lists the block, which is lost.
+  Provenance provenance;
+  // The metadata failed its check, or the provenance is revoked. The cache no longer lists the
+  // block, which is lost.
   bool is_retired = false;
 
   coding::SlotMask stored_slots = 0;   // Devices that report a share on their current connection.
@@ -82,16 +86,18 @@ class BlockCache final : private DeviceObserver {
   // `damage` outlives this object.
   BlockCache(DevicePool& devices, const model::Model& model, const coding::StationSecret& secret,
              const MemoryPlan& plan, std::vector<std::vector<TokenId>> shared_prefixes,
-             DamageCounter& damage);
+             DamageCounter& damage, uint32_t coordinator_id, SelfCheckOptions self_check);
 
   CacheBlock* FindBlock(const Digest& name);
   // Returns the known block, or adds a non-resident one. `metadata` has passed its check.
-  CacheBlock& AddBlock(const Digest& name, uint32_t index, SharedBytes metadata);
+  CacheBlock& AddBlock(const Digest& name, uint32_t index, SharedBytes metadata,
+                       Provenance provenance);
   // Returns whether a known block called `name`, if there is one, agrees with `seal`. If not, one
   // of them was computed wrongly, and the known one is retired.
   bool AgreesWithKnownBlock(const Digest& name, const BlockSeal& seal);
   // Adds a computed block as resident, and sends each device its share.
-  CacheBlock& AddSealedBlock(const Digest& name, uint32_t index, Bytes values, BlockSeal seal);
+  CacheBlock& AddSealedBlock(const Digest& name, uint32_t index, Bytes values, BlockSeal seal,
+                             Provenance provenance);
   void MakeResident(CacheBlock& block, SharedBytes values);
   // Makes the block called `name` resident if `values` match its metadata. Returns the block, or
   // null if it is unknown.
@@ -103,8 +109,17 @@ class BlockCache final : private DeviceObserver {
   // As VerifyMetadata, and also checks the resident copy, which it evicts if that is damaged.
   bool VerifyBlock(CacheBlock& block);
 
+  // Adds this coordinator to `provenance`.
+  void RecordOwnComputation(Provenance& provenance) const {
+    provenance.AddProducer(coordinator_id_, GetFailureCounts());
+  }
+  bool IsRevoked(const Provenance& provenance) const {
+    return provenance.IsRevoked(GetFailureCounts());
+  }
+  const FailureCounts& GetFailureCounts() const { return *self_check_.failures; }
+
   // Queues those of `shares`, which are by slot, whose devices are among `slots` and can take them
-  // now. Returns the slots that get one.
+  // now, once the gate has released them. Returns the slots that get one.
   coding::SlotMask WriteShares(CacheBlock& block, std::vector<Bytes> shares,
                                coding::SlotMask slots);
   // Returns the ready devices that are known to lack the block, with no write in progress.
@@ -116,6 +131,7 @@ class BlockCache final : private DeviceObserver {
 
   // `block_limit` bounds the blocks without a standby pin; `open_block_count` lowers the budget.
   void SetLimits(uint32_t block_limit, uint32_t open_block_count);
+  // Also purges the blocks whose provenance is revoked, here and on the devices.
   void EvictBlocks();
   // Returns how many more blocks of sessions can become resident.
   size_t CountFreeResidentBlocks() const;
@@ -152,12 +168,18 @@ class BlockCache final : private DeviceObserver {
   void EvictBlockValues(CacheBlock& block);
   // Returns the block's node, which keeps its address valid.
   std::map<Digest, CacheBlock>::node_type RemoveBlock(CacheBlock& block);
-  void RetireBlock(CacheBlock& block, std::string_view cause);
+  void RetireBlock(CacheBlock& block);
+  void RetireDamagedBlock(CacheBlock& block, std::string_view cause);
+  void PurgeRevokedBlocks();
+  void QueueShares(const Digest& storage_name, std::vector<Bytes>& shares, coding::SlotMask slots);
 
   DevicePool& devices_;
   MemoryPlan plan_;
   model::KvLayout layout_;
   DamageCounter& damage_;
+  uint32_t coordinator_id_;
+  SelfCheckOptions self_check_;
+  std::vector<uint32_t> purged_failure_counts_;  // At the last purge.
   BlockNamer namer_;
   BlockSealer sealer_;
   ShareWriter writer_{devices_};
@@ -171,6 +193,7 @@ class BlockCache final : private DeviceObserver {
   uint32_t block_limit_;
   uint32_t open_block_count_ = 0;
   uint64_t release_count_ = 0;
+  CallbackGuard guard_;
 };
 
 }  // namespace codedlm::coordinator

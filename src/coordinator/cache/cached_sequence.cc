@@ -61,6 +61,7 @@ void CachedSequence::AttachCachedBlocks() {
     CacheBlock* block = cache_.FindBlock(name);
     if (block == nullptr || cache_.IsLost(*block)) return;
     blocks_.emplace_back(cache_, *block, pin_kind_);
+    provenance_.AddSource(block->provenance);
     open_blocks_.clear();
     computed_count_ = blocks_.size() * model::kBlockPositions;
   }
@@ -71,6 +72,16 @@ void CachedSequence::TruncateBlocks(size_t block_count) {
   while (blocks_.size() > block_count) blocks_.pop_back();
   open_blocks_.clear();
   computed_count_ = blocks_.size() * model::kBlockPositions;
+  provenance_ = {};
+  for (const BlockPin& block : blocks_) provenance_.AddSource(block->provenance);
+}
+
+void CachedSequence::DropRevokedPositions() {
+  if (!cache_.IsRevoked(provenance_)) return;
+  const auto is_revoked = [&](const BlockPin& block) {
+    return cache_.IsRevoked(block->provenance);
+  };
+  TruncateBlocks(std::ranges::find_if(blocks_, is_revoked) - blocks_.begin());
 }
 
 std::optional<coding::SlotMask> CachedSequence::FindCommonSlots() const {
@@ -90,6 +101,7 @@ void CachedSequence::RecordFailedSlots(coding::SlotMask slots) const {
 
 void CachedSequence::PrepareChunk(uint32_t row_count) {
   VerifyTokens();
+  cache_.RecordOwnComputation(provenance_);
   seals_.clear();
   is_chunk_damaged_ = false;
   initial_damage_count_ = cache_.GetDamageCounter().GetTotalCount();
@@ -123,6 +135,7 @@ void CachedSequence::SealChunk(uint32_t row_count) {
 }
 
 bool CachedSequence::VerifyChunk(uint32_t row_count) {
+  if (cache_.IsRevoked(provenance_)) return false;
   if (!VerifyTokens()) is_chunk_damaged_ = true;
   SealChunk(row_count);
   for (size_t i = 0; i < seals_.size() && !is_chunk_damaged_; ++i) {
@@ -159,9 +172,10 @@ void CachedSequence::CommitChunk(uint32_t row_count) {
   computed_count_ += row_count;
   CODEDLM_CHECK(blocks_.size() + seals_.size() == computed_count_ / model::kBlockPositions);
   for (BlockSeal& seal : std::exchange(seals_, {})) {
-    CacheBlock& block =
-        cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
-                              std::move(open_blocks_.front()).TakeValues(), std::move(seal));
+    CacheBlock& block = cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
+                                              std::move(open_blocks_.front()).TakeValues(),
+                                              std::move(seal), provenance_);
+    provenance_.AddSource(block.provenance);  // A known block keeps its own.
     open_blocks_.erase(open_blocks_.begin());
     blocks_.emplace_back(cache_, block, pin_kind_);
   }
@@ -210,7 +224,7 @@ Digest CachedSequence::GetTailKey(uint32_t end) const {
 }
 
 size_t CachedSequence::CountReusablePositions(const PartialBlock& block) const {
-  if (GetOpenCount() != 0) return 0;
+  if (GetOpenCount() != 0 || cache_.IsRevoked(block.GetProvenance())) return 0;
   const size_t count =
       block.CountMatches(std::span(*tokens_).subspan(computed_count_, GetPendingCount() - 1));
   const bool has_key = count > 0 && (block.GetKey() == GetOpenKey() ||
@@ -222,6 +236,7 @@ void CachedSequence::AdoptOpenBlock(PartialBlock block) {
   const size_t count = CountReusablePositions(block);
   if (count == 0) return;
   computed_count_ += count;
+  provenance_.AddSource(block.GetProvenance());
   open_blocks_.clear();
   open_blocks_.push_back(std::move(block).TakeBlock());
 }

@@ -48,6 +48,13 @@ class CachedSequence {
   // Forgets every position from block `block_count` on.
   void TruncateBlocks(size_t block_count);
 
+  // Of all computed positions, and of the prepared chunk.
+  const Provenance& GetProvenance() const { return provenance_; }
+  // For positions that a peer adds to the prepared chunk.
+  void AddSource(const Provenance& source) { provenance_.AddSource(source); }
+  // Forgets the positions whose provenance is revoked, and all later ones. Not during a pass.
+  void DropRevokedPositions();
+
   // Returns the devices that store all non-resident blocks, or nullopt if all are resident.
   std::optional<coding::SlotMask> FindCommonSlots() const;
   // Records the devices that failed a round over some non-resident blocks as lacking all of them.
@@ -62,8 +69,9 @@ class CachedSequence {
   // Optional, and the only method for any thread: does the arithmetic for the blocks that the
   // computed chunk completes, which VerifyChunk otherwise does.
   void SealChunk(uint32_t row_count);
-  // Returns whether everything that the computed chunk has read or written was intact. If not, the
-  // chunk's results must be discarded, and the damage is repaired, which can drop positions.
+  // Returns whether everything that the computed chunk has read or written was intact, and is not
+  // revoked. If not, the chunk's results must be discarded, and the damage is repaired, which can
+  // drop positions.
   bool VerifyChunk(uint32_t row_count);
   // Marks the rows of a verified chunk as computed, and adds the blocks that they complete.
   void CommitChunk(uint32_t row_count);
@@ -105,6 +113,7 @@ class CachedSequence {
   std::vector<BlockPin> blocks_;
   std::vector<OpenBlock> open_blocks_;
   uint32_t computed_count_ = 0;
+  Provenance provenance_;
 
   // Of the prepared chunk.
   std::vector<BlockSeal> seals_;  // For the first open blocks.

@@ -9,11 +9,39 @@ namespace {
 // Longer than a failover that has to wait for an election in the store.
 constexpr uint64_t kOrphanedReservationTicks = ConvertToTicks(std::chrono::seconds(5));
 
+proto::CacheExchangeMessage ParseCacheHeader(const Frame& frame) {
+  proto::CacheExchangeMessage message;
+  message.ParseFromString(frame.header);
+  return message;
+}
+
+FrameGating ClassifyStandbyFrame(const Frame& frame) {
+  const proto::CacheExchangeMessage message = ParseCacheHeader(frame);
+  if (message.has_standby_block() || message.has_standby_positions() ||
+      message.has_standby_values() || message.has_tail()) {
+    return FrameGating::kChecked;
+  }
+  return message.has_standby_end() ? FrameGating::kOrdered : FrameGating::kImmediate;
+}
+
+// The layers of a spread pass are provisional, as the inputs of a round are. An owner commits a
+// slice only after its last layer, and a peer keeps only what matches the owner's block metadata.
+FrameGating ClassifyPromptFrame(const Frame& frame) {
+  const proto::CacheExchangeMessage message = ParseCacheHeader(frame);
+  if (message.has_block() || message.has_block_values() || message.computed_layer().is_last())
+    return FrameGating::kChecked;
+  const bool is_independent = message.has_load() || message.has_prefix_query() ||
+                              ClassifyStandbyFrame(frame) != FrameGating::kImmediate;
+  return is_independent ? FrameGating::kImmediate : FrameGating::kOrdered;
+}
+
 }  // namespace
 
 CoordinatorLinks::CoordinatorLinks(Transport& transport, uint32_t own_id,
-                                   uint32_t coordinator_count)
-    : transport_(transport),
+                                   uint32_t coordinator_count, const SelfCheckOptions& self_check)
+    : prompt_transport_(transport, self_check.urgent_gate, ClassifyPromptFrame),
+      transport_(prompt_transport_, self_check.gate, ClassifyStandbyFrame),
+      failures_(self_check.failures),
       own_id_(own_id),
       peers_(coordinator_count),
       last_reservations_(coordinator_count),
@@ -25,6 +53,8 @@ void CoordinatorLinks::HandleTick(const proto::CoordinatorLoad& own_load) {
   ++tick_;
   proto::CacheExchangeMessage message;
   *message.mutable_load() = own_load;
+  for (const uint32_t count : failures_->ListCounts())
+    message.mutable_load()->add_failure_counts(count);
   for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
     const std::optional<proto::RelayedLoad> load = FindLiveLoad(peer);
     if (!load) continue;
@@ -110,6 +140,9 @@ void CoordinatorLinks::OnFrame(uint32_t peer, Frame frame) {
   if (!message.ParseFromString(frame.header)) return;
   liveness_.RecordMessage(peer, GetTickTime());
   if (message.has_load()) peers_[peer].load = message.load();
+  const auto& failure_counts = message.load().failure_counts();
+  for (int id = 0; id < std::min<int>(failure_counts.size(), peers_.size()); ++id)
+    failures_->RaiseCount(id, failure_counts[id]);
   for (CoordinatorObserver* observer : observers_)
     observer->OnCoordinatorMessage(peer, message, frame.payload);
 }
@@ -123,15 +156,18 @@ void CoordinatorLinks::OnDisconnected(uint32_t peer) {
 void DescribeBlock(const CacheBlock& block, proto::BlockMetadata& description) {
   protocol::AppendBlockName(*description.mutable_name(), block.name);
   description.set_index(block.index);
+  WriteProvenance(block.provenance, description);
 }
 
 CacheBlock* AddRemoteBlock(BlockCache& cache, const proto::BlockMetadata& description,
                            const SharedBytes& metadata) {
   const std::optional<Digest> name = ReadDigest(description.name());
-  if (!name || !cache.GetMetadataLayout().IsMetadataIntact(*name, description.index(), *metadata)) {
+  Provenance provenance = ReadProvenance(description);
+  if (!name || cache.IsRevoked(provenance) ||
+      !cache.GetMetadataLayout().IsMetadataIntact(*name, description.index(), *metadata)) {
     return nullptr;
   }
-  return &cache.AddBlock(*name, description.index(), metadata);
+  return &cache.AddBlock(*name, description.index(), metadata, std::move(provenance));
 }
 
 }  // namespace codedlm::coordinator

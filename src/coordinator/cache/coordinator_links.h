@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/gated_transport.h"
 #include "base/liveness_detector.h"
 #include "base/transport.h"
 #include "coordinator/cache/block_cache.h"
@@ -26,11 +27,12 @@ class CoordinatorLinks final : private TransportHandler {
  public:
   static constexpr size_t kCongestedQueueBytes = 4 << 20;
 
-  CoordinatorLinks(Transport& transport, uint32_t own_id, uint32_t coordinator_count);
+  CoordinatorLinks(Transport& transport, uint32_t own_id, uint32_t coordinator_count,
+                   const SelfCheckOptions& self_check);
 
   // `observer` must outlive the transport's last event.
   void AddObserver(CoordinatorObserver& observer) { observers_.push_back(&observer); }
-  // Reports `own_load` to every peer.
+  // Reports `own_load` and the known self-check failures to every peer.
   void HandleTick(const proto::CoordinatorLoad& own_load);
   void SendMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
                    SharedBytes payload = nullptr);
@@ -73,7 +75,10 @@ class CoordinatorLinks final : private TransportHandler {
   void OnFrame(uint32_t peer, Frame frame) override;
   void OnDisconnected(uint32_t peer) override;
 
-  Transport& transport_;
+  // Each holds its own kinds of frames, so that a standby's updates delay no prompt.
+  GatedTransport prompt_transport_;
+  GatedTransport transport_;  // Sends through prompt_transport_.
+  std::shared_ptr<FailureCounts> failures_;
   uint32_t own_id_;
   std::vector<Peer> peers_;
   std::vector<Reservation> last_reservations_;  // By peer, from when it was last live.
@@ -83,7 +88,8 @@ class CoordinatorLinks final : private TransportHandler {
 };
 
 void DescribeBlock(const CacheBlock& block, proto::BlockMetadata& description);
-// Adds a block that a peer sent. Returns null if its metadata is damaged or has another format.
+// Adds a block that a peer sent. Returns null if its metadata is damaged, has another format or is
+// revoked.
 CacheBlock* AddRemoteBlock(BlockCache& cache, const proto::BlockMetadata& description,
                            const SharedBytes& metadata);
 

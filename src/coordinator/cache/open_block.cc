@@ -63,20 +63,23 @@ void OpenBlock::DeserializePositions(ByteView bytes, size_t begin, size_t end,
   }
 }
 
-PartialBlock::PartialBlock(const Digest& key, std::span<const TokenId> tokens, OpenBlock block)
+PartialBlock::PartialBlock(const Digest& key, std::span<const TokenId> tokens, OpenBlock block,
+                           Provenance provenance)
     : key_(key),
       tokens_(tokens.begin(), tokens.end()),
       block_(std::move(block)),
+      provenance_(std::move(provenance)),
       label_checksum_(ComputeLabelChecksum()) {}
 
 bool PartialBlock::AppendPositions(std::span<const TokenId> tokens, ByteView bytes,
-                                   const model::KvLayout& layout) {
+                                   const model::KvLayout& layout, const Provenance& provenance) {
   const size_t end = tokens_.size() + tokens.size();
   if (tokens.empty() || end >= model::kBlockPositions ||
       bytes.size() != OpenBlock::GetSerializedSize(layout, tokens.size())) {
     return false;
   }
   block_.DeserializePositions(bytes, tokens_.size(), end);
+  provenance_.AddSource(provenance);
   // Carries a mismatch of the old label over to the new one.
   const uint64_t mismatch = label_checksum_ ^ ComputeLabelChecksum();
   tokens_.insert(tokens_.end(), tokens.begin(), tokens.end());

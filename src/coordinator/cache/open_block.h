@@ -7,6 +7,7 @@
 
 #include "base/digest.h"
 #include "base/token_id.h"
+#include "coordinator/cache/provenance.h"
 #include "model/kv_block.h"
 
 namespace codedlm::coordinator {
@@ -45,12 +46,13 @@ class PartialBlock {
  public:
   // `key` is CachedSequence::GetOpenKey or GetTailKey, and `block` has one position for each of
   // `tokens`.
-  PartialBlock(const Digest& key, std::span<const TokenId> tokens, OpenBlock block);
+  PartialBlock(const Digest& key, std::span<const TokenId> tokens, OpenBlock block,
+               Provenance provenance = {});
 
   // Appends `tokens` and their serialized positions. Returns false, and changes nothing, if the
   // sizes disagree or the positions would fill the block.
   bool AppendPositions(std::span<const TokenId> tokens, ByteView bytes,
-                       const model::KvLayout& layout);
+                       const model::KvLayout& layout, const Provenance& provenance);
   // Returns the length of the common prefix of the block's tokens and `tokens`.
   size_t CountMatches(std::span<const TokenId> tokens) const;
   bool IsIntact() const;
@@ -58,6 +60,7 @@ class PartialBlock {
   const Digest& GetKey() const { return key_; }
   std::span<const TokenId> GetTokens() const { return tokens_; }
   uint64_t GetLabelChecksum() const { return label_checksum_; }
+  const Provenance& GetProvenance() const { return provenance_; }
   const OpenBlock& GetBlock() const { return block_; }
   OpenBlock TakeBlock() && { return std::move(block_); }
 
@@ -67,6 +70,7 @@ class PartialBlock {
   Digest key_;
   std::vector<TokenId> tokens_;
   OpenBlock block_;
+  Provenance provenance_;
   uint64_t label_checksum_;  // Of the key and the tokens.
 };
 

@@ -51,6 +51,7 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
   positions.set_request_id(request_id);
   protocol::AppendBlockName(*positions.mutable_key(), sequence.GetOpenKey());
   positions.set_begin(stream.open_count);
+  WriteProvenance(sequence.GetProvenance(), positions);
   const auto open_tokens = sequence.GetTokens().begin() + blocks.size() * model::kBlockPositions;
   positions.mutable_tokens()->Add(open_tokens + stream.open_count,
                                   open_tokens + sequence.GetOpenCount());

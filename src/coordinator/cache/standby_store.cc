@@ -45,7 +45,8 @@ void StandbyStore::KeepOpenBlock(const std::string& request_id, CachedSequence& 
                            OpenBlock(cache_.GetLayout()));
   copy->open_block->AppendPositions(
       std::span(sequence.GetTokens()).first(sequence.GetComputedCount()).last(count),
-      sequence.GetOpenBlock().SerializePositions(0, count), cache_.GetLayout());
+      sequence.GetOpenBlock().SerializePositions(0, count), cache_.GetLayout(),
+      sequence.GetProvenance());
 }
 
 std::vector<const PartialBlock*> StandbyStore::ListOpenBlocks() const {
@@ -60,6 +61,10 @@ void StandbyStore::HandleTick() {
   std::erase_if(copies_, [&](const auto& entry) {
     return entry.second.expiry_tick && peers_.GetTick() >= *entry.second.expiry_tick;
   });
+  for (auto& [request_id, copy] : copies_) {
+    if (copy.open_block && cache_.IsRevoked(copy.open_block->GetProvenance()))
+      copy.open_block.reset();
+  }
 }
 
 void StandbyStore::RequestBlockValues() {
@@ -138,7 +143,7 @@ void StandbyStore::AddPositions(uint32_t owner, const proto::StandbyPositions& u
   if (update.begin() == 0) block.emplace(*key, std::span<const TokenId>(), OpenBlock(layout));
   if (block && block->GetKey() == *key && block->GetTokens().size() == update.begin()) {
     block->AppendPositions({update.tokens().data(), static_cast<size_t>(update.tokens_size())},
-                           bytes, layout);
+                           bytes, layout, ReadProvenance(update));
   }
 }
 

@@ -23,12 +23,13 @@ void TailStore::AddTail(const CachedSequence& sequence) {
   const std::span tokens =
       std::span(sequence.GetTokens()).first(sequence.GetComputedCount()).last(count);
   PartialBlock tail(sequence.GetTailKey(sequence.GetComputedCount()), tokens,
-                    sequence.GetOpenBlock());
+                    sequence.GetOpenBlock(), sequence.GetProvenance());
 
   proto::CacheExchangeMessage message;
   protocol::AppendBlockName(*message.mutable_tail()->mutable_key(), tail.GetKey());
   message.mutable_tail()->mutable_tokens()->Add(tokens.begin(), tokens.end());
   message.mutable_tail()->set_label_checksum(tail.GetLabelChecksum());
+  WriteProvenance(tail.GetProvenance(), *message.mutable_tail());
   const SharedBytes positions = MakeSharedBytes(tail.GetBlock().SerializePositions(0, count));
   for (uint32_t peer = 0; peer < peers_.GetCoordinatorCount(); ++peer) {
     if (peers_.IsResponsive(peer) && peers_.CanSend(peer, kMaxQueuedTailBytes)) {
@@ -60,6 +61,7 @@ void TailStore::RestoreTail(CachedSequence& sequence) {
 }
 
 void TailStore::HandleTick() {
+  std::erase_if(tails_, [&](const auto& tail) { return cache_.IsRevoked(tail.GetProvenance()); });
   if (!tails_.empty() && cache_.CountFreeResidentBlocks() == 0) tails_.pop_back();
 }
 
@@ -70,7 +72,7 @@ void TailStore::OnCoordinatorMessage(uint32_t /*peer*/, const proto::CacheExchan
   const auto& tokens = message.tail().tokens();
   PartialBlock tail(*key, {}, OpenBlock(cache_.GetLayout()));
   if (tail.AppendPositions({tokens.data(), static_cast<size_t>(tokens.size())}, *payload,
-                           cache_.GetLayout()) &&
+                           cache_.GetLayout(), ReadProvenance(message.tail())) &&
       tail.GetLabelChecksum() == message.tail().label_checksum()) {
     InsertTail(std::move(tail));
   }

@@ -28,14 +28,17 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices,
                    listener_->OnReplacementConnected(slot, generation);
                  }));
                }),
-      peers_(cache_transport, options_.coordinator_id, options_.memory_plan.coordinator_count),
-      shard_server_(loop, devices, options_.model, options_.code, options_.damage),
+      peers_(cache_transport, options_.coordinator_id, options_.memory_plan.coordinator_count,
+             options_.self_check),
+      shard_server_(loop, devices, options_.model, options_.code, options_.damage,
+                    options_.self_check.gate),
       accuser_(loop, devices_,
                MakeConfirmingWriter(options_.write_evidence, options_.model.GetConfig(),
                                     options_.damage),
                [this](Accusation accusation) { listener_->OnAccusation(std::move(accusation)); }),
       cache_(devices_, options_.model, options_.secret, options_.memory_plan,
-             options_.shared_prefixes, *options_.damage),
+             options_.shared_prefixes, *options_.damage, options_.coordinator_id,
+             options_.self_check),
       runner_(loop, tasks, devices_, accuser_, options_.model.GetDigest(), options_.tuning.rounds),
       sessions_(loop, cache_, devices_, peers_, options_.memory_plan, [this] { RequestPass(); }),
       repairer_(cache_, devices_, runner_, options_.tuning.repair_bytes_per_second,
@@ -222,7 +225,7 @@ bool Engine::HasRunningPass() const {
 uint32_t Engine::GetOfferedRowCount() const {
   const bool is_available = options_.tuning.spreads_prompts && !is_demoted_ && prompts_.IsIdle() &&
                             devices_.HasQuorum(devices_.GetReadySlots()) &&
-                            integrity_.DescribeImpairment().empty();
+                            DescribeImpairment().empty();
   return is_available ? PlanPasses(MakeSnapshot()).offered_row_count : 0;
 }
 
@@ -297,6 +300,12 @@ GeneratedToken Engine::AppendToken(Session& session, sampling::SampledToken samp
   return generated;
 }
 
+std::string Engine::DescribeImpairment() const {
+  if (loop_.GetTime() < options_.self_check.probation_end_time)
+    return "it has restarted after a failed self-check";
+  return integrity_.DescribeImpairment();
+}
+
 std::string Engine::DescribePause() const {
   if (!devices_.HasSlotRecords()) return "the coordinator has not loaded the device records yet";
   if (!devices_.HasQuorum(devices_.GetReadySlots())) {
@@ -323,7 +332,7 @@ std::string Engine::DescribePause() const {
 GeneratorStatus Engine::MakeStatus() const {
   GeneratorStatus status{
       .pause_reason = DescribePause(),
-      .impairment_reason = integrity_.DescribeImpairment(),
+      .impairment_reason = DescribeImpairment(),
       .shard_count = options_.model.GetConfig().GetMatrixCount(),
       .running_job_count = sessions_.GetLoad().session_count(),
       .waiting_job_count = static_cast<uint32_t>(sessions_.GetWaitingCount()),

@@ -49,6 +49,7 @@ struct EngineOptions {
   std::function<bool()> is_model_confirmed = [] { return true; };
   EngineTuning tuning;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
+  SelfCheckOptions self_check;
 };
 
 // The Generator of one coordinator: computes its sessions' tokens on the devices. It does no I/O of
@@ -105,6 +106,7 @@ class Engine final : public Generator, private DeviceObserver {
   void EndPass(std::vector<SessionChunk> chunks);
   void CountChunk(Session& session, uint32_t row_count);
   GeneratedToken AppendToken(Session& session, sampling::SampledToken sampled);
+  std::string DescribeImpairment() const;
   std::string DescribePause() const;
   GeneratorStatus MakeStatus() const;
 

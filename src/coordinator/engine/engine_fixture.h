@@ -214,7 +214,8 @@ class EngineFixture : public ::testing::Test {
                   << coding::SummarizeEvidence(evidence);
               return std::string("evidence");
             },
-            .tuning = tuning_};
+            .tuning = tuning_,
+            .self_check = self_checks_[id]};
   }
 
   void PublishRecords() {
@@ -229,6 +230,7 @@ class EngineFixture : public ::testing::Test {
   uint32_t block_capacity_ = 3000;
   uint64_t device_memory_bytes_ = kMemoryBytes;  // For shards and block shares.
   bool is_disk_full_ = false;
+  std::map<uint32_t, SelfCheckOptions> self_checks_;  // By engine.
   std::vector<TokenId> system_prompt_;
   coding::StationSecret secret_ = ComputeDigest(ViewBytes("secret"));
 

@@ -264,6 +264,7 @@ bool SessionTable::PrepareSession(const std::shared_ptr<Session>& session) {
   }
 
   CachedSequence& sequence = *session->sequence;
+  sequence.DropRevokedPositions();
   for (const BlockPin& block : sequence.GetBlocks()) {
     if (!cache_.IsLost(*block)) continue;
     spdlog::info("request {}: too few devices have cache block {}", session->job.request_id,

@@ -136,6 +136,8 @@ void SliceServer::SendLayer(uint32_t layer) {
   header.set_pass_id(slice_->request.pass_id());
   header.set_slice_index(exchange.GetOwnIndex());
   header.set_layer(layer);
+  header.set_is_last(layer + 1 == config_.layer_count);
+  WriteProvenance(slice_->session->sequence->GetProvenance(), header);
   header.set_busy_microseconds(
       duration_cast<std::chrono::microseconds>(exchange.GetBusyTime()).count());
   peers_.SendMessage(slice_->owner, message,

@@ -61,7 +61,9 @@ void CheckBoardReadings(const BoardReadings& board, const NodeReasons& node) {
 
 void CheckCoordinatorState(const CoordinatorReport& report, const NodeReasons& node) {
   if (report.state == CoordinatorState::kUnavailable) {
-    node.AddReason("node_down", "is down or unreachable");
+    node.AddReason("node_down", report.self_check_failure_count == 0
+                                    ? "is down or unreachable"
+                                    : "is down or unreachable, and has failed a self-check before");
   } else if (report.state != CoordinatorState::kReady) {
     node.AddReason("coordinator_impaired", "is impaired: " + report.reason);
   }

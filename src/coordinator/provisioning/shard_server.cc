@@ -33,6 +33,7 @@ struct EncodedShard {
   Bytes bytes;
   Digest digest{};
   std::vector<uint64_t> fragment_checksums;
+  uint64_t encode_number = 0;  // Higher for a later encoding.
 };
 
 // One shard that one device is downloading.
@@ -92,12 +93,13 @@ void RunEncodeJob(const model::Model& model, const coding::Code& code, EncodeJob
 class ShardServer::Implementation {
  public:
   Implementation(EventLoop& loop, Transport& transport, const model::Model& model,
-                 const coding::Code& code, std::shared_ptr<DamageCounter> damage)
+                 const coding::Code& code, std::shared_ptr<DamageCounter> damage, CheckGate gate)
       : loop_(loop),
         transport_(transport),
         model_(model),
         code_(code),
         damage_(std::move(damage)),
+        gate_(std::move(gate)),
         max_encode_credits_(kBurstModelCount * model.GetConfig().GetMatrixCount()),
         slots_(code.GetDeviceCount(), SlotState{.encode_credits = max_encode_credits_}),
         timer_(loop, seconds(1), [this] { HandleTick(); }) {}
@@ -114,7 +116,7 @@ class ShardServer::Implementation {
     if (transfer.requested_offsets.size() < protocol::kShardFragmentWindow) {
       transfer.requested_offsets.insert(request.offset());
     }
-    if (transfer.shard) SendFragments(slot, matrix_index);
+    SendFragments(slot, matrix_index);
     StartEncoding();
   }
 
@@ -150,7 +152,10 @@ class ShardServer::Implementation {
   }
 
   void SendFragments(uint32_t slot, uint32_t matrix_index) {
-    Transfer& transfer = slots_[slot].transfers[matrix_index];
+    const auto entry = slots_[slot].transfers.find(matrix_index);
+    if (entry == slots_[slot].transfers.end()) return;
+    Transfer& transfer = entry->second;
+    if (!transfer.shard || transfer.shard->encode_number > checked_encode_number_) return;
     const ByteView bytes = transfer.shard->bytes;
     proto::CoordinatorMessage message;
     proto::ShardFragment& fragment = *message.mutable_shard_fragment();
@@ -244,7 +249,13 @@ class ShardServer::Implementation {
         position != transfers.end() && job.shard) {
       position->second.shard = std::move(job.shard);
       position->second.use_time = loop_.GetTime();
-      SendFragments(job.slot, job.matrix_index);
+      position->second.shard->encode_number = ++last_encode_number_;
+      gate_(guard_.WrapCallback(
+          [this, number = last_encode_number_, slot = job.slot, matrix_index = job.matrix_index] {
+            checked_encode_number_ = number;
+            SendFragments(slot, matrix_index);
+            StartEncoding();
+          }));
     }
     StartEncoding();
   }
@@ -266,6 +277,9 @@ class ShardServer::Implementation {
   const model::Model& model_;
   const coding::Code& code_;
   std::shared_ptr<DamageCounter> damage_;
+  CheckGate gate_;
+  uint64_t last_encode_number_ = 0;
+  uint64_t checked_encode_number_ = 0;  // The shards up to this one may be sent.
   const uint32_t max_encode_credits_;
   std::vector<SlotState> slots_;
   bool is_encoding_ = false;
@@ -280,9 +294,10 @@ class ShardServer::Implementation {
 };
 
 ShardServer::ShardServer(EventLoop& loop, Transport& transport, const model::Model& model,
-                         const coding::Code& code, std::shared_ptr<DamageCounter> damage)
-    : implementation_(
-          std::make_unique<Implementation>(loop, transport, model, code, std::move(damage))) {}
+                         const coding::Code& code, std::shared_ptr<DamageCounter> damage,
+                         CheckGate gate)
+    : implementation_(std::make_unique<Implementation>(loop, transport, model, code,
+                                                       std::move(damage), std::move(gate))) {}
 
 ShardServer::~ShardServer() = default;
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/check_gate.h"
 #include "base/event_loop.h"
 #include "base/memory_damage.h"
 #include "base/status.h"
@@ -22,13 +23,14 @@ namespace codedlm::coordinator {
 
 // Answers devices' ShardRequests with ShardFragments. It encodes shards on the loop's background
 // thread, within a fixed memory budget. A shard that is damaged in memory is reported to `damage`
-// and encoded again. All methods run on `loop`; the arguments of the constructor outlive the loop's
-// background work.
+// and encoded again. Each shard waits for `gate`. All methods run on `loop`; the arguments of the
+// constructor outlive the loop's background work.
 class ShardServer {
  public:
   ShardServer(EventLoop& loop, Transport& transport, const model::Model& model,
               const coding::Code& code,
-              std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>());
+              std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>(),
+              CheckGate gate = RunUnchecked);
   ~ShardServer();
 
   // `slot` is the authenticated index of the sender. Invalid or excess requests are dropped.

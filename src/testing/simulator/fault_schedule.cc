@@ -236,4 +236,15 @@ void AddBitFlips(const std::vector<PlannedRequest>& requests, ScenarioRandom& ra
   }
 }
 
+void AddCodeDamage(const std::vector<PlannedRequest>& requests, ScenarioRandom& random,
+                   std::vector<Fault>& faults) {
+  for (uint32_t count = random.DrawInteger(1, 3); count > 0; --count) {
+    const PlannedRequest& request = requests[random.DrawBelow(requests.size())];
+    faults.push_back({.start_time = request.submit_time + random.DrawLogUniform(10ms, 2s),
+                      .duration = Duration(),
+                      .kind = FaultKind::kDamageCode,
+                      .targets = random.DrawSubset(kCoordinatorNodes, 1)});
+  }
+}
+
 }  // namespace codedlm::testing

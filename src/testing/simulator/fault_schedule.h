@@ -17,4 +17,8 @@ std::vector<Fault> GenerateFaults(Profile profile, const coding::Code& code,
 void AddBitFlips(const std::vector<PlannedRequest>& requests, ScenarioRandom& random,
                  std::vector<Fault>& faults);
 
+// Appends damage to the code of coordinators, shortly after some of `requests` are submitted.
+void AddCodeDamage(const std::vector<PlannedRequest>& requests, ScenarioRandom& random,
+                   std::vector<Fault>& faults);
+
 }  // namespace codedlm::testing

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr std::array<std::string_view, kProfileCount + 1> kProfileNames = {
     "device faults",    "within budget", "beyond budget",   "collusion",
     "repair collusion", "long outage",   "sick coordinator"};
-constexpr std::array<std::string_view, 16> kFaultNames = {"pause",
+constexpr std::array<std::string_view, 17> kFaultNames = {"pause",
                                                           "kill",
                                                           "power loss",
                                                           "partition",
@@ -30,6 +30,7 @@ constexpr std::array<std::string_view, 16> kFaultNames = {"pause",
                                                           "throttle",
                                                           "lie",
                                                           "flip a bit of",
+                                                          "damage the code of",
                                                           "pause the store member of",
                                                           "slow the port of"};
 constexpr std::array<std::string_view, 5> kClientNames = {
@@ -194,6 +195,7 @@ Scenario GenerateScenario(uint64_t seed) {
     if (scenario.profile == Profile::kDeviceFaults) scenario.profile = Profile::kWithinBudget;
     AddBitFlips(scenario.requests, random, scenario.faults);
   }
+  if (seed >= kFirstCodeDamageSeed) AddCodeDamage(scenario.requests, random, scenario.faults);
   DrawUsers(random, scenario);
   return scenario;
 }

@@ -63,6 +63,7 @@ enum class FaultKind {
   kLie,
   // On coordinators.
   kFlipBit,
+  kDamageCode,
   kPauseStoreMember,
   kSlowPort,
 };
@@ -131,6 +132,8 @@ struct Scenario {
 inline constexpr uint64_t kFirstSickCoordinatorSeed = 5'000'000'000;
 // From this seed on, a scenario also has bit flips in the coordinators' memory.
 inline constexpr uint64_t kFirstBitFlipSeed = 6'000'000'000;
+// From this seed on, it also has damage to their code.
+inline constexpr uint64_t kFirstCodeDamageSeed = 7'000'000'000;
 
 // The profile of any other seed is `seed` modulo kProfileCount.
 Scenario GenerateScenario(uint64_t seed);

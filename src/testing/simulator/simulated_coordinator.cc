@@ -3,10 +3,12 @@
 #include <utility>
 
 #include "coordinator_node/generator_bridge.h"
+#include "store/gated_store.h"
 #include "testing/bit_flips/coordinator_memory.h"
 #include "testing/device_fixtures/simulated_device.h"
 #include "testing/fakes/simulated_task_runner.h"
 #include "testing/simulator/head_round_tap.h"
+#include "testing/simulator/simulated_self_check.h"
 
 namespace codedlm::testing {
 
@@ -17,20 +19,24 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   explicit Process(SimulatedCoordinator& machine)
       : machine_(machine),
         environment_(machine.environment_),
+        self_check_(environment_.scheduler, machine.control_loop_, [this] { HandleFailedCheck(); }),
         device_transport_(CreateTransport(machine.engine_loop_, kDevicePortGroup, kDeviceGroup)),
         cache_transport_(CreateTransport(machine.engine_loop_, "cache", "cache")),
         control_transport_(CreateTransport(machine.control_loop_, "control", "control")),
         store_(environment_.store.CreateClient(machine.control_loop_)),
+        gated_store_(*store_, self_check_.MakeGate(machine.control_loop_, /*is_urgent=*/true)),
+        cache_tap_(*cache_transport_, self_check_, environment_.checker),
         auditor_(environment_.engine_options.code),
         tap_(*device_transport_, environment_.engine_options.code,
              environment_.engine_options.model.GetConfig(), environment_.head_shards, auditor_),
         tasks_(environment_.scheduler, machine.engine_loop_, pool_,
                {{}, environment_.max_task_delay}),
-        engine_(MakeEngineOptions(), machine.engine_loop_, tap_, *cache_transport_, tasks_),
+        engine_(MakeEngineOptions(), machine.engine_loop_, tap_, cache_tap_, tasks_),
         generator_bridge_(machine.engine_loop_, *this),
-        log_(coordinator::RequestLog::Create(MakeLogOptions(), machine.control_loop_, *store_,
+        log_(coordinator::RequestLog::Create(MakeLogOptions(), machine.control_loop_, gated_store_,
                                              *control_transport_, generator_bridge_)),
         api_{*log_} {
+    failures_->RaiseCount(machine.id_, machine.failure_count_);
     engine_.SetListener(*this);
   }
 
@@ -45,16 +51,34 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
                   random);
   }
 
+  void DamageCode() {
+    self_check_.DamageCode();
+    const auto slot = static_cast<uint32_t>(environment_.scheduler.GetRandom().DrawBelow(
+        environment_.engine_options.code.GetDeviceCount()));
+    OnAccusation({.slot = slot});
+  }
+
  private:
+  void HandleFailedCheck() {
+    machine_.failure_count_ = failures_->GetCount(machine_.id_) + 1;
+    failures_->RaiseCount(machine_.id_, machine_.failure_count_);
+    environment_.scheduler.ScheduleEvent(
+        coordinator::kFailureAnnouncementTime,
+        guard_.WrapCallback([&machine = machine_] { machine.StartProcess(); }));
+  }
+
   std::unique_ptr<Transport> CreateTransport(SimulatedLoop& loop, const char* group,
                                              const char* peer_group) const {
     return environment_.network.CreateTransport(loop, {group, peer_group, {machine_.id_}});
   }
 
-  coordinator::EngineOptions MakeEngineOptions() const {
+  coordinator::EngineOptions MakeEngineOptions() {
     coordinator::EngineOptions options = environment_.engine_options;
     options.coordinator_id = machine_.id_;
     options.damage = damage_;
+    options.self_check = {self_check_.MakeGate(machine_.engine_loop_),
+                          self_check_.MakeGate(machine_.engine_loop_, /*is_urgent=*/true),
+                          failures_};
     return options;
   }
 
@@ -94,6 +118,8 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     for (const coordinator::GeneratedToken& token : tokens) {
       environment_.checker.CheckGeneratedToken(machine_.id_, token, auditor_);
     }
+    for (coordinator::GeneratedToken& token : tokens)
+      token.token ^= self_check_.IsDamaged() ? 1 : 0;
     machine_.PostCall([tokens](Api& api) { api.log.OnTokens(tokens); });
   }
   void OnStatus(coordinator::GeneratorStatus status) override {
@@ -111,10 +137,14 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   SimulatedCoordinator& machine_;
   const CoordinatorEnvironment& environment_;
   std::shared_ptr<DamageCounter> damage_ = std::make_shared<DamageCounter>();
+  std::shared_ptr<FailureCounts> failures_ = std::make_shared<FailureCounts>();
+  SimulatedSelfCheck self_check_;
   std::unique_ptr<Transport> device_transport_;
   std::unique_ptr<Transport> cache_transport_;
   std::unique_ptr<Transport> control_transport_;
   std::unique_ptr<store::KeyValueStore> store_;
+  store::GatedStore gated_store_;
+  CacheDataTap cache_tap_;
   QuorumAuditor auditor_;
   HeadRoundTap tap_;
   ThreadPool pool_{1};
@@ -123,6 +153,7 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   coordinator_node::GeneratorBridge generator_bridge_;
   std::unique_ptr<coordinator::RequestLog> log_;
   Api api_;
+  CallbackGuard guard_;
 };
 
 SimulatedCoordinator::SimulatedCoordinator(const CoordinatorEnvironment& environment, uint32_t id)
@@ -157,6 +188,10 @@ void SimulatedCoordinator::SetPaused(bool is_paused) {
 
 void SimulatedCoordinator::FlipBit() {
   if (process_) process_->FlipBit();
+}
+
+void SimulatedCoordinator::DamageCode() {
+  if (process_) process_->DamageCode();
 }
 
 void SimulatedCoordinator::PostCall(std::function<void(Api&)> call) {

@@ -45,6 +45,10 @@ class SimulatedCoordinator {
   void SetPaused(bool is_paused);
   // Flips one bit in a random kind of the running process's long-lived memory.
   void FlipBit();
+  // The running process then computes wrong tokens and accuses an honest device, until a check of
+  // its code fails and it restarts.
+  void DamageCode();
+  uint32_t GetSelfCheckFailureCount() const { return failure_count_; }
 
   // Runs `call` on the control loop, unless the process is dead or dies first.
   void PostCall(std::function<void(Api&)> call);
@@ -60,6 +64,7 @@ class SimulatedCoordinator {
   SimulatedLoop engine_loop_;
   SimulatedLoop control_loop_;
   coordinator::GeneratorStatus engine_status_;
+  uint32_t failure_count_ = 0;  // On the disk.
   std::unique_ptr<Process> process_;
 };
 

@@ -171,6 +171,8 @@ void SimulatedStation::ApplyOneTimeEffect(const Fault& fault, NodeId node) {
     ReplaceBoard(slot);
   } else if (fault.kind == FaultKind::kFlipBit) {
     coordinators_[node].FlipBit();
+  } else if (fault.kind == FaultKind::kDamageCode) {
+    coordinators_[node].DamageCode();
   }
 }
 

@@ -274,6 +274,7 @@ class Simulation {
       for (size_t kind = 0; kind < damage.size(); ++kind) {
         if (damage[kind] > 0) counts[kDamageKindNames[kind]] += damage[kind];
       }
+      counts["failed self-checks"] += station_.GetCoordinator(id).GetSelfCheckFailureCount();
       counts["slice tokens"] += counters.slice_tokens;
     }
     return counts;

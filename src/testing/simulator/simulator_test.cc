@@ -132,6 +132,12 @@ TEST_F(SimulatorTest, SickCoordinatorAddsAtMostThreeSecondsToATokenGap) {
   RunSeeds(seeds, {"demotions", "resumed answers"});
 }
 
+TEST_F(SimulatorTest, DamagedCodeChangesNoTokenAndExcludesNoDevice) {
+  std::vector<uint64_t> seeds(kSeedsPerProfile);
+  std::iota(seeds.begin(), seeds.end(), kFirstCodeDamageSeed);
+  RunSeeds(seeds, {"failed self-checks", "resumed answers", "recomputed tokens"});
+}
+
 TEST_F(SimulatorTest, SeedsReplayExactly) {
   const Simulator other_simulator;
   std::set<uint64_t> trace_hashes;

@@ -65,7 +65,9 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
                        .exclusions = state.ListExclusions(),
                        .pause_reason = views[options.coordinator_id].report.reason};
   for (const CoordinatorView& view : views) {
-    status.coordinators.push_back(view.report);
+    const uint32_t failure_count =
+        options.self_check_failures->GetCount(status.coordinators.size());
+    status.coordinators.emplace_back(view.report).self_check_failure_count = failure_count;
     status.shard_count = std::max(status.shard_count, view.report.generator.shard_count);
     if (view.IsReady() || view.IsImpaired() || view.IsDelegating()) status.pause_reason.clear();
   }

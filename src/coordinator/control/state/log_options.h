@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/event_loop.h"
+#include "base/failure_counts.h"
 #include "coordinator/cache/block_namer.h"
 #include "coordinator/cache/memory_plan.h"
 #include "coordinator/control/state/crash_reports.h"
@@ -44,6 +45,7 @@ struct RequestLogOptions {
   CacheCapacity capacity;
   BlockNamer namer;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
+  std::shared_ptr<const FailureCounts> self_check_failures = std::make_shared<FailureCounts>();
   BoardReader read_board;                       // May be empty.
   CrashReportStorage* crash_reports = nullptr;  // May be null. Must outlive the log.
 

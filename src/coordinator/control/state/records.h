@@ -146,6 +146,7 @@ struct CoordinatorReport {
   std::string reason;      // Why a coordinator that is alive is not kReady.
   Digest model_digest{};   // Zero while kUnavailable.
   uint32_t owned_request_count = 0;
+  uint32_t self_check_failure_count = 0;  // Also known while kUnavailable.
   // These two are from its last heartbeat, and empty while kUnavailable.
   GeneratorStatus generator;
   BoardReadings board;

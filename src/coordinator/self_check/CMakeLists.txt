@@ -1,0 +1,1 @@
+codedlm_add_module(self_check TEST_DEPENDS codedlm_net)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+
+namespace codedlm::coordinator {
+
+// The code and constants of this process: the read-only segments and the relocated read-only data
+// of the program and its shared libraries. Thread-safe.
+class CodeImage {
+ public:
+  struct Segment {
+    ByteView bytes;
+    bool is_relocated = false;  // Its content differs between processes.
+    uint64_t checksum = 0;      // When the image was captured.
+  };
+
+  struct Object {
+    std::filesystem::path path;
+    std::string build_id;  // Hexadecimal; empty if the file has none.
+    std::vector<Segment> segments;
+  };
+
+  // Takes the current content as the expected one. stored_digests.h verifies that content.
+  static CodeImage Capture();
+
+  // Returns kCorruption if a segment has changed since Capture, or if the comparison is defective.
+  Status VerifyChecksums() const;
+  // Discards this process's copies of the unrelocated segments, and the page cache's copies that no
+  // other process maps. Later reads come from the disk.
+  void DropCachedPages() const;
+
+  // The program is the first object.
+  const std::vector<Object>& GetObjects() const { return objects_; }
+
+ private:
+  std::vector<Object> objects_;
+};
+
+// Misses a change of one or two bits with a probability of about 2^-64, unless two flips of high
+// bits cancel in one lane. It shares no code or table with the kernels.
+uint64_t ComputeCodeChecksum(ByteView bytes);
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,213 @@
+#include "kernels/known_answer.h"
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "base/random.h"
+#include "kernels/attention.h"
+#include "kernels/checksum.h"
+#include "kernels/fixed_point_softmax.h"
+#include "kernels/matrix_multiply.h"
+
+namespace codedlm::kernels {
+namespace {
+
+// Not a multiple of a vector's lane count, so that loop tails run too.
+constexpr size_t kTestVectorSize = 2 * 139;
+constexpr size_t kTestHeadSize = 128;
+constexpr Scale kTestScale = {.mantissa = 23'456, .exponent = -45};
+
+// Generates the inputs of one test, and accumulates the checksum of its outputs.
+class KernelTrial {
+ public:
+  // Returns `count` values of `bit_count` bits, including the sign if T has one.
+  template <typename T>
+  std::vector<T> DrawValues(size_t count, int bit_count) {
+    using Wide = std::conditional_t<std::is_signed_v<T>, int64_t, uint64_t>;
+    std::vector<T> values(count);
+    for (T& value : values)
+      value = static_cast<T>(static_cast<Wide>(random_.DrawBits()) >> (64 - bit_count));
+    return values;
+  }
+
+  template <typename T>
+  void AddOutput(const std::vector<T>& values) {
+    checksum_ = ComputeChecksum(ViewBytes(values), checksum_);
+  }
+  void AddOutput(uint64_t value) { AddOutput(std::vector{value}); }
+  void AddOutput(Scale scale) { AddOutput(std::vector{scale.mantissa, scale.exponent}); }
+
+  uint64_t GetChecksum() const { return checksum_; }
+
+ private:
+  SplitMix64 random_{1};
+  uint64_t checksum_ = 0;
+};
+
+void RunRescaling(KernelTrial& trial) {
+  const auto values = trial.DrawValues<int32_t>(kTestVectorSize, 24);
+  const auto multipliers = trial.DrawValues<int16_t>(kTestVectorSize, 16);
+  std::vector<int32_t> narrow(kTestVectorSize);
+  std::vector<int64_t> wide(kTestVectorSize);
+  RescaleToNarrow(values, multipliers, kTestScale, narrow);
+  AddBias(values, narrow);
+  trial.AddOutput(narrow);
+  RescaleToWide(values, kTestScale, wide);
+  AddRescaledToWide(values, multipliers, kTestScale, wide);
+  trial.AddOutput(wide);
+  trial.AddOutput(MultiplyScales(kTestScale, MakeScale(987'654'321, -3)));
+}
+
+void RunNormalization(KernelTrial& trial) {
+  auto wide = trial.DrawValues<int64_t>(kTestVectorSize, 40);
+  std::vector<int32_t> normalized(kTestVectorSize);
+  trial.AddOutput(NormalizeRms(wide, 11'000'000, normalized));
+  MultiplyElements(normalized, trial.DrawValues<int16_t>(kTestVectorSize, 16), wide);
+  trial.AddOutput(wide);
+}
+
+void RunGatedUnit(KernelTrial& trial) {
+  const auto gate = trial.DrawValues<int32_t>(kTestVectorSize, 21);
+  const auto up = trial.DrawValues<int32_t>(kTestVectorSize, 24);
+  std::vector<int64_t> output(kTestVectorSize);
+  ApplyGatedUnit(gate, up, output);
+  trial.AddOutput(output);
+}
+
+void RunRope(KernelTrial& trial) {
+  std::vector<int32_t> factors(kTestVectorSize);
+  ComputeRopeFactors(trial.DrawValues<uint64_t>(kTestVectorSize / 2, 62), 1237, factors);
+  std::vector<int64_t> output(kTestVectorSize);
+  ApplyRope(trial.DrawValues<int32_t>(kTestVectorSize, 26), factors, output);
+  trial.AddOutput(output);
+}
+
+void RunQuantization(KernelTrial& trial) {
+  for (const size_t size : {kTestVectorSize, size_t{512}}) {
+    std::vector<int32_t> rotated(size);
+    std::vector<int32_t> scratch(size);
+    std::vector<int8_t> quantized(size);
+    trial.AddOutput(RotateVector(trial.DrawValues<int64_t>(size, 50), rotated, scratch));
+    trial.AddOutput(rotated);
+    trial.AddOutput(QuantizeActivations(rotated, 127, quantized));
+    trial.AddOutput(quantized);
+    trial.AddOutput(QuantizeHead(rotated, -26, quantized));
+    trial.AddOutput(quantized);
+  }
+}
+
+void RunSoftmax(KernelTrial& trial) {
+  auto scores = trial.DrawValues<int32_t>(kTestVectorSize, 16);
+  const auto key_steps = trial.DrawValues<uint8_t>(kTestVectorSize, 6);
+  const auto value_steps = trial.DrawValues<uint8_t>(kTestVectorSize, 5);
+  std::vector<uint16_t> weights(kTestVectorSize);
+  trial.AddOutput(
+      ComputeAttentionWeights({scores, key_steps, value_steps, 140, kTestVectorSize - 3}, weights));
+  trial.AddOutput(weights);
+
+  const auto logits = trial.DrawValues<int32_t>(kTestVectorSize, 20);
+  std::vector<uint32_t> sampling_weights(kTestVectorSize);
+  ComputeSamplingWeights(logits, 50'000, sampling_weights);
+  trial.AddOutput(sampling_weights);
+  trial.AddOutput(FindMaximum(logits));
+  trial.AddOutput(SumWeightsAtLeast(sampling_weights, 1 << 20));
+}
+
+void RunTileAccess(KernelTrial& trial) {
+  auto positions = trial.DrawValues<int8_t>(GetTileSize(kTestHeadSize), 8);
+  auto head = trial.DrawValues<int8_t>(kTestHeadSize, 8);
+  std::vector<int8_t> tile(positions.size());
+  PackKeyTile(positions, tile.data());
+  StoreKey(head, 5, tile.data());
+  LoadKey(tile.data(), 9, head);
+  trial.AddOutput(ComputeKeyChecksum(head, 9));
+  trial.AddOutput(ComputeKeyTileChecksum(tile.data(), kTestHeadSize, 37));
+  UnpackKeyTile(tile.data(), positions);
+  PackValueTile(positions, tile.data());
+  StoreValue(head, 11, tile.data());
+  LoadValue(tile.data(), 13, head);
+  trial.AddOutput(ComputeValueChecksum(head, 13));
+  trial.AddOutput(ComputeValueTileChecksum(tile.data(), kTestHeadSize, 37));
+  UnpackValueTile(tile.data(), positions);
+  trial.AddOutput(positions);
+}
+
+void RunAttentionProducts(KernelTrial& trial) {
+  const auto bytes = trial.DrawValues<int8_t>(2 * GetTileSize(kTestHeadSize), 8);
+  const std::array tiles = {bytes.data(), bytes.data() + GetTileSize(kTestHeadSize)};
+  constexpr size_t kPositionCount = 2 * kTilePositions;
+  for (const size_t query_count : {1, 7}) {
+    std::vector<uint64_t> checksums(1);
+    std::vector<int32_t> scores(query_count * kPositionCount);
+    ComputeAttentionScores(tiles, kTestHeadSize,
+                           trial.DrawValues<int8_t>(query_count * kTestHeadSize, 8), scores,
+                           kPositionCount, {.checksums = checksums});
+    trial.AddOutput(scores);
+    std::vector<int32_t> sums(query_count * kTestHeadSize);
+    AccumulateValueSums(tiles, kTestHeadSize, trial.DrawValues<uint16_t>(scores.size(), 16),
+                        kPositionCount, sums, {.checksums = checksums});
+    trial.AddOutput(sums);
+    trial.AddOutput(checksums);
+  }
+}
+
+void RunMatrixProducts(KernelTrial& trial) {
+  constexpr size_t kRowCount = 2 * kPanelRows + 3;
+  constexpr size_t kColumnCount = 136;
+  for (const int value_bits : {4, 5, 8, 12, 16}) {
+    auto values = trial.DrawValues<int32_t>(kRowCount * kColumnCount, value_bits);
+    values[777] = 100'000;  // An overflow entry.
+    const Bytes bytes = PackMatrix<int32_t>(kRowCount, kColumnCount, values,
+                                            {.min_value_bits = value_bits == 5 ? 5 : 4});
+    const Result<PackedMatrixView> matrix = PackedMatrixView::Parse(bytes);
+    if (!matrix.IsOk()) return;  // The checksum then differs.
+    matrix->UnpackRows<int32_t>(0, kRowCount, values);
+    trial.AddOutput(values);
+    for (const size_t input_count : {1, 11}) {
+      const auto input = trial.DrawValues<int8_t>(input_count * kColumnCount, 8);
+      std::vector<int32_t> narrow(input_count * kRowCount);
+      std::vector<int64_t> wide(narrow.size());
+      MultiplyMatrix(*matrix, input, narrow, kRowCount);
+      MultiplyMatrix(*matrix, input, wide, kRowCount);
+      trial.AddOutput(narrow);
+      trial.AddOutput(wide);
+    }
+  }
+}
+
+struct KnownAnswer {
+  std::string_view kernel_name;
+  void (*run_kernels)(KernelTrial& trial);
+  uint64_t expected_checksum;  // Recorded with InstructionSet::kScalar.
+};
+
+constexpr std::array<KnownAnswer, 9> kKnownAnswers = {{
+    {"rescaling", RunRescaling, 0x64926f281d3e5856},
+    {"normalization", RunNormalization, 0x823393c37c8dd889},
+    {"gated unit", RunGatedUnit, 0x11fc5c4e2dcd1813},
+    {"RoPE", RunRope, 0xc8d95969c42d3ef4},
+    {"quantization", RunQuantization, 0x09ab5e48ae888e7f},
+    {"softmax", RunSoftmax, 0x3090b1eab5035cd1},
+    {"tile access", RunTileAccess, 0x8a83ee85f0bd0dec},
+    {"attention products", RunAttentionProducts, 0xf0f5329ce47e5637},
+    {"matrix products", RunMatrixProducts, 0x2b56a7c592a4254f},
+}};
+
+}  // namespace
+
+Status RunKnownAnswerTests() {
+  std::string failures;
+  for (const KnownAnswer& answer : kKnownAnswers) {
+    KernelTrial trial;
+    answer.run_kernels(trial);
+    if (trial.GetChecksum() == answer.expected_checksum) continue;
+    failures +=
+        fmt::format("{}{} (checksum {:#018x}, expected {:#018x})", failures.empty() ? "" : ", ",
+                    answer.kernel_name, trial.GetChecksum(), answer.expected_checksum);
+  }
+  if (failures.empty()) return {};
+  return MakeError(StatusCode::kCorruption, "wrong results in the kernels for {}", failures);
+}
+
+}  // namespace codedlm::kernels
