@@ -29,5 +29,7 @@ boards pull. The design review estimated that about 700 lines would replace 1,44
 - Confirming all boards at the end of a rollout was rejected on paper. After a move of `data_directory` and a long outage, all three voters would revert to their outdated stores.
 - A rollback target in the operator's copy was rejected on paper, because a backup would revive it, as it did `unfinished-update/`. Copies omit the rollout.
 - A board's name changes when its coordinator is removed, so a release matches any of its nodes.
+- The first planner judged a drain by the coordinator's owned requests, which reach 0 at once. Streams that ran for more than 300 s would have caused a rollback. The record now has the count of waiting clients.
+- A coordinator with an old report of a board released it again four times a second, until the next report. A board now reports to all servers as soon as its files change.
 
 **Cost.** An update starts with the boards' next report, up to 10 s later, where the command's discovery took 6 s. A key change restarts nothing.

@@ -95,6 +95,10 @@ class RolloutPlanner {
                return FormatRolloutName(node) == name && node.IsInContact(status_);
              });
     }
+    // A board that was broken before its release is not awaited once it has its files.
+    if (board->has_error && !rollout_.serving_nodes.contains(name)) {
+      return board->is_starting || (board->is_outdated && board->rejection_reason.empty());
+    }
     return board->rejection_reason.empty() &&
            (board->is_outdated || board->is_starting ||
             !std::ranges::all_of(board->nodes,
@@ -175,11 +179,13 @@ class RolloutPlanner {
     }
     // Only the coordinator itself knows when no client waits on it.
     const StatusNode node = board->nodes[0];
-    if (HasStoreAccess(status_, node) &&
-        !(status_.at("coordinator_id") == node.id && view_.is_idle)) {
+    const bool is_own_board = status_.at("coordinator_id") == node.id;
+    if (HasStoreAccess(status_, node) && !(is_own_board && view_.is_idle)) {
       rollout_.draining_board = board->GetName();
-      return fmt::format("draining {}, which owns {} requests", node.GetName(),
-                         node.GetEntry(status_).value("owned_requests", 0));
+      if (is_own_board) rollout_.draining_answer_count = view_.open_answer_count;
+      return fmt::format("draining {}: it owns {} requests, and {} clients wait on it",
+                         node.GetName(), node.GetEntry(status_).value("owned_requests", 0),
+                         rollout_.draining_answer_count);
     }
     ReleaseBoard(*board);
     return DescribePendingBoards();

@@ -19,6 +19,7 @@ struct RolloutBoard {
   bool is_outdated = false;
   bool is_starting = false;      // As in BoardReport.
   std::string rejection_reason;  // Not empty if it has reverted the spec's revision.
+  bool has_error = false;        // Its nodes cannot run with their present files.
 };
 
 // What one coordinator observes.
@@ -30,6 +31,7 @@ struct RolloutView {
   std::set<size_t> updated_coordinator_ids;
   bool is_station_drained = false;
   bool is_idle = false;  // This coordinator is drained, and has nothing more to hand over.
+  uint32_t open_answer_count = 0;  // Of the clients that wait on this coordinator.
   // The step and its `awaited` text have not changed for the spec's timeout_seconds.
   bool has_timed_out = false;
 };

@@ -153,6 +153,13 @@ TEST(RolloutPlannerTest, OnlyAnIdleCoordinatorReleasesItself) {
               ::testing::ElementsAre("coordinator-0"));
   view.is_idle = false;
   EXPECT_EQ(PlanRollout(station.record, view).record, station.record);
+
+  // The other coordinators see the progress of the drain, and so do not time out.
+  view.open_answer_count = 7;
+  station.record = PlanRollout(station.record, view).record;
+  const RolloutStep step = PlanRollout(station.record, station.MakeView(1));
+  EXPECT_EQ(step.record, station.record);
+  EXPECT_THAT(step.awaited, HasSubstr("7 clients wait"));
 }
 
 TEST(RolloutPlannerTest, StationWithoutASpareDeviceKeepsItsDevicesAndRollsBackAtTheTimeout) {

@@ -49,7 +49,9 @@ Result<std::vector<SpecReply>> FetchSpecReplies(const station::StationDirectory&
   for (auto& [url, call] : calls) {
     Result<SpecReply> reply = call.get();
     has_legacy_coordinator |= reply.GetStatus().GetCode() == StatusCode::kNotFound;
-    if (reply.IsOk()) replies.push_back(*std::move(reply));
+    // A coordinator that version 0.1.0 has enrolled has no station.toml, and so no first spec.
+    if (reply.IsOk() && !reply->record.content.station_toml.empty())
+      replies.push_back(*std::move(reply));
   }
   if (replies.empty() && has_legacy_coordinator) {
     return MakeError(StatusCode::kNotFound,
@@ -128,6 +130,10 @@ Result<std::string> ExportSpec(const station::StationDirectory& directory) {
   CODEDLM_RETURN_IF_ERROR(station::ParseSpecText(record.content.station_toml).GetStatus());
   std::string report = fmt::format("Exported generation {}.", record.generation);
   const std::filesystem::path spec_file = directory.GetSpecFile();
+  if (!directory.HasStation()) {
+    CODEDLM_RETURN_IF_ERROR(
+        WriteFileAtomically(spec_file, {ViewBytes(record.content.station_toml)}));
+  }
   CODEDLM_ASSIGN_OR_RETURN(const Bytes text, ReadFile(spec_file));
   // station.toml comes first. Otherwise its outdated text would pass for an edit of the new record.
   if (ViewText(text) != record.content.station_toml) {

@@ -137,17 +137,16 @@ void BoardService::RecordSetup(const station::ReportingBoard& board,
 
 // A replaced coordinator holds the address that its successor, and so the store, may need.
 Result<proto::EnrollmentReply> BoardService::MakeReplyWithoutStore(
-    const station::ReportingBoard& board, proto::EnrollmentReply reply,
-    const Status& access) const {
+    const station::ReportingBoard& board, const Status& access) const {
   for (const station::ReportedNode& node : board.nodes) {
-    if (node.name.role != net::NodeRole::kCoordinator) continue;
-    const bool is_configured = node.name.id < config_.coordinators.size();
-    if (is_configured && !is_coordinator_replaced_(node.name.id, node.generation)) continue;
-    reply.set_is_coordinator_replaced(is_configured);
-    reply.set_is_coordinator_unconfigured(!is_configured);
-    reply.set_message(fmt::format("this board is {} as {}",
-                                  is_configured ? "replaced" : "not configured",
-                                  station::FormatNodeName(node.name)));
+    if (node.name.role != net::NodeRole::kCoordinator ||
+        node.name.id >= config_.coordinators.size() ||
+        !is_coordinator_replaced_(node.name.id, node.generation)) {
+      continue;
+    }
+    proto::EnrollmentReply reply;
+    reply.set_is_coordinator_replaced(true);
+    reply.set_message("this board is replaced as " + station::FormatNodeName(node.name));
     return reply;
   }
   return access;
@@ -158,10 +157,7 @@ std::string_view BoardService::CheckReportedNode(const AdmissionPolicy& policy,
                                                  const station::ReportedNode& node,
                                                  proto::EnrollmentReply& reply) {
   const bool is_device = node.name.role == net::NodeRole::kDevice;
-  if (!policy.HasNode(node.name)) {
-    if (!is_device) reply.set_is_coordinator_unconfigured(true);
-    return "not configured";
-  }
+  if (!policy.HasNode(node.name)) return "not configured";
   if (policy.IsReplaced(node.name, node.generation)) {
     is_device ? reply.set_is_device_replaced(true) : reply.set_is_coordinator_replaced(true);
     if (is_device) return "replaced";
@@ -183,12 +179,10 @@ std::string_view BoardService::CheckReportedNode(const AdmissionPolicy& policy,
 }
 
 Result<proto::EnrollmentReply> BoardService::MakeReply(const station::ReportingBoard& board) {
-  proto::EnrollmentReply reply;
-  if (config_.id < store::GetVoterCount(config_.coordinators.size()))
-    reply.set_voter_id(config_.id);
   if (const Status access = log_.CheckStoreAccess(); !access.IsOk()) {
-    return MakeReplyWithoutStore(board, std::move(reply), access);
+    return MakeReplyWithoutStore(board, access);
   }
+  proto::EnrollmentReply reply;
   const AdmissionPolicy policy = GetPolicy();
   reply.set_is_settled(!board.nodes.empty());
   std::string states;

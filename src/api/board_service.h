@@ -62,7 +62,6 @@ class BoardService {
   Status CheckCoordinatorCertificates(const coordinator::AdmissionRecord& admission) const;
   Result<proto::EnrollmentReply> MakeReply(const station::ReportingBoard& board);
   Result<proto::EnrollmentReply> MakeReplyWithoutStore(const station::ReportingBoard& board,
-                                                       proto::EnrollmentReply reply,
                                                        const Status& access) const;
   // Sets the node's flags in `reply`, and returns its state for the board's log.
   std::string_view CheckReportedNode(const AdmissionPolicy& policy,

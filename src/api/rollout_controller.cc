@@ -74,7 +74,7 @@ bool RolloutController::HasSpecFiles(const station::ReportingBoard& board,
 }
 
 admin::RolloutBoard RolloutController::CompareBoard(const station::ReportingBoard& board) {
-  admin::RolloutBoard result{.is_starting = board.is_starting};
+  admin::RolloutBoard result{.is_starting = board.is_starting, .has_error = !board.error.empty()};
   for (const station::ReportedNode& node : board.nodes) {
     result.nodes.push_back(ConvertNodeName(node.name));
     result.is_outdated |= !HasSpecFiles(board, node);
@@ -103,6 +103,7 @@ admin::RolloutView RolloutController::ObserveStation() {
   }
   const coordinator::StationStatus status = log_.GetStationStatus();
   view.is_station_drained = status.maintenance.is_drained;
+  view.open_answer_count = status.open_answer_count;
   // Held requests wait for the end of the station's drain, which permits any restart.
   view.is_idle =
       status.is_coordinator_drained &&
@@ -191,19 +192,32 @@ bool RolloutController::CanMakeCoordinatorFiles(const station::ReportedNode& nod
          chain.IsOk() && station::ListsHost(*chain->front(), spec.coordinators[node.name.id].host);
 }
 
+// Until this coordinator runs the spec's list, the others may not know an added coordinator, and
+// may still need a removed one.
+void RolloutController::SetCoordinatorPresence(const station::ReportingBoard& board,
+                                               proto::EnrollmentReply& reply) {
+  if (board.nodes.empty() || board.nodes[0].name.role != net::NodeRole::kCoordinator) return;
+  const uint32_t id = board.nodes[0].name.id;
+  const bool is_in_spec = id < GetParsedSpec().coordinators.size();
+  if (is_in_spec == (id < options_.config.coordinators.size())) {
+    reply.set_is_coordinator_in_spec(is_in_spec);
+  }
+}
+
 Status RolloutController::ExtendReply(const station::ReportingBoard& reporting_board,
                                       proto::EnrollmentReply& reply) {
+  if (!spec_.IsStored()) return {};
+  SetCoordinatorPresence(reporting_board, reply);
+  if (spec_.GetRecord().rollout != station::RolloutState()) reply.set_is_settled(false);
   const std::vector<station::ReportingBoard> members = ListMemberBoards(GetParsedSpec());
   const auto board = std::ranges::find(members, reporting_board.key_fingerprint,
                                        &station::ReportingBoard::key_fingerprint);
-  if (board == members.end() || !spec_.IsStored()) return {};
+  if (board == members.end()) return {};
   const station::SpecRecord& record = spec_.GetRecord();
   const admin::RolloutBoard state = CompareBoard(*board);
   const bool needs_files = state.is_outdated && state.rejection_reason.empty();
   reply.set_is_confirmed(AreNodesWorking(*board));
-  if (needs_files || board->is_starting || record.rollout != station::RolloutState()) {
-    reply.set_is_settled(false);
-  }
+  if (needs_files || board->is_starting) reply.set_is_settled(false);
   if (!needs_files || !reply.nodes_to_install().empty() ||
       !admin::MayInstallFiles(record.rollout, state, FormatOwnStatus(),
                               log_.GetStationStatus().maintenance.is_drained)) {
@@ -257,6 +271,7 @@ Json RolloutController::DescribeSpec() {
   const bool is_committed = spec_.IsStored() && step.record == record;
   body["awaited"] = FormatOptionalText(
       step.awaited.empty() && !is_committed ? "waiting for a write to the store" : step.awaited);
+  body["is_upgraded"] = log_.GetClusterVersion() >= coordinator::kClusterVersion5;
   body["is_station_drained"] = view.is_station_drained;
   body["nodes"] = Json::array();
   for (const station::NodeName& name : GetParsedSpec().ListNodes()) {

@@ -42,6 +42,7 @@ class RolloutController {
   admin::RolloutView ObserveStation();
   bool AreNodesWorking(const station::ReportingBoard& board) const;
   bool CanMakeCoordinatorFiles(const station::ReportedNode& node);
+  void SetCoordinatorPresence(const station::ReportingBoard& board, proto::EnrollmentReply& reply);
   void UpdateOwnDrain(const station::SpecRecord& record);
   void RunTick();
 

@@ -8,7 +8,8 @@ namespace codedlm::station {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpecContent, station_toml, station_name, api_key_digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RolloutState, previous_toml, is_all_at_once, owns_station_drain,
-                                   draining_board, released_boards, serving_nodes)
+                                   draining_board, draining_answer_count, released_boards,
+                                   serving_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpecRecord, generation, revision, content, ancestor_revisions,
                                    retired_key_digests, rollback_reason, timeout_seconds, rollout)
 

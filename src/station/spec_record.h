@@ -38,6 +38,7 @@ struct RolloutState {
   bool is_all_at_once = false;
   bool owns_station_drain = false;
   std::string draining_board;             // Its coordinator hands over its requests.
+  uint32_t draining_answer_count = 0;     // Those that still wait on it. A change is progress.
   std::set<std::string> released_boards;  // These may install their files and restart.
   std::set<std::string> serving_nodes;    // Of those boards, at their release.
 };

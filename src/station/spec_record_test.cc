@@ -65,7 +65,7 @@ TEST(SpecRecordTest, TextIsCheckedAndItsHistoryIsBounded) {
   for (size_t count = 0; count < kMaxAncestorCount + 2; ++count)
     record = MakeChild(record, "a", "");
   EXPECT_EQ(record.ancestor_revisions.size(), kMaxAncestorCount);
-  record.rollout = {"b", true, true, "coordinator-0", {"device-1"}, {"device-1"}};
+  record.rollout = {"b", true, true, "coordinator-0", 2, {"device-1"}, {"device-1"}};
   EXPECT_EQ(*ParseSpecRecord(FormatJson(FormatSpecRecord(record))), record);
   EXPECT_EQ(ParseSpecRecord(FormatSpecCopy(record))->rollout, RolloutState());
   const auto describe_error = [&](const char* pointer, const Json& value) {

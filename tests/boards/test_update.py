@@ -123,6 +123,20 @@ def test_boards_revert_a_spec_that_stops_the_store_but_keep_its_key(network):
     check_failed_update(network, UPDATE, "was rolled back.*coordinator exited")
 
 
+def test_rollback_beside_a_broken_coordinator_resumes_the_station(network):
+    broken = network.set_up_minimal_station(3)[2]
+    broken.switch_off()
+    data_directory = broken.directory / "data/coordinator"
+    data_directory.rename(broken.directory / "lost-data")
+    data_directory.touch()  # The coordinator then exits at each start.
+    broken.switch_on().wait_for_log("exited")
+    network.wait_for_states({"coordinator-2": "unavailable"})
+    network.add_option("coordinator", "notice = 'Frost'")
+    with pytest.raises(LoadToolError, match=r"was rolled back.*coordinator exited"):
+        network.run_on_station(*ALL_AT_ONCE, "--timeout-seconds", 3600)
+    network.check_answer()
+
+
 def test_board_that_missed_a_change_pulls_it_when_it_reports_again(network):
     _, devices = network.set_up_redundant_station()
     devices[3].block_reports()

@@ -30,9 +30,6 @@ constexpr Duration kAddressCheckPeriod = std::chrono::seconds(2);
 constexpr Duration kSuspensionTimeout = std::chrono::seconds(15);
 // After this time, no reply can rest on a heartbeat or a vote of a stopped coordinator.
 constexpr Duration kErasureDelay = 2 * kReportTimeout;
-// A majority of the three voters. With a single voter, no other server can be outdated.
-constexpr size_t kConfiguringVoterQuorum = 2;
-constexpr size_t kFirstNonVoterId = 3;  // Of a station with three voters.
 constexpr size_t kMaxAnnouncedServerCount = 64;
 constexpr size_t kMaxReplyBytes = 8 << 20;
 
@@ -134,7 +131,6 @@ class BoardAgent {
     trial_.UpdateReport(loop_.GetTime(), report_);
     fixed_hosts_ = {join_addresses_.begin(), join_addresses_.end()};
     const std::string former_host = std::exchange(coordinator_host_, "");
-    needs_voter_quorum_ = false;
     address_check_time_ = {};
     has_address_conflict_ = false;
     address_error_.clear();
@@ -158,9 +154,7 @@ class BoardAgent {
   // The coordinator does not run while it is suspended or another machine has its address, because
   // the voters would take it for the coordinator that runs there.
   Status UpdateSupervisor(TimePoint now) {
-    const bool is_suspended =
-        now < suspension_end_time_ || is_unconfigured_ ||
-        (now < unconfigured_end_time_ && configuring_voter_ids_.size() < kConfiguringVoterQuorum);
+    const bool is_suspended = now < suspension_end_time_ || is_unconfigured_;
     if (!is_suspended && !coordinator_host_.empty() && now >= address_check_time_) {
       address_check_time_ = now + kAddressCheckPeriod;
       const Status status = AddHostAddress(coordinator_host_);
@@ -197,7 +191,6 @@ class BoardAgent {
       fixed_hosts_.insert(host);
       if (role == net::NodeRole::kCoordinator && config["id"].value<size_t>() == id) {
         coordinator_host_ = host;
-        needs_voter_quorum_ = id >= kFirstNonVoterId;
       }
     }
     return {};
@@ -226,10 +219,9 @@ class BoardAgent {
     if (server.reply.wait_for(Duration()) != std::future_status::ready) return {};
     const Result<proto::EnrollmentReply> reply = server.reply.get();
     if (server.is_reply_stale) return {};
-    const bool is_settled = reply.IsOk()
-                                ? reply->is_settled() && !reply->is_coordinator_replaced() &&
-                                      !reply->is_coordinator_unconfigured()
-                                : reply.GetStatus().GetCode() == StatusCode::kPermissionDenied;
+    const bool is_settled =
+        reply.IsOk() ? reply->is_settled() && !reply->is_coordinator_replaced() && !is_unconfigured_
+                     : reply.GetStatus().GetCode() == StatusCode::kPermissionDenied;
     server.report_time = now + (is_settled ? kSettledReportPeriod : kReportPeriod);
     server.needs_spec = reply.IsOk() && reply->needs_spec();
     const Status status = reply.IsOk() ? CheckReply(*reply) : reply.GetStatus();
@@ -254,22 +246,8 @@ class BoardAgent {
   // A coordinator's data may be the only copy until the station serves without it.
   Status ApplyReply(const proto::EnrollmentReply& reply, TimePoint now) {
     if (reply.is_coordinator_replaced()) suspension_end_time_ = now + kSuspensionTimeout;
-    if (reply.is_coordinator_unconfigured()) {
-      unconfigured_end_time_ = now + kSuspensionTimeout;
-      if (reply.has_voter_id()) configuring_voter_ids_.erase(reply.voter_id());
-    } else if (reply.has_voter_id() && !coordinator_host_.empty()) {
-      configuring_voter_ids_.insert(reply.voter_id());
-    }
-    if (reply.has_voter_id()) {
-      SetUnconfigured(
-          (reply.is_coordinator_unconfigured() || (is_unconfigured_ && needs_voter_quorum_)) &&
-          configuring_voter_ids_.size() < kConfiguringVoterQuorum);
-    }
+    if (reply.has_is_coordinator_in_spec()) SetUnconfigured(!reply.is_coordinator_in_spec());
     if (reply.is_confirmed()) trial_.ConfirmFiles();
-    return ChangeNodes(reply, now);
-  }
-
-  Status ChangeNodes(const proto::EnrollmentReply& reply, TimePoint now) {
     const bool removes_coordinator =
         reply.is_coordinator_replaced() && reply.is_successor_serving() && now >= erasure_time_;
     if (reply.nodes_to_install().empty() && !reply.is_device_replaced() && !removes_coordinator) {
@@ -283,7 +261,7 @@ class BoardAgent {
     if (removes_coordinator) {
       CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kCoordinator));
       suspension_end_time_ = {};
-      configuring_voter_ids_.clear();
+      SetUnconfigured(false);
     }
     for (const proto::NodeFiles& files : reply.nodes_to_install()) {
       CODEDLM_RETURN_IF_ERROR(directory_.InstallNode(files));
@@ -306,14 +284,7 @@ class BoardAgent {
   bool has_address_conflict_ = false;
   bool is_coordinator_enabled_ = true;
   TimePoint suspension_end_time_;
-  // Until then the coordinator is suspended, unless most voters have it in their configurations.
-  TimePoint unconfigured_end_time_;
-  std::set<uint32_t> configuring_voter_ids_;  // According to each voter's latest reply.
-  // A removed coordinator misses key changes, so only a voter's reply ends this suspension, and
-  // neither a timeout nor a reboot does.
-  bool is_unconfigured_ = directory_.HasUnconfiguredMarker();
-  // Whether only kConfiguringVoterQuorum voters end it, because one may have missed the removal.
-  bool needs_voter_quorum_ = false;
+  bool is_unconfigured_ = directory_.HasUnconfiguredMarker();  // The spec lacks the coordinator.
   std::string marker_error_;
   TimePoint erasure_time_;   // The earliest at which the coordinator may be removed.
   uint32_t exit_count_ = 0;  // Of the nodes, since their files last changed.

@@ -15,7 +15,7 @@ namespace codedlm::station {
 //   root-ca.pem                from the join file
 //   coordinator/, device/      the directories of the nodes that a station has given it
 //   removed-ROLE/              the directory of a removed node, until its data is erased
-//   unconfigured               present while the voters' configuration lacks the coordinator
+//   unconfigured               present while the station's spec lacks the coordinator
 //   trial                      a ConfigTrial, from a change of files until their confirmation
 //   data/                      what a node's configuration has under /var/lib/codedlm
 class BoardDirectory {

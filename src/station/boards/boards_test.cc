@@ -119,6 +119,26 @@ TEST(BoardRosterTest, IsBoundedAndKeepsOneRecentBoardPerAddress) {
   EXPECT_EQ(roster.ListBoards(boards.back().report_time + Duration(1)).size(), 1);
 }
 
+TEST(BoardRosterTest, ReplacedAndAbandonedBoardsAreNoMembers) {
+  const StationSpec spec{{1, 1, 0}, {{.host = "10.0.0.99"}}};
+  constexpr NodeName kCoordinator{net::NodeRole::kCoordinator, 0};
+  constexpr NodeName kDevice{net::NodeRole::kDevice, 0};
+  auto boards = MakeBoards({"a", "b", "c", "d", "e"});
+  for (uint32_t index = 0; index < 3; ++index) boards[index].nodes = {{kCoordinator, index}};
+  boards[3].nodes = {{kDevice, 0}};
+  boards[4].nodes = {{{net::NodeRole::kCoordinator, 1}}, {kDevice, 1}};
+  const auto list_serials = [&](const std::map<uint32_t, uint32_t>& generations) {
+    std::string serials;
+    for (const auto& board : SelectMemberBoards(spec, generations, boards)) serials += board.serial;
+    return serials;
+  };
+  EXPECT_EQ(list_serials({}), "ce");
+  EXPECT_EQ(list_serials({{0, 1}}), "be");
+  EXPECT_EQ(list_serials({{0, 3}}), "e");
+  boards[2].is_coordinator_replaced = true;
+  EXPECT_EQ(list_serials({}), "be");
+}
+
 class BoardDirectoryTest : public ::testing::Test {
  protected:
   BoardDirectoryTest() {
