@@ -83,6 +83,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [request-parameters](request-parameters.md): new parameters beside older coordinators
 - [token-masks](token-masks.md): enforcing JSON schemas
 - [permissive-masks](permissive-masks.md): masks that forbid no valid value, the check of the finished value, and limits of work
+- [structured-output](structured-output.md): replacing the masks with an outline, an opening and a validation
 - [tool-calls](tool-calls.md): tool calls and reasoning
 - [route-audit](route-audit.md): what a client can make each route cost
 - [client-failover](client-failover.md): a coordinator that is cut off, and a chat page without its coordinator

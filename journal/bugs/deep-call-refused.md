@@ -13,3 +13,5 @@
 - **Cost.** None.
 - **Tests.** `DeliveredAnswerTest.RequiredCallIsACallOrAnError` expected the 422, and now expects a call at 256 levels and the 422 at 257.
   `AnswerParserTest.OnlyAValidatedCallMayExceedTheJsonLimitsOfVersion030` fails without the fix.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

@@ -12,7 +12,7 @@ and often came second. The earlier tests showed that valid documents pass the ma
 ## Fix
 
 The sampler draws without the mask first. If that token is refused, `value_guard.cc` follows its bytes to the refusal, and decides by
-[the table in the manual](../../docs/reference/structured-output.md#values-are-not-changed). A replacement must carry the whole end of the value in one
+the table in the manual of 0.4.0. A replacement must carry the whole end of the value in one
 token. The text then records the decision, so a new owner needs no earlier logits. The second draw has its own random number: with the
 first one it favoured the neighbours of refused tokens. This is mask version 3.
 

@@ -86,3 +86,5 @@ was not dropped, but one after 40 was. Where the mask would end the answer, the 
 
 Continuing at every replacement was built too. It changed none of 166 requests with tools to each of SmolLM2-135M and 360M, in which no search had ended in that way. But a model of random bytes then searches at each token of a call's end:
 100 required calls to the `tiny` preset took 14.9 s of CPU time in `codedlm reference` instead of 1.6 s, and 2.2 s with the rule that was kept. The expected failure is `KnownIssueCallAfterABinaryByteInPlaceOfAnEndTagIsDropped`.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

@@ -26,3 +26,5 @@ After `No`, SmolLM2-135M's lookahead is `{smol}`, and `true` follows only once t
 **Long containers.** Two rules for the unclosed start were run on 757 model-written requests to each of SmolLM2-135M and 360M. Comparing it like a whole container made 6 answers invalid,
 of which 4 were right (model-labelled), and was rejected. The rule that was kept applies that comparison only if the first value is the number with the opposite sign, as in `-18` and `[18, …`.
 It changed no answer, and `[19, …` still passes. Its test is `FirstValueOfALongContainerKeepsTheSignOfTheScalarAnswer`.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

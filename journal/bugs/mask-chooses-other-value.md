@@ -12,7 +12,7 @@ refuse every `1,200`, `5 kg` and `"Paris" is`, whose meaning shows only later.
 ## Fix
 
 The lookahead now runs until the model has finished its own value. `value_text.cc` reads that value, and `value_guard.cc` decides by
-[the table in the manual](../../docs/reference/structured-output.md#values-are-not-changed). If a replacement should keep the value, a second lookahead starts with that
+the table in the manual of 0.4.0. If a replacement should keep the value, a second lookahead starts with that
 replacement, and the two values must be equal. Its draws are those of the real answer, so the answer repeats it up to the next refused token, where the same comparison
 sees the same value again. The tokens therefore still hold all state, and a new owner repeats an unfinished lookahead.
 
@@ -99,3 +99,5 @@ Further requests showed [right answers that these checks rejected](mask-rejects-
 
 **Still open.** A non-empty value is not compared. Both lookaheads were logged for 128 of these requests on each model, to see whether the new value could be required to occur in the discarded text.
 That would reject right answers such as `["maize", "beans", "rice"]` after `{"name": "corn"`, `["tea", "milk"]` after `{"item": "milk"}` and `"4°C, Rain"` after `{"temperature": 4`, and accept `"safe"` after `The plant is not safe`. It was not built.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

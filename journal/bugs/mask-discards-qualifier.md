@@ -40,3 +40,5 @@ That refusal stays, and `KnownIssueRecordWithRequiredNamesIsInvalid` is its expe
 **An unquoted name.** In `{sorghum: 5}`, the mask wrote the opening quote, and the model could then write `"soy"`. A second lookahead must now show the same name, or the answer is invalid.
 Of [512 answers](mask-chooses-other-value.md#third-fix-empty-values-and-cut-sentences), that rejected a right one, in which the model changed the order of its members. Drawing up to three replacements until one keeps the name was tried first:
 it made that answer and two invalid ones silently wrong. The test is `UnquotedRestrictedNameIsKeptOrInvalid`.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

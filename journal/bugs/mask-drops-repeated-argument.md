@@ -17,3 +17,5 @@ In a request with tools, the check now also runs where the mask replaces a name.
 
 **Still open.** Without tools, the mask therefore still replaces such a name. The check also reads only the last name, so `{"dose": 3, "hour": 10, "dose": 5}` loses the 5. No fix was tried for that.
 The expected failures are `KnownIssueRepeatedNameWithoutToolsIsDropped` and `KnownIssueRepeatedEarlierArgumentIsDropped`.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

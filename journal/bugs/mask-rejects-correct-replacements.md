@@ -27,3 +27,5 @@ A top-level string is invalid if the model continues it as a sentence, also wher
 | Always (kept) | 0 | 8 |
 
 The expected failure is `KnownIssueAnswerThatStartsASentenceIsInvalid`.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

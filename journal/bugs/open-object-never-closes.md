@@ -27,3 +27,5 @@ does, and [no longer extends numbers](mask-appends-digits-to-number.md).
 ## Test
 
 `DeliveredAnswerTest.KnownIssueOpenObjectGrowsUntilMaxTokens` in `src/model/request/delivered_answer_test.cc`, which expects its failure.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

@@ -5,3 +5,5 @@
 - **Cause.** The [check of a repeated name](mask-drops-repeated-argument.md) does not read what follows the replaced name.
 - **Fix.** Open; none was tried. The check stays, because without it those four calls are silently wrong. Accepting a value that reappears under the other name would accept `{"dose": 3, "hour": 5}` for two doses.
 - **Test.** `KnownIssueRepeatedArgumentIsRejectedAlthoughItsValueWouldBeKept`, which expects the failure.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

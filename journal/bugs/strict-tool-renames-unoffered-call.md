@@ -23,3 +23,5 @@ all 30 were calls in both builds. But nine existing tests failed. The mask no lo
 `[TOOL_CALLS]` is. Keeping both needs a rule that leaves a call's grammar at the first refused byte of its name. That was not tried.
 
 The test is `KnownIssueUnofferedCallBesideAStrictFunctionIsNotContent`.
+
+**Closed in 0.5.0,** which [has no masks](../structured-output.md). The client gets what the model wrote, or a 422.

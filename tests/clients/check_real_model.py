@@ -1,5 +1,7 @@
 """LangChain and the OpenAI client on SmolLM2-1.7B-Instruct; `./test langchain` runs these tests."""
 
+import json
+
 import openai
 import pytest
 from langchain_core.messages import HumanMessage
@@ -55,6 +57,45 @@ def test_with_structured_output_extracts_the_factors(connection, method):
     model = ChatOpenAI(**connection, model="any", temperature=0, max_tokens=100)
     result = model.with_structured_output(Multiplication, method=method).invoke(QUESTION)
     assert result == Multiplication(first_factor=37, second_factor=0.75)
+
+
+class GetRainfall(BaseModel):
+    """Returns the rainfall in one town."""
+
+    town: str
+
+
+@pytest.mark.parametrize("tool_choice", ["auto", "required", "GetRainfall"])
+def test_sdk_parses_a_strict_call(connection, tool_choice):
+    named_choice = {"type": "function", "function": {"name": tool_choice}}
+    completion = openai.OpenAI(**connection).chat.completions.parse(
+        model="any",
+        messages=[{"role": "user", "content": "Get the rainfall in Oslo."}],
+        tools=[openai.pydantic_function_tool(tool) for tool in (Multiplication, GetRainfall)],
+        tool_choice=tool_choice if tool_choice.islower() else named_choice,
+        temperature=0,
+        max_tokens=100,
+    )
+    [call] = completion.choices[0].message.tool_calls
+    assert call.function.parsed_arguments == GetRainfall(town="Oslo")
+
+
+@pytest.mark.parametrize("tool_choice", ["auto", "required"])
+def test_sdk_and_langchain_get_parallel_strict_calls(connection, tool_choice):
+    question = "Get the rainfall in Oslo and in Lima."
+    expected_arguments = [{"town": "Oslo"}, {"town": "Lima"}]
+    options = {"model": "any", "temperature": 0, "max_tokens": 100}
+    with openai.OpenAI(**connection).chat.completions.stream(
+        messages=[{"role": "user", "content": question}],
+        tools=[openai.pydantic_function_tool(GetRainfall)],
+        tool_choice=tool_choice,
+        **options,
+    ) as stream:
+        calls = stream.get_final_completion().choices[0].message.tool_calls
+    assert [json.loads(call.function.arguments) for call in calls] == expected_arguments
+    model = ChatOpenAI(**connection, **options)
+    reply = model.bind_tools([GetRainfall], tool_choice=tool_choice, strict=True).invoke(question)
+    assert [call["args"] for call in reply.tool_calls] == expected_arguments
 
 
 def test_final_message_is_continued(connection):
