@@ -5,7 +5,7 @@
 // NOLINTNEXTLINE(readability-identifier-naming): libFuzzer fixes the name.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using codedlm::text::TextCodec;
-  static const text::TextCodec kCodec = *text::TextCodec::Load({}, 512, 256);
+  static const auto kCodec = *codedlm::text::TextCodec::Load({}, 512, 256);
   const auto request =
       codedlm::request::ParseCompletionRequest(codedlm::ViewText({data, size}), kCodec);
   if (!request.IsOk()) {

@@ -142,6 +142,7 @@ ScriptedAnswer RunWholeAnswer(const TestModel& model, const Json& members,
 std::string FormatModelCalls(const TestModel& model, const std::vector<text::ToolCall>& calls) {
   using enum text::ToolCallFormat;
   std::vector<std::string> texts;
+  texts.reserve(calls.size());
   for (const text::ToolCall& call : calls) {
     texts.push_back(fmt::format(R"({{"name": "{}", "{}": {}}})", call.name,
                                 model.call_format == kLlama ? "parameters" : "arguments",
@@ -167,8 +168,9 @@ TEST(ModelTextPropertyTest, DeliveredValueIsTheModelsOwnText) {
     const bool has_trailing_text = seed % 7 == 0;
     std::string text = value.text;
     if (value.schema["type"] != "object")
-      text = "{\n  \"answer\":" + generator.DrawWhitespace() + text + "\n}";
-    if (model.has_reasoning && generator.DrawBelow(2) == 0) text = "```json\n" + text + "\n```";
+      text = fmt::format("{{\n  \"answer\":{}{}\n}}", generator.DrawWhitespace(), text);
+    if (model.has_reasoning && generator.DrawBelow(2) == 0)
+      text = fmt::format("```json\n{}\n```", text);
     text += generator.DrawWhitespace();
     if (has_trailing_text)
       text += generator.DrawText({"小麦", ", unless it rains", "}", "````", "5"});

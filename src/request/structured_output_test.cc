@@ -150,9 +150,10 @@ TEST(StructuredOutputTest, RequiredAndNamedCallsHaveTheirOpeningInEveryFormat) {
     const text::TextCodec codec = CreateChatCodec(call);
     const std::string head = fmt::format(R"(rain", "{}":)", key);
     EXPECT_THAT(RenderChat(codec, required), EndsWith("[assistant]" + start + R"({"name": ")"));
-    EXPECT_THAT(RenderChat(codec, named),
-                AllOf(EndsWith(start + R"({"name": ")" + head), Not(HasSubstr("now"))));
-    EXPECT_EQ(DescribeAnswer(codec, required, head + R"( {"z":-1e999}})" + end),
+    EXPECT_THAT(
+        RenderChat(codec, named),
+        AllOf(EndsWith(fmt::format(R"({}{{"name": "{})", start, head)), Not(HasSubstr("now"))));
+    EXPECT_EQ(DescribeAnswer(codec, required, fmt::format(R"({} {{"z":-1e999}}}}{})", head, end)),
               R"(|rain{"z":-1e999})");
     EXPECT_EQ(DescribeAnswer(codec, named, R"( {"z": 1}})" + end), R"(|rain{"z": 1})");
     for (const std::string& text : {R"( {"z": 10}})" + end, R"( {"z": 1, "z": 2}})" + end,

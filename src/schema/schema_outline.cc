@@ -118,6 +118,7 @@ class OutlineWriter {
   ValueOutline DescribeValue(const SchemaList& schemas, const std::string& label) {
     const SchemaList expanded = document_.ExpandSchemas(schemas, budget_);
     ValueOutline outline;
+    if (!budget_.ChargeSteps(label.size())) return outline;
     if (const auto entry = labels_.find(expanded); entry != labels_.end()) {
       outline.AddAlternative(fmt::format("<the same type as {}>", entry->second), kAllTypes);
       return outline;
@@ -143,7 +144,7 @@ class OutlineWriter {
     const Schema* description = FindFirstKeyword(schemas, "description");
     if (description == nullptr)
       description = FindFirstKeyword(document_.ExpandSchemas(schemas, budget_), "description");
-    if (description != nullptr && description->is_string() && *description != "")
+    if (description != nullptr && description->is_string() && *description != Schema(""))
       notes.push_back(description->get<std::string>());
   }
 
