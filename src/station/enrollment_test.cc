@@ -41,6 +41,17 @@ class EnrollmentTest : public ::testing::Test {
   InitOptions options;
 };
 
+TEST_F(EnrollmentTest, OptionBeyondTheLimitsOfTomlNamesThatLimit) {
+  for (const auto& [byte, cause] :
+       {std::pair('a', "bytes; the limit is 65536"), {'.', "2048 dots"}}) {
+    const std::string text(byte == 'a' ? 70'000 : 3000, byte);
+    options.coordinator_options = {fmt::format(R"(shared_prefixes=["{}"])", text)};
+    EXPECT_THAT(InitializeStation(station, options).GetStatus().GetMessage(),
+                ::testing::AllOf(::testing::HasSubstr(R"(the option "shared_prefixes" has)"),
+                                 ::testing::HasSubstr(cause)));
+  }
+}
+
 TEST_F(EnrollmentTest, EachNodeGetsOnlyItsOwnSecretsAndALoadableConfiguration) {
   options.coordinator_options = {"memory_bytes=2e9", "model_directory=/srv/my model"};
   ASSERT_TRUE(InitializeStation(station, options).IsOk());

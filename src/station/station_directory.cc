@@ -165,7 +165,10 @@ Status ApplyOptionAssignments(const std::vector<std::string>& assignments, toml:
     }
     const std::string key = assignment.substr(0, separator);
     const std::string value = assignment.substr(separator + 1);
-    const Result<toml::table> parsed = ParseToml("value = " + value, "");
+    const std::string line = "value = " + value;
+    // Beyond these limits, any value would be taken for a string.
+    CODEDLM_RETURN_IF_ERROR(CheckTomlLimits(line, fmt::format("the option \"{}\"", key)));
+    const Result<toml::table> parsed = ParseToml(line, "");
     if (parsed.IsOk() && parsed->size() == 1) {
       options.insert_or_assign(key, parsed->at("value"));
     } else {

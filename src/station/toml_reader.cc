@@ -43,12 +43,15 @@ std::optional<uint64_t> ConvertToUnsigned(const toml::node& node) {
 
 }  // namespace
 
-Result<toml::table> ParseToml(std::string_view text, const fs::path& path) {
+Status CheckTomlLimits(std::string_view text, const fs::path& path) {
   CODEDLM_RETURN_IF_ERROR(CheckSize(text.size(), path));
-  if (std::ranges::count(text, '.') > kMaxDotCount) {
-    return MakeError(StatusCode::kInvalidArgument, "{} has more than {} dots, the nesting limit",
-                     path.string(), kMaxDotCount);
-  }
+  if (std::ranges::count(text, '.') <= kMaxDotCount) return {};
+  return MakeError(StatusCode::kInvalidArgument, "{} has more than {} dots, the nesting limit",
+                   path.string(), kMaxDotCount);
+}
+
+Result<toml::table> ParseToml(std::string_view text, const fs::path& path) {
+  CODEDLM_RETURN_IF_ERROR(CheckTomlLimits(text, path));
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {

@@ -15,6 +15,9 @@ namespace codedlm::station {
 
 inline constexpr size_t kMaxTomlBytes = 64 << 10;
 
+// Fails if `text` is too large or too deep to parse. `path` names it in the error.
+Status CheckTomlLimits(std::string_view text, const std::filesystem::path& path);
+
 // `path` only names the text in errors.
 Result<toml::table> ParseToml(std::string_view text, const std::filesystem::path& path);
 Result<toml::table> ReadTomlFile(const std::filesystem::path& path);
