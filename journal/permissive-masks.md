@@ -76,3 +76,29 @@ error after 128 tokens. Another stream's largest gap was 0.26 s beside them and 
 A model that does not see the schema is no longer forced onto the declared names of an open object. SmolLM2-135M, greedy, got four
 prompts that named none of three required fields. With `additionalProperties: false`, all four answers finished. Without it, two
 finished by the replaced early end, and two added members until the limit of 200 tokens.
+
+## The manual's last figures for masks
+
+[Version 0.5.0 removed the masks](structured-output.md), and with them this text of the manual.
+
+`build/bin/token_matcher_benchmark` measures the CPU time per token of one matcher, with the compilation, on 150,000 random words. These
+figures are the ranges of three runs on one core of a loaded x86-64 server. They are for mask version 2, and so omit the second draws and
+the lookaheads of version 3:
+
+| Properties of the schema | ms per token |
+|---|---|
+| Any value | 0.042 to 0.044 |
+| Strings; with `maxLength` | 0.018 to 0.019; 0.032 to 0.042 |
+| Numbers with bounds | 0.021 to 0.023 |
+| `date-time` | 0.034 to 0.035 |
+| The pattern `^.*$`, with a `maxLength` of 1,000 | 0.13 to 0.16 |
+| The pattern `^[\p{L} ]+$` | 0.23 to 0.24 |
+| The pattern `^[A-Za-z ]{1,40}$` | 0.38 to 0.39 |
+
+On the same loaded server, owners used 63 to 65 ms of CPU per token for 25 requests on the `14b` preset (152,064 tokens,
+4 bits, 10 devices). The slowest mask above is 0.6% of that, and would reach 5% only for an owner that needs 8 ms.
+
+Of the 9,558 schemas in guidance-ai's JSONSchemaBench, 9,467 (99.0%) are accepted. Under mask version 2, each went to `codedlm reference` as the
+`response_format` of one request for 400 tokens, on the `tiny` preset with a `logit_bias` toward single bytes and closing brackets.
+3,322 answers reached that limit, and 141 ended with `invalid_answer`. Of the 6,004 that finished, 6,003 were decoded and checked with
+Python's `jsonschema` 4.26, without formats. It accepted all but one, whose `\s` matched U+FEFF, as ECMA-262 specifies and Python does not.
