@@ -86,8 +86,8 @@ def test_loaded_peer_stations_are_upgraded_one_node_at_a_time(
             wait_for_delegation(stations[0])
             for index in order:
                 upgrade_station(stations[index], tmp_path)
-                wait_for_delegation(stations[0])
                 load.wait_for_answers(tiny_model)
+                wait_for_delegation(stations[0])
         assert [station.fetch_excluded_devices() for station in stations] == [[], []]
         for answer in load.answers:
             stored = stations[0].replicas[1].fetch_json(f"/v1/requests/{answer.request_id}")

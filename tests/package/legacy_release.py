@@ -12,12 +12,8 @@ LEGACY_PACKAGE = Path(__file__).parents[2] / "build-released/0f04fac.deb"
 LEGACY_BINARY = LEGACY_PACKAGE.with_suffix(".root") / "usr/bin/codedlm"
 
 END_TOKEN = 256
-# With these parameters, random weights write some distinct digits and then end the answer.
-DIGIT_PARAMETERS = {
-    "logit_bias": dict.fromkeys(b"123456789", 100) | {END_TOKEN: 75},
-    "repetition_penalty": 2,
-    "repeat_last_n": 10,
-}
+# With these parameters, random weights write about 30 sevens and then end the answer.
+DIGIT_PARAMETERS = {"logit_bias": {ord("7"): 100, END_TOKEN: 50}, "frequency_penalty": 1.5}
 INTEGER_FORMAT = {"type": "json_schema", "json_schema": {"schema": {"type": "integer"}}}
 SCHEMA = {"type": "object", "properties": {"daily": {"type": "boolean"}}}
 TOOLS = [{"type": "function", "function": {"name": "read_gauge", "parameters": SCHEMA}}]
@@ -36,14 +32,16 @@ class UpgradeLoad(MaintenanceLoad):
 
     def make_body(self, client_index):
         body = super().make_body(client_index)
+        if body["seed"] % 2 == 0:
+            body["user"] = "end user"
         # Each coordinator gets every kind, because `client_index` also selects the first one.
         kind = body["seed"] % 3
         if kind == 0:
             return body
         del body["ignore_eos"]
-        body["messages"] = [{"role": "user", "content": body.pop("prompt")}]
         if kind == 1:
             return body | DIGIT_PARAMETERS | {"response_format": INTEGER_FORMAT}
+        body["messages"] = [{"role": "user", "content": body.pop("prompt")}]
         return body | {"tools": TOOLS, "logit_bias": dict.fromkeys(b"abcdefgh", 100)}
 
     def check_answers(self, model_directories):
@@ -53,6 +51,6 @@ class UpgradeLoad(MaintenanceLoad):
         new_tokens = compute_tokens(get_binary_path(), model, bodies)
         for answer, *expected in zip(self.answers, legacy_tokens, new_tokens, strict=True):
             assert answer.token_ids in expected, answer
-            assert "messages" in answer.body or expected[0] == expected[1], answer
+            assert "ignore_eos" not in answer.body or expected[0] == expected[1], answer
         assert not [answer for answer in self.answers if answer.is_resumed]
         self.print_summary()
