@@ -98,22 +98,21 @@ TEST_F(CompletionRequestTest, RequestOverridesOperatorWhoOverridesModel) {
 
 TEST_F(CompletionRequestTest, ParametersSurviveStorageAndReplay) {
   const text::TextCodec codec = text::CreateTestCodec({"<s>", "</s>"});
-  const std::vector<std::pair<std::string, bool>> cases = {
-      {R"("stop": ["a", "<s>"], "stop_token_ids": [5], "seed": -2, "top_k": -1)", false},
-      {R"("ignore_eos": true, "temperature": 0.7, "top_p": 0, "repetition_penalty": 1)", false},
-      {R"("stop": "a<s>")", true},
-      {R"("top_k": 3)", true},
-      {R"("min_p": 0.1)", true},
-      {R"("repeat_penalty": 1.1)", true},
-      {R"("frequency_penalty": -0.3)", true},
-      {R"("presence_penalty": 0.3)", true},
-      {R"("logit_bias": {"7": -0.1})", true},
-      {R"("logprobs": 0)", true},
-      {R"("response_format": {"type": "json_object"})", true}};
-  for (const auto& [members, is_extended] : cases) {
+  const std::vector<std::string> cases = {
+      R"("stop": ["a", "<s>"], "stop_token_ids": [5], "seed": -2, "top_k": -1)",
+      R"("ignore_eos": true, "temperature": 0.7, "top_p": 0, "repetition_penalty": 1)",
+      R"("stop": "a<s>")",
+      R"("top_k": 3)",
+      R"("min_p": 0.1)",
+      R"("repeat_penalty": 1.1)",
+      R"("frequency_penalty": -0.3)",
+      R"("presence_penalty": 0.3)",
+      R"("logit_bias": {"7": -0.1})",
+      R"("logprobs": 0)",
+      R"("response_format": {"type": "json_object"})"};
+  for (const std::string& members : cases) {
     const CompletionRequest request =
         *ParseCompletionRequest(R"({"prompt": "a", )" + members + "}", codec);
-    EXPECT_EQ(sampling::HasExtendedParameters(request.parameters), is_extended) << members;
     EXPECT_EQ(*sampling::DecodeInferenceParameters(
                   sampling::EncodeInferenceParameters(request.parameters)),
               request.parameters)

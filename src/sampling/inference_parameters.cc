@@ -80,14 +80,4 @@ Result<InferenceParameters> DecodeInferenceParameters(std::string_view bytes) {
   return parameters;
 }
 
-bool HasExtendedParameters(const InferenceParameters& parameters) {
-  const SamplingParameters& sampling = parameters.sampling;
-  return parameters != InferenceParameters{.max_token_count = parameters.max_token_count,
-                                           .stop_token_ids = parameters.stop_token_ids,
-                                           .stop_strings = parameters.stop_strings,
-                                           .sampling = {.seed = sampling.seed,
-                                                        .temperature = sampling.temperature,
-                                                        .top_p = sampling.top_p}};
-}
-
 }  // namespace codedlm::sampling

@@ -60,8 +60,4 @@ std::string EncodeInferenceParameters(const InferenceParameters& parameters);
 // the job, because its answer would differ.
 Result<InferenceParameters> DecodeInferenceParameters(std::string_view bytes);
 
-// Whether `parameters` needs more than version 1 of the request log defines. A coordinator of that
-// version skips unknown parameters, so it must be kept from running the request.
-bool HasExtendedParameters(const InferenceParameters& parameters);
-
 }  // namespace codedlm::sampling

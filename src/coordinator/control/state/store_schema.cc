@@ -4,7 +4,6 @@
 #include <array>
 #include <utility>
 
-#include "answer/response_options.h"
 #include "coordinator/control/state/stored_command.pb.h"
 #include "coordinator/control/state/stored_maintenance.pb.h"
 #include "coordinator/control/state/stored_records.pb.h"
@@ -147,12 +146,6 @@ store::Transaction::Put EncodeSpec(const RequestRecord& request) {
   value.set_api_options(spec.api_options);
   if (spec.is_bound_to_connection) value.set_is_bound_to_connection(true);
   value.set_model_digest(std::string(ViewText(request.model_digest)));
-  if (sampling::HasExtendedParameters(spec.parameters)) {
-    if (answer::DecodeResponseOptions(spec.api_options).holds_tool_calls)
-      value.set_holds_tool_calls(true);
-    value.set_extended_model_digest(value.model_digest());
-    value.set_model_digest(std::string(ViewText(ComputeDigest(request.model_digest))));
-  }
   value.set_created_unix_seconds(request.created_unix_seconds);
   return EncodeValue(MakeSpecKey(request.id), value);
 }
@@ -162,17 +155,15 @@ Status DecodeSpec(const store::KeyChange& change, RequestRecord& request) {
   const std::optional<Digest> body_digest = ReadDigest(value.body_digest());
   Result<sampling::InferenceParameters> parameters =
       sampling::DecodeInferenceParameters(value.unknown_fields());
-  const bool is_extended = !value.extended_model_digest().empty();
-  if (!parameters.IsOk() && !is_extended) return MakeDamageError(change);
   const std::optional<Digest> model_digest = ReadDigest(
-      is_extended && parameters.IsOk() ? value.extended_model_digest() : value.model_digest());
-  if (!body_digest || !model_digest) return MakeDamageError(change);
+      value.has_legacy_model_digest() ? value.legacy_model_digest() : value.model_digest());
+  if (!body_digest || !model_digest || !parameters.IsOk()) return MakeDamageError(change);
   RequestSpec& spec = request.spec;
   spec.user = value.user();
   spec.cache_partition = value.cache_partition();
   spec.body_digest = *body_digest;
   spec.prompt.assign(value.prompt().begin(), value.prompt().end());
-  if (parameters.IsOk()) spec.parameters = *std::move(parameters);
+  spec.parameters = *std::move(parameters);
   spec.api_options = value.api_options();
   spec.is_bound_to_connection = value.is_bound_to_connection();
   request.model_digest = *model_digest;
