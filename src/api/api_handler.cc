@@ -122,6 +122,11 @@ bool ApiHandler::WorksWithoutStore(const net::HttpRequest& request) const {
   return dispatch == nullptr || dispatch->route->works_without_store;
 }
 
+// A command with a revision does not depend on its connection. Any other call ends with it.
+bool ApiHandler::AllowsHalfClose(const net::HttpRequest& request) const {
+  return request.headers.contains("x-expected-revision") && FindUser(request) == kAdministratorUser;
+}
+
 bool ApiHandler::TryTrackResponse(const std::string& user,
                                   const std::shared_ptr<net::HttpResponder>& responder) {
   if (user.empty() || user == kAdministratorUser) return true;

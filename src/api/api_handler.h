@@ -34,6 +34,7 @@ class ApiHandler final : public net::HttpHandler {
                     const std::string& client_address, CheckCallback on_checked) override;
   void HandleRequest(net::HttpRequest request,
                      std::shared_ptr<net::HttpResponder> responder) override;
+  bool AllowsHalfClose(const net::HttpRequest& request) const override;
   net::HttpResponse MakeProtocolError(unsigned status, std::string message) override;
 
  private:

@@ -57,14 +57,26 @@ def test_command_is_applied_once_and_never_after_a_later_one(launch_station):
     state = first.fetch_json("/v1/maintenance")
     assert (state["is_station_drained"], state["is_coordinator_drained"]) == (False, False)
 
-    # A client that closes its sending side still has its command applied.
-    headers = make_command_headers(first) | {"Authorization": f"Bearer {first.api_key}"}
+
+def test_command_with_a_revision_is_answered_after_a_half_close(launch_station):
+    station = launch_station("--coordinators", 1, "--devices", 1, "-k", 1, "-f", 0)
+    replica = station.replicas[0]
+    headers = make_command_headers(replica) | {"Authorization": f"Bearer {replica.api_key}"}
     header_text = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
-    url = urlsplit(first.url)
+    url = urlsplit(replica.url)
+    (member,) = find_children([station.coordinators[0].process])
     with socket.create_connection((url.hostname, url.port), timeout=60) as connection:
-        connection.sendall(f"DELETE /v1/keys/ana HTTP/1.1\r\n{header_text}\r\n".encode())
+        # The call outlasts the server's periodic check for closed connections.
+        member.send_signal(signal.SIGSTOP)
+        timer = threading.Timer(1, member.send_signal, [signal.SIGCONT])
+        timer.start()
+        request = f"POST /v1/maintenance/drains/station HTTP/1.1\r\n{header_text}\r\n"
+        connection.sendall(request.encode())
         connection.shutdown(socket.SHUT_WR)
-        assert connection.recv(12) == b"HTTP/1.1 200"
+        status_line = connection.recv(12)
+        timer.join()
+    assert status_line == b"HTTP/1.1 200"
+    assert replica.fetch_json("/v1/maintenance")["is_station_drained"]
 
 
 def test_abandoned_call_undoes_no_later_key_change(launch_station):

@@ -98,6 +98,7 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
   uint64_t exchange_index_ = 0;
   bool keeps_alive_ = false;
   bool supports_chunks_ = false;
+  bool allows_half_close_ = false;
   bool omits_body_ = false;
   bool is_reset_pending_ = false;  // A stream without chunks was aborted.
 
@@ -216,7 +217,8 @@ void Connection::Close() {
 }
 
 void Connection::CheckLiveness() {
-  const bool is_disconnected = state_ == State::kResponding && HasClientClosed();
+  const bool is_disconnected =
+      state_ == State::kResponding && !allows_half_close_ && HasClientClosed();
   if (is_disconnected || (deadline_ && context_.loop.GetTime() >= *deadline_)) Close();
 }
 
@@ -302,6 +304,7 @@ void Connection::DeliverRequest() {
   request_.body = std::move(parser_->get().body());
   parser_.reset();
   state_ = State::kResponding;
+  allows_half_close_ = context_.handler.AllowsHalfClose(request_);
   deadline_.reset();
   idle_start_time_.reset();
   context_.handler.HandleRequest(std::exchange(request_, {}),

@@ -70,6 +70,8 @@ class HttpHandler {
                             const std::string& client_address, CheckCallback on_checked) = 0;
   // A HEAD request arrives as GET.
   virtual void HandleRequest(HttpRequest request, std::shared_ptr<HttpResponder> responder) = 0;
+  // Whether `request` gets its response even if the client closes its sending side meanwhile.
+  virtual bool AllowsHalfClose(const HttpRequest& /*request*/) const { return false; }
   // Returns the response to a request that is malformed or exceeds a limit.
   virtual HttpResponse MakeProtocolError(unsigned status, std::string message) = 0;
 };
