@@ -4,9 +4,11 @@ import re
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
 
 import pytest
-from legacy_release import INTEGER_FORMAT, LEGACY_BINARY, UpgradeLoad
+from legacy_release import INTEGER_FORMAT, LEGACY_BINARY, LEGACY_VERSION, UpgradeLoad
 
 from api_support import call_api, make_request, post_completion
 from load_tool.fleet import start_fleet
@@ -31,8 +33,22 @@ def restart_node(station, node, program):
     station.start_node(node)
 
 
-def upgrade_station(station, directory):
-    """The command's SSH program does nothing, so this function restarts each node that it names."""
+def has_new_version(station, node):
+    entries = [status[f"{node.kind}s"][node.id] for status in station.fetch_statuses()]
+    versions = {entry["version"] for entry in entries}
+    return len(entries) == 3 and not versions & {None, LEGACY_VERSION} and station.has_joined(node)
+
+
+def check_logs(station):
+    """A coordinator that cannot decode a record copies the store again, which hides the fault."""
+    for path in station.directory.glob("*.log"):
+        log = path.read_text(errors="replace")
+        assert not re.findall(r".*(?:must be copied again|cannot read the store).*", log)
+
+
+@contextmanager
+def start_upgrade(station, directory):
+    """Yields the command, and the nodes that it asks to upgrade. Its SSH program does nothing."""
     version = run_command(get_binary_path(), "--version").split()[-1]
     (directory / "package/DEBIAN").mkdir(parents=True, mode=0o755, exist_ok=True)
     (directory / "package/DEBIAN/control").write_text(
@@ -42,24 +58,29 @@ def upgrade_station(station, directory):
     run_command("dpkg-deb", "--build", directory / "package")
     command = [get_binary_path(), "upgrade", directory / "package.deb", "--ssh", "true"]
     command += ["--directory", station.directory]
-    upgraded_names = []
+
+    def read_nodes(lines):
+        for line in lines:
+            print(line, end="")
+            if line.startswith("upgrading "):
+                _, kind, node_id = line.split()  # Fails for several nodes at a time.
+                yield getattr(station, f"{kind}s")[int(node_id)]
+
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as upgrade:
         try:
-            for line in upgrade.stderr:
-                print(line, end="")
-                if match := re.fullmatch(r"upgrading (\w+) (\d+)\n", line):
-                    node = getattr(station, f"{match[1]}s")[int(match[2])]
-                    restart_node(station, node, get_binary_path())
-                    upgraded_names.append(node.name)
-                else:
-                    assert not line.startswith("upgrading"), "expected one node at a time"
-        except BaseException:
+            yield upgrade, read_nodes(upgrade.stderr)
+        finally:
             upgrade.kill()
-            raise
-    assert upgrade.returncode == 0
-    assert sorted(upgraded_names) == sorted(node.name for node in station.nodes)
+
+
+def upgrade_station(station, directory):
+    with start_upgrade(station, directory) as (upgrade, nodes):
+        for node in nodes:
+            restart_node(station, node, get_binary_path())
+        assert upgrade.wait() == 0
     # Each node has ended once, and only for its upgrade.
-    assert sorted(station.list_crashed_nodes()) == sorted(upgraded_names)
+    assert sorted(station.list_crashed_nodes()) == sorted(node.name for node in station.nodes)
+    check_logs(station)
 
 
 def wait_for_delegation(station):
@@ -92,6 +113,39 @@ def test_loaded_peer_stations_are_upgraded_one_node_at_a_time(
         for answer in load.answers:
             stored = stations[0].replicas[1].fetch_json(f"/v1/requests/{answer.request_id}")
             assert stored["token_ids"] == answer.token_ids
+
+
+def test_upgrade_that_is_killed_before_and_after_each_restart_continues(
+    tiny_model, tmp_path, use_legacy_binary
+):
+    options = {"reconnects": True, "load_class": UpgradeLoad, "client_count": 6}
+    with start_station(tiny_model, tmp_path / "station", SMALL_STATION) as station:
+        use_legacy_binary()
+        with run_checked_load(station.replicas, [tiny_model], **options):
+            for node in station.nodes:
+                for _ in range(2):
+                    with start_upgrade(station, tmp_path) as (_, nodes):
+                        assert next(nodes) is node
+                restart_node(station, node, get_binary_path())
+                wait_until(partial(has_new_version, station, node), f"{node.name} is back")
+            upgrade_station(station, tmp_path)
+        status = station.replicas[0].fetch_json("/v1/status")
+        assert [entry["is_drained"] for entry in status["coordinators"]] == [False] * 3
+
+
+def test_manual_upgrade_in_reverse_order_keeps_a_legacy_assigner(
+    tiny_model, tmp_path, use_legacy_binary
+):
+    options = {"reconnects": True, "load_class": UpgradeLoad, "client_count": 9}
+    with start_station(tiny_model, tmp_path / "station", SMALL_STATION) as station:
+        use_legacy_binary()
+        with run_checked_load(station.replicas, [tiny_model], **options):
+            for node in reversed(station.nodes):
+                drain = ("drain", f"--{node.kind}", node.id, "--directory", station.directory)
+                run_command(get_binary_path(), *drain)
+                restart_node(station, node, get_binary_path())
+                wait_until(partial(has_new_version, station, node), f"{node.name} is back")
+        check_logs(station)
 
 
 def test_drained_station_finishes_its_masked_requests(tiny_model, tmp_path, use_legacy_binary):
