@@ -59,6 +59,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [cache-shares](cache-shares.md): storing and checking coded blocks
 - [cache-repair](cache-repair.md): who rebuilds a lost share
 - [cache-admission](cache-admission.md): dividing memory between three owners
+- [end-user-caches](end-user-caches.md): separating the people who share one API key
 - [cache-failover](cache-failover.md): rebuilds and failover under 25 long sessions
 - [recomputed-session](recomputed-session.md): the cause of a 24 s token gap
 

@@ -22,6 +22,7 @@ from model_import.float_model import (
     load_model,
 )
 from model_import.test_families import RECORDED, TOLERANCES
+from model_import.test_refusals import assert_refused
 
 
 @pytest.mark.parametrize("case", CASES)
@@ -71,6 +72,24 @@ def test_adapter_logits_match_peft(tmp_path, case, options):
     expected = compute_logits(model, PROMPT)
     error = compute_rms_difference(response["logits"], expected * 65536) / 65536
     assert error < min(TOLERANCES[8], compute_rms_difference(base_logits, expected) / 3)
+
+
+@pytest.mark.parametrize("case", ["llama", "llama_dynamic_tied"])
+def test_adapter_with_added_tokens_matches_peft(tmp_path, case):
+    source = write_checkpoint(tmp_path / "source", CASES[case])
+    torch.manual_seed(1)
+    base = load_model(source)
+    base.resize_token_embeddings(304, mean_resizing=False)
+    model = get_peft_model(base, LoraConfig(target_modules=["o_proj"], init_lora_weights=False))
+    model.eval().save_pretrained(source)
+    assert_refused(source, "embed_tokens.weight has shape [304,96]")
+    base.config.save_pretrained(source)
+    prompt = [*PROMPT, 303]
+    (response,) = run_reference(
+        import_model(source, tmp_path / "output", "--weight-bits=8"), [prompt], "--logits"
+    )
+    expected = compute_logits(model, prompt) * 65536
+    assert compute_rms_difference(response["logits"], expected) / 65536 < TOLERANCES[8]
 
 
 def test_real_model_perplexity_is_near_that_of_float():

@@ -65,7 +65,9 @@ def draw_adapter(tensors, ranks_and_scales):
 
 def write_adapter(directory, adapter, config_changes=None):
     (directory / "adapter_config.json").write_text(
-        json.dumps(ADAPTER_CONFIG | (config_changes or {}))
+        json.dumps(ADAPTER_CONFIG | (config_changes or {}), indent=2),
+        encoding="utf-8-sig",
+        newline="\r\n",
     )
     tensors = {f"base_model.model.{name}": value for name, value in adapter.items()}
     write_safetensors(directory / "adapter_model.safetensors", tensors)
