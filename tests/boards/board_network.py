@@ -268,7 +268,16 @@ class BoardNetwork:
 
     def check_answer(self, client=None):
         request = {"prompt": "Maize", "max_tokens": 16, "seed": 1, "return_token_ids": True}
-        answer = (client or self.connect_client()).fetch_json("/v1/completions", "POST", request)
+
+        def fetch_answer_unless_demoted():
+            try:
+                replica = client or self.connect_client()
+                return replica.fetch_json("/v1/completions", "POST", request)
+            except HttpStatusError as error:
+                if "is demoted" not in str(error):  # The test machine's load can cause that.
+                    raise
+
+        answer = wait_until(fetch_answer_unless_demoted, "the coordinator is not demoted")
         [expected_tokens] = compute_reference_answers(self.model, [request])
         assert answer["choices"][0]["token_ids"] == expected_tokens
         return answer["id"]
