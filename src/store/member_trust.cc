@@ -12,6 +12,8 @@ namespace {
 
 // A new station may have no device yet. Devices that are running connect within this time.
 constexpr Duration kFirstBootWitnessTimeout = std::chrono::seconds(2);
+// After a pause or a partition, a peer's old states arrive first, and hide a working cluster.
+constexpr Duration kCurrentStateDelay = std::chrono::seconds(1);
 constexpr Duration kTrustSaveRetryDelay = std::chrono::seconds(2);
 
 std::string DescribeUndecidedFork(const EtcdOptions& options) {
@@ -92,6 +94,10 @@ MemberTrust::MemberTrust(const MemberContext& context, WitnessClient& witnesses)
 TrustStatus MemberTrust::UpdateTrust(const VoterStates& voters) {
   const std::vector<uint32_t>& generations = exchange_.GetGenerations();
   trust_.mutable_generations()->Assign(generations.begin(), generations.end());
+  const TimePoint time = loop_.GetTime();
+  if (time - std::exchange(update_time_, time) > kCurrentStateDelay ||
+      CountVotersInContact(voters) < voters.size())
+    contact_start_time_ = time;
   AdoptPeerReports(voters);
   UpdateDeviceRecords(voters);
   CheckLateWitnesses(voters);
@@ -197,6 +203,12 @@ void MemberTrust::CheckLateWitnesses(const VoterStates& voters) {
   }
 }
 
+// The markers of a working cluster are no bound for the records that it writes.
+bool MemberTrust::MayStartCheck(const VoterStates& voters) const {
+  return !HasLeader(voters) && (state_.has_data() || IsFirstBoot(voters)) &&
+         update_time_ - contact_start_time_ >= kCurrentStateDelay;
+}
+
 void MemberTrust::UpdateRequiredMarker(const VoterStates& voters) {
   std::optional<Marker> marker = FindRequiredMarker(voters, own_id_, witnesses_.HasReadQuorum());
   if (required_marker_ && GetMarkerEpoch(*required_marker_) < FindValidEpoch(voters))
@@ -211,8 +223,7 @@ void MemberTrust::UpdateRequiredMarker(const VoterStates& voters) {
                       FindHighestMarker(voters));
     if (!required_marker_ && !trust_.is_check_pending() &&
         GetMarkerEpoch(*marker) >= trust_.loss_epoch()) {
-      // The markers of a working cluster are no bound for the records that it writes.
-      if (HasLeader(voters) || !(state_.has_data() || IsFirstBoot(voters))) return;
+      if (!MayStartCheck(voters)) return;
       StartCheck(trust_.check_number() + 1, FindHighestMarker(voters));
     }
   }

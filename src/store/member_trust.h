@@ -47,6 +47,7 @@ class MemberTrust : private MemberContext {
   void CheckLateWitnesses(const VoterStates& voters);
   void UpdateRequiredMarker(const VoterStates& voters);
   void AdoptCheck(const proto::MemberState& peer);
+  bool MayStartCheck(const VoterStates& voters) const;
   void StartCheck(uint64_t check_number, Marker marker);
   // Returns the highest record that the devices have shown, if it is above the unchecked marker.
   std::optional<Marker> FindUncheckedRecord(const VoterStates& voters) const;
@@ -56,6 +57,8 @@ class MemberTrust : private MemberContext {
 
   WitnessClient& witnesses_;
   TimePoint start_time_;  // Of the latest read of the devices.
+  TimePoint update_time_;
+  TimePoint contact_start_time_;  // Since then, all voters have been in contact without a pause.
   bool has_only_data_ = false;
   bool has_undecided_fork_ = false;
   std::optional<Marker> required_marker_;
