@@ -145,18 +145,29 @@ int32_t ComputeCoordinatorMargin(const StationStatus& status) {
 // Devices can connect only to a coordinator that has loaded a model.
 bool AcceptsDevices(const StationStatus& status) { return status.shard_count > 0; }
 
-// Returns why the station cannot acknowledge a new request; empty if it can.
+// An excluded device is still a witness, but one that cannot write to its disk is not.
+uint32_t CountWitnesses(const StationStatus& status) {
+  return std::ranges::count_if(status.devices, [](const DeviceReport& device) {
+    return device.silence_time && device.silence_time < kMaxWitnessSilence &&
+           !device.board.has_disk_error;
+  });
+}
+
+uint32_t GetWitnessQuorumSize(const coding::Code& code) {
+  return code.GetDeviceCount() - code.GetDataShardCount() + 1;
+}
+
+// Returns why the station cannot acknowledge a new request; empty if it can. The known causes have
+// better messages, and apply before a write has failed.
 std::string FindRefusalReason(const StationStatus& status, const coding::Code& code) {
   if (!status.space_error.empty()) return status.space_error;
-  if (CountWorkingVoters(status) == store::GetVoterCount(status.coordinators.size())) return {};
-  // An excluded device is still a witness.
-  const auto witness_count = std::ranges::count_if(status.devices, [](const DeviceReport& device) {
-    return device.silence_time && device.silence_time < kMaxWitnessSilence;
-  });
-  const uint32_t required_count = code.GetDeviceCount() - code.GetDataShardCount() + 1;
-  if (witness_count >= required_count) return {};
-  return fmt::format("with a coordinator down, {} devices must confirm a request, but {} answer",
-                     required_count, witness_count);
+  if (CountWorkingVoters(status) < store::GetVoterCount(status.coordinators.size()) &&
+      CountWitnesses(status) < GetWitnessQuorumSize(code)) {
+    return fmt::format("with a coordinator down, {} devices must confirm a request, but {} can",
+                       GetWitnessQuorumSize(code), CountWitnesses(status));
+  }
+  if (status.write_error.empty() || !status.pause_reason.empty()) return {};
+  return "the latest write to the store failed: " + status.write_error;
 }
 
 // Returns why no coordinator generates on the station's own devices; empty if one does.
@@ -205,6 +216,8 @@ StationHealth AssessHealth(const StationStatus& status, const coding::Code& code
     health.coordinator_margin =
         std::min(health.coordinator_margin, std::max(health.device_margin, 0));
   }
+  if (AcceptsDevices(status) && CountWitnesses(status) < GetWitnessQuorumSize(code))
+    health.coordinator_margin = std::min(health.coordinator_margin, 0);
   bool is_paused = !status.pause_reason.empty();
   const std::string station_reason = is_paused ? status.pause_reason : FindLocalPauseReason(status);
   if (is_paused) {

@@ -90,6 +90,23 @@ TEST_F(StationHealthTest, FullStoreIsPausedAfterTheLastAnswer) {
   ExpectHealth(HealthLevel::kPaused, {"refusing_requests:"});
 }
 
+TEST_F(StationHealthTest, FailedWriteOfAnyCauseRefusesRequests) {
+  status_.write_error = "etcdserver: an unknown error";
+  ExpectHealth(HealthLevel::kPaused, {"refusing_requests:"});
+  EXPECT_THAT(GetHealth().reasons[0].message, ::testing::HasSubstr(status_.write_error));
+}
+
+TEST_F(StationHealthTest, DeviceThatCannotWriteIsNoWitness) {
+  for (uint32_t slot = 0; slot < 7; ++slot) status_.devices[slot].board.has_disk_error = true;
+  EXPECT_EQ(GetHealth().coordinator_margin, 1);
+  status_.devices[7].board.has_disk_error = true;
+  EXPECT_EQ(GetHealth().coordinator_margin, 0);
+  EXPECT_EQ(GetHealth().level, HealthLevel::kDegraded);
+  status_.coordinators[2] = {};
+  EXPECT_EQ(GetHealth().level, HealthLevel::kPaused);
+  EXPECT_EQ(GetHealth().reasons[0].code, "refusing_requests");
+}
+
 TEST_F(StationHealthTest, DelegatingStationNeedsAllVotersOrEnoughWitnesses) {
   status_.coordinators[0].state = CoordinatorState::kPaused;
   status_.coordinators[0].reason = "too few devices";

@@ -249,6 +249,8 @@ class ReplicatedRequestLog final : public RequestLog {
     StationStatus status = BuildStationStatus(options_, mirror_.GetState(), peers_.GetViews());
     status.counters = counters_;
     status.space_error = store_.CheckFreeSpace().GetMessage();
+    status.write_error = store_.CheckCommits().GetMessage();
+    if (status.write_error.empty()) status.write_error = store_.CheckProtection().GetMessage();
     for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
       status.unread_request_count += readers_.IsUnread(entry->record->id) ? 1 : 0;
     }
@@ -406,6 +408,7 @@ class ReplicatedRequestLog final : public RequestLog {
 
   Status CheckAdmission(const RequestRecord& request) const {
     CODEDLM_RETURN_IF_ERROR(store_.CheckFreeSpace());
+    CODEDLM_RETURN_IF_ERROR(store_.CheckProtection());
     CODEDLM_RETURN_IF_ERROR(CheckProtectedBytes(options_, mirror_.GetState(), loaded_revision_,
                                                 loop_.GetTime(), pending_submissions_, request));
     return CheckQueueLimits(options_, mirror_.GetState(), peers_.GetViews(), readers_,

@@ -165,6 +165,7 @@ struct StationStatus {
   std::string pause_reason;  // Empty if any coordinator is kReady or kImpaired.
   std::string space_error;   // Empty unless the store lacks the space for new requests.
   std::string stream_error;  // Empty unless this replica's demotion closes its streams.
+  std::string write_error;   // Empty unless this coordinator's latest write to the store failed.
   uint32_t queued_request_count = 0;
   uint32_t running_request_count = 0;
   uint32_t unread_request_count = 0;    // Of the queued and running ones.
