@@ -64,7 +64,7 @@ set(modules
   coordinator_node
   cli
   testing/bit_flips testing/fakes testing/faulty_device testing/device_fixtures testing/emulator
-    testing/simulator testing/tls)
+    testing/simulator testing/store_simulator testing/tls)
 foreach(module IN LISTS modules)
   add_subdirectory(src/${module})
 endforeach()
