@@ -67,6 +67,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 
 - [request-log](request-log.md): a mirror, compare-and-swap writes and one assigner
 - [store-recovery](store-recovery.md): markers and witnesses for a rolled-back coordinator
+- [store-simulation](store-simulation.md): one decision function, a fault model and a simulator for the store
 - [token-gaps](token-gaps.md): why the store was unavailable in a burst, and why prefixes were computed twice
 - [sd-cards](sd-cards.md): wear and stalls of a coordinator's SD card
 - [overload](overload.md): 250 requests at once

@@ -43,4 +43,6 @@ versions must open, and their former addresses may be gone.
 
 `MemberSupervisorTest.DatabaseThatWasDamagedBeforeAnUpgradeServesNothingAndIsReplaced`, `DamageAfterTheSavedChecksumIsNotServedWhileAVoterIsDown` and `MemberTrustTest.TwoLegacyDisksServeWithoutTheThird`.
 A station of 0.3.0 with a flipped bit in a page's entry count was also upgraded in three ways: all voters at once, one voter, and two
-without the third. None served wrong content. `MemberSupervisorTest.KnownIssueOnlyDatabaseServesDamageThatNoChecksumCovers` shows the first open case.
+without the third. None served wrong content. `MemberSupervisorTest.LimitOnlyDatabaseServesDamageThatNoChecksumCovers` shows the first open case.
+
+**Closed in 0.5.0.** A database that no checksum covers is compared with a peer's, and a single voter acknowledges only what its saved checksum covers. The first start on a disk of 0.3.0 is an upgrade note. The tests are `MemberSupervisorTest.DamageAfterTheSavedChecksumIsNotServedBesideTwoVoters` and `OnlyVoterAcknowledgesOnlyWhatItsSavedChecksumCovers`.

@@ -9,3 +9,5 @@ everything. Three voters report the same if all three markers are damaged. This 
 The log has none of these. A marker that was rebuilt from it would let the only copy serve unverified, from a disk that has just damaged a file.
 
 **Test.** `MemberTrustTest.KnownIssueOnlyVoterWithADamagedMarkerReportsALoss`.
+
+**Closed in 0.5.0.** Each write keeps the previous marker as a hard link, and the log supplies what that lacks. The tests are `MemberTrustTest.OnlyVoterWithADamagedMarkerKeepsItsStore` and `ThreeVotersWithDamagedMarkersKeepTheirStore`.

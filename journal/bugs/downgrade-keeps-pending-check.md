@@ -31,3 +31,5 @@ those of the harmless case, and the pending comparison is the only evidence. The
 `MemberTrustTest.RecordsWrittenDuringADowngradeAreNoLoss`. `DowngradeOfOneVoterKeepsThePendingCheck` guards against forgetting too much.
 `KnownIssuePendingCheckOfAVoterThatMissedADowngradeReportsALoss` shows the open case as an expected failure, and that `accept-loss`
 keeps every write. `PendingCheckOfAVoterThatMissedADowngradeReportsARealLoss` shows the real loss.
+
+**Closed in 0.5.0.** There are no downgrades, so this code and its tests are deleted.

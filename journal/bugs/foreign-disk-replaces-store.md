@@ -40,4 +40,4 @@ Stopping for one differing peer was rejected by analysis: a foreign card of an e
 
 `MemberTrustTest.DiskOfAnotherStationIsReplaced`, `DiskOfAnotherStationWithALegacyMarkerOfALaterEpochIsReplaced`,
 `LegacyDiskOfAnotherEtcdClusterDoesNotReplaceTwoLegacyDisks`, `FirstBootKeepsTheDiskOfAnotherStationAndNamesIt` and `LegacyMarkersAreRewrittenAndTheirMembersStay`.
-`KnownIssueForeignDiskReplacesTheStoreAtTheFirstStartAfterAnUpgrade` shows the open case.
+`LimitForeignDiskReplacesTheStoreAtTheFirstStartAfterAnUpgrade` shows the open case.

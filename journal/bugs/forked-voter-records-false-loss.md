@@ -29,4 +29,6 @@ count, and it looks the same whether or not the others got it. Writing a second 
 
 ## Tests
 
-`RevisionProtectorTest.RepeatsARecordOnlyWhileTwoVotersHaveItsRevision`. `DivergedLogTest.KnownIssueUnconfirmedRecordOfALostHistoryReportsALoss` shows the open case.
+`RevisionProtectorTest.RepeatsARecordOnlyWhileTwoVotersHaveItsRevision`. `DivergedLogTest.LimitUnconfirmedRecordOfALostHistoryReportsALoss` shows the open case.
+
+Since 0.5.0, what remains is a [limit](../../docs/design/store.md#limits) beyond the store's fault model.

@@ -55,5 +55,7 @@ One linearizable read before each marker, and so before each acknowledgement.
 
 `EpochChangeTest.SoleSurvivorWithALaggingMarkerContinuesFromItsLog`, and `RecoveryTest.CopiesOfASoleSurvivorIncludeItsLastAppliedWrite` for a
 survivor that keeps running. `SoleSurvivorWhoseLogProvesOnlyAnEarlierWriteReportsTheLoss` guards a real loss.
-`KnownIssueSoleSurvivorThatStoppedBeforeTheProtectionReportsALoss` shows the open case, and that accepting it keeps the write.
-`KnownIssueSoleSurvivorThatMissedAnElectionReportsALoss` shows the missed election.
+`LimitSoleSurvivorThatStoppedBeforeTheProtectionReportsALoss` shows the open case, and that accepting it keeps the write.
+`LimitSoleSurvivorThatMissedAnElectionReportsALoss` shows the missed election.
+
+Since 0.5.0, what remains is a [limit](../../docs/design/store.md#limits) beyond the store's fault model.

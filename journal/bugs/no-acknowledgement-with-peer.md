@@ -24,4 +24,6 @@ Users must turn to another station themselves.
 
 ## Tests
 
-`RevisionProtectorTest.KnownIssueNoAcknowledgementWithoutAVoterAndMostDevices`.
+`RevisionProtectorTest.LimitNoAcknowledgementWithoutAVoterAndMostDevices`.
+
+Since 0.5.0, what remains is a [limit](../../docs/design/store.md#limits) beyond the store's fault model.

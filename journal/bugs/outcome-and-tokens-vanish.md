@@ -42,4 +42,6 @@ write their markers, and the devices their records, about once a second instead 
 
 `MemberTrustTest.VisibleWritesOnTwoDisksOutlastARollback`, `RevisionProtectorTest.LeaderProtectsAVisibleRevisionOnlyWhileAVoterIsMissing` and
 `ProtectsVisibleRevisionsOnceASecondAfterABurst`, `RequestLogTest.ProtectsAnOutcomeAtOnce`, and
-`ApiHandlerTest.ResumeBeyondTheStoredTokensCanBeRetriedWhileTheAnswerRuns`. `MemberTrustTest.KnownIssueUnprotectedWriteOnTwoDisksVanishes` shows what remains.
+`ApiHandlerTest.ResumeBeyondTheStoredTokensCanBeRetriedWhileTheAnswerRuns`. `MemberTrustTest.LimitUnprotectedWriteOnTwoDisksVanishes` shows what remains.
+
+Since 0.5.0, what remains is a [limit](../../docs/design/store.md#limits) beyond the store's fault model.

@@ -32,4 +32,6 @@ None beyond those pages'.
 
 ## Tests
 
-`MemberTrustTest.KnownIssueRestoredBackupServesUntilADeviceAnswers`.
+`MemberTrustTest.LimitRestoredBackupServesUntilADeviceAnswers`.
+
+Since 0.5.0, what remains is a [limit](../../docs/design/store.md#limits) beyond the store's fault model.

@@ -37,4 +37,6 @@ Refusing the command without devices would leave a station that has also lost it
 
 `EpochChangeTest.SoleSurvivorWithoutDevicesWaitsAndKeepsWhatTheOldDisksConfirm`,
 `RecoveryTest.OldDisksFormNoQuorumAfterAnUnfinishedReplacement` and `RevisionProtectorTest.DeviceWithARecordOfALaterEpochConfirmsNoWrite`.
-`EpochChangeTest.KnownIssueReplacedDisksConfirmAWriteAfterAcceptLossWithoutDevices` shows the open case.
+`EpochChangeTest.LimitReplacedDisksConfirmAWriteAfterAcceptLossWithoutDevices` shows the open case.
+
+Since 0.5.0, what remains is a [limit](../../docs/design/store.md#limits) beyond the store's fault model.

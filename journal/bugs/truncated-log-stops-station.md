@@ -31,4 +31,4 @@ No fix was built. A log that ends at a record's boundary is valid, and nothing o
 ## Tests
 
 `MemberSupervisorTest.LogThatEndsBeforeItsMarkerDoesNotVote` and `EtcdLogTest.ScanEndsAtAFlippedBit`.
-`MemberSupervisorTest.KnownIssueTruncatedLogVotesAtTheFirstStartAfterAnUpgrade` shows the open case.
+`MemberSupervisorTest.LimitTruncatedLogVotesAtTheFirstStartAfterAnUpgrade` shows the open case.

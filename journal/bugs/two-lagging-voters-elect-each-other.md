@@ -32,3 +32,5 @@ The tester measured 11 s after a lost link, and the whole 45 s of a pause (one r
 The paused coordinator still counts as absent if it has no connection, as when the other one starts during the pause, or if it was trusted and its member has lagged since.
 Yielding in those cases was rejected by analysis. The first looks like a voter that is down. The second looks like a paused coordinator whose member still follows the leader,
 so any restart of another voter would stop the store. `StartPolicyTest.KnownIssueLaggingMemberStartsBesideThatOfAPausedCoordinator` shows the start.
+
+**Closed in 0.5.0.** A lagging member's etcd accepts only peers with the required revision ([store-simulation](../store-simulation.md#two-lagging-members)). The test is `RecoveryTest.RolledBackMemberElectsNoLaggingOneWhileTheCurrentOneStalls`.
