@@ -31,5 +31,11 @@ boards pull. The design review estimated that about 700 lines would replace 1,44
 - A board's name changes when its coordinator is removed, so a release matches any of its nodes.
 - The first planner judged a drain by the coordinator's owned requests, which reach 0 at once. Streams that ran for more than 300 s would have caused a rollback. The record now has the count of waiting clients.
 - A coordinator with an old report of a board released it again four times a second, until the next report. A board now reports to all servers as soon as its files change.
+- A board that was released on its last report, and then kept running without reports, held the station's drain until the timeout. One of the repeated test runs found it. Such a board is now skipped after 15 s.
+- The removal of a coordinator needed a vote among the voters' configurations, with a timer. The spec replaced that.
 
-**Cost.** An update starts with the boards' next report, up to 10 s later, where the command's discovery took 6 s. A key change restarts nothing.
+**Size.** The estimate was wrong. `src/admin` lost about 740 lines of product code, but the other modules gained about 1,500: the record, the signature, the controller and
+routes on the coordinators, the boards' trial, and `station export`. `tests/boards` went from 24 test files and 119 tests to 10 files and 66. With 16 tests at a time on five cores
+of a busy machine, their times summed to 5,365 s with 0.4.0 and to 2,437 s afterwards, in one run each.
+
+**Cost.** An update starts with the boards' next report, up to 10 s later, where the command's discovery took 6 s. A key change restarts nothing, and took 0.3 s in one run on eight emulated boards.

@@ -7,6 +7,8 @@
 namespace codedlm::admin {
 namespace {
 
+constexpr Duration kBoardPullTimeout = std::chrono::seconds(15);
+
 std::string FormatRolloutName(StatusNode node) {
   return fmt::format("{}-{}", node.is_coordinator ? "coordinator" : "device", node.id);
 }
@@ -40,7 +42,7 @@ class RolloutPlanner {
     }
     const std::string awaited = AdvanceRollout();
     if (awaited.empty()) rollout_ = {.owns_station_drain = rollout_.owns_station_drain};
-    if (!awaited.empty() && view_.has_timed_out) {
+    if (!awaited.empty() && view_.stalled_time >= std::chrono::seconds(record_.timeout_seconds)) {
       if (!rollout_.previous_toml.empty()) {
         return PlanRollback(
             fmt::format("no progress for {} s: {}", record_.timeout_seconds, awaited));
@@ -84,13 +86,15 @@ class RolloutPlanner {
     return !must_serve || state == "ready" || state == "impaired" || state == "excluded";
   }
 
-  // A released board that has stopped reporting stays pending only while one of its nodes runs.
+  // A released board that has stopped reporting stays pending only while its node runs, and only
+  // until it can have pulled its files from another coordinator.
   bool IsPending(const std::string& name) const {
     const auto board = std::ranges::find_if(view_.boards, [&](const RolloutBoard& candidate) {
       return candidate.IsReleased({.released_boards = {name}});
     });
     if (board == view_.boards.end()) {
-      return !view_.are_all_boards_known ||
+      if (!view_.are_all_boards_known) return true;
+      return view_.stalled_time < kBoardPullTimeout &&
              std::ranges::any_of(ListStatusNodes(status_), [&](StatusNode node) {
                return FormatRolloutName(node) == name && node.IsInContact(status_);
              });

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "admin/restart_check.h"
+#include "base/event_loop.h"
 #include "station/spec_record.h"
 
 namespace codedlm::admin {
@@ -32,8 +33,7 @@ struct RolloutView {
   bool is_station_drained = false;
   bool is_idle = false;  // This coordinator is drained, and has nothing more to hand over.
   uint32_t open_answer_count = 0;  // Of the clients that wait on this coordinator.
-  // The step and its `awaited` text have not changed for the spec's timeout_seconds.
-  bool has_timed_out = false;
+  Duration stalled_time{};         // Since the step or its `awaited` text last changed.
 };
 
 struct RolloutStep {

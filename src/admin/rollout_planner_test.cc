@@ -118,7 +118,7 @@ class ModelStation {
 
   void ExpireTimeout() {
     RolloutView view = MakeView(1);
-    view.has_timed_out = true;
+    view.stalled_time = std::chrono::seconds(record.timeout_seconds);
     CommitStep(record, PlanRollout(record, view).record);
   }
 
@@ -218,6 +218,18 @@ TEST(RolloutPlannerTest, CoordinatorThatHasJustStartedEndsNoRollout) {
   view.boards.clear();
   view.are_all_boards_known = false;
   EXPECT_EQ(PlanRollout(station.record, view).record, station.record);
+}
+
+TEST(RolloutPlannerTest, ReleasedBoardThatRunsButNoLongerReportsIsSkipped) {
+  ModelStation station;
+  station.record.rollout = {.previous_toml = "earlier", .released_boards = {"device-4"}};
+  RolloutView view = station.MakeView(0);
+  view.boards.pop_back();
+  EXPECT_EQ(PlanRollout(station.record, view).record, station.record);
+  view.stalled_time = std::chrono::seconds(15);
+  const RolloutStep step = PlanRollout(station.record, view);
+  EXPECT_EQ(step.awaited, "");
+  EXPECT_EQ(step.record.generation, 1);
 }
 
 // Checks that a restart leaves a majority of the voters and k + 2f devices, or follows a drain.

@@ -85,7 +85,7 @@ admin::RolloutBoard RolloutController::CompareBoard(const station::ReportingBoar
   return result;
 }
 
-// Leaves `status` and `has_timed_out` to the caller.
+// Leaves `status` and `stalled_time` to the caller.
 admin::RolloutView RolloutController::ObserveStation() {
   const station::StationSpec& spec = GetParsedSpec();
   admin::RolloutView view;
@@ -145,10 +145,10 @@ void RolloutController::RunTick() {
     if (is_running || std::ranges::any_of(view.boards, &admin::RolloutBoard::is_outdated)) {
       view.status = FormatOwnStatus();
       step = admin::PlanRollout(record, view);
-      view.has_timed_out =
-          step.record == last_step_.record && step.awaited == last_step_.awaited &&
-          loop_.GetTime() - progress_time_ >= std::chrono::seconds(record.timeout_seconds);
-      if (view.has_timed_out) step = admin::PlanRollout(record, view);
+      if (step.record == last_step_.record && step.awaited == last_step_.awaited) {
+        view.stalled_time = loop_.GetTime() - progress_time_;
+        step = admin::PlanRollout(record, view);
+      }
     }
   }
   if (step.record != last_step_.record || step.awaited != last_step_.awaited) {
@@ -196,7 +196,7 @@ bool RolloutController::CanMakeCoordinatorFiles(const station::ReportedNode& nod
 // may still need a removed one.
 void RolloutController::SetCoordinatorPresence(const station::ReportingBoard& board,
                                                proto::EnrollmentReply& reply) {
-  if (board.nodes.empty() || board.nodes[0].name.role != net::NodeRole::kCoordinator) return;
+  if (board.nodes[0].name.role != net::NodeRole::kCoordinator) return;
   const uint32_t id = board.nodes[0].name.id;
   const bool is_in_spec = id < GetParsedSpec().coordinators.size();
   if (is_in_spec == (id < options_.config.coordinators.size())) {
@@ -206,7 +206,7 @@ void RolloutController::SetCoordinatorPresence(const station::ReportingBoard& bo
 
 Status RolloutController::ExtendReply(const station::ReportingBoard& reporting_board,
                                       proto::EnrollmentReply& reply) {
-  if (!spec_.IsStored()) return {};
+  if (reporting_board.nodes.empty() || !spec_.IsStored()) return {};
   SetCoordinatorPresence(reporting_board, reply);
   if (spec_.GetRecord().rollout != station::RolloutState()) reply.set_is_settled(false);
   const std::vector<station::ReportingBoard> members = ListMemberBoards(GetParsedSpec());
