@@ -19,7 +19,7 @@ The figures of the first three are a design review's estimates. Only the last wa
 
 `DecideMemberAction` replaces the supervisor's branches, `EpochChange` and `MemberTrust::MayRun`. What a voter knows, such as its required revision, is still derived by `MemberTrust` and `MemberVerifier`, which have state.
 A simulation of the function alone would have needed a second implementation of those. The simulator therefore runs the whole production store, and replaces only etcd's client, its process and the disk, by a model of Raft.
-A seed takes about 15 ms.
+A seed takes about 20 ms.
 
 ## Two lagging members
 
@@ -68,6 +68,9 @@ A write for each read would have let any client with a wrong key wear the cards 
 
 The first checker demanded a recovery without an operator even if one disk had several faults in a row. A rollback with a second fault can leave two forked logs and no third opinion, so the model says one fault until
 the repair. The simulator still injects those, checks that nothing acknowledged is lost, and lets an operator follow the guide.
+
+Each of these mutations fails the first 1,500 seeds: no witnessed revision (14 seeds), no confirmation of reads (51), no comparison after the checksum (53), no replacement of a failing member, no restriction of a
+lagging member's peers, and an election in the model that compares no logs. Without the check of a log's end, none of them fails, so only `LogThatEndsBeforeItsMarkerDoesNotVote` covers that.
 
 [simulator.md](../docs/development/simulator.md#the-store) has the current run. Forks of unprotected writes remain: preventing them needs a protection for every token, or no service while a voter is down.
 

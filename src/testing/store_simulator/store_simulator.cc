@@ -15,8 +15,7 @@ using std::chrono::seconds;
 
 // Several of the store's own timeouts of 60 s can follow each other.
 constexpr Duration kRecoveryTimeout = seconds(300);
-constexpr Duration kFirstErasureDelay = seconds(150);
-constexpr Duration kSecondErasureDelay = seconds(250);
+constexpr Duration kErasureDelay = seconds(150);
 
 enum class StoreProfile {
   kOneFaultyDisk,  // The fault model.
@@ -310,17 +309,11 @@ class StoreSimulation {
     world_.checker.AcceptLoss(store::GetMarkerRevision(kept_marker));
   }
 
-  // The last resorts of docs/guide/store-recovery.md: erase the faulty disk, and then all but one.
-  void EraseDisks(bool keeps_only_one) {
-    RecordEvent(keeps_only_one ? "recoveries from a disk that the operator chose"
-                               : "disks that the operator had to erase",
-                faulty_node_);
-    const NodeId older_node =
-        std::ranges::min({(faulty_node_ + 1) % 3, (faulty_node_ + 2) % 3}, {},
-                         [&](NodeId node) { return GetDisk(node).marker.marker(); });
+  // As docs/guide/store-recovery.md advises for a card that has failed repeatedly.
+  void EraseFaultyDisk() {
+    RecordEvent("disks that the operator had to erase", faulty_node_);
     for (NodeId node = 0; node < voter_count_; ++node) StopVoter(node, /*is_power_cut=*/false);
     GetDisk(faulty_node_) = {};
-    if (keeps_only_one) GetDisk(older_node) = {};
     for (NodeId node = 0; node < voter_count_; ++node) StartVoter(node);
   }
 
@@ -344,9 +337,8 @@ class StoreSimulation {
             duration > seconds(30) ? "recoveries after over 30 s" : "recoveries within 30 s", 0);
         return true;
       }
-      if (may_report_loss && profile_ == StoreProfile::kOneFaultyDisk &&
-          (duration == kFirstErasureDelay || duration == kSecondErasureDelay))
-        EraseDisks(/*keeps_only_one=*/duration == kSecondErasureDelay);
+      if (may_report_loss && profile_ == StoreProfile::kOneFaultyDisk && duration == kErasureDelay)
+        EraseFaultyDisk();
       world_.scheduler.RunFor(kStep);
       report_duration = may_report_loss && IsLossReported() ? report_duration + kStep : Duration();
       if (report_duration < seconds(5)) continue;
