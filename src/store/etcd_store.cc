@@ -236,7 +236,7 @@ class SupervisedEtcdStore final : public EtcdStore {
       size_t pending_count = 1;
     };
     const VoterStates voters = exchange_.GetVoterStates();
-    const auto tally = std::make_shared<Tally>(voters.size() / 2 + 1);
+    const auto tally = std::make_shared<Tally>(Tally{voters.size() / 2 + 1});
     // nullopt is a member that does not answer.
     const auto add_reply = [=, this](std::optional<uint64_t> member_term) {
       if (tally->missing_count == 0) return;

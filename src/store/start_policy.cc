@@ -12,7 +12,7 @@ constexpr int kMaxTermStartCount = 64;
 
 // The voter with the highest rank is the recovery source.
 struct RecoveryRank {
-  auto operator<=>(const RecoveryRank&) const = default;
+  auto operator<=>(const RecoveryRank&) const = default;  // NOLINT(modernize-use-nullptr)
 
   bool has_marker = false;
   uint32_t epoch = 0;

@@ -242,8 +242,9 @@ class SimulatedEtcdClient final : public store::EtcdClient {
     host_.AddCall({.try_complete =
                        [reply = reply, serve = std::move(serve)](RaftMember& member) mutable {
                          std::optional<Result<T>> result = serve(member);
-                         if (result) reply(*std::move(result));
-                         return result.has_value();
+                         if (!result) return false;
+                         reply(*std::move(result));
+                         return true;
                        },
                    .fail = [reply = reply]() mutable { reply(MakeFailure()); },
                    .deadline = loop_.GetTime() + kCallTimeout,
