@@ -68,17 +68,26 @@ void SubscriptionSet::SendUpdates(const ChangeSummary* summary) {
   }
 }
 
+Status SubscriptionSet::CheckStreamAccess() const {
+  CODEDLM_RETURN_IF_ERROR(peers_.CheckStreamsAllowed());
+  // Without a peer that could serve the stream, it lasts through an outage of store_timeout.
+  const bool has_lost_store =
+      mirror_.IsCutOff() || last_check_time_ - last_access_time_ > options_.store_timeout;
+  return has_lost_store ? mirror_.CheckFreshness(kMaxMirrorAge) : Status();
+}
+
+std::string SubscriptionSet::DescribePause(const RequestRecord& request) const {
+  std::string reason = mirror_.CheckFreshness(kMaxMirrorAge).GetMessage();
+  if (reason.empty())
+    reason = FindMaintenanceReason(request, mirror_.GetState().GetMaintenance(), peers_.GetViews());
+  return reason.empty() ? FindPauseReason(request, peers_.GetViews()) : reason;
+}
+
 void SubscriptionSet::SendUpdate(Subscriber& subscriber,
                                  std::set<const RequestEntry*>& verified_entries) const {
   if (subscriber.is_ended) return;
   const RequestEntry* entry = mirror_.GetState().FindRequest(subscriber.request_id);
-  const Status access = mirror_.CheckFreshness(kMaxMirrorAge);
-  Status error = peers_.CheckStreamsAllowed();
-  // Without a peer that could serve the stream, it lasts through an outage of store_timeout.
-  if (error.IsOk() &&
-      (mirror_.IsCutOff() || last_check_time_ - last_access_time_ > options_.store_timeout)) {
-    error = access;
-  }
+  const Status error = CheckStreamAccess();
   // The state of a mirror that is not loaded may have half of a revision.
   const bool is_finished = mirror_.IsLoaded() && entry != nullptr && entry->record->IsFinished();
   if (entry == nullptr || (!error.IsOk() && !is_finished)) {
@@ -91,14 +100,7 @@ void SubscriptionSet::SendUpdate(Subscriber& subscriber,
 
   const RequestRecord& request = *entry->record;
   RequestUpdate update{.request = entry->record, .progress = progress_.GetProgress(request)};
-  if (!is_finished) {
-    std::string& reason = update.pause_reason;
-    reason = access.GetMessage();
-    if (reason.empty())
-      reason =
-          FindMaintenanceReason(request, mirror_.GetState().GetMaintenance(), peers_.GetViews());
-    if (reason.empty()) reason = FindPauseReason(request, peers_.GetViews());
-  }
+  if (!is_finished) update.pause_reason = DescribePause(request);
   if (subscriber.token_count == request.answer.size() && subscriber.progress == update.progress &&
       subscriber.state == request.state && subscriber.pause_reason == update.pause_reason) {
     return;

@@ -50,7 +50,7 @@ class AssignmentPlanner {
     for (PlannedAssignment& plan : plans_) {
       if (!NeedsIsolation(plan)) continue;
       if (!plan.assignment.owner_id) {
-        if (MayStartIsolated(plan) && (!next || CountCrashes(plan) < CountCrashes(*next)))
+        if (MayLeaveQueue(plan) && (!next || CountCrashes(plan) < CountCrashes(*next)))
           next = &plan;
       } else if (isolated_plan_ != nullptr) {
         SuspendRequest(plan, "another request is isolated");
@@ -77,9 +77,7 @@ class AssignmentPlanner {
     bool is_blocked = false;
     for (const size_t index : OrderQueue(plans_, input_.state, input_.readers)) {
       PlannedAssignment& plan = plans_[index];
-      if (MustYield(plan) || plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance()))
-        continue;
-      if (AwaitsModel(plan) || NeedsIsolation(plan) || AwaitsCrashReport(plan)) continue;
+      if (!MayLeaveQueue(plan) || NeedsIsolation(plan)) continue;
       const bool may_preempt =
           !IsUnread(plan) && running_counts_[plan.GetRequest().spec.user] < kGuaranteedJobCount;
       if (is_blocked && !may_preempt) continue;
@@ -179,9 +177,18 @@ class AssignmentPlanner {
            (!are_all_running && input_.time - plan.entry->assignment_time < kCrashReportTimeout);
   }
 
-  bool MayStartIsolated(const PlannedAssignment& plan) const {
+  bool MayLeaveQueue(const PlannedAssignment& plan) const {
     return !AwaitsCrashReport(plan) && !MustYield(plan) && !AwaitsModel(plan) &&
            !plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance());
+  }
+
+  // If the working owners are full, the request waits in the queue. On an owner that cannot run it,
+  // that time would count towards its refusal.
+  bool MustLeaveLiveOwner(const PlannedAssignment& plan, bool has_better_owner) const {
+    const uint32_t owner_id = *plan.assignment.owner_id;
+    return (has_better_owner && !views_[owner_id].IsImpaired()) ||
+           (views_[owner_id].IsPaused() && MustAvoidPausedOwner(plan)) ||
+           AwaitsReservedOwner(owner_id, plan);
   }
 
   void MoveRequest(PlannedAssignment& plan) {
@@ -196,12 +203,7 @@ class AssignmentPlanner {
         return !IsBetterOwner(views_[id], views_[owner_id], plan.GetRequest());
       });
     }
-    // If the working owners are full, the request waits in the queue. On an owner that cannot run
-    // it, that time would count towards its refusal.
-    const bool must_leave = is_owner_lost ||
-                            (!candidates.empty() && !views_[owner_id].IsImpaired()) ||
-                            (views_[owner_id].IsPaused() && MustAvoidPausedOwner(plan)) ||
-                            AwaitsReservedOwner(owner_id, plan);
+    const bool must_leave = is_owner_lost || MustLeaveLiveOwner(plan, !candidates.empty());
     SetOwner(plan, std::nullopt);
     // A started answer has its memory already, and so exceeds the limits of its successor.
     if (plan.GetRequest().answer.empty()) EraseFullOwners(candidates, plan);

@@ -54,45 +54,50 @@ Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
     return DecodeSlot(change).GetStatus();
   }
   key_revisions_[change.key] = change.revision;
-  if (key->kind == KeyKind::kRegistry) {
+  return ApplyRecordChange(key->kind, change, summary);
+}
+
+Status StationState::ApplyRecordChange(KeyKind kind, const store::KeyChange& change,
+                                       ChangeSummary& summary) {
+  if (kind == KeyKind::kRegistry) {
     CODEDLM_ASSIGN_OR_RETURN(const RegistryEntry entry, DecodeRegistryEntry(change));
     registry_entries_[entry.name] = entry;
     if (!entry.revoked_user.empty()) revoked_members_.insert(entry.revoked_user);
     return {};
   }
-  if (key->kind == KeyKind::kClusterVersion) {
+  if (kind == KeyKind::kClusterVersion) {
     CODEDLM_ASSIGN_OR_RETURN(cluster_version_, DecodeClusterVersion(change));
     return {};
   }
-  if (key->kind == KeyKind::kStationSpec) {
+  if (kind == KeyKind::kStationSpec) {
     CODEDLM_ASSIGN_OR_RETURN(spec_text_, DecodeStationSpec(change));
     return {};
   }
-  if (key->kind == KeyKind::kMaintenance) {
+  if (kind == KeyKind::kMaintenance) {
     CODEDLM_ASSIGN_OR_RETURN(maintenance_, DecodeMaintenance(change));
     return {};
   }
-  if (key->kind == KeyKind::kCommand) {
+  if (kind == KeyKind::kCommand) {
     CODEDLM_ASSIGN_OR_RETURN(last_commands_[change.key], DecodeCommand(change));
     return {};
   }
-  if (key->kind == KeyKind::kApiKey) {
+  if (kind == KeyKind::kApiKey) {
     CODEDLM_ASSIGN_OR_RETURN(const ApiKeyRecord api_key, DecodeApiKey(change));
     api_keys_[api_key.user] = api_key;
     return {};
   }
-  if (key->kind == KeyKind::kNode) {
+  if (kind == KeyKind::kNode) {
     CODEDLM_ASSIGN_OR_RETURN(const auto entry, DecodeNode(change));
     node_records_[{entry.first.is_coordinator, entry.first.id}] = entry.second;
     return {};
   }
   summary.has_slot_changes = true;
-  if (key->kind == KeyKind::kAdmission) {
+  if (kind == KeyKind::kAdmission) {
     CODEDLM_ASSIGN_OR_RETURN(AdmissionRecord admission, DecodeAdmission(change));
     admissions_.push_back(std::move(admission));
     return {};
   }
-  if (key->kind == KeyKind::kSlot) {
+  if (kind == KeyKind::kSlot) {
     CODEDLM_ASSIGN_OR_RETURN(const SlotGeneration record, DecodeSlot(change));
     slot_generations_[record.slot] = record;
     return {};

@@ -112,6 +112,8 @@ class StationState {
   store::Revision GetKeyRevision(const std::string& key) const;
 
  private:
+  // For the keys that are never deleted.
+  Status ApplyRecordChange(KeyKind kind, const store::KeyChange& change, ChangeSummary& summary);
   Status ApplyRequestChange(const ParsedKey& key, const store::KeyChange& change, TimePoint time,
                             ChangeSummary& summary);
   Status ApplyIdempotencyChange(const store::KeyChange& change);

@@ -16,6 +16,28 @@ constexpr size_t kChecksumBytes = 8;
 constexpr std::string_view kRequestPrefix = "request/";
 constexpr std::string_view kIdempotencyPrefix = "idempotency/";
 
+// A pattern that starts with a slash follows a request's id. One that ends with a slash is a
+// prefix.
+constexpr auto kKeyPatterns = std::to_array<std::pair<std::string_view, KeyKind>>({
+    {"/tokens/", KeyKind::kTokenRecord},
+    {"/spec", KeyKind::kSpec},
+    {"/assignment", KeyKind::kAssignment},
+    {"/outcome", KeyKind::kOutcome},
+    {"/undelivered", KeyKind::kUndelivered},
+    {kIdempotencyPrefix, KeyKind::kIdempotency},
+    {"slot/", KeyKind::kSlot},
+    {"admission/", KeyKind::kAdmission},
+    {"node/", KeyKind::kNode},
+    {"exclusion/", KeyKind::kExclusion},
+    {"api_key/", KeyKind::kApiKey},
+    {"command/", KeyKind::kCommand},
+    {"registry/", KeyKind::kRegistry},
+    {kClusterVersionKey, KeyKind::kClusterVersion},
+    {kRetentionClockKey, KeyKind::kRetentionClock},
+    {kStationSpecKey, KeyKind::kStationSpec},
+    {kMaintenanceKey, KeyKind::kMaintenance},
+});
+
 // By proto::OutcomeValue::Kind.
 constexpr std::array kFinalStates = {RequestState::kStopped, RequestState::kLengthReached,
                                      RequestState::kCancelled, RequestState::kRefused};
@@ -68,28 +90,17 @@ Result<Message> DecodeValue(const store::KeyChange& change) {
 }  // namespace
 
 std::optional<ParsedKey> ParseKey(std::string_view key) {
-  if (key.starts_with(kIdempotencyPrefix)) return ParsedKey{KeyKind::kIdempotency};
-  if (key == kClusterVersionKey) return ParsedKey{KeyKind::kClusterVersion};
-  if (key.starts_with("slot/")) return ParsedKey{KeyKind::kSlot};
-  if (key.starts_with("admission/")) return ParsedKey{KeyKind::kAdmission};
-  if (key.starts_with("node/")) return ParsedKey{KeyKind::kNode};
-  if (key.starts_with("exclusion/")) return ParsedKey{KeyKind::kExclusion};
-  if (key.starts_with("api_key/")) return ParsedKey{KeyKind::kApiKey};
-  if (key.starts_with("command/")) return ParsedKey{KeyKind::kCommand};
-  if (key.starts_with("registry/")) return ParsedKey{KeyKind::kRegistry};
-  if (key == kRetentionClockKey) return ParsedKey{KeyKind::kRetentionClock};
-  if (key == kStationSpecKey) return ParsedKey{KeyKind::kStationSpec};
-  if (key == kMaintenanceKey) return ParsedKey{KeyKind::kMaintenance};
-  if (!key.starts_with(kRequestPrefix)) return std::nullopt;
-  key.remove_prefix(kRequestPrefix.size());
-  const std::string id(key.substr(0, key.find('/')));
-  key.remove_prefix(id.size());
-  if (id.empty()) return std::nullopt;
-  if (key == "/spec") return ParsedKey{KeyKind::kSpec, id};
-  if (key == "/assignment") return ParsedKey{KeyKind::kAssignment, id};
-  if (key == "/outcome") return ParsedKey{KeyKind::kOutcome, id};
-  if (key == "/undelivered") return ParsedKey{KeyKind::kUndelivered, id};
-  if (key.starts_with("/tokens/")) return ParsedKey{KeyKind::kTokenRecord, id};
+  std::string id;
+  if (key.starts_with(kRequestPrefix)) {
+    key.remove_prefix(kRequestPrefix.size());
+    id = key.substr(0, key.find('/'));
+    if (id.empty()) return std::nullopt;
+    key.remove_prefix(id.size());
+  }
+  for (const auto& [pattern, kind] : kKeyPatterns) {
+    const bool matches = pattern.ends_with('/') ? key.starts_with(pattern) : key == pattern;
+    if (matches && pattern.starts_with('/') != id.empty()) return ParsedKey{kind, std::move(id)};
+  }
   return std::nullopt;
 }
 

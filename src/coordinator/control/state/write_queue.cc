@@ -42,6 +42,10 @@ bool WriteQueue::HasSubject(const std::string& subject) const {
                      [&](const Mutation& mutation) { return mutation.subject == subject; });
 }
 
+bool WriteQueue::HasExpired(const Mutation& mutation) const {
+  return mutation.deadline && (loop_.GetTime() >= *mutation.deadline || mirror_.IsCutOff());
+}
+
 void WriteQueue::RunMutations() {
   const StationState& state = mirror_.GetState();
   // An empty store gets its cluster version first. With this condition, no write that was planned
@@ -58,8 +62,7 @@ void WriteQueue::RunMutations() {
       status = mutation->plan(state, transaction);
       if (!status) subjects.insert(mutation->subject);
     }
-    if (!status && mutation->deadline &&
-        (loop_.GetTime() >= *mutation->deadline || mirror_.IsCutOff())) {
+    if (!status && HasExpired(*mutation)) {
       status = MakeError(StatusCode::kUnavailable, "the store did not confirm the write in time");
     }
     if (status) finished.emplace_back(std::move(*mutation), std::move(*status));

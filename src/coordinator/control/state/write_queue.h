@@ -35,6 +35,8 @@ class WriteQueue {
   void RunMutations();
 
  private:
+  bool HasExpired(const Mutation& mutation) const;
+
   EventLoop& loop_;
   Mirror& mirror_;
   Committer committer_;
