@@ -105,6 +105,7 @@ void Engine::HandleTick() {
   devices_.HandleTick();
   proto::CoordinatorLoad load = sessions_.GetLoad();
   slice_server_.DescribeOffer(load);
+  load.set_is_demoted(is_demoted_);
   if (const TimePoint time = PlanPasses(MakeSnapshot()).prompt_time; time != TimePoint::max())
     load.set_prompt_age_milliseconds((loop_.GetTime() - time) / std::chrono::milliseconds(1));
   peers_.HandleTick(load);

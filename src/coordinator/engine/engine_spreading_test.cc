@@ -97,6 +97,25 @@ TEST_F(EngineSpreadingTest, ResponsivePeerWithoutProgressIsDropped) {
   ExpectReferenceAnswers();
 }
 
+TEST_F(EngineSpreadingTest, DemotedPeerIsDroppedAtOnceAndGetsNoSlices) {
+  StartStation();
+  StartSpreadPrompt();
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) {
+    network_.PartitionNodes(1, kEngineCount + slot);
+  }
+  engines_[1]->engine.SetDemoted(true);
+  const size_t block_count = engines_[0]->engine.GetCache().GetBlocks().size();
+  scheduler_.RunFor(std::chrono::milliseconds(800));
+  EXPECT_GT(engines_[0]->engine.GetCache().GetBlocks().size(), block_count + 2);
+
+  network_.HealPartitions();
+  scheduler_.RunFor(std::chrono::seconds(5));
+  const uint64_t earlier_count = GetSliceTokenCount(1);
+  MeasurePrompt(700);
+  ExpectReferenceAnswers();
+  EXPECT_EQ(GetSliceTokenCount(1), earlier_count);
+}
+
 TEST_F(EngineSpreadingTest, PeersReleaseTheSlicesOfAPausedOwner) {
   StartStation();
   StartSpreadPrompt();

@@ -213,6 +213,8 @@ void PromptSpreader::HandleTick() {
   const uint32_t peer = pass_->slices[index - 1].peer;
   if (!peers_.IsResponsive(peer)) {
     DropCoordinator(peer, "does not respond");
+  } else if (peers_.GetCoordinatorLoad(peer).is_demoted()) {
+    DropCoordinator(peer, "is demoted");
   } else if (exchange.GetWaitTime() > kSliceWaitTimeout + 2 * exchange.GetBusyTime()) {
     records_[peer].speed = kMinCoordinatorSpeed;
     DropCoordinator(peer, "is too slow");
