@@ -54,7 +54,7 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
       std::move(options), loop, *instance->devices, *instance->cache_transport, workers);
   instance->bridge.emplace(loop, engine);
   engine.SetListener(*listener_);
-  engine.SetDemoted(is_demoted_);
+  engine.SetLagState(lag_);
   engine.SetWitnessHandler(on_witness_reply_);
   instance->thread = std::thread([&loop] {
     pthread_setname_np(pthread_self(), "engine");
@@ -91,9 +91,9 @@ void EngineHost::SetSlotRecords(std::vector<coordinator::SlotRecord> records) {
   if (instance_) instance_->bridge->SetSlotRecords(std::move(records));
 }
 
-void EngineHost::SetDemoted(bool is_demoted) {
-  is_demoted_ = is_demoted;
-  if (instance_) instance_->bridge->SetDemoted(is_demoted);
+void EngineHost::SetLagState(coordinator::LagState state) {
+  lag_ = state;
+  if (instance_) instance_->bridge->SetLagState(state);
 }
 
 void EngineHost::SendWitnessRequest(uint64_t request_id, const std::string& record) {

@@ -28,7 +28,7 @@ class EngineHost final : public coordinator::Generator {
   void StopJob(std::string request_id) override;
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;
   void SetSlotRecords(std::vector<coordinator::SlotRecord> records) override;
-  void SetDemoted(bool is_demoted) override;
+  void SetLagState(coordinator::LagState state) override;
   void SendWitnessRequest(uint64_t request_id, const std::string& record);
 
  private:
@@ -41,7 +41,7 @@ class EngineHost final : public coordinator::Generator {
   coordinator::Engine::WitnessHandler on_witness_reply_;
   std::unique_ptr<Instance> instance_;
   std::vector<coordinator::SlotRecord> slot_records_;
-  bool is_demoted_ = false;
+  coordinator::LagState lag_;
   std::unique_ptr<WitnessListener> witness_listener_;  // Only without an instance.
   const char* pause_reason_ = "the coordinator has no model; run 'codedlm model install'";
   PeriodicTimer status_timer_;

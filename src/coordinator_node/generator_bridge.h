@@ -27,8 +27,8 @@ class GeneratorBridge final : public coordinator::Generator {
   void SetSlotRecords(std::vector<coordinator::SlotRecord> records) override {
     loop_.PostTask([this, records] { target_.SetSlotRecords(records); });
   }
-  void SetDemoted(bool is_demoted) override {
-    loop_.PostTask([this, is_demoted] { target_.SetDemoted(is_demoted); });
+  void SetLagState(coordinator::LagState state) override {
+    loop_.PostTask([this, state] { target_.SetLagState(state); });
   }
 
  private:

@@ -46,6 +46,8 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
       stream.open_count >= sequence.GetOpenCount() || !peers_.CanSend(stream.standby)) {
     return;
   }
+  if (are_commits_delayed_ && stream.open_count == 0 && stream.has_sent_positions) return;
+  stream.has_sent_positions = true;
   proto::CacheExchangeMessage message;
   proto::StandbyPositions& positions = *message.mutable_standby_positions();
   positions.set_request_id(request_id);

@@ -18,6 +18,8 @@ class StandbySender final : private CoordinatorObserver {
 
   // Tells the previous standby, if any, to drop the session.
   void SetStandby(const std::string& request_id, std::optional<uint32_t> standby);
+  // While commits are delayed, a standby keeps its open block, in which the committed tokens end.
+  void SetCommitsDelayed(bool is_delayed) { are_commits_delayed_ = is_delayed; }
   // `sequence` must not change during the call; it may be in a pass.
   void SendUpdates(const std::string& request_id, CachedSequence& sequence);
   // Returns whether the session has a standby that does not defer moves, and has sent it every
@@ -29,6 +31,7 @@ class StandbySender final : private CoordinatorObserver {
     uint32_t standby = 0;
     size_t block_count = 0;
     uint32_t open_count = 0;
+    bool has_sent_positions = false;
   };
 
   void OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
@@ -38,6 +41,7 @@ class StandbySender final : private CoordinatorObserver {
   BlockCache& cache_;
   CoordinatorLinks& peers_;
   std::map<std::string, Stream> streams_;
+  bool are_commits_delayed_ = false;
 };
 
 }  // namespace codedlm::coordinator

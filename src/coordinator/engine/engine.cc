@@ -82,6 +82,11 @@ void Engine::SetStandby(std::string request_id, std::optional<uint32_t> coordina
 
 void Engine::SetSlotRecords(std::vector<SlotRecord> records) { devices_.SetSlotRecords(records); }
 
+void Engine::SetLagState(LagState state) {
+  is_demoted_ = state.is_demoted;
+  sessions_.SetCommitsDelayed(state.are_commits_delayed);
+}
+
 void Engine::SendWitnessRequest(uint64_t request_id, std::string record) {
   proto::CoordinatorMessage message;
   message.mutable_witness_request()->set_request_id(request_id);

@@ -70,7 +70,7 @@ class Engine final : public Generator, private DeviceObserver {
   void StopJob(std::string request_id) override;
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;
   void SetSlotRecords(std::vector<SlotRecord> records) override;
-  void SetDemoted(bool is_demoted) override { is_demoted_ = is_demoted; }
+  void SetLagState(LagState state) override;
 
   // The store's witness messages share the engine's connections to the devices.
   void SetWitnessHandler(WitnessHandler handler) { on_witness_reply_ = std::move(handler); }

@@ -320,6 +320,20 @@ TEST_F(EngineCacheTest, StandbyTakesOverWithoutRecomputing) {
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
+TEST_F(EngineCacheTest, StandbyKeepsItsOpenBlockWhileCommitsAreDelayed) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, model::kBlockPositions - 15), 60);
+  engines_[0]->engine.SetStandby("job", 1);
+  WaitForTokens("job", 10);
+  engines_[0]->engine.SetLagState({.are_commits_delayed = true});
+  WaitForTokens("job", 50);
+  engines_.erase(0);
+  answers_["job"].resize(10);  // The committed tokens end in the first block.
+  ResumeJob(1, "job");
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+}
+
 TEST_F(EngineCacheTest, TakeoverNeedsNoCacheRoundIfTheRoundTripIsLong) {
   tuning_.spreads_prompts = false;
   resident_block_count_ = 3;

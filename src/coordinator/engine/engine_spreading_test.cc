@@ -103,7 +103,7 @@ TEST_F(EngineSpreadingTest, DemotedPeerIsDroppedAtOnceAndGetsNoSlices) {
   for (uint32_t slot = 0; slot < kDeviceCount; ++slot) {
     network_.PartitionNodes(1, kEngineCount + slot);
   }
-  engines_[1]->engine.SetDemoted(true);
+  engines_[1]->engine.SetLagState({.is_demoted = true});
   const size_t block_count = engines_[0]->engine.GetCache().GetBlocks().size();
   scheduler_.RunFor(std::chrono::milliseconds(800));
   EXPECT_GT(engines_[0]->engine.GetCache().GetBlocks().size(), block_count + 2);

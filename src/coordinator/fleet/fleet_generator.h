@@ -52,7 +52,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   void StopJob(std::string request_id) override;
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;
   void SetSlotRecords(std::vector<SlotRecord> records) override;
-  void SetDemoted(bool is_demoted) override { engine_.SetDemoted(is_demoted); }
+  void SetLagState(LagState state) override { engine_.SetLagState(state); }
 
   void OnTokens(std::vector<GeneratedToken> tokens) override;
   void OnStatus(GeneratorStatus status) override;

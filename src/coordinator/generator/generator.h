@@ -147,6 +147,15 @@ struct GeneratorStatus {
   uint32_t max_delegation_token_count = 0;
 };
 
+// What the request log knows about this coordinator's lag.
+struct LagState {
+  bool operator==(const LagState&) const = default;
+
+  bool is_demoted = false;  // It then computes no slices of other owners' prompts.
+  // The latest tokens may never be committed, so a takeover may start at an earlier position.
+  bool are_commits_delayed = false;
+};
+
 // Receives a generator's events, never from inside a call to the generator.
 class GeneratorListener {
  public:
@@ -178,8 +187,7 @@ class Generator {
   virtual void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) = 0;
   // No round runs before the first call.
   virtual void SetSlotRecords(std::vector<SlotRecord> records) = 0;
-  // A demoted coordinator computes no slices of other owners' prompts.
-  virtual void SetDemoted(bool is_demoted) = 0;
+  virtual void SetLagState(LagState state) = 0;
 };
 
 }  // namespace codedlm::coordinator

@@ -109,9 +109,10 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     auditor_.SetSlotRecords(records);
     engine_.SetSlotRecords(std::move(records));
   }
-  void SetDemoted(bool is_demoted) override {
-    if (is_demoted) environment_.checker.RecordDemotion(machine_.id_);
-    engine_.SetDemoted(is_demoted);
+  void SetLagState(coordinator::LagState state) override {
+    if (!std::exchange(is_demoted_, state.is_demoted) && state.is_demoted)
+      environment_.checker.RecordDemotion(machine_.id_);
+    engine_.SetLagState(state);
   }
 
   void OnTokens(std::vector<coordinator::GeneratedToken> tokens) override {
@@ -153,6 +154,7 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   coordinator_node::GeneratorBridge generator_bridge_;
   std::unique_ptr<coordinator::RequestLog> log_;
   Api api_;
+  bool is_demoted_ = false;
   CallbackGuard guard_;
 };
 

@@ -58,6 +58,7 @@ TEST_P(DemotionOfEachCoordinatorTest, CoordinatorWithAPausedMemberLosesItsStream
   EXPECT_THAT(streams_[id].status.GetMessage(), HasSubstr("demoted"));
   EXPECT_THAT(GetReport(id).reason, HasSubstr("demoted, because its replica"));
   EXPECT_EQ(GetReport(id).owned_request_count, 0);
+  EXPECT_TRUE(GetGenerator(id).lag.are_commits_delayed);
   const PendingReply reply = StartSubmission(id, MakeSpec(1));
   RunFor(0.01);
   ASSERT_TRUE(reply->has_value());
@@ -84,14 +85,14 @@ TEST_P(DemotionOfEachCoordinatorTest, SlowRoundsCostAnswersSlicesStandbysAndLead
   RunRounds(latencies_ms, 17);
   EXPECT_THAT(GetReport(id).reason, HasSubstr("demoted, because its rounds"));
   EXPECT_EQ(CountJobs()[id], 0);
-  EXPECT_TRUE(GetGenerator(id).is_demoted);
+  EXPECT_TRUE(GetGenerator(id).lag.is_demoted);
   EXPECT_NE(store_->GetLeader(), id);
   for (uint32_t owner_id = 0; owner_id < 3; ++owner_id) {
     for (const auto& [request_id, standby_id] : GetGenerator(owner_id).standbys)
       EXPECT_NE(standby_id, id);
   }
   ExpectFullAnswer(streams_[id], specs_[id]);
-  EXPECT_FALSE(GetGenerator(id).is_demoted);
+  EXPECT_FALSE(GetGenerator(id).lag.is_demoted);
 }
 
 TEST_F(DemotionTest, SlowdownOfAllCoordinatorsDemotesNone) {
@@ -118,7 +119,7 @@ TEST_F(DemotionTest, SecondOfTwoCoordinatorsIsReinstatedWhenTheFirstPauses) {
   StartStation(2);
   StartAnswers();
   RunRounds({5, 50}, 30);
-  ASSERT_TRUE(GetGenerator(1).is_demoted);
+  ASSERT_TRUE(GetGenerator(1).lag.is_demoted);
   GetGenerator(0).status.pause_reason = "no device is ready";
   RunFor(0.4);
   EXPECT_EQ(GetReport(1).state, CoordinatorState::kReady);

@@ -65,12 +65,12 @@ class FakeGenerator final : public Generator {
     standbys[request_id] = coordinator_id;
   }
   void SetSlotRecords(std::vector<SlotRecord> records) override { slots = std::move(records); }
-  void SetDemoted(bool value) override { is_demoted = value; }
+  void SetLagState(LagState state) override { lag = state; }
 
   GeneratorListener* listener = nullptr;
   GeneratorStatus status;
   bool is_prefilling = false;
-  bool is_demoted = false;
+  LagState lag;
   std::set<std::string> blocked_request_ids;  // These jobs get no token.
   Duration row_time{};                        // What each job adds to a pass.
   std::map<std::string, InferenceJob> jobs;

@@ -324,8 +324,9 @@ class ReplicatedRequestLog final : public RequestLog {
     peers_.SendHeartbeats();
     const Demotion& demotion = peers_.GetDemotion();
     mirror_.SetCutOff(demotion.is_cut_off);
-    if (std::exchange(is_demoted_, demotion.cause.has_value()) != demotion.cause.has_value())
-      generator_.SetDemoted(is_demoted_);
+    const LagState lag{.is_demoted = demotion.cause.has_value(),
+                       .are_commits_delayed = mirror_.GetConfirmationDelay() >= kHeartbeatInterval};
+    if (std::exchange(lag_, lag) != lag) generator_.SetLagState(lag);
     upgrader_.RunTick();
     assigner_.RunTick();
     padder_.RunTick(peers_.IsAssigner());
@@ -508,7 +509,7 @@ class ReplicatedRequestLog final : public RequestLog {
   store::KeyValueStore& store_;
   Generator& generator_;
   LogCounters counters_;
-  bool is_demoted_ = false;  // As `generator_` knows it.
+  LagState lag_;  // As `generator_` knows it.
   uint64_t generated_id_count_ = 0;
   PendingSubmissions pending_submissions_;
   store::Revision loaded_revision_ = 0;                // Of the mirror, after its last load.
