@@ -76,6 +76,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [progress-clock](progress-clock.md): refusing a request that does not advance
 - [crashing-requests](crashing-requests.md): isolating a request that crashes its owners
 - [crash-reports](crash-reports.md): a dying process records its requests, which replaces that inference
+- [demotion](demotion.md): one rule for a coordinator that is slow or partly connected
 - [owner-moves](owner-moves.md): moving answers between owners
 - [fleet](fleet.md): delegation to peer stations
 

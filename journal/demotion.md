@@ -9,7 +9,14 @@ The balancer only weighted it, one answer at a time, and only from pass times th
 The figures are from 14 boards as network namespaces on four cores of a busy x86-64 machine, with `small`, links of 100 Mbit/s and 25 streams. Those links are as
 busy as gigabit links with `13b`. The usual token gap is 0.6 to 1.5 s. Each fault lasted 18 s for 0f04fac and 25 s now, and ran once.
 
-GRAY_TABLE
+| Fault | Largest token gap in 0f04fac, s | With demotion, s |
+|---|---|---|
+| The leader is dead | 3.4 | 3.5 |
+| 20% loss at a follower; at the leader | 8.1; 8.8 | 3.3; 2.8 |
+| A port at a tenth of its speed, of a follower; of the leader | 10.1; 12.3 | 2.4; 2.7 |
+| The link between the leader and a follower is cut | 12.9 | 3.3 |
+| The etcd of a follower is paused; of the leader | 13.1; 12.6 | 4.3; 7.3, whose cause is [below](#what-failed) |
+| A link is down for 2 s in 5; for 0.6 s in 1.2 | 3.1; 3.3 | 3.5; 3.8 |
 
 ## Options
 
@@ -33,6 +40,9 @@ GRAY_TABLE
   behind the others, the sick leader was reinstated as the last one, and it even got the leadership back: 24% of the throughput, and a gap of 16.4 s. A replica's lag now starts
   no hold time while the leader is suspect, and a leader whose transfer fails suspends its etcd member. Four further runs had gaps of 2.8 to 3.5 s. The two changes were not measured apart.
 - **A process that runs for 60 ms each second was never demoted.** Its tick ran before it had read its peers' heartbeats, so it had nobody to compare with. It now applies the rule again 10 ms after waking.
+- **An owner without the store outran its standby.** It computes about four tokens before it is demoted. When these crossed a block boundary, the standby had replaced the open block in which the
+  committed tokens ended, and recomputed 63 positions: a gap of 7.3 s. An owner now sends no new open block while its commits are delayed.
+- **A moved answer gave a prompt slice to its demoted owner,** whose offer was not yet withdrawn, and waited 1 s for it. One simulator seed in 400 had a gap of 3.7 s. The owner now drops a demoted helper at once.
 - **A hold time that doubles from 3 s** tried a throttled coordinator 8 times in 4 minutes, once the balancer's own backoff no longer applied to a demotion. It triples.
 - **A coordinator stayed dead after a benchmark of the slow port.** That was the load tool, which changed a token bucket in place to a burst smaller than a queued packet could be.
 
@@ -43,4 +53,19 @@ A round that stalls for over a second by chance also demotes its owner for 3 s. 
 
 ## Sick against dead
 
-BENCH_TABLE
+Three alternating runs of each version on the same four cores, before the fix for the standby's open block. The fault hits the leader at 60% of the tokens. Every answer equalled the reference.
+
+```sh
+scripts/benchmark --model small --preset small --tokens 40 --prompt-scale 0.01 --sharing none --measures slow-port \
+  --variant "--boards 14 --link-mbit-per-s 100 --switch-cores 0 --coordinator-option thread_count=1 --device-option thread_count=1"
+```
+
+| Measure | Added to the gap in 0f04fac, s | Now, s | p99 completion in 0f04fac, s | Now, s |
+|---|---|---|---|---|
+| `leader-loss` | 1.42, 1.42, 1.31 | 1.66, 1.73, 1.69 | 19.8, 19.9, 16.9 | 19.3, 20.7, 18.9 |
+| `slow-port` | 9.63, 10.07, 10.64 | 1.49, 0.95, 1.64 | 67.6, 62.7, 63.2 | 19.7, 20.1, 19.9 |
+| `paused-store` | 12.20, 12.49, 12.09 | 2.87, 2.69, 2.64 | 23.2, 23.7, 21.2 | 21.1, 23.3, 19.8 |
+
+A slow port now costs what a kill does. A paused etcd still costs 1 to 2.6 s more at p99, which is about the tolerance for a disk stall. A kill added 0.3 s more than in 0f04fac in all three runs; the builds
+differ in much else, and the cause was not examined. Neither `13b` nor long prompts were measured. A reinstated coordinator that has only a prompt has no peer to compare with while the others only decode,
+which may be why one first token on a slow port took 8.6 s.
