@@ -35,7 +35,8 @@ An earlier attempt fetched all revocations of each differing bucket, and was slo
 | A revocation that is made 2 s later, during the transfer | 1.4 s |
 | All members, after that | 8.9 s |
 
-The cost is that members from a single peer take up to 32 s, at one bucket in each 0.5 s. No key waits for them.
+The cost is that members from a station's only peer take up to 32 s, at one bucket in each 0.5 s. No key waits for them. At first that pace also applied while 11 of 12 peers were
+stalled, and `StalledPeersDoNotBlockARevocation` got 32 s more. The pace only exists so that the other peers can supply the rest, so it now ends while one of them is slow, and the test has its 10 s again.
 
 ## Stations
 

@@ -103,6 +103,8 @@ void RegistryReplica::RunTick() {
       std::exchange(reported_summary_, registry_.GetSummary()) != registry_.GetSummary()) {
     on_changed_(registry_);
   }
+  has_slow_peer_ = std::ranges::any_of(
+      peers_, [](const auto& peer) { return !peer.second.pending_hashes.empty(); });
   RequestMissingBuckets(/*is_tick=*/true);
   for (auto& [index, peer] : peers_) UpdatePeer(index, peer);
 }
@@ -207,8 +209,9 @@ void RegistryReplica::UpdatePeer(uint32_t peer_index, Peer& peer) {
   transport_.SendFrame(peer_index, {cooperative::EncodeRegistryUpdate(peer.sent_summaries)});
 }
 
-// A peer that offers its priority records separately is asked for one full bucket in a tick, and
-// only while it has no pending request. A revocation thus waits behind at most one such bucket.
+// A peer that offers its priority records separately is asked for a full bucket only while it has
+// no pending request, so a revocation waits behind at most one. Each is asked once in a tick,
+// unless it must replace a slow peer.
 void RegistryReplica::RequestMissingBuckets(bool is_tick) {
   for (const auto* summary : {&registry_.GetSummary(), &registry_.GetPrioritySummary()})
     known_bucket_hashes_.insert(summary->begin(), summary->end());
@@ -230,7 +233,7 @@ void RegistryReplica::RequestMissingBuckets(bool is_tick) {
       continue;
     }
     RequestBuckets(peer_index, kPriorityScope, kMaxPendingBucketCount, request_counts);
-    if (is_tick) RequestBuckets(peer_index, kFullScope, 1, request_counts);
+    if (is_tick || has_slow_peer_) RequestBuckets(peer_index, kFullScope, 1, request_counts);
   }
   std::erase_if(bucket_request_times_,
                 [&](const auto& entry) { return !request_counts.contains(entry.first); });

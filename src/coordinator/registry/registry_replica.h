@@ -94,6 +94,7 @@ class RegistryReplica final : private TransportHandler {
   std::set<uint64_t> known_bucket_hashes_ = {0};
   // The time of the first request for each unknown bucket that has a pending one, by hash.
   std::map<uint64_t, TimePoint> bucket_request_times_;
+  bool has_slow_peer_ = false;  // Whether a request was still pending at the last tick.
   bool has_read_store_ = false;
   size_t pending_commit_count_ = 0;
   Status commit_error_;  // Of the pending commits.

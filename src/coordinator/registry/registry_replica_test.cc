@@ -228,7 +228,6 @@ class RegistryCatchUpTest : public RegistryReplicaTest {
       for (const auto& [index, frame] : std::exchange(transport_.messages, {})) {
         const auto update = cooperative::DecodeRegistryUpdate(frame.header);
         summary_ = update->summary.value_or(summary_);
-        priority_summary_ = update->priority_summary.value_or(priority_summary_);
         peer_transports_[index].handler->OnFrame(0, ConvertFrame(index, frame));
       }
       for (uint32_t index = 0; index < kPeerCount; ++index) {
@@ -259,8 +258,7 @@ class RegistryCatchUpTest : public RegistryReplicaTest {
   std::array<RegistryMessageRecorder, kPeerCount> peer_transports_;
   std::unique_ptr<RegistryReplica> replica_;
   std::array<std::unique_ptr<RegistryReplica>, kPeerCount> peers_;
-  cooperative::RegistrySummary summary_{};  // These three have the latest summaries that were sent.
-  cooperative::RegistrySummary priority_summary_{};
+  cooperative::RegistrySummary summary_{};  // These two have the latest summaries that were sent.
   std::array<cooperative::RegistrySummary, kPeerCount> peer_summaries_{};
   size_t received_record_count_ = 0;
 };
@@ -276,9 +274,6 @@ TEST_F(RegistryCatchUpTest, EachRecordArrivesFromOnlyOnePeer) {
 TEST_F(RegistryCatchUpTest, StalledPeersDoNotBlockARevocation) {
   ConnectPeers(/*outdated_count=*/2);
   ExchangeFrames(10, /*stalled_count=*/kPeerCount - 1);
-  EXPECT_EQ(priority_summary_, current_registry_.GetPrioritySummary());
-  // The only peer that replies sends one of the 64 full buckets in each tick of 0.5 s.
-  ExchangeFrames(32, /*stalled_count=*/kPeerCount - 1);
   EXPECT_EQ(summary_, current_registry_.GetSummary());
 }
 
