@@ -29,5 +29,5 @@ A submission also writes the key `request/ID/undelivered`, and a delivery delete
 
 Each request has one more write, for its delivery. The bound of the requests that cannot be deleted rises from 48 to 80 MiB.
 
-A delivery is known only when the connection carries its next request or closes, which takes up to 60 s if it is idle. If the coordinator ends first, the answer stays
+A delivery is known only when the client sends its next request or closes the connection; [a timeout is none](bugs/timeout-counts-as-delivery.md). If the coordinator ends first, the answer stays
 until it expires. In the other direction, a client or a proxy that has taken the whole answer from its socket and then loses it has still received it.

@@ -108,6 +108,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 
 - [answers-fill-recent-bytes](answers-fill-recent-bytes.md): One user's admitted answers grew beyond the 48 MiB limit, and every other user got 429.
 - [batch-evicts-unread-answer](batch-evicts-unread-answer.md): One user's batch deleted another user's unread answer, and its id then named a different answer.
+- [timeout-counts-as-delivery](timeout-counts-as-delivery.md): The server's own timeout counted as the delivery of an answer that was never read
 - [dead-link-counts-as-delivery](dead-link-counts-as-delivery.md): An answer of which the client had received no token counted as delivered, and a batch deleted it.
 - [one-user-fills-store-quota](one-user-fills-store-quota.md): One user's large requests filled the store's database, and every other user got 429.
 - [quota-evicts-newest-answer](quota-evicts-newest-answer.md): The station's newest answer was deleted after 60 s, because it alone exceeded its user's quota.

@@ -21,6 +21,9 @@ using ErrorCode = boost::system::error_code;
 using Socket = asio::ip::tcp::socket;
 
 constexpr auto kLingerTimeout = std::chrono::seconds(2);
+// Replaces kLingerTimeout until a delivery is confirmed. Connection pools close a socket only when
+// they next need one.
+constexpr auto kDeliveryTimeout = std::chrono::hours(1);
 
 class Connection final : public HttpConnection, public std::enable_shared_from_this<Connection> {
  public:
@@ -34,7 +37,7 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
 
  private:
   class Responder;
-  enum class State { kReading, kResponding, kFlushing, kClosed };
+  enum class State { kReading, kResponding, kFlushing, kLingering, kClosed };
 
   // Calls `operation` with the TLS stream or the plain socket.
   template <typename Operation>
@@ -77,7 +80,8 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
   void WriteQueuedBytes();
   void OnWrite(ErrorCode error, size_t size);
   void FinishExchange();
-  void ConfirmDelivery(ErrorCode read_error);
+  void StartLingering();
+  void ConfirmDelivery();
   void DiscardInput(ErrorCode error, size_t size);
 
   Socket socket_;
@@ -207,7 +211,6 @@ void Connection::Close() {
   if (state_ == State::kClosed) return;
   const auto self = shared_from_this();
   state_ = State::kClosed;
-  ConfirmDelivery({});
   ErrorCode ignored_error;
   socket_.close(ignored_error);
   request_.body_reservation.reset();
@@ -219,7 +222,10 @@ void Connection::Close() {
 void Connection::CheckLiveness() {
   const bool is_disconnected =
       state_ == State::kResponding && !allows_half_close_ && HasClientClosed();
-  if (is_disconnected || (deadline_ && context_.loop.GetTime() >= *deadline_)) Close();
+  if (!is_disconnected && (!deadline_ || context_.loop.GetTime() < *deadline_)) return;
+  if (state_ != State::kReading || !on_previous_delivered_) return Close();
+  ErrorCode ignored_error;
+  socket_.cancel(ignored_error);  // OnHeader then starts lingering.
 }
 
 void Connection::OnHandshake(ErrorCode error, size_t /*size*/) { error ? Close() : ReadHeader(); }
@@ -258,8 +264,14 @@ void Connection::CopyRequestHeader() {
 }
 
 void Connection::OnHeader(ErrorCode error, size_t /*size*/) {
-  ConfirmDelivery(error);
+  // A reset can follow the end of a TLS stream, so only DiscardInput confirms a close.
+  if (on_previous_delivered_ &&
+      (error == http::error::end_of_stream || error == asio::ssl::error::stream_truncated ||
+       error == asio::error::operation_aborted)) {
+    return StartLingering();
+  }
   if (error) return HandleReadError(error);
+  ConfirmDelivery();
   idle_start_time_ = context_.loop.GetTime();
   CopyRequestHeader();
   SetTimeout(context_.limits.body_timeout);
@@ -434,28 +446,32 @@ void Connection::FinishExchange() {
     return ReadHeader();
   }
   SetResetOnClose(false);
-  // Closing a socket with unread input resets it, and the client could lose the response.
+  StartLingering();
+}
+
+// Closing a socket with unread input resets it, and the client could lose the response.
+void Connection::StartLingering() {
+  state_ = State::kLingering;
+  tls_stream_.reset();
   ErrorCode error;
   socket_.shutdown(Socket::shutdown_send, error);
-  SetTimeout(kLingerTimeout);
+  SetTimeout(on_previous_delivered_ ? Duration(kDeliveryTimeout) : kLingerTimeout);
   input_.clear();
   DiscardInput(error, 0);
 }
 
-void Connection::ConfirmDelivery(ErrorCode read_error) {
+// Call when the client has sent its next request, or has closed the connection without a reset.
+void Connection::ConfirmDelivery() {
   const std::function<void()> on_delivered = std::exchange(on_previous_delivered_, nullptr);
-  if (!on_delivered || read_error == asio::error::connection_reset ||
-      read_error == asio::error::broken_pipe)
-    return;
-  int unacknowledged_bytes = 0;  // Includes the FIN, which follows a response without keep-alive.
-  if (ioctl(socket_.native_handle(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
-      unacknowledged_bytes <= (keeps_alive_ ? 0 : 1)) {
+  int unacknowledged_bytes = 0;  // Includes the FIN of a lingering connection.
+  if (on_delivered && ioctl(socket_.native_handle(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
+      unacknowledged_bytes <= (state_ == State::kLingering ? 1 : 0)) {
     on_delivered();
   }
 }
 
 void Connection::DiscardInput(ErrorCode error, size_t /*size*/) {
-  if (error) ConfirmDelivery(error);
+  if (error == asio::error::eof) ConfirmDelivery();
   if (error) return Close();
   socket_.async_read_some(input_.prepare(context_.limits.max_header_bytes),
                           BindHandler(&Connection::DiscardInput));

@@ -53,8 +53,9 @@ class HttpResponder {
   // `callback` runs each time that queued bytes have been sent. It is destroyed when the response
   // has been sent or the client is gone, so it can own the state that produces the response.
   virtual void SetWritableCallback(std::function<void()> callback) = 0;
-  // `callback` runs at the connection's next request or its close, if the client's host has
-  // acknowledged the whole response and has not reset the connection, as it does for unread bytes.
+  // `callback` runs when the client sends its next request or closes the connection, if its host
+  // has acknowledged the whole response. A reset, which unread bytes cause, and a timeout do not
+  // count.
   virtual void SetDeliveryCallback(std::function<void()> callback) = 0;
 };
 

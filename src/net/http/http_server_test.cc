@@ -1,6 +1,7 @@
 #include "net/http/http_server.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <array>
 #include <boost/asio/ip/tcp.hpp>
@@ -281,6 +282,34 @@ TEST_F(HttpServerTest, OnlyAResponseThatTheClientHasReadIsDelivered) {
       EXPECT_EQ(is_delivered, client == Client::kReads) << connection << static_cast<int>(client);
     }
   }
+}
+
+TEST_F(HttpServerTest, OnlyTheClientConfirmsADeliveryAfterTheServerHasEndedTheConnection) {
+  StartServer({.keep_alive_timeout = milliseconds(1)});
+  bool is_delivered = false;
+  const auto send_response = [&](const std::string& connection) {
+    handler_.held_responders.clear();
+    is_delivered = false;
+    Socket socket = SendBytes("GET /held HTTP/1.1\r\nConnection: " + connection + "\r\n\r\n");
+    AwaitHeldRequest().SetDeliveryCallback([&] { is_delivered = true; });
+    AwaitHeldRequest().SendResponse({.body = "abc"});
+    pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP};
+    RunUntil([&] { return poll(&descriptor, 1, 0) > 0; });
+    return socket;
+  };
+  for (const std::string connection : {"keep-alive", "close"}) {
+    for (const bool reads_response : {true, false}) {
+      Socket socket = send_response(connection);
+      EXPECT_FALSE(is_delivered) << connection;
+      if (reads_response) ReadText(socket);
+      socket.close();
+      RunUntil([&] { return server_->GetConnectionCount() == 0; });
+      EXPECT_EQ(is_delivered, reads_response) << connection;
+    }
+  }
+  const Socket socket = send_response("close");
+  server_.reset();
+  EXPECT_FALSE(is_delivered);
 }
 
 TEST_F(HttpServerTest, PortInUseIsAnError) {
