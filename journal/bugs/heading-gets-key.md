@@ -9,7 +9,7 @@
 - **Open.** No rule on the file can tell the two apart: the same bytes can be a list of people. A list of words for places would
   fail in the next language. Asking about every list with one column would stop each script that imports one, and a
   confirmation that always appears is not read. The surplus key goes only to the operator.
-- **Test.** `tests/cooperative/test_member_keys.py`, `test_heading_of_two_words_in_a_single_column_gets_no_key`, which is expected to fail.
+- **Test.** `tests/cooperative/test_member_keys.py`, `test_heading_that_is_a_proper_name_gets_no_key`, which is expected to fail.
   `MemberListTest.MembersMayShareANameWithTheFirst` guards against the attempt.
 
-Closed in 0.5.0 ([member-revocations](../member-revocations.md)): a name with a word for a group causes a question, and the test passes. A heading that is only a proper name, in a list of only names, is still read as a member; the guide states that limit.
+Narrowed in 0.5.0 ([member-revocations](../member-revocations.md)): a name with a word for a group causes a question, so `Upper Valley` gets no key. A heading that is only a proper name, in a list of only names and remarks, still gets one.

@@ -10,3 +10,6 @@
 - **Test.** `test_confirmed_removal_is_resent_after_a_loss_of_the_store` in `tests/cooperative/test_cooperative_restarts.py`.
 
 Since 0.5.0 the commands name each removed station that they cannot reach, and still exit with 0. The case needs a rollback of the station's store and of its devices' witnesses.
+
+Failing until the operator moves the station's directory out of `stations` was rejected. Each operator would do that right after a removal, and no command
+would then repeat the removal to a restored station, even a reachable one.

@@ -218,6 +218,13 @@ def test_heading_of_two_words_in_a_single_column_gets_no_key(cooperative):
     assert "Valley" not in run_key_command(cooperative, "list")
 
 
+@pytest.mark.xfail(reason="the row has the form of a name", raises=AssertionError, strict=True)
+def test_heading_that_is_a_proper_name_gets_no_key(cooperative):
+    with suppress(LoadToolError):
+        import_names(cooperative, ["Santa Rosa", "Ana Ruiz", "San Pedro", "Eva Huber"])
+    assert "Santa Rosa" not in run_key_command(cooperative, "list")
+
+
 def test_revocation_finds_a_name_in_turkish_capitals(cooperative):
     run_key_command(cooperative, "create", "Ayşe Iş\u0131k")
     assert "is revoked" in run_key_command(cooperative, "revoke", "AYŞE IŞIK")
