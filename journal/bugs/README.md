@@ -136,6 +136,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [every-peer-resends-registry](every-peer-resends-registry.md): Every peer sent its own copy of the registry, which delayed a revocation
 - [foreign-peer-gets-member-list](foreign-peer-gets-member-list.md): A peer outside the cooperative received the members' names
 - [header-quote-hides-members](header-quote-hides-members.md): A stray quote in the header of a member list hid the members below it
+- [count-row-gets-key](count-row-gets-key.md): A row that counts the members got a key
 - [heading-gets-key](heading-gets-key.md): A heading in a single column gets a key
 - [interrupted-sync-forgets-displaced-station](interrupted-sync-forgets-displaced-station.md): An interrupted synchronization erased the last record of a station that had lost its name
 - [member-list-misread](member-list-misread.md): `key import` misread stray quotes, a second table and Turkish capitals

@@ -137,11 +137,25 @@ std::string FormatLineAmbiguity(size_t line_number, std::string_view reason) {
                      line_number, reason);
 }
 
+// Free text can have any number, but a count of rows is unusual unless the first row has one too.
+std::string FindCountAmbiguity(const MemberTable& table, size_t column) {
+  const auto has_count = [&](const CsvRow& row) {
+    const std::string_view cell = GetCell(row, column);
+    size_t count = SIZE_MAX;
+    return std::from_chars(cell.begin(), cell.end(), count).ptr == cell.end() &&
+           count < table.rows.size();
+  };
+  const auto row = std::ranges::find_if(table.rows, has_count);
+  if (row == table.rows.begin() || row == table.rows.end()) return {};
+  return FormatLineAmbiguity(row->line_number, "has a number that may count the members");
+}
+
 // Returns why a cell of `column` may belong to a total or a note, or an empty string.
 std::string FindCellAmbiguity(const MemberTable& table, size_t column) {
   const bool is_name = IsNameColumn(table, column);
   const ColumnKind kind = ClassifyHeader(table.header.cells[column]);
-  if (!is_name && (kind == ColumnKind::kRemarks || kind == ColumnKind::kAttribute)) return {};
+  if (!is_name && (kind == ColumnKind::kRemarks || kind == ColumnKind::kAttribute))
+    return FindCountAmbiguity(table, column);
   CellType column_type = CellType::kEmpty;
   std::set<std::string_view> numbers;
   for (const CsvRow& row : table.rows) {
