@@ -1,6 +1,7 @@
 // Requests that crash their owners, through whole request logs in virtual time.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/crash_record.h"
@@ -273,6 +274,18 @@ TEST_F(OwnerCrashTest, KillsThatFollowARequestAndContinueWithoutItRefuseNoReques
     RunFor(5);
   }
   ExpectOutcomes({});
+}
+
+TEST_F(OwnerCrashTest, KnownIssueCrashesThatContinueWithoutARequestRefuseIt) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(1, 15000, other_requests_);
+  for (uint32_t count = 0; count < 25; ++count) {
+    CrashReplica(FindOwner(other_requests_[0]).value_or(count % 3));
+    RunFor(5);
+  }
+  const RequestState state = (*GetRequest(0, other_requests_[0].id))->state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, RequestState::kRefused), "state");
 }
 
 TEST_F(OwnerCrashTest, TwoFailingCoordinatorsRefuseNoRequestAndKeepNoneQueued) {
