@@ -16,7 +16,7 @@ Unknown tensors were already errors. The same rule now covers files and settings
 | `config.json`, `generation_config.json` | The keys that `transformers` 5.27 reads for these families are implemented or refused. Custom code in `auto_map` is refused, because it can read any key | Refusing all unknown keys. Tools add their own, such as `unsloth_fixed` and `transformers.js_config`, and `transformers` ignores them |
 | The conversion | The model is written to a staging directory, and replaces the output only after the comparison | |
 
-A `pytorch_model.bin` that is newer than the safetensors beside it is still ignored, as by `transformers`. Many repositories ship both, and a comparison would need a reader of pickles.
+Many repositories ship `pytorch_model.bin` beside the safetensors files. The import [compares the two](bugs/pytorch-weights-ignored.md).
 
 ## Merging
 

@@ -199,3 +199,13 @@ def test_adapter_is_not_applied_to_merged_weights(tmp_path):
     adapter, merged = draw_adapter(draw_tensors(BASE_CONFIG), {QUERY: (4, 2), DOWN: (4, 2)})
     source = write_checkpoint(tmp_path / "source", {}, lambda tensors: tensors.update(merged))
     assert_refused(write_adapter(source, adapter), "already contain this adapter")
+
+
+def test_pytorch_copy_of_the_adapter_must_hold_the_same_weights(tmp_path):
+    adapter, _ = draw_adapter(draw_tensors(BASE_CONFIG), {QUERY: (4, 2)})
+    source = write_adapter(write_checkpoint(tmp_path / "source"), adapter)
+    factors = np.concatenate(list(adapter.values()), axis=None)
+    factors.tofile(source / "adapter_model.bin")
+    import_model(source, tmp_path / "same", "--weight-bits=8")
+    (factors * 2).tofile(source / "adapter_model.bin")
+    assert_refused(source, "ambiguous", "adapter_model*.bin")

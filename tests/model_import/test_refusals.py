@@ -6,7 +6,14 @@ import shutil
 import numpy as np
 import pytest
 
-from model_import.checkpoints import BASE_CONFIG, YARN, import_model, run_import, write_checkpoint
+from model_import.checkpoints import (
+    BASE_CONFIG,
+    YARN,
+    draw_tensors,
+    import_model,
+    run_import,
+    write_checkpoint,
+)
 
 UP_NAME = "model.layers.1.mlp.up_proj.weight"
 
@@ -177,6 +184,24 @@ def test_other_files_and_keys_of_a_hub_repository_do_not_change_the_model(tmp_pa
         (source / name).write_text("" if name.startswith(".") else "version https://git-lfs")
     actual = import_model(source, tmp_path / "actual")
     assert (actual / "model.bin").read_bytes() == (expected / "model.bin").read_bytes()
+
+
+def write_pytorch_shards(directory, tensors):
+    """As torch.save does, stores each tensor uncompressed at a multiple of 64 bytes."""
+    for index in range(2):
+        blocks = (value.tobytes() for value in list(tensors.values())[index::2])
+        data = b"".join(bytes(64) + block + bytes(-len(block) % 64) for block in blocks)
+        (directory / f"pytorch_model-0000{index + 1}-of-00002.bin").write_bytes(data + b"PK")
+
+
+def test_pytorch_files_must_hold_the_same_weights(tmp_path):
+    source = write_checkpoint(tmp_path / "source")
+    tensors = draw_tensors(BASE_CONFIG)
+    write_pytorch_shards(source, tensors)
+    import_model(source, tmp_path / "same", "--weight-bits=8")
+    tensors[UP_NAME][-20:] *= 1.01
+    write_pytorch_shards(source, tensors)
+    assert_refused(source, "ambiguous", "pytorch_model", UP_NAME)
 
 
 def test_failed_import_keeps_the_previous_model(tmp_path):

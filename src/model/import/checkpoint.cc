@@ -4,6 +4,7 @@
 
 #include "base/json.h"
 #include "model/import/lora_adapter.h"
+#include "model/import/pytorch_copy.h"
 
 namespace codedlm::model {
 namespace {
@@ -107,6 +108,7 @@ SourceLayer TakeLayer(const SourceConfig& source, uint32_t index, TensorSelector
 Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory, const WeightFiles& files,
                                   const SourceConfig& config) {
   CODEDLM_ASSIGN_OR_RETURN(SourceTensors tensors, OpenSourceTensors(directory, files.base_names));
+  CODEDLM_RETURN_IF_ERROR(CheckPytorchCopy(directory, "pytorch_model", tensors));
   if (files.has_adapter) {
     CODEDLM_RETURN_IF_ERROR(ApplyLoraAdapter(directory, config.has_tied_embeddings, tensors));
   }

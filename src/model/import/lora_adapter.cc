@@ -8,6 +8,7 @@
 #include "model/import/float_vector.h"
 #include "model/import/json_file.h"
 #include "model/import/lora_config.h"
+#include "model/import/pytorch_copy.h"
 #include "model/import/weight_files.h"
 
 namespace codedlm::model {
@@ -164,6 +165,7 @@ Status ApplyLoraAdapter(const std::filesystem::path& directory, bool has_tied_em
   CODEDLM_RETURN_IF_ERROR(config.GetStatus().AddContext((directory / kAdapterConfigName).string()));
   CODEDLM_ASSIGN_OR_RETURN(SourceTensors adapter,
                            OpenSourceTensors(directory, {std::string(kAdapterWeightsName)}));
+  CODEDLM_RETURN_IF_ERROR(CheckPytorchCopy(directory, "adapter_model", adapter));
   const std::string path = directory / kAdapterWeightsName;
   if (adapter.empty()) return MakeError(StatusCode::kCorruption, "{} has no tensors", path);
   return AdapterMerger(*std::move(config), std::move(adapter), tensors)

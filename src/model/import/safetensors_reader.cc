@@ -63,6 +63,7 @@ Result<SourceTensor> ParseTensor(const Json& entry, uint64_t data_size) {
     return MakeError(StatusCode::kCorruption, "data_offsets {} do not match shape {}",
                      AbbreviateJson(offsets), AbbreviateJson(shape));
   }
+  tensor.byte_count = size;
   return tensor;
 }
 
@@ -140,7 +141,9 @@ Status SourceTensor::ReadValues(uint64_t first_element, std::span<float> output)
 
 SourceTensor SourceTensor::SliceRows(uint64_t first_row, uint64_t row_count) const {
   SourceTensor slice = *this;
-  slice.offset += first_row * shape[1] * GetElementSize(type);
+  const uint64_t row_size = shape[1] * GetElementSize(type);
+  slice.offset += first_row * row_size;
+  slice.byte_count = row_count * row_size;
   slice.shape[0] = row_count;
   slice.first_update_row += first_row;
   return slice;

@@ -41,6 +41,7 @@ struct SourceTensor {
   Type type = Type::kFloat32;
   std::shared_ptr<const File> file;
   uint64_t offset = 0;
+  uint64_t byte_count = 0;
   std::shared_ptr<const LowRankUpdate> update;  // Optional. Is added to the file's matrix.
   uint64_t first_update_row = 0;
 };

@@ -74,7 +74,7 @@ Status CheckFile(const fs::path& path) {
                      "or download the model with `hf download OWNER/NAME --local-dir DIRECTORY`",
                      path.string(), fs::read_symlink(path, error).string());
   }
-  if (DoesFileStartWith(path, "version https://git-lfs")) {
+  if (IsGitLfsPointer(path)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "{} is a Git LFS pointer, not the file itself; install git-lfs and run `git "
                      "lfs pull` in its directory",
@@ -84,6 +84,10 @@ Status CheckFile(const fs::path& path) {
 }
 
 }  // namespace
+
+bool IsGitLfsPointer(const fs::path& path) {
+  return DoesFileStartWith(path, "version https://git-lfs");
+}
 
 Status CheckSourceDirectory(const fs::path& directory) {
   std::error_code error;

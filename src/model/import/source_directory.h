@@ -11,4 +11,6 @@ namespace codedlm::model {
 // links. The error names the cause and the remedy.
 Status CheckSourceDirectory(const std::filesystem::path& directory);
 
+bool IsGitLfsPointer(const std::filesystem::path& path);
+
 }  // namespace codedlm::model

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "base/status.h"
+#include "model/import/safetensors_reader.h"
+
+namespace codedlm::model {
+
+// Fails if `directory` has files `prefix`*.bin that lack a sample of the bytes of any matrix
+// in `tensors`. Those files then hold another model, or the same one in another dtype. Reads each
+// of them once, and does not parse it.
+Status CheckPytorchCopy(const std::filesystem::path& directory, std::string_view prefix,
+                        const SourceTensors& tensors);
+
+}  // namespace codedlm::model
