@@ -59,6 +59,8 @@ class StationUpdate {
     CODEDLM_ASSIGN_OR_RETURN(previous_spec_, station::ParseSpecText(record_.content.station_toml));
     CODEDLM_ASSIGN_OR_RETURN(content_, directory_.ReadEditedContent());
     CODEDLM_RETURN_IF_ERROR(CheckBaseRevision());
+    if (!options_.allows_unsafe_layout)
+      CODEDLM_RETURN_IF_ERROR(CheckLiarTolerance(previous_spec_, spec_));
     // This registers a new name, and fails for a station that was removed from its cooperative.
     CODEDLM_RETURN_IF_ERROR(station::UpdateStationRecord(directory_, previous_spec_));
     // Only this computer has the CA key for a new address, and the registry with a new name.

@@ -7,6 +7,7 @@ namespace codedlm::admin {
 struct UpdateOptions {
   bool is_all_at_once = false;
   bool replaces_api_key = false;
+  bool allows_unsafe_layout = false;                                  // Skips CheckLiarTolerance.
   uint32_t timeout_seconds = station::kDefaultRolloutTimeoutSeconds;  // As in SpecRecord.
   std::vector<std::string> board_addresses;  // As for StationInstaller::StartServer.
 };

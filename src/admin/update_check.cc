@@ -107,6 +107,14 @@ Status CheckVoterCount(const station::StationSpec& previous, const station::Stat
       spec.coordinators.size(), previous.coordinators.size(), previous_count, count);
 }
 
+Status CheckLiarTolerance(const station::StationSpec& previous, const station::StationSpec& spec) {
+  if (spec.max_faulty_count > 0 || previous.max_faulty_count == 0) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "station.toml lowers max_faulty_count from {} to 0, which tolerates no lying "
+                   "device; to apply it anyway, add --allow-unsafe-layout",
+                   previous.max_faulty_count);
+}
+
 Status CheckDefaultKeyFile(const station::StationSpec& spec) {
   const auto path = spec.coordinator_options["api_key_file"].value<std::string>();
   if (!path || std::filesystem::path(*path).lexically_normal() == station::kApiKeyFileName)

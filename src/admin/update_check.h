@@ -23,6 +23,9 @@ bool ChangesAddresses(const station::StationSpec& previous, const station::Stati
 // Fails if the two specs differ in the store's number of voters, which etcd's members keep.
 Status CheckVoterCount(const station::StationSpec& previous, const station::StationSpec& spec);
 
+// Fails if `spec` lowers f to 0, at which one device can change an answer undetected.
+Status CheckLiarTolerance(const station::StationSpec& previous, const station::StationSpec& spec);
+
 // Fails if the option api_key_file makes the coordinators ignore the spec's key.
 Status CheckDefaultKeyFile(const station::StationSpec& spec);
 

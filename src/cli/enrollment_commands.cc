@@ -17,7 +17,8 @@ namespace {
 struct NodeSelection {
   std::filesystem::path directory;
   std::optional<station::NodeName> node;
-  bool replaces_api_key = false;  // Only for `replace`.
+  bool replaces_api_key = false;      // Only for `replace`.
+  bool allows_unsafe_layout = false;  // Only for `enroll`.
 };
 
 Status PrintReport(const Result<std::string>& report) {
@@ -100,10 +101,12 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
 }
 
 // A station that does not answer later ignores the files of an outdated directory.
-Status CheckEditedSpec(const station::StationDirectory& directory) {
+Status CheckEditedSpec(const station::StationDirectory& directory, bool allows_unsafe_layout) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec enrolled_spec, directory.ReadEnrolledSpec());
   CODEDLM_RETURN_IF_ERROR(admin::CheckVoterCount(enrolled_spec, spec));
+  if (!allows_unsafe_layout)
+    CODEDLM_RETURN_IF_ERROR(admin::CheckLiarTolerance(enrolled_spec, spec));
   CODEDLM_RETURN_IF_ERROR(station::CheckAddressesAreCurrent(directory, enrolled_spec, spec));
   const Result<std::optional<admin::SpecReply>> reply = admin::FetchSpec(directory);
   if (!reply.IsOk() || !*reply) return {};
@@ -111,9 +114,12 @@ Status CheckEditedSpec(const station::StationDirectory& directory) {
 }
 
 CommandRegistration::Action DefineEnroll(CLI::App& command) {
-  return [selection = DefineNodeSelection(command, /*is_node_required=*/false)] {
+  const auto selection = DefineNodeSelection(command, /*is_node_required=*/false);
+  command.add_flag("--allow-unsafe-layout", selection->allows_unsafe_layout,
+                   "Accept a change of max_faulty_count to 0");
+  return [selection] {
     const station::StationDirectory directory(selection->directory);
-    CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(directory));
+    CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(directory, selection->allows_unsafe_layout));
     return PrintReport(station::EnrollNodes(directory, selection->node));
   };
 }

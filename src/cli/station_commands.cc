@@ -146,6 +146,8 @@ CommandRegistration::Action DefineStationUpdate(CLI::App& command) {
   const auto options = std::make_shared<admin::UpdateOptions>();
   command.add_flag("--all-at-once", options->is_all_at_once,
                    "Restart the nodes together, as a change of n, k, f or an address needs");
+  command.add_flag("--allow-unsafe-layout", options->allows_unsafe_layout,
+                   "Accept a change of max_faulty_count to 0");
   command.add_flag("--new-api-key", options->replaces_api_key,
                    "Replace the administrator's API key");
   return [arguments, options]() -> Status {

@@ -139,6 +139,8 @@ def test_rollback_beside_a_broken_coordinator_resumes_the_station(network):
 
 def test_board_that_missed_a_change_pulls_it_when_it_reports_again(network):
     _, devices = network.set_up_redundant_station()
+    network.edit_spec("max_faulty_count = 1", "max_faulty_count = 0")
+    check_failed_update(network, ALL_AT_ONCE, "from 1 to 0.*--allow-unsafe-layout")
     devices[3].block_reports()
     devices[4].switch_off()
     network.wait_for_states({"device-4": "unavailable"})

@@ -54,6 +54,23 @@ def test_init_requires_a_flag_for_a_layout_without_fault_tolerance(
     run_command(get_binary_path(), "enroll", "--directory", directory)
 
 
+def test_edit_of_station_toml_does_not_silently_remove_fault_tolerance(tmp_path):
+    directory, hosts = tmp_path / "station", "127.0.0.1,127.0.0.2,127.0.0.3"
+    run_command(get_binary_path(), "init", "--directory", directory, "--coordinator", hosts)
+    spec_path = directory / "station.toml"
+    spec_text = spec_path.read_text()
+    command = (get_binary_path(), "enroll", "--directory", directory)
+    spec_path.write_text(spec_text.rpartition("[[coordinators]]")[0])
+    with pytest.raises(LoadToolError, match="voters would change from 3 to 1"):
+        run_command(*command)
+    spec_path.write_text(spec_text.replace("max_faulty_count = 2", "max_faulty_count = 0"))
+    with pytest.raises(LoadToolError, match=r"from 2 to 0.*--allow-unsafe-layout"):
+        run_command(*command)
+    assert read_config(directory, "coordinator", 0)["max_faulty_count"] == 2
+    run_command(*command, "--allow-unsafe-layout")
+    assert read_config(directory, "coordinator", 0)["max_faulty_count"] == 0
+
+
 def test_fourteen_boards_hold_25_long_sessions():
     plan = run_plan("13b")
     assert plan == run_plan("13b", "--boards", 14, "--weight-bits", 5)
