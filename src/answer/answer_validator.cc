@@ -1,12 +1,14 @@
 #include "answer/answer_validator.h"
 
 #include <algorithm>
+#include <cctype>
 #include <map>
 
 #include "answer/answer_parser.h"
 #include "answer/call_remnant.h"
 #include "base/utf8.h"
 #include "schema/compiled_schema.h"
+#include "text/text_search.h"
 
 namespace codedlm::answer {
 namespace {
@@ -88,6 +90,27 @@ bool HasReplacedBytes(const text::TextCodec& codec, std::span<const TokenId> tok
   return !IsValidUtf8(bytes);
 }
 
+AnswerDelta ParseTokens(AnswerParser& parser, std::span<const TokenId> tokens) {
+  AnswerDelta answer;
+  for (size_t index = 0; index < tokens.size(); ++index)
+    parser.ParseToken(tokens[index], index + 1 == tokens.size(), answer);
+  return answer;
+}
+
+// A number is the only JSON value that can stay valid when a stop string cuts it. `whole_text` is
+// that of an AnswerParser with `stop`.
+bool EndsInCutNumber(const text::TextCodec& codec, StopOptions stop, const AnswerFormat& format,
+                     std::span<const TokenId> tokens, std::string_view whole_text) {
+  if (whole_text.empty() || std::isdigit(static_cast<uint8_t>(whole_text.back())) == 0)
+    return false;
+  stop.stop_strings.clear();
+  AnswerParser parser(codec, stop, format);
+  ParseTokens(parser, tokens);
+  const std::string_view uncut_text = parser.GetWholeText();
+  return uncut_text.size() > whole_text.size() &&
+         text::SkipWhitespace(uncut_text, whole_text.size()) == whole_text.size();
+}
+
 }  // namespace
 
 Status ValidateAnswer(const text::TextCodec& codec, const StopOptions& stop,
@@ -95,9 +118,7 @@ Status ValidateAnswer(const text::TextCodec& codec, const StopOptions& stop,
                       bool is_truncated) {
   CODEDLM_ASSIGN_OR_RETURN(const AnswerFormat format, DecodeAnswerFormat(format_text));
   AnswerParser parser(codec, stop, format);
-  AnswerDelta answer;
-  for (size_t index = 0; index < tokens.size(); ++index)
-    parser.ParseToken(tokens[index], index + 1 == tokens.size(), answer);
+  const AnswerDelta answer = ParseTokens(parser, tokens);
   CODEDLM_RETURN_IF_ERROR(CheckCallStructure(format, parser, answer, is_truncated));
 
   ValueValidator validator;
@@ -111,6 +132,8 @@ Status ValidateAnswer(const text::TextCodec& codec, const StopOptions& stop,
     Status status = validator.ValidateValue(format.content_schema, answer.content);
     if (status.IsOk() && !parser.IsJsonClosed())
       status = MakeError(StatusCode::kInvalidArgument, "its outer object is not closed");
+    if (status.IsOk() && EndsInCutNumber(codec, stop, format, tokens, parser.GetWholeText()))
+      status = MakeError(StatusCode::kInvalidArgument, "a stop string may have cut its number");
     CODEDLM_RETURN_IF_ERROR(status.AddContext("the answer is not valid for its schema"));
     values += answer.content;
   }

@@ -87,6 +87,16 @@ TEST(StructuredOutputTest, ContentIsTheOpeningAndTheModelsText) {
   EXPECT_EQ(describe_answer(R"(dose": 3})", R"(, "max_tokens": 2)"), "{\n  \"do||length");
 }
 
+TEST(StructuredOutputTest, StopStringDoesNotShortenANumber) {
+  const text::TextCodec codec = CreateChatCodec("", kReasoningTemplate);
+  const std::string members =
+      MakeResponseFormat(R"({"type": "number"})") + R"(, "stop": [".", ",", "\n"])";
+  for (const char* text : {"12.5", "1,200", "```json\t12.5"})
+    EXPECT_THAT(DescribeAnswer(codec, members, text), HasSubstr("may have cut its number")) << text;
+  for (const char* text : {"12", "12\nor 13", "<think>12.5</think>12", R"({"answer": 12}.)"})
+    EXPECT_EQ(DescribeAnswer(codec, members, text), "12|") << text;
+}
+
 TEST(StructuredOutputTest, OnlyWhitespaceAFenceAndTheWrapperAreRemoved) {
   const text::TextCodec codec = CreateChatCodec("", kReasoningTemplate);
   const std::string members = MakeResponseFormat(R"({"type": ["array", "string", "boolean"]})");
@@ -220,6 +230,27 @@ TEST(StructuredOutputTest, BareCallsDifferFromAnswersInJson) {
                            R"({"type": "function", "name": "rain", "parameters": {"z": 'a'}})"}) {
     EXPECT_THAT(DescribeAnswer(codec, kOfferedTools, text), ::testing::StartsWith("||error"))
         << text;
+  }
+}
+
+TEST(StructuredOutputTest, UntaggedCallOfAnOfferedFunctionIsNeverContent) {
+  const text::TextCodec bare_codec = CreateChatCodec(kLlamaCall);
+  const text::TextCodec tagged_codec = CreateChatCodec(kTaggedCall);
+  const auto is_refused = AllOf(HasSubstr("|error: "), HasSubstr("malformed"));
+  for (const std::string text :
+       {"{'name': 'rain', 'parameters': {'z': 1}}", R"({name: "rain", args: {z: 1}})",
+        R"({"parameters": {"z": 1,}, "name": "rain"})", R"({"function": "rain", "args": {}})",
+        R"({"id": "1", "name": "rain", "arguments": {"z": 1})"}) {
+    EXPECT_THAT(DescribeAnswer(bare_codec, kOfferedTools, text), is_refused) << text;
+    EXPECT_THAT(DescribeAnswer(bare_codec, kOfferedTools, kRainCall + text), is_refused) << text;
+    EXPECT_THAT(DescribeAnswer(tagged_codec, kOfferedTools, text), is_refused) << text;
+  }
+  for (const char* text : {"[rain(z=1)]", R"(<function=rain>{"z": 1}</function>)"})
+    EXPECT_THAT(DescribeAnswer(bare_codec, kOfferedTools, text), is_refused) << text;
+  for (const std::string text : {R"({"id": 1, "name": "rain"})", "{name: 'ls', args: []}",
+                                 "[rain](rain.md) or [snow(1)], name: rain, 3 mm"}) {
+    EXPECT_EQ(DescribeAnswer(bare_codec, kOfferedTools, text), text + "|");
+    EXPECT_EQ(DescribeAnswer(tagged_codec, kOfferedTools, text), text + "|");
   }
 }
 
