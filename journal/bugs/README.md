@@ -55,11 +55,13 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [open-object-never-closes](open-object-never-closes.md): A small model adds undeclared properties to an open object until `max_tokens`
 - [repeated-name-check-rejects-correct-call](repeated-name-check-rejects-correct-call.md): A call gets a 422 although the mask would have corrected its repeated name
 - [required-call-returned-as-content](required-call-returned-as-content.md): A required call arrived as content with `stop`
+- [stop-string-cuts-number](stop-string-cuts-number.md): A stop string turned 12.5 into the valid answer 12
 - [stream-delivers-invalid-strict-call](stream-delivers-invalid-strict-call.md): A stream delivered a strict call before it was validated
 - [strict-call-skips-schema-with-response-format](strict-call-skips-schema-with-response-format.md): A strict call was delivered unchecked if the request also had a `response_format`
 - [strict-tool-renames-unoffered-call](strict-tool-renames-unoffered-call.md): With a strict tool, a call of the unoffered `close_valve` was delivered as `open_valve`
 - [strict-tool-turns-calls-into-content](strict-tool-turns-calls-into-content.md): One strict tool turned valid bare calls into content
 - [text-before-start-tag-dropped](text-before-start-tag-dropped.md): Text before `<think>` in a message did not reach the model
+- [untagged-call-delivered-as-content](untagged-call-delivered-as-content.md): A malformed call without tags was delivered as content
 - [week-becomes-day-of-date](week-becomes-day-of-date.md): "June 2025, 3rd week" was delivered as the date 2025-06-03
 
 ## Older programs ran beside newer ones, and old data was reinterpreted
@@ -284,6 +286,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [approval-from-backup-reverts-addresses](approval-from-backup-reverts-addresses.md): `board approve` from a backup restored former addresses
 - [approval-shares-generation-with-replace](approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
 - [drained-station-blocks-update](drained-station-blocks-update.md): A rolling `station update` failed on a drained station if a client waited
+- [edit-removes-liar-tolerance](edit-removes-liar-tolerance.md): An edit of `station.toml` set f = 0 without a message
 - [enroll-blocks-address-change](enroll-blocks-address-change.md): After `enroll`, an update of one coordinator's host was refused
 - [enroll-disables-update-rollback](enroll-disables-update-rollback.md): After `codedlm enroll`, a failed `station update` rolled back to the same faulty configuration
 - [enroll-from-backup-reverts-addresses](enroll-from-backup-reverts-addresses.md): `enroll` from a backup put a station's former addresses into the registry
@@ -362,6 +365,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [incomplete-character-beside-stop-string](incomplete-character-beside-stop-string.md): An incomplete character escaped a stop string, and put a stop string into the log probabilities
 - [message-text-outside-content-dropped](message-text-outside-content-dropped.md): A message whose text was not in `content` reached the model empty
 - [object-arguments-altered-in-prompt](object-arguments-altered-in-prompt.md): Arguments that a client sent as an object were sorted and rounded in the prompt
+- [pytorch-weights-ignored](pytorch-weights-ignored.md): An import ignored a `pytorch_model.bin` that held another model
 - [stop-string-missed-in-leading-whitespace](stop-string-missed-in-leading-whitespace.md): A stop string that began in an answer's leading whitespace was missed
 - [surrogate-rounds-schema-numbers](surrogate-rounds-schema-numbers.md): A cut emoji in a prompt rounded the numbers of the schema
 - [synonym-of-data-member-dropped](synonym-of-data-member-dropped.md): Text, arguments or an image under a synonym of a refused name were dropped
