@@ -1,30 +1,18 @@
 """Fixtures for models, real stations and a browser. CODEDLM_BINARY selects the build."""
 
-import re
 import shutil
 import tempfile
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from load_tool.station import get_binary_path, run_command, start_station
+from load_tool.station import get_binary_path, run_command
 from page_model import PAGE_MODEL
+from station_checks import run_module_station, start_checked_station
 
 BROWSER_TIMEOUT_MS = 120_000
-FATAL_LOG_PATTERN = re.compile(r"\w+Sanitizer|runtime error:|check failed|terminate called", re.I)
-
-
-@contextmanager
-def start_checked_station(model_directory, directory, up_arguments=()):
-    """Fails if a node's log has a sanitizer report or a failed assertion, even at shutdown."""
-    with start_station(model_directory, directory, up_arguments) as station:
-        yield station
-    for path in directory.rglob("*.log"):
-        log = path.read_text(errors="replace")
-        if match := FATAL_LOG_PATTERN.search(log):
-            pytest.fail(f"{path}:\n{log[max(match.start() - 500, 0) :][:8000]}")
 
 
 def pytest_collection_modifyitems(items):
@@ -70,13 +58,6 @@ def other_model(tmp_path_factory):
 @pytest.fixture(scope="session")
 def page_model(tmp_path_factory):
     return PAGE_MODEL.create_model(tmp_path_factory.mktemp("models"))
-
-
-def run_module_station(model_directory, tmp_path_factory):
-    with start_checked_station(model_directory, tmp_path_factory.mktemp("station")) as station:
-        yield station
-    for node in station.nodes:  # About 400 MB, mostly etcd's preallocated logs.
-        shutil.rmtree(node.data_directory)
 
 
 @pytest.fixture(scope="module")

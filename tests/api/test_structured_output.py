@@ -9,9 +9,9 @@ import pytest
 from pydantic import BaseModel
 
 from api_support import call_api, collect_stream, resume_stream
-from conftest import run_module_station
 from load_tool.station import get_binary_path
 from scripted_model import ScriptedModel
+from station_checks import run_module_station
 
 # Each continues the opening of its request.
 OBJECT_SCRIPTS = [

@@ -9,8 +9,8 @@ import pytest
 from playwright.sync_api import expect
 from real_models import import_model
 
-from conftest import start_checked_station
 from load_tool.processes import wait_until
+from station_checks import start_checked_station
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ from langchain_openai import ChatOpenAI
 from pydantic import BaseModel, Field
 from real_models import import_model
 
-from conftest import start_checked_station
+from station_checks import start_checked_station
 
 QUESTION = "What is 37 multiplied by 0.75?"
 

@@ -1,6 +1,8 @@
-"""Helpers that put load on a station and check the history against the promises."""
+"""Helpers that start a station, put load on it and check the history against the promises."""
 
 import os
+import re
+import shutil
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -11,10 +13,31 @@ from load_tool.history import save_history
 from load_tool.processes import ProcessThrottle, find_children
 from load_tool.report import format_summary, summarize_history
 from load_tool.runner import RunOptions, run_workload
+from load_tool.station import start_station
 from load_tool.traffic import start_traffic
 from load_tool.workload import parse_workload
 
+FATAL_LOG_PATTERN = re.compile(r"\w+Sanitizer|runtime error:|check failed|terminate called", re.I)
+
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+@contextmanager
+def start_checked_station(model_directory, directory, up_arguments=()):
+    """Fails if a node's log has a sanitizer report or a failed assertion, even at shutdown."""
+    with start_station(model_directory, directory, up_arguments) as station:
+        yield station
+    for path in directory.rglob("*.log"):
+        log = path.read_text(errors="replace")
+        if match := FATAL_LOG_PATTERN.search(log):
+            pytest.fail(f"{path}:\n{log[max(match.start() - 500, 0) :][:8000]}")
+
+
+def run_module_station(model_directory, tmp_path_factory):
+    with start_checked_station(model_directory, tmp_path_factory.mktemp("station")) as station:
+        yield station
+    for node in station.nodes:  # About 400 MB, mostly etcd's preallocated logs.
+        shutil.rmtree(node.data_directory)
 
 
 def get_model_directory(station):
