@@ -82,16 +82,6 @@ Result<std::string> FindMaskObstacle(const client::StationClient& client, const 
                      state.value("is_station_drained", false) ? "; run 'codedlm resume'" : "");
 }
 
-// With `skips_paused_station`, replaces the kUnavailable of a paused station with a completed poll.
-Result<std::string> FilterDrainResult(Result<std::string> result, client::StationClient& client,
-                                      bool skips_paused_station) {
-  if (!skips_paused_station || result.GetStatus().GetCode() != StatusCode::kUnavailable)
-    return result;
-  const Result<Json> status = FetchBestStatus(client);
-  if (status.IsOk() && client::GetText(*status, "health") == "paused") return std::string();
-  return result;
-}
-
 // A coordinator that is down cannot be drained, but its upgrade would strand the requests that wait
 // for its version. Returns an empty string if there are none.
 Result<std::string> DescribeStrandedRequests(const client::StationClient& client,
@@ -159,8 +149,7 @@ Status SelectCoordinatorById(client::StationClient& client, size_t id) {
   return MakeError(StatusCode::kUnavailable, "coordinator {} does not answer", id);
 }
 
-Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, Duration timeout,
-                               bool may_upgrade) {
+Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, Duration timeout) {
   CODEDLM_ASSIGN_OR_RETURN(const Json first_status, FetchBestStatus(client));
   if (const size_t count = first_status.at(node.GetListName()).size(); node.id >= count) {
     return MakeError(StatusCode::kInvalidArgument, "there is no {}; the ids are 0 to {}",
@@ -170,7 +159,6 @@ Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, D
   Json status;
   const auto check_restart = [&]() -> Result<std::string> {
     CODEDLM_ASSIGN_OR_RETURN(status, FetchBestStatus(client));
-    if (!may_upgrade) return FindRestartObstacle(status, nodes);
     CODEDLM_ASSIGN_OR_RETURN(const std::string text,
                              DescribeStrandedRequests(client, status, nodes[0]));
     return text.empty() ? FindRestartObstacle(status, nodes) : text;
@@ -201,17 +189,12 @@ Status DrainCoordinator(client::StationClient client, size_t id, Duration timeou
   return status;
 }
 
-bool IsCoordinatorDrained(client::StationClient client, size_t id) {
-  return SelectCoordinatorById(client, id).IsOk() &&
-         ReadDrainFlag(client, "is_coordinator_drained");
-}
-
 void EndCoordinatorDrain(client::StationClient client, size_t id) {
   if (!SelectCoordinatorById(client, id).IsOk()) return;
   static_cast<void>(client.SendCoordinatorCommand({"DELETE", kCoordinatorDrainPath}));
 }
 
-Status DrainStation(client::StationClient& client, Duration timeout, bool skips_paused_station) {
+Status DrainStation(client::StationClient& client, Duration timeout) {
   CODEDLM_ASSIGN_OR_RETURN(const Json best_status, FetchBestStatus(client));
   const bool was_drained = ReadDrainFlag(client, "is_station_drained");
   // In a partly upgraded station, masked requests run in spite of the drain, so none may follow.
@@ -239,17 +222,11 @@ Status DrainStation(client::StationClient& client, Duration timeout, bool skips_
     has_started = true;
     return describe_drain(state);
   };
-  Status status = WaitForCompletion(
-      timeout, [&] { return FilterDrainResult(check_drain(), client, skips_paused_station); });
+  Status status = WaitForCompletion(timeout, check_drain);
   if (status.IsOk()) return {};
   for (const size_t id : drained_ids) EndCoordinatorDrain(client, id);
   if (!was_drained) static_cast<void>(client.SendCommand({"DELETE", kStationDrainPath}));
   return status;
-}
-
-Status RenewStationDrain(client::StationClient& client) {
-  CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
-  return client.SendCommand({"POST", kStationDrainPath}).GetStatus();
 }
 
 Status ResumeStation(client::StationClient& client,

@@ -19,25 +19,16 @@ Status SelectCoordinatorById(client::StationClient& client, size_t id);
 
 // Waits until the board of `node` is safe to restart, and returns its nodes. A coordinator among
 // them is then drained.
-// With `may_upgrade`, it also waits for the answers that need the version of a coordinator that is
-// down, which takes the store.
-Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, Duration timeout,
-                               bool may_upgrade = false);
+// It also waits for the masked requests that may need a coordinator that is down.
+Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, Duration timeout);
 // Waits until the coordinator owns no request, and no client waits on it. The last one of
 // version 0.4.0 also finishes that version's masked requests.
 Status DrainCoordinator(client::StationClient client, size_t id, Duration timeout);
-// False if the coordinator does not answer.
-bool IsCoordinatorDrained(client::StationClient client, size_t id);
 // Ignores a coordinator that does not answer, because its restart ends the drain too.
 void EndCoordinatorDrain(client::StationClient client, size_t id);
 // Waits until no answer runs. New requests are acknowledged, and wait. In a station of mixed
 // versions, the coordinators of 0.4.0 are also drained, and their masked requests finish.
-// With `skips_paused_station`, it also succeeds if the station is paused and its store is
-// unavailable.
-Status DrainStation(client::StationClient& client, Duration timeout,
-                    bool skips_paused_station = false);
-// Starts the station's drain or restarts its 30 minutes, without waiting for the running answers.
-Status RenewStationDrain(client::StationClient& client);
+Status DrainStation(client::StationClient& client, Duration timeout);
 // Ends the drains of the station and of every reachable coordinator.
 // `selects_coordinator`, if given, limits those by their ids.
 Status ResumeStation(client::StationClient& client,

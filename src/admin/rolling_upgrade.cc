@@ -207,9 +207,8 @@ class RollingUpgrade {
     const bool is_safe = FindUpgradeObstacle(nodes).empty();
     const StatusNode first = nodes.front();
     if (first.is_coordinator) {
-      CODEDLM_RETURN_IF_ERROR(
-          is_safe ? DrainBoard(client_, first, options_.timeout, /*may_upgrade=*/true).GetStatus()
-                  : DrainCoordinator(client_, first.id, options_.timeout));
+      CODEDLM_RETURN_IF_ERROR(is_safe ? DrainBoard(client_, first, options_.timeout).GetStatus()
+                                      : DrainCoordinator(client_, first.id, options_.timeout));
     }
     Status status;
     // A coordinator's board can also have a device that the station needs.

@@ -72,7 +72,7 @@ CommandRegistration::Action DefineDrain(CLI::App& command) {
         }
         const admin::StatusNode node{coordinator->count() > 0, *id};
         CODEDLM_ASSIGN_OR_RETURN(const admin::StatusNodes nodes,
-                                 admin::DrainBoard(client, node, timeout, /*may_upgrade=*/true));
+                                 admin::DrainBoard(client, node, timeout));
         fmt::print("It is safe to restart {}{}.\n", admin::JoinNodeNames(nodes),
                    nodes.size() > 1 ? ", which share a board" : "");
         return {};

@@ -185,5 +185,12 @@ def test_legacy_coordinator_that_returns_after_the_raise_serves_nothing(tiny_mod
         body = make_request(response_format=INTEGER_FORMAT, max_tokens=1)
         wait_until(lambda: post_completion(replica, body).status != 503, "the station answers")
         assert post_completion(replica, make_request()).status == 200
-        restart_node(station, station.coordinators[0], get_binary_path())
-        wait_until(lambda: station.has_joined(station.coordinators[0]), "it serves again")
+        station.start_node(station.coordinators[2])
+        with start_upgrade(station, tmp_path) as (upgrade, nodes):
+            for node in nodes:
+                assert node is station.coordinators[0]
+                restart_node(station, node, get_binary_path())
+            assert upgrade.wait() == 0
+        wait_until(
+            lambda: post_completion(legacy_replica, make_request()).status == 200, "it serves"
+        )
