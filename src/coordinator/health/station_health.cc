@@ -205,6 +205,16 @@ void CheckNodes(const StationStatus& status, const std::string& station_reason,
   CheckRoundTrips(status, health);
 }
 
+// A coordinator without the store does not know the cluster version.
+void CheckClusterVersion(const StationStatus& status, StationHealth& health) {
+  if (status.cluster_version == kMaxClusterVersion ||
+      status.coordinators[status.coordinator_id].state == CoordinatorState::kRecovering) {
+    return;
+  }
+  health.reasons.push_back(
+      {"maintenance", "", "requests with a format or tools wait until the upgrade is finished"});
+}
+
 }  // namespace
 
 StationHealth AssessHealth(const StationStatus& status, const coding::Code& code,
@@ -237,6 +247,7 @@ StationHealth AssessHealth(const StationStatus& status, const coding::Code& code
   if (status.maintenance.is_switching_model) {
     health.reasons.push_back({"maintenance", "", "the station is changing its model"});
   }
+  CheckClusterVersion(status, health);
   CheckNodes(status, station_reason, health);
   if (!health.reasons.empty()) {
     health.level = is_paused ? HealthLevel::kPaused : HealthLevel::kDegraded;

@@ -41,6 +41,11 @@ TEST_F(StationHealthTest, IsOkJustWithinEveryLimit) {
   EXPECT_EQ(GetHealth().coordinator_margin, 1);
 }
 
+TEST_F(StationHealthTest, IsDegradedUntilTheClusterVersionIsRaised) {
+  status_.cluster_version = kClusterVersion4;
+  ExpectHealth(HealthLevel::kDegraded, {"maintenance:"});
+}
+
 TEST_F(StationHealthTest, VoterWithAFullDiskLeavesNoCoordinatorMargin) {
   status_.coordinators[2].board.disk_free_bytes = kFullDiskBytes - 1;
   EXPECT_EQ(GetHealth().coordinator_margin, 0);

@@ -174,7 +174,7 @@ struct StationStatus {
   std::map<Digest, uint32_t> active_request_counts;  // By model; none is 0.
   std::vector<std::string> held_request_ids;  // The queued ones that wait for maintenance to end.
   uint32_t legacy_mask_request_count = 0;     // Of the active ones.
-  uint32_t cluster_version = kClusterVersion4;
+  uint32_t cluster_version = kMaxClusterVersion;
   MaintenanceRecord maintenance;
   bool is_coordinator_drained = false;  // This replica.
   uint32_t open_answer_count = 0;       // The streams and calls that wait on this replica.
