@@ -4,7 +4,7 @@
 
 At commit 3606959, one flipped bit in a resident block changed the answer in 10 of 10 trials on SmolLM2-135M. A flip before
 sealing spread to all coordinators through the prefix cache, and a repair from that block got two honest devices excluded.
-[docs/reference/guarantees.md](../docs/reference/guarantees.md#memory-damage) lists today's checks.
+[docs/reference/guarantees.md](../docs/design/memory-damage.md) lists today's checks.
 
 ## Decisions
 

@@ -10,7 +10,7 @@
   residual stream has its own, because only two of a layer's five steps use it. After a mismatch the group computes nothing more, the damage
   is counted as `round_state`, and the pass runs again. The input of a weight round needs no checksum: its two forms must agree.
 - **What remains.** Registers, code, and the buffers of a running task, which only a second computation could check.
-  [The guarantees](../../docs/reference/guarantees.md#memory-damage) give their sizes. The 1 MB for each thread is calculated for groups of 4
+  [The guarantees](../../docs/design/memory-damage.md) give their sizes. The 1 MB for each thread is calculated for groups of 4
   rows: 0.5 MB of decoded results, 0.26 MB of scratch rows, 0.18 MB of scores and weights, and 0.13 MB of logits.
 - **Cost.** For each row and layer of `13b`, the checksums read about 180 kB, of which 160 kB are the residual stream. Coded attention adds
   twice the softmax weights and value sums. No format changes. With the checksums of the shares (d01f101 against 10bc71d), three alternating
