@@ -59,8 +59,7 @@ TEST(MemberListTest, EmptyRowsRemarksAndAttributesNeedNoOption) {
            "Name;No.\nRosa Quispe;17\nJuan Flores;4\n",
            "Name;Bemerkung\nRosa Quispe;neu\nJuan Flores;Vorstand\n",
            "Nom;Prenom;Village;Téléphone\nQuispe;Rosa;Nord;0612\nFlores;Juan;Sud;\n",
-           "Member no,Name,Village name,Notes\n998,Rosa Quispe,North,\n1004,Juan "
-           "Flores,South,new\n",
+           "Member no,Name,Village name,Notes\n998,Rosa Quispe,N,\n1004,Juan Flores,S,new\n",
        }) {
     EXPECT_THAT(ReadCertainNames(text), ElementsAre("Rosa Quispe", "Juan Flores")) << text;
   }

@@ -77,6 +77,27 @@ BoardReadings ReadCoordinatorBoard(const BoardMonitor& board, const api::ApiServ
   return readings;
 }
 
+api::ApiOptions MakeApiOptions(const station::CoordinatorConfig& config,
+                               coordinator::ModelChanger& models, EvidenceReplicator& evidence,
+                               store::EtcdStore& store) {
+  api::ApiOptions options{.config = config,
+                          .models = &models,
+                          .model_changer = &models,
+                          .evidence_directory = GetEvidenceDirectory(config)};
+  options.recheck_evidence = std::bind_front(&EvidenceReplicator::RecheckFile, &evidence);
+  options.check_model_fit = [&](const model::ModelConfig& model) {
+    return PlanStationMemory(config, model).GetStatus();
+  };
+  options.check_config = [&](const std::string& text) {
+    return CheckProposedConfig(text, models.GetCurrentModel().get());
+  };
+  options.accept_store_loss = [&] { return store.AcceptLoss(); };
+  options.is_coordinator_replaced = [&](uint32_t id, uint32_t generation) {
+    return store.IsReplaced({.index = id, .generation = generation});
+  };
+  return options;
+}
+
 Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode& self_check) {
   CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
@@ -151,23 +172,9 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
       });
   if (fleet) fleet->ConnectStation(*log, health);
 
-  api::ApiOptions api_options{.config = config,
-                              .models = &*models,
-                              .model_changer = &*models,
-                              .evidence_directory = GetEvidenceDirectory(config)};
+  api::ApiOptions api_options = MakeApiOptions(config, *models, evidence, *store);
   api_options.gate = gate;
-  api_options.recheck_evidence = std::bind_front(&EvidenceReplicator::RecheckFile, &evidence);
-  api_options.check_model_fit = [&](const model::ModelConfig& model) {
-    return PlanStationMemory(config, model).GetStatus();
-  };
-  api_options.check_config = [&](const std::string& text) {
-    return CheckProposedConfig(text, models->GetCurrentModel().get());
-  };
   if (fleet) api_options.registry = fleet->GetRegistry();
-  api_options.accept_store_loss = [&] { return store->AcceptLoss(); };
-  api_options.is_coordinator_replaced = [&](uint32_t id, uint32_t generation) {
-    return store->IsReplaced({.index = id, .generation = generation});
-  };
   const PeriodicTimer generation_timer(control_loop, kGenerationSaveInterval, [&] {
     if (log->CheckStoreAccess().IsOk()) store->SaveGenerations(ListCoordinatorGenerations(*log));
   });

@@ -67,7 +67,7 @@ ModelChanger::ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, T
 Status ModelChanger::StartCurrentModel(RequestLog::StatusCallback on_deferred_error) {
   if (const std::optional<ModelLocation> location = options_.library.FindCurrentModel()) {
     spdlog::info("loading the model in {}", location->model_directory.string());
-    const Status status = StartEngine(options_.load_model(*location));
+    Status status = StartEngine(options_.load_model(*location));
     if (status.IsOk()) {
       const Status saved = options_.library.SetLoadedOptions(options_.load_options);
       if (!saved.IsOk()) spdlog::warn("{}", saved.GetMessage());

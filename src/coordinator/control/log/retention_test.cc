@@ -107,10 +107,10 @@ TEST_F(RetentionTest, UndeliveredAnswersRefuseOnlyTheirOwnUserUntilTheyAreDelive
   options_.max_retained_requests = 10;
   options_.max_protected_bytes = 1'000'000;
   StartStation();
-  std::vector<size_t> accepted_counts;
+  std::vector<size_t> accepted_counts(30);
   for (int index = 0; index < 30; ++index)
-    accepted_counts.push_back(
-        CountAcceptedRequests(MakeSpec(1, "user" + std::to_string(index)), 200));
+    accepted_counts[index] =
+        CountAcceptedRequests(MakeSpec(1, "user" + std::to_string(index)), 200);
   RunFor(65);
   EXPECT_EQ(accepted_counts.front(), 122);
   EXPECT_EQ(accepted_counts.back(), 24) << "the reserve of one user";
