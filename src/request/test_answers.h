@@ -74,8 +74,11 @@ inline ScriptedAnswer RunScriptedModel(const text::TextCodec& codec,
   std::vector<TokenId> script = *codec.EncodeAnswerStart(text);
   script.push_back(codec.GetEndTokens().front());
   std::vector<TokenId> tokens = request.prompt_tokens;
-  answer::AnswerParser parser(codec, parameters.GetStopOptions(),
-                              *answer::DecodeAnswerFormat(parameters.answer_format));
+  const answer::StopOptions stop = parameters.GetStopOptions();
+  answer::AnswerParser parser =
+      parameters.IsValidated()
+          ? answer::AnswerParser(codec, stop, *answer::DecodeAnswerFormat(parameters.answer_format))
+          : answer::AnswerParser(codec, stop, request.response);
   ScriptedAnswer result;
   for (const TokenId token : script) {
     std::vector<int32_t> logits(codec.GetVocabularySize());

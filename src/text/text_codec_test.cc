@@ -34,5 +34,11 @@ TEST(TextCodecTest, TurnMarkersInAMessageStayTextAndOtherAddedTokensDoNot) {
   EXPECT_THAT(*codec.EncodePrompt("<|tool|>"), ElementsAre(128, 131));
 }
 
+TEST(TextCodecTest, DamagedTokenTextEndsTheProcess) {
+  const TextCodec codec = CreateTestCodec({"<s>", "</s>"});
+  const_cast<char&>(codec.GetTokenBytes('5')[0]) ^= 2;
+  EXPECT_DEATH(codec.GetTokenBytes('5'), "token_hashes_");
+}
+
 }  // namespace
 }  // namespace codedlm::text
