@@ -96,6 +96,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 ## Crashes were inferred from restarts
 
 - [unrelated-crashes-refuse-request](unrelated-crashes-refuse-request.md): Crashes of several coordinators with another cause refuse a request
+- [damaged-code-refuses-request](damaged-code-refuses-request.md): Crashes of damaged code were counted against the running requests
 - [coordinator-kills-refuse-request](coordinator-kills-refuse-request.md): Nine kills of one coordinator at a time refused a request that had caused none of them.
 - [fatal-request-never-refused](fatal-request-never-refused.md): A request that crashed every owner was never refused while one coordinator restarted in a loop.
 - [fatal-requests-lower-each-other](fatal-requests-lower-each-other.md): Several requests that crashed their owners lowered each other's counts, and took up to 23 crashes each.

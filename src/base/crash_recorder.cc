@@ -27,6 +27,7 @@ struct CrashText {
 std::array<CrashText, 2> crash_texts;
 std::atomic<size_t> crash_text_index;
 std::atomic<int> crash_file_descriptor = -1;
+std::atomic<const CrashRecorder::CodeCheck*> crash_code_check;
 std::atomic<bool> is_crashing;
 std::array<struct sigaction, kFatalSignals.size()> previous_signal_actions;
 thread_local bool are_thread_crashes_recorded = false;
@@ -44,7 +45,7 @@ void RestoreSignalActions() {
 
 void HandleFatalSignal(int signal_number, siginfo_t* information, void* /*context*/) {
   is_crashing = true;
-  if (are_thread_crashes_recorded) WriteCrashText();
+  if (are_thread_crashes_recorded && (*crash_code_check)()) WriteCrashText();
   RestoreSignalActions();
   // A faulting instruction runs again, which gives a sanitizer or a core file its address.
   if (information->si_code <= 0 || signal_number == SIGTRAP) raise(signal_number);
@@ -77,13 +78,15 @@ void RecordCrashesOfThisThread() {
   are_thread_crashes_recorded = true;
 }
 
-CrashRecorder::CrashRecorder(EventLoop& loop, File file, Limits limits)
+CrashRecorder::CrashRecorder(EventLoop& loop, File file, Limits limits, CodeCheck is_code_intact)
     : file_(std::move(file)),
       limits_(limits),
+      is_code_intact_(std::move(is_code_intact)),
       tick_timer_(loop, limits.max_task_cpu_time / 10,
                   [this] { tick_cpu_time_ = ReadCpuTime(loop_clock_); }) {
   CODEDLM_CHECK(crash_file_descriptor.exchange(file_.GetDescriptor()) == -1);
   CODEDLM_CHECK(pthread_getcpuclockid(loop_thread_, &loop_clock_) == 0);
+  crash_code_check = &is_code_intact_;
   SetText({});
   RecordCrashesOfThisThread();
   struct sigaction action {};
@@ -97,7 +100,7 @@ CrashRecorder::CrashRecorder(EventLoop& loop, File file, Limits limits)
 CrashRecorder::~CrashRecorder() {
   watchdog_ = {};
   std::ignore = ftruncate(file_.GetDescriptor(), 0);
-  if (std::uncaught_exceptions() > exception_count_) WriteCrashText();
+  if (std::uncaught_exceptions() > exception_count_ && is_code_intact_()) WriteCrashText();
   RestoreSignalActions();
   crash_file_descriptor = -1;
 }

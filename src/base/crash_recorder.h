@@ -5,6 +5,7 @@
 #include <atomic>
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -36,8 +37,12 @@ class CrashRecorder {
     Duration max_task_cpu_time = std::chrono::seconds(10);
   };
 
-  // `file` must be empty and writable.
-  CrashRecorder(EventLoop& loop, File file, Limits limits);
+  // Returns whether the process's code is undamaged. Must be async-signal-safe.
+  using CodeCheck = std::function<bool()>;
+
+  // `file` must be empty and writable. A fatal signal or an exception writes nothing if
+  // `is_code_intact` returns false, because the damage is then its likely cause.
+  CrashRecorder(EventLoop& loop, File file, Limits limits, CodeCheck is_code_intact);
   ~CrashRecorder();
 
   // Keeps the first kMaxTextBytes of `text`.
@@ -50,6 +55,7 @@ class CrashRecorder {
 
   const File file_;
   const Limits limits_;
+  const CodeCheck is_code_intact_;
   const pthread_t loop_thread_ = pthread_self();
   const int exception_count_ = std::uncaught_exceptions();
   clockid_t loop_clock_{};

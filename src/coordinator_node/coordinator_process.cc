@@ -112,7 +112,8 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   net::TransportMultiplexer channels(*control_peers, kControlChannelCount);
   const HeapTrimmer trimmer(control_loop, config.memory_bytes - kHeapReserveBytes);
   CrashReportFiles crash_reports(control_loop, config.data_directory / "crashes",
-                                 {.max_resident_bytes = config.memory_bytes});
+                                 {.max_resident_bytes = config.memory_bytes},
+                                 [&] { return self_check.IsCodeIntact(); });
   EngineHost engine(config, control_loop, self_check);
   CODEDLM_ASSIGN_OR_RETURN(
       const auto store,

@@ -28,11 +28,12 @@ void RemoveReportFile(const std::filesystem::path& path) {
 }  // namespace
 
 CrashReportFiles::CrashReportFiles(EventLoop& loop, std::filesystem::path directory,
-                                   CrashRecorder::Limits limits)
+                                   CrashRecorder::Limits limits,
+                                   CrashRecorder::CodeCheck is_code_intact)
     : loop_(loop), directory_(std::move(directory)) {
   for (const std::filesystem::path& path : ListReadableEntries(directory_)) LoadReport(path);
   if (Result<File> file = CreateReportFile(directory_); file.IsOk()) {
-    recorder_.emplace(loop, *std::move(file), limits);
+    recorder_.emplace(loop, *std::move(file), limits, std::move(is_code_intact));
   } else {
     spdlog::warn("a crash will leave no report: {}", file.GetStatus().GetMessage());
   }

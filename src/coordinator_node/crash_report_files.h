@@ -12,7 +12,8 @@ namespace codedlm::coordinator_node {
 // lines are request ids. A coordinator whose disk is not writable runs without leaving a report.
 class CrashReportFiles final : public coordinator::CrashReportStorage {
  public:
-  CrashReportFiles(EventLoop& loop, std::filesystem::path directory, CrashRecorder::Limits limits);
+  CrashReportFiles(EventLoop& loop, std::filesystem::path directory, CrashRecorder::Limits limits,
+                   CrashRecorder::CodeCheck is_code_intact);
 
   void SetRunningRequests(const std::vector<std::string>& request_ids) override;
   const std::vector<coordinator::CrashReport>& GetReports() const override { return reports_; }

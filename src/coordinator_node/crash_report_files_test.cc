@@ -32,9 +32,9 @@ class CrashReportFilesTest : public ::testing::Test {
     if (child == 0) {
       try {
         net::AsioEventLoop loop;
-        CrashReportFiles files(
-            loop, directory_.GetPath(),
-            {GetResidentSetBytes() + (64 << 20), std::chrono::milliseconds(200)});
+        CrashReportFiles files(loop, directory_.GetPath(),
+                               {GetResidentSetBytes() + (64 << 20), std::chrono::milliseconds(200)},
+                               [this] { return is_code_intact_; });
         files.SetRunningRequests({"a", "b", "finished"});
         files.SetRunningRequests({"a", "b"});
         end_process();
@@ -45,7 +45,7 @@ class CrashReportFilesTest : public ::testing::Test {
     }
     EXPECT_EQ(waitpid(child, nullptr, 0), child);
     net::AsioEventLoop loop;
-    const CrashReportFiles files(loop, directory_.GetPath(), {});
+    const CrashReportFiles files(loop, directory_.GetPath(), {}, [] { return true; });
     std::vector<std::string> ids;
     for (const coordinator::CrashReport& report : files.GetReports())
       ids.insert(ids.end(), report.request_ids.begin(), report.request_ids.end());
@@ -66,6 +66,7 @@ class CrashReportFilesTest : public ::testing::Test {
   }
 
   TemporaryDirectory directory_;
+  bool is_code_intact_ = true;
 };
 
 TEST_F(CrashReportFilesTest, ExitsAndKillsLeaveNoReport) {
@@ -78,6 +79,12 @@ TEST_F(CrashReportFilesTest, ExitsAndKillsLeaveNoReport) {
 TEST_F(CrashReportFilesTest, ReportsOfAnAbortAndAnExceptionBothRemain) {
   EXPECT_THAT(RunChild([] { std::abort(); }), ElementsAre("a", "b"));
   EXPECT_THAT(RunChild([] { throw std::bad_alloc(); }), ElementsAre("a", "b", "a", "b"));
+}
+
+TEST_F(CrashReportFilesTest, CrashWithDamagedCodeLeavesNoReport) {
+  is_code_intact_ = false;
+  EXPECT_THAT(RunChild([] { std::abort(); }), IsEmpty());
+  EXPECT_THAT(RunChild([] { throw std::bad_alloc(); }), IsEmpty());
 }
 
 TEST_F(CrashReportFilesTest, StackOverflowOfAWorkerLeavesAReport) {

@@ -30,6 +30,9 @@ class SelfCheckNode {
   }
   const std::shared_ptr<FailureCounts>& GetFailureCounts() const { return failure_counts_; }
 
+  // Computes the code checksum on the calling thread. Async-signal-safe.
+  bool IsCodeIntact() const { return image_.IsIntact(); }
+
   // Whether a periodic check has failed.
   bool NeedsRestart() const { return needs_restart_; }
   // If so, blocks while the engine tells the other coordinators.

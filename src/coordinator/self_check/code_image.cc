@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <span>
 
@@ -111,6 +112,12 @@ Status CodeImage::VerifyChecksums() const {
     }
   }
   return {};
+}
+
+bool CodeImage::IsIntact() const {
+  return std::ranges::all_of(objects_, [](const Object& object) {
+    return std::ranges::all_of(object.segments, IsSegmentIntact);
+  });
 }
 
 void CodeImage::DropCachedPages() const {

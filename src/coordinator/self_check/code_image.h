@@ -31,6 +31,8 @@ class CodeImage {
 
   // Returns kCorruption if a segment has changed since Capture, or if the comparison is defective.
   Status VerifyChecksums() const;
+  // Returns whether no segment has changed since Capture. Async-signal-safe.
+  bool IsIntact() const;
   // Discards this process's copies of the unrelocated segments, and the page cache's copies that no
   // other process maps. Later reads come from the disk.
   void DropCachedPages() const;

@@ -61,7 +61,9 @@ TEST(CodeImageTest, FlipInAnyObjectIsDetectedAndDroppedWithItsPage) {
   for (const CodeImage::Object& object : image.GetObjects()) {
     FlipReadOnlyBit(GetUnusedByte(object));
     EXPECT_THAT(image.VerifyChecksums().GetMessage(), ::testing::HasSubstr(object.path.string()));
+    EXPECT_FALSE(image.IsIntact());
     FlipReadOnlyBit(GetUnusedByte(object));
+    EXPECT_TRUE(image.IsIntact());
     EXPECT_TRUE(image.VerifyChecksums().IsOk());
   }
   FlipReadOnlyBit(GetUnusedByte(image.GetObjects().front()));
