@@ -286,6 +286,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [approval-certifies-other-host](approval-certifies-other-host.md): `board approve --coordinator` certified a host that the station does not use
 - [approval-from-backup-reverts-addresses](approval-from-backup-reverts-addresses.md): `board approve` from a backup restored former addresses
 - [approval-shares-generation-with-replace](approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
+- [concurrent-key-changes-lose-key](concurrent-key-changes-lose-key.md): Two key changes in one directory lost the new key, and one of them reported success
+- [directory-ahead-keeps-replaced-key](directory-ahead-keeps-replaced-key.md): `station update` refused a key that was later than the store's
+- [rollback-restores-moved-stores](rollback-restores-moved-stores.md): A rollback started all voters with the store from before a move
 - [drained-station-blocks-update](drained-station-blocks-update.md): A rolling `station update` failed on a drained station if a client waited
 - [edit-removes-liar-tolerance](edit-removes-liar-tolerance.md): An edit of `station.toml` set f = 0 without a message
 - [enroll-blocks-address-change](enroll-blocks-address-change.md): After `enroll`, an update of one coordinator's host was refused

@@ -1,10 +1,12 @@
 #include "admin/spec_client.h"
 
+#include <sys/file.h>
+
+#include <cerrno>
 #include <future>
 
 #include "admin/progress_wait.h"
 #include "admin/update_check.h"
-#include "base/file.h"
 #include "station/config_parser.h"
 #include "station/cooperative_registry.h"
 
@@ -20,17 +22,31 @@ Result<SpecReply> FetchSpecReply(const client::StationClient& client) {
 }
 
 Status ReplaceDirectoryKey(const station::StationDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(const File lock, LockStationDirectory(directory));
   CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord parent, directory.ReadRecord());
   station::SpecContent content = parent.content;
   CODEDLM_ASSIGN_OR_RETURN(content.api_key_digest, directory.WritePendingApiKey());
   CODEDLM_ASSIGN_OR_RETURN(const auto record, station::MakeNextSpec(parent, content));
   CODEDLM_RETURN_IF_ERROR(directory.ExportRecord(record));
-  PrintProgress(fmt::format("The new key is in {}. It takes effect when the store runs.",
-                            directory.GetApiKeyFile().string()));
+  PrintProgress(
+      fmt::format("The new key is in {}. It takes effect when the new coordinator has the store, "
+                  "or at the next `codedlm station update`.",
+                  directory.GetApiKeyFile().string()));
   return {};
 }
 
 }  // namespace
+
+// `codedlm up` locks the directory itself, so this locks authority/.
+Result<File> LockStationDirectory(const station::StationDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(File lock,
+                           File::OpenForReading(directory.GetApiKeyFile().parent_path()));
+  if (flock(lock.GetDescriptor(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return MakeFileError("lock", lock.GetPath());
+  return MakeError(StatusCode::kConflict,
+                   "another command is writing to {}; wait for it, or interrupt it",
+                   directory.GetPath().string());
+}
 
 Result<std::vector<SpecReply>> FetchSpecReplies(const station::StationDirectory& directory,
                                                 const std::vector<station::StationSpec>& specs) {
@@ -113,6 +129,7 @@ Status PrepareCoordinatorFiles(const station::StationDirectory& directory, bool 
 }
 
 Result<std::string> ExportSpec(const station::StationDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(const File lock, LockStationDirectory(directory));
   CODEDLM_ASSIGN_OR_RETURN(const std::optional<SpecReply> reply, FetchSpec(directory));
   if (!reply) {
     return MakeError(StatusCode::kUnavailable,

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/file.h"
 #include "client/station_client.h"
 #include "station/station_directory.h"
 
@@ -17,6 +18,10 @@ struct SpecReply {
   Json body;
   client::StationClient client;  // That coordinator is its current one.
 };
+
+// Excludes other commands that replace the directory's key or export a record into it, until the
+// result is destroyed. Fails with kConflict if one is running.
+Result<File> LockStationDirectory(const station::StationDirectory& directory);
 
 // Calls all coordinators of `specs` in parallel. The most authoritative reply is the first. Fails
 // only if the directory is unusable, or if coordinators answer and all have version 0.4.0.

@@ -47,8 +47,9 @@ class StationUpdate {
   // Sets `record_` to the station's spec, and `content_` to what it must become.
   Status PrepareUpdate() {
     CODEDLM_ASSIGN_OR_RETURN(spec_, directory_.ReadSpec());
+    CODEDLM_ASSIGN_OR_RETURN(lock_, LockStationDirectory(directory_));
     CODEDLM_RETURN_IF_ERROR(directory_.ValidateSpec(spec_));
-    if (options_.replaces_api_key) CODEDLM_RETURN_IF_ERROR(CheckDefaultKeyFile(spec_));
+    if (options_.replaces_api_key) CODEDLM_RETURN_IF_ERROR(PrepareKeyFile());
     CODEDLM_ASSIGN_OR_RETURN(reply_, FetchSpec(directory_));
     if (reply_ && !reply_->has_store) reply_.reset();
     if (reply_ && reply_->body.at("is_upgraded") == false) {
@@ -72,6 +73,14 @@ class StationUpdate {
       if (needs_installer) CODEDLM_RETURN_IF_ERROR(status);
     }
     return SelectKey();
+  }
+
+  // A lost key file gets a random key, which the station does not have and the update retires.
+  Status PrepareKeyFile() const {
+    CODEDLM_RETURN_IF_ERROR(CheckDefaultKeyFile(spec_));
+    if (std::filesystem::exists(directory_.GetApiKeyFile())) return {};
+    CODEDLM_ASSIGN_OR_RETURN(const std::string digest, directory_.WritePendingApiKey());
+    return directory_.PromotePendingApiKey(digest).GetStatus();
   }
 
   Status StartInstaller() {
@@ -123,10 +132,14 @@ class StationUpdate {
     const std::string& digest = record_.content.api_key_digest;
     CODEDLM_ASSIGN_OR_RETURN(has_new_key_, directory_.PromotePendingApiKey(digest));
     if (has_new_key_) content_.api_key_digest = digest;
+    // The directory is ahead after a key change that the store has not received, or has lost.
+    CODEDLM_ASSIGN_OR_RETURN(const SpecRecord base, directory_.ReadRecord());
+    has_new_key_ |= content_.api_key_digest != digest && base.DescendsFrom(record_.revision) &&
+                    base.content.api_key_digest == content_.api_key_digest;
     if (options_.replaces_api_key) {
       CODEDLM_ASSIGN_OR_RETURN(content_.api_key_digest, directory_.WritePendingApiKey());
       has_new_key_ = true;
-    } else if (content_.api_key_digest != digest) {
+    } else if (!has_new_key_ && content_.api_key_digest != digest) {
       return MakeError(StatusCode::kConflict,
                        "{} is not the station's present key. Use the current copy of this "
                        "directory, or add --new-api-key",
@@ -151,6 +164,11 @@ class StationUpdate {
         {"all_at_once", options_.is_all_at_once}, {"timeout_seconds", options_.timeout_seconds}};
     const Result<Json> reply =
         reply_->client.SendCommand({"POST", "/v1/spec", {}, FormatJson(body)});
+    // The operator token has expired with the revision that it signs.
+    if (reply.GetStatus().GetCode() == StatusCode::kPermissionDenied) {
+      return MakeError(StatusCode::kConflict,
+                       "the spec has changed during this command; run the command again");
+    }
     CODEDLM_RETURN_IF_ERROR(
         reply.GetStatus().AddContext(reply.GetStatus().GetCode() == StatusCode::kUnavailable
                                          ? "the update may have started; run the command again"
@@ -294,6 +312,7 @@ class StationUpdate {
 
   const station::StationDirectory& directory_;
   const UpdateOptions& options_;
+  std::optional<File> lock_;
   station::StationInstaller installer_;
   bool has_installer_ = false;
   station::StationSpec previous_spec_;

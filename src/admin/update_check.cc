@@ -74,7 +74,14 @@ Status CheckStoreDirectories(const StationChange& change) {
                      "an update without that option",
                      FormatJson(directory));
   }
-  return {};
+  const std::string rollback_directory =
+      GetStoreDirectory(change.rollback_spec.value_or(change.spec));
+  if (normalize(rollback_directory) == normalize(GetStoreDirectory(change.spec))) return {};
+  return MakeError(StatusCode::kConflict,
+                   "the running update has moved the store from data_directory = {}, so a rollback "
+                   "with --all-at-once would start all voters with an outdated store; wait until "
+                   "that update has ended",
+                   FormatJson(rollback_directory));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "station/boards/board_roster.h"
@@ -13,6 +14,7 @@ struct StationChange {
   bool is_all_at_once = false;
   std::vector<station::ReportingBoard> boards;  // SelectMemberBoards for `spec`.
   Json status;  // The body of GET /v1/status, or null without the store.
+  std::optional<station::StationSpec> rollback_spec;  // That of an unfinished rollout.
 };
 
 // Whether n, k or f changes.

@@ -54,6 +54,15 @@ TEST_F(UpdateCheckTest, UnfinishedMoveOfAVoterIsNotFinishedOrUndoneAllAtOnce) {
   EXPECT_THAT(DescribeRefusal(), HasSubstr(R"(a voter has data_directory = "/d")"));
 }
 
+TEST_F(UpdateCheckTest, RollbackDoesNotUndoAMoveOfAllVotersAllAtOnce) {
+  change_.rollback_spec = change_.spec;
+  EXPECT_EQ(DescribeRefusal(), "");
+  change_.rollback_spec->coordinator_options.insert_or_assign("data_directory", "/d");
+  EXPECT_THAT(DescribeRefusal(), HasSubstr(R"(moved the store from data_directory = "/d")"));
+  change_.is_all_at_once = false;
+  EXPECT_EQ(DescribeRefusal(), "");
+}
+
 TEST_F(UpdateCheckTest, NewCodeNeedsEveryCoordinatorAndEnoughDevices) {
   change_.spec.device_count = 5;
   for (uint32_t id = 0; id < 3; ++id) {

@@ -243,6 +243,10 @@ Result<station::SpecRecord> RolloutController::PlanChange(const station::SpecRec
   CODEDLM_ASSIGN_OR_RETURN(change.previous_spec,
                            station::ParseSpecText(parent.content.station_toml));
   CODEDLM_ASSIGN_OR_RETURN(change.spec, station::ParseSpecText(content.station_toml));
+  if (!parent.rollout.previous_toml.empty()) {
+    CODEDLM_ASSIGN_OR_RETURN(change.rollback_spec,
+                             station::ParseSpecText(parent.rollout.previous_toml));
+  }
   change.boards = ListMemberBoards(change.spec);
   CODEDLM_RETURN_IF_ERROR(admin::CheckStationChange(change));
   if (content.station_toml != parent.content.station_toml) {

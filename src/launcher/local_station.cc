@@ -96,7 +96,9 @@ class LocalStation {
     CODEDLM_RETURN_IF_ERROR(CheckModel(options_.model_directory));
     CODEDLM_RETURN_IF_ERROR(directory_.WriteSpec(spec_));
     nodes_ = spec_.ListNodes();
-    CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord record, directory_.RecordEdits());
+    // `station update --new-api-key` refuses a local station.
+    CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord record,
+                             directory_.RecordEdits(/*accepts_key_edit=*/true));
     for (const station::NodeName& node : nodes_) CODEDLM_RETURN_IF_ERROR(PrepareNode(record, node));
     return {};
   }

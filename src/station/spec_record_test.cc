@@ -104,20 +104,32 @@ TEST_F(SpecDirectoryTest, DirectoryAndCoordinatorWithoutARecordGetTheSameGenerat
   WriteApiKey("an edit that is not enrolled");
   EXPECT_EQ(*station_.ReadRecord(), record);
   EXPECT_EQ(*ReadLocalSpec(coordinator_), record);
-  EXPECT_TRUE(station_.RecordEdits()->DescendsFrom(record.revision));
+  EXPECT_TRUE(station_.RecordEdits(/*accepts_key_edit=*/true)->DescendsFrom(record.revision));
 }
 
 TEST_F(SpecDirectoryTest, RestoredKeyFileIsNoEdit) {
   const std::string first_key = *ReadSecretFile(station_.GetApiKeyFile());
   WriteApiKey("the second key of the station");
-  const SpecRecord second = *station_.RecordEdits();
+  const SpecRecord second = *station_.RecordEdits(/*accepts_key_edit=*/true);
   EXPECT_EQ(second.generation, 2);
   WriteApiKey(first_key);
-  EXPECT_THAT(station_.RecordEdits().GetStatus().GetMessage(), HasSubstr("not the station's"));
+  EXPECT_THAT(station_.RecordEdits(/*accepts_key_edit=*/true).GetStatus().GetMessage(),
+              HasSubstr("not the station's"));
 
   WriteApiKey("a key from before the first generation");
   ASSERT_TRUE(station_.ExportRecord(second).IsOk());
-  EXPECT_THAT(station_.RecordEdits().GetStatus().GetMessage(), HasSubstr("not the station's"));
+  EXPECT_THAT(station_.RecordEdits(/*accepts_key_edit=*/true).GetStatus().GetMessage(),
+              HasSubstr("not the station's"));
+}
+
+// No record lists a key that version 0.4.0 has replaced.
+TEST_F(SpecDirectoryTest, EnrollmentTakesNoUnknownKeyFromTheKeyFile) {
+  const SpecRecord record = *station_.ReadRecord();
+  WriteApiKey("a key from before the first generation");
+  EXPECT_THAT(EnrollNodes(station_, std::nullopt).GetStatus().GetMessage(),
+              HasSubstr("not the station's"));
+  EXPECT_EQ(*station_.ReadRecord(), record);
+  EXPECT_EQ(*ReadLocalSpec(coordinator_), record);
 }
 
 TEST_F(SpecDirectoryTest, CacheOutranksOldFilesButNotThoseOfALaterGenerationOrAnotherStation) {

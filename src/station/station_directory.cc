@@ -286,13 +286,12 @@ Result<SpecContent> StationDirectory::ReadEditedContent() const {
                      FormatKeyDigest(key)};
 }
 
-Result<SpecRecord> StationDirectory::RecordEdits() const {
+Result<SpecRecord> StationDirectory::RecordEdits(bool accepts_key_edit) const {
   CODEDLM_ASSIGN_OR_RETURN(SpecRecord record, ReadRecord());
   CODEDLM_RETURN_IF_ERROR(PromotePendingApiKey(record.content.api_key_digest).GetStatus());
   CODEDLM_ASSIGN_OR_RETURN(const SpecContent content, ReadEditedContent());
-  // Outside a cooperative, the operator may also change the key by editing its file.
   if (content.api_key_digest != record.content.api_key_digest &&
-      (CheckCooperativeMembership().IsOk() ||
+      (!accepts_key_edit || CheckCooperativeMembership().IsOk() ||
        record.retired_key_digests.contains(content.api_key_digest))) {
     return MakeError(StatusCode::kConflict,
                      "{} is not the station's present key. Restore that file from the current "

@@ -87,7 +87,8 @@ class StationDirectory {
   Status WriteSpec(const StationSpec& spec) const;
 
   // Appends a generation to the directory's record if ReadEditedContent differs from it.
-  Result<SpecRecord> RecordEdits() const;
+  // Another key is an error unless `accepts_key_edit`, because it may come from a backup.
+  Result<SpecRecord> RecordEdits(bool accepts_key_edit = false) const;
   // Saves `record`, and writes every node's directory from it. station.toml is untouched.
   Status ExportRecord(SpecRecord record) const;
   // Writes the node's directory from `record`, and returns the node's generation, which it keeps.

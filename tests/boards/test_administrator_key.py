@@ -163,3 +163,41 @@ def test_new_key_of_an_approval_takes_effect_when_the_store_returns(network):
     for coordinator_id in range(3):
         network.wait_for_states(client=network.connect_client(coordinator_id))
         network.check_key_is_refused(previous_key, coordinator_id)
+
+
+def test_concurrent_command_in_the_same_directory_cannot_overwrite_the_pending_key(network):
+    network.set_up_minimal_station(1)
+    key = network.read_api_key()
+    network.add_option("coordinator", "notice = 'Frost'")
+    # The only coordinator cannot restart without --all-at-once, so this command keeps running.
+    arguments = [get_binary_path(), *UPDATE, "--directory", network.directory / STATION]
+    with subprocess.Popen(arguments) as process:
+        try:
+            wait_until(lambda: network.fetch_spec()["generation"] == 2, "the spec is written")
+            for command in (KEY_CHANGE, ("station", "export")):
+                with pytest.raises(LoadToolError, match="another command is writing to"):
+                    network.run_on_station(*command)
+        finally:
+            process.kill()
+    assert not (network.directory / STATION / "authority/api-key.new").exists()
+
+    # The lock ends with its process, and a key change does not need the previous key's file.
+    (network.directory / STATION / "authority/api-key").unlink()
+    assert "The new key is in" in network.run_on_station(*KEY_CHANGE, "--all-at-once")
+    network.run_on_station("key", "list")
+    network.check_key_is_refused(key, 0)
+
+
+def test_update_delivers_a_key_that_only_the_directory_has(network):
+    """That is also the state after the only coordinator's card is restored."""
+    [board] = network.set_up_minimal_station(1)
+    previous_key = network.read_api_key()
+    board.cut_power()
+    network.run_on_station("replace", "--coordinator", 0, "--new-api-key")
+    key = network.read_api_key()
+    board.switch_on()  # The replacement is never installed.
+    network.wait_for_states(client=network.connect_client(key=previous_key))
+    assert "The new key is in" in network.run_on_station(*UPDATE)
+    assert network.read_api_key() == key
+    network.run_on_station("key", "list")
+    network.check_key_is_refused(previous_key, 0)
