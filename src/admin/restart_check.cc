@@ -20,6 +20,13 @@ bool HasFullDisk(const Json& coordinator) {
   return free_bytes.is_number() && free_bytes < coordinator::kFullDiskBytes;
 }
 
+bool HasDiskError(const Json& status, StatusNode device) {
+  const std::string node_name = fmt::format("device-{}", device.id);
+  return std::ranges::any_of(GetMember(status, "health_reasons"), [&](const Json& reason) {
+    return reason.at("code") == "disk_error" && reason.at("node") == node_name;
+  });
+}
+
 StatusNodes ListRemainingNodes(const Json& status, bool are_coordinators,
                                const StatusNodes& stopped_nodes) {
   StatusNodes nodes = ListStatusNodes(status);
@@ -75,17 +82,19 @@ std::string FindDeviceObstacle(const Json& status, const StatusNodes& stopped_no
 
 // Without one of its voters, the store acknowledges a request only after n - k + 1 devices have.
 std::string FindWitnessObstacle(const Json& status, const StatusNodes& stopped_nodes) {
-  const auto count_in_contact = [&](bool are_coordinators, size_t id_limit) {
-    return std::ranges::count_if(
-        ListRemainingNodes(status, are_coordinators, stopped_nodes),
-        [&](StatusNode node) { return node.id < id_limit && node.IsInContact(status); });
+  const auto count_usable_nodes = [&](bool are_coordinators, size_t id_limit) {
+    return std::ranges::count_if(ListRemainingNodes(status, are_coordinators, stopped_nodes),
+                                 [&](StatusNode node) {
+                                   return node.id < id_limit && node.IsInContact(status) &&
+                                          (are_coordinators || !HasDiskError(status, node));
+                                 });
   };
   const int64_t voter_count = store::GetVoterCount(status.at("coordinators").size());
   const int64_t device_count = status.at("code").at("n");
   const int64_t required_count = device_count - status.at("code").at("k").get<int64_t>() + 1;
-  const int64_t witness_count = count_in_contact(false, device_count);
+  const int64_t witness_count = count_usable_nodes(false, device_count);
   // Without a model, the station has no connection to its devices and acknowledges nothing.
-  if (count_in_contact(true, voter_count) == voter_count || witness_count >= required_count ||
+  if (count_usable_nodes(true, voter_count) == voter_count || witness_count >= required_count ||
       client::GetText(status.at("model"), "digest").empty()) {
     return {};
   }

@@ -16,5 +16,22 @@ TEST(RestartCheckTest, OtherVoterWithAFullDiskIsAnObstacle) {
   EXPECT_EQ(FindStoreObstacle(status, 2), "");
 }
 
+TEST(RestartCheckTest, DeviceThatCannotWriteIsNoWitness) {
+  Json status = Json::parse(R"({
+      "code": {"n": 4, "k": 2, "f": 1},
+      "model": {"digest": "00"},
+      "coordinators": [{"state": "ready"}, {"state": "ready"}, {"state": "ready"}],
+      "devices": [{"state": "ready"}, {"state": "ready"}, {"state": "ready"}, {"state": "ready"}],
+      "health_reasons": [
+          {"code": "disk_error", "node": "device-0"},
+          {"code": "disk_slow", "node": "device-1"},
+          {"code": "margin_low", "node": null}]})");
+  const StatusNodes nodes = {{.is_coordinator = true, .id = 2}};
+  EXPECT_EQ(FindRestartObstacle(status, nodes), "");
+  status["health_reasons"][1]["code"] = "disk_error";
+  EXPECT_THAT(FindRestartObstacle(status, nodes),
+              ::testing::HasSubstr("3 devices must confirm a request, but 2 would"));
+}
+
 }  // namespace
 }  // namespace codedlm::admin

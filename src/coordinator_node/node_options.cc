@@ -155,6 +155,7 @@ coordinator::RequestLogOptions MakeRequestLogOptions(const station::CoordinatorC
       .coordinator_id = config.id,
       .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
       .device_count = config.device_count,
+      .data_shard_count = config.data_shard_count,
       .min_jobs_per_owner = config.min_jobs_per_owner,
       .max_jobs_per_owner = config.max_jobs_per_owner,
       .max_queued_requests = config.max_queued_requests,

@@ -160,6 +160,7 @@ class InterceptedStore final : public store::KeyValueStore {
     store_->TransferLeadership(successor_id);
   }
   Status CheckFreeSpace() const override { return store_->CheckFreeSpace(); }
+  Status CheckProtection() const override { return protection_status; }
   std::string GetWaitReason() const override { return store_->GetWaitReason(); }
 
   void RunHeldCalls() {
@@ -171,6 +172,7 @@ class InterceptedStore final : public store::KeyValueStore {
   bool holds_protection = false;
   bool compacts_next_changes = false;
   std::function<void(std::vector<store::KeyChange>&)> alter_changes;
+  Status protection_status;
   store::Revision protected_revision = 0;
   int divergence_count = 0;
   int page_count = 0;

@@ -407,9 +407,22 @@ class ReplicatedRequestLog final : public RequestLog {
     return entry != nullptr ? entry->record->id : submission_id;
   }
 
+  // Returns kResourceExhausted, as for a full disk, if fewer than n - k + 1 devices can write. No
+  // other replica can use them as witnesses either, so a failover is pointless.
+  Status CheckProtection() const {
+    Status status = store_.CheckProtection();
+    if (status.IsOk()) return status;
+    const uint32_t unwritable_count = std::ranges::count_if(
+        GetStationStatus().devices,
+        [](const DeviceReport& device) { return device.board.has_disk_error; });
+    if (unwritable_count < options_.data_shard_count) return status;
+    return MakeError(StatusCode::kResourceExhausted, "{} devices cannot write to their disks: {}",
+                     unwritable_count, status.GetMessage());
+  }
+
   Status CheckAdmission(const RequestRecord& request) const {
     CODEDLM_RETURN_IF_ERROR(store_.CheckFreeSpace());
-    CODEDLM_RETURN_IF_ERROR(store_.CheckProtection());
+    CODEDLM_RETURN_IF_ERROR(CheckProtection());
     CODEDLM_RETURN_IF_ERROR(CheckProtectedBytes(options_, mirror_.GetState(), loaded_revision_,
                                                 loop_.GetTime(), pending_submissions_, request));
     return CheckQueueLimits(options_, mirror_.GetState(), peers_.GetViews(), readers_,

@@ -91,6 +91,25 @@ TEST_F(RequestLogTest, AcknowledgesOnlyAfterTheCommitAndItsProtection) {
   ExpectFullAnswer(OpenStream(1, id), spec);
 }
 
+TEST_F(RequestLogTest, FailedProtectionIsResourceExhaustionOnlyWithoutEnoughWritableDevices) {
+  options_.data_shard_count = 2;
+  StartStation(1);
+  const auto submit_request = [&] {
+    RunFor(1);
+    return AwaitReply(StartSubmission(0, MakeSpec(5))).GetStatus().GetCode();
+  };
+  std::vector<DeviceReport>& devices = replicas_[0]->generator->status.devices;
+  GetStore(0).protection_status = {StatusCode::kUnavailable, "the write is not confirmed"};
+  devices[0].silence_time = devices[1].silence_time = Duration();
+  devices[0].board.has_disk_error = true;
+  EXPECT_EQ(submit_request(), StatusCode::kUnavailable);
+  devices[1].board.has_disk_error = true;
+  EXPECT_EQ(submit_request(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(GetLog(0).GetStationStatus().counters.accepted_requests, 0);
+  GetStore(0).protection_status = {};
+  EXPECT_EQ(submit_request(), StatusCode::kOk);
+}
+
 TEST_F(RequestLogTest, NeverAcknowledgesWithoutAMajority) {
   StartStation();
   IsolateReplica(1);

@@ -39,6 +39,7 @@ struct RequestLogOptions {
   uint32_t coordinator_id = 0;
   uint32_t coordinator_count = 3;  // At most 32.
   uint32_t device_count = 0;
+  uint32_t data_shard_count = 1;
   Digest model_digest{};
   // Must differ at every process start; request ids derive from it.
   Digest random_seed{};
